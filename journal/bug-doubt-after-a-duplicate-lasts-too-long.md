@@ -9,4 +9,6 @@
 
 **What was tried.** Dating the loss from the last report would allow SAFE over input that the clone acknowledged afterward, so it was not done. The two cases look the same to a leader that was not there.
 A date that an earlier leader has settled is [now kept](bug-forgotten-duplicate-is-doubted-again.md), but here the first leader is lost before it believes the site again.
-What is left to try is to store the time of the first unanswered probe with the site's mark. [The guarantees](../docs/guarantees.md#when-an-answer-may-be-late) count the window from when the second process stops.
+To store the time of the first unanswered probe would mend this one plan, and was not built. The clone may answer after that write, and take more input. If the leader is lost before it stores that too, the next one
+dates the loss too early, and says SAFE over acknowledged input that is missing. Nor could it mend the bug: if no leader runs when the clone stops, nothing is left that says when it did.
+[The guarantees](../docs/guarantees.md#when-an-answer-may-be-late) count the window from when the second process stops.

@@ -5,12 +5,15 @@
 - More alerts fired than the 2 KB of a reminder can name, which is about 70 keys. Those that are across are then UNCERTAIN. Those that only `recover_at` or `keep_firing_for` kept firing are SAFE.
 - The alert was still waiting out its `for`, and the backup is under 20 s old and from before that wait. It then fires up to 20 s late.
 - Of the alert's first three sites, fewer than two hand over a reminder: they have lost their disks, are on maintenance, or run an earlier release.
-- The leader is replaced before those sites have been heard, or before the alert's lost rule has been applied again. Only a coordinator that started on the old store knows which epochs it lacked.
 
 **The cause.** Nothing is left that says the alert fired, and its value does not.
 
 **What was tried.** Reminders mended the rest, and sites now save them. Any bound on a reminder leaves the first case. To doubt every key that is short of `recover_at` when a list was cut short would keep keys that never
 fired UNCERTAIN with no end. A reminder for each wait would mend the second, but keys near their limit begin and end waits all the time, and their sites would no longer be quiet.
-The last needs the lost epochs in the store, which has not been tried.
+A further case, in which the first leader was replaced too soon, [is fixed](bug-second-leader-forgets-a-restore.md).
+
+**Why no fix is left.** Take two runs that differ only in whether a key fired after the backup, and in which its value then stays between the limit and `recover_at`. One owes FIRING and the other SAFE, and lasting doubt is wrong in both.
+Only a reminder can tell them apart. Sites that have lost their disks have none, and a reminder of any bounded size is the same for two of the possible sets of keys. The leader cannot even list the keys between the two limits,
+since sites mention only those that are near the first. A larger bound would only move the case, and reminders travel in the reports that a takeover waits for.
 
 **The test.** `more_forgotten_alerts_than_a_reminder_can_name_are_not_safe` is expected to fail.

@@ -1,10 +1,19 @@
-# After the store goes back, a key can stop being across before its `keep_firing_for` is over
+# After the store went back, an alert could recover before its `keep_firing_for` was over
 
-**Open.** The plan `keep-firing-ends-early-after-a-rollback` is a known failure for a wrong answer. It is seed 922001923, which fails at `928f132` too.
+**Fixed.** It was seed 922001923, which fails at `928f132` too.
 
-**How it shows.** The store loses its last two writes, the lone coordinator restarts, and the only site is then down for 3.6 s. A key of a rule with `keep_firing_for = "12s"` is UNCERTAIN and across, and 0.7 s later
-it is UNCERTAIN and not across, with no value. It fires again when the site is back, 1.5 s later. It is never SAFE meanwhile.
+**How it showed.** The store lost its last two writes, the lone coordinator restarted, and the only site was then down for 3.6 s. A key of a rule with `keep_firing_for = "12s"` turned to "not across" 2 s later.
+With every site at hand, the same fault made an alert SAFE, and resolved its page, before its time.
 
-**The cause.** Not traced. It looks as if the old store's time for the key's recovery is taken as it stands, and runs out on a cut that covers no site.
+**The cause.** The old store held a wait to recover, and had forgotten the finding that ended it. A new leader looks back only 3 s, and a wait goes on over a gap of up to a lease. So the forgotten ticks counted as "back".
 
-**What was tried.** The plan was shrunk. No fix has been tried yet.
+**The fix.** A wait to recover that is read from the store goes on only if its first finding leaves out no judged tick. Otherwise it starts again.
+
+**The cost.** After some 4 s or more with no leader, an alert that was waiting to recover fires for all of `keep_firing_for` again. The guarantees already allowed that. A failover is made up for, as before.
+
+**What was tried first.** A partial finding over no site was made to count for no wait. That left the case with all sites at hand, and made partial findings late in three saved plans, so it was undone.
+
+**A wait of `for` is left as it was.** It was across before the gap and is across after it, so a forgotten dip is to the new leader a dip between two looks. To end that wait would put off a true page after every
+restart of a few seconds, and could say SAFE over an alert that has fired.
+
+**The tests.** `a_wait_to_recover_does_not_go_on_over_ticks_that_the_store_has_forgotten`, and the plan `keep-firing-ends-early-after-a-rollback`.

@@ -10,4 +10,7 @@ The guarantees allow that only for a store that has gone backward. The checker a
 **What was tried.** [Reminders](bug-recent-backup-calls-a-firing-alert-safe.md) show that a store has gone backward, but their absence does not show that it has not: none is sent for a wait, or for a long `for`,
 since that broke a bound on traffic. To drop the doubt without them would bring back a SAFE that lasts for all of a long `for`.
 
+Only the sites could show that no leader ran during the gap, by saying since when they have had no link. One that has restarted cannot, and a leader may have paged a partial finding without those that can.
+That would trade a doubt that delays nothing for a new way to say SAFE wrongly, so it was not built.
+
 **The test.** `a_value_that_crossed_during_a_long_outage_is_pending_if_the_store_is_intact` is expected to fail.

@@ -41,7 +41,7 @@ pub use event::{Cause, CutTimes, Departure, Event};
 pub use group_sums::{GroupSlots, GroupSums};
 pub use ids::{CoordinatorId, Epoch, LogId, Now, SiteId, TICK_MS, Term, Tick};
 pub use key_set::KeySet;
-pub use lineage::{Edition, Lineage};
+pub use lineage::{Edition, Lineage, Unjudged};
 pub use sealed::{Caveat, InputHealth, NoKeys, SealedTick, Span, Uncounted};
 pub use status::{
     AlertId, BlindSpot, Change, Cut, Decision, Group, Inputs, Mover, Reason, RegionMover, Status, Unseen,

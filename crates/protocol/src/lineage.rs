@@ -5,12 +5,13 @@
 //! has followed an edit that the store lacks. Giving it the store's rules would destroy sums, and a status over the
 //! store's fleet could leave out the site that fails. See the stories in `lost_store.rs`.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use safezone_rules::Rule;
 use serde::{Deserialize, Serialize};
 
-use crate::{SiteId, Tick};
+use crate::{AlertId, Epoch, SiteId, Tick};
 
 /// A store lists this many editions. A site that has missed more edits than that is taken to be behind, and not ahead.
 const EDITIONS_MAX: usize = 256;
@@ -66,6 +67,20 @@ pub struct Lineage {
     pub maintenance: Range<Tick>,
     /// Whether the store is or was behind, and no leader has judged every alert since. Any of them may have been firing.
     pub has_unknown_past: bool,
+    /// What the next leader must know of the time before every coordinator last started.
+    pub unjudged: Unjudged,
+}
+
+/// Only a coordinator that has just started can tell which time and which epochs its store may lack. If it is replaced before
+/// it has heard all the sites, the next leader goes on from this. It is empty once every rule has been judged.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Unjudged {
+    /// The rules whose alerts may have fired unrecorded, with the same bits as in [`crate::store::HighWaterMark::crowded_rules`].
+    pub rules: u64,
+    /// The epochs that were skipped at such starts. A reminder from among them is later than the store was.
+    pub epochs: Vec<Range<Epoch>>,
+    /// The sites that have handed over such a reminder, with the alerts in it that wait for a second witness or a lost rule.
+    pub recalled: BTreeMap<SiteId, BTreeSet<AlertId>>,
 }
 
 impl Lineage {

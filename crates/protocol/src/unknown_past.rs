@@ -3,6 +3,7 @@
 //! A coordinator that keeps running restores what the store forgets. One that has just started cannot, and a store that was
 //! restored from a backup looks just like one that nobody has written to since.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::ops::Range;
 
@@ -10,6 +11,9 @@ use crate::message::{Reminder, Report};
 use crate::store::Stored;
 use crate::timing::MARKS_MS;
 use crate::{Edition, Epoch, SiteId, Term, Tick};
+
+/// The store lists the epochs that this many starts have skipped.
+const MAX_GAPS: usize = 16;
 
 /// What one coordinator knows of the time before it started.
 #[derive(Clone, Debug, Default)]
@@ -24,7 +28,8 @@ pub(crate) struct UnknownPast {
     has_lost_terms: bool,
     /// The store's last term before this process claimed one, if the store lists the editions of that term.
     listed_term: Option<Term>,
-    /// The epochs between the store's last and each of those terms of its own. None of them should exist either.
+    /// The epochs between the store's last and each of those terms of its own, and those that earlier leaders have stored.
+    /// None of them should exist either.
     skipped_epochs: Vec<Range<Epoch>>,
     /// The reminders that sites have handed over, until a claim shows whether they are from such epochs.
     reminders: BTreeMap<SiteId, Reminder>,
@@ -63,13 +68,29 @@ impl UnknownPast {
 
     /// A claim is durable, and this is the store as of then.
     pub fn note_claimed(&mut self, stored: &Stored) {
+        let own = Epoch(stored.epoch.0 + 1)..Epoch::start_of(stored.term);
+        let mut all = stored.lineage.unjudged.epochs.clone();
         if !self.has_served {
-            self.skipped_epochs.push(Epoch(stored.epoch.0 + 1)..Epoch::start_of(stored.term));
+            all.extend(self.skipped_epochs.drain(..).chain([own]));
         }
+        all.sort_by_key(|epochs| (epochs.start, Reverse(epochs.end)));
+        all.dedup_by_key(|epochs| epochs.start);
+        // After many starts, the first is the likeliest to have been on a backup.
+        if all.len() > MAX_GAPS {
+            all.drain(MAX_GAPS - 1..all.len() - 1);
+        }
+        self.skipped_epochs = all;
     }
 
-    pub fn note_reminder(&mut self, site: SiteId, report: &Report) {
-        let may_count = |it: &&Reminder| !it.firing.is_empty() && (!self.has_served || self.lacks(it.epoch));
+    pub fn skipped_epochs(&self) -> &[Range<Epoch>] {
+        &self.skipped_epochs
+    }
+
+    pub fn note_reminder(&mut self, site: SiteId, report: &Report, stored: &Stored) {
+        let is_listed = |epoch| stored.lineage.unjudged.epochs.iter().any(|epochs| epochs.contains(&epoch));
+        let may_count = |it: &&Reminder| {
+            !it.firing.is_empty() && (!self.has_served || self.lacks(it.epoch) || is_listed(it.epoch))
+        };
         self.reminders.extend(report.reminder.as_ref().filter(may_count).map(|it| (site, it.clone())));
     }
 

@@ -116,6 +116,11 @@ impl CoordinatorClock {
         self.is_set || self.is_borrowed || self.is_presumed
     }
 
+    /// Whether it rests on other nodes.
+    pub fn is_seconded(&self) -> bool {
+        self.is_set || self.is_borrowed
+    }
+
     /// A time that earlier terms may have been named after, although this clock has not reached it.
     /// See the plan `epoch-goes-back-on-a-slow-clock`.
     pub fn overruled_ms(&self) -> u64 {

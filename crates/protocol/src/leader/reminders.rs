@@ -6,16 +6,18 @@
 
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 use safezone_rules::Rule;
 
 use super::Leader;
+use super::rules::Monitored;
 use crate::message::{Reminder, Report, ToSite};
 use crate::monitor::Changes;
 use crate::outbox::Outbox;
-use crate::store::{AlertState, Commit, Stored, Track};
+use crate::store::{AlertState, Commit, HighWaterMark, Stored, Track};
 use crate::timing::MARKS_MS;
-use crate::{AlertId, Epoch, Now, SiteId, Tick};
+use crate::{AlertId, Epoch, Now, SiteId, Tick, Unjudged};
 
 /// So many of an alert's sites must remember it, unless it has only one. One alone may be lying.
 const WITNESSES: usize = 2;
@@ -25,6 +27,9 @@ const KEEPERS: usize = WITNESSES + 1;
 
 /// The least time between two reminders to one site, unless the first was lost.
 const GAP_MS: u64 = 1_000;
+
+/// The most of what sites have handed over that the store keeps for the next leader.
+const MAX_STORED_BYTES: usize = 16 * Reminder::MAX_BYTES;
 
 #[derive(Clone, Debug)]
 pub(super) struct Reminders {
@@ -37,13 +42,16 @@ pub(super) struct Reminders {
     due_ms: u64,
     /// What sites have handed over from epochs that the store has lost, less the alerts that have been acted on.
     recalled: BTreeMap<SiteId, BTreeSet<AlertId>>,
+    /// Those epochs, until every rule has been judged.
+    skipped_epochs: Vec<Range<Epoch>>,
 }
 
 impl Reminders {
     pub fn new(stored: &Stored) -> Self {
         let firing = stored.alerts.iter().filter(|(_, state)| state.whole.firing).map(|(id, _)| id.clone());
         let (firing, epoch) = (firing.collect(), stored.epoch);
-        Self { firing, epoch, given: None, is_outdated: true, due_ms: 0, recalled: BTreeMap::new() }
+        let (recalled, skipped_epochs) = (stored.lineage.unjudged.recalled.clone(), Vec::new());
+        Self { firing, epoch, given: None, is_outdated: true, due_ms: 0, recalled, skipped_epochs }
     }
 
     pub fn note_stored(&mut self, commit: &Commit) {
@@ -65,6 +73,10 @@ fn needs_reminders(rule: &Rule, lease_ms: u64) -> bool {
     (1..MARKS_MS + 2 * lease_ms).contains(&rule.for_ms)
         || rule.keep_firing_for_ms > 0
         || rule.recover_at.is_some()
+}
+
+fn is_judged(monitored: &Monitored) -> bool {
+    monitored.monitor().summary().is_some_and(|summary| summary.is_whole)
 }
 
 impl Leader {
@@ -143,7 +155,51 @@ impl Leader {
     pub(crate) fn recall(&mut self, now: Now, site: SiteId, reminder: &Reminder) {
         let Entry::Vacant(entry) = self.reminders.recalled.entry(site) else { return };
         entry.insert(reminder.firing.iter().cloned().collect());
+        let lease_ms = self.rules.set.lease_ms();
+        let running = self.running.iter_mut().filter(|running| needs_reminders(&running.rule, lease_ms));
+        for monitored in running.filter_map(|running| running.monitored_at(site, &self.scopes)) {
+            // The list may have been cut short.
+            if !is_judged(monitored) {
+                monitored.monitor_mut().doubt_past(Tick(0)..now.tick());
+            }
+        }
         self.resume_recalled(now);
+    }
+
+    /// The claim is durable, and these are the epochs that the store may have lost.
+    pub(crate) fn set_skipped_epochs(&mut self, now: Now, epochs: &[Range<Epoch>]) {
+        self.reminders.skipped_epochs = epochs.to_vec();
+        self.resume_recalled(now);
+    }
+
+    /// Goes on doubting the past of the rules that the last leader had yet to judge.
+    pub(super) fn keep_unknown_past(&mut self, now: Now, stored: &Stored) {
+        let is_doubted = |rule: &Rule| stored.lineage.unjudged.rules & HighWaterMark::bit_of(rule) != 0;
+        let running = self.running.iter_mut().filter(|running| is_doubted(&running.rule));
+        for monitored in running.flat_map(|running| &mut running.monitored) {
+            monitored.monitor_mut().doubt_past(Tick(0)..now.tick());
+        }
+    }
+
+    /// Stores what the next leader could not find out by itself. See `a_forgotten_alert_is_not_safe_under_the_second_leader_either`.
+    pub(super) fn store_unjudged(&mut self) {
+        let is_behind = self.sites.is_store_behind();
+        let is_done = |it: &Monitored| is_judged(it) || self.scopes[it.scope].members.is_empty();
+        if !is_behind && self.monitored().all(is_done) && self.monitored().any(is_judged) {
+            self.reminders.skipped_epochs.clear();
+        }
+        // While the store is behind, the lineage casts that doubt on every rule.
+        let monitors = self.monitored().map(Monitored::monitor).filter(|_| !is_behind);
+        let doubted = monitors.filter(|it| it.has_unknown_past() && it.rule().for_ms > 0);
+        let rules = doubted.fold(0, |bits, it| bits | HighWaterMark::bit_of(it.rule()));
+        let (epochs, mut room) = (self.reminders.skipped_epochs.clone(), MAX_STORED_BYTES);
+        let fit = |(site, ids): (&SiteId, &BTreeSet<AlertId>)| {
+            let fits =
+                |id: &&AlertId| room.checked_sub(Reminder::bytes_of(id)).map(|left| room = left).is_some();
+            (*site, ids.iter().filter(fits).cloned().collect())
+        };
+        let recalled = self.reminders.recalled.iter().filter(|_| !epochs.is_empty()).map(fit).collect();
+        self.publisher.set_unjudged(Unjudged { rules, epochs, recalled });
     }
 
     /// The alerts that enough sites remember go on firing, unless they have been judged since. One whose rule or region the
@@ -151,20 +207,15 @@ impl Leader {
     pub(super) fn resume_recalled(&mut self, now: Now) {
         let (mut states, firing) = (Vec::new(), Track { firing: true, wait: None });
         let (lease_ms, recalled) = (self.rules.set.lease_ms(), &mut self.reminders.recalled);
-        let running = self.running.iter_mut().filter(|running| needs_reminders(&running.rule, lease_ms));
-        for monitored in running.flat_map(|running| &mut running.monitored) {
+        let running = self.running.iter().filter(|running| needs_reminders(&running.rule, lease_ms));
+        for monitored in running.flat_map(|running| &running.monitored) {
             let members = &self.scopes[monitored.scope].members;
-            let monitor = monitored.monitor_mut();
+            let (monitor, is_judged) = (monitored.monitor(), is_judged(monitored));
             let mut witnesses = BTreeMap::<&AlertId, usize>::new();
             for id in members.iter().filter_map(|site| recalled.get(site)).flatten() {
                 if monitor.names().include(id) {
                     *witnesses.entry(id).or_default() += 1;
                 }
-            }
-            let is_judged = monitor.summary().is_some_and(|summary| summary.is_whole);
-            if !is_judged && members.iter().any(|site| recalled.contains_key(site)) {
-                // The lists may have been cut short.
-                monitor.doubt_past(Tick(0)..now.tick());
             }
             witnesses.retain(|_, count| *count >= WITNESSES.min(members.len()));
             for id in Vec::from_iter(witnesses.into_keys().cloned()) {

@@ -357,6 +357,70 @@ fn a_forgotten_alert_goes_on_firing_once_its_lost_rule_is_applied_again() {
     }
 }
 
+/// The first leader hears none of the sites that remember, or only one. The next is a standby, or has started again.
+#[test]
+fn a_forgotten_alert_is_not_safe_under_the_second_leader_either() {
+    for (coordinators, unheard) in [(1, 0..3), (1, 0..2), (3, 0..3), (3, 0..2)] {
+        let mut stage = restored_after_firing(coordinators, "recover_at = 0.99", [250_000, 50_000]);
+        stage.cut_off.extend(unheard.flat_map(|site| (0..coordinators).map(move |id| (site, id))));
+        stage.reminders[1] = None;
+        stage.restart(1);
+        let mut transcript = stage.run(8_000);
+        assert!(transcript.contains("UNCERTAIN"), "{transcript}");
+        if coordinators == 1 {
+            stage.restore(stage.back_up());
+        } else {
+            stage.dead = Some(0);
+        }
+        transcript += &stage.run(3_000);
+        stage.cut_off.clear();
+        transcript += &stage.run(12_000);
+        assert!(transcript.contains("FIRING") && !transcript.contains("SAFE"), "{transcript}");
+        stage.windows[0] = crate::stage::CALM;
+        assert!(stage.run(4_000).contains("SAFE"));
+        assert_eq!(stage.back_up().lineage.unjudged, Default::default());
+    }
+}
+
+#[test]
+fn a_forgotten_alert_goes_on_firing_although_the_leader_restarts_before_its_rule_is_applied_again() {
+    let lost = crate::stage::config("10s", "recover_at = 0.99");
+    let mut stage = Stage::with_config(1, &lost.replace("concentration", "another"));
+    stage.run(5_000);
+    let backup = stage.back_up();
+    stage.apply_rules(&lost);
+    stage.windows[0] = SKEWED;
+    stage.run(6_000);
+    stage.windows[0] = [250_000, 50_000];
+    stage.run(4_000);
+    stage.restore(backup);
+    stage.run(6_000);
+    stage.restore(stage.back_up());
+    stage.run(6_000);
+    stage.apply_rules(&lost);
+    let transcript = stage.run(6_000);
+    assert!(transcript.contains("FIRING") && !transcript.contains("SAFE"), "{transcript}");
+}
+
+/// A long `for` has no reminders, and the site that fails is missing for as long as the first leader lasts.
+#[test]
+fn the_second_leader_doubts_the_past_that_the_first_had_yet_to_judge() {
+    let mut stage = Stage::keyed(1, &format!("{ERRORS}for = '30s'"));
+    stage.keeps_marks = true;
+    stage.run(5_000);
+    let backup = stage.back_up();
+    stage.set(1, "acme", FAILING);
+    assert!(seconds_to_fire(&mut stage).is_some());
+    stage.cut_off.insert((1, 0));
+    stage.restore(backup);
+    stage.run(15_000);
+    stage.cut_off.clear();
+    stage.changes.clear();
+    stage.restore(stage.back_up());
+    stage.restart(1);
+    assert_fires_before_it_is_safe(&mut stage, "acme");
+}
+
 /// A known issue: see journal/bug-forgotten-alert-that-no-site-remembers-is-safe.md.
 #[test]
 #[should_panic(expected = "some are SAFE")]

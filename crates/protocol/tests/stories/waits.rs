@@ -236,3 +236,19 @@ fn a_wait_survives_an_edit_of_a_categorys_other_values_and_an_upgrade() {
     let of_the_last_release = u64::from(old.former_wait_fingerprints[0]) << 32;
     assert_eq!(AlertState { fingerprint: of_the_last_release, ..waiting }.under(&old).whole.wait, wait);
 }
+
+#[test]
+fn a_wait_to_recover_does_not_go_on_over_ticks_that_the_store_has_forgotten() {
+    let mut stage = Stage::with_config(1, &config("10s", "keep_firing_for = '12s'"));
+    stage.windows[1] = SKEWED;
+    stage.run_to(5.0);
+    stage.windows[1] = CALM;
+    stage.run_to(8.0);
+    let backup = stage.back_up();
+    stage.windows[1] = SKEWED;
+    stage.run_to(11.0);
+    stage.windows[1] = CALM;
+    stage.run_to(15.5);
+    stage.restore(backup);
+    assert_first(&stage.run_to(40.0), "SAFE", 23.0..=30.0);
+}

@@ -184,15 +184,6 @@ fn an_alert_that_an_edit_ends_is_owed_a_page_unless_no_majority_was_in_touch_unt
 }
 
 #[test]
-fn a_dip_between_two_looks_prolongs_the_doubt_after_a_blind_spell_only_until_for_is_over() {
-    let verdict = falsified("dip-between-two-looks-ends-no-doubt", |record| {
-        *record = with_other_rules(record, "for = \"20000ms\"", "for = \"10000ms\"");
-        end_sooner(record, 12_000, |kind| matches!(kind, FaultKind::RefusingLate(_)));
-    });
-    assert_says(&verdict, "was served as UNCERTAIN (Some(LateRecords))");
-}
-
-#[test]
 fn a_partial_finding_is_owed_unless_a_lone_coordinator_has_restarted_and_misses_every_site() {
     let rules = "window = '10s'\nlease = '3s'\nrule = [{ name = 'surge', value = 'count()', above = 1e9 }]";
     for (missing, restarts, is_owed) in [(3, true, false), (2, true, true), (3, false, true)] {
@@ -205,4 +196,13 @@ fn a_partial_finding_is_owed_unless_a_lone_coordinator_has_restarted_and_misses_
         let broken = promises::check(&record).broken;
         assert_eq!(broken.iter().any(|it| it.promise == Promise::PartialInTime), is_owed, "{broken:#?}");
     }
+}
+
+#[test]
+fn a_dip_between_two_looks_prolongs_the_doubt_after_a_blind_spell_only_until_for_is_over() {
+    let verdict = falsified("dip-between-two-looks-ends-no-doubt", |record| {
+        *record = with_other_rules(record, "for = \"20000ms\"", "for = \"10000ms\"");
+        end_sooner(record, 12_000, |kind| matches!(kind, FaultKind::RefusingLate(_)));
+    });
+    assert_says(&verdict, "was served as UNCERTAIN (Some(LateRecords))");
 }
