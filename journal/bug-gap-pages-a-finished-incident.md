@@ -8,9 +8,11 @@ That one sent the group as firing again, which pages. It takes more unsaved chan
 **The cause.** Alertmanager is told of a change before it is saved. After a gap, an alert that has no state any more is resolved only once its rule is certain, and was repeated until then.
 
 **The fix.** Such an alert stays open, but is not sent to Alertmanager. If Alertmanager lists it as firing, it is kept from lapsing like any that the store has forgotten.
+A checkpoint that is saved in a flood, between the gap and the search for such alerts, says that the search is due.
 
-**What it cost.** An alert in a checkpoint has a new field, which earlier releases ignore.
+**What it cost.** A checkpoint and its alerts each have a new field, which earlier releases ignore.
 
-**The test.** `an_incident_that_ended_in_a_gap_of_the_history_is_not_sent_to_alertmanager_again`, and `the_same_holds_at_alertmanager_and_through_takeovers_in_two_parts_and_requests_that_overlap`.
+**The test.** `an_incident_that_ended_in_a_gap_of_the_history_is_not_sent_to_alertmanager_again`, `a_checkpoint_from_the_middle_of_a_flood_does_not_hide_a_gap_from_the_next_leader` and
+`the_same_holds_at_alertmanager_and_through_takeovers_in_two_parts_and_requests_that_overlap`.
 That one drives the leader's choice of alerts and its comparison with Alertmanager's list against [a model](../crates/notify/src/paging/tests/alertmanager.rs) which is down, loses answers, restarts, lists late and gets stale requests.
-No alert may resolve there during its incident or fire again after its end, and at last it must hold open exactly what fires. `PAGER_SEEDS` sets how many seeds it runs.
+No alert may resolve there during its incident or fire again after its end, and at last it must hold open exactly what fires. `PAGER_SEEDS` sets how many seeds it runs, and 500 have passed.

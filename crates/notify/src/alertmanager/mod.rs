@@ -77,14 +77,14 @@ pub(crate) struct Held {
 
 impl Held {
     /// Whether an alert that the paging state lacks must be repeated, or it would lapse during its incident.
-    fn must_go_on(&self, paging: &PagingState, stored: &Stored, links: &Links) -> bool {
+    fn must_go_on(&self, paging: &PagingState, stored: &Stored, links: &Links, now_ms: u64) -> bool {
         let is_linked = links.is_ours(&self.generator_url);
         // Nothing is known until the store has the fleet's rules again.
         if stored.lineage.lost.is_some() {
             return is_linked;
         }
         // One that was repeated lately may be another fleet's, or may have resolved since it was listed.
-        let soon = UNIX_EPOCH + Duration::from_millis(now().unix_ms + ALERT_LIFETIME_MS / 2);
+        let soon = UNIX_EPOCH + Duration::from_millis(now_ms + ALERT_LIFETIME_MS / 2);
         humantime::parse_rfc3339(&self.ends_at).is_ok_and(|end| end < soon)
             && paging.may_go_on(&self.labels, is_linked, stored)
     }
@@ -113,6 +113,7 @@ impl Held {
         stored: &Stored,
         links: &Links,
         fleet: &str,
+        now_ms: u64,
     ) -> Option<Mismatch> {
         let labels = self.known_as();
         let is_ours = labels.contains_key("rule") || self.labels.get(FLEET).is_some_and(|it| it == fleet);
@@ -120,7 +121,7 @@ impl Held {
             Some(alert) => (!alert.is_firing()).then(|| Mismatch::Resolved(alert.clone())),
             // A store that came back old has forgotten it, and it would go on firing until it lapsed.
             None if is_ours && paging.is_at_rest(&labels, stored) => Some(Mismatch::Forgotten(self)),
-            None if self.must_go_on(paging, stored, links) => {
+            None if self.must_go_on(paging, stored, links, now_ms) => {
                 Some(Mismatch::Forgotten(Self { goes_on: true, ..self }))
             }
             None => None,
@@ -216,7 +217,7 @@ impl<S: Source> Informer<'_, S> {
                     self.note_resolved_earlier(&mut sent);
                     let (stored, links) = (session.source.news(Epoch(u64::MAX)).stored, session.links());
                     for held in held.by_ref().take(COMPARED_AT_ONCE) {
-                        match held.compare(&paging.borrow(), &stored, &links, &session.fleet) {
+                        match held.compare(&paging.borrow(), &stored, &links, &session.fleet, now().unix_ms) {
                             Some(Mismatch::Resolved(alert)) => is_wrong |= sent.take_back(&alert, asked),
                             Some(Mismatch::Forgotten(held)) => forgotten.push(held),
                             None => {}

@@ -42,7 +42,9 @@ pub(super) struct Findings {
     /// Whether some rule that has queued changes must then be searched for forgotten alerts, and the last change after
     /// a gap in the history, if that is why.
     is_search_due: bool,
-    after_gap: Option<Arc<Change>>,
+    pub after_gap: Option<Arc<Change>>,
+    /// Whether the last leader had yet to search after a gap.
+    pub inherits_gap: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -148,7 +150,7 @@ impl Findings {
             }
         }
         book.advance_to(read);
-        let has_gap = news.has_gap && read > before;
+        let has_gap = (std::mem::take(&mut self.inherits_gap) || news.has_gap) && read > before;
         if has_gap || self.after_gap.is_some() {
             self.after_gap = news.changes.last().cloned().or(self.after_gap.take());
         }

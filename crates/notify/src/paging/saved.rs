@@ -37,6 +37,9 @@ pub(crate) struct Saved {
     epoch: Epoch,
     /// The rules whose alerts take in later changes than that, and the last of those. There are some only in a flood.
     ahead: BTreeMap<String, Epoch>,
+    /// Whether it has read past a gap in the history, and has yet to look for the alerts that ended there.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    has_gap: bool,
     alerts: Vec<Arc<Alert>>,
     /// The last number that a page or an entry of the log was given.
     last_page: u64,
@@ -230,7 +233,7 @@ impl PagingState {
             emptied.insert(receiver.clone(), outbox);
         }
         let saved = saved.of(&rules);
-        let outline = saved.outline();
+        let (outline, has_gap) = (saved.outline(), saved.has_gap);
         let Saved {
             lineage, epoch, ahead, alerts, last_page, outboxes, waits, partials, doubted_before, ..
         } = saved.with_undelivered_as(Kind::PagesUndelivered);
@@ -240,6 +243,7 @@ impl PagingState {
         let mut paging = Self { book: Book::new(epoch, alerts, last_page, bounds), ..Self::default() };
         let Self { book, findings, inherited_waits, .. } = &mut paging;
         findings.taken_through = ahead.into_iter().filter(|(rule, _)| rules(rule)).collect();
+        findings.inherits_gap = has_gap;
         findings.partials = partials.into_iter().collect();
         findings.doubted_before = doubted_before.max(recent.doubted_before);
         inherited_waits.extend(if recent.last_page > last_page { recent.waits.clone() } else { waits });
@@ -290,6 +294,7 @@ impl PagingState {
             term,
             epoch,
             ahead: through.filter(|(_, through)| *through > epoch).collect(),
+            has_gap: self.findings.after_gap.is_some(),
             alerts: self.alerts().filter(is_recent).cloned().collect(),
             last_page: self.book.last_page,
             outboxes: self.book.outboxes.iter().map(outbox).collect(),

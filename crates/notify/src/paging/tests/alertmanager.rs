@@ -179,7 +179,7 @@ impl Alertmanager {
             let asked = self.at(asked_ms);
             self.informer.forgotten.clear();
             for held in listing {
-                match held.compare(&world.paging, world.stored(), &links(), "") {
+                match held.compare(&world.paging, world.stored(), &links(), "", world.now_ms) {
                     Some(Mismatch::Resolved(alert)) => _ = self.informer.sent.take_back(&alert, asked),
                     Some(Mismatch::Forgotten(held)) => self.informer.forgotten.push(held),
                     None => {}

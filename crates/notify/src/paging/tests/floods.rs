@@ -224,3 +224,18 @@ fn an_incident_that_ended_in_a_gap_of_the_history_is_not_sent_to_alertmanager_ag
     world.settle();
     world.assert_right();
 }
+
+#[test]
+fn a_checkpoint_from_the_middle_of_a_flood_does_not_hide_a_gap_from_the_next_leader() {
+    let mut world = World::new(Bounds { slice: 8, ..Bounds::default() });
+    world.turn("keyed", 0..5);
+    world.settle();
+    (1..50).for_each(|key| world.commit("keyed", key));
+    world.forget_history(40);
+    world.step();
+    world.land(world.checkpoint());
+    world.catch_up();
+    world.fail_over_in_doubt("keyed");
+    let alerts = world.paging.snapshot(|_| true).alerts;
+    assert_eq!(alerts.iter().filter(|alert| alert.is_firing()).count(), world.stored().alerts.len());
+}

@@ -1,0 +1,12 @@
+# A finding can be late if the majority returns with a coordinator that cannot read the store
+
+**Open.** It is late, and not wrong. No fix has been tried.
+
+**How it shows.** In seed 950060243 one coordinator is isolated for good. A second restarts while it is cut off from the store, which gives the third a majority again. That one claims a term 2.4 s later.
+A clone of a site starts just then and holds up the first cut for 0.7 s, so a partial finding comes 167 ms after its deadline.
+
+**The cause.** A coordinator that cannot read the store votes only after 2 s, since it may have helped to begin a term that it has forgotten. That leaves 1 s for the election and the first cut.
+
+**What could fix it.** The wait is as long as a leader may go on without its majority, and half a second more. Shortening it needs that to be shorter too, and a sweep to show that epochs still rise.
+
+**The test.** The plan `restart-without-the-store-delays-the-majority` is a known failure.
