@@ -38,10 +38,7 @@ Only a leader that speaks wire version 6 is sent one.
 The simulator now draws long names with random letters, so that they fill its lines as they did before.
 
 `restarted-site-waits-for-the-next-beat`, in which a keyed rule is whole only at the next beat after a site's restart, passes under its own timings. Its timing 106 is saved unchanged as `restarted-site-with-regular-names-is-whole-in-time`.
-With random names, and a timing under which those fail, it is the known failure `restarted-site-is-whole-only-at-the-next-beat`.
-The checker calls that one wrong, because the UNCERTAIN comes a lease after a fault, though it lasts only 0.1 s.
-The restarted site's first update is large, and it states no further beat until that has been fetched. The query that makes up for the beat travels with the names of all pushed keys, sent a second time
-on a link that has only just started, and takes 1.2 s. With names that compress, the plan now passes under 300 timings. With random names it still fails under about one in 40. No fix was tried.
+With random names it is `restarted-site-is-whole-only-at-the-next-beat`, which failed [for another reason](bug-query-overtakes-its-names.md), and is fixed.
 
 **Review.** A hostile site [could stop the leader with its parts](bug-fetched-parts-stop-the-leader.md), which is fixed. By reading, a standby of the last release is harmless: an order that passes through it turns compression off,
 it relays pieces unread, and a part keeps the bytes in which it was first announced. Those five plans pass only because their names compress, as said above. Two have twins with random names, and the three with short numbered names have none.

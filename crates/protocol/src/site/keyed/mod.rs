@@ -162,7 +162,7 @@ mod tests {
     use safezone_rules::GroupKey;
 
     use super::*;
-    use crate::message::keyed::KeyedOrder;
+    use crate::message::keyed::{Directives, KeyedOrder, Mode, Query};
     use crate::site::tests::order;
     use crate::timing::Schedule;
     use crate::{GroupSums, LogId, SealedTick};
@@ -187,6 +187,26 @@ mod tests {
         let reports = keyed.take_reports(None, false, 1);
         let update = &reports[0].1.updates[0];
         assert!(update.start.is_some() && update.number > held);
+    }
+
+    #[test]
+    fn a_query_that_overtakes_its_names_is_answered_once_they_have_come() {
+        let (rules, mut keyed) = (RuleSet::parse(RULES).unwrap(), KeyedRules::default());
+        let naming = |known: u32, name: &str, query: Option<Query>| {
+            let mut order = order(0, 0);
+            let (serials, modes, names) = (vec![1 + known], vec![Mode::Push], vec![GroupKey::new([name])]);
+            let since = u64::from(known);
+            order.keyed[0].1.directives =
+                Arc::new(Directives { since, version: since + 1, serials, modes, names });
+            order.keyed[0].1.query = query.map(Arc::new);
+            order
+        };
+        let query = Query { id: 1, tick: Tick(0), delay: 0, serials: vec![1, 2], depths: vec![1, 1] };
+        keyed.handle_order(None, &rules, &naming(1, "bolt", Some(query)));
+        keyed.advance(&History::default(), &rules);
+        keyed.handle_overtaken(&rules, &naming(0, "acme", None));
+        keyed.advance(&History::default(), &rules);
+        assert!(keyed.take_reports(None, false, 1)[0].1.answer.is_some());
     }
 
     /// Each of five rules has 3.5 MB to state, which is within its own bound.

@@ -89,6 +89,11 @@ impl Statements {
         self.orphan_directives(now);
     }
 
+    /// The version of the last directives that it has taken on.
+    pub fn version(&self) -> u64 {
+        self.version
+    }
+
     fn orphan_directives(&mut self, now: Tick) {
         std::mem::take(&mut self.serials).into_values().for_each(|number| self.entries[number].orphan(now));
     }

@@ -20,6 +20,9 @@ const KEPT_UPDATES: usize = 4;
 /// This many are kept if they are small, since the leader may take several beats to fetch the first.
 const KEPT_SMALL_UPDATES: usize = 16;
 
+/// How many orders are kept that have come ahead of the directives which they build on.
+const KEPT_EARLY_ORDERS: usize = 4;
+
 /// An older start of a stream is not sent again. It may name keys by serials that the leader has since forgotten.
 const STALE_START_TICKS: u64 = Mode::Default.lifetime() / 2;
 
@@ -82,6 +85,7 @@ pub(super) struct Stream {
     may_compress: bool,
     query: Option<Arc<Query>>,
     answer: Option<KeptAnswer>,
+    early: Vec<KeyedOrder>,
     urgency: Urgency,
 }
 
@@ -132,6 +136,7 @@ impl Stream {
             may_compress: false,
             query: None,
             answer: None,
+            early: Vec::new(),
             urgency: Urgency::Silent,
         }
     }
@@ -172,6 +177,7 @@ impl Stream {
         if is_new {
             // The asker may hold updates of a stream that it was sent as a candidate, and that has since been dropped.
             (self.query, self.answer, self.number) = (None, None, self.number.max(highest));
+            self.early.clear();
             self.statements.begin_session(order, sealed);
         }
         let before = self.statements.stance();
@@ -179,6 +185,7 @@ impl Stream {
         let after = self.statements.stance();
         self.recheck |= (before, after) == (Stance::Exceptions, Stance::Lend);
         self.query = order.query.clone().or(self.query.take());
+        self.follow_early_orders(order, sealed);
 
         let lacks_updates = order.have == 0 || ((order.resend || probe) && order.have < self.number);
         if is_new
@@ -194,9 +201,30 @@ impl Stream {
     /// A large order is slow, and the probes that overtake it on other routes leave out its directives and its query.
     /// Those have numbers of their own, which say whether they are still news. See the plan `47007711-shrunk`.
     pub fn handle_overtaken(&mut self, order: &KeyedOrder, sealed: Tick) {
-        if self.session != Some(order.session) {
-            return;
+        if self.session == Some(order.session) {
+            self.follow_late(order, sealed);
+            self.follow_early_orders(order, sealed);
         }
+    }
+
+    /// A small order that goes through a standby can overtake the large one whose names it builds on. It is kept until that
+    /// has come, or else the leader would wait for its answer, and then send all the names again.
+    /// See `a_query_that_overtakes_its_names_is_answered_once_they_have_come`.
+    fn follow_early_orders(&mut self, latest: &KeyedOrder, sealed: Tick) {
+        let (since, version) = (latest.directives.since, latest.directives.version);
+        let has_news = version > since || latest.query.is_some();
+        if since > self.statements.version() && has_news && self.early.len() < KEPT_EARLY_ORDERS {
+            self.early.push(latest.clone());
+        }
+        while let Some(next) =
+            self.early.iter().position(|it| it.directives.since <= self.statements.version())
+        {
+            let order = self.early.remove(next);
+            self.follow_late(&order, sealed);
+        }
+    }
+
+    fn follow_late(&mut self, order: &KeyedOrder, sealed: Tick) {
         self.statements.adopt(&KeyedOrder { stance: None, ..order.clone() }, sealed);
         let asked = self.query.as_ref().map(|query| query.id);
         let known = asked.max(self.answer.as_ref().map(|kept| kept.answer.id));
