@@ -48,8 +48,8 @@ That left revocation among coordinators and etcd, the new fields of wire version
 | Arrow streams with a dictionary at the bound, one over it, and over it in two halves; 200,000 views of one text of 4 MiB; a billion nulls; 50,000 empty batches; 5,000 columns | Each was taken or refused as documented within 0.1 s, and the site stayed under 50 MiB |
 | 22 waves of 40,000 firing names, while the webhook refused every page | The coordinator levelled off at about 950 MiB, and had 1.2 GiB at most |
 | A site's disk filled four times while it took records, twice with a kill and a start on the full disk | 507 while it was full. The sum was then exactly the 80,000 records that had been acknowledged |
-
-The room that a claim sets aside for retired sites, and the answers for keys that are not watched or have been let go, were not attacked.
+| Adding 2,000 sites with long names and retiring the last 2,000, again and again | The 13th edit was refused with the reason. The sites could still be retired, and the next leader had a crossing in 0.3 s |
+| Ten waves of 300 failing keys under `max_groups = 50`, with a site paused for most of them, asking every replica for those keys | None was SAFE while it failed, and all were afterwards. While the site was missing, unwatched keys were answered "not across". [That is fixed](bug-own-finding-leaves-out-unwatched-keys.md), and a second run had no such answer |
 
 ## Why Alertmanager was once 16 s behind
 
