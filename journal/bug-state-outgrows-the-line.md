@@ -37,9 +37,15 @@ Only a leader that speaks wire version 6 is sent one.
 **Tests.** The five plans, and the tests in `message/keyed/piece.rs`. `failover-on-a-full-line-with-random-names` and `stream-start-overfills-a-narrow-line-with-random-names` are expected to fail.
 The simulator now draws long names with random letters, so that they fill its lines as they did before.
 
+So are `flooded-leader-with-random-names` and `takeover-restates-a-crowd-first-with-random-names`, whose names have 18 bytes in place of about 9. The second is 0.3 s late. The first is over 2 s late, and the checker calls that wrong
+where it comes a lease after any fault. So compression hid these failures, and did not remove their cause.
+
+A full line can also hold up the sites' first reports until a new leader's deadline. It then calls healthy sites missing for up to 0.9 s. Seed 923000772 showed that, and so does the plan `restart-on-a-narrow-line-misses-sites`.
+The leader excuses sites only while its own window for parts is full, and does not see a line that reports alone have filled. No fix was tried.
+
 `restarted-site-waits-for-the-next-beat`, in which a keyed rule is whole only at the next beat after a site's restart, passes under its own timings. Its timing 106 is saved unchanged as `restarted-site-with-regular-names-is-whole-in-time`.
 With random names it is `restarted-site-is-whole-only-at-the-next-beat`, which failed [for another reason](bug-query-overtakes-its-names.md), and is fixed.
 
 **Review.** A hostile site [could stop the leader with its parts](bug-fetched-parts-stop-the-leader.md), which is fixed. By reading, a standby of the last release is harmless: an order that passes through it turns compression off,
-it relays pieces unread, and a part keeps the bytes in which it was first announced. Those five plans pass only because their names compress, as said above. Two have twins with random names, and the three with short numbered names have none.
+it relays pieces unread, and a part keeps the bytes in which it was first announced. Those five plans pass only because their names compress, as said above. All now have twins with random names, but for `seed-840`, which would have the same one as `flooded-leader`.
 23 other saved plans had long names of dots, and so no longer filled their lines. They now have random letters, and still pass.

@@ -25,7 +25,22 @@ In a second run nothing was late. All runs shared a busy machine, and each run m
 With 100 sites those cores were saturated: most answers were late, and none was wrong.
 
 At 800 sites, with the rule's usual `for = "1m"`, that check ran once at `08046af` on an idle machine of 32 cores. None of 913 cuts was wrong. Of 20 crossings, 18 were in time. One fired after 4.45 s when both leaders were killed,
-and at one pause of the leader the rules were UNCERTAIN for 0.7 s. The sites' cores were saturated for 1.2 s at each of the two, so the run does not say whether the product or the machine was at fault. Neither is traced.
+and at one pause of the leader the rules were UNCERTAIN for 0.7 s. The sites' cores were saturated for 1.2 s at each of the two, so the run does not say whether the product or the machine was at fault.
+
+The 4.45 s were [a new leader that stepped down](bug-relays-hold-up-the-pings.md), which is fixed. The 0.7 s were seven sites that had not answered the new leader within 1.4 s. In that run half of all sites took 0.4 to 0.7 s
+to answer a new leader, against 0.07 s otherwise, while their cores had no time to spare and the coordinators' were over half idle. Each site states its keys afresh, usually to two candidates. So that part is mostly the test's one machine.
+
+After that fix, `checks/storm.py` kept every promise in two runs on four cores. From the four kills of the first:
+
+| Step | Done after |
+|---|--:|
+| A standby leads | 0.33 to 0.45 s |
+| The plain rule's status is at a client | 0.5 to 0.7 s |
+| The names have come, and the first customer's status is at a client | 1.25 to 1.75 s |
+| The last of 3,000 or 6,000 is | 1.5 to 2.3 s |
+| Alertmanager has the last | 1.9 to 2.4 s |
+
+The names are the largest part, so the worst case above stands.
 
 **Cost.** A site's other reports can wait behind four times as many bytes on its link as it has delivered of a part, if the last of those came within 250 ms.
 
