@@ -16,3 +16,6 @@ The first three may have come with a fix, or the fixes may only have moved the s
 923000096 is [a wait for a site that does not follow](bug-partial-finding-is-late-after-a-return.md), and 923000772 [a takeover on a full line](bug-state-outgrows-the-line.md). Both are open.
 
 A later seed is shrunk and not traced. In the plan `key-is-doubted-for-missing-sites-that-are-back`, a key is UNCERTAIN with `missing_sites` for 0.1 s, 20 s after the last site has returned.
+
+923000096 is now shrunk and traced. Two of three sites are missing, for separate reasons. One becomes reachable, and takes 1.85 s to make a new link. The leader then holds its partial finding for 1.2 s,
+[in case the other follows](bug-healing-links-page.md). A shorter hold would bring back the false pages that it prevents, so it was left.

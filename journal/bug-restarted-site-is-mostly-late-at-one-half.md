@@ -1,0 +1,11 @@
+# A site that turns half of its records away can make its rules UNCERTAIN when it restarts
+
+**Open.** The plans `restarted-site-is-mostly-late-at-one-half` and `restarted-site-at-one-half-doubts-a-slow-alert` are known failures for lateness. They are seeds 950074005 and 950027826, which fail at `c576ea75` too.
+
+**How it shows.** A site turns away half of its records as late, which is right at the threshold of "most", and restarts. Its first report says that most were late. The rule is UNCERTAIN with `late_records` for up to 4.5 s
+longer than the checker allows. Nothing is SAFE that should not be.
+
+**The cause.** It is traced only as far as that report. The simulator notes that a site is mostly late as it seals each tick, but not for the ticks that it seals while it starts. So the site may be right at first,
+and the record wrong. That does not explain why the doubt lasts for several beats.
+
+**What was tried.** The plans were shrunk. No fix has been tried.
