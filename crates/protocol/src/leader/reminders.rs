@@ -100,7 +100,11 @@ impl Leader {
         news.extend(old.into_keys());
         (self.reminders.given, self.reminders.is_outdated) = (Some(given), false);
         self.reminders.due_ms = now.steady_ms + if news.is_empty() { 0 } else { GAP_MS };
-        news.into_iter().for_each(|site| self.remind(site, outbox));
+        // The others may have yet to hand over an older one, and are told once they have.
+        // See `a_site_keeps_its_reminder_until_the_new_leader_has_heard_from_it`.
+        news.into_iter()
+            .filter(|site| self.sites.follows_term(*site))
+            .for_each(|site| self.remind(site, outbox));
     }
 
     /// For each site, the alerts that it is to keep, and whether all of them fit. The rules take turns.

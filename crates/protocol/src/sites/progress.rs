@@ -76,6 +76,8 @@ pub(super) struct SiteProgress {
     /// The tick that it has confirmed its checks through.
     pub through: Tick,
     rules_digest: Option<u64>,
+    /// Whether it has sent a report as a follower of this term.
+    pub follows_term: bool,
     edition: Option<Edition>,
     /// Its edition, if the store lacks that.
     pub lost_edition: Option<Edition>,
@@ -116,6 +118,7 @@ impl SiteProgress {
             return None;
         }
         self.edition = report.edition;
+        self.follows_term |= expected.term == Some(report.term);
         // While the store is behind, the rules of a site that has no edition may be the lost ones.
         let presumed =
             presumed_edition.or(expected.lineage.lost.map(|(_, lost)| lost)).filter(|_| !same_rules);

@@ -319,6 +319,30 @@ fn a_forgotten_alert_is_not_safe_although_one_site_has_lost_its_reminder() {
     assert!(transcript.contains("FIRING") && !transcript.contains("SAFE"), "{transcript}");
 }
 
+/// The other two sites bring back the first rule's alert, of which the slow one is then to be told too.
+#[test]
+fn a_site_keeps_its_reminder_until_the_new_leader_has_heard_from_it() {
+    let options = "recover_at = 0.99\n[[rule]]\nname = 'local'\nvalue = 'entropy(origin)'\nbelow = 0.8\n\
+                   recover_at = 0.99\nsites = \"name == 'site-0'\"";
+    for heard_ms in [0, 1_100] {
+        let mut stage = Stage::with_config(1, &crate::stage::config("10s", options));
+        stage.run(5_000);
+        let backup = stage.back_up();
+        (stage.windows[0], stage.second_windows[0]) = (SKEWED, SKEWED);
+        stage.run(6_000);
+        (stage.windows[0], stage.second_windows[0]) = ([250_000, 50_000], [70_000, 50_000]);
+        stage.run(4_000);
+        stage.restore(backup);
+        // Its reports may get through until the first order. They are of the old term, and do not list the alerts.
+        stage.run(heard_ms);
+        stage.lost_reports[0] = usize::MAX;
+        stage.run(12_000);
+        stage.lost_reports[0] = 0;
+        let transcript = stage.run(6_000);
+        assert!(transcript.contains("FIRING") && !transcript.contains("SAFE"), "{transcript}");
+    }
+}
+
 /// The store has lost nothing, but every start leaves a gap in the epochs that a liar can name.
 #[test]
 fn one_site_that_makes_up_a_reminder_pages_nobody_and_leaves_no_doubt() {
