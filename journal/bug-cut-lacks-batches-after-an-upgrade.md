@@ -9,3 +9,5 @@
 **Fix.** If the panes lack part of the window, the table keeps the first batch that it had.
 
 **Test.** `a_keyed_rule_names_all_its_batches_after_an_upgrade_and_three_edits`.
+
+**Attacked**, by reading. The fix only keeps a table's first batch from moving on, and a cut still names no batch before its panes' first. Nothing was found.
