@@ -128,6 +128,26 @@ fn a_key_that_is_too_long_casts_no_doubt_on_any_other() {
     assert_eq!(changes(&stage.run(3_000)), ["{customer=\"acme\"} SAFE", SITE_2_IS_CROWDED]);
 }
 
+/// A known issue: see journal/bug-cold-start-in-a-flood-doubts-watched-keys.md.
+#[test]
+#[should_panic(expected = "it is in doubt, and a cold start is true")]
+fn a_watched_key_that_crosses_during_a_cold_start_in_a_flood_is_pending() {
+    for is_cold in [false, true] {
+        let mut stage = Stage::keyed(1, &format!("{ERRORS}for = '1m'"));
+        (stage.crowded, stage.turned_away) = (Some(2), KeySet::of([KeySet::hash(b"cove")]));
+        stage.keeps_marks = true;
+        stage.run(15_000);
+        (stage.dead, stage.crowded) = (is_cold.then_some(0), None);
+        stage.set(1, "acme", [2_000, 1_000]);
+        stage.run(12_000);
+        if stage.dead.take().is_some() {
+            stage.restore(stage.back_up());
+        }
+        stage.run(25_000);
+        assert_eq!(stage.answer_for("acme"), Some("SAFE"), "it is in doubt, and a cold start is {is_cold}");
+    }
+}
+
 #[test]
 fn a_full_site_casts_doubt_only_on_the_keys_that_it_turned_away() {
     let mut stage = settled("", Bounds::default());

@@ -1,0 +1,55 @@
+#!/usr/bin/env python3
+"""26,000 made-up hosts fall silent, fire two rules, and are forgotten, with no fault. Another rule must have a status in any 3 s."""
+
+import argparse
+import itertools
+import random
+import sys
+import time
+from pathlib import Path
+
+import web
+from cluster import Cluster
+from firing_flood import send
+from record import PROMISE_MS, now_ms
+
+SITES, KEYS_AT_A_SITE, WATCH_S = 6, 4_333, 35
+SILENCE = 'value = "count()"\nbelow = 1\nby = ["host"]\nforget_after = "15s"\n'
+CONFIG = f"""window = "5s"
+lease = "4s"
+fields = {{ status.type = "number", host.type = "string" }}
+[[rule]]
+name = "silent"
+{SILENCE}[[rule]]
+name = "silent-for-long"
+for = "2s"
+{SILENCE}[[rule]]
+name = "errors"
+value = "mean(status >= 500)"
+by = ["host"]
+above = 0.05
+"""
+
+
+def longest_gap_ms(binary, out):
+    names = random.Random(1)
+    with Cluster(binary, out, CONFIG, SITES, 3) as cluster:
+        for site in cluster.sites:
+            send(site, ({"host": names.randbytes(125).hex(), "status": 200} for _ in range(KEYS_AT_A_SITE)))
+        answered, clients = [now_ms()], itertools.cycle([web.Client(node.url) for node in cluster.coordinators])
+        while now_ms() < answered[0] + WATCH_S * 1000:
+            if next(clients).call("/v1/rules/errors")[0] == 200:
+                answered.append(now_ms())
+            time.sleep(0.02)
+        return max(after - before for before, after in itertools.pairwise([*answered, now_ms()]))
+
+
+if __name__ == "__main__":
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("out", type=Path, help="a new folder for the cluster")
+    parser.add_argument("--binary", type=Path, default="target/release/safezone")
+    args = parser.parse_args()
+    args.out.mkdir()
+    gap_ms = longest_gap_ms(args.binary.resolve(), args.out.resolve())
+    print(f"no status for {gap_ms:.0f} ms: {'BROKEN' if gap_ms > PROMISE_MS else 'kept'}")
+    sys.exit(gap_ms > PROMISE_MS)
