@@ -7,6 +7,78 @@ that misbehave, which `checks/` barely tried. So someone who wrote none of the p
 The list has the 83 promises that were gathered at 010f926, word for word, and 13 more (N1 to N13) from a second reading of the brief and the documents.
 Every run had four or six cores of a busy machine. All are listed here, and none was repeated to make it pass. Someone else, who also wrote none of the product, made the runs from 74d5caf on and reviewed the new judges.
 
+## From c576ea75 on
+
+A fifth person, who wrote none of the product, ran all 42 trials at c576ea75 with fresh seeds: 265 million records and 8.4 million checks. Each had its default length, on six cores that were often full, beside a disk whose syncs took up to 0.2 s.
+No record or page was lost, and no wrong status was served. Three trials missed a deadline. Of 44 later runs, two of `groups.py` broke a promise.
+
+- **One rule's mass change held up every rule** (B1, W5, O1, P1, P2), in `groups.py`. Replicas answered 503 for 9 s, changes were up to 7 s late, and what fired was paged again. It is [open](bug-mass-change-holds-up-other-rules.md).
+  That record also has a resolution that Alertmanager got 2.8 s late, and one 0.4 s late, each near the loss of a coordinator. Those were not traced.
+- **A watched key was UNCERTAIN after a cold start in a flood** (W4), in `groups.py` at de9477f5. It is [open](bug-cold-start-in-a-flood-doubts-watched-keys.md).
+- **Calm keys were UNCERTAIN for 0.1 s** (W4) in both of those runs. The first was [as their rule stopped firing](bug-calm-key-is-doubted-as-its-rule-stops-firing.md), and both came before that fix. The second was in one region while the rule fired on, which that fix should cover too. No run has shown that it does.
+- **No replica answered for 3.5 s after a cold start** (O1), in `groups.py` at 7b2f9016. A site was paused, an edit came at once, and the first commit had 10,000 changes, so it is probably the mass change again.
+- **A recovery was 136 ms late** (B1, P1) in `leader-without-etcd`, 1.9 s after the leader was cut off, while syncs took 0.15 s. It was not traced further.
+- **A key's recovery was 63 ms late on the streams** (D2) in `options-failovers`. It was made 1.2 s before its deadline, among 132 changes at a takeover, and the streams were read at 8 ms a change. The recorder is one process, and is probably to blame.
+
+| Commit | Command | Seed | Result |
+|---|---|---|---|
+| c576ea75 | `operations.py --older` 010f926, all 20 trials, with `long-window-edits` | 5400 | **`leader-without-etcd` was late once.** The other 19 held. Every falsehood was caught |
+| c576ea75 | `promises.py`, all 20 trials | 5400 | **`options-failovers` was late once.** The other 19 held. All 72 mutations were caught |
+| c576ea75 | `groups.py` | 5401, 5402 | **The first broke five judges.** The second held |
+| c576ea75 | `storm.py` | | Held |
+| c576ea75 | `operations.py`: `edits-and-restarts`, `floods`, and four trials of lost stores | 5402 | Held |
+| c576ea75 | `promises.py`: `failovers` and `lone-groups`, with 1% of the packets of links and of etcd's members dropped | 5400 | None of 80 crossings took over 1.5 s. **`lone-groups` failed** by the judge's mistake, which is below |
+| de9477f5 | `operations.py`, 13 trials; `promises.py`: `ambushes`, `lone-ambushes`, `lost-stores`, `disasters`, `options-stragglers` | 5403 | Held |
+| de9477f5 | `groups.py` | 5403 | **23 answers were UNCERTAIN without cause.** Its other judges found nothing |
+| de9477f5 | `promises.py`: `ambushes`, `lone-ambushes` | 5405 | Held |
+| 7b2f9016 | `operations.py`: both upgrades, `rollback`, `floods`, `edits-and-restarts`, `power-losses`, and four trials of lost stores | 5405 | Held |
+| 7b2f9016 | `promises.py`: `lost-stores`; `ambushes` and `lone-ambushes` | 5405; 5406 | Held |
+| 7b2f9016 | `groups.py` | 5405 | **No replica answered for 3.5 s after all had restarted.** Its other judges found nothing |
+
+### Changes to the judges
+
+Nobody else has reviewed these yet.
+
+- **No judge asked for the page of a partial finding that lasted under 3 s.** So "a partial finding is not paged" could be missed in a record that had no longer one. `no_page_of_a_partial_finding_is_lost` now asks for each at the webhook, and found all 409 in the whole run. It has a mutation of its own.
+- **Three mutations could change a record without making it false**, and were then reported as missed: that one, "a wait is not shown", and "a page comes again after its resolution". Each now picks something that was owed.
+  None of them was missed in 30 earlier records. "Keep firing for is a lease short", which was missed once at 74d5caf, was not missed again, and is unchanged. `--short` runs no mutations, so none of this could fail `test.sh`.
+- **A race could fail `--short` now and then.** A status lasted 2,994 ms by the leader's clock and 3,012 ms on the stream, so the judge took it to have lasted 3 s. Alertmanager had its resolution 0.3 ms before that deadline, and was blamed.
+  Two beats are just 3 s, so this is no rare length. The judges of plain rules' pages now go by the time of the next change, as that of groups' pages did. That drops 2 of 73 checks in `failovers`, and their three mutations are still caught.
+
+### The other promises, by hand
+
+These were tried at c576ea75, on three to six real sites under a light load, by scripts that were not kept. The last row is from de9477f5.
+
+| Promises | What was done | Result |
+|---|---|---|
+| X1, X2, X5 | 230 pairs of a call and a token; links with no certificate, another name, another role and another authority; a renewal, a revocation and signed webhooks | Held. The revoked link closed in 0.07 s. etcd's TLS was not tried |
+| X3, X4 | 1,379 of one site's messages were garbled, cut short or replaced by old ones, in three runs | The other sites' rules were never late or in doubt. One term ended, which the threat model allows |
+| O3 | Two members of etcd were replaced, and then etcd was filled and mended | Held. It gave 503 while full, and paged 0.1 s after the mending |
+| P5 | 70,000 pages for a webhook that refused, a kill of the leader, and then a new receiver | Each receiver ended with exactly what fired |
+| K2 | A site started up to an hour off with no coordinator, on its own disk and on an empty one | Held. A reboot was not tried |
+| N3 | Two segments that a checkpoint covered were damaged or removed | Logged and counted, and the sum was exact |
+| W6 | 2.7 million keys of 256 bytes | The site peaked at 125 MiB |
+| W7, N5 | Messages for each site and second | 0.111 when calm. 1.3 in a storm's first minute, which its burst allows, and then 0.67. Viewers added 0.44 and 0.46 over 40 s, burst included, and 0.400 over 150 s at de9477f5 |
+| N7, N8, N9 | A dry run and the warnings; a silence and the watchdog at a real Alertmanager; labels through an edit; blame | Held |
+| N12, N13 | Wire versions 3, 5 and 6 in one fleet, and a greeting of version 2; coordinators 80 ms apart with the default setting | Held |
+| O4, O5 | The dashboard in Chromium; the same records for a fleet, `rules test` and `backtest` | Held |
+| R3, R5, S2, L4, I5, C5, E4, N4, N6, N10, N11 | As [before](#tried-by-hand) | Held |
+
+The first script for W7 and N5 forgot their bursts, and complained. That for X2 hung once, as it did not expect the admin token to be good for reading as a browser's password. B6 needs 800 sites, and was not tried.
+
+### The documents, against 010f926
+
+No row of guarantees.md is weaker, and the 83 promises of the list are word for word as they were. Other documents allow more than they did. Each of these is the cost of a fix.
+
+- A storm under a long `for` may take 0.33 messages a second, where it had 0.16 (W7).
+- Pages may overtake one that a webhook refuses, or leave beside one that it hangs on, and a repeat need not follow its original directly (P3, P4).
+- A rule with over 1,000 changes waiting may have its pages held for longer (P1). A backlog is also thinned at 64 MiB, and loses whole incidents that are over (P5).
+- The 250 ms within which the store must have confirmed a leader that pages grows while the store is slow (P6).
+- One site can make what is across UNCERTAIN once in a term, by saying that the store has lost an alert (X3).
+- A group with errors and no successes is UNCERTAIN, and no longer SAFE (C3).
+
+api.md still said that a key's cut names batches which its value leaves out, and three documents sent readers to old lists of the open defects. Those are mended.
+
 ## From 08046af on
 
 A fourth person, who wrote none of the product, ran 41 trials at 08046af with fresh seeds, and some again after later fixes. Each had its default length, on six cores of a busy machine. No record was lost, and no status was wrong.
@@ -211,12 +283,12 @@ The first was a record with no wait to hide, and the second probably one whose p
 The second was missed again with seeds 4101 and 4102 (010f926 and 0e0628f), "keep firing for is a lease short" with 4103, and "a page comes again after its resolution" with 4104. The last repeated the final page of an alert that had come
 just before a coordinator's loss, which P4 allows. The others were not traced.
 
-## After the last fixes
+## One more run at c576ea75
 
 At `c576ea75`, `operations.py` ran its 19 usual trials with seed 5300, with the upgrades from `010f926` and the rollback. Eighteen held, and no falsehood was missed.
 `edits-and-restarts` had [needless doubt](bug-rule-is-filling-after-an-edit-and-restarts.md).
 
 ## What has not been run
 
-Each row names its commit. The whole check last ran at its default length at 08046af, and later fixes have been through parts of it. `long-window-edits` last ran at 928f132.
+Each row names its commit. The whole check last ran at its default length at c576ea75, and later fixes have been through parts of it.
 [The checks' README](../checks/README.md#what-is-promised-and-not-checked-here) lists what no trial reaches, such as `tail` and hostile sites.
