@@ -31,14 +31,14 @@ above = 0.05
 """
 
 
-def longest_gap_ms(binary, out):
+def longest_gap_ms(binary, out, rule):
     names = random.Random(1)
     with Cluster(binary, out, CONFIG, SITES, 3) as cluster:
         for site in cluster.sites:
             send(site, ({"host": names.randbytes(125).hex(), "status": 200} for _ in range(KEYS_AT_A_SITE)))
         answered, clients = [now_ms()], itertools.cycle([web.Client(node.url) for node in cluster.coordinators])
         while now_ms() < answered[0] + WATCH_S * 1000:
-            if next(clients).call("/v1/rules/errors")[0] == 200:
+            if next(clients).call(f"/v1/rules/{rule}")[0] == 200:
                 answered.append(now_ms())
             time.sleep(0.02)
         return max(after - before for before, after in itertools.pairwise([*answered, now_ms()]))
@@ -48,8 +48,9 @@ if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("out", type=Path, help="a new folder for the cluster")
     parser.add_argument("--binary", type=Path, default="target/release/safezone")
+    parser.add_argument("--rule", default="errors", help="the rule to ask for; a flooded one is expected to fail on a few cores")
     args = parser.parse_args()
     args.out.mkdir()
-    gap_ms = longest_gap_ms(args.binary.resolve(), args.out.resolve())
+    gap_ms = longest_gap_ms(args.binary.resolve(), args.out.resolve(), args.rule)
     print(f"no status for {gap_ms:.0f} ms: {'BROKEN' if gap_ms > PROMISE_MS else 'kept'}")
     sys.exit(gap_ms > PROMISE_MS)

@@ -12,7 +12,7 @@ Every run had four or six cores of a busy machine. All are listed here, and none
 A fifth person, who wrote none of the product, ran all 42 trials at c576ea75 with fresh seeds: 265 million records and 8.4 million checks. Each had its default length, on six cores that were often full, beside a disk whose syncs took up to 0.2 s.
 No record or page was lost, and no wrong status was served. Three trials missed a deadline. Of 44 later runs, two of `groups.py` broke a promise.
 
-- **One rule's mass change held up every rule** (B1, W5, O1, P1, P2), in `groups.py`. Replicas answered 503 for 9 s, changes were up to 7 s late, and what fired was paged again. It is [open](bug-mass-change-holds-up-other-rules.md).
+- **One rule's mass change held up every rule** (B1, W5, O1, P1, P2), in `groups.py`. Replicas answered 503 for 9 s, changes were up to 7 s late, and what fired was paged again. That is [fixed](bug-mass-change-holds-up-other-rules.md) for the other rules, and [open](bug-mass-change-is-slow-to-store.md) for the flooded one.
   That record also has a resolution that Alertmanager got 2.8 s late, and one 0.4 s late, each near the loss of a coordinator. Those were not traced.
 - **A watched key was UNCERTAIN after a cold start in a flood** (W4), in `groups.py` at de9477f5. It is [open](bug-cold-start-in-a-flood-doubts-watched-keys.md).
 - **Calm keys were UNCERTAIN for 0.1 s** (W4) in both of those runs. The first was [as their rule stopped firing](bug-calm-key-is-doubted-as-its-rule-stops-firing.md), and both came before that fix. The second was in one region while the rule fired on, which that fix should cover too. No run has shown that it does.

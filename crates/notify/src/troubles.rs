@@ -2,7 +2,7 @@
 //!
 //! One missing site makes every rule UNCERTAIN. It is still one trouble, of that site, and none of any rule.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
 
 use safezone_protocol::store::{Member, Stored};
 use safezone_protocol::{Caveat, Group, InputHealth, Reason, RuleView, SiteId, SiteView, TICK_MS};
@@ -102,6 +102,12 @@ impl Inspector {
             of_sites.extend(faulty_site.map(|site| (site, Kind::SiteFaulty, explain(reason, &[]))));
             // A site's trouble hides the rule's own. That one's ticket stays open, or each outage would close and reopen it.
             troubles.push(Trouble { delay_ms: HIDDEN, ..of_rule(now_ms, rule, reason, "") });
+        }
+        // A rule is left out of the view while its many changes are being stored, and has not been seen to be certain.
+        // See `a_rule_that_has_no_status_for_a_while_keeps_its_ticket`.
+        let seen: HashSet<_> = health.view.rules.iter().map(|live| &live.name).collect();
+        for rule in rules.values().filter(|rule| !seen.contains(&rule.name)) {
+            troubles.push(Trouble { delay_ms: HIDDEN, ..of_rule(now_ms, rule, &Reason::MissingSites, "") });
         }
         let window_ticks = stored.rules.set.longest_window_ticks();
         for view in health.sites.iter() {

@@ -1,6 +1,6 @@
 //! How much of a keyed rule a leader holds, and how much a site may send at once.
 
-/// Keys come from outside, so everything that holds them is bounded. Each bound is for one keyed rule.
+/// Keys come from outside, so everything that holds them is bounded. Each bound but the last is for one keyed rule.
 ///
 /// The daemons use the defaults. The simulator makes them tiny, so that small runs reach them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
@@ -14,10 +14,12 @@ pub struct Bounds {
     pub key_numbers: usize,
     /// The bytes that the rule may take in one report. Sites keep to it, and a coordinator closes a link that does not.
     pub report_bytes: usize,
+    /// About the bytes of changes and states in one commit, which all rules share. One record of the store holds that much.
+    pub commit_bytes: usize,
 }
 
 impl Default for Bounds {
     fn default() -> Self {
-        Self { sums: 32_000_000, key_numbers: 16_000_000, report_bytes: 4 << 20 }
+        Self { sums: 32_000_000, key_numbers: 16_000_000, report_bytes: 4 << 20, commit_bytes: 600 << 10 }
     }
 }

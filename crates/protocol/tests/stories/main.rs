@@ -13,6 +13,7 @@ mod hostile;
 mod keyed_waits;
 mod lookups;
 mod lost_store;
+mod mass_changes;
 mod message_sizes;
 mod old_keys;
 mod pages;

@@ -131,6 +131,8 @@ pub struct Stage {
     pub forgery: Option<fn(&mut Report)>,
     /// How long the store takes to answer a claim.
     pub claim_ms: u64,
+    /// How long it takes to answer a commit, for each change in that.
+    pub change_ms: u64,
     /// How often a site has switched to other rules.
     pub installs: usize,
     /// The reminder on each site's disk.
@@ -216,6 +218,7 @@ impl Stage {
             stalled: None,
             forgery: None,
             claim_ms: 0,
+            change_ms: 0,
             installs: 0,
             reminders: Default::default(),
             last_probe: None,
@@ -584,7 +587,11 @@ impl Stage {
                     coordinator::Output::Event(_) => {}
                     coordinator::Output::Store(request) => {
                         let due_ms = now.steady_ms
-                            + if matches!(request, Request::Claim { .. }) { self.claim_ms } else { 0 };
+                            + match &request {
+                                Request::Claim { .. } => self.claim_ms,
+                                Request::Commit(commit) => self.change_ms * commit.changes.len() as u64,
+                                Request::Abandon => 0,
+                            };
                         let reply = self.transact(id, request);
                         self.in_flight.extend(reply.map(|reply| (due_ms, Packet::Store(id, reply))));
                     }

@@ -86,7 +86,12 @@ pub fn add(dice: &mut Dice, plan: &mut Plan, config: &mut Config, has_bounds: bo
 pub fn bounds(dice: &mut Dice, plan: &Plan) -> Bounds {
     let dims = plan.rules.rules().iter().map(|rule| rule.condition.dims()).max().unwrap_or(1);
     let keys = plan.traffic.sites() * dice.pick(&[2, 4, 8, 32, 200]);
-    Bounds { sums: keys * (dims + 1), key_numbers: keys * dice.pick(&[2, 100]), report_bytes: 2048 }
+    Bounds {
+        sums: keys * (dims + 1),
+        key_numbers: keys * dice.pick(&[2, 100]),
+        report_bytes: 2048,
+        ..Bounds::default()
+    }
 }
 
 /// One seed's customers.

@@ -72,6 +72,8 @@ struct Story {
     /// How the leader sees the one site, and why it finds the rules UNCERTAIN.
     oslo: SiteView,
     reason: Option<Reason>,
+    /// Whether the view has the rules.
+    has_statuses: bool,
     too_far_apart: Option<String>,
 }
 
@@ -103,6 +105,7 @@ impl Story {
             inspector: Inspector::new(&args),
             oslo,
             reason: None,
+            has_statuses: true,
             too_far_apart: None,
         }
     }
@@ -170,7 +173,16 @@ impl Story {
             epoch: Epoch(0),
             until_unix_ms: 0,
             missing: Vec::new(),
-            rules: self.news.stored.rules.set.rules().iter().map(live).collect(),
+            rules: self
+                .news
+                .stored
+                .rules
+                .set
+                .rules()
+                .iter()
+                .filter(|_| self.has_statuses)
+                .map(live)
+                .collect(),
         };
         let health = Health {
             view: Arc::new(view),
@@ -381,6 +393,19 @@ fn a_missing_site_does_not_close_the_ticket_of_a_rule_with_too_few_records() {
     story.expect(3, "", &[]);
     story.reason = None;
     story.expect(4, "", &["-SafezoneUncertain"]);
+}
+
+#[test]
+fn a_rule_that_has_no_status_for_a_while_keeps_its_ticket() {
+    let mut story = Story::new("");
+    story.has_statuses = false;
+    story.expect(0, "", &[]);
+    (story.has_statuses, story.reason) = (true, Some(Reason::Undefined(Undefined::TooFewRecords)));
+    story.expect(1, "", &["+SafezoneUncertain"]);
+    story.has_statuses = false;
+    story.expect(2, "", &[]);
+    (story.has_statuses, story.reason) = (true, None);
+    story.expect(3, "", &["-SafezoneUncertain"]);
 }
 
 #[test]

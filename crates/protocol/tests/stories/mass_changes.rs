@@ -1,0 +1,73 @@
+//! One rule has more changes than a commit holds. Here that is about 70 of them, and the store takes 2 ms for each.
+
+use safezone_protocol::{Bounds, Status};
+
+use crate::floods::ERRORS;
+use crate::stage::{CALM, KEYED_CONFIG, SKEWED, Stage};
+
+const OTHER: &str = "[[rule]]\nname = 'other'\nvalue = 'entropy(origin)'\nbelow = 0.8\n";
+
+fn settled(customers: usize) -> Stage {
+    let origin = "fields = { origin = { type = 'category', values = ['east', 'west'] },";
+    let config = KEYED_CONFIG.replace("fields = {", origin);
+    let mut stage = Stage::with_config(1, &format!("{config}{ERRORS}{OTHER}"));
+    stage.set_bounds(Bounds { commit_bytes: 10_000, ..Bounds::default() });
+    set_errors(&mut stage, customers, 0);
+    stage.run(5_000);
+    stage.change_ms = 2;
+    stage
+}
+
+fn set_errors(stage: &mut Stage, customers: usize, errors: i128) {
+    for (site, nth) in (0..3).flat_map(|site| (0..customers).map(move |nth| (site, nth))) {
+        stage.set(site, &format!("c{nth}"), [200, errors]);
+    }
+}
+
+/// The last epoch of the read lease, if that covers the rule.
+fn served_through(stage: &mut Stage, rule: &str) -> Option<u64> {
+    let (leader, now) = stage.first();
+    leader.view(now).filter(|view| view.rules.iter().any(|it| it.name == rule)).map(|view| view.epoch.0)
+}
+
+#[test]
+fn a_mass_change_of_one_rule_holds_up_neither_the_status_nor_the_alert_of_another() {
+    const CUSTOMERS: usize = 2_500;
+    let mut stage = settled(CUSTOMERS);
+    for (errors, window, fires) in [(100, SKEWED, true), (0, CALM, false)] {
+        let before = stage.changes.len();
+        set_errors(&mut stage, CUSTOMERS, errors);
+        while stage.changes.len() == before {
+            stage.run(10);
+        }
+        stage.second_windows[0] = window;
+        let (mut other_ms, mut mass_ms) = (None, None);
+        for ms in (10..8_000).step_by(10) {
+            stage.run(10);
+            let through = served_through(&mut stage, "other");
+            let through = through.unwrap_or_else(|| panic!("the other rule has no status after {ms} ms"));
+            let stored = || stage.changes[before..].iter().filter(|change| change.epoch.0 <= through);
+            let is_due = |status: &Status| matches!(status, Status::Firing(_)) == fires;
+            other_ms = other_ms.or(stored().any(|it| it.rule == "other" && is_due(&it.status)).then_some(ms));
+            let is_whole =
+                stored().filter(|it| !it.group.is_empty() && is_due(&it.status)).count() == CUSTOMERS;
+            mass_ms = mass_ms.or(is_whole.then_some(ms));
+            // The lease from before the change may run out first.
+            let is_served = served_through(&mut stage, "by-customer").is_some();
+            assert!(ms < 600 || is_served == is_whole, "served: {is_served}, after {ms} ms");
+        }
+        assert!(other_ms.unwrap() < 3_000 && mass_ms.unwrap() > 4_000, "{other_ms:?}, {mass_ms:?}");
+    }
+    assert!(stage.changes.windows(2).all(|two| two[1].epoch.0 == two[0].epoch.0 + 1));
+}
+
+#[test]
+fn a_rule_whose_changes_take_two_commits_has_a_status_throughout() {
+    let mut stage = settled(100);
+    set_errors(&mut stage, 100, 100);
+    for _ in 0..300 {
+        stage.run(10);
+        assert!(served_through(&mut stage, "by-customer").is_some());
+    }
+    assert_eq!(stage.stored_alerts(), 100);
+}

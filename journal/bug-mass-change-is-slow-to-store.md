@@ -1,0 +1,14 @@
+# A rule whose keys change by tens of thousands at once is late, and has no status meanwhile
+
+**Open.** No wrong status is served, and nothing is lost.
+
+**How it shows.** 26,000 keys of 250 bytes fall silent under each of two rules. With the whole cluster on three cores, those two rules answered 503 for 3.3 to 5.1 s, and their last changes came as late.
+It is the same when the keys recover or are forgotten. A real key of such a rule waits behind the made-up ones. [Other rules no longer do](bug-mass-change-holds-up-other-rules.md).
+
+**The cause.** Every change is stored, with its name and its alert's state, before its rule may be served again. That went at 7,000 to 30,000 changes a second.
+From reading, each record also makes every replica copy the states of all alerts, so records take longer the more keys fire.
+
+**What is left to try.** Sharing the states between copies would make records quicker. Giving a rule's older keys their turn first would put real keys before made-up ones, but the rule's own change must still follow those of its keys.
+A lower `max_groups` on such a rule bounds how many keys can change at once.
+
+**The test.** `python3 checks/silent_flood.py NEW_FOLDER --rule silent`, which is expected to fail on a few cores, and runs only on request.
