@@ -11,3 +11,5 @@
 **What it cost.** Nothing.
 
 **The test.** The plan `long-key-doubts-another-after-a-cold-start`.
+
+**Review.** The narrower mark gave a wrong SAFE if `max_key_bytes` was raised and every coordinator was lost before the next round, since the mark came only then. [That is mended](bug-raised-bound-is-safe-until-the-next-heartbeat.md).

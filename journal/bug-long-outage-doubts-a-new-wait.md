@@ -14,3 +14,6 @@ Only the sites could show that no leader ran during the gap, by saying since whe
 That would trade a doubt that delays nothing for a new way to say SAFE wrongly, so it was not built.
 
 **The test.** `a_value_that_crossed_during_a_long_outage_is_pending_if_the_store_is_intact` is expected to fail.
+
+**A sibling.** The same doubt follows [a run of leaders that judged nothing](bug-takeovers-on-a-full-line-restart-waits.md), for a value that crossed before the last ticks that the sites keep. No node knows for how long it has been across.
+`a_key_that_crossed_within_a_run_of_leaders_is_pending` is expected to fail.

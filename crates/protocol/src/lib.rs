@@ -32,6 +32,7 @@ pub mod store;
 pub mod timing;
 mod tuning;
 mod unknown_past;
+mod unserved;
 mod view;
 pub mod wire;
 

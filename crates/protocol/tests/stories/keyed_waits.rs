@@ -129,3 +129,53 @@ fn a_key_whose_wait_lapses_while_the_leader_is_fetching_is_not_safe() {
     stage.run_to(21.5);
     assert_fires_before_it_is_safe(&mut stage, "acme");
 }
+
+/// Replaces so many leaders while each waits for a site's first report, in about 0.8 s each.
+fn replace_leaders(stage: &mut Stage, count: usize) {
+    let (changes, leader) = (stage.changes.len(), |stage: &Stage| stage.back_up().leader.map(|it| it.0));
+    stage.held_up = Some(2);
+    for _ in 0..count {
+        stage.dead = leader(stage);
+        while leader(stage) == stage.dead {
+            stage.run(10);
+        }
+        stage.dead = None;
+        stage.run(300);
+    }
+    assert_eq!(stage.changes.len(), changes, "some leader has judged the rule");
+    stage.held_up = None;
+}
+
+#[test]
+fn a_key_is_not_safe_after_a_run_of_leaders_that_judged_nothing() {
+    for wait in ["6s", "12s"] {
+        let mut stage = settled(3, &format!("{ERRORS}for = '{wait}'"));
+        stage.set(1, "acme", FAILING);
+        replace_leaders(&mut stage, 50);
+        // No site has the ticks that would tell the last leader.
+        (0..3).for_each(|site| stage.restart(site));
+        assert_fires_before_it_is_safe(&mut stage, "acme");
+    }
+}
+
+/// What acme is said to be after a run of leaders, if it crossed before the last few of them.
+fn answer_after_a_run_of_leaders(few: usize) -> Option<&'static str> {
+    let mut stage = settled(3, &format!("{ERRORS}for = '9900ms'"));
+    replace_leaders(&mut stage, 30);
+    stage.set(1, "acme", FAILING);
+    replace_leaders(&mut stage, few);
+    stage.run(2_000);
+    stage.answer_for("acme")
+}
+
+#[test]
+fn a_key_that_crossed_at_the_end_of_a_run_of_leaders_is_pending() {
+    assert_eq!(answer_after_a_run_of_leaders(1), Some("SAFE"));
+}
+
+/// See journal/bug-long-outage-doubts-a-new-wait.md.
+#[test]
+#[should_panic(expected = "it is not pending")]
+fn a_key_that_crossed_within_a_run_of_leaders_is_pending() {
+    assert_ne!(answer_after_a_run_of_leaders(8), Some("UNCERTAIN"), "it is not pending");
+}

@@ -3,6 +3,7 @@
 use safezone_protocol::{KeySet, Status};
 
 use crate::groups::{ERRORS, FAILING, settled};
+use crate::hand_overs::assert_fires_before_it_is_safe;
 use crate::stage::{KEYED_CONFIG, Stage};
 
 /// Lets time pass, and asserts that a customer who is failing is not served as SAFE at any moment.
@@ -171,5 +172,29 @@ fn a_key_that_was_too_long_is_not_safe_when_the_bound_is_raised() {
         stage.set(2, "a-long-name", FAILING);
         assert_never_safe(&mut stage, "a-long-name", 30_000);
         assert_eq!(stage.answer_for("a-long-name"), Some("FIRING"));
+    }
+}
+
+/// The leader that stored the edit is lost before it can say that the long key was not watched, alone or with all the others.
+#[test]
+fn a_key_that_was_too_long_is_not_safe_when_the_leader_that_raised_the_bound_is_lost() {
+    for (is_cold, after_ms) in [(true, 10), (true, 50), (false, 10)] {
+        let rule = |bytes| format!("{ERRORS}for = '5s'\nmax_key_bytes = {bytes}");
+        let mut stage = settled(3, &rule(8));
+        (stage.crowded, stage.turned_away, stage.keeps_marks) = (Some(2), KeySet::empty(), true);
+        stage.run_to(58.0);
+        stage.apply_rules(&format!("{KEYED_CONFIG}{}", rule(100)));
+        stage.run(after_ms);
+        assert_eq!(stage.back_up().rules.version, 2);
+        stage.crowded = None;
+        stage.set(2, "a-long-name", FAILING);
+        if is_cold {
+            stage.restore(stage.back_up());
+        } else {
+            stage.dead = Some(0);
+            stage.run(1_000);
+            stage.dead = None;
+        }
+        assert_fires_before_it_is_safe(&mut stage, "a-long-name");
     }
 }
