@@ -12,3 +12,6 @@ In that case its calm keys can still be UNCERTAIN until the next query is answer
 **What it cost.** The end of a flooded rule's own FIRING comes one round trip later. Its keys' changes and pages do not wait.
 
 **The tests.** The plans `calm-key-is-doubted-as-its-rule-stops-firing` and `watched-key-is-doubted-for-an-instant`, which were known failures.
+
+**Review.** By reading, a flood in which some key is always open cannot keep FIRING up. Open keys get a query before the next round, its answer settles them, and a key that does not fit ends the hold at once.
+Seeds 950076377 and 950096722 were this bug. Shrunk, they failed before the fix, and pass under 20 timings each.

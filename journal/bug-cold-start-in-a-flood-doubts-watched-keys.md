@@ -11,3 +11,6 @@ No page was late or lost for it.
 **What is left to try.** No fix was tried. A site says how long it has had each key, so a key that every site has had since before the last stored tick, and that is on no site's list of unwatched keys, need not be doubted.
 
 **The test.** The story `a_watched_key_that_crosses_during_a_cold_start_in_a_flood_is_pending`, which is expected to fail. Its outage lasts 12 s, and one of 2 s does not show it. It first plays the same flood with no cold start, and that passes.
+
+Seed 950102525 is the same, and is saved as the known failure `cold-start-in-a-flood-doubts-a-watched-key`. A leader that takes over with no read lease of the last 1.5 s is in the same position,
+which seems to be what is left in the plan `takeovers-on-a-full-line-restart-waits`.

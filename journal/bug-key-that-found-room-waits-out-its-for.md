@@ -16,3 +16,5 @@ So for the next 15 minutes only UNCERTAIN is right, while the guarantees end the
 
 **What was weighed, and not built.** If the window and the `for` together are shorter than the log, the past could be read from there. Every site of the rule would have to replay it, and not only the flooded one, since
 sites keep at most seven past ticks. And after an edit that restarts all waits, the key could be served as SAFE and pending. But an alert that fires goes on through such an edit, so that would hide a customer who has been failing all along.
+
+**Review.** By reading, the query between two heartbeats cannot fire a key early: it is for a tick at or after the wait's end, and a cut that is not whole stops it from being repeated.

@@ -19,3 +19,7 @@ An unwatched key's own answer now also has no `partial` while its region has ano
 While a site is missing, the start and the end of a flood are each one more change of the rule.
 
 **The tests.** `a_grouped_rule_is_across_on_each_cut_on_which_a_key_that_was_given_up_is` was an expected failure. `a_rule_is_not_said_to_be_back_while_a_site_turns_a_failing_key_away` shows the site's case.
+
+**Review.** Each reader of a cut or a finding was read. The pager skips a grouped rule's own changes. `status`, `watch`, the metrics and the dashboard go by `partial`, which may always be absent. `audit` takes null for no claim,
+and the outside checks fetch no cut for an UNCERTAIN status that has no `partial`. The store's two new fields are protobuf fields, which 010f926 skips.
+The changes to `excuses.rs` and `stories.rs` only follow the new type. `assert_rule_is_across_with_its_keys` now passes over a cut whose `across` is null, which claims nothing, and still fails for one that says false. They are as strict as they were.
