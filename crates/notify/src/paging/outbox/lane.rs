@@ -259,9 +259,14 @@ impl Lane {
             last > Some(&pages[0].number) || is_judged(&pages[0].alert)
         };
         let released: Vec<_> = self.withheld.extract_if(.., is_due).collect();
+        let mut dropped = Vec::new();
         for pages in &released {
             let fires = fires(&pages[0].alert);
-            for page in pages.iter().filter(|page| !fires || page.alert.is_firing()) {
+            for page in pages {
+                if fires && !page.alert.is_firing() {
+                    dropped.push(page.number);
+                    continue;
+                }
                 self.set_aside += usize::from(page.number <= self.passed);
                 self.push(Page { is_withheld: false, ..page.clone() });
             }
@@ -272,6 +277,14 @@ impl Lane {
                     .iter()
                     .for_each(|it| _ = self.pages.entry(*it).and_modify(|page| page.was_closed = false));
             }
+        }
+        // A new leader that took one for delivered would think that the receiver has closed its alert.
+        // See `a_resolution_that_was_dropped_does_not_pass_for_delivered_under_the_next_leader`.
+        if !dropped.is_empty() {
+            let LaneProgress { passed, mut set_aside } = self.progress();
+            set_aside.extend(dropped.into_iter().filter(|number| *number <= passed));
+            set_aside.sort_unstable();
+            self.before_shedding = Some(LaneProgress { passed, set_aside });
         }
         !released.is_empty()
     }

@@ -90,6 +90,10 @@ pub(super) struct Outbox {
     /// How many requests are open, and their epoch. They share one, since the receiver may take them in any order.
     open: usize,
     open_epoch: Epoch,
+    /// The pages whose requests were given up with that epoch, and whether one has been taken since. The request may still
+    /// arrive, and only a later epoch shows that it is older than its alert's next page. So the open ones must end first.
+    given_up: BTreeSet<u64>,
+    needs_later_epoch: bool,
     deliveries: u64,
     last_delivered: u64,
     /// The last of the deliveries, which a new leader would repeat.
@@ -163,7 +167,7 @@ impl Outbox {
 
     /// The page to try now. `saved_through` gives the number up to which a rule's pages are in the store.
     pub fn next(&mut self, now_ms: u64, saved_through: impl Fn(&str) -> u64) -> Option<Page> {
-        if self.unrecorded.len() + self.open >= UNRECORDED_MAX {
+        if self.unrecorded.len() + self.open >= UNRECORDED_MAX || self.needs_later_epoch {
             return None;
         }
         let (turn, unrecorded) = (self.turn.as_str(), &self.unrecorded);
@@ -195,6 +199,11 @@ impl Outbox {
     /// Takes in what became of a page that [`Self::next`] gave.
     pub fn settle(&mut self, now_ms: u64, page: &Page, outcome: Outcome) {
         self.open = self.open.saturating_sub(1);
+        self.given_up.extend((outcome == Outcome::TimedOut).then_some(page.number));
+        self.needs_later_epoch |= outcome == Outcome::Taken && self.given_up.contains(&page.number);
+        if self.open == 0 {
+            (self.given_up, self.needs_later_epoch) = Default::default();
+        }
         if outcome == Outcome::Taken {
             (self.deliveries, self.last_delivered) =
                 (self.deliveries + 1, self.last_delivered.max(page.number));

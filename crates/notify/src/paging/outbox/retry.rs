@@ -123,10 +123,25 @@ impl Retry {
         } else if self.failures + 1 < set_aside.min(round) {
             self.failures += 1;
         } else {
-            self.pause_ms = LONGEST_PAUSE_MS.min(2 * self.pause_ms);
+            self.pause_ms = (2 * self.pause_ms).clamp(FIRST_PAUSE_MS, LONGEST_PAUSE_MS);
             (self.due_ms, self.failures) = (Some(now_ms + self.pause_ms), 0);
             self.is_down &= !is_refusal;
             self.may_probe = self.is_down;
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// An older page can be put back, or become the oldest, while a later one's request is open.
+    #[test]
+    fn a_page_that_was_overtaken_before_it_had_failed_is_not_tried_without_a_pause() {
+        let mut retry = Retry::default();
+        retry.overtaken(0);
+        assert_eq!(retry.next(0), Some(Try::Oldest));
+        retry.failed(0, Attempt { is_again: true, is_check: false }, Outcome::Refused(400), 1, 1);
+        assert_eq!(retry.next(1), Some(Try::Fresh));
     }
 }

@@ -167,3 +167,54 @@ fn one_site_that_makes_up_a_bookmark_costs_no_resolution_at_a_restart() {
     world.settle();
     assert_eq!(world.heard_of("plain"), [false, true]);
 }
+
+#[test]
+fn a_resolution_that_was_dropped_does_not_pass_for_delivered_under_the_next_leader() {
+    let mut world = World::new(Bounds { pages: 4, ..Bounds::default() });
+    world.turn("keyed", 0..1);
+    world.settle();
+    world.turn("keyed", 0..1);
+    world.land(world.checkpoint());
+    world.stop_for_long();
+    world.commit("keyed", 1);
+    world.doubt("keyed");
+    world.settle();
+
+    // The key fires again, which drops its withheld resolution. The leader is lost before a checkpoint says so.
+    world.turn("keyed", 0..1);
+    world.land(world.progress());
+    world.fail_over();
+    world.turn("keyed", 0..1);
+    (0..2).for_each(|_| world.turn("keyed", 10..40));
+    world.settle();
+    world.assert_right();
+}
+
+/// An alert resolves and fires again. The store is then put back, and whatever else `also` does.
+fn restore_in_a_later_incident(also: impl FnOnce(&mut World, Option<Bookmark>)) {
+    let mut world = with_a_resolution_waiting("plain");
+    let (backup, bookmark) = (world.store.clone(), world.bookmark);
+    world.settle();
+    world.turn("plain", 0..1);
+    world.settle();
+    world.heard.clear();
+    also(&mut world, bookmark);
+    world.start_cold(backup, false);
+    world.doubt("plain");
+    world.settle();
+    assert_eq!(world.heard_of("plain"), [false; 0], "it resolved during its incident");
+}
+
+#[test]
+#[should_panic(expected = "resolved during its incident")]
+fn a_backup_of_seconds_ago_resolves_no_later_incident_although_no_site_answers() {
+    restore_in_a_later_incident(|_, _| {});
+}
+
+#[test]
+#[should_panic(expected = "resolved during its incident")]
+fn an_old_backup_resolves_no_later_incident_although_the_sites_disks_are_put_back_too() {
+    restore_in_a_later_incident(|world, bookmark| {
+        (world.now_ms, world.has_sites, world.bookmark) = (world.now_ms + 60_000, true, bookmark);
+    });
+}

@@ -145,3 +145,21 @@ fn the_note_of_an_earlier_release_is_carried_on_from() {
         ["+keyed b"]
     );
 }
+
+#[test]
+fn a_request_that_was_given_up_has_a_lower_epoch_than_its_alerts_next_page_although_others_stay_open() {
+    let mut world = World::new(Bounds::default());
+    for rule in ["plain", "other"] {
+        world.turn(rule, 0..1);
+        world.land(world.checkpoint());
+        world.begin_to_deliver();
+    }
+    world.answer_open(0, |_| Answer::TakesSlowly);
+    world.turn("plain", 0..1);
+    world.run(1000, |_| Answer::Takes);
+    world.answer_open(0, |_| Answer::Takes);
+    world.settle();
+    let epochs = world.heard.iter().filter(|page| page.alert.rule() == "plain").map(|page| page.epoch);
+    let [given_up, _, resolution] = Vec::from_iter(epochs)[..] else { panic!("{:?}", world.heard) };
+    assert!(given_up < resolution, "were the first request to arrive last, it would open the alert again");
+}

@@ -45,7 +45,7 @@ pub struct World {
     /// The rules that the leader has yet to take over.
     crowded: Option<Crowded>,
     /// The sites' latest, and whether they can be asked for it.
-    bookmark: Option<Bookmark>,
+    pub bookmark: Option<Bookmark>,
     pub has_sites: bool,
     /// What one of them says instead.
     pub lie: Option<Bookmark>,
