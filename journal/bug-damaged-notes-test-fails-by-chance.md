@@ -11,3 +11,5 @@ for a torn write, and started on the commit before, which was whole. Stopping th
 
 **Review.** That was as strict as before, which was not strict enough. After a stop that had not closed the file, the next start checks all of it and refuses it, with or without the fix that the test is for. So does any start in a debug build.
 The test now kills the coordinator after one edit, and closes the file itself. Only the fix can then make it pass.
+
+A second reader found that form as strict: it does the same damage and asks for the same refusal. Without its debug assertions, redb behaves in the tests as it does in a release.

@@ -15,3 +15,6 @@ gives now, or a link to this fleet. The wait keeps the leader from touching anot
 **The test.** `a_page_that_the_store_has_forgotten_is_kept_from_lapsing_until_it_is_safe`.
 
 **What it cost.** Nothing. A forgotten page with labels that its rule no longer gives still ends by lapsing, up to 15 minutes after it is SAFE.
+
+**Review.** It was read for a page that stays open for ever. One is repeated only while its rule exists and its subject is not SAFE, as any page stays open. With labels that the rule no longer gives, it needs 15 minutes of SAFE
+at most to lapse, so it outlasts a rule that fires every few minutes. That was not run.

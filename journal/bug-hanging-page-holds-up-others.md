@@ -14,7 +14,7 @@ A receiver that works on one request at a time loses nothing by the queue, since
 
 **The test.** `a_page_on_which_the_receiver_hangs_holds_up_no_other`.
 
-**What it cost.** A receiver that takes over 1 s can have up to eight requests open. No design avoids that: if a request may take 5 s and no other may be open meanwhile, the next page misses its 3 s.
+**What it cost.** A receiver that takes over 1 s can have [up to eight requests open](bug-slow-webhook-gets-several-requests.md), which is a known issue. No design avoids that: if a request may take 5 s and no other may be open meanwhile, the next page misses its 3 s.
 The `epoch` of a page that leaves beside another can be lower than that of its evidence.
 
 **What is left.** The later pages of the hanging page's own rule wait for its first two tries, since each rule's pages come in order.

@@ -25,3 +25,7 @@ So does one with which the sites' disks were put back too. Nothing can tell that
 
 **Review.** Both cases were run with three coordinators, etcd and Alertmanager. A backup that was 4 s old resolved the later incident before the fix, and not after it.
 After a stop of 12 s, with two of four sites restarted and a third away, the resolution was lost before the fix, and came first after it.
+
+It was attacked again with real processes. Fleets of one, two and five sites told a long stop from a backup of seconds ago, and no bookmark was rewritten in 20 s of calm. Sites whose disks had no room for a bookmark dropped their old one,
+and an old backup was still doubted. Sites of the last release kept their links, and count as away. They, one site that lies, and a backup from before a rollback all fall under [the case that is left](bug-long-stop-without-sites-looks-like-a-backup.md).
+The two unit tests above were given sites as they lost their marks. Their forms without sites are kept as expected failures.

@@ -24,3 +24,8 @@ During a flood Alertmanager gets about one more request a second. Tickets are lo
 `python3 checks/flood_failovers.py NEW_FOLDER` is the whole case.
 
 **Review.** The same waves were sent with a real Alertmanager, and the leader paused in every other one. Each other rule's page came once, within 1.4 s at both receivers, and no epoch went back in 18,000 pages.
+
+**Review.** With etcd and a real Alertmanager, 6,000 keys fired and recovered in waves while four other rules flapped. Leaders were killed 24 to 28 times a run, up to three in a row within 0.4 s of their claims.
+Of 45,000 pages a run, none was lost or out of order, every repeat had its `id`, and no epoch went back. Both receivers ended up holding just what fired.
+With 16,000 keys and a slow webhook, the rule went past its 50,000 waiting pages and outdated ones were dropped, as the reference says. The rest held.
+`flood_failovers.py` has the same load and limit as before, and now fails on a late page. The test of a flood's ranking now skips requests that have no alert but the watchdog, and asks the same of the others.

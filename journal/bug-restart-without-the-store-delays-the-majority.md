@@ -8,5 +8,6 @@ A clone of a site starts just then and holds up the first cut for 0.7 s, so a pa
 **The cause.** A coordinator that cannot read the store votes only after 2 s, since it may have helped to begin a term that it has forgotten. That leaves 1 s for the election and the first cut.
 
 **What could fix it.** The wait is as long as a leader may go on without its majority, and half a second more. Shortening it needs that to be shorter too, and a sweep to show that epochs still rise.
+Taking away only the half second should make this plan pass, and would fix nothing: 1.5 s, the election's 0.4 s and the 1.4 s for which a cut may wait are still over 3 s.
 
 **The test.** The plan `restart-without-the-store-delays-the-majority` is a known failure.

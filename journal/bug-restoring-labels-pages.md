@@ -16,3 +16,6 @@ The commands also left in place any member or label that the backup had and the 
 
 **What is left.** A backup that has a rule and lacks some of its sites pages as a partial finding until it is mended, as it would if those sites were missing.
 If a site stopped between two edits that were made in the same 100 ms, the earlier may be taken for the later. The statuses then come back only with `safezone store confirm`, as the runbook says.
+
+**Review.** It restored a list that the last release had saved, and one of 800 sites with 16 long labels each. A repeat changed nothing, and neither did an empty file, a cut one, a list of no site or a bad label, each of which got a clear error.
+A site that the store has as retired, with a label that the list lacks, takes a second edit.

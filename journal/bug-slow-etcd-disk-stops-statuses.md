@@ -20,7 +20,7 @@ One quick write ends it, and it is at most 700 ms. While it lasts, reads of the 
 **The test.** `a_store_is_slow_from_its_second_slow_answer_until_a_quick_write_or_a_lull`, `a_commit_is_not_stalled_while_it_takes_no_longer_than_a_slow_store_explains`, `a_write_to_a_slow_store_is_not_repeated_while_it_is_on_its_way`,
 `a_replica_waits_for_a_store_that_is_slow_time_after_time` and `pages_leave_while_every_read_of_the_store_is_slow`. `python3 checks/slow_store.py NEW_FOLDER`, as root, is the whole case.
 
-**What it cost.** While the store is slow, a leader that loses it altogether is replaced up to 1.4 s later, and a replica that has lost it takes as much longer to answer 503.
+**What it cost.** While the store is slow, a leader that loses it altogether is replaced [up to 1.4 s later](bug-leader-loses-a-slow-store.md), and a replica that has lost it takes as much longer to answer 503.
 
 **Review.** etcd's leader was paused twice within 3 s, and the leading coordinator was then cut off from etcd, or paused together with etcd's leader, as a value crossed. In ten tries the page came within 1.2 s.
 From reading, a leader that loses a slow store just after it has stored an alert waits up to 2.1 s more before it even tests the store, so the cost above can be 3.5 s. The longer fence [had a hole](bug-paused-leader-with-slow-reads-pages.md), which is closed.
