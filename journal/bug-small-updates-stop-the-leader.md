@@ -21,3 +21,7 @@ An update beyond that is treated as lost: the leader knows that it lacks it and 
 
 **Cost.** None for an honest site, which sends one or two updates for a rule at each judged tick. One that is flooded with 250,000 keys and leaves as many unwatched uses about a thirtieth of the allowance for each such rule.
 A hostile one can still keep the protocol's thread about an eighth busy in this way.
+
+**Review.** That cost was understated. A file may have 100 keyed rules, and a beat may be 0.5 s. An honest site that leaves 260,000 keys unwatched then ran out of its allowance under 24 rules, and sooner if it pushed its keys.
+It went missing, so a visitor who made up keys could put every rule in doubt. Now one update for each rule in 0.4 s pays only for what it adds, unless it starts a stream.
+A hostile site gains by that about as much of the leader's time as a flooded honest one takes. The story `a_site_that_is_flooded_under_many_rules_is_not_missing` shows it.

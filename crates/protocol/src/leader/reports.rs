@@ -70,7 +70,7 @@ impl Leader {
             }
             // A site that says it has no such part announces nothing. The number may be an earlier process's.
             section.pieces.retain(|piece| piece.length > 0);
-            let afford = &mut |items| self.effort.afford(now, site, items);
+            let afford = &mut |items| self.effort.afford(now, (site, index), items);
             keyed.monitor.take_section(site, report, section, afford);
         }
     }

@@ -1,6 +1,7 @@
 //! A site that says what no honest one would, in messages that are within every bound on their size.
 
 use std::cell::RefCell;
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use safezone_protocol::message::keyed::{KeyedReport, Update};
@@ -8,7 +9,7 @@ use safezone_protocol::message::{FromSite, Report};
 use safezone_protocol::{KeySet, SiteId, Status};
 use safezone_rules::GroupKey;
 
-use crate::stage::Stage;
+use crate::stage::{KEYED_CONFIG, Stage};
 
 /// The last site sends 160 of these updates at once, after a first. Gives how many the leader has taken.
 fn burst(stage: &mut Stage, first: Update, later: Update) -> u32 {
@@ -51,6 +52,39 @@ fn small_updates_to_a_large_stream_are_taken_no_faster_than_the_leader_can_affor
         let transcript = stage.run(3_000);
         assert!(stage.has_paged(), "{transcript}");
     }
+}
+
+/// This one is honest. Its table is full, and at each beat of 0.5 s it turns one more key away, or one such key leaves its window.
+#[test]
+fn a_site_that_is_flooded_under_many_rules_is_not_missing() {
+    let errors = "value = 'mean(status >= 500)'\nabove = 0.1\n";
+    let more = (1..32).map(|nth| format!("[[rule]]\nname = 'r{nth}'\nby = ['customer']\n{errors}"));
+    let config = format!("lease = '1s'\n{KEYED_CONFIG}{errors}{}", String::from_iter(more));
+    let mut stage = Stage::with_config(1, &config);
+    stage.set(2, "acme", [1_000, 1_000]);
+    stage.run(3_000);
+    thread_local!(static FLOODED: RefCell<BTreeSet<usize>> = const { RefCell::new(BTreeSet::new()) });
+    stage.forgery = Some(|report| {
+        for (rule, section) in &mut report.keyed {
+            for update in section.updates.iter_mut().map(Arc::make_mut) {
+                // They begin one after another, since no report has room for all of the lists.
+                let has_begun = FLOODED.with_borrow(|it| it.contains(rule));
+                let begins = !has_begun && *rule as u64 / 8 == update.number % 4;
+                FLOODED.with_borrow_mut(|it| it.extend(begins.then_some(*rule)));
+                if begins || has_begun {
+                    let keys = if begins { KeySet::of(0..260_000) } else { KeySet::of([7]) };
+                    (update.window.crowded, update.window.unwatched) = (true, keys);
+                    update.amends_unwatched = has_begun;
+                }
+            }
+        }
+    });
+    stage.changes.clear();
+    stage.run(14_000);
+    assert_eq!(FLOODED.take().len(), 32);
+    let is_missing =
+        |status: &Status| matches!(status, Status::Uncertain { missing, .. } if !missing.is_empty());
+    assert!(!stage.changes.iter().any(|change| is_missing(&change.status)), "it is missing");
 }
 
 #[test]
