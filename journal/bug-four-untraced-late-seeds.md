@@ -13,7 +13,7 @@ The first three may have come with a fix, or the fixes may only have moved the s
 
 923000637 was [a rule that stops firing in a flood](bug-calm-key-is-doubted-as-its-rule-stops-firing.md), and 923003073 [a key that is too long at a start with no view](bug-long-key-doubts-another-after-a-cold-start.md). Both are fixed.
 
-923000096 is [a wait for a site that does not follow](bug-partial-finding-is-late-after-a-return.md), and 923000772 [a takeover on a full line](bug-state-outgrows-the-line.md). Both are open.
+923000096 is [a wait for a site that does not follow](bug-partial-finding-is-late-after-a-return.md), which is open. 923000772 was [a line full of reminders](bug-reminders-fill-the-line.md), which is fixed.
 
 A later seed is shrunk and not traced. In the plan `key-is-doubted-for-missing-sites-that-are-back`, a key is UNCERTAIN with `missing_sites` for 0.1 s, 20 s after the last site has returned.
 

@@ -44,6 +44,8 @@ pub(super) struct Reminders {
     recalled: BTreeMap<SiteId, BTreeSet<AlertId>>,
     /// Those epochs, until every rule has been judged.
     skipped_epochs: Vec<Range<Epoch>>,
+    /// The last epoch before any that the store may have lost.
+    intact_through: Epoch,
 }
 
 impl Reminders {
@@ -51,7 +53,13 @@ impl Reminders {
         let firing = stored.alerts.iter().filter(|(_, state)| state.whole.firing).map(|(id, _)| id.clone());
         let (firing, epoch) = (firing.collect(), stored.epoch);
         let (recalled, skipped_epochs) = (stored.lineage.unjudged.recalled.clone(), Vec::new());
-        Self { firing, epoch, given: None, is_outdated: true, due_ms: 0, recalled, skipped_epochs }
+        let intact_through = last_before(&stored.lineage.unjudged.epochs, epoch);
+        let (given, is_outdated) = (None, true);
+        Self { firing, epoch, given, is_outdated, due_ms: 0, recalled, skipped_epochs, intact_through }
+    }
+
+    pub fn intact_through(&self) -> Epoch {
+        self.intact_through
     }
 
     pub fn note_stored(&mut self, commit: &Commit) {
@@ -65,6 +73,11 @@ impl Reminders {
             };
         }
     }
+}
+
+/// The last epoch, up to `latest`, that is before all of these gaps.
+fn last_before(gaps: &[Range<Epoch>], latest: Epoch) -> Epoch {
+    gaps.iter().map(|gap| Epoch(gap.start.0.saturating_sub(1))).fold(latest, Epoch::min)
 }
 
 /// A long `for` needs none. A backup from before its wait began is so old that the store shows the gap, and a later one
@@ -173,6 +186,7 @@ impl Leader {
     /// The claim is durable, and these are the epochs that the store may have lost.
     pub(crate) fn set_skipped_epochs(&mut self, now: Now, epochs: &[Range<Epoch>]) {
         self.reminders.skipped_epochs = epochs.to_vec();
+        self.reminders.intact_through = last_before(epochs, self.reminders.intact_through);
         self.resume_recalled(now);
     }
 

@@ -91,6 +91,8 @@ pub struct Site {
     term: Term,
     edition: Option<Edition>,
     reminder: Option<Reminder>,
+    /// For each leader or candidate, its latest term, and the epoch through which it then said that its store is intact.
+    intact_through: BTreeMap<CoordinatorId, (Term, Epoch)>,
     /// The rules that ticks are sealed with. They differ from the plan's only while the leader's store lacks `edition`. The
     /// site then keeps all its sums, and answers for those of the leader's rules that it runs too.
     running: Arc<RuleSet>,
@@ -144,6 +146,7 @@ impl Site {
             term: boot.term,
             edition: boot.edition,
             reminder: None,
+            intact_through: BTreeMap::new(),
             running: boot.rules.clone(),
             plan: SitePlan::none(boot.rules.clone(), Distance::set_by(&boot.rules)),
             history: History::default(),
@@ -226,6 +229,9 @@ impl Site {
 
     /// A message has arrived.
     pub fn handle_message(&mut self, now: Now, from: CoordinatorId, message: ToSite) {
+        if let ToSite::Order(order) = &message {
+            self.note_intact(if order.claimed { order.leader } else { from }, order);
+        }
         match message {
             ToSite::Ack { incarnation, number } if incarnation == self.process.incarnation => {
                 self.links.heard(now, from);
@@ -247,7 +253,7 @@ impl Site {
             }
             ToSite::Fetch(fetch) => {
                 for section in self.keyed.fetch(fetch) {
-                    let report = self.facts(Vec::new()).map(|it| Report {
+                    let report = self.facts(Vec::new(), None).map(|it| Report {
                         keyed: vec![(fetch.rule, section)],
                         reminder: it.reminder.map(|it| Reminder { firing: Vec::new(), ..it }),
                         ..it
@@ -429,7 +435,7 @@ impl Site {
             let asks = self.take_asks(through, Some(candidate));
             let samples = asks.into_iter().map(|ask| self.history.answer(ask, &self.plan.rules)).collect();
             let keyed = self.keyed.take_reports(Some(candidate), false, 1);
-            let report = self.facts(samples).map(|report| Report { keyed, ..report });
+            let report = self.facts(samples, Some(candidate)).map(|report| Report { keyed, ..report });
             self.outputs.extend(report.map(|report| Output::Send(candidate, report)));
         }
         if let Some(occasion) = occasion.or(askers.contains(&None).then_some(Occasion::Due)) {
@@ -463,10 +469,8 @@ impl Site {
         // would go on trusting the old ones. See `a_stray_probe_does_not_make_a_site_change_its_floors`.
         let renew_until = (occasion != Occasion::Probed).then_some(self.next_due);
         let samples = self.plan.take_samples(&self.history, &asks, renew_until, complete);
-        let Some(mut report) = self.facts(samples) else { return };
+        let Some(mut report) = self.facts(samples, None) else { return };
         report.keyed = self.keyed.take_reports(None, occasion == Occasion::Doubt, links.len());
-        let is_of_this_term = |it: &&mut Reminder| it.epoch >= Epoch::start_of(self.term);
-        report.reminder.as_mut().filter(is_of_this_term).into_iter().for_each(|it| it.firing.clear());
         self.number += 1;
         self.reported_caveats.clone_from(&report.caveats);
         self.reported_uncounted.clone_from(&report.uncounted);
@@ -482,18 +486,44 @@ impl Site {
 
     /// Answers a coordinator that is not the leader, and promises it nothing.
     fn aside(&mut self, to: CoordinatorId) {
-        let report = self.facts(Vec::new());
+        let report = self.facts(Vec::new(), Some(to));
         self.outputs.extend(report.map(|report| Output::Send(to, report)));
     }
 
-    fn facts(&self, samples: Vec<Sample>) -> Option<Report> {
+    /// Orders of one term can overtake each other, so the least that any of them says counts.
+    fn note_intact(&mut self, sender: CoordinatorId, order: &Order) {
+        if order.term >= self.term {
+            let said = (order.term, order.intact_through.unwrap_or_default());
+            let kept = self.intact_through.entry(sender).or_insert(said);
+            *kept = if said.0 > kept.0 { said } else { (kept.0, kept.1.min(said.1)) };
+        }
+    }
+
+    /// The reminder for a report to the leader, or to an `asker` that may pass it on to the leader.
+    ///
+    /// It lists its alerts only if one of them may lack its epoch. In every report of a takeover, those 2 KB filled narrow lines
+    /// until leader after leader was replaced. See `a_takeover_on_an_intact_store_is_sent_no_reminders`.
+    fn reminder_for(&self, asker: Option<CoordinatorId>) -> Option<Reminder> {
+        let kept = self.reminder.as_ref()?;
+        let said = |by: Option<CoordinatorId>| self.intact_through.get(&by?);
+        let has_it = |(_, through): &(Term, Epoch)| kept.epoch <= *through;
+        let leader_has_it = kept.epoch >= Epoch::start_of(self.term)
+            || said(self.links.leader).is_some_and(|it| it.0 == self.term && has_it(it));
+        let is_needless = leader_has_it && said(asker).filter(|it| it.0 > self.term).is_none_or(has_it);
+        Some(Reminder {
+            epoch: kept.epoch,
+            firing: if is_needless { Vec::new() } else { kept.firing.clone() },
+        })
+    }
+
+    fn facts(&self, samples: Vec<Sample>, asker: Option<CoordinatorId>) -> Option<Report> {
         let latest = self.history.latest()?;
         Some(Report {
             process: self.process,
             term: self.term,
             rules_digest: self.plan.rules.digest(),
             edition: self.edition,
-            reminder: self.reminder.clone(),
+            reminder: self.reminder_for(asker),
             through: latest.tick,
             log: latest.log,
             position: latest.position,

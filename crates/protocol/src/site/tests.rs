@@ -42,6 +42,7 @@ pub(super) fn order(leader: u8, have: u64) -> Order {
         rules: None,
         edition: None,
         replaces_edition: false,
+        intact_through: None,
         version: 1,
         since: 0,
         directives: Vec::new(),

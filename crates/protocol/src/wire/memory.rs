@@ -68,6 +68,7 @@ pub enum Place {
     EditionDigest,
     EditionMembers,
     EditionLabels,
+    IntactThrough,
 
     /// A number that is expected to be near 0, and is not remembered.
     None,

@@ -319,6 +319,21 @@ fn a_forgotten_alert_is_not_safe_although_one_site_has_lost_its_reminder() {
     assert!(transcript.contains("FIRING") && !transcript.contains("SAFE"), "{transcript}");
 }
 
+/// The store is slow, so two candidates stand, and the sites' first answers are lost.
+#[test]
+fn a_takeover_on_an_intact_store_is_sent_no_reminders() {
+    let mut stage = settled(3, &format!("{ERRORS}recover_at = 0.05"));
+    (0..50).for_each(|nth| stage.set(1, &format!("customer-{nth}"), [1_000, 500]));
+    stage.run(6_000);
+    assert!(stage.reminders.iter().flatten().filter(|it| it.firing.len() == 50).count() == 3);
+    stage.copy_store();
+    let stored = stage.back_up().epoch;
+    (stage.dead, stage.claim_ms, stage.lost_reports) = (Some(0), 400, [3; 3]);
+    assert!(stage.run(5_000).contains("FIRING"));
+    // The candidate that lost has not said that it holds the winner's epochs.
+    assert_eq!(stage.listed_reminders.iter().filter(|epoch| **epoch <= stored).count(), 0);
+}
+
 /// The other two sites bring back the first rule's alert, of which the slow one is then to be told too.
 #[test]
 fn a_site_keeps_its_reminder_until_the_new_leader_has_heard_from_it() {

@@ -115,6 +115,8 @@ pub struct Stage {
     pub report_bytes: usize,
     /// The same for those that standbys have passed on.
     pub relayed_report_bytes: usize,
+    /// The epoch of each reminder whose alerts a report has listed.
+    pub listed_reminders: Vec<Epoch>,
     /// How long a report of over a packet takes, beyond the usual. Those behind it on its link wait for it.
     pub bulk_delay_ms: u64,
     /// The last change that was stored.
@@ -210,6 +212,7 @@ impl Stage {
             longest_relayed: 0,
             report_bytes: 0,
             relayed_report_bytes: 0,
+            listed_reminders: Vec::new(),
             bulk_delay_ms: 0,
             last_change: None,
             changes: Vec::new(),
@@ -351,6 +354,12 @@ impl Stage {
     /// The store as it is now.
     pub fn back_up(&self) -> Stored {
         self.store.clone()
+    }
+
+    /// Brings every coordinator's copy of the store up to date.
+    pub fn copy_store(&mut self) {
+        let now = self.now();
+        self.coordinators.iter_mut().for_each(|it| it.handle_stored(now, self.store.clone()));
     }
 
     /// Every coordinator starts again, on this store. Those that it does not have as members cannot link.
@@ -501,6 +510,8 @@ impl Stage {
                 self.note(&format!("the report of site-{site} is lost"));
             }
             Packet::Up(site, to, mut report) => {
+                let listed = report.reminder.iter().filter(|it| !it.firing.is_empty());
+                self.listed_reminders.extend(listed.map(|it| it.epoch));
                 self.longest_report = self.longest_report.max(encode(&report).len());
                 self.forgery.filter(|_| site == 2).into_iter().for_each(|forge| forge(&mut report));
                 _ = self.coordinators[usize::from(to)].handle_message(

@@ -117,6 +117,7 @@ pub fn ask(nth: u64, distance: Distance) -> Order {
         rules: None,
         edition: None,
         replaces_edition: false,
+        intact_through: None,
         version: 3 + nth,
         since: 2 + nth,
         directives: Vec::new(),
@@ -290,7 +291,13 @@ pub fn report_with_an_edition() -> Report {
 }
 
 pub fn order_with_an_edition() -> ToSite {
-    ToSite::Order(Order { edition: EDITION, replaces_edition: true, ..ask(0, Distance::Local) })
+    let intact_through = Some(Epoch::start_of(TERM));
+    ToSite::Order(Order {
+        edition: EDITION,
+        replaces_edition: true,
+        intact_through,
+        ..ask(0, Distance::Local)
+    })
 }
 
 pub fn reminder() -> safezone_protocol::message::Reminder {
