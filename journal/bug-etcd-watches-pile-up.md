@@ -13,3 +13,5 @@ and a watch's request never did.
 **Test.** `a_watch_that_is_replaced_ends_in_etcd_too`, on real members.
 
 **Cost.** None.
+
+**Review.** By reading, the guard lives as long as the watch is read, and is dropped on every way out, also when the call times out before it has begun.

@@ -22,3 +22,5 @@ and 8.7 s with 100 bytes. A second call took at least a quarter as long again, w
 
 So a real heap is far from the 2 s after which a stuck leader is replaced, but a large one would have paid every 10 s for nothing. That is why the call now waits for the process to grow. It was kept, since without it
 made-up keys take a coordinator past its machine's memory.
+
+A process that has grown by less than 256 MiB keeps what it has freed, so the price is that much more memory.

@@ -13,3 +13,5 @@ That second is for a copy that lags behind a storm. It came on top of a whole fa
 
 **Tests.** `a_stream_leaves_a_leader_that_has_lost_the_store_in_time_for_the_alert` fails without the fix, by a second. The plans `leader-loses-the-store-beside-a-paused-standby`,
 `client-hears-late-after-the-leader-loses-the-store` and `client-hears-late-beside-a-mute-standby` first showed it.
+
+**Review.** By reading, a slow store delays the news of a claim as much as its copy, so streams end only where one replica's copy is behind. A client resumes after its last epoch, also when it has asked two replicas at once.

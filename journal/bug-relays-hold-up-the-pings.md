@@ -16,3 +16,6 @@ The logs show the silence and the bytes that the standby took in. They do not li
 **Cost.** None is known. One relayed message is still written whole, so a ping can wait for that.
 
 **Tests.** `a_coordinator_does_not_queue_megabytes_in_the_kernel` and `a_candidate_that_has_lost_does_not_relay_the_keys_that_it_asked_for`. Each fails without its half of the fix, the second with 52,000 bytes relayed.
+
+**Review.** Only the dialer of a link sends on it, so the bound is on the right end. What now waits in the coordinator's queue counts toward its site's backlog, which has room for twice what the kernel took, and a stuck link ends after 2 s.
+That was read and not run. A run at 800 sites, with coordinators 70 ms apart and 1% loss, then had nothing late in 20 failovers.

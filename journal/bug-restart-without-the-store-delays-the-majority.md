@@ -11,3 +11,5 @@ A clone of a site starts just then and holds up the first cut for 0.7 s, so a pa
 Taking away only the half second should make this plan pass, and would fix nothing: 1.5 s, the election's 0.4 s and the 1.4 s for which a cut may wait are still over 3 s.
 
 **The test.** The plan `restart-without-the-store-delays-the-majority` is a known failure.
+
+So is `restart-without-the-store-delays-a-missing-site`, from seed 951000925. There the term is claimed 2.2 s after the restart, and its leader gives a site that is cut off a cut's deadline to answer. UNCERTAIN is then 0.7 s late.

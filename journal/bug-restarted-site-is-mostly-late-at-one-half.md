@@ -9,3 +9,5 @@ longer than the checker allows. Nothing is SAFE that should not be.
 and the record wrong. That does not explain why the doubt lasts for several beats.
 
 **What was tried.** The plans were shrunk. No fix has been tried.
+
+Seed 960201164 shrinks to the same one half with no restart, and a key that is in doubt for 66 ms too long. It is the known failure `site-at-one-half-doubts-a-key`, and is not traced.

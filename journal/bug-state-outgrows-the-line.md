@@ -40,8 +40,7 @@ The simulator now draws long names with random letters, so that they fill its li
 So are `flooded-leader-with-random-names` and `takeover-restates-a-crowd-first-with-random-names`, whose names have 18 bytes in place of about 9. The second is 0.3 s late. The first is over 2 s late, and the checker calls that wrong
 where it comes a lease after any fault. So compression hid these failures, and did not remove their cause.
 
-A full line can also hold up the sites' first reports until a new leader's deadline. It then calls healthy sites missing for up to 0.9 s. Seed 923000772 showed that, and so does the plan `restart-on-a-narrow-line-misses-sites`.
-The leader excuses sites only while its own window for parts is full, and does not see a line that reports alone have filled. No fix was tried.
+A new leader also called healthy sites missing while its line was full. That line was full of [reminders](bug-reminders-fill-the-line.md), and not of names, which is fixed.
 
 `restarted-site-waits-for-the-next-beat`, in which a keyed rule is whole only at the next beat after a site's restart, passes under its own timings. Its timing 106 is saved unchanged as `restarted-site-with-regular-names-is-whole-in-time`.
 With random names it is `restarted-site-is-whole-only-at-the-next-beat`, which failed [for another reason](bug-query-overtakes-its-names.md), and is fixed.
@@ -49,3 +48,10 @@ With random names it is `restarted-site-is-whole-only-at-the-next-beat`, which f
 **Review.** A hostile site [could stop the leader with its parts](bug-fetched-parts-stop-the-leader.md), which is fixed. By reading, a standby of the last release is harmless: an order that passes through it turns compression off,
 it relays pieces unread, and a part keeps the bytes in which it was first announced. Those five plans pass only because their names compress, as said above. All now have twins with random names, but for `seed-840`, which would have the same one as `flooded-leader`.
 23 other saved plans had long names of dots, and so no longer filled their lines. They now have random letters, and still pass.
+
+**The plan that is wrong.** In `flooded-leader-with-random-names` two rules each name 1,000 keys at 24 sites. A new leader fetches about 650 kB, at 110 kB/s on a line of 149 kB/s. So no order or window of fetching can keep the 3 s,
+and only fewer bytes can. Leaders there follow each other within 6 s, and the second rule has no status for 11 s. Two keys that were due to recover meanwhile start their `keep_firing_for` again, and are FIRING when they should be SAFE.
+Sites then go missing by turns until the run ends, so those keys never recover, and the checker counts 43 s. The plan's mark also allows a wrong partial finding and a wrong status past a lease, which its own timing does not show.
+
+Compressing every part that this makes an eighth shorter, and not only those that it halves, was built and tried, since random letters and digits take six bits in eight. The plan was wrong for 11.1 s in place of 11.7,
+and the other three with random names failed under the same timings as before. It was not kept, since it costs the leader time in every storm. What is left is to name a key once for all rules and sites, which is a new protocol.
