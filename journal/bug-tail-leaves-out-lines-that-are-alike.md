@@ -11,6 +11,9 @@ One has 10 new lines and the other 8, so whatever `tail` does is wrong for one o
 The record is bounded, and without one a kept line and a new one differ in nothing. It does the same if a log without times keeps its first 4 KiB, but fewer lines than it takes to know their order.
 Sending such a file again would count old lines twice, and without times the site cannot turn any away as late. A power loss causes none of this, since `tail` syncs what it sends.
 
-**It is not silent.** `tail` warns in each case that new lines may be left out, and gives the offset. The one exception is a log that has grown past its old end, and has just the same last 1,024 bytes before it. A time in each line avoids all of it.
+A log without times that is emptied in place looks like one that lost nearly all of its lines, so its first line or two can be left out if they have come before. A new log after a rotation looks like a copy for as long as
+it repeats the old one line for line. That costs a prober without times a round, if `tail` has not yet sent two.
+
+**It is not silent.** `tail` warns that new lines may be left out, and gives the offset. The exceptions are such a new log, and a log that has grown past its old end, and has just the same last 1,024 bytes before it. A time in each line avoids all of it.
 
 **Test.** `new_lines_count_after_a_log_with_two_kinds_of_line_has_lost_its_end` is expected to fail. 98 of its 100 new lines count, where none did.

@@ -15,3 +15,6 @@ If such a file has no stretch of lines that were sent, it is new.
 
 **The tests.** `a_new_log_without_times_loses_no_line_although_it_begins_with_the_same_banner` and `a_rotation_loses_no_line_of_a_log_without_times_that_was_there_before_it`.
 `an_edited_log_without_times_is_not_sent_again` shows that an ordinary edit still doubles nothing.
+
+**Attacked** with the real `tail` and an exact count. The trade is right: in 177 ordinary rotations, 41 lost lines before this fix and 16 after it, and rotations are daily where edits are rare.
+[More of those are fixed since](bug-tail-skips-new-lines-after-a-rotation.md). But the cost [also fell on logs with times](bug-tail-resends-a-thinned-log.md), which is fixed, and the known issues did not have it, as they now do.

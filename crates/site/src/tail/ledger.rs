@@ -59,6 +59,16 @@ impl Ledger {
         Known::in_order(&self.hashes()).filter(|known| known.has_all_of(trail)).or_else(|| trail.in_order())
     }
 
+    /// Whether most lines have not come before, as in a log with times.
+    pub fn is_mostly_fresh(&self) -> bool {
+        !trail::recur(&self.hashes(), 1, 2)
+    }
+
+    /// Whether long stretches of lines come again in the same order, as rounds of probes without times do.
+    pub fn has_rounds(&self) -> bool {
+        trail::recur(&self.hashes(), 64, 100)
+    }
+
     fn hashes(&self) -> Vec<u32> {
         let files = [&self.older, &self.newer].map(|path| fs::read(path).unwrap_or_default());
         files.iter().flat_map(|bytes| bytes.as_chunks().0).copied().map(u32::from_le_bytes).collect()

@@ -30,6 +30,15 @@ impl Trail {
         self.keep_last(MAX_LINES);
     }
 
+    /// These and then `later`, however many that makes.
+    pub fn and(&self, later: &Self) -> Self {
+        Self(self.0.iter().chain(&later.0).copied().collect())
+    }
+
+    pub fn ends_like(&self, other: &Self) -> bool {
+        self.0.back() == other.0.back()
+    }
+
     /// Keeps enough to know a copy by, for a file that is no longer written.
     pub fn shorten(&mut self) {
         self.keep_last(4 * TELLING_LINES);
@@ -57,6 +66,7 @@ impl Trail {
         let (mut next, mut hits, mut misses) = (0, 0, 0);
         let (mut found, mut is_rewritten, mut is_first) = (None, false, true);
         let (enough, mut beginning) = (TELLING_LINES.min(self.0.len()), None);
+        let mut is_unbroken = true;
         each_line(source, start, |hash, end| {
             // The first lines may be only a banner, after which a line that happens to be known shows nothing.
             if found.is_some() && hits < enough && misses > 2 {
@@ -69,10 +79,14 @@ impl Trail {
                 (next, hits, is_rewritten) = (0, 0, false);
             }
             if let Some(place) = in_step.or_else(|| known?.iter().copied().find(|&place| place >= next)) {
-                is_rewritten |= in_step.is_some() && misses > 0;
+                // Nor does one that comes soon after the banner, unless the file is just as it was up to there.
+                is_unbroken &= is_first || in_step.is_some() && misses == 0;
+                let is_chance = found.is_some() && !is_unbroken && hits + 1 < enough.min(self.0.len() / 2);
+                is_rewritten |= in_step.is_some() && misses > 0 && !is_chance;
                 (next, hits, misses) = (place + 1, hits + 1, 0);
-                let is_sure = hits >= enough || is_first && place == 0;
-                found = (is_sure || found.is_some()).then_some(end);
+                if hits >= enough || is_first && place == 0 || found.is_some() && !is_chance {
+                    found = Some(end);
+                }
             } else {
                 misses += 1;
                 found =
@@ -82,6 +96,31 @@ impl Trail {
             found.is_none() || misses <= MAX_LINES
         })?;
         Ok(found.or(beginning))
+    }
+
+    /// Whether `bytes` have many of these lines in their order, though an edit may have deleted or changed one in every few.
+    /// Only the lines that are here once count.
+    pub fn is_thinned_in(&self, source: &mut Source, bytes: Range<u64>) -> io::Result<bool> {
+        const ENOUGH: usize = 2 * TELLING_LINES;
+        let mut places = HashMap::new();
+        for (place, &hash) in self.0.iter().enumerate() {
+            places.entry(hash).and_modify(|it| *it = None).or_insert(Some(place));
+        }
+        // The place of the last line that counted, and how many lines and unknown lines have come since.
+        let (mut hits, mut last, mut lines, mut misses) = (0, 0, 0, 0);
+        each_line(source, bytes.start, |hash, end| {
+            lines += 1;
+            match places.get(&hash) {
+                Some(&Some(place)) => {
+                    let follows = misses == 0 && place > last || misses <= 2 && place == last + lines;
+                    (hits, last, lines, misses) = (if follows { hits + 1 } else { 1 }, place, 0, 0);
+                }
+                Some(None) => {}
+                None => misses += 1,
+            }
+            hits < ENOUGH && end < bytes.end
+        })?;
+        Ok(hits >= ENOUGH)
     }
 
     /// See [`Known::in_order`].
@@ -147,7 +186,7 @@ impl Known {
 }
 
 /// Whether more than one in `few` of the newest stretches of `span` lines are in the older half too.
-fn recur(hashes: &[u32], span: usize, few: usize) -> bool {
+pub fn recur(hashes: &[u32], span: usize, few: usize) -> bool {
     let newest = Vec::from_iter(digests(&hashes[hashes.len() - MAX_LINES.min(hashes.len() / 4)..], span));
     let mut fresh: HashSet<u64> = newest.iter().copied().collect();
     digests(&hashes[..hashes.len() / 2], span).for_each(|digest| _ = fresh.remove(&digest));

@@ -256,6 +256,85 @@ fn a_rotation_loses_no_line_of_a_log_without_times_that_was_there_before_it() {
 }
 
 #[test]
+fn a_log_that_is_emptied_loses_no_line_although_its_banner_was_never_sent() {
+    for is_running in [false, true] {
+        let mut bench = Bench::new();
+        bench.write("log", "banner\n");
+        let mut running = bench.start();
+        bench.write("log", numbered(0..3000));
+        bench.drain(&mut running);
+        running.save().unwrap();
+        bench.cut(0);
+        bench.write("log", format!("banner\n{}", numbered(3000..3500)));
+        bench.set_modified(SystemTime::now() - Duration::from_secs(2));
+        bench.assert_counts(&mut if is_running { running } else { bench.start() }, 0..3500);
+    }
+}
+
+/// Half of the lines are the same, so eight that have been sent soon come in a row.
+#[test]
+fn a_log_without_times_that_is_emptied_loses_no_line_although_its_banner_was_never_sent() {
+    let line = |nth| if nth % 20 < 9 { items(nth..nth + 1, 10) } else { numbered(nth..nth + 1) };
+    let lines = |numbers: std::ops::Range<u32>| String::from_iter(numbers.map(line));
+    let mut bench = Bench::new();
+    bench.write("log", "banner\n");
+    let mut follower = bench.start();
+    bench.write("log", lines(0..900));
+    bench.drain(&mut follower);
+    bench.cut(0);
+    bench.write("log", format!("banner\n{}", lines(910..1410)));
+    bench.set_modified(SystemTime::now() - Duration::from_secs(2));
+    assert_eq!(bench.count(&mut follower), 1400);
+}
+
+#[test]
+fn a_rotation_loses_no_line_that_follows_the_banner_and_has_come_before() {
+    let (mut bench, mut follower) = Bench::having_sent(format!("banner\n{}", numbered(0..100)));
+    bench.rename("log", "log.1");
+    bench.write("log", format!("banner\n{}{}", numbered(100..101), numbered(40..41)));
+    assert_eq!(bench.count(&mut follower), 103);
+}
+
+#[test]
+fn a_rotation_loses_no_round_of_probes_that_have_no_times() {
+    for is_running in [false, true] {
+        let (mut bench, running) = Bench::having_sent(numbered(0..800).repeat(5));
+        bench.rename("log", "log.1");
+        bench.write("log", numbered(0..800).repeat(2));
+        assert_eq!(bench.count(&mut if is_running { running } else { bench.start() }), 7 * 800);
+    }
+}
+
+/// Lines with times, but for every tenth. With `is_thinned`, every third is deleted.
+fn with_pings(numbers: std::ops::Range<u32>, is_thinned: bool) -> String {
+    let line = |nth| if nth % 10 == 0 { "ping\n".to_owned() } else { numbered(nth..nth + 1) };
+    numbers.filter(|nth| !is_thinned || nth % 3 != 1).map(line).collect()
+}
+
+#[test]
+fn an_edit_all_through_a_log_with_times_doubles_nothing_although_some_lines_are_alike() {
+    for is_running in [false, true] {
+        let (mut bench, running) = Bench::having_sent(with_pings(0..3000, false));
+        bench.write("copy", with_pings(0..3000, true) + &with_pings(3000..3100, false));
+        bench.rename("copy", "log");
+        assert_eq!(bench.count(&mut if is_running { running } else { bench.start() }), 3100);
+    }
+}
+
+/// Lines recur only within a second, so the record of all that were sent shows no need to know their order.
+#[test]
+fn a_batch_in_flight_counts_once_after_a_busy_log_has_lost_its_beginning() {
+    let line = |nth| if nth % 10 == 0 { format!("ping@{}\n", nth / 2000) } else { numbered(nth..nth + 1) };
+    let lines = |numbers: std::ops::Range<u32>| String::from_iter(numbers.map(line));
+    let (mut bench, mut running) = Bench::having_sent(lines(0..7900));
+    bench.write("log", lines(7900..7940));
+    bench.send_one(&mut running);
+    bench.write("copy", lines(4000..7990));
+    bench.rename("copy", "log");
+    assert_eq!(bench.count(&mut bench.start()), 7990);
+}
+
+#[test]
 fn an_edited_log_without_times_is_not_sent_again() {
     for (gone, is_running) in
         [0..1, 0..2000, 1500..1600].into_iter().flat_map(|it| [(it.clone(), false), (it, true)])
@@ -267,6 +346,16 @@ fn an_edited_log_without_times_is_not_sent_again() {
         bench.rename("copy", "log");
         assert_eq!(bench.count(&mut if is_running { running } else { bench.start() }), 3200, "{gone:?}");
     }
+}
+
+/// A known issue: each line that is left could as well be a new one, and no long stretch of them has been sent.
+#[test]
+#[should_panic(expected = "the log was sent again")]
+fn a_log_without_times_that_has_lost_every_third_line_is_not_sent_again() {
+    let (mut bench, _) = Bench::having_sent(items(0..3000, 20));
+    bench.write("copy", String::from_iter((0..1000).map(|nth| items(3 * nth..3 * nth + 2, 20))));
+    bench.rename("copy", "log");
+    assert_eq!(bench.count(&mut bench.start()), 3000, "the log was sent again");
 }
 
 #[test]
