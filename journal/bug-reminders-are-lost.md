@@ -17,4 +17,4 @@
 and one site had lost its reminder. Both alerts went on firing, nothing resolved, and the key that had recovered did not fire again.
 
 **The site's part, attacked** by reading. The file is replaced whole, so a power loss leaves the old reminder or the new one, and each has its epoch. A damaged or oversized file counts as none.
-If a save fails on a full disk it is not tried again, so that site has no reminder after a restart until the leader sends one. The other two sites still have theirs.
+A save that failed on a full disk [was not tried again](bug-reminder-is-not-saved-again.md), which is fixed.

@@ -1,10 +1,12 @@
 //! A full disk on which even the state cannot be saved, as where files are copied on write.
 
-use safezone_protocol::Caveat;
+use safezone_protocol::message::Reminder;
+use safezone_protocol::{Caveat, Epoch};
 
 use super::{MEAN_OF_X, MINUTE_MS, Site};
-use crate::lock;
+use crate::inbox::Requests;
 use crate::state::FULL_WHILE;
+use crate::{lock, reminder};
 
 /// Seven segments a minute apart. The disk is full until the first, which has left the window, is removed.
 fn full_site() -> Site {
@@ -27,6 +29,19 @@ fn old_segments_make_room_for_the_state_and_seals_go_on() {
     assert_eq!(site.window(), (vec![4, 4], None));
     site.restart();
     assert_eq!((site.window(), site.writer.state.get().log), ((vec![4, 4], None), log));
+}
+
+#[test]
+fn a_reminder_that_could_not_be_saved_is_saved_once_the_disk_allows() {
+    let mut site = Site::new(MEAN_OF_X);
+    let obstacle = site.dir.path().join("reminder.json.new");
+    std::fs::create_dir(&obstacle).unwrap();
+    let latest = Some(Reminder { epoch: Epoch(7), firing: Vec::new() });
+    site.writer.keep_state(&Requests { reminder: Some(latest.clone()), ..Requests::default() });
+    site.pass(1_000);
+    std::fs::remove_dir(&obstacle).unwrap();
+    site.pass(1_000);
+    assert_eq!(reminder::read(site.dir.path()), latest);
 }
 
 #[test]
