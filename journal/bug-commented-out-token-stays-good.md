@@ -6,8 +6,11 @@
 
 **Cause.** The line was a mistake in the file, and a node keeps the last good list.
 
-**Fix.** A line that begins with `#` is a comment. A list with any other mistake, or with no token at all, is still refused with an error in the log, since it may be half copied.
+**Fix.** A line that begins with `#` is a comment. A list with any other mistake, or that names no token at all, is still refused with an error in the log, since it may be half copied.
 
 **Test.** `a_token_that_is_commented_out_is_withdrawn`.
 
 **Cost.** None.
+
+**Attacked.** If every token was commented out, the list counted as empty, and so all of them stayed good. Such a list is now taken, and `the_only_token_can_be_commented_out_too` shows it.
+`safezone certs renew` writes the list afresh, so a token comes back then unless its own file has gone. The threat model now says so. An earlier release refuses a list with a comment, so delete the line before a rollback.

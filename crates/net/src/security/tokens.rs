@@ -80,7 +80,9 @@ impl Tokens {
                 .with_context(|| format!("line {number} is not ingest, read or admin and a SHA-256"))
         });
         let tokens: Vec<_> = tokens.collect::<Result<_, _>>()?;
-        anyhow::ensure!(!tokens.is_empty(), "it is empty");
+        // An empty file may be half copied. One whose last token has been withdrawn is not.
+        let is_withdrawn = |line: &str| parse_line(line.trim().trim_start_matches('#')).is_some();
+        anyhow::ensure!(!tokens.is_empty() || text.lines().any(is_withdrawn), "it is empty");
         Ok(Self(tokens))
     }
 
@@ -165,6 +167,12 @@ mod tests {
             Tokens::parse(&text).unwrap().check(Read, &headers),
             Err(Denial::Unknown { needed: Read })
         );
+    }
+
+    #[test]
+    fn the_only_token_can_be_commented_out_too() {
+        assert!(Tokens::parse(&format!("# {}", token_line(Ingest, "stolen", "old"))).unwrap().0.is_empty());
+        assert!(Tokens::parse("# The tokens of site 7.\n").is_err() && Tokens::parse("").is_err());
     }
 
     #[test]
