@@ -13,3 +13,7 @@ A burn rate whose short window is empty is not infinite, and a new customer has 
 **The test.** `a_ratio_that_grows_as_its_divisors_window_empties_is_not_back_once_it_has`.
 
 **What it cost.** A rule that is not grouped by record fields has no zone while it divides by an empty window other than that first one, so its sites push their sums for that time.
+
+**Attacked.** Ten formulas with empty divisors, infinite values and `recover_at` were each run by key, by site and ungrouped, while traffic fell and ended. Real processes and `rules test` agreed on all 210 statuses, and the documents with them.
+No zone keeps a side that it cannot prove: only an empty first window still has one, and any record ends it. A customer that merely falls silent under such a formula is UNCERTAIN, which the reference now says.
+The change to the checker's oracle is no wider than its cause. It is stricter for an infinite value, and asks for SAFE with no records at all, as the last release did.

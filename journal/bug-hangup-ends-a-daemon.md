@@ -14,3 +14,5 @@ That was reproduced with two `sleep` processes, and it fits this run, in which o
 **Test.** `operations::a_coordinator_and_a_site_live_through_a_hangup`.
 
 **Cost.** A node that was started by hand outlives its terminal. `safezone local` and `demo` still end with theirs, and take their nodes with them.
+
+**Attacked.** When the terminal of `safezone local` was closed, it and all of its nodes ended. A site whose own terminal was closed went on taking records, although it could no longer write its log lines, and SIGTERM then stopped it cleanly.

@@ -11,3 +11,5 @@
 **The test.** `a_silent_key_is_remembered_only_if_silence_can_fire`.
 
 **What it cost.** A rule with that setting counts as redefined at the upgrade, and is filled again from the log.
+
+**Attacked.** On real processes and in `rules test`, a key fired while it had too few records, and resolved as the last one left the window.

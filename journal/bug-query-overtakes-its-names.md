@@ -12,3 +12,6 @@ The site dropped it, since it built on directives that had not come. The leader 
 **The cost.** The memory of those orders. No bytes change on the wire.
 
 **The tests.** `a_query_that_overtakes_its_names_is_answered_once_they_have_come`, and the plan, which now passes under 400 timings.
+
+**Attacked** by reading. A new session drops the kept orders, a kept query never replaces a later one, and directives that are no longer news are ignored.
+A kept order can bring back an older word on the leader's room, until the next order. An order that is delayed does so too, and that decides only which keys get room, never a status.

@@ -18,3 +18,5 @@ was taken for its announcement. The site then owed an update that it would not h
 
 **The tests.** `a_site_that_restarts_while_its_answer_is_fetched_does_not_hold_up_the_rule` and `a_site_does_not_owe_an_update_that_it_says_it_does_not_have` fail without the fix.
 With it, none of 45 edits and restarts on real processes took over 0.8 s.
+
+**Attacked** by reading. The last words of the old process, and those of a clone that is not believed, are turned away before they could drop the new one's parts. A site that claims a new process in every report drops only its own parts, and still pays for their decoding.
