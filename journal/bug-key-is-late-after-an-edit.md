@@ -38,3 +38,6 @@ Seeds 5103 and 5201 of `groups.py` had no late status.
 
 **The tests.** `keys_fire_in_time_whenever_the_leader_is_cut_off_from_the_sites` fails without the repeats, and `many_keys_fire_in_time_although_the_leader_is_cut_off_as_it_fetches_their_names` without the four changes.
 `keys_fire_in_time_although_the_leader_is_cut_off_as_it_sends_megabytes_of_names` is expected to fail.
+
+**Review.** The probes of quiet sites were measured in backtests of 100 sites and three coordinators. A calm fleet sends as much as before, with no loss and with 1%. With 1,000 calm customers, `for = "0s"` and 1% loss,
+a site sends 0.385 messages a second, where it was 0.381. By reading, a hostile site that announces a part and keeps changing its route can have the fleet probed once a second.

@@ -15,3 +15,5 @@ That second is for a copy that lags behind a storm. It came on top of a whole fa
 `client-hears-late-after-the-leader-loses-the-store` and `client-hears-late-beside-a-mute-standby` first showed it.
 
 **Review.** By reading, a slow store delays the news of a claim as much as its copy, so streams end only where one replica's copy is behind. A client resumes after its last epoch, also when it has asked two replicas at once.
+
+The three plans pass under 30 timings each. But `c576ea75` fails only one of them under those, so it is the first test that guards this fix, and not the plans.

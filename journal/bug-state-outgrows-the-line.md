@@ -51,7 +51,7 @@ it relays pieces unread, and a part keeps the bytes in which it was first announ
 
 **The plan that is wrong.** In `flooded-leader-with-random-names` two rules each name 1,000 keys at 24 sites. A new leader fetches about 650 kB, at 110 kB/s on a line of 149 kB/s. So no order or window of fetching can keep the 3 s,
 and only fewer bytes can. Leaders there follow each other within 6 s, and the second rule has no status for 11 s. Two keys that were due to recover meanwhile start their `keep_firing_for` again, and are FIRING when they should be SAFE.
-Sites then go missing by turns until the run ends, so those keys never recover, and the checker counts 43 s. The plan's mark also allows a wrong partial finding and a wrong status past a lease, which its own timing does not show.
+Sites then go missing by turns until the run ends, so those keys never recover, and the checker counts 43 s. Its mark had also allowed a wrong partial finding and a wrong status past a lease. Under 12 timings those were only late, and the mark now allows no more.
 
 Compressing every part that this makes an eighth shorter, and not only those that it halves, was built and tried, since random letters and digits take six bits in eight. The plan was wrong for 11.1 s in place of 11.7,
 and the other three with random names failed under the same timings as before. It was not kept, since it costs the leader time in every storm. What is left is to name a key once for all rules and sites, which is a new protocol.
