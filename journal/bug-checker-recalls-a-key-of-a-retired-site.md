@@ -9,3 +9,5 @@
 **The fix.** It treats those alike. The product is unchanged.
 
 **The tests.** The plan `checker-retired-site-recalls-a-silent-key` passes, and `a_key_that_fell_silent_at_a_retired_site_is_owed_only_if_that_returns_while_it_has_records` still fails a record in which the site came back sooner.
+
+**Review.** It stands. The reference said the same of a new rule at `010f926`, and the excuse covers only keys that left the window before the site could have been told.

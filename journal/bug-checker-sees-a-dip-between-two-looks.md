@@ -9,3 +9,6 @@
 **The fix.** A dip that is shorter than the longest interval between two looks no longer ends that allowance. It still ends when `for` is over. The product is unchanged.
 
 **The tests.** The plan `checker-dip-between-two-looks-ends-no-doubt` passes, and `a_dip_between_two_looks_prolongs_the_doubt_after_a_blind_spell_only_until_for_is_over` still fails a falsified record.
+
+**Review.** The change was wider than its cause: it also passed over a short dip that fell on a look. Such a dip ends the allowance again,
+and `a_dip_that_falls_on_a_look_ends_the_doubt_after_a_blind_spell` shows that.

@@ -11,3 +11,5 @@ It takes effect 16 ms after the next leader has said FIRING again. The checker f
 **The fix.** No page is owed for a FIRING if no majority was in touch from then until an edit was asked for, and that edit removes the rule or gives it other groups. The product is unchanged.
 
 **The tests.** The plan `checker-edit-at-a-takeover-overtakes-a-page` passes, and `an_alert_that_an_edit_ends_is_owed_a_page_unless_no_majority_was_in_touch_until_then` still fails a record in which the majority came back sooner.
+
+**Review.** It stands. The real pager also passes over the changes of an alert that the running rules cannot have. No page is due before the majority is back, and such an edit resolves the alert.

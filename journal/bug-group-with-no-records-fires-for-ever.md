@@ -12,3 +12,5 @@ Under `1 / sum(x)` or `log(count())`, such a customer kept its rule UNCERTAIN fo
 **The tests.** The story `a_key_whose_traffic_has_ended_does_not_go_on_firing`, and for the checker `a_group_is_back_once_it_has_no_records_and_not_while_its_value_is_infinite`.
 
 **What it cost.** Nothing. A group under `log(count())` with `below` resolves when its last record has gone, as it did in the last release. `count()` with `below` is the rule for silence.
+
+**Review of the oracle's change.** It stands. A group with no records and no value was always promised SAFE, and to keep one firing whose value is infinite asks more of the product, not less. The oracle still uses its own arithmetic.

@@ -13,3 +13,6 @@ The next FIRING had an older cut than that finding, so to a client it undid newe
 `a_partial_finding_is_owed_unless_a_lone_coordinator_has_restarted_and_misses_every_site` shows that every other one is still owed.
 
 **The test.** The plan `wrong-clock-dates-a-cut-of-no-site`.
+
+**Review.** The checker's change stands: a lone coordinator that has heard no site owes no finding, and a count over no site is none. But it was wider than its cause, since it held for ever after any restart.
+It now ends once a status has shown a site, and that test has a record in which the restart came before the sites went missing.

@@ -282,14 +282,22 @@ impl<'a> Held<'a> {
         }
     }
 
-    /// Whether a status is of a lone coordinator that has been lost, and misses every site. Nobody may have told it the time
-    /// since, and a count over no site is no finding.
+    /// Whether a status is of a lone coordinator that has been lost, and has missed every site since. Nobody may have told it the
+    /// time, and a count over no site is no finding.
     fn has_heard_nobody(&self, status: &RuleStatus) -> bool {
         let case = self.case;
-        case.record.coordinators == 1
-            && status.missing_sites.len() + status.excluded_sites.len() + case.scope.others.len()
-                >= case.record.sites
-            && case.has_fault(0, status.changed_at_unix_ms, |kind| *kind == FaultKind::CoordinatorLost(0))
+        let misses_all = |it: &RuleStatus| {
+            it.missing_sites.len() + it.excluded_sites.len() + case.scope.others.len() >= case.record.sites
+        };
+        let was_lost_since_it_heard_one = || {
+            let first = case.sightings.iter().find(|seen| seen.status.epoch >= status.epoch);
+            let until_ms = first.map_or(status.changed_at_unix_ms, |seen| seen.at_ms);
+            let heard =
+                case.sightings.iter().rfind(|seen| seen.at_ms < until_ms && !misses_all(&seen.status));
+            let since_ms = heard.map_or(0, |seen| seen.at_ms);
+            case.has_fault(since_ms, until_ms, |kind| *kind == FaultKind::CoordinatorLost(0))
+        };
+        case.record.coordinators == 1 && misses_all(status) && was_lost_since_it_heard_one()
     }
 
     /// Whether a status is about the tick that is just ending, which sites whose clocks run ahead can already have reported.

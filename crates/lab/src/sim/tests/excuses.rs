@@ -186,9 +186,10 @@ fn an_alert_that_an_edit_ends_is_owed_a_page_unless_no_majority_was_in_touch_unt
 #[test]
 fn a_partial_finding_is_owed_unless_a_lone_coordinator_has_restarted_and_misses_every_site() {
     let rules = "window = '10s'\nlease = '3s'\nrule = [{ name = 'surge', value = 'count()', above = 1e9 }]";
-    for (missing, restarts, is_owed) in [(3, true, false), (2, true, true), (3, false, true)] {
+    let cases = [(3, Some(41_000), false), (2, Some(41_000), true), (3, None, true), (3, Some(20_000), true)];
+    for (missing, restart_ms, is_owed) in cases {
         let isolate = |site| episode(40_000, 20_000, Fault::Isolate(Target::Site(site), Way::Both));
-        let restart = restarts.then(|| episode(41_000, 500, Fault::Kill(Target::Leader, Disk::Intact)));
+        let restart = restart_ms.map(|at_ms| episode(at_ms, 500, Fault::Kill(Target::Leader, Disk::Intact)));
         let episodes = (0..missing).map(isolate).chain(restart).collect();
         let rules = RuleSet::parse(rules).unwrap().into();
         let mut record = sound(&Plan { rules, episodes, coordinators: 1, ..plan(1, 3, FLOOD).0 });
@@ -203,6 +204,15 @@ fn a_dip_between_two_looks_prolongs_the_doubt_after_a_blind_spell_only_until_for
     let verdict = falsified("dip-between-two-looks-ends-no-doubt", |record| {
         *record = with_other_rules(record, "for = \"20000ms\"", "for = \"10000ms\"");
         end_sooner(record, 12_000, |kind| matches!(kind, FaultKind::RefusingLate(_)));
+    });
+    assert_says(&verdict, "was served as UNCERTAIN (Some(LateRecords))");
+}
+
+#[test]
+fn a_dip_that_falls_on_a_look_ends_the_doubt_after_a_blind_spell() {
+    let verdict = falsified("dip-between-two-looks-ends-no-doubt", |record| {
+        // Under this lease, a heartbeat falls into the dip.
+        *record = with_other_rules(record, "lease = \"10s\"", "lease = \"7s\"");
     });
     assert_says(&verdict, "was served as UNCERTAIN (Some(LateRecords))");
 }
