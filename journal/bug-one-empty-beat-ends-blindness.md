@@ -13,3 +13,5 @@ It began again only once every site of the region had spoken, which for an idle 
 After a longer lull a region's records count as having begun to lack the field, which may take a heartbeat to show.
 
 **The test.** The plan `one-empty-beat-ends-blindness`.
+
+**How it was attacked.** The longer hold is right for one set of sites. It did not help if the records [moved between regions](bug-blindness-moves-between-regions.md), which is now fixed too.

@@ -15,7 +15,7 @@ use crate::monitor::plain::{PlainMonitor, PlainProver};
 use crate::monitor::{Monitor, Names, Prover, Scope, Subject};
 use crate::policy::Tuner;
 use crate::policy::keyed::KeyedPolicy;
-use crate::sites::SiteTracker;
+use crate::sites::{Blindness, SiteTracker};
 use crate::store::{AlertState, Fleet};
 use crate::timing::Schedule;
 use crate::{AlertId, Bounds, Group, KeySet, Now, SiteId, Tick};
@@ -95,6 +95,8 @@ pub(super) struct RunningRule {
     places: BTreeMap<SiteId, usize>,
     /// The status of the rule itself, if it has groups.
     pub own: Option<GroupedRule>,
+    /// That of all its regions together. See [`Self::share_blindness`].
+    pub blindness: Blindness,
 }
 
 impl RunningRule {
@@ -111,6 +113,26 @@ impl RunningRule {
         self.place_of(site, scopes).map(|place| &mut self.monitored[place])
     }
 
+    fn index(&self) -> RuleIndex {
+        self.monitored[0].monitor().index()
+    }
+
+    /// Records without a key may move from region to region, each of which would be blind only after its idle sites' next
+    /// heartbeat. So while no site at all has a key, a region is blind as soon as it has such records.
+    /// See `a_rule_stays_blind_while_its_records_without_a_field_move_between_regions`.
+    pub fn share_blindness(&mut self, now: Now, sites: &SiteTracker, scopes: &mut [Scope]) {
+        let (index, regions) = (self.index(), self.monitored.iter().map(|it| it.scope));
+        if regions.len() == 1 || !regions.clone().any(|region| scopes[region].may_lack_keys(index)) {
+            self.blindness = Blindness::default();
+            return;
+        }
+        let present = Vec::from_iter(regions.clone().flat_map(|region| &scopes[region].present).copied());
+        sites.update_blindness(now, &mut self.blindness, &present);
+        if self.blindness.is_confirmed(index) == Some(true) {
+            regions.for_each(|region| scopes[region].confirm_keyless(index));
+        }
+    }
+
     /// Whether every one of its monitors has a status.
     pub fn is_ready(&self) -> bool {
         self.monitored.iter().all(|monitored| monitored.monitor().summary().is_some())
@@ -122,6 +144,7 @@ impl RunningRule {
         let is_same = old.rule.fingerprint == self.rule.fingerprint;
         if is_same {
             self.own.clone_from(&old.own);
+            self.blindness.keep(self.index(), &old.blindness, old.index());
         }
         let (mut ended, was_ready) = (Vec::new(), old.is_ready());
         for old in &old.monitored {
@@ -203,6 +226,7 @@ pub(super) fn lay_out(
             rule,
             monitored,
             places,
+            blindness: Blindness::default(),
         });
     }
     (running, scopes)

@@ -1,7 +1,7 @@
 //! Sites' labels and maintenance. Where there are regions, sites 0 and 1 are in `eu` and site 2 is in `us`.
 
-use safezone_protocol::SiteId;
 use safezone_protocol::store::{Fleet, Maintenance};
+use safezone_protocol::{NoKeys, SiteId, Tick};
 
 use crate::groups::{ERRORS, FAILING, settled};
 use crate::stage::{KEYED_CONFIG, SKEWED, START_MS, Stage, config};
@@ -185,4 +185,25 @@ fn a_site_that_restarts_within_its_maintenance_makes_no_key_uncertain() {
             assert_eq!(stage.answer_for("acme"), Some("FIRING"), "for = {wait}, back at {second} s");
         }
     }
+}
+
+/// Site 1 is idle, so `eu` by itself would be blind only after its next heartbeat.
+#[test]
+fn a_rule_stays_blind_while_its_records_without_a_field_move_between_regions() {
+    let mut stage = with_regions("by = ['site.region']");
+    for turn in 0..20 {
+        let since = Stage::tick_ending(5.0 + 3.0 * f64::from(turn));
+        for (site, uncounted) in (0..).zip(&mut stage.uncounted) {
+            let keyless_since = (site == turn % 2 * 2).then_some(since);
+            uncounted.no_keys = vec![(0, NoKeys { since: Tick(0), keyless_since, is_renamed: false })];
+        }
+        if turn == 10 {
+            stage.edit_fleet(|fleet| _ = fleet.sites[0].labels.insert("rack".into(), "7".into()));
+        }
+        let changes = changes(&stage.run(3_000));
+        assert!(turn < 5 || !changes.contains(&"SAFE".into()), "{changes:?} in turn {turn}");
+    }
+    stage.uncounted[1].no_keys.clear();
+    stage.uncounted[2].no_keys.clear();
+    assert_eq!(changes(&stage.run(13_000)).last().unwrap(), "SAFE");
 }
