@@ -12,3 +12,8 @@ A date that an earlier leader has settled is [now kept](bug-forgotten-duplicate-
 To store the time of the first unanswered probe would mend this one plan, and was not built. The clone may answer after that write, and take more input. If the leader is lost before it stores that too, the next one
 dates the loss too early, and says SAFE over acknowledged input that is missing. Nor could it mend the bug: if no leader runs when the clone stops, nothing is left that says when it did.
 [The guarantees](../docs/guarantees.md#when-an-answer-may-be-late) count the window from when the second process stops.
+
+**An attempt that was built.** While the site waits to be believed again, its own input is noted as lost, up to the next whole second. That was taken back once it was believed, which dated the loss half a second sooner
+and made a plain rule SAFE that much sooner. The plan failed as before. The loss was still dated 2 s after the stop, at the new leader's first probe, and a keyed rule's calm keys are proved only at the next beat.
+It was not kept, since it lowers a mark that otherwise only rises. No leader can date the loss sooner, and to prove calm keys between beats, sites would have to check their floors at other ticks.
+Nothing untrue is served: the checker calls the 0.1 s wrong only because it comes a window after the fault.

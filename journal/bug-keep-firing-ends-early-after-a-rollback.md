@@ -7,13 +7,12 @@ With every site at hand, the same fault made an alert SAFE, and resolved its pag
 
 **The cause.** The old store held a wait to recover, and had forgotten the finding that ended it. A new leader looks back only 3 s, and a wait goes on over a gap of up to a lease. So the forgotten ticks counted as "back".
 
-**The fix.** A wait to recover that is read from the store goes on only if its first finding leaves out no judged tick. Otherwise it starts again.
+**The fix.** After every coordinator has restarted, a wait to recover goes on only if its first finding leaves out no judged tick. Otherwise it starts again.
 
-**The cost.** After some 4 s or more with no leader, an alert that was waiting to recover fires for all of `keep_firing_for` again. The guarantees already allowed that. A failover is made up for, as before.
+**The cost.** After some 4 s or more with no leader, an alert that was waiting to recover fires for all of `keep_firing_for` again. The guarantees already allowed that. At first [failovers and edits paid that too](bug-hand-over-restarts-a-wait-to-recover.md).
 
 **What was tried first.** A partial finding over no site was made to count for no wait. That left the case with all sites at hand, and made partial findings late in three saved plans, so it was undone.
 
-**A wait of `for` is left as it was.** It was across before the gap and is across after it, so a forgotten dip is to the new leader a dip between two looks. To end that wait would put off a true page after every
-restart of a few seconds, and could say SAFE over an alert that has fired.
+A wait of `for` had [the same bug](bug-for-goes-on-over-a-forgotten-dip.md).
 
 **The tests.** `a_wait_to_recover_does_not_go_on_over_ticks_that_the_store_has_forgotten`, and the plan `keep-firing-ends-early-after-a-rollback`.

@@ -10,3 +10,5 @@ By the same cause, news that a site's input is blocked or its keys are too many 
 **The fix.** If such a report has other caveats than the leader holds, the site is probed until it has reported in time. That costs one exchange.
 
 **The tests.** `a_site_whose_late_report_has_other_caveats_is_asked_again_at_once`, and the plan `late-report-loses-its-caveats`.
+
+**Review.** The code was read for a site that stays late. It is probed no oftener than any overdue site, and as an absent one once its lease ends. Nothing was found.

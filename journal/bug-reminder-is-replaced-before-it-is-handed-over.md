@@ -13,3 +13,5 @@ A first attempt waited only for any report, and 4 of 274 trials still failed: a 
 **The test.** The story `a_site_keeps_its_reminder_until_the_new_leader_has_heard_from_it`. On real processes, none of 568 trials failed with the fix.
 
 **What it cost.** Nothing.
+
+**Review.** A site that is passed over is told at its first report in the term, and a reminder that it keeps meanwhile counts only if the store lacks its epoch. Reading the code for stale reminders found [an older bug](bug-late-witness-revives-a-judged-alert.md), and none in this fix.

@@ -14,3 +14,7 @@ Every leader goes on from those.
 
 **The tests.** `a_forgotten_alert_is_not_safe_under_the_second_leader_either`, `a_forgotten_alert_goes_on_firing_although_the_leader_restarts_before_its_rule_is_applied_again` and
 `the_second_leader_doubts_the_past_that_the_first_had_yet_to_judge`.
+
+**How it was attacked.** Sites were kept away across takeovers while the alert recovered. That found [one way to bring it back](bug-late-witness-revives-a-judged-alert.md). The new fields are in the lineage, which `010f926` does not read or clear.
+So after a rollback in which the lost rule was applied again, the next upgrade paged for an alert that was long over. Stored reminders now count only if no earlier release has made an edit since:
+see `a_stored_reminder_pages_nobody_after_an_earlier_release_has_applied_its_rule_again`.

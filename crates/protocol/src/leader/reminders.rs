@@ -52,7 +52,9 @@ impl Reminders {
     pub fn new(stored: &Stored) -> Self {
         let firing = stored.alerts.iter().filter(|(_, state)| state.whole.firing).map(|(id, _)| id.clone());
         let (firing, epoch) = (firing.collect(), stored.epoch);
-        let (recalled, skipped_epochs) = (stored.lineage.unjudged.recalled.clone(), Vec::new());
+        // An earlier release that has made an edit since has judged those alerts, and left the lineage as it was.
+        let recalled = Some(&stored.lineage.unjudged.recalled).filter(|_| stored.lists_its_edition());
+        let (recalled, skipped_epochs) = (recalled.cloned().unwrap_or_default(), Vec::new());
         let intact_through = last_before(&stored.lineage.unjudged.epochs, epoch);
         let (given, is_outdated) = (None, true);
         Self { firing, epoch, given, is_outdated, due_ms: 0, recalled, skipped_epochs, intact_through }
@@ -187,6 +189,10 @@ impl Leader {
     pub(crate) fn set_skipped_epochs(&mut self, now: Now, epochs: &[Range<Epoch>]) {
         self.reminders.skipped_epochs = epochs.to_vec();
         self.reminders.intact_through = last_before(epochs, self.reminders.intact_through);
+        if !epochs.is_empty() {
+            let monitored = self.running.iter_mut().flat_map(|running| &mut running.monitored);
+            monitored.for_each(|monitored| monitored.monitor_mut().doubt_waits());
+        }
         self.resume_recalled(now);
     }
 
@@ -205,6 +211,15 @@ impl Leader {
         let is_done = |it: &Monitored| is_judged(it) || self.scopes[it.scope].members.is_empty();
         if !is_behind && self.monitored().all(is_done) && self.monitored().any(is_judged) {
             self.reminders.skipped_epochs.clear();
+        }
+        // A second witness that comes late knows less than that judgement.
+        // See `a_reminder_does_not_bring_back_an_alert_that_has_been_judged_since`.
+        for (site, ids) in self.reminders.recalled.iter_mut().filter(|_| !is_behind) {
+            ids.retain(|id| {
+                let running = self.running.iter().find(|running| running.rule.name == id.rule);
+                let monitored = running.and_then(|it| it.monitored.get(it.place_of(*site, &self.scopes)?));
+                !monitored.is_some_and(|it| is_judged(it) && it.monitor().names().include(id))
+            });
         }
         // While the store is behind, the lineage casts that doubt on every rule.
         let monitors = self.monitored().map(Monitored::monitor).filter(|_| !is_behind);

@@ -1,6 +1,7 @@
 //! An edit, a restart and a takeover change no answer.
 
 use safezone_protocol::message::Reminder;
+use safezone_protocol::store::Maintenance;
 use safezone_protocol::{AlertId, Caveat, Epoch, Status, Term};
 
 use crate::groups::{ERRORS, FAILING, HEALTHY, seconds_to_fire, settled, with_many_keys};
@@ -439,6 +440,53 @@ fn a_forgotten_alert_goes_on_firing_although_the_leader_restarts_before_its_rule
     stage.apply_rules(&lost);
     let transcript = stage.run(6_000);
     assert!(transcript.contains("FIRING") && !transcript.contains("SAFE"), "{transcript}");
+}
+
+/// Two keepers are on maintenance, so the alert has one witness and is judged without them. Another rule still lacks its only site.
+#[test]
+fn a_reminder_does_not_bring_back_an_alert_that_has_been_judged_since() {
+    let options = "keep_firing_for = '8s'\n[[rule]]\nname = 'local'\nvalue = 'entropy(origin)'\nbelow = 0.8\n\
+                   sites = \"name == 'site-2'\"";
+    let mut stage = Stage::with_config(3, &crate::stage::config("10s", options));
+    stage.run(5_000);
+    let leave = Maintenance { until_unix_ms: u64::MAX / 2, reason: String::new() };
+    stage.edit_fleet(|fleet| fleet.sites[1..].iter_mut().for_each(|it| it.maintenance = Some(leave.clone())));
+    stage.run(2_000);
+    let backup = stage.back_up();
+    stage.windows[0] = SKEWED;
+    stage.run(6_000);
+    stage.windows[0] = crate::stage::CALM;
+    stage.cut_off.extend((1..3).flat_map(|site| (0..3).map(move |id| (site, id))));
+    stage.restore(backup);
+    assert!(stage.run(30_000).contains("SAFE"));
+    stage.changes.clear();
+    stage.cut_off.extend((0..3).map(|id| (0, id)));
+    stage.run(12_000);
+    stage.dead = Some(0);
+    stage.run(3_000);
+    stage.cut_off.retain(|(site, _)| *site != 1);
+    let transcript = stage.run(15_000);
+    assert!(!stage.has_paged(), "{transcript}");
+}
+
+/// An earlier release leaves the lineage as it is, however long it leads.
+#[test]
+fn a_stored_reminder_pages_nobody_after_an_earlier_release_has_applied_its_rule_again() {
+    let lost = crate::stage::config("10s", "keep_firing_for = '8s'");
+    let mut stage = Stage::with_config(1, &lost.replace("concentration", "another"));
+    stage.run(5_000);
+    let backup = stage.back_up();
+    stage.apply_rules(&lost);
+    stage.windows[0] = SKEWED;
+    stage.run(6_000);
+    let rules = stage.back_up().rules;
+    stage.restore(backup);
+    stage.run(6_000);
+    stage.windows[0] = crate::stage::CALM;
+    stage.changes.clear();
+    stage.restore(safezone_protocol::store::Stored { rules, ..stage.back_up() });
+    let transcript = stage.run(15_000);
+    assert!(!stage.has_paged(), "{transcript}");
 }
 
 /// A long `for` has no reminders, and the site that fails is missing for as long as the first leader lasts.

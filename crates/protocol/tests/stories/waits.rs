@@ -2,7 +2,8 @@
 //!
 //! Under a lease of 10 s, a rule with a long `for` is judged at 3.1 s and every 9 s after that.
 
-use crate::stage::{CALM, SKEWED, Stage, config, wide_config};
+use crate::groups::{ERRORS, FAILING, HEALTHY};
+use crate::stage::{CALM, KEYED_CONFIG, SKEWED, Stage, config, wide_config};
 use crate::tell::{assert_first, changes};
 
 /// A rule with `for = "1m"` whose value crosses at 5 s, once with its sums pushed and once with floors.
@@ -251,4 +252,69 @@ fn a_wait_to_recover_does_not_go_on_over_ticks_that_the_store_has_forgotten() {
     stage.run_to(15.5);
     stage.restore(backup);
     assert_first(&stage.run_to(40.0), "SAFE", 23.0..=30.0);
+}
+
+/// A plain rule whose sums are pushed, one with floors and a keyed one.
+fn of_each_kind(coordinators: u8, settings: &str, options: &str) -> [Stage; 3] {
+    [config("10s", options), wide_config("10s", options), format!("{KEYED_CONFIG}{ERRORS}{options}")]
+        .map(|rules| Stage::with_config(coordinators, &format!("{settings}\n{rules}")))
+}
+
+fn fail(stage: &mut Stage, is_failing: bool) {
+    stage.windows[1] = if is_failing { SKEWED } else { CALM };
+    stage.set(1, "acme", if is_failing { FAILING } else { HEALTHY });
+}
+
+/// None of these has anything to do with a store that has gone backward.
+#[test]
+fn a_wait_to_recover_survives_edits_and_a_slow_failover() {
+    let shorten_for = |stage: &mut Stage| stage.apply_rules(&stage.rules().source().replace("'11s'", "'1s'"));
+    let restart_and_label = |stage: &mut Stage| {
+        stage.restart(0);
+        stage.edit_fleet(|fleet| _ = fleet.sites[0].labels.insert("rack".into(), "7".into()));
+    };
+    let fail_over = |stage: &mut Stage| (stage.dead, stage.claim_ms) = (Some(0), 1_500);
+    let events = [("11s", shorten_for as fn(&mut Stage)), ("0s", restart_and_label), ("0s", fail_over)];
+    for (wait, event) in events {
+        let options = format!("for = '{wait}'\nkeep_firing_for = '30s'");
+        for mut stage in of_each_kind(3, "coordinators_apart = '120ms'", &options) {
+            fail(&mut stage, true);
+            assert!(stage.run_to(28.0).contains("FIRING"));
+            fail(&mut stage, false);
+            stage.run_to(53.4);
+            event(&mut stage);
+            assert_first(&stage.run_to(70.0), "SAFE", 58.0..=70.0);
+        }
+    }
+}
+
+#[test]
+fn a_wait_of_for_does_not_go_on_over_a_dip_that_the_store_has_forgotten() {
+    for mut stage in of_each_kind(1, "", "for = '9s'") {
+        stage.run_to(5.0);
+        fail(&mut stage, true);
+        stage.run_to(8.0);
+        let backup = stage.back_up();
+        fail(&mut stage, false);
+        stage.run_to(11.0);
+        fail(&mut stage, true);
+        stage.run_to(15.5);
+        stage.restore(backup);
+        let transcript = stage.run_to(40.0);
+        assert_first(&transcript, "FIRING", 20.0..=28.0);
+        // For all that the new leader knows, there was no dip and it has fired.
+        assert!(transcript.contains("UnknownPast") && !transcript.contains("SAFE"), "{transcript}");
+    }
+}
+
+#[test]
+fn a_short_wait_of_for_survives_a_quick_restart_of_every_coordinator() {
+    for mut stage in of_each_kind(1, "", "for = '9s'") {
+        stage.run_to(5.0);
+        fail(&mut stage, true);
+        stage.run_to(11.0);
+        stage.restore(stage.back_up());
+        assert_first(&stage.run_to(20.0), "FIRING", 14.0..=17.0);
+        assert!(!stage.was_uncertain_since(5.0));
+    }
 }
