@@ -135,6 +135,16 @@ in 2 of the 15 places where a beat can fall. Two more checkers, who wrote none o
 One old excuse is wider than the documents. The simulator's checker lets SAFE be held back after two losses of a site
 in a whole run, or one spell of a slow disk, where the runbook says three in three minutes. `checks/` asks for three in four.
 
+### Two later changes to the judges of pages
+
+**Judging that the webhook gets every partial finding is stricter**, and loosens no judge. Three falsehoods are now tried only where they are false.
+
+**Going by the time of the next change, and not by when a stream heard of it, is sound.** It drops the deadline only of a status that the leader had replaced before it, and the webhook is still owed that page.
+The judge of groups already went by that time.
+
+In a fresh run of `ambushes` (seed 77, 90 s) no promise was broken. No page at all, Alertmanager 3 s late, an unpaged partial finding and one lost page of one were each caught.
+An older falsehood, a partial finding that joins an open alert, was missed. Every partial finding of that run followed a lost store, after which that alert is not judged until it is SAFE, and the falsehood does not allow for that.
+
 ## After the kernel was rebuilt
 
 Groups, `sites`, waits, `recover_at`, maintenance and fleet time came with a new leader and a new election. Another checker, who had
