@@ -172,6 +172,32 @@ fn a_total_that_falls_as_records_come_pages_nobody_over_part_of_its_window() {
     assert_eq!((stage.was_uncertain_since(5.0), stage.has_paged()), (true, false));
 }
 
+/// Whether a rule pages once every site has these sums, over the part of its window that it knows.
+fn pages_over_part_of_its_window(value: &str, limit: &str, sums: [i128; 2]) -> bool {
+    let rule = format!("fields.x.type = 'number'\n[[rule]]\nname = 'r'\nvalue = '{value}'\n{limit}");
+    let mut stage = Stage::with_config(1, &rule);
+    stage.run(5_000);
+    assert!(!stage.has_paged(), "{value} is across from the start");
+    (stage.caveat, stage.windows) = (Some(Caveat::ShortLog), [sums; 3]);
+    stage.run(10_000);
+    stage.has_paged()
+}
+
+#[test]
+fn a_share_that_is_written_with_totals_pages_over_part_of_its_window() {
+    assert!(pages_over_part_of_its_window("sum(x) / count()", "below = 0.9", [100, 10]));
+    assert!(pages_over_part_of_its_window("sum(x) / count()", "below = 0.9", [100, 0]));
+    assert!(!pages_over_part_of_its_window("count()[1m] / count()[10m]", "above = 1.5", [10, 100]));
+}
+
+#[test]
+fn a_total_that_is_0_over_the_part_of_its_window_that_is_known_pages_nobody() {
+    for sums in [[0, 0], [10, 0]] {
+        assert!(!pages_over_part_of_its_window("1000 - sum(x)", "above = 0", sums), "{sums:?}");
+        assert!(!pages_over_part_of_its_window("sum(x)", "below = 1", sums), "{sums:?}");
+    }
+}
+
 #[test]
 fn a_key_that_has_never_had_a_success_is_not_safe() {
     let no_value = "UNCERTAIN (Undefined(OutOfDomain))";
