@@ -165,7 +165,9 @@ impl Claim {
                     Finding::Safe(_) => false,
                 }
         } else {
-            rule.for_ms > 0 || !matches!(rule.condition.judge(sums), Finding::Across(_))
+            // A silent key is no longer across once it has been forgotten. The log is seldom long enough to say when that was.
+            let may_be_forgotten = rule.key_limits.forget_after_ticks > 0 && sums.iter().all(|sum| *sum == 0);
+            rule.for_ms > 0 || may_be_forgotten || !matches!(rule.condition.judge(sums), Finding::Across(_))
         }
     }
 
@@ -272,6 +274,27 @@ mod tests {
         let claim = Claim { question, value: None, is_of_group: true, across: false, witnesses: Vec::new() };
         assert_eq!(claim.weigh(Vec::new()).unwrap().verdict, Verdict::Match);
         assert_eq!(Claim { across: true, ..claim }.weigh(Vec::new()).unwrap().verdict, Verdict::Mismatch);
+    }
+
+    #[test]
+    fn a_silent_key_that_has_been_forgotten_is_not_contradicted_by_its_count() {
+        let verdict = |by: &str, count: u8| {
+            let rule = format!("name = 'r'\nvalue = 'count()'\nby = ['{by}']\nbelow = 5\n");
+            let config = format!("fields.customer.type = 'string'\n[[rule]]\n{rule}");
+            let (log, first, last) = (String::from("9f"), Some(3), Some(7));
+            let claim = Claim {
+                question: Question { config, rule: "r".into(), key: Vec::new(), tick: 100 },
+                value: Some(count.into()),
+                is_of_group: true,
+                across: false,
+                witnesses: vec![Witness { site: "a".into(), url: None, log: log.clone(), first, last }],
+            };
+            let said = Testimony { log, first, last, sums: vec![count.to_string()], caveat: None };
+            claim.weigh(vec![Ok(said)]).unwrap().verdict
+        };
+        assert_eq!(verdict("customer", 0), Verdict::Match);
+        assert_eq!(verdict("customer", 1), Verdict::Mismatch, "a key that has a record is known");
+        assert_eq!(verdict("site.name", 0), Verdict::Mismatch, "only keys are forgotten");
     }
 
     #[test]

@@ -1,0 +1,13 @@
+# `audit` called the recovery of a forgotten key forged
+
+**Fixed.**
+
+**How it showed.** A silent key fired under `count()` with `below`, and was SAFE once `forget_after` was over. `audit` said that the logs contradict that change, and exited with 1.
+
+**The cause.** Its count is 0, which is across the limit. `audit` did not know that a key which has been forgotten is not across, whatever its count.
+
+**The fix.** A key with no record in its windows may be on either side, if its rule remembers silent keys. Its value and its batches must still match, and a key with any record must still be on the right side.
+
+**The test.** `a_silent_key_that_has_been_forgotten_is_not_contradicted_by_its_count`.
+
+**What it cost.** `audit` would not notice a key that was forgotten too soon. The log is seldom kept for long enough to tell.
