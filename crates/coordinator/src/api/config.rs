@@ -71,6 +71,12 @@ pub async fn apply(
     headers: HeaderMap,
     source: String,
 ) -> Answer<Applied> {
+    // That is what a download which failed leaves behind, or a request whose body was forgotten.
+    if source.trim().is_empty() {
+        return Err(ApiError::bad_request(
+            "the file is empty, so nothing was changed; to remove every rule and field, apply a file that has only a comment",
+        ));
+    }
     let (replaces, call) = (version_to_replace(&headers)?, edits::call_of(&headers, &source));
     let parsed = tokio::task::spawn_blocking(move || RuleSet::parse(&source)).await;
     let parsed = parsed.map_err(|_| ApiError::unavailable("this coordinator is stopping"))?;

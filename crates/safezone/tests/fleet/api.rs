@@ -214,6 +214,8 @@ async fn a_dry_run_or_a_bad_file_changes_nothing_and_a_good_one_is_versioned() {
     assert!(safezone(&[&apply[..], &["--dry-run"]].concat()).contains("above: 10 -> 500"));
     let refusal = client.apply(&CONFIG.replace("mean(x)", "mean(y)"), false).await.unwrap_err();
     assert!(refusal.to_string().contains("400"), "{refusal}");
+    let refusal = client.apply("\n", false).await.unwrap_err();
+    assert!(refusal.to_string().contains("the file is empty"), "{refusal}");
     assert_eq!(client.get::<Config>("/v1/config").await.unwrap().version, 1);
 
     assert!(safezone(&apply).contains("version 2 is running"));
