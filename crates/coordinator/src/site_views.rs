@@ -71,14 +71,13 @@ impl SiteViews {
             let snapshot = snapshot.await.flatten();
             let rules = store.stored().rules.set;
             let sites = snapshot.as_ref().map_or(&[][..], |snapshot| &snapshot.sites);
-            self.note_late(sites, Duration::from_millis(rules.lease_ms()), rules.longest_window_ticks());
+            self.note_late(sites, Duration::from_millis(rules.lease_ms()));
             self.latest.send_replace(snapshot);
             tokio::time::sleep(REFRESH_EVERY).await;
         }
     }
 
-    fn note_late(&self, sites: &[SiteView], lease: Duration, window_ticks: u64) {
-        let leases_in_window = Duration::from_millis(window_ticks * TICK_MS).div_duration_f64(lease).max(1.0);
+    fn note_late(&self, sites: &[SiteView], lease: Duration) {
         self.late.send_modify(|late| {
             let before = std::mem::take(late);
             for (view, input) in sites.iter().filter_map(|view| Some((view, view.input?))) {
@@ -86,7 +85,7 @@ impl SiteViews {
                     before.get(&view.site).map_or((input.late, None), |it| (it.count, it.until));
                 // A count that has fallen began again from zero, because its site restarted.
                 let rise = input.late.checked_sub(count).unwrap_or(input.late) as f64;
-                let is_late = rise > LATE_SHARE_MIN * (rise + view.records as f64 / leases_in_window);
+                let is_late = rise > LATE_SHARE_MIN * (rise + view.records_per_s * lease.as_secs_f64());
                 let until = is_late.then(|| Instant::now() + LATE_LEASES * lease).or(until);
                 late.insert(view.site, Lateness { count: input.late, until });
             }

@@ -20,10 +20,10 @@ pub(crate) fn of_rule(kind: Kind, rule: &Rule, group: &Group) -> Labels {
     let mut labels = rule.labels.clone();
     labels.insert("alertname".into(), kind.alertname().unwrap_or(&rule.name).into());
     labels.insert("rule".into(), rule.name.clone());
-    // As in Prometheus, a label with an empty value is the same as no label.
-    let values =
-        rule.group_label_names().into_iter().zip(&group.0).filter(|(_, (_, value))| !value.is_empty());
+    let values = rule.group_label_names().into_iter().zip(&group.0);
     labels.extend(values.map(|(name, (_, value))| (name, value.clone())));
+    // As in Prometheus, a label with an empty value is the same as no label. Alertmanager lists the alert without it.
+    labels.retain(|_, value| !value.is_empty());
     labels
 }
 

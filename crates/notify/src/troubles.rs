@@ -17,7 +17,7 @@ const FILL_GRACE_MS: u64 = 10_000;
 /// Some records of any large stream are malformed. An alert takes this share of a site's input.
 const REJECTED_SHARE_MIN: f64 = 0.001;
 
-/// A rise in a site's counts happened since its last report, which is at most about this long ago.
+/// A rise in a site's counts happened since its last report, which is at most about this long ago, or a lease if that is longer.
 const REPORT_GAP_MS: u64 = 10_000;
 
 /// A coordinator that has just started takes a few seconds to measure its round trips, and its first measure may be high.
@@ -109,12 +109,12 @@ impl Inspector {
         for rule in rules.values().filter(|rule| !seen.contains(&rule.name)) {
             troubles.push(Trouble { delay_ms: HIDDEN, ..of_rule(now_ms, rule, &Reason::MissingSites, "") });
         }
-        let window_ticks = stored.rules.set.longest_window_ticks();
+        let report_gap_ms = stored.rules.set.lease_ms().max(REPORT_GAP_MS);
         for view in health.sites.iter() {
             let Some(member) = stored.fleet.sites.get(view.site.index()) else { continue };
             let fault = view.duplicate.then_some(Reason::DuplicateSite(view.site)).or(view.input_fault());
             of_sites.extend(fault.map(|reason| (view.site, Kind::SiteFaulty, explain(&reason, &[]))));
-            let found = self.inspect_site(view, member, window_ticks);
+            let found = self.inspect_site(view, member, report_gap_ms);
             of_sites.extend(found.into_iter().map(|(kind, summary)| (view.site, kind, summary)));
         }
         for (site, kind, summary) in of_sites {
@@ -149,7 +149,7 @@ impl Inspector {
         &mut self,
         view: &SiteView,
         Member { name, .. }: &Member,
-        window_ticks: u64,
+        report_gap_ms: u64,
     ) -> Vec<(Kind, String)> {
         if !view.present {
             return vec![(
@@ -173,7 +173,7 @@ impl Inspector {
         let before = self.inputs.insert(view.site, input).unwrap_or(input);
         let (rejected, late) = (rise(before.rejected, input.rejected), rise(before.late, input.late));
         let turned_away = rejected.saturating_add(late) as f64;
-        let accepted = view.records as f64 * REPORT_GAP_MS as f64 / (window_ticks * TICK_MS).max(1) as f64;
+        let accepted = view.records_per_s * report_gap_ms as f64 / 1000.0;
         if turned_away > REJECTED_SHARE_MIN * (turned_away + accepted) {
             let summary = format!(
                 "{name} is turning records away: lately {rejected} as malformed, and {late} as too old"

@@ -147,6 +147,9 @@ pub struct SiteView {
     pub position: u64,
     /// The records in its window at its last known sums, for the rule that counts most. A keyed rule knows only roughly.
     pub records: u64,
+    /// How many it takes a second, by the rule that counts them fastest. Each rule's count is over its own window.
+    #[serde(default)]
+    pub records_per_s: f64,
     /// How its input was faring at its last report, if this leader has had one.
     pub input: Option<InputHealth>,
 }

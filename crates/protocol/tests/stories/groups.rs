@@ -203,3 +203,17 @@ fn the_leader_knows_roughly_how_many_records_a_site_has() {
     let records = Vec::from_iter(leader.sites(now).unwrap().iter().map(|site| site.records));
     assert!(matches!(records[..], [1_666..=2_000, 834_000..=1_001_000, 0]), "{records:?}");
 }
+
+#[test]
+fn a_sites_rate_of_records_is_not_diluted_by_another_rules_long_window() {
+    let rules = "fields.x.type = 'number'
+        rule = [
+            { name = 'now', value = 'mean(x)', above = 9, window = '10s' },
+            { name = 'budget', value = 'mean(x)', above = 9, window = '30d' },
+        ]";
+    let mut stage = Stage::with_config(1, rules);
+    stage.run(5_000);
+    let (leader, now) = stage.first();
+    let rate = leader.sites(now).unwrap()[0].records_per_s;
+    assert!((4_999.0..5_001.0).contains(&rate), "{rate}");
+}

@@ -97,6 +97,7 @@ impl Story {
             log: None,
             position: 0,
             records: 6_000_000,
+            records_per_s: 10_000.0,
             input: Some(InputHealth::default()),
         };
         Self {
@@ -461,6 +462,22 @@ fn input_that_stops_or_is_turned_away_is_an_alert_but_a_stray_bad_record_is_not(
     report(319, 20_000, 299, &[]);
     report(320, 20_000, 300, &["-SafezoneRecordsRejected oslo", "+SafezoneInputStopped oslo"]);
     report(330, 0, 0, &["-SafezoneInputStopped oslo"]);
+}
+
+#[test]
+fn a_stray_bad_record_is_no_alert_although_some_rule_has_a_long_window() {
+    let mut story = Story::new("[[rule]]\nname = 'budget'\nvalue = 'count()'\nabove = 1\nwindow = '30d'");
+    story.expect(0, "", &[]);
+    story.oslo.input = Some(InputHealth { rejected: 1, ..InputHealth::default() });
+    story.expect(10, "", &[]);
+}
+
+/// Alertmanager leaves such a label out, so its list would never match the alert.
+#[test]
+fn an_alert_has_no_label_with_an_empty_value() {
+    let mut story = Story::new("labels = { team = '' }");
+    story.expect(0, "firing", &["+narrow"]);
+    assert_eq!(Vec::from_iter(story.first_alert().labels.keys().cloned()), ["alertname", "rule"]);
 }
 
 #[test]

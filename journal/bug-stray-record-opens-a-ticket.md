@@ -1,0 +1,15 @@
+# One bad record opens a ticket
+
+**Open.**
+
+**How it showed.** One late record among thousands opened `SafezoneRecordsRejected`, which is meant for over 0.1%, and made `status --check` fail. The file had a rule over 30 days beside a short one.
+
+**The cause.** A site reports how many records it has turned away, but not how many it has taken. The leader estimated that from the largest count of any rule, and divided it by the longest window of any rule.
+
+**What is fixed.** Each rule's count is now divided by its own window, and the highest rate is taken. The ticket also allows for a lease of over 10 s between reports.
+`a_stray_bad_record_is_no_alert_although_some_rule_has_a_long_window` and the story `a_sites_rate_of_records_is_not_diluted_by_another_rules_long_window` show that.
+
+**What is left.** The estimate is still too low if every rule has a narrow `where`, or if the site is younger than every window. No status is wrong.
+The expected failure is `a_stray_late_record_is_no_trouble_although_every_rule_counts_only_errors`.
+
+**What is left to try.** A site could report the count that it has accepted, as of the last record that it turned away. That changes the bytes of every report, and was not tried for lack of time.
