@@ -28,3 +28,5 @@ A leader that takes over just then does not learn from the lease which of the fl
 
 On real processes, all on three cores, the longest gap in `checks/silent_flood.py` fell from 6.2 s to 0.13 s. A fourth rule got a new crossing every second while those keys fired, recovered and were forgotten, and all 50 fired within 2.2 s.
 The simulator's commits seldom need splitting, so it also ran with `commit_bytes` at 3,000 for 1,500 seeds, and at 30,000 for 100 crowded ones. One seed failed for that, since so small a commit could not keep up with its keys.
+`checks/groups.py --seed 5401`, run once more, had a status in any 3 s, kept every deadline of the stream, and lost no leader without a fault. [One resolution was late](bug-mass-change-is-slow-to-store.md) at Alertmanager.
+`storm.py`, `firing_flood.py` and `flood_failovers.py` kept all their promises.
