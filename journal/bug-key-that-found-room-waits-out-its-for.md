@@ -18,3 +18,5 @@ So for the next 15 minutes only UNCERTAIN is right, while the guarantees end the
 sites keep at most seven past ticks. And after an edit that restarts all waits, the key could be served as SAFE and pending. But an alert that fires goes on through such an edit, so that would hide a customer who has been failing all along.
 
 **Review.** By reading, the query between two heartbeats cannot fire a key early: it is for a tick at or after the wait's end, and a cut that is not whole stops it from being repeated.
+
+Seed 955002126 seems to be what is left of this bug. `checks/groups.py` kept every promise with the seeds 5501 and 5503 at `c361c6f1`.

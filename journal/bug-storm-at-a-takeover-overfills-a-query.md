@@ -13,4 +13,5 @@ A larger query would bound the leader's work in one step no longer.
 **Test.** `keys_that_fit_into_a_query_and_cross_at_a_takeover_are_never_in_doubt` is expected to fail.
 
 **What else was weighed.** A calm key of a rule with `for` could be given up at the next beat, and not 0.6 s before it. That would pass the test, but only helps a takeover that comes early in a beat. Any later, and a second takeover
-could no longer ask for the tick at which the key crossed, so a doubt would become a SAFE that is served too long. Seed 950037672 seems to be the same bug, and is saved as the known failure `storm-at-a-takeover-doubts-older-keys`.
+could no longer ask for the tick at which the key crossed, so a doubt would become a SAFE that is served too long. Seed 950037672 seems to be the same bug, on a line that was full. It is saved as `storm-at-a-takeover-doubts-older-keys`,
+which failed under half of its timings, and has passed under 60 since [reminders no longer fill the line](bug-reminders-fill-the-line.md).

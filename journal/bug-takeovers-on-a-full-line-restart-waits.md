@@ -5,7 +5,7 @@
 **How it showed.** The plan `takeovers-on-a-full-line-restart-waits`. The line into a coordinator carries 568 kbit/s, the lease is 3 s, and 150 keys have random names. Three rollbacks of the store and a cut link start a run of takeovers.
 For 20 s after the last fault, leader after leader was replaced before it had judged the keyed rule, which has `for = "7s"`. Its keys were then SAFE and pending for 7 s, although they had been across for longer than that.
 
-**The cause.** There were two. Each new leader's line filled with the reminders that the sites repeated in every report, and the others stopped hearing it.
+**The cause.** There were two. Each new leader's line filled with [the sites' reminders](bug-reminders-fill-the-line.md), and the others stopped hearing it.
 And a new leader doubted the time in which nobody had judged a rule only if its own process had just started. One that had kept running took it that the last leader had dealt with that time.
 
 **The fix.** The second cause made the wrong answer. Each coordinator now notes, for each rule with a `for`, since when no read lease has covered it, and for how much of that time there was a leader. A heartbeat shows that there is one,
@@ -17,3 +17,5 @@ A coordinator that starts during the run counts only from then.
 
 **The tests.** `a_key_is_not_safe_after_a_run_of_leaders_that_judged_nothing` fails without the fix. `an_outage_with_a_takeover_at_each_end_is_no_run_of_leaders` and `a_key_that_crossed_at_the_end_of_a_run_of_leaders_is_pending` show where no doubt is cast.
 The plan was run under eight timings before the first cause was mended. Under one of them 12 answers were wrongly SAFE without this fix, and none with it. It stays a known failure for a needless doubt that seems to have [another cause](bug-cold-start-in-a-flood-doubts-watched-keys.md).
+
+Of 7,500 fresh seeds with this fix, none was wrong, and four were late for other reasons.
