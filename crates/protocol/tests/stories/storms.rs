@@ -1,7 +1,9 @@
 //! Many customers fail together. Among hundreds of sites every round trip waits for some lost packet, so these count them.
 
+use safezone_protocol::Tick;
+
 use crate::floods::{ERRORS, junk};
-use crate::stage::Stage;
+use crate::stage::{KEYED_CONFIG, Stage};
 
 const CUSTOMERS: usize = 2_000;
 
@@ -180,4 +182,64 @@ fn a_candidate_that_has_lost_does_not_relay_the_keys_that_it_asked_for() {
     (stage.dead, stage.claim_ms, stage.relayed_report_bytes) = (Some(0), 400, 0);
     stage.run(3_000);
     assert!(stage.is_serving() && stage.relayed_report_bytes < 1_000, "{} bytes", stage.relayed_report_bytes);
+}
+
+/// Whether one of many customers pages within 3 s, if the leader is lost 1.2 s after it has failed. From then on, a lost
+/// packet holds up each large report by `resend_ms`. Until then, one holds up a site that the leader waits for.
+fn one_key_pages_in_time_across_a_takeover(resend_ms: u64) -> bool {
+    let mut stage = Stage::with_config(3, &format!("coordinators_apart = '70ms'\n{KEYED_CONFIG}{ERRORS}"));
+    set_customers(&mut stage, 0..CUSTOMERS, [[1_000, 0], [100, 0], [2, 1]]);
+    stage.run_to(20.1);
+    stage.set(1, &junk(0, 8), [1_000, 900]);
+    stage.run_to(20.7);
+    stage.held_up = Some(2);
+    stage.run_to(21.3);
+    assert!(!stage.has_paged(), "the first leader has found it");
+    (stage.dead, stage.held_up, stage.bulk_delay_ms) = (Some(0), None, resend_ms);
+    stage.run_to(23.2);
+    let is_in_time = stage.has_paged();
+    stage.run(3_000);
+    assert!(stage.has_paged() && !stage.was_uncertain_since(20.0), "it is worse than late");
+    is_in_time
+}
+
+#[test]
+fn one_key_of_many_fires_in_time_across_a_takeover() {
+    assert!(one_key_pages_in_time_across_a_takeover(0));
+}
+
+/// Among hundreds of sites, each round trip waits for some lost packet. See journal/bug-keys-are-late-after-a-failover-under-loss.md.
+#[test]
+#[should_panic(expected = "it is late")]
+fn one_key_of_many_fires_in_time_across_a_takeover_under_loss() {
+    assert!(one_key_pages_in_time_across_a_takeover(400), "it is late");
+}
+
+/// Another customer fails at each beat, while a lost packet holds up the query for the first. Gives the ticks of the cuts at which they fire.
+fn cuts_after_a_slow_query(options: &str) -> Vec<Tick> {
+    let config = format!("coordinators_apart = '70ms'\n{KEYED_CONFIG}{ERRORS}\n{options}");
+    let mut stage = Stage::with_config(3, &config);
+    set_customers(&mut stage, 0..100, [[1_000, 0], [100, 0], [100, 0]]);
+    for (nth, at) in [20.1, 20.6, 21.1].into_iter().enumerate() {
+        stage.run_to(at);
+        stage.set(1, &junk(nth, 8), [1_000, 900]);
+        stage.held_up = (nth > 0).then_some(2);
+    }
+    stage.run_to(21.9);
+    stage.held_up = None;
+    stage.run_to(23.0);
+    let of_keys = stage.changes.iter().filter(|change| !change.group.is_empty());
+    of_keys
+        .filter_map(|change| change.status.decision())
+        .filter(|it| it.across)
+        .map(|it| it.cut.tick)
+        .collect()
+}
+
+/// A query for each round that it has missed would take a round trip each, and under loss it would never catch up.
+#[test]
+fn a_leader_that_is_behind_asks_once_for_the_rounds_that_it_has_missed() {
+    let [first, second, third] = [20.6, 21.1, 21.6].map(Stage::tick_ending);
+    assert_eq!(cuts_after_a_slow_query(""), [first, third, third]);
+    assert_eq!(cuts_after_a_slow_query("keep_firing_for = '2s'"), [first, second, third]);
 }
