@@ -11,3 +11,6 @@
 **The test.** `a_silent_key_that_has_been_forgotten_is_not_contradicted_by_its_count`.
 
 **What it cost.** `audit` would not notice a key that was forgotten too soon. The log is seldom kept for long enough to tell.
+
+**Review.** A second reader accepts the change, by reading. It touches only a claim that a key is not across, under a rule that remembers silent keys, when every sum is 0. The test's two falsified claims still fail.
+It is wider than its cause by the cost above: a false SAFE passes even where the log still has a record of that key from within `forget_after`. To narrow that, a site would have to say when it last saw the key.

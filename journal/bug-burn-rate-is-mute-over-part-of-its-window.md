@@ -13,3 +13,6 @@ Its test for those multiplied the sums, which leaves 0 as it is. So `1000 - sum(
 **The tests.** The stories `a_share_that_is_written_with_totals_pages_over_part_of_its_window` and `a_total_that_is_0_over_the_part_of_its_window_that_is_known_pages_nobody`.
 
 **What it cost.** Such a formula can page as a partial finding over a few records, as a mean can. `min_records` prevents that.
+
+**Review.** A second reader found no false page. The danger would be a share whose divisor counts old records that its dividend lacks. On two real sites with steady traffic, an edit declared two fields and added nine rules over them,
+among them `sum(ok) / count()`, `sum(ok) / sum(x)` with an old `x`, and formulas of two windows. None paged in the next 12 s. Counting a sum of 0 as 1 can withhold a finding over very few records, but cannot raise one, since the true sums must be across too.

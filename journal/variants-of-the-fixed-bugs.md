@@ -11,6 +11,7 @@ The bugs that had been fixed were approached again by other roads, with real pro
 - [A burn rate paged nobody while part of its window was unknown](bug-burn-rate-is-mute-over-part-of-its-window.md).
 - [An empty file removed every rule](bug-empty-file-removes-every-rule.md), and [`audit` contradicted a forgotten key](bug-audit-contradicts-a-forgotten-key.md).
 - [One bad record could open a ticket](bug-stray-record-opens-a-ticket.md), and [an alert with an empty label was never corrected](bug-empty-label-hides-an-alert.md).
+- A total that fires `below` can page [during a site's restart](bug-restart-pages-a-total-that-fires-below.md), and [after a site has lost its disk](bug-new-disk-pages-a-total-that-fires-below.md). Both are still open.
 
 The simulator draws only a few formulas, and has no Alertmanager and no runbook. Most of these lay there.
 
@@ -28,12 +29,5 @@ The simulator draws only a few formulas, and has no Alertmanager and no runbook.
 
 ## What is as designed, and may surprise
 
-- A total that fires `below` pages as a partial finding during a site's restart, if the other sites alone are under the limit and the rule has no `for`. The runbook now warns of it.
-  It happens only if a cut is taken while the site is down. On two sites with windows of 3 and 10 s, 10 of 24 restarts of 2 s paged at `010f926`, and 18 of 24 at `7b2f9016`.
-  The finding is true at its cut, and says that it is on incomplete data. The guarantees would let it wait for the site's lease to end, but the leader cannot tell it from a real drop
-  beside a site that is paused, and that would then page 10 s later. So it was left as it is.
-- Such a total also pages as a partial finding when a site comes back on an empty disk, until enough of its window has filled again. Under `by = ["site.name"]` it nearly always does.
-  Making that no finding, if the cut has only that site, was built and ended the page. But a real drop at that site then paged nobody either, and the plan `401135` failed.
-  The two differ only in the records that are lost, so the change was undone.
 - A key with no records goes on firing if 0 is beyond its `recover_at`.
 - An edit of the `decimals` of a field in `by` changes the keys, so their pages resolve and others open.

@@ -139,6 +139,8 @@ pub struct Stage {
     pub installs: usize,
     /// The reminder on each site's disk.
     pub reminders: [Option<Reminder>; 3],
+    /// The name of each site's log.
+    pub logs: [LogId; 3],
     last_probe: Option<(u8, usize, ToSite)>,
     advice: Arc<Mutex<Option<Advice>>>,
     transcript: String,
@@ -224,6 +226,7 @@ impl Stage {
             change_ms: 0,
             installs: 0,
             reminders: Default::default(),
+            logs: [LogId(7); 3],
             last_probe: None,
             advice: Arc::default(),
             transcript: String::new(),
@@ -325,6 +328,13 @@ impl Stage {
             self.sites[site].handle_link(now, CoordinatorId(0), up);
             self.coordinators[0].handle_links(now, SiteId(site as u32), up.into());
         }
+    }
+
+    /// A site's process ends, and the first coordinator sees its link close. It comes back when it is restarted.
+    pub fn stop(&mut self, site: usize) {
+        let now = self.now();
+        self.sites[site].handle_link(now, CoordinatorId(0), false);
+        self.coordinators[0].handle_links(now, SiteId(site as u32), 0);
     }
 
     /// A site's process is replaced by one that has all of its records, but remembers no past tick.
@@ -493,7 +503,7 @@ impl Stage {
                     sums,
                     spans,
                     caveats,
-                    log: LogId(7),
+                    log: self.logs[index],
                     position: 0,
                     input: Default::default(),
                     uncounted: self.uncounted[index].clone(),

@@ -1,6 +1,6 @@
 //! What is not known is not zero, and not back. It resolves no page, raises none, and counts toward no wait.
 
-use safezone_protocol::Caveat;
+use safezone_protocol::{Caveat, LogId, Status};
 
 use crate::groups::{ERRORS, FAILING, settled};
 use crate::stage::{CALM, SKEWED, Stage, config};
@@ -195,6 +195,61 @@ fn a_total_that_is_0_over_the_part_of_its_window_that_is_known_pages_nobody() {
     for sums in [[0, 0], [10, 0]] {
         assert!(!pages_over_part_of_its_window("1000 - sum(x)", "above = 0", sums), "{sums:?}");
         assert!(!pages_over_part_of_its_window("sum(x)", "below = 1", sums), "{sums:?}");
+    }
+}
+
+/// Restarts the site with most of a count's records, which takes 2 s, at 20 different moments. Traffic at another site dips meanwhile,
+/// but the whole stays at twice its limit. Returns the changes of each restart that paged.
+fn pages_across_a_restart(options: &str) -> Vec<Vec<String>> {
+    let rule = format!("[[rule]]\nname = 'traffic'\nvalue = 'count()'\nbelow = 600\n{options}");
+    let restart = |nth: u64| {
+        let mut stage = Stage::with_config(1, &rule);
+        stage.windows = [[1_000, 0], [200, 0], [200, 0]];
+        stage.run(15_000 + nth * 500);
+        assert!(!stage.has_paged(), "it is across from the start");
+        stage.stop(0);
+        stage.windows[1] = [0, 0];
+        let mut story = stage.run(2_000);
+        stage.restart_with(0, true);
+        story += &stage.run(15_000);
+        let last = &stage.last_change.as_ref().unwrap().status;
+        assert!(matches!(last, Status::Safe(_)), "it is not SAFE in the end: {story}");
+        stage.has_paged().then(|| changes(&story))
+    };
+    (0..20).filter_map(restart).collect()
+}
+
+/// A known issue: see journal/bug-restart-pages-a-total-that-fires-below.md.
+#[test]
+#[should_panic(expected = "restarts page")]
+fn a_short_restart_of_a_site_pages_nobody_for_a_total_that_fires_below() {
+    let pages = pages_across_a_restart("");
+    assert!(pages.is_empty(), "{} restarts page: {pages:?}", pages.len());
+}
+
+#[test]
+fn a_for_keeps_a_short_restart_from_paging_for_a_total_that_fires_below() {
+    let pages = pages_across_a_restart("for = '5s'");
+    assert!(pages.is_empty(), "{pages:?}");
+}
+
+/// A known issue: see journal/bug-new-disk-pages-a-total-that-fires-below.md.
+#[test]
+#[should_panic(expected = "it pages, and a new disk is true")]
+fn a_site_on_a_new_disk_pages_nobody_while_its_traffic_is_steady() {
+    for is_new in [false, true] {
+        let rule = "[[rule]]\nname = 'r'\nvalue = 'rate()'\nwindow = '10s'\nby = ['site.name']\nbelow = 50";
+        let mut stage = Stage::with_config(1, rule);
+        (stage.windows, stage.keeps_marks) = ([[1_000, 0]; 3], true);
+        stage.run(15_000);
+        if is_new {
+            // It gets 10 records a tick, as it always has.
+            (stage.logs[0], stage.windows[0], stage.growth[0]) = (LogId(8), [0, 0], [10, 0]);
+        }
+        stage.restart(0);
+        let story = stage.run(10_000);
+        assert_eq!(story.contains("LostInput"), is_new, "{story}");
+        assert!(!stage.has_paged(), "it pages, and a new disk is {is_new}");
     }
 }
 

@@ -1,0 +1,18 @@
+# A site on an empty disk pages for a total that fires `below`
+
+**Open.**
+
+**How it showed.** A rule had `rate()` with `below` and `by = ["site.name"]`. A site came back on an empty disk, and its traffic was as before. Its group was UNCERTAIN with `lost_input`, which is right.
+But it also paged as a partial finding, until enough of its window had filled again. A total over the whole fleet does the same if the lost records take it under its limit.
+
+**The cause.** The lost records count as none. `Basis::lacks_records` withholds such a finding under `lacks_field` and `short_log`, but not under `lost_input`.
+
+**What was tried.** A change made it no finding if the cut has only that site. That ended the page, but a real drop at that site then paged nobody either, and the plan `401135` failed. So it was undone.
+The leader gets the same sums in both cases, and they differ only in the records that are lost.
+
+**What is left to try.** The site could say how much of its window it has, and the leader could page only if that part is under its share of the limit. That was not built.
+It needs more on the wire, and it would be an estimate, where a partial finding is now exact at its cut.
+
+**Until then,** a `for` as long as the window should prevent the page, though that was not tested.
+
+**The test.** The story `a_site_on_a_new_disk_pages_nobody_while_its_traffic_is_steady` is expected to fail.
