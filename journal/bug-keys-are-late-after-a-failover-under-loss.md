@@ -30,15 +30,15 @@ Eleven had crossed 0.3 to 2.3 s *before* the leader was lost, and came with the 
 **What was done.** A leader that is behind now goes on from the latest round for which it has every site's update, at most 1.5 s after the last. So the ticks that it judges are never further apart than under the usual beat.
 It does so only for a rule without `for`, `keep_firing_for` and `recover_at`, whose state cannot hang on the ticks between. Under the usual beat of 1.5 s nothing changes.
 
-The simulator played the same fleet four times with each version, with seven pauses of the leader in each run:
+The simulator played the same fleet eight times with each version, with seven pauses of the leader in each run:
 
 | | Before | After |
 |---|--:|--:|
-| Mean time from a cut's tick until its change is stored | 1.11 s | 0.77 s |
-| Mean time from the old leader's last cut that changed a key until the new leader's first change | 3.12 s | 2.71 s |
-| Late changes | 4 of 266 | 1 of 265 |
+| Mean time from a cut's tick until its change is stored | 1.10 s | 0.79 s |
+| Mean time from the old leader's last cut that changed a key until the new leader's first change | 3.19 s | 2.73 s |
+| Late changes | 16 of 525, or 3.0% | 2 of 535, or 0.4% |
 
-Four misses against one are too few to prove a rate. **The real run has not been repeated on an idle machine.** It was repeated twice on ten cores that other work shared, the second time with other cores for the coordinators.
+That is within the 1%, but the simulator has no busy cores, and its faults were only pauses. **The real run has not been repeated on an idle machine.** It was repeated twice on ten cores that other work shared, the second time with other cores for the coordinators.
 Neither run had a wrong answer, in 1,058 and 994 cuts. Something was late at 16 and 19 of the 20 failovers, by up to 1.4 and 5.3 s, and so was the plain rule, which this change does not touch.
 Cores were saturated at every one of those, so the check gave no verdict.
 
