@@ -30,3 +30,7 @@ On real processes, all on three cores, the longest gap in `checks/silent_flood.p
 The simulator's commits seldom need splitting, so it also ran with `commit_bytes` at 3,000 for 1,500 seeds, and at 30,000 for 100 crowded ones. One seed failed for that, since so small a commit could not keep up with its keys.
 `checks/groups.py --seed 5401`, run once more, had a status in any 3 s, kept every deadline of the stream, and lost no leader without a fault. [One resolution was late](bug-mass-change-is-slow-to-store.md) at Alertmanager.
 `storm.py`, `firing_flood.py` and `flood_failovers.py` kept all their promises.
+
+**How it was attacked.** On real processes with `commit_bytes` at 1,500, thousands of keys fired and then recovered, while the rule or the fleet was edited or the leader was killed. Every key was paged and resolved.
+The 121 saved plans that have customers and no narrow line or known failure pass with that bound too. From reading, the API, the metrics, the dashboard and a standby at 010f926 give no status for a rule that the lease leaves out.
+A fresh event stream [did give one](bug-fresh-stream-begins-with-an-old-safe.md).

@@ -16,3 +16,6 @@ as one that has passed through a standby of the last release, counts as lacking 
 
 **Tests.** The story `a_takeover_on_an_intact_store_is_sent_no_reminders`, and the plans `reminders-fill-the-line`, `reminders-fill-the-line-beside-a-clone`, `restart-on-a-narrow-line-misses-sites` and `923000772`.
 The four plans fail without the fix. The stories of restored stores in `hand_overs.rs` show that the list still comes when it is needed.
+
+**How it was attacked.** On real processes, alerts that were short of `recover_at` went on firing through 32 starts in a row on an empty store, and earlier cases of restored and emptied stores still hold.
+Reading found no leader that wrongly believes its store intact: its first claimed order already leaves out every gap, and a site goes by the least that a term's orders say.

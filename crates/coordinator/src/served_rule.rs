@@ -91,6 +91,22 @@ impl<'a> Leased<'a> {
         self.contents().rules(self.view)
     }
 
+    /// The changes that are in force. None while the groups of a rule that the lease leaves out are being stored: that
+    /// rule's own change comes after theirs, so its stored status may be seconds out of date.
+    pub(crate) fn in_force(&self) -> Option<Vec<Arc<Published>>> {
+        let LocalCopy { statuses, history, .. } = self.copy;
+        let is_of_this_term = |last: &&Arc<Published>| last.stamp.term == self.view.term;
+        let newest = history.newest_first().next().map(|last| last.stamp);
+        // Every commit has some changes of each rule that has any waiting.
+        let last_record = history.newest_first().take_while(|past| Some(past.stamp) == newest);
+        let of_groups = last_record.filter(is_of_this_term).filter(|past| !past.change.group.is_empty());
+        let mut changing = BTreeSet::from_iter(of_groups.map(|past| &past.change.rule));
+        self.view.rules.iter().for_each(|live| _ = changing.remove(&live.name));
+        let is_outdated =
+            changing.iter().any(|rule| statuses.of_rule(rule).filter(is_of_this_term).is_some());
+        (!is_outdated).then(|| statuses.all().filter(is_of_this_term).cloned().collect())
+    }
+
     fn contents(&self) -> Contents<'a> {
         let LocalCopy { stored, statuses, history, first_waits, .. } = self.copy;
         Contents { stored, statuses, history, first_waits: Some(first_waits) }

@@ -89,15 +89,14 @@ fn last_event_id(headers: &HeaderMap) -> Result<Option<Epoch>, ApiError> {
 }
 
 async fn begin(api: &Api) -> Result<(Kept<Backlog>, Epoch), ApiError> {
-    let (mut statuses, cursor) = api.replica.read_linearizable(|leased| Some(current(leased))).await?;
+    let (mut statuses, cursor) = api.replica.read_linearizable(current).await?;
     statuses.sort_by_key(|last| last.change.epoch);
     let bytes = statuses.capacity() * size_of::<Arc<Published>>();
     Ok((api.beginnings.keep(statuses.into_iter(), bytes), cursor))
 }
 
-fn current(leased: &Leased) -> (Vec<Arc<Published>>, Epoch) {
-    let of_this_term = leased.copy.statuses.all().filter(|last| last.stamp.term == leased.view.term);
-    (of_this_term.cloned().collect(), leased.copy.stored.epoch)
+fn current(leased: &Leased) -> Option<(Vec<Arc<Published>>, Epoch)> {
+    Some((leased.in_force()?, leased.copy.stored.epoch))
 }
 
 /// A client that lost the leader comes here in the middle of the failover, and should be here for its end.

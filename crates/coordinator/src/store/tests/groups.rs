@@ -3,10 +3,13 @@
 use std::time::Instant;
 
 use safezone_protocol::store::{AlertState, Maintenance, Track, Wait};
-use safezone_protocol::{AlertId, BlindSpot, Caveat, Group, Mover, Reason, RegionMover};
+use safezone_protocol::{
+    AlertId, BlindSpot, Caveat, Group, Mode, Mover, Reason, RegionMover, RuleView, View,
+};
 
 use super::embedded::open;
 use super::*;
+use crate::served_rule::Leased;
 
 fn customer(number: u64) -> AlertId {
     AlertId { rule: "a".into(), group: Group(vec![("customer".into(), format!("customer-{number}"))]) }
@@ -60,6 +63,45 @@ fn a_thousand_groups_store_their_cut_once() {
     let cut_bytes = record(Stamp::default(), &turn(5, 0, 0..1, true)).0.len();
     println!("1,000 groups take {bytes} bytes, and one takes {cut_bytes}");
     assert!(bytes < cut_bytes + 1000 * 130, "{bytes} bytes, where the cut alone takes {cut_bytes}");
+}
+
+#[tokio::test]
+async fn a_fresh_stream_does_not_begin_with_the_old_safe_of_a_rule_whose_groups_are_still_being_stored() {
+    let live = |name: &&str| RuleView {
+        name: (*name).into(),
+        checked_through: Tick(0),
+        reason: None,
+        missing: Vec::new(),
+        excluded: Vec::new(),
+        doubted: Vec::new(),
+        unwatched: None,
+        unwatched_by_region: Vec::new(),
+        exact: None,
+        estimate: None,
+        mode: Mode::Zone,
+    };
+    let beginning = |author: &Author, served: &[&str]| {
+        let copy = author.store.copy();
+        let view = View {
+            leader: CoordinatorId(0),
+            term: copy.stored.term,
+            epoch: copy.stored.epoch,
+            until_unix_ms: u64::MAX,
+            missing: Vec::new(),
+            lately_excluded: Vec::new(),
+            rules: served.iter().map(live).collect(),
+        };
+        Leased { view: &view, copy: &copy }.in_force().map(|statuses| statuses.len())
+    };
+    let directory = tempfile::tempdir().unwrap();
+    let mut author = open(directory.path(), AMPLE).await;
+    assert!(author.claims(0, 5).await && author.commits(commit(5, &[("a", 1), ("b", 2)])).await);
+    assert!(author.commits(turn(5, 2, 0..3, true)).await);
+    assert_eq!(beginning(&author, &["b"]), None);
+    assert_eq!(beginning(&author, &["a"]), Some(5));
+    // A rule that has no status in this term yet holds up no stream.
+    assert!(author.claims(5, 6).await && author.commits(turn(6, 0, 0..3, true)).await);
+    assert_eq!(beginning(&author, &["b"]), Some(3));
 }
 
 #[tokio::test]
