@@ -10,13 +10,15 @@
 
 **What is mended.** An edit that only masks is recognised, [now also if `tail` was stopped or the edit was written into the same file](bug-tail-resends-a-masked-log.md).
 
-**The other cases that are sent again.** Each is also what a new log can look like, so the same argument holds. All come with a warning.
+**The other cases that are sent again.** Each is also what a new log can look like, so the same argument holds. Do not count on a warning for the few lines after a deleted one, or for a beginning that is put back. The others come with one.
 
 - A mask has digits, or takes away only what most lines share, such as a proxy's address. So does a new round of probes, with its time.
 - An edit changes the first 4 KiB of a log whose lines mostly repeat. A new log has the same lines.
 - An edit deletes lines all through a log without times, or one of the last few of any log in which over 1% of the lines recur. What follows the last unbroken stretch is sent again. Lines without times have no age, so all of them count twice.
   Going by single lines instead [lost new logs at ordinary rotations](bug-tail-skips-a-new-log-with-a-banner.md).
+- Less than 2 KiB of a log's beginning is put back while the whole is kept under another name. That is [taken for a rotation](bug-tail-skips-the-first-lines-of-a-new-log.md).
 - An edit changes a log of fewer than eight lines, or one of which only the last release has sent lines. Too little is known of it.
 - An edited copy is written over the log so slowly that `tail` sees it half done. `tail` could wait until the file is still, but a busy log that was emptied never is, and its lines would be late.
 
-**Test.** `a_log_in_which_every_line_was_rewritten_is_not_sent_again` and `a_log_without_times_that_has_lost_every_third_line_is_not_sent_again` are expected to fail.
+**Test.** `a_log_in_which_every_line_was_rewritten_is_not_sent_again`, `a_log_without_times_that_has_lost_every_third_line_is_not_sent_again`,
+`deleting_one_of_the_last_lines_doubles_nothing_although_some_lines_are_alike` and `the_first_few_lines_of_a_rotated_log_are_not_sent_again_when_they_are_put_back` are expected to fail.

@@ -305,6 +305,58 @@ fn a_rotation_loses_no_round_of_probes_that_have_no_times() {
     }
 }
 
+#[test]
+fn a_rotation_loses_none_of_the_first_lines_although_the_old_log_began_with_the_same() {
+    let ways = ["renamed", "compressed", "copied and emptied"];
+    for (way, is_running) in ways.into_iter().flat_map(|way| [(way, false), (way, true)]) {
+        for (same, new) in [(1, 100), (5, 0), (50, 100)] {
+            let (mut bench, running) = Bench::having_sent(numbered(0..800));
+            match way {
+                "renamed" => bench.rename("log", "log.1"),
+                "compressed" => bench.compress("log", "log.1.gz"),
+                _ => {
+                    bench.copy("log", "log.1");
+                    bench.cut(0);
+                }
+            }
+            bench.write("log", numbered(0..same) + &numbered(800..800 + new));
+            let counted = bench.count(&mut if is_running { running } else { bench.start() });
+            assert_eq!(counted, (800 + same + new) as usize, "{way}, running: {is_running}");
+        }
+    }
+}
+
+#[test]
+fn a_log_that_is_put_back_from_its_rotated_name_is_not_sent_again() {
+    let copies = [numbered(0..800), numbered(0..700), numbered(1..800), numbered(790..800)];
+    for (copy, is_running) in copies.iter().flat_map(|copy| [(copy, false), (copy, true)]) {
+        let (mut bench, running) = Bench::having_sent(numbered(0..800));
+        bench.rename("log", "log.1");
+        bench.write("log", copy.clone() + &numbered(800..900));
+        bench.assert_counts(&mut if is_running { running } else { bench.start() }, 0..900);
+    }
+}
+
+/// A known issue: a new log that begins as the old one did leaves the very same files, and its lines must be sent.
+#[test]
+#[should_panic(expected = "950 lines of 900")]
+fn the_first_few_lines_of_a_rotated_log_are_not_sent_again_when_they_are_put_back() {
+    let (mut bench, _) = Bench::having_sent(numbered(0..800));
+    bench.rename("log", "log.1");
+    bench.write("log", numbered(0..50) + &numbered(800..900));
+    bench.assert_counts(&mut bench.start(), 0..900);
+}
+
+/// A known issue: a log that is put back whole from its rotated name leaves the very same files, and must not be sent.
+#[test]
+#[should_panic(expected = "the second round was left out")]
+fn a_rotation_after_the_first_round_of_probes_without_times_loses_none_of_the_second() {
+    let (mut bench, _) = Bench::having_sent(numbered(0..800));
+    bench.rename("log", "log.1");
+    bench.write("log", numbered(0..900));
+    assert_eq!(bench.count(&mut bench.start()), 1700, "the second round was left out");
+}
+
 /// Lines with times, but for every tenth. With `is_thinned`, every third is deleted.
 fn with_pings(numbers: std::ops::Range<u32>, is_thinned: bool) -> String {
     let line = |nth| if nth % 10 == 0 { "ping\n".to_owned() } else { numbered(nth..nth + 1) };
@@ -319,6 +371,18 @@ fn an_edit_all_through_a_log_with_times_doubles_nothing_although_some_lines_are_
         bench.rename("copy", "log");
         assert_eq!(bench.count(&mut if is_running { running } else { bench.start() }), 3100);
     }
+}
+
+/// A known issue: the lines after the deleted one are too few to be known by their order.
+#[test]
+#[should_panic(expected = "the last lines were sent again")]
+fn deleting_one_of_the_last_lines_doubles_nothing_although_some_lines_are_alike() {
+    let (mut bench, _) = Bench::having_sent(with_pings(0..3000, false));
+    bench.write("copy", with_pings(0..2995, false) + &with_pings(2996..3100, false));
+    bench.rename("copy", "log");
+    let counted = bench.count(&mut bench.start());
+    assert!((3100..=3104).contains(&counted), "{counted} lines");
+    assert_eq!(counted, 3100, "the last lines were sent again");
 }
 
 /// Lines recur only within a second, so the record of all that were sent shows no need to know their order.
