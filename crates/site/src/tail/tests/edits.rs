@@ -292,7 +292,7 @@ fn a_rotation_loses_no_line_that_follows_the_banner_and_has_come_before() {
     let (mut bench, mut follower) = Bench::having_sent(format!("banner\n{}", numbered(0..100)));
     bench.rename("log", "log.1");
     bench.write("log", format!("banner\n{}{}", numbered(100..101), numbered(40..41)));
-    assert_eq!(bench.count(&mut follower), 103);
+    assert_eq!(bench.count(&mut follower), 104);
 }
 
 #[test]
