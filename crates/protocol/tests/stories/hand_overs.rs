@@ -469,6 +469,34 @@ fn a_reminder_does_not_bring_back_an_alert_that_has_been_judged_since() {
     assert!(!stage.has_paged(), "{transcript}");
 }
 
+/// See journal/bug-two-late-witnesses-revive-a-judged-alert.md.
+#[test]
+#[should_panic(expected = "it pages when 2 return")]
+fn two_reminders_do_not_bring_back_an_alert_that_has_been_judged_since() {
+    let options = "keep_firing_for = '8s'\n[[rule]]\nname = 'local'\nvalue = 'entropy(origin)'\nbelow = 0.8\n\
+                   sites = \"name == 'site-2'\"";
+    for returning in [1, 2] {
+        let mut stage = Stage::with_config(3, &crate::stage::config("10s", options));
+        stage.run(5_000);
+        let leave = Some(Maintenance { until_unix_ms: u64::MAX / 2, reason: String::new() });
+        stage.edit_fleet(|fleet| fleet.sites[1..].iter_mut().for_each(|it| it.maintenance = leave.clone()));
+        stage.run(2_000);
+        let backup = stage.back_up();
+        stage.windows[0] = SKEWED;
+        stage.run(6_000);
+        stage.windows[0] = crate::stage::CALM;
+        stage.cut_off.extend((1..3).flat_map(|site| (0..3).map(move |id| (site, id))));
+        stage.restore(backup);
+        assert!(stage.run(30_000).contains("SAFE"));
+        stage.changes.clear();
+        stage.cut_off.extend((0..3).map(|id| (0, id)));
+        stage.run(15_000);
+        stage.cut_off.retain(|(site, _)| !(1..=returning).contains(site));
+        stage.run(15_000);
+        assert!(!stage.has_paged(), "it pages when {returning} return");
+    }
+}
+
 /// An earlier release leaves the lineage as it is, however long it leads.
 #[test]
 fn a_stored_reminder_pages_nobody_after_an_earlier_release_has_applied_its_rule_again() {

@@ -198,3 +198,27 @@ fn a_key_that_was_too_long_is_not_safe_when_the_leader_that_raised_the_bound_is_
         assert_fires_before_it_is_safe(&mut stage, "a-long-name");
     }
 }
+
+/// See journal/bug-long-key-is-safe-after-a-flood-and-a-takeover.md.
+#[test]
+#[should_panic(expected = "it is SAFE, and a flood is true")]
+fn a_key_that_was_too_long_is_not_safe_when_the_leader_that_raised_the_bound_in_a_flood_is_lost() {
+    for is_flooded in [false, true] {
+        let rule = |bytes| format!("{ERRORS}for = '5s'\nmax_key_bytes = {bytes}");
+        let mut stage = settled(3, &rule(8));
+        let turned_away = KeySet::of(is_flooded.then(|| KeySet::hash(b"junk")));
+        (stage.crowded, stage.turned_away, stage.keeps_marks) = (Some(2), turned_away, true);
+        stage.run_to(58.0);
+        stage.apply_rules(&format!("{KEYED_CONFIG}{}", rule(100)));
+        stage.run(10);
+        assert_eq!(stage.back_up().rules.version, 2);
+        stage.crowded = None;
+        stage.set(2, "a-long-name", FAILING);
+        stage.dead = Some(0);
+        stage.run(1_000);
+        stage.dead = None;
+        let answers = Vec::from_iter((0..200).map(|_| (stage.run(100), stage.answer_for("a-long-name")).1));
+        assert_eq!(answers.last(), Some(&Some("FIRING")));
+        assert!(!answers.contains(&Some("SAFE")), "it is SAFE, and a flood is {is_flooded}");
+    }
+}
