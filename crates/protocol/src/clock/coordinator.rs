@@ -77,6 +77,8 @@ pub(crate) struct CoordinatorClock {
     is_presumed: bool,
     /// The time of the only site, if its own was preferred with nothing to tell which is right.
     overruled_ms: u64,
+    /// How far the wall clock was ahead of the steady one when this process started.
+    first_wall_ms: i64,
     wait_until_ms: u64,
     votes: BTreeMap<Node, Vote>,
     has_new_votes: bool,
@@ -94,6 +96,7 @@ impl CoordinatorClock {
             is_borrowed: false,
             is_presumed: false,
             overruled_ms: 0,
+            first_wall_ms: machine.offset_ms(),
             wait_until_ms: machine.steady_ms + WAIT_MS,
             votes: BTreeMap::new(),
             has_new_votes: true,
@@ -207,16 +210,24 @@ impl CoordinatorClock {
         }
         // A fleet of two has no majority. A site that has kept the fleet's time knows best, and else the coordinator.
         let is_pair = nodes == 2 && times.len() == 1;
-        // But not with a wall clock that is behind what the store has seen. See the plan `52013162-shrunk`.
-        if is_pair && has_waited && machine.unix_ms >= last_ms && self.votes.values().all(|vote| !vote.is_set)
-        {
+        // Or the two agree, but for a step back of this wall clock since the start. The site may have sealed those seconds.
+        // See the plan `clock-steps-back-as-a-lone-coordinator-starts`.
+        let undoes_step = is_pair
+            && (TOLERANCE_MS..=BORROW_AHEAD_MS).contains(&(self.first_wall_ms - machine.offset_ms()))
+            && self
+                .votes
+                .values()
+                .all(|it| it.time.confirms(self.first_wall_ms) && it.wall.confirms(self.first_wall_ms));
+        let site_knows = undoes_step || self.votes.values().any(|vote| vote.is_set);
+        // Nor does it know best with a wall clock that is behind what the store has seen. See the plan `52013162-shrunk`.
+        if is_pair && has_waited && machine.unix_ms >= last_ms && !site_knows {
             if let Some(offset_ms) = times[0].ahead_of(before + TOLERANCE_MS).filter(|_| last_ms == 0) {
                 let ahead_ms = offset_ms.abs_diff(before);
                 self.overruled_ms = self.clock.read(machine).unix_ms + ahead_ms.min(UNCONFIRMED_AHEAD_MS);
             }
             times.clear();
         }
-        if !is_pair || self.votes.values().all(|vote| !vote.is_set) {
+        if !is_pair || !site_knows {
             times.push(Bounds::exact(machine.offset_ms()));
         }
         let voters = if is_pair || has_waited { times.len() } else { nodes };
