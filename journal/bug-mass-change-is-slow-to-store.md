@@ -1,10 +1,11 @@
 # A rule whose keys change by tens of thousands at once is late, and has no status meanwhile
 
-**Open.** No wrong status is served, and nothing is lost.
+**Open.** Nothing is lost, and no wrong status is served on request.
 
 **How it shows.** 26,000 keys of 250 bytes fall silent under each of two rules. With the whole cluster on three cores, those two rules answered 503 for 3.3 to 5.1 s, and their last changes came as late.
 It is the same when the keys recover or are forgotten. A real key of such a rule waits behind the made-up ones. [Other rules no longer do](bug-mass-change-holds-up-other-rules.md).
 A stream that is open stays open for their sake, and gets the rule's own change only after those of its keys. A fresh one [gets 503](bug-fresh-stream-begins-with-an-old-safe.md).
+From reading, a rule that keeps changing faster than the store can write would have no status for as long as that lasts, and no ticket would say so.
 
 In `checks/groups.py --seed 5401`, one resolution of a flooded rule also reached Alertmanager 2 s late, of 41,691 checks. It was stored in time, 40 ms before the leader was cut off, and the next leader sent it 4.6 s after its claim.
 That was not traced further. The same seed had such a one at c576ea75.
