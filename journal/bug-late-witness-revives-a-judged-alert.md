@@ -9,6 +9,6 @@ under the same leader or a later one, and the alert paged for its `keep_firing_f
 
 **The fix.** An alert is struck from the reminders at hand as soon as it has been judged over all its sites.
 
-**The limit.** Two sites that both return from maintenance with the same old reminder, while a further site is missing, are still believed. That is [an open bug](bug-two-late-witnesses-revive-a-judged-alert.md).
+**The limit.** Two sites that both return from maintenance with the same old reminder, while a further site is missing, were still believed. That has been [fixed since](bug-two-late-witnesses-revive-a-judged-alert.md).
 
 **The test.** `a_reminder_does_not_bring_back_an_alert_that_has_been_judged_since`.

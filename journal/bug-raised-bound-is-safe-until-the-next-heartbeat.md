@@ -20,4 +20,4 @@ Every calm key is UNCERTAIN for that long, and one that is found across in that 
 **Review.** `name_unwatched` can only add doubt, and a whole round ends it. But the sibling's doubt was lost with the leader that had stored the edit, if that died before its first round: the long key was then SAFE for all of `for`.
 The store's mark now goes into the same commit as the edit, and a read lease from before the edit that lists no key does not overrule it.
 `a_key_that_was_too_long_is_not_safe_when_the_leader_that_raised_the_bound_is_lost` fails without that.
-A lease that lists a flood's keys still overrules the mark, which is [an open bug](bug-long-key-is-safe-after-a-flood-and-a-takeover.md).
+A lease that lists a flood's keys still overruled the mark, which has been [fixed since](bug-long-key-is-safe-after-a-flood-and-a-takeover.md).

@@ -81,6 +81,9 @@ pub struct Unjudged {
     pub epochs: Vec<Range<Epoch>>,
     /// The sites that have handed over such a reminder, with the alerts in it that wait for a second witness or a lost rule.
     pub recalled: BTreeMap<SiteId, BTreeSet<AlertId>>,
+    /// A digest of each rule and region that has been judged meanwhile, and the first epoch of the last term in which it was.
+    /// A reminder from before that epoch knows less.
+    pub judged: BTreeMap<u64, Epoch>,
 }
 
 impl Lineage {

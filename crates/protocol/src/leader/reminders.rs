@@ -9,6 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use safezone_rules::Rule;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::Leader;
 use super::rules::Monitored;
@@ -31,6 +32,9 @@ const GAP_MS: u64 = 1_000;
 /// The most of what sites have handed over that the store keeps for the next leader.
 const MAX_STORED_BYTES: usize = 16 * Reminder::MAX_BYTES;
 
+/// The most judged regions that it keeps.
+const MAX_STORED_REGIONS: usize = 2_048;
+
 #[derive(Clone, Debug)]
 pub(super) struct Reminders {
     /// The alerts that fire according to the store, and its last epoch.
@@ -44,6 +48,8 @@ pub(super) struct Reminders {
     recalled: BTreeMap<SiteId, BTreeSet<AlertId>>,
     /// Those epochs, until every rule has been judged.
     skipped_epochs: Vec<Range<Epoch>>,
+    /// See [`Unjudged::judged`].
+    judged: BTreeMap<u64, Epoch>,
     /// The last epoch before any that the store may have lost.
     intact_through: Epoch,
 }
@@ -57,7 +63,18 @@ impl Reminders {
         let (recalled, skipped_epochs) = (recalled.cloned().unwrap_or_default(), Vec::new());
         let intact_through = last_before(&stored.lineage.unjudged.epochs, epoch);
         let (given, is_outdated) = (None, true);
-        Self { firing, epoch, given, is_outdated, due_ms: 0, recalled, skipped_epochs, intact_through }
+        let judged = stored.lineage.unjudged.judged.clone();
+        Self {
+            firing,
+            epoch,
+            given,
+            is_outdated,
+            due_ms: 0,
+            recalled,
+            skipped_epochs,
+            judged,
+            intact_through,
+        }
     }
 
     pub fn intact_through(&self) -> Epoch {
@@ -92,6 +109,13 @@ fn needs_reminders(rule: &Rule, lease_ms: u64) -> bool {
 
 fn is_judged(monitored: &Monitored) -> bool {
     monitored.monitor().summary().is_some_and(|summary| summary.is_whole)
+}
+
+/// A digest of a monitor's rule name and region.
+fn region_of(monitored: &Monitored) -> u64 {
+    let names = monitored.monitor().names();
+    let texts = names.labels().0.iter().flat_map(|(name, value)| [name, value]).chain([&names.rule().name]);
+    texts.fold(0, |digest, text| xxh3_64_with_seed(text.as_bytes(), digest))
 }
 
 impl Leader {
@@ -173,12 +197,15 @@ impl Leader {
     /// A site has a reminder from an epoch that the store has lost. Only its first in a term counts.
     pub(crate) fn recall(&mut self, now: Now, site: SiteId, reminder: &Reminder) {
         let Entry::Vacant(entry) = self.reminders.recalled.entry(site) else { return };
-        entry.insert(reminder.firing.iter().cloned().collect());
+        let ids = entry.insert(reminder.firing.iter().cloned().collect());
         let lease_ms = self.rules.set.lease_ms();
         let running = self.running.iter_mut().filter(|running| needs_reminders(&running.rule, lease_ms));
         for monitored in running.filter_map(|running| running.monitored_at(site, &self.scopes)) {
-            // The list may have been cut short.
-            if !is_judged(monitored) {
+            if self.reminders.judged.get(&region_of(monitored)).is_some_and(|epoch| reminder.epoch < *epoch) {
+                // See `two_reminders_do_not_bring_back_an_alert_that_has_been_judged_since`.
+                ids.retain(|id| !monitored.monitor().names().include(id));
+            } else if !is_judged(monitored) {
+                // The list may have been cut short.
                 monitored.monitor_mut().doubt_past(Tick(0)..now.tick());
             }
         }
@@ -208,6 +235,15 @@ impl Leader {
     /// Stores what the next leader could not find out by itself. See `a_forgotten_alert_is_not_safe_under_the_second_leader_either`.
     pub(super) fn store_unjudged(&mut self) {
         let is_behind = self.sites.is_store_behind();
+        if is_behind {
+            // Those judgements may have been under other rules, or over other sites, than the reminders are about.
+            self.reminders.judged.clear();
+        } else if !self.reminders.skipped_epochs.is_empty() {
+            let lease_ms = self.rules.set.lease_ms();
+            let running = self.running.iter().filter(|running| needs_reminders(&running.rule, lease_ms));
+            let judged = running.flat_map(|running| &running.monitored).filter(|it| is_judged(it));
+            self.reminders.judged.extend(judged.map(|it| (region_of(it), Epoch::start_of(self.term))));
+        }
         let is_done = |it: &Monitored| is_judged(it) || self.scopes[it.scope].members.is_empty();
         if !is_behind && self.monitored().all(is_done) && self.monitored().any(is_judged) {
             self.reminders.skipped_epochs.clear();
@@ -232,7 +268,10 @@ impl Leader {
             (*site, ids.iter().filter(fits).cloned().collect())
         };
         let recalled = self.reminders.recalled.iter().filter(|_| !epochs.is_empty()).map(fit).collect();
-        self.publisher.set_unjudged(Unjudged { rules, epochs, recalled });
+        let judged =
+            self.reminders.judged.iter().take(if epochs.is_empty() { 0 } else { MAX_STORED_REGIONS });
+        let judged = judged.map(|(region, epoch)| (*region, *epoch)).collect();
+        self.publisher.set_unjudged(Unjudged { rules, epochs, recalled, judged });
     }
 
     /// The alerts that enough sites remember go on firing, unless they have been judged since. One whose rule or region the

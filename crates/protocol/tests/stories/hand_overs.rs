@@ -471,7 +471,6 @@ fn a_reminder_does_not_bring_back_an_alert_that_has_been_judged_since() {
 
 /// See journal/bug-two-late-witnesses-revive-a-judged-alert.md.
 #[test]
-#[should_panic(expected = "it pages when 2 return")]
 fn two_reminders_do_not_bring_back_an_alert_that_has_been_judged_since() {
     let options = "keep_firing_for = '8s'\n[[rule]]\nname = 'local'\nvalue = 'entropy(origin)'\nbelow = 0.8\n\
                    sites = \"name == 'site-2'\"";
@@ -494,6 +493,41 @@ fn two_reminders_do_not_bring_back_an_alert_that_has_been_judged_since() {
         stage.cut_off.retain(|(site, _)| !(1..=returning).contains(site));
         stage.run(15_000);
         assert!(!stage.has_paged(), "it pages when {returning} return");
+    }
+}
+
+/// A judgement outlasts its leader, and says nothing of an alert that fired after it.
+#[test]
+fn a_stored_judgement_overrules_only_the_reminders_from_before_it() {
+    let options = "keep_firing_for = '8s'\n[[rule]]\nname = 'local'\nvalue = 'entropy(origin)'\nbelow = 0.8\n\
+                   sites = \"name == 'site-2'\"";
+    for is_judged_first in [false, true] {
+        let mut stage = Stage::with_config(1, &crate::stage::config("10s", options));
+        stage.run(5_000);
+        let leave = Some(Maintenance { until_unix_ms: u64::MAX / 2, reason: String::new() });
+        stage.edit_fleet(|fleet| fleet.sites[1..].iter_mut().for_each(|it| it.maintenance = leave.clone()));
+        stage.run(2_000);
+        let backup = stage.back_up();
+        stage.windows[0] = if is_judged_first { crate::stage::CALM } else { SKEWED };
+        stage.run(6_000);
+        stage.windows[0] = crate::stage::CALM;
+        stage.cut_off.extend([(2, 0)].into_iter().chain((!is_judged_first).then_some((1, 0))));
+        stage.restore(backup);
+        assert!(stage.run(30_000).contains("SAFE"));
+        let backup = stage.back_up();
+        assert_eq!(backup.lineage.unjudged.judged.len(), 1);
+        if is_judged_first {
+            stage.windows[0] = SKEWED;
+            stage.run(12_000);
+            assert!(stage.has_paged());
+            stage.windows[0] = crate::stage::CALM;
+        } else {
+            stage.cut_off = [(0, 0)].into();
+        }
+        stage.changes.clear();
+        stage.restore(backup);
+        let transcript = stage.run(30_000);
+        assert_eq!(stage.has_paged(), is_judged_first, "{transcript}");
     }
 }
 
