@@ -84,57 +84,72 @@ One file for each: how it showed, its cause, the fix and its test. [What the fix
 
 ### Open
 
-- [Calm keys can be UNCERTAIN for a moment when a flooded rule stops firing](bug-calm-key-is-doubted-as-its-rule-stops-firing.md)
+- [After a cold start in a flood, a watched key that crosses is UNCERTAIN until it fires](bug-cold-start-in-a-flood-doubts-watched-keys.md)
 - [After a clone was believed, its site can be doubted for longer than is promised](bug-doubt-after-a-duplicate-lasts-too-long.md)
 - [A dropped field can look just like errors that have ended](bug-dropped-field-looks-like-ended-errors.md)
-- [A FIRING that is stored as the leader loses its majority can go unpaged until after an edit](bug-edit-at-a-takeover-overtakes-a-page.md)
+- [Quick edits of labels during a flood make a watched key UNCERTAIN for a moment](bug-edits-in-a-flood-doubt-a-watched-key.md)
 - [A window that is shortened to finer steps is UNCERTAIN for its new length](bug-finer-steps-are-in-doubt.md)
 - [A large flood puts every calm customer in doubt while it lasts](bug-flood-at-several-sites-doubts-all.md)
-- [A flood in waves makes hundreds of its site's old customers fire late](bug-flood-in-waves-takes-the-names-of-old-keys.md)
 - [An alert that a restored store has forgotten can be SAFE if the sites do not remember it](bug-forgotten-alert-that-no-site-remembers-is-safe.md)
 - [Four fresh seeds are late, and are not traced](bug-four-untraced-late-seeds.md)
 - [A jammed site holds up a lone coordinator that starts on a wrong clock](bug-jammed-site-holds-up-the-clock.md)
-- [After the store goes back, a key can stop being across before its `keep_firing_for` is over](bug-keep-firing-ends-early-after-a-rollback.md)
 - [A key can be late just after another rule is edited](bug-key-is-late-after-an-edit.md)
 - [A key that finds room stays UNCERTAIN for longer than the guarantees allow](bug-key-that-found-room-waits-out-its-for.md)
-- [A stream was 53 ms late when the leader lost the store beside a paused standby](bug-leader-loses-the-store-beside-a-paused-standby.md)
+- [Single keys are late after a failover under packet loss](bug-keys-are-late-after-a-failover-under-loss.md)
+- [A change is late if the leader loses a store that is slow](bug-leader-loses-a-slow-store.md)
 - [A leader whose `POST` alone fails at a webhook is replaced late](bug-leader-whose-posts-fail-is-replaced-late.md)
 - [After a long outage of the coordinators, a value that crossed meanwhile is UNCERTAIN, and not pending](bug-long-outage-doubts-a-new-wait.md)
-- [To the pager, a long stop looks like a backup, and a backup of seconds ago like a restart](bug-long-stop-looks-like-a-backup.md)
+- [With too many sites away, a long stop still looks like a backup](bug-long-stop-without-sites-looks-like-a-backup.md)
+- [A rule whose keys change by tens of thousands at once is late, and has no status meanwhile](bug-mass-change-is-slow-to-store.md)
+- [A site on an empty disk pages for a total that fires `below`](bug-new-disk-pages-a-total-that-fires-below.md)
+- [A new leader gives up keys that fire, if they do not fit into one query](bug-new-leader-gives-up-keys-that-fire.md)
 - [Sites of an earlier release follow a store that has lost edits](bug-old-sites-follow-an-old-store.md)
-- [A keyed rule's own partial finding leaves out the keys that are not watched](bug-own-finding-leaves-out-unwatched-keys.md)
-- [Other rules' pages are late if the leader is lost in a flood](bug-pages-are-late-in-a-flood.md)
-- [A rule is UNCERTAIN with `filling` after an edit among restarts of sites](bug-rule-is-filling-after-an-edit-and-restarts.md)
+- [A partial finding can be a few tenths of a second late after sites return, or after a takeover](bug-partial-finding-is-late-after-a-return.md)
+- [A short restart of one site pages for a total that fires `below`](bug-restart-pages-a-total-that-fires-below.md)
+- [A finding can be late if the majority returns with a coordinator that cannot read the store](bug-restart-without-the-store-delays-the-majority.md)
+- [A site that turns half of its records away can make its rules UNCERTAIN when it restarts](bug-restarted-site-is-mostly-late-at-one-half.md)
+- [A lone coordinator that starts on a slow clock sets back sites that have restarted](bug-slow-coordinator-sets-back-restarted-sites.md)
+- [A webhook that takes over a second no longer gets one page at a time](bug-slow-webhook-gets-several-requests.md)
 - [On a narrow line, statuses are late after a takeover or a site's return](bug-state-outgrows-the-line.md)
 - [A storm that meets a failover is late](bug-storm-across-a-failover-is-late.md)
 - [A storm that begins at a takeover is in doubt until it fires, although its keys fit](bug-storm-at-a-takeover-overfills-a-query.md)
+- [One bad record opens a ticket](bug-stray-record-opens-a-ticket.md)
 - [`tail` leaves out new lines of a damaged log that it cannot tell from old ones](bug-tail-leaves-out-lines-that-are-alike.md)
 - [`tail` sends a log again if an edit has left nothing of its lines](bug-tail-resends-a-rewritten-log.md)
-- [A client gets a stored change late, and a key is in doubt for a second too long](bug-three-rare-late-seeds.md)
+- [A client gets a stored change late](bug-three-rare-late-seeds.md)
 - [Tickets appear twice in Alertmanager after a rollback](bug-tickets-appear-twice-after-a-rollback.md)
 - [After a flood and two quick edits, a rule is UNCERTAIN for too long](bug-two-edits-prolong-the-doubt-after-a-flood.md)
 
 ### Fixed
 
 - [A customer's page resolved when the last of its requests began to fail](bug-all-failing-customer-is-safe.md)
+- [`audit` called the recovery of a forgotten key forged](bug-audit-contradicts-a-forgotten-key.md)
 - [`audit` called the end of a region's alert forged](bug-audit-contradicts-ended-group.md)
 - [`audit` could be refused while the store lacked an edit](bug-audit-is-refused-while-the-store-is-behind.md)
+- [A backtest reported broken promises for a rule that is grouped by site](bug-backtest-accuses-a-rule-by-site.md)
 - [A resolution that was waiting in a backup ended a later incident](bug-backup-repeats-a-resolution.md)
 - [A resolution that was waiting in a backup closed a page while its rule was UNCERTAIN](bug-backup-resolves-while-uncertain.md)
 - [A mistake in one file of the credentials kept a revoked site in](bug-bad-file-blocks-revocation.md)
 - [A site never starts again after a bad sector](bug-bad-sector-stops-site.md)
 - [A site stamps a batch with a tick that had ended](bug-batch-stamped-early.md)
 - [A blind rule was SAFE for a moment when a site was retired](bug-blindness-leaves-with-its-site.md)
+- [A blind rule was SAFE as its records moved between regions](bug-blindness-moves-between-regions.md)
 - [Two edits in a row forget a silent key that had no room](bug-borrowed-table-forgets-a-silent-key.md)
+- [A burn rate paged nobody while part of its window was unknown](bug-burn-rate-is-mute-over-part-of-its-window.md)
+- [Calm keys were UNCERTAIN for a moment when a flooded rule stopped firing](bug-calm-key-is-doubted-as-its-rule-stops-firing.md)
 - [A calm fleet was asked for all its keys, and that deposed the leader](bug-calm-keys-are-all-asked-for.md)
 - [Keys that had only been pending stayed in the store for good](bug-calm-keys-stay-stored.md)
 - [The warning that a certificate would end resolved when it did](bug-certificate-alert-ends-too.md)
 - [The simulator's checker failed runs that kept every promise](bug-checker-asks-too-much.md)
 - [The simulator's checker passed runs in which clients got a wrong answer](bug-checker-excuses-wrong-answers.md)
 - [The checker expected a site that was down to recall a key which it had forgotten](bug-checker-recalls-a-forgotten-key.md)
+- [The checker expected a new rule to know a key that fell silent while its site was retired](bug-checker-recalls-a-key-of-a-retired-site.md)
+- [The checker expected a dip between two looks to end the doubt after late records](bug-checker-sees-a-dip-between-two-looks.md)
 - [After large edits, nobody could lead](bug-claim-outgrows-etcd.md)
+- [A step back of a lone coordinator's clock set back its only site, which was then missing](bug-clock-step-at-a-start-sets-back-the-only-site.md)
 - [A clone's records are left out in silence once the real site restarts](bug-clone-forks-the-log.md)
 - [A key that had not been watched was SAFE after a cold start](bug-cold-start-calls-unwatched-key-safe.md)
+- [A token that was commented out stayed good](bug-commented-out-token-stays-good.md)
 - [A commoner name passes for a rename, and made-up names hide one](bug-commoner-name-passes-for-a-rename.md)
 - [Crowds on the calls that take no turns delayed statuses and pages](bug-crowds-that-take-no-turn.md)
 - [A keyed rule's cut lacks batches after an upgrade and three edits](bug-cut-lacks-batches-after-an-upgrade.md)
@@ -144,32 +159,50 @@ One file for each: how it showed, its cause, the fix and its test. [What the fix
 - [The test of a store with damaged notes failed now and then](bug-damaged-notes-test-fails-by-chance.md)
 - [The dashboard painted a time with no coordinator green](bug-dashboard-paints-outage-safe.md)
 - [A rule grouped by a field such as `3ds` never reached Alertmanager](bug-digit-field-never-pages.md)
+- [A page for a drop in traffic resolved when the outage became total](bug-drop-to-nothing-resolves.md)
+- [A page could stay open at a webhook for good, after a long stop, a failover and a flood](bug-dropped-resolution-passes-for-delivered.md)
+- [The checker asked for the page of an alert that an edit had ended before anyone could page](bug-edit-at-a-takeover-overtakes-a-page.md)
 - [A harmless edit throws away a day's sums](bug-edit-drops-long-window.md)
 - [An edit of `where` makes a silent customer SAFE](bug-edit-forgets-silent-key.md)
 - [Nothing paged while a script made one edit after another](bug-edits-in-a-row-stop-alerts.md)
 - [A site that returned on an empty disk delayed the finding of a rule that had been added](bug-empty-disk-delays-an-added-rules-finding.md)
+- [An empty file removed every rule](bug-empty-file-removes-every-rule.md)
+- [An alert with an empty label was never corrected in Alertmanager](bug-empty-label-hides-an-alert.md)
 - [A pause in one kind of log is taken for a renamed field](bug-ended-traffic-is-taken-for-a-renamed-field.md)
 - [Epochs went backward when everything had forgotten the term, and a clock was behind](bug-epoch-goes-back-on-a-slow-clock.md)
+- [Each coordinator left one more watch open at each member of etcd every 10 s](bug-etcd-watches-pile-up.md)
 - [With a whole region missing, the evidence was 57 years old](bug-evidence-is-57-years-old.md)
 - [A site whose certificate has ended takes no records, and its rules stay SAFE](bug-expired-site-stays-safe.md)
+- [A page that failed could be tried again without any pause, and hold up its rule for good](bug-failing-page-is-tried-without-a-pause.md)
 - [One site's large updates could stop each leader in turn](bug-fetched-parts-stop-the-leader.md)
 - [A flood of firing keys delayed other rules' pages](bug-firing-flood-delays-other-pages.md)
 - [A flood of one rule's pages made other rules' pages vanish](bug-firing-flood-loses-other-pages.md)
 - [Made-up keys make every site drop its link until a restart](bug-firing-names-cut-every-link.md)
 - [An interrupted first start stopped every later one](bug-first-start-spoils-store.md)
 - [After a flood, old customers that begin to fail never fire](bug-flood-elsewhere-hides-old-hosts.md)
+- [A flood in waves made hundreds of its site's old customers fire late](bug-flood-in-waves-takes-the-names-of-old-keys.md)
 - [A flood that fails in waves kept old customers of its site from firing](bug-flood-in-waves-takes-the-room-of-old-keys.md)
+- [After the store went back, an alert could fire before its `for` was over](bug-for-goes-on-over-a-forgotten-dip.md)
 - [A confirmed edit was lost when the store forgot a claim](bug-forgotten-claim-loses-a-leave.md)
 - [A duplicate that had long gone put its site in doubt again after the store went backward](bug-forgotten-duplicate-is-doubted-again.md)
+- [The partial page of a silent key stayed open after the key was forgotten](bug-forgotten-key-keeps-its-partial-page.md)
+- [A page that a restored store had forgotten lapsed in Alertmanager during its incident](bug-forgotten-page-lapses.md)
 - [Under waves of made-up keys, the coordinator's memory never stopped rising](bug-freed-memory-is-kept.md)
+- [During a mass change, a fresh stream began with the rule's old SAFE](bug-fresh-stream-begins-with-an-old-safe.md)
 - [A site never recovers from a full Btrfs disk](bug-full-btrfs-wedges-site.md)
 - [The fuzz targets do not compile](bug-fuzz-targets-compile.md)
+- [After a gap in the history, a new leader could tell Alertmanager of a finished incident as new](bug-gap-pages-a-finished-incident.md)
 - [Keys that had long gone went on firing, because they outnumbered a query](bug-given-up-key-fires-on.md)
 - [A key that had been given up kept its whole rule UNCERTAIN](bug-given-up-key-keeps-an-old-doubt.md)
+- [A request that was given up could have the same epoch as its alert's next page](bug-given-up-request-shares-an-epoch.md)
 - [Grafana showed no rule firing or pending while a site was missing](bug-grafana-green-while-site-is-missing.md)
 - [A customer whose every request failed from the start was SAFE](bug-group-that-never-had-a-value-is-safe.md)
+- [A customer whose traffic had ended fired for ever](bug-group-with-no-records-fires-for-ever.md)
+- [Groups that have no value were counted nowhere](bug-groups-with-no-value-are-not-counted.md)
+- [An edit or a failover started `keep_firing_for` again](bug-hand-over-restarts-a-wait-to-recover.md)
 - [An edit that was followed by a takeover restarted a wait](bug-hand-over-restarts-a-wait.md)
 - [A page on which a webhook hung held up the others for 5 s](bug-hanging-page-holds-up-others.md)
+- [SIGHUP ended a coordinator or a site without a line in its log](bug-hangup-ends-a-daemon.md)
 - [Waiting for links that heal made a partial finding late](bug-healing-links-delay-a-partial-finding.md)
 - [Links that healed one by one paged for what was never across](bug-healing-links-page.md)
 - [A customer with no errors made its rule UNCERTAIN, and paged](bug-healthy-group-with-no-value-pages.md)
@@ -177,12 +210,17 @@ One file for each: how it showed, its cause, the fix and its test. [What the fix
 - [For a moment, a cut trusts the wrong one of two processes of a site](bug-hung-site-is-seen-late-beside-its-clone.md)
 - [Keyed rules that match nothing make another rule's storm late](bug-idle-rules-slow-a-storm.md)
 - [An incident that fell wholly inside a gap in the history was not paged](bug-incident-inside-a-gap-is-not-paged.md)
+- [After the store went back, an alert could recover before its `keep_firing_for` was over](bug-keep-firing-ends-early-after-a-rollback.md)
 - [A key was UNCERTAIN in one region because another region did not watch it](bug-key-is-doubted-for-another-region.md)
+- [With `forget_after = "0s"`, a silent key fired for ever](bug-key-is-never-forgotten-after-0s.md)
 - [A key that the leader had let go was answered as UNCERTAIN long after its site was back](bug-key-that-was-let-go-stays-uncertain.md)
 - [A keyed rule was late when the leader had just been cut off from its sites](bug-keys-recovery-is-late-after-an-edit-and-a-stall.md)
 - [A large backlog of pages was thrown away at a failover](bug-large-backlog-is-thrown-away.md)
+- [What a site said of its sums was lost if the report came late](bug-late-report-loses-its-caveats.md)
+- [After a restore, a site that came back late could make an alert fire again](bug-late-witness-revives-a-judged-alert.md)
 - [A leader that alone could not reach Alertmanager kept its place, and nobody was paged](bug-leader-cannot-reach-receivers.md)
 - [A page was 11 s late if the leader lost etcd just after storing the alert](bug-leader-loses-store-after-commit.md)
+- [A stream on a leader that had lost the store got the next leader's changes a second late](bug-leader-loses-the-store-beside-a-paused-standby.md)
 - [One false report keeps a site missing after it has been mended](bug-liar-locks-out-its-successor.md)
 - [One site holds every rule at 503, and is never named](bug-liar-never-missing.md)
 - [A site that never sends its large updates holds a rule at 503 again and again](bug-liar-returns-to-hold-the-rule-again.md)
@@ -190,10 +228,14 @@ One file for each: how it showed, its cause, the fix and its test. [What the fix
 - [A lone coordinator that heard no site answered 503, and its pages lapsed](bug-lone-coordinator-hears-no-site.md)
 - [A lone coordinator that started on a wrong clock was late with its first statuses](bug-lone-coordinator-on-a-wrong-clock-is-late.md)
 - [A lone coordinator that heard no site stopped serving when its clock stepped back](bug-lone-coordinator-whose-clock-steps-back.md)
+- [A key that was too long made another UNCERTAIN after a cold start](bug-long-key-doubts-another-after-a-cold-start.md)
+- [A key that was too long could be SAFE if the leader that raised the bound in a flood was lost](bug-long-key-is-safe-after-a-flood-and-a-takeover.md)
 - [Every key stayed in doubt after a long list of unwatched keys had become short](bug-long-list-is-never-sent-again.md)
+- [To the pager, a long stop looked like a backup, and a backup of seconds ago like a restart](bug-long-stop-looks-like-a-backup.md)
 - [An edit resolved a page on a cut from before it fired](bug-longer-for-resolves-a-firing-host.md)
 - [A retry counts twice after a window is lengthened](bug-longer-window-counts-a-retry-twice.md)
 - [After the store lost one edit, no rule fired until an administrator acted](bug-lost-edit-doubts-every-rule.md)
+- [While tens of thousands of one rule's keys change at once, no rule has a status](bug-mass-change-holds-up-other-rules.md)
 - [After a mass recovery, tens of thousands of pages stayed open](bug-mass-recovery-stays-open.md)
 - [A missing site closed a rule's ticket as over](bug-missing-site-closes-rules-ticket.md)
 - [While a site was missing, keys that were long gone piled up](bug-missing-site-keeps-dead-keys.md)
@@ -201,15 +243,20 @@ One file for each: how it showed, its cause, the fix and its test. [What the fix
 - [On an empty or old store, sites dropped their sums, and a forgotten site's page resolved](bug-new-store-wipes-rules.md)
 - [Sites of an earlier release took old rules from a backup of their own term](bug-old-sites-lose-rules-in-their-own-term.md)
 - [An old store resolved a later incident in Alertmanager](bug-old-store-resolves-a-later-incident.md)
+- [One beat with an empty window let a blind rule be SAFE](bug-one-empty-beat-ends-blindness.md)
 - [Every customer is UNCERTAIN for two minutes after a short flood](bug-one-flood-doubts-for-two-minutes.md)
 - [One record makes a site drop the rest of its batch, and nothing counts it](bug-one-record-drops-a-batch.md)
 - [One site could page on-call with a reminder that it had made up](bug-one-site-forges-a-reminder.md)
 - [A grouped rule's own partial finding could be untrue for a moment](bug-own-finding-comes-before-its-keys.md)
+- [A keyed rule's own partial finding left out the keys that are not watched](bug-own-finding-leaves-out-unwatched-keys.md)
+- [Other rules' pages were late if the leader was lost in a flood](bug-pages-are-late-in-a-flood.md)
 - [A long storm grew each member of etcd by 1 GiB an hour](bug-pages-note-fills-etcds-memory.md)
 - [After two failovers in a row, a partial finding paged before its `for` was over](bug-partial-finding-pages-early.md)
 - [Keys that fit into a query do not fit with their past ticks](bug-past-ticks-overfill-a-query.md)
 - [A coordinator that woke from a pause paged for a rate of 0](bug-pause-pages-for-no-data.md)
 - [A leader whose own reads were slow could page after a pause in which it was replaced](bug-paused-leader-with-slow-reads-pages.md)
+- [A query that overtook the names of its keys was dropped](bug-query-overtakes-its-names.md)
+- [Raising `max_groups` made a failing key SAFE until the next heartbeat](bug-raised-bound-is-safe-until-the-next-heartbeat.md)
 - [Raising `max_groups` makes silent keys SAFE](bug-raised-bound-loses-silent-keys.md)
 - [Rare runs in which statuses were late](bug-rare-late-seeds.md)
 - [A site that was retired and added again was not watched](bug-readded-site-is-not-watched.md)
@@ -222,7 +269,11 @@ One file for each: how it showed, its cause, the fix and its test. [What the fix
 - [One page that a webhook refused held up all others for good](bug-refused-page-blocks-all.md)
 - [Short lists of unwatched keys took the room of a long one](bug-regions-lists-crowd-out-a-flood.md)
 - [A site whose disk hangs is not seen to run beside its clone](bug-relay-drops-the-sign-of-life.md)
+- [A new leader stepped down because its standby's pings waited behind relayed reports](bug-relays-hold-up-the-pings.md)
+- [A site that could not save a reminder did not try again](bug-reminder-is-not-saved-again.md)
+- [A new leader replaced a site's reminder before it had read it](bug-reminder-is-replaced-before-it-is-handed-over.md)
 - [A forgotten alert was SAFE if its sites had restarted, or the store had lost its rule too](bug-reminders-are-lost.md)
+- [Sites repeated their reminders until a narrow line was full, and leader after leader was replaced](bug-reminders-fill-the-line.md)
 - [A renamed field resolves pages and leaves rules SAFE](bug-renamed-field-is-safe.md)
 - [A repeated `rules apply` silently undid another's edit](bug-repeated-apply-undoes-edit.md)
 - [Several flooded rules make a report that the coordinator must refuse](bug-report-outgrows-its-link.md)
@@ -237,6 +288,7 @@ One file for each: how it showed, its cause, the fix and its test. [What the fix
 - [A site that restarted while nobody led was called missing, and its rule was late](bug-restarted-site-is-missing-under-two-leaders.md)
 - [After a restore of the store, an incident that was going on was SAFE, and its page resolved](bug-restore-resolves-a-firing-page.md)
 - [After etcd was restored, every finished incident paged again](bug-restored-store-replays-pages.md)
+- [The runbook's way to restore the fleet paged for healthy regions](bug-restoring-labels-pages.md)
 - [The marks of retired sites could make a claim too large for etcd](bug-retired-marks-outgrow-a-claim.md)
 - [A site that lost its disk while it was retired came back as SAFE](bug-retired-site-loses-its-mark.md)
 - [A new leader leaves out a site that had just come back](bug-returned-site-is-still-marked-silent.md)
@@ -244,15 +296,20 @@ One file for each: how it showed, its cause, the fix and its test. [What the fix
 - [A revoked coordinator is shown the new admin token, and a revoked etcd is trusted](bug-revoked-coordinator-gets-new-token.md)
 - [A coordinator trusts a member of etcd that has been revoked](bug-revoked-etcd-is-trusted.md)
 - [Rolling a coordinator back resolved the pages of every rule with `for`](bug-rollback-resolves-pages.md)
+- [A site that restarted while its answer was being fetched held up a keyed rule for 10 s](bug-rule-is-filling-after-an-edit-and-restarts.md)
 - [`rules test` gave its sites no name](bug-rules-test-has-no-site-name.md)
 - [`rules test` took a lull for a recovery](bug-rules-test-restarts-for.md)
+- [After a restore, the second leader called a forgotten alert SAFE](bug-second-leader-forgets-a-restore.md)
+- [A second leader could take a backup for a restart, and resolve a page during its incident](bug-second-leader-trusts-a-backup.md)
 - [Fleets that shared an Alertmanager hid each other's death](bug-shared-alertmanager-hides-dead-fleet.md)
 - [One site could end a term every second](bug-site-cuts-coordinators-apart.md)
 - [One site could take all of a standby's memory](bug-site-exhausts-standby-memory.md)
 - [A claim that took over 700 ms threw away the candidate's cut](bug-slow-claim-throws-away-a-cut.md)
 - [A slow disk under etcd stopped statuses](bug-slow-etcd-disk-stops-statuses.md)
+- [A page that a webhook answered within its 5 s could come twice](bug-slow-page-comes-twice.md)
 - [Slow readers of a site's sums filled its memory](bug-slow-readers-fill-a-site.md)
 - [A site that sent each large update just in time held its rule up for good](bug-slow-site-holds-a-rule-each-time.md)
+- [One site's small updates could stop each leader in turn](bug-small-updates-stop-the-leader.md)
 - [Some renamed fields go unnoticed](bug-some-renames-go-unnoticed.md)
 - [Nobody led while a standby had started without the store](bug-standby-starts-without-the-store.md)
 - [A large storm had a healthy leader replaced](bug-storm-deposes-leader.md)
@@ -260,13 +317,21 @@ One file for each: how it showed, its cause, the fix and its test. [What the fix
 - [An event stream goes on after its token is withdrawn](bug-stream-outlives-its-token.md)
 - [Thousands of customers that fail together fire after the 3 s](bug-sudden-storm-is-late.md)
 - [`tail` drops a rotated file that is compressed before its turn](bug-tail-drops-waiting-file.md)
+- [`tail` left out new lines of a log without times that had lost its end](bug-tail-ignores-the-order-of-lines.md)
 - [`tail` loses its place in a log that is damaged or edited](bug-tail-loses-its-place.md)
+- [`tail` sent a masked log again if it was stopped, and took a failed round of probes for a masked log](bug-tail-resends-a-masked-log.md)
 - [`tail` sends a log's first lines again if a copy has only those](bug-tail-resends-a-stump.md)
+- [`tail` sent an edited log with times again if a few of its lines were alike](bug-tail-resends-a-thinned-log.md)
 - [`tail` counts a whole log twice after a power loss, or after `sed -i`](bug-tail-resends-log.md)
+- [`tail` left out most of a new log that had the old one's banner and no times](bug-tail-skips-a-new-log-with-a-banner.md)
+- [`tail` left out new lines after a log with a header was emptied or rotated](bug-tail-skips-new-lines-after-a-rotation.md)
+- [`tail` left out the first lines of a new log that began as the old one had](bug-tail-skips-the-first-lines-of-a-new-log.md)
 - [`tail` sends nothing more once a part of a gzip log is cut short](bug-tail-stops-at-cut-gzip.md)
 - [`tail` takes new lines for ones that it has sent](bug-tail-takes-new-lines-for-old.md)
 - [After a takeover, a key that has just recovered fires again on an older cut](bug-takeover-pages-on-an-older-cut.md)
+- [Leaders that replaced each other on a full line started every wait again](bug-takeovers-on-a-full-line-restart-waits.md)
 - [A forgotten `https://` sends the admin token in the clear](bug-token-sent-in-clear.md)
+- [After a restore, two sites that came back late could page for an alert that was over](bug-two-late-witnesses-revive-a-judged-alert.md)
 - [The input of a process that was not believed could be left out with no doubt](bug-unbelieved-input-after-a-dated-loss.md)
 - [A group that was asked for by a value that no key can have was SAFE](bug-undeclared-value-is-safe.md)
 - [A lull counted toward `keep_firing_for`](bug-undefined-spell-ends-keep-firing.md)
@@ -275,3 +340,4 @@ One file for each: how it showed, its cause, the fix and its test. [What the fix
 - [A key was SAFE past its deadline after the leader had spent a lease on fetching](bug-wait-lapses-while-fetching.md)
 - [Links that a thief left waiting locked the real site out](bug-waiting-links-lock-out-a-site.md)
 - [`watch` printed incidents that were over before it began](bug-watch-replays-old-incidents.md)
+- [A lone coordinator on a wrong clock named a cut that was days ahead](bug-wrong-clock-dates-a-cut-of-no-site.md)
