@@ -7,6 +7,23 @@ that misbehave, which `checks/` barely tried. So someone who wrote none of the p
 The list has the 83 promises that were gathered at 010f926, word for word, and 13 more (N1 to N13) from a second reading of the brief and the documents.
 Every run had four or six cores of a busy machine. All are listed here, and none was repeated to make it pass. Someone else, who also wrote none of the product, made the runs from 74d5caf on and reviewed the new judges.
 
+## At 76a9b6d7
+
+A sixth person, who wrote none of the product, ran all 42 trials once, with fresh seeds and at their default lengths: 270 million records and 8.3 million checks. They shared 14 cores that were up to 96% busy, and syncs took up to 0.26 s.
+Forty held, and two broke a promise. No record or page was lost, and no wrong status was served, but one cut was untrue.
+
+- **A grouped rule's own FIRING named a cut on which no key was across** (C1, B5, D4), for 22 ms, in `options-failovers`. A story now shows it, and it is [open](bug-rule-fires-on-a-cut-with-no-key-across.md).
+- **No replica answered for 3.12 s after every coordinator had restarted, and 13 changes were late** (B1, D1, O1), the first by 0.37 s, in `groups.py`. It is [open](bug-cold-start-with-a-long-history-is-late.md).
+
+| Commit | Command | Seed | Result |
+|---|---|---|---|
+| 76a9b6d7 | `operations.py --older` 010f926, all 20 trials, with `long-window-edits` | 5600 | Held, both upgrades and the rollback too. Every falsehood was caught |
+| 76a9b6d7 | `promises.py`, all 20 trials | 5600 | **`options-failovers` had one untrue cut.** The other 19 held |
+| 76a9b6d7 | `groups.py` | 5601 | **Two judges failed, after one cold start.** Its other judges found nothing, in four floods |
+| 76a9b6d7 | `storm.py` | | Held |
+
+The mutations of `promises.py` were tried on five records only: `failovers`, `ambushes`, `lone-groups`, `slow-rules` and `clocks`. All 195 that applied were caught. No judge was changed, and the checks by hand were not repeated.
+
 ## From c576ea75 on
 
 A fifth person, who wrote none of the product, ran all 42 trials at c576ea75 with fresh seeds: 265 million records and 8.4 million checks. Each had its default length, on six cores that were often full, beside a disk whose syncs took up to 0.2 s.
@@ -16,7 +33,7 @@ No record or page was lost, and no wrong status was served. Three trials missed 
   That record also has a resolution that Alertmanager got 2.8 s late, and one 0.4 s late, each near the loss of a coordinator. Those were not traced.
 - **A watched key was UNCERTAIN after a cold start in a flood** (W4), in `groups.py` at de9477f5. It is [open](bug-cold-start-in-a-flood-doubts-watched-keys.md).
 - **Calm keys were UNCERTAIN for 0.1 s** (W4) in both of those runs. The first was [as their rule stopped firing](bug-calm-key-is-doubted-as-its-rule-stops-firing.md), and both came before that fix. The second was in one region while the rule fired on, which that fix should cover too. No run has shown that it does.
-- **No replica answered for 3.5 s after a cold start** (O1), in `groups.py` at 7b2f9016. A site was paused, an edit came at once, and the first commit had 10,000 changes, so it is probably the mass change again.
+- **No replica answered for 3.5 s after a cold start** (O1), in `groups.py` at 7b2f9016. A site was paused, an edit came at once, and the first commit had 10,000 changes, so it was put down to the mass change. Half of it was [the cold start itself](bug-cold-start-with-a-long-history-is-late.md).
 - **A recovery was 136 ms late** (B1, P1) in `leader-without-etcd`, 1.9 s after the leader was cut off, while syncs took 0.15 s. It was not traced further.
 - **A key's recovery was 63 ms late on the streams** (D2) in `options-failovers`. It was made 1.2 s before its deadline, among 132 changes at a takeover, and the streams were read at 8 ms a change. The recorder is one process, and is probably to blame.
 
@@ -290,5 +307,5 @@ At `c576ea75`, `operations.py` ran its 19 usual trials with seed 5300, with the 
 
 ## What has not been run
 
-Each row names its commit. The whole check last ran at its default length at c576ea75, and later fixes have been through parts of it.
+Each row names its commit. The whole check last ran at its default length at 76a9b6d7. Later fixes, such as 8834a3f2 and a022f84a, have not been through it.
 [The checks' README](../checks/README.md#what-is-promised-and-not-checked-here) lists what no trial reaches, such as `tail` and hostile sites.

@@ -217,3 +217,33 @@ fn a_sites_rate_of_records_is_not_diluted_by_another_rules_long_window() {
     let rate = leader.sites(now).unwrap()[0].records_per_s;
     assert!((4_999.0..5_001.0).contains(&rate), "{rate}");
 }
+
+/// A known issue: see journal/bug-rule-fires-on-a-cut-with-no-key-across.md.
+#[test]
+#[should_panic(expected = "it fires on the cut on which its only firing key has recovered")]
+fn a_grouped_rule_fires_only_on_a_cut_on_which_a_key_is_across() {
+    let mut stage = settled(1, ERRORS);
+    stage.set(1, "acme", FAILING);
+    stage.run(5_600);
+    (0..3).for_each(|site| stage.restart(site));
+    stage.restore(stage.back_up());
+    stage.run(1_000);
+    // The key recovers between the new leader's first two rounds. Each site has news for the second, which makes it a cut.
+    stage.set(1, "acme", HEALTHY);
+    for (site, customer) in [(0, "acme"), (1, "bolt"), (2, "acme")] {
+        stage.set(site, customer, [1_000, 120]);
+    }
+    stage.held_up = Some(2);
+    let mut story = stage.run(1_200);
+    stage.held_up = None;
+    story += &stage.run(3_000);
+    assert_eq!(stage.answer_for("acme"), Some("SAFE"), "{story}");
+    let last_cut = |is_own: bool, across: bool| {
+        let changes = stage.changes.iter().filter(|it| it.group.0.is_empty() == is_own);
+        &changes.filter_map(|it| it.status.decision()).rfind(|it| it.across == across).unwrap().cut
+    };
+    assert!(
+        last_cut(true, true) != last_cut(false, false),
+        "it fires on the cut on which its only firing key has recovered: {story}"
+    );
+}
