@@ -85,6 +85,7 @@ One file for each: how it showed, its cause, the fix and its test. [What the fix
 ### Open
 
 - [After a cold start in a flood, a watched key that crosses is UNCERTAIN until it fires](bug-cold-start-in-a-flood-doubts-watched-keys.md)
+- [After every coordinator restarts with a long history, the first answers can be late](bug-cold-start-with-a-long-history-is-late.md)
 - [After a clone was believed, its site can be doubted for longer than is promised](bug-doubt-after-a-duplicate-lasts-too-long.md)
 - [A dropped field can look just like errors that have ended](bug-dropped-field-looks-like-ended-errors.md)
 - [Quick edits of labels during a flood make a watched key UNCERTAIN for a moment](bug-edits-in-a-flood-doubt-a-watched-key.md)
@@ -105,9 +106,11 @@ One file for each: how it showed, its cause, the fix and its test. [What the fix
 - [A new leader gives up keys that fire, if they do not fit into one query](bug-new-leader-gives-up-keys-that-fire.md)
 - [Sites of an earlier release follow a store that has lost edits](bug-old-sites-follow-an-old-store.md)
 - [A partial finding can be a few tenths of a second late after sites return, or after a takeover](bug-partial-finding-is-late-after-a-return.md)
+- [Orders that are sent again jam a narrow line, and healthy sites are then missing](bug-repeated-orders-jam-a-narrow-line.md)
 - [A short restart of one site pages for a total that fires `below`](bug-restart-pages-a-total-that-fires-below.md)
 - [A finding can be late if the majority returns with a coordinator that cannot read the store](bug-restart-without-the-store-delays-the-majority.md)
 - [A site that turns half of its records away can make its rules UNCERTAIN when it restarts](bug-restarted-site-is-mostly-late-at-one-half.md)
+- [A grouped rule's own FIRING can name a cut on which no key is across](bug-rule-fires-on-a-cut-with-no-key-across.md)
 - [A lone coordinator that starts on a slow clock sets back sites that have restarted](bug-slow-coordinator-sets-back-restarted-sites.md)
 - [A webhook that takes over a second no longer gets one page at a time](bug-slow-webhook-gets-several-requests.md)
 - [On a narrow line, statuses are late after a takeover or a site's return](bug-state-outgrows-the-line.md)
@@ -117,6 +120,7 @@ One file for each: how it showed, its cause, the fix and its test. [What the fix
 - [`tail` leaves out new lines of a damaged log that it cannot tell from old ones](bug-tail-leaves-out-lines-that-are-alike.md)
 - [`tail` sends a log again if an edit has left nothing of its lines](bug-tail-resends-a-rewritten-log.md)
 - [A client gets a stored change late](bug-three-rare-late-seeds.md)
+- [Three fresh seeds fail, and are shrunk but not traced](bug-three-untraced-seeds-of-the-last-sweep.md)
 - [Tickets appear twice in Alertmanager after a rollback](bug-tickets-appear-twice-after-a-rollback.md)
 - [After a flood and two quick edits, a rule is UNCERTAIN for too long](bug-two-edits-prolong-the-doubt-after-a-flood.md)
 

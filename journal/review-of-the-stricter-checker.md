@@ -66,3 +66,5 @@ Someone who wrote none of them read these.
 
 The falsified record of a store that lost no edit kept the administrator's mends, which proved the later losses again, so it was missed on one record. It now drops them too.
 One older looseness is left: `each_group_and_partial_finding_is_paged` judges nothing after a trial's first lost store, so its falsified record is missed when such a trial is run alone.
+
+`1269b025` had a second reader. Both of its changes only narrow an excuse, and each has a record that must fail. `76a9b6d7` had one too: 104 is the number of lines that its test writes.

@@ -46,3 +46,21 @@ These are under the shipped policy. Each fix had its own sweep of 1,500 seeds or
 The wrong answer at `928f132` (910002898) is mended. Of the four late seeds at `08046af`, 921005783 is mended, and the others are [calm keys that are doubted for a moment](bug-calm-key-is-doubted-as-its-rule-stops-firing.md).
 The two at `2495329b` are older defects that are still open: [922001923](bug-keep-firing-ends-early-after-a-rollback.md) and [922004706](bug-edit-at-a-takeover-overtakes-a-page.md).
 Those at `c576ea75` are open too: [a doubt that lasts too long](bug-two-edits-prolong-the-doubt-after-a-flood.md), and [four late ones](bug-four-untraced-late-seeds.md).
+
+## After the third set of fixes
+
+These are under the shipped policy, and none crashed. Only the last row is from after the last change to `protocol`. The sweeps of single fixes are not counted here.
+
+| Commit | Seeds | Count | Wrong | Only late |
+|---|---|--:|--:|--:|
+| `c576ea75`, before those fixes | 950000000..950074000 | 74,000 | 4 | 18 |
+| `de9477f5` | 950074000..950116000 | 42,000 | 0 | 14 |
+| `c361c6f1` to `8834a3f2` | 950116000..950150000 | 34,000 | 0 | 14 |
+| `496c8e73` | 950150000..950186000 | 36,000 | 2 | 8 |
+
+Three of the four wrong seeds at `c576ea75` are mended (950005493, 950008549 and 950063617), and the fourth was [the checker's mistake](bug-checker-recalls-a-key-of-a-retired-site.md).
+The two at `496c8e73` are [doubts that last too long](bug-three-untraced-seeds-of-the-last-sweep.md). The sweeps of single fixes found two more wrong seeds: 951001404, whose wrong SAFE is mended,
+and [978000389](bug-slow-coordinator-sets-back-restarted-sites.md), which is open. One late seed is [a new bug](bug-repeated-orders-jam-a-narrow-line.md).
+
+Most of the late seeds of the last three rows have not been shrunk, so they may hold causes that have no file. Those of the last row are 950150770, 950150897, 950154240, 950155687, 950169021, 950169829, 950170696 and 950178721.
+`--policy none` and `--policy random` ran 2,000 seeds each, and `--crowded` 200, at `c576ea75` and with no failure.
