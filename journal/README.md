@@ -86,6 +86,7 @@ One file for each: how it showed, its cause, the fix and its test. [What the fix
 
 - [After a cold start in a flood, a watched key that crosses is UNCERTAIN until it fires](bug-cold-start-in-a-flood-doubts-watched-keys.md)
 - [After every coordinator restarts with a long history, the first answers can be late](bug-cold-start-with-a-long-history-is-late.md)
+- [The dashboard's strip was once measured as green over an outage](bug-dashboard-first-frame-is-green.md)
 - [After a clone was believed, its site can be doubted for longer than is promised](bug-doubt-after-a-duplicate-lasts-too-long.md)
 - [A dropped field can look just like errors that have ended](bug-dropped-field-looks-like-ended-errors.md)
 - [Quick edits of labels during a flood make a watched key UNCERTAIN for a moment](bug-edits-in-a-flood-doubt-a-watched-key.md)
