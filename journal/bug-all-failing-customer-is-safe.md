@@ -2,6 +2,8 @@
 
 **Fixed.**
 
+Found by the outside review of `010f926`.
+
 **How it showed.** A group that fired on `ratio(errors, successes)` turned SAFE once it had no successes (`all_failing_customer_is_safe`).
 
 **The cause.** A group with no value counted as back, whatever the reason.

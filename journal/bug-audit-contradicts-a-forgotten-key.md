@@ -2,6 +2,8 @@
 
 **Fixed.**
 
+Found by a tester who tried [variants of the fixed bugs](variants-of-the-fixed-bugs.md) on real processes.
+
 **How it showed.** A silent key fired under `count()` with `below`, and was SAFE once `forget_after` was over. `audit` said that the logs contradict that change, and exited with 1.
 
 **The cause.** Its count is 0, which is across the limit. `audit` did not know that a key which has been forgotten is not across, whatever its count.

@@ -2,6 +2,8 @@
 
 **Fixed.**
 
+Found by the outside review of `010f926`.
+
 **How it showed.** A region's only site was retired. Its group was SAFE on the stream and UNCERTAIN in a poll, under one epoch, and `audit` said that the logs contradict it (`audit_contradicts_ended_group`).
 
 **The cause.** The leader resolves such an alert on a cut of no site, with no value. `audit` compared that with a sum of nothing, which is 0. A poll answered `no_sites` with the epoch of that change.

@@ -2,6 +2,8 @@
 
 **Fixed.** It came with the fix that lets [untouched rules page](bug-lost-edit-doubts-every-rule.md) while the store is behind.
 
+Found by the outside check in `checks/`.
+
 **How it showed.** The outside check audited a partial finding after a store was lost, and the sites refused.
 
 **The cause.** The finding names the store's configuration. The sites keep their own while the store lacks an edit, and a site audited only by a configuration that it had run.

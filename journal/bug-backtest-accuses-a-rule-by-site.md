@@ -2,6 +2,8 @@
 
 **Fixed.**
 
+Found by a tester who tried [variants of the fixed bugs](variants-of-the-fixed-bugs.md) on real processes.
+
 **How it showed.** `safezone backtest` was given two logs and a rule with `by = ["site.name"]`. The statuses were right, but it reported 12 broken promises, and its count of alerts and their delays were wrong.
 
 **The cause.** To save memory, a replay keeps a site's own sums for its checker only if that site goes down. So the checker held each site's status against the whole fleet's records.

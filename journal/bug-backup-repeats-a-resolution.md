@@ -2,6 +2,8 @@
 
 **Fixed.**
 
+Found by the outside check in `checks/`.
+
 **How it showed.** The store was backed up while a webhook refused pages, so the backup held an incident's firing and its resolution. Those were delivered, and the rule fired again. All coordinators were then started on the backup.
 The webhook got the old resolution during the new incident, and was paged again just after. The outside check found it, with `checks/promises.py` in its ambushes at seed 5101.
 

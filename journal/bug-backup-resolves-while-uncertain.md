@@ -2,6 +2,8 @@
 
 **Fixed.** It is what [the fix for an alert that fires again](bug-backup-repeats-a-resolution.md) left.
 
+Found by the outside check in `checks/`.
+
 **How it showed.** In the trial `ambushes` of `checks/promises.py`, with seed 5102, the store was copied while a resolution waited for the webhook. That was delivered, and the rule fired and paged again.
 All coordinators were restarted on the copy, which also lacked an edit. The webhook got the old resolution again, although the rule was UNCERTAIN with `store_behind`, and only SAFE may resolve a page.
 The value was in fact back. From reading, the same would happen during an incident that a missing site hides. Alertmanager was told nothing wrong, and a receiver that ignores an `id` which it has seen is not misled.

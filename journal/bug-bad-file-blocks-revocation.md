@@ -2,6 +2,8 @@
 
 **Fixed.**
 
+Found by a reviewer who [attacked the fixes for tokens, disks, links and readers](attacks-on-the-edge.md).
+
 **How it showed.** A comment was added to a coordinator's `token-hashes.txt`, and a site was revoked later. Its link stayed up and the rule stayed SAFE. Only the coordinator's log said why.
 
 **Cause.** The directory was taken whole or not at all.

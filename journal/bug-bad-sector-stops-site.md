@@ -2,6 +2,8 @@
 
 **Fixed.** This covers `bad_sector_stops_site`.
 
+Found by the outside review of `010f926`.
+
 **How it showed.** One old segment gave EIO, and every start ended with that error. The same segment with wrong bytes in it was left out.
 
 **The cause.** Recovery knew damaged bytes, and took a failed read for a reason to stop. So did the reading of `state` and `rules.toml`, and a fill or an audit.

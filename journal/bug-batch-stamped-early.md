@@ -2,6 +2,8 @@
 
 **Fixed**, as far as reading can tell. This is finding AF of [the independent check](independent-check.md), which has no script and was not seen again.
 
+Found by [the outside check](independent-check.md), as its finding AF, and then taken up by the outside review of `010f926`.
+
 **How it showed.** At one site of one run, 7 batches had a tick that had ended about 2 ms before they were sent.
 
 **The cause.** A node takes the fleet's time from the difference between its wall clock and its steady clock, once, and keeps it while it is within 100 ms of the leader's.

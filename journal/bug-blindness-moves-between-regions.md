@@ -2,6 +2,8 @@
 
 **Fixed.** It is the rest of [the bug of seed 950063617](bug-one-empty-beat-ends-blindness.md).
 
+Found by a reviewer who tried to break the fix for [a beat with an empty window](bug-one-empty-beat-ends-blindness.md).
+
 **How it showed.** A rule was grouped by region, and no record anywhere had its field. The records went to one region for 3 s and then to another. The rule was SAFE for seconds at a time, for as long as that went on.
 
 **The cause.** Each region was blind by itself, and only once all of its sites had said that they have no such field. An idle site says that with its next heartbeat, by when the records had moved on.

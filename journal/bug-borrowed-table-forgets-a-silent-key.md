@@ -2,6 +2,8 @@
 
 **Fixed.**
 
+Found by the site's randomised test.
+
 **How it showed.** In seed 914 of the site's randomised test, an edit lowered `max_groups` of a rule that fires for silent keys, so some keys were turned away and in doubt. The site restarted, and a second edit came before the first was filled.
 One of those keys was then neither watched nor in doubt, so it would have been SAFE although it was silent.
 

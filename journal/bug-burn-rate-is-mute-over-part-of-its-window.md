@@ -2,6 +2,8 @@
 
 **Fixed.**
 
+Found by a tester who tried [variants of the fixed bugs](variants-of-the-fixed-bugs.md) on real processes.
+
 **How it showed.** An edit added a burn rate over a newly declared field, while every request failed. It was UNCERTAIN with no finding until its long window was whole. So was `sum(ok) / count()` with `below`.
 One site with `short_log` is enough for that, and the window may be days long. The same share written as `mean(ok)` paged at once.
 

@@ -2,6 +2,8 @@
 
 **Fixed.** It showed in two of 16,000 fresh seeds (921005605 and 920008895).
 
+Found by a sweep of the simulator.
+
 **How it showed.** A rule has a key that is not watched, and its last firing key recovers while others are still open. The rule turned UNCERTAIN, and so did its calm keys, for 85 to 135 ms, until the open keys were settled.
 
 **The cause.** It was a cost of [the fix for the rule's own untrue finding](bug-own-finding-comes-before-its-keys.md). Until the keys are settled the rule has no cut on which none is across, and a calm key's SAFE needs that cut.

@@ -2,6 +2,8 @@
 
 **Fixed.**
 
+Found by a run of the backtest's suite.
+
 **How it showed.** Under 1% loss, with the coordinators 70 ms apart, the suite's row `customers-calm` rose from 36 to 306 bytes for each site and second. A standby took over 8 s after the start, with no fault.
 
 **Causes.** There were two.

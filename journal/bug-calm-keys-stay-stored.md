@@ -2,6 +2,8 @@
 
 **Fixed.**
 
+Found by the outside review of `010f926`.
+
 **How it showed.** They added up past every bound on keys, and each new leader had to cut and restate them all (`calm_keys_stay_stored`).
 
 **The cause.** A key's state was kept until it had been announced as SAFE. A key that never fired is owed no such announcement, so none came.

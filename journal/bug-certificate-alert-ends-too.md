@@ -2,6 +2,8 @@
 
 **Fixed.** Its reproduction is `certificate_alert_ends_too`.
 
+Found by the outside review of `010f926`.
+
 **How it showed.** `SafezoneCertificateEndsSoon` resolved at the moment that the site stopped taking records.
 
 **The cause.** The scrape failed from then on, so the series went stale.

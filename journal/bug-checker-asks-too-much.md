@@ -2,6 +2,8 @@
 
 **Fixed.**
 
+Found by the outside review of `010f926`.
+
 **How it showed.** A few seeds in 100,000 failed although the product did what [the guarantees](../docs/guarantees.md) say. They are shrunk into the plans named
 `checker-*`. Each was read against the guarantees, and the checker was changed only where it asked for more. No promise was changed, and the product pays nothing.
 Each row has a test in [`excuses.rs`](../crates/lab/src/sim/tests/excuses.rs), with a falsified record that still fails.

@@ -2,6 +2,8 @@
 
 **Fixed.**
 
+Found by the outside review of `010f926`.
+
 **How it showed.** Real processes served SAFE for a minute past an alert's deadline after a site restarted, and resolved a page after an edit, while sweeps
 were clean. The plans `restart-puts-off-a-slow-alert`, `missing-site-puts-off-a-slow-alert`, `edit-resolves-on-an-older-cut`,
 `retirement-resolves-on-an-older-cut` and `standby-restarts-without-the-store` show such runs, and all five passed.

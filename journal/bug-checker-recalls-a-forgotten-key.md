@@ -2,6 +2,8 @@
 
 **Fixed.** The mistake was the checker's.
 
+Found by a sweep of the simulator.
+
 **How it showed.** In seed 900008768 the window of a `count()` with `below` was doubled while a site was down. A key that this site had forgotten a minute before had a record in the longer window at the edit,
 but none any more when the site returned. The checker wanted a partial finding for it as a silent key.
 

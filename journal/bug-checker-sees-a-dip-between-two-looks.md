@@ -2,6 +2,8 @@
 
 **Fixed.** The mistake was the checker's. It was seed 5100479.
 
+Found by a sweep of the simulator.
+
 **How it showed.** A key of a rule with `for = "20s"` fired while its site turned records away. It was UNCERTAIN until it fired again, and the checker expected an answer a second sooner.
 
 **The cause.** Such an alert is UNCERTAIN until it is back or its `for` is over. The checker ended that at any dip of the value. But the value is looked at only at intervals, and the guarantees say that a dip between two looks restarts no wait.

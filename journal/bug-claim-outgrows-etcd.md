@@ -2,6 +2,8 @@
 
 **Fixed.**
 
+Found by the outside review of `010f926`.
+
 **How it showed.** A large rule file and 800 sites with 16 long labels each were stored and confirmed. After the leader was lost, every claim was over etcd's 1.5 MiB, and no edit could undo that.
 
 **The cause.** A claim restates the rules, the fleet and the marks in one request, and each edit was checked only by itself.

@@ -2,6 +2,8 @@
 
 **Fixed.**
 
+Found by a sweep of the simulator.
+
 **How it showed.** In a plan cut down from seed 978000389, the only site restarted while it was cut off. The coordinator restarted too, and its clock then stepped back by 10 s.
 When the cut healed, the site stayed missing for 8 s too long, and an alert was as late.
 

@@ -2,6 +2,8 @@
 
 **Fixed.** It has no script, and was found by [reading](duplicate-sites.md).
 
+Found by reading, during [the work on duplicate sites](duplicate-sites.md), and then taken up by the outside review of `010f926`.
+
 **How it would show.** A site is cut off, and a clone of it is believed, acknowledges records and stops. The site restarts, with a log of the same id that is at least
 as long. The leader takes that for an ordinary restart, and serves SAFE without the clone's records.
 

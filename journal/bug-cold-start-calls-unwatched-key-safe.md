@@ -2,6 +2,8 @@
 
 **Fixed.**
 
+Found by the outside review of `010f926`.
+
 **How it showed.** A failing customer found room while the lone coordinator was down. The new process answered SAFE until `for` had passed again (`cold_start_calls_unwatched_key_safe`).
 
 **The cause.** Only the last read lease said which keys were not watched, and a cold start has none.

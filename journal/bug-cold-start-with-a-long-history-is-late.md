@@ -2,6 +2,8 @@
 
 **Open.** It is late, and not wrong. No fix has been tried.
 
+Found by the outside check in `checks/`.
+
 **How it showed.** In `checks/groups.py --seed 5601` at 76a9b6d7, all three coordinators were killed after floods had made 48,500 changes. No replica answered for 3.12 s after their return, and 13 changes missed their deadlines, the first by 0.37 s.
 The cores were 94% busy. Seed 5405 had a gap of 3.5 s at 7b2f9016, which was then put down to [a mass change](bug-mass-change-holds-up-other-rules.md).
 

@@ -2,6 +2,8 @@
 
 **Fixed.**
 
+Found by a reviewer who [attacked the fixes for tokens, disks, links and readers](attacks-on-the-edge.md).
+
 **How it showed.** By reading how tokens are withdrawn. An operator in a hurry puts a `#` before a stolen token's line in `token-hashes.txt`. The node logged an error, and went on accepting that token.
 
 **Cause.** The line was a mistake in the file, and a node keeps the last good list.

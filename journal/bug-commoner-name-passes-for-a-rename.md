@@ -2,6 +2,8 @@
 
 **Fixed.** Both came with [following undeclared names](bug-some-renames-go-unnoticed.md), and were in no release.
 
+Found by a reviewer who tried to break the fix for [renames that went unnoticed](bug-some-renames-go-unnoticed.md).
+
 **How it showed.** One record in ten had an error's code. The errors ended, and 200 records later a release gave every record a new field. The rule was UNCERTAIN with `no_keys` until that site's next error, whatever the other sites had.
 And once a scanner had made up 4,096 names, a site had no room for another, so a rename of a field that a minority of records had left the rule SAFE.
 

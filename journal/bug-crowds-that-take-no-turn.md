@@ -2,6 +2,8 @@
 
 **Fixed.**
 
+Found by a reviewer who [attacked the fixes for tokens, disks, links and readers](attacks-on-the-edge.md).
+
 **How it showed.** While 40,000 groups fired and 40,000 more were pending, 2,000 connections repeated one call, and another rule crossed. The coordinator, the crowd and Alertmanager shared three cores.
 
 | The call | Why it was costly | The status came after | Now |

@@ -2,6 +2,8 @@
 
 **Fixed.**
 
+Found by [the outside check](independent-check.md), as its finding AA, and then taken up by the outside review of `010f926`.
+
 **How it showed.** A site with a full table turned a key's records away. The key's partial finding named that site's batches all the same, and was untrue over them (`cut_names_uncounted_batches`).
 
 **The cause.** All keys of a round shared its cut.

@@ -2,6 +2,8 @@
 
 **Fixed.**
 
+Found by a sweep of the simulator.
+
 **How it showed.** A site restarted beside its clone. The status was UNCERTAIN with `duplicate_site` at once, but a partial finding that was the same without that site came 0.3 s late (seed 700052389).
 
 **The cause.** The believed process was gone, and neither of the two others can be believed while both have links. The site still counted as present, and looked calm, until its lease ended or a cut had waited for it.

@@ -2,6 +2,8 @@
 
 **Fixed.**
 
+Found by a reviewer who [attacked the fixes for tokens, disks, links and readers](attacks-on-the-edge.md).
+
 **How it showed.** Each page of a lone coordinator's `store.redb` was damaged in four ways in turn. In 4 of 75 cases the coordinator started, and then aborted with a panic from inside redb that named no file.
 
 **Cause.** Only a panic while the store was being opened became an error. Opening reads the records, but not the notes or all the lists of free pages.

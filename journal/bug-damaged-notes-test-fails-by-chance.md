@@ -2,6 +2,8 @@
 
 **Fixed.** The test was wrong, and the product has not changed.
 
+Found by the test itself, when it failed on a busy machine.
+
 **How it showed.** On a busy machine, `a_store_that_is_damaged_among_its_notes_is_refused_with_what_to_do` found that the coordinator started on the damaged file.
 
 **The cause.** The test stopped the coordinator as soon as the note's bytes were in the file. The process often ends before it has closed the file. If the note was only in the last commit, redb then took the damage

@@ -2,6 +2,8 @@
 
 **Fixed.** Its reproduction is `dashboard_paints_outage_safe`.
 
+Found by the outside review of `010f926`.
+
 **How it showed.** No coordinator ran for 20 s, and the value was far across for half of that. Afterward the strip was SAFE throughout, and the page said "SAFE since" a time before it.
 
 **Cause.** The page joined two equal statuses into one stretch. Nothing recorded that nobody had been watching between them.

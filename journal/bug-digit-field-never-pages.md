@@ -2,6 +2,8 @@
 
 **Fixed.** Its reproduction is `digit_field_never_pages`.
 
+Found by the outside review of `010f926`.
+
 **How it showed.** The rule was accepted and fired, and Alertmanager answered 400.
 
 **The cause.** The field's name became that of a label, which may not start with a digit.

@@ -2,6 +2,8 @@
 
 **Open.** The plan `believed-clone-is-doubted-too-long` is a known failure.
 
+Found by a sweep of the simulator.
+
 **How it showed.** A clone is believed while its site is cut off, and then stops. The leader is lost a second later. A keyed rule stays UNCERTAIN with `lost_input` for 0.1 s beyond a window and 3 s from when the clone stopped.
 
 **Cause.** The clone may have taken input until it stopped, and a calm process is silent. So all that a leader knows is that it stopped between its last report and the first probe that it left unanswered.

@@ -2,6 +2,8 @@
 
 **Fixed.**
 
+Found by a tester who tried [variants of the fixed bugs](variants-of-the-fixed-bugs.md) on real processes.
+
 **How it showed.** Random formulas were run on real processes, and compared with plain arithmetic. A customer fired under `count()[20s] / count()[2s]` with `above = 2` as its traffic fell.
 It was SAFE, and its page resolved, as soon as the short window was empty. The same went for a region.
 

@@ -2,6 +2,8 @@
 
 **Open.** No fix is possible from the records. It is what is left of [renames that went unnoticed](bug-some-renames-go-unnoticed.md).
 
+Found by a person or a test that was not recorded.
+
 **How it shows.** In each row the two stories give the same rule file and the same records, byte for byte. One needs SAFE and the other UNCERTAIN, so any monitor is wrong in one of them.
 
 | The records | One story | The other | The answer |

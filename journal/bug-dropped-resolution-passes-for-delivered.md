@@ -2,6 +2,8 @@
 
 **Fixed.** It came with [the fix for a backup's resolution](bug-backup-resolves-while-uncertain.md), and was never released.
 
+Found by the pager's randomised test, in the review of the fix for [a gap in the history](bug-gap-pages-a-finished-incident.md).
+
 **How it showed.** In seed 922 of the pager's randomised test with long stops. A resolution was withheld, and was dropped because its key fired again. The leader was lost before its next checkpoint.
 The key recovered, and its rule had too many pages waiting. The webhook was never told, and held the key open.
 

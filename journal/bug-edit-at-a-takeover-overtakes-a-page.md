@@ -2,6 +2,8 @@
 
 **Fixed.** The mistake was the checker's. It was seed 922004706.
 
+Found by a sweep of the simulator.
+
 **How it showed.** One coordinator is paused. The leader stores a FIRING just as it stops hearing the third, and no majority is in touch for 4 s. Meanwhile an operator asks for an edit that gives the rule groups.
 It takes effect 16 ms after the next leader has said FIRING again. The checker found no page for the rule's own alert. Its groups were paged 1.5 s later.
 

@@ -2,6 +2,8 @@
 
 **Fixed.**
 
+Found by the outside review of `010f926`.
+
 **How it showed.** Lowering `max_groups`, shortening a window or reordering a category's values left a rule with a window of a day UNCERTAIN with `short_log`
 for the rest of that day, and its crossing paged nobody (`edit_drops_long_window`).
 

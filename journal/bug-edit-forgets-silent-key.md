@@ -2,6 +2,8 @@
 
 **Fixed.**
 
+Found by the outside review of `010f926`.
+
 **How it showed.** A customer's last record was inside the edited rule's window, and no longer in the log. The rule said `short_log` until that record would have left the window, and was then SAFE (`edit_forgets_silent_key`).
 
 **Cause.** `inherit_keys` left the keys of the first window to the fill, and trusted it even if it had a gap there.

@@ -2,6 +2,8 @@
 
 **Open.** Seed 955005562 found it. Shrunk, it fails under 9 of 20 timings, and as often at `c576ea75`.
 
+Found by a sweep of the simulator.
+
 **How it shows.** One of two sites has turned made-up keys away, both have just returned from a cut link, and their labels are edited eight times in 3.4 s. Round trips take 200 ms.
 A calm key that was watched before the flood is then UNCERTAIN with `too_many_groups` in one answer. Nothing is SAFE that should not be, and no alert is late.
 

@@ -2,6 +2,8 @@
 
 **Fixed.** This covers `edits_in_a_row_stop_alerts`, also with `rules`.
 
+Found by the outside review of `010f926`.
+
 **How it showed.** While a script put sites in maintenance every 20 ms, a grouped rule's crossing paged nobody. While it edited rules, a plain rule was blind too.
 
 **The cause.** Each edit lays out every monitor afresh, and throws away the first cut that the last edit began.

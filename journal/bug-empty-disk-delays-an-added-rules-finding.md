@@ -2,6 +2,8 @@
 
 **Fixed.**
 
+Found by the outside review of `010f926`.
+
 **How it showed.** The site started with the rules from its flags, was sent the running ones, and filled the added rule's window. That rule's partial finding came just after its deadline.
 
 **The cause.** The site said that it had finished filling only at its next beat, up to 1.5 s later, and no cut is of use until then.

@@ -2,6 +2,8 @@
 
 **Fixed.**
 
+Found by a tester who tried [variants of the fixed bugs](variants-of-the-fixed-bugs.md) on real processes.
+
 **How it showed.** The runbook's command for a backup left an empty `rules.toml` in place of the last good one, if the first coordinator was down. `rules apply` took such a file, and so did a `PUT /v1/config` whose body was forgotten.
 Every page then resolved, and the sites dropped their sums and stopped logging every field.
 

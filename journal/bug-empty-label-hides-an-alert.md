@@ -2,6 +2,8 @@
 
 **Fixed.**
 
+Found by a tester who tried [variants of the fixed bugs](variants-of-the-fixed-bugs.md) on real processes.
+
 **How it showed.** A rule had `labels = { team = "" }`, as a file that is made from a template may. Alertmanager held its alert without that label.
 By reading, the leader then did not know the alert in Alertmanager's list, so it could not correct a stale request or a lost resolution.
 

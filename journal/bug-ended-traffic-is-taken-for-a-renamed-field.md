@@ -2,6 +2,8 @@
 
 **Fixed.**
 
+Found by a sweep of the simulator.
+
 **How it showed.** Most of a site's records stopped while another kind went on, and rules about the first kind were UNCERTAIN with `no_keys`. Such runs were 3 seeds in 5,000. It came with [the fix for renamed fields](bug-renamed-field-is-safe.md), and was never released.
 
 **Cause.** Two fields were taken to be of one kind of log if each had been in most records, even at different times.

@@ -2,6 +2,8 @@
 
 **Fixed.**
 
+Found by a sweep of the simulator, and then taken up by the outside review of `010f926`.
+
 **How it showed.** In a fleet of one site, both the site and the store lost their disks, and the coordinator started with a clock that was 20 days behind. It named its term after that clock.
 
 **The cause.** Two nodes have no majority, so the coordinator's time stands. The site's right clock had been heard, and was ignored.

@@ -2,6 +2,8 @@
 
 **Fixed.**
 
+Found by a reviewer who [attacked the fixes for tokens, disks, links and readers](attacks-on-the-edge.md).
+
 **How it showed.** After a member of etcd was revoked, the coordinators' connections to it carried nothing more, but never closed. Looking for why showed that in a calm fleet `etcd_debugging_mvcc_watcher_total`
 rose by three in every 10 s at each member, without end. That is 26,000 a day, and etcd sends every write to each of them.
 

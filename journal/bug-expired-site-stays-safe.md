@@ -2,6 +2,8 @@
 
 **Fixed.** This covers `expired_site_stays_safe`.
 
+Found by the outside review of `010f926`.
+
 **How it showed.** Its shippers refused the certificate, so no failure was counted. Its links stayed up, so it was present.
 
 **The cause.** A link's certificate was checked at the handshake and at a reload, and at no other time.

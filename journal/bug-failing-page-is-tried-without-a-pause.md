@@ -2,6 +2,8 @@
 
 **Fixed.** It came with [requests that overlap](bug-slow-webhook-gets-several-requests.md) and [withheld resolutions](bug-backup-resolves-while-uncertain.md), and was never released.
 
+Found by the pager's randomised test, in the review of the fix for [a gap in the history](bug-gap-pages-a-finished-incident.md).
+
 **How it showed.** In seed 5655 of the pager's randomised test with Alertmanager. A withheld resolution was let go while a later page's request was open. That one was taken, and the webhook kept failing the resolution.
 It was then tried again at once, for ever, and no other page of its rule left.
 

@@ -2,6 +2,8 @@
 
 **Fixed.**
 
+Found by a reviewer who tried to break the fix for [state that outgrows the line](bug-state-outgrows-the-line.md).
+
 **How it showed.** A hostile site announced large updates to a fleet with three coordinators, and sent them when it was asked. Each of two kinds was tried for 35 s.
 
 | What it sent | Before | Now |

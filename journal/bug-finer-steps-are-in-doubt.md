@@ -2,6 +2,8 @@
 
 **Open.** It is fixed for rules that are not grouped by record fields, and open for keyed ones.
 
+Found by the outside review of `010f926`, as a part of [an edit that throws away a day's sums](bug-edit-drops-long-window.md).
+
 **How it showed.** It is what is left of [an edit that throws away a day's sums](bug-edit-drops-long-window.md). After an edit from `1d` to `1h`, a site with steady traffic says `short_log` for up to an hour. The rule has all its
 other sums, but is never SAFE in that time. An edit from `1d` to `12h` or `6h` keeps the step, and has no such doubt.
 

@@ -2,6 +2,8 @@
 
 **Fixed.** Its reproduction is `firing_flood_delays_other_pages`, which is the outside check's finding AK.
 
+Found by [the outside check](independent-check.md), as its finding AK, and then taken up by the outside review of `010f926`.
+
 **How it showed.** Waves of 25,000 made-up hosts fired one rule, with three coordinators, etcd and the receiver on four cores. Other rules were decided within 1.6 s, but their pages took up to 13 s.
 
 **The cause.** There were two, found by timing each part of the pager.

@@ -2,6 +2,8 @@
 
 **Fixed.** Its reproduction is `firing_flood_loses_other_pages`.
 
+Found by the outside review of `010f926`.
+
 **How it showed.** While a webhook was away, made-up hosts fired and resolved. One real incident of another rule was never heard of, and a second stayed open for good.
 
 **The cause.** The outbox had one bound for all rules, and dropped from its front, where the other rules' few pages were.

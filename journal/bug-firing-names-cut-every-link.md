@@ -2,6 +2,8 @@
 
 **Fixed.**
 
+Found by the outside review of `010f926`.
+
 **How it showed.** `firing_names_cut_every_link`: 27,000 made-up paths fired a rule. At the next edit the leader named them all in one order of over 16 MiB. Every site closed its link, again
 and again, and no rule had a status.
 

@@ -2,6 +2,8 @@
 
 **Fixed.** Its reproduction is `first_start_spoils_store`.
 
+Found by the outside review of `010f926`.
+
 **How it showed.** A lone coordinator's first start met a full disk. Every later start failed with `I/O error: invalid data`. A truncated `store.redb` aborted with a panic.
 
 **The cause.** The file was made in place, and redb cannot open one that is half made. redb also asserts that a file is as long as its header says.

@@ -2,6 +2,8 @@
 
 **Open.** It is mended for floods of up to 262,144 keys, at one site or at many. A larger one still shows it.
 
+Found by the outside check in `checks/`.
+
 **How it showed.** The trial `floods` of `checks/operations.py`, with seed 3222. Three sites each turned away 12,000 made-up keys. Every old customer was then UNCERTAIN until the flood had left the window, and an
 alert with `for` was 4 s late. The guarantees allow a doubt only about the keys that found no room.
 

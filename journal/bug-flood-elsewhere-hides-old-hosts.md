@@ -2,6 +2,8 @@
 
 **Fixed.**
 
+Found by the outside review of `010f926`.
+
 **How it showed.** `flood_elsewhere_hides_old_hosts`: made-up hosts arrived at 16 sites. Twenty old hosts then failed at another site, and 18 never fired. The plans
 `flood-takes-another-sites-room`, `flood-takes-another-sites-room-at-the-start`, `flood-holds-the-numbers-of-its-own-site` and the four named `old-key-loses-its-turn-*` show the same at a flooded
 site, after a takeover, and in queries.

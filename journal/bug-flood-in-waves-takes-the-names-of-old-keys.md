@@ -2,6 +2,8 @@
 
 **Fixed.** It is a sibling of [the flood that took their room in the table](bug-flood-in-waves-takes-the-room-of-old-keys.md).
 
+Found by a reviewer who tried to break the fix for [a flood that took the room of old keys](bug-flood-in-waves-takes-the-room-of-old-keys.md).
+
 **How it showed.** Two waves of made-up keys come healthy to a site, with over 4 MiB of names each. The newer wave fails, and then the older one. When 400 older customers then failed at that site, 228 fired within 3 s.
 At 800 sites, 0.7 MB of names in each wave would do.
 

@@ -2,6 +2,8 @@
 
 **Fixed.**
 
+Found by a reviewer who tried to break the fix for [a flood at other sites](bug-flood-elsewhere-hides-old-hosts.md).
+
 **How it showed.** Made-up keys come to a site in three waves, and are healthy. The newest wave fails, and fills the site's part of the leader's table. The two older waves fail after it. Thirty customers that
 are older than all of them then fail at that site, and none has fired 12 s later. The rule is UNCERTAIN with `too_many_groups` meanwhile, and sites without a flood are not affected.
 

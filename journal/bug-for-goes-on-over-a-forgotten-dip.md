@@ -2,6 +2,8 @@
 
 **Fixed.**
 
+Found by a person or a test that was not recorded.
+
 **How it showed.** Under `for = "9s"` a value crossed, was back for 3 s, and crossed again. The coordinator restarted on a store from before that dip, and paged 5.6 s after the second crossing.
 
 **The cause.** The old store held the first wait, and had forgotten the finding that ended it. A new leader looks back only 3 s, and a wait went on over a gap of up to a lease. A dip while no coordinator ran was missed in the same way.

@@ -2,6 +2,8 @@
 
 **Open.** It is what is left of [the recent backup](bug-recent-backup-calls-a-firing-alert-safe.md). It needs every coordinator to restart on a store from before the incident, and one of these.
 
+Found by a person or a test that was not recorded.
+
 - More alerts fired than the 2 KB of a reminder can name, which is about 70 keys. Those that are across are then UNCERTAIN. Those that only `recover_at` or `keep_firing_for` kept firing are SAFE.
 - The alert was still waiting out its `for`, and the backup is under 20 s old and from before that wait. It then fires up to 20 s late.
 - Of the alert's first three sites, fewer than two hand over a reminder: they have lost their disks, are on maintenance, or run an earlier release.

@@ -2,6 +2,8 @@
 
 **Fixed.** This covers the plans `forgotten-claim-loses-a-leave` and `5418145`.
 
+Found by a sweep of the simulator, and then taken up by the outside review of `010f926`.
+
 **How it showed.** A standby's claim was stored, and the store then went backward and forgot it. The old leader went on, and stored a site's maintenance. The standby claimed again, and the maintenance was gone.
 
 **The cause.** A copy never moves back, so the standby's took in no record of the old term. Its next claim restated the rules and the fleet from that copy.

@@ -2,6 +2,8 @@
 
 **Fixed.**
 
+Found by a sweep of the simulator, and then taken up by the outside review of `010f926`.
+
 **How it showed.** A duplicate was believed for a second, and its site was UNCERTAIN for a window, as it must be. Later the store went back to a mark that named the duplicate, and the only coordinator restarted.
 The site was UNCERTAIN with `lost_input` for another window (seed 51080021).
 

@@ -2,6 +2,8 @@
 
 **Fixed.** Seed 950008549 found it.
 
+Found by a sweep of the simulator.
+
 **How it showed.** A key fell silent under a rule that fires `below`, while a site was missing, and paged as a partial finding. Its `forget_after` then ran out, and the finding turned back over the same sites. The page stayed open
 for 15 s more, until all sites were back. It then resolved with no change of that key, since the leader had let the key go as one with no open page.
 

@@ -2,6 +2,8 @@
 
 **Fixed.**
 
+Found by a tester who tried [variants of the fixed bugs](variants-of-the-fixed-bugs.md) on real processes.
+
 **How it showed.** Stores were restored at random while several rules fired. Afterwards Alertmanager held 13 alerts of rules, of which the leader repeated 7.
 The others lapse after 15 minutes, and Alertmanager tells on-call that they have resolved.
 

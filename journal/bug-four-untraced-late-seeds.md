@@ -2,6 +2,8 @@
 
 **Open.** `safezone-lab sim --seeds 923000000..923004000` found them at `c576ea75`. Each is saved under its number as a known failure. None has been shrunk, and no fix has been tried.
 
+Found by a sweep of the simulator.
+
 | Seed | What it showed | Of four timings, it fails at `928f132` | At `c576ea75` |
 |---|---|--:|--:|
 | 923000096 | A partial finding is 43 ms late | 0 | 1 |

@@ -2,6 +2,8 @@
 
 **Fixed.**
 
+Found by a reviewer who [attacked the fixes for tokens, disks, links and readers](attacks-on-the-edge.md).
+
 **How it showed.** After [resolved alerts were bounded](bug-resolved-alerts-pile-up.md), waves of 20,000 made-up hosts still took a coordinator to 1,831 MiB in 105 waves, and it was still rising.
 
 **Cause.** Nothing leaked: by the allocator's own count, no more than about 600 MiB were in use from the third wave to the last. The rest had been freed. glibc keeps a heap for each thread and gives back only its top,

@@ -2,6 +2,8 @@
 
 **Fixed.** It came with [the rules' turns in the store](bug-mass-change-holds-up-other-rules.md), and was never released.
 
+Found by a reviewer who tried to break the fix for [a mass change](bug-mass-change-holds-up-other-rules.md).
+
 **How it showed.** 6,000 keys of one rule crossed at once, with commits made so small that storing them took 9 s. `GET /v1/rules` gave no status for the rule, as it should.
 But `GET /v1/events` without `Last-Event-ID` began with its SAFE from before, as current. During the recovery it began with the old FIRING.
 

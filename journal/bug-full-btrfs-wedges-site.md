@@ -2,6 +2,8 @@
 
 **Fixed.** This covers `full_btrfs_wedges_site`, and a start on a full disk.
 
+Found by the outside review of `010f926`.
+
 **How it showed.** The site refused every batch and sealed nothing, though all of its log had left the window.
 
 **The cause.** A segment was removed only after `state` said so. Where files are copied on write, overwriting `state` needs room, and so does the rewriting of the last frame at a start.

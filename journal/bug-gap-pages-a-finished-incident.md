@@ -2,6 +2,8 @@
 
 **Fixed.** The randomised test of the pager found it, in 7 of 120 seeds, once it had a model of Alertmanager.
 
+Found by the pager's randomised test.
+
 **How it showed.** A group recovered, and Alertmanager was told so. The leader was lost before it had saved that, the history had forgotten the recovery, and the rule was UNCERTAIN under the next leader.
 That one sent the group as firing again, which pages. It takes more unsaved changes than [are kept for the pager](bug-history-overtakes-the-pager.md).
 

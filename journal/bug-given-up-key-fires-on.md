@@ -2,6 +2,8 @@
 
 **Fixed.**
 
+Found by a sweep of the simulator, and then taken up by the outside review of `010f926`.
+
 **How it showed.** In the plan `given-up-key-fires-on`, forty keys with no records waited to recover, and a query had room for only a few. They were FIRING whenever their turn came.
 
 **The cause.** Their turns were more than a lease apart, so each wait lapsed for lack of findings and began again.

@@ -2,6 +2,8 @@
 
 **Fixed.** It came with [requests that overlap](bug-slow-webhook-gets-several-requests.md), and was never released.
 
+Found by a reviewer who tried to break the fix for [a page that came twice](bug-slow-page-comes-twice.md).
+
 **How it showed.** By attacking that fix. A firing page timed out and was taken at its next try, while other rules' slow requests were open throughout. Its resolution then left with the same `epoch`.
 A receiver that got to the first request last could not drop it for its `epoch`, as the reference tells it to, and would open the alert again.
 

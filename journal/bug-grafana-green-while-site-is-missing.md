@@ -2,6 +2,8 @@
 
 **Fixed.** Its reproduction is `grafana_green_while_site_is_missing`.
 
+Found by the outside review of `010f926`.
+
 **How it showed.** One region was FIRING and another rule was waiting out its `for`, while a site elsewhere was missing. Both panels were a green 0.
 
 **Cause.** A grouped rule is UNCERTAIN while any of its sites is missing, and the panels looked only at the rule's own status. `safezone_rule_pending` left out the wait of a partial finding.

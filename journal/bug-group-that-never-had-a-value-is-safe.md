@@ -2,6 +2,8 @@
 
 **Fixed.**
 
+Found by a reviewer who tried to break the fix for [a customer whose every request fails](bug-all-failing-customer-is-safe.md).
+
 **How it showed.** It was found in the review of [the fix for groups that fire already](bug-all-failing-customer-is-safe.md). Under `ratio(errors, successes)` by customer, a customer that had its
 `min_records` and no success had no value. It never fired and was served as SAFE. The same went for one that lost its last success while it waited out `for`.
 

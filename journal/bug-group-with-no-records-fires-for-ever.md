@@ -2,6 +2,8 @@
 
 **Fixed.** It came with [the fix for customers whose every request fails](bug-all-failing-customer-is-safe.md), and was never released.
 
+Found by a tester who tried [variants of the fixed bugs](variants-of-the-fixed-bugs.md) on real processes.
+
 **How it showed.** A customer fired under `rate(errors) / rate(successes)`, and then sent nothing more. Its page never resolved, although the same rule written with `ratio` resolved after a window.
 Under `1 / sum(x)` or `log(count())`, such a customer kept its rule UNCERTAIN for good. Made-up keys would have piled up in the same way.
 

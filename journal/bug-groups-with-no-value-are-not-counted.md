@@ -2,6 +2,8 @@
 
 **Fixed.**
 
+Found by a reviewer who tried to break the fix for [a customer that never had a value](bug-group-that-never-had-a-value-is-safe.md).
+
 **How it showed.** A customer with errors and no successes is [UNCERTAIN with `out_of_domain`](bug-group-that-never-had-a-value-is-safe.md). Its rule says so only if it has no other reason and no group fires.
 Otherwise the metrics and Grafana had no trace of it. The dashboard's row said "none firing", and could look calm while a site of another region was missing.
 

@@ -2,6 +2,8 @@
 
 **Fixed.** It came in with [the fix for a store that goes back](bug-keep-firing-ends-early-after-a-rollback.md), and was never released.
 
+Found by a person or a test that was not recorded.
+
 **How it showed.** An alert that was waiting to recover fired for all of its `keep_firing_for` again after an edit of its `for`, after an edit or a failover just as a site restarted, and after a slow failover
 between coordinators that are far apart. Eight such events were tried at eight instants each, on three kinds of rule, two cadences and two beats. The wait started again in 62 of those 768 stories.
 

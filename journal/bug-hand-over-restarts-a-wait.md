@@ -2,6 +2,8 @@
 
 **Fixed.**
 
+Found by a sweep of the simulator.
+
 **How it showed.** Sweeps with `--crowded` found two runs in which a key fired up to 14 s late. They are the plans `labels-and-a-takeover-restart-a-wait` and `shorter-lease-and-a-takeover-restart-a-wait`.
 
 **The cause.** In the first, the new leader asked for no tick from before the last change of labels, although a stored wait needed those. In the second, the wait lapsed by a lease that had just been shortened.

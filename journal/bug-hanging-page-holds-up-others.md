@@ -2,6 +2,8 @@
 
 **Fixed.**
 
+Found by a reviewer who tried to break the fix for [a refused page](bug-refused-page-blocks-all.md).
+
 **How it showed.** A webhook never answered one page, and took the rest. Any page that was made while that one was being tried waited for up to 5 s, and so could miss the 3 s.
 
 **The cause.** Pages come one at a time, and every request was given 5 s.

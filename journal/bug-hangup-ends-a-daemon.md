@@ -2,6 +2,8 @@
 
 **Fixed.**
 
+Found by the outside check in `checks/`.
+
 **How it showed.** In one run of `checks/promises.py --trial lone-ambushes --seed 5101`, the coordinator did not come back from a pause, and its log had no panic. [An earlier run](independent-check.md) of `lone-naps` had lost its
 coordinator in the same way.
 

@@ -2,6 +2,8 @@
 
 **Fixed.**
 
+Found by a sweep of the simulator.
+
 **How it showed.** One of two missing sites returned, and a key's partial finding came up to 0.5 s after its deadline (seeds 900009335, 900010592 and 880001177).
 It was a cost of [the 1.2 s that the other sites are given to follow](bug-healing-links-page.md).
 

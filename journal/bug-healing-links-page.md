@@ -2,6 +2,8 @@
 
 **Fixed.**
 
+Found by [the outside check](independent-check.md), as its finding AO, and then taken up by the outside review of `010f926`.
+
 **How it showed.** The coordinators lost all sites for a few seconds. As the links came back, the leader paged for customers that were across over the first few sites alone (`healing_links_page`, also with `3`).
 
 **The cause.** Each site's return was judged at once, over the sites at hand.

@@ -2,6 +2,8 @@
 
 **Fixed.** It came with [the fix for customers that have no success](bug-group-that-never-had-a-value-is-safe.md), and was never released.
 
+Found by a reviewer who tried to break the fix for [a customer that never had a value](bug-group-that-never-had-a-value-is-safe.md).
+
 **How it showed.** Two sites took only successful requests of one customer. Five rules by customer were UNCERTAIN with `out_of_domain` for good, and each raised `SafezoneUncertain`:
 `mean(status >= 500)[2s] / mean(status >= 500)[8s]`, `log(mean(status >= 500))`, and `stddev(ms) / mean(ms)`, `cosine(ms, status)` and `abs(correlation(ms, status))` while `ms` was 0.
 Under `ratio(errors, successes)` with `for = "1m"`, a customer with no success raised it within seconds.

@@ -2,6 +2,8 @@
 
 **Fixed.** Its reproduction is `history_overtakes_the_pager`.
 
+Found by the outside review of `010f926`.
+
 **How it showed.** 140,000 groups recovered together. The history dropped the first of those changes before the pager read them, and Alertmanager was told that they fired for as long as the rule did.
 
 **The cause.** A key's SAFE is not kept in force, and the pager looked for groups with no state only when their rule's own status changed.

@@ -2,6 +2,8 @@
 
 **Fixed.**
 
+Found by the outside review of `010f926`.
+
 **How it showed.** `idle_rules_slow_a_storm`: beside 49 idle keyed rules, 10,000 customers that failed together took 10 s to fire.
 
 **Cause.** The room for names in orders was split evenly among the keyed rules. Past its part, a rule could ask for only eight more keys in each query.

@@ -2,6 +2,8 @@
 
 **Fixed.**
 
+Found by a person or a test that was not recorded.
+
 **How it showed.** An alert fired and recovered, and over `--retain-changes` further changes were stored, all before the pager next read the history. The receivers ended up right, but never heard of that incident.
 
 **The cause.** Pages are made from the history, which had one bound for all rules and did not wait for the pager. A finished incident leaves no state.

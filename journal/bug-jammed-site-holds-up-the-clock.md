@@ -2,6 +2,8 @@
 
 **Open.** It was 1.7 s late, and is now 43 ms late under a rare timing.
 
+Found by a sweep of the simulator.
+
 **How it showed.** In seed 900003299, a lone coordinator started with a clock that was 2 s ahead. It heard three sites, of which one had a jammed link. It served nothing for 4 s.
 
 **The cause.** With its own clock outvoted, a majority needed all three sites. The jammed one's readings were too slow to confirm any time, and moved the clock only as far as their loose bounds allowed.

@@ -2,6 +2,8 @@
 
 **Fixed.** It was seed 922001923, which fails at `928f132` too.
 
+Found by a sweep of the simulator.
+
 **How it showed.** The store lost its last two writes, the lone coordinator restarted, and the only site was then down for 3.6 s. A key of a rule with `keep_firing_for = "12s"` turned to "not across" 2 s later.
 With every site at hand, the same fault made an alert SAFE, and resolved its page, before its time.
 

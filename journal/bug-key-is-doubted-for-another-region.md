@@ -2,6 +2,8 @@
 
 **Fixed.**
 
+Found by a sweep of the simulator.
+
 **How it showed.** A rule by customer and region had had a flood in one region, whose old keys were still watched. Another region lost input, or had no room for one of those keys.
 The key was then served as UNCERTAIN in both, with the other region's reason, for as long as a window (seeds 880004693, 890000051 and 900006034).
 

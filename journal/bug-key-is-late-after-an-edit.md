@@ -2,6 +2,8 @@
 
 **Open.** One of its three cases is traced, and is fixed unless the names take megabytes. The other two are not explained.
 
+Found by the outside check in `checks/`.
+
 **How it showed.** The outside check saw it three times. Each time an edit of another rule met a fault, and a key's change was published 1.6 s or more after the tick of its cut. An edit of other rules excuses nothing.
 
 | Run | What else happened | Late by |

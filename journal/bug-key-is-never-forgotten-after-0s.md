@@ -2,6 +2,8 @@
 
 **Fixed.**
 
+Found by a tester who tried [variants of the fixed bugs](variants-of-the-fixed-bugs.md) on real processes.
+
 **How it showed.** A customer fell silent under `count()` with `below` and `forget_after = "0s"`. It paged, and never resolved. With `"100ms"` it resolved as its last record left the window.
 
 **The cause.** Sites and the leader take a `forget_after` of no ticks to mean that the rule cannot fire on silence. So nobody said that the key was forgotten, and the leader went on judging its empty window.

@@ -2,6 +2,8 @@
 
 **Open.** It is shorter than it was. What is left cannot be fixed for every rule, as is shown below.
 
+Found by a sweep of the simulator, and then taken up by the outside review of `010f926`.
+
 **How it shows.** `max_groups` is raised, or a flood ends, and a key that had been turned away is across at the next whole round. It is UNCERTAIN until its `for` is over, which can be
 later than the end that [guarantees.md](../docs/guarantees.md) gives to the doubt after a flood. The plan `two-edits-prolong-the-doubt-after-a-flood` shows it, and so does seed 950004998.
 

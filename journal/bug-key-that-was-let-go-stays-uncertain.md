@@ -2,6 +2,8 @@
 
 **Fixed.**
 
+Found by a sweep of the simulator.
+
 **How it showed.** More keys ended while a site was missing than `max_groups`. After the site's return the rule was SAFE, but one of those keys, asked for by name, was still UNCERTAIN with `missing_sites` (seed 921005783).
 
 **The cause.** The leader keeps only so many ended keys until all sites are back, and says no more of the rest. A replica took a key's last change in the history to stand until another followed.

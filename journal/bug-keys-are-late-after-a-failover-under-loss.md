@@ -2,6 +2,8 @@
 
 **Open.** One of its two causes is fixed. No answer was wrong.
 
+Found by the outside review of `010f926`.
+
 **How it shows.** `checks/fleet_failovers.py --loss 1 --apart 70 --customers 10000 --rate 1000` ran twice at `c361c6f1`, on an idle machine of 32 cores, with 20 failovers each time:
 
 | | Cuts, all right | Failovers with something late | Slowest plain alert | Messages and bytes for each site and second |

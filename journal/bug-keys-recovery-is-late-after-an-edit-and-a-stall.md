@@ -2,6 +2,8 @@
 
 **Fixed.** It came with [the fix for large orders on the links between coordinators](bug-calm-keys-are-all-asked-for.md), and was never released.
 
+Found by a reviewer who tried to break the fix for [calm keys that were all asked for](bug-calm-keys-are-all-asked-for.md), in the simulator.
+
 **How it showed.** In the plan `5025246`, a site is added while the leader hears no site for a second. One key recovered up to 0.6 s late, under 20 of 60 timings. At `928f132` none was late. The stall of the store in that plan was not the cause.
 
 **Cause.** For 700 ms after a site was first heard through a standby, the leader still sent its fetches and large orders on the direct link, which might only have lost a packet.

@@ -2,6 +2,8 @@
 
 **Fixed.** Its reproduction is `large_backlog_is_thrown_away`.
 
+Found by the outside review of `010f926`.
+
 **How it showed.** With a webhook down, a flood took the saved pages past 256 MiB. The next leader called the note damaged, and every rule's waiting pages were lost.
 
 **The cause.** A note was written at any size, but read with the bound of a record.

@@ -2,6 +2,8 @@
 
 **Fixed.** It was seed 950050572.
 
+Found by a sweep of the simulator.
+
 **How it showed.** A site was paused for 2 s, just as the input that it had lost left its window. The rule stayed UNCERTAIN with `lost_input` until the site's next heartbeat, and a FIRING was 2 s late.
 By the same cause, news that a site's input is blocked or its keys are too many could wait for a heartbeat.
 

@@ -2,6 +2,8 @@
 
 **Fixed.**
 
+Found by the reviews of two fixes: for [a reminder that was replaced](bug-reminder-is-replaced-before-it-is-handed-over.md), and for [a second leader after a restore](bug-second-leader-forgets-a-restore.md).
+
 **How it showed.** Two of the three sites that remembered an alert were away on maintenance when the store was restored. The alert was judged without them, and was over. One of them returned while another site was missing,
 under the same leader or a later one, and the alert paged for its `keep_firing_for`.
 

@@ -2,6 +2,8 @@
 
 **Fixed.** Its reproduction is `leader_cannot_reach_receivers`.
 
+Found by the outside review of `010f926`.
+
 **How it showed.** Only the leader's way to Alertmanager was cut. Both standbys could have paged, but it led for ever.
 
 **The cause.** Delivery had no bearing on the election.

@@ -2,6 +2,8 @@
 
 **Open.** It is late, and not wrong. It is the cost of [the fix for a slow disk under etcd](bug-slow-etcd-disk-stops-statuses.md).
 
+Found by the outside check in `checks/`.
+
 **How it shows.** In the trial `leader-without-etcd` of `checks/operations.py`, with seed 5400, the machine's syncs took 100 to 205 ms. The leader was cut off from etcd 1.1 s after a key recovered.
 That reached the stream 136 ms late, and the webhook and Alertmanager about as late.
 

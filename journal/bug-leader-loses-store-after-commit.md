@@ -2,6 +2,8 @@
 
 **Fixed.** Its reproduction is `leader_loses_store_after_commit`.
 
+Found by [the outside check](independent-check.md), as its finding AN, and then taken up by the outside review of `010f926`.
+
 **How it showed.** The leader was cut off from etcd right after it stored FIRING. Streams had the alert at once, but on-call was paged 11 s later, and a crossing of 5 s was never notified.
 
 **The cause.** A page waits for the store, to be saved and to pass the fence. A leader gave way only when a commit stalled, and this one had nothing to commit until its next routine write.

@@ -2,6 +2,8 @@
 
 **Fixed.**
 
+Found by the outside review of `010f926`.
+
 **How it showed.** The leader lost the store, and a standby took over and stored a change 0.4 to 0.7 s before its deadline. One client got it up to 0.27 s after the deadline.
 
 **Cause.** That client's stream was on the old leader, whose copy of the store no longer moves. A replica ended its streams only once it had held the new leader's read lease for a second without catching up.

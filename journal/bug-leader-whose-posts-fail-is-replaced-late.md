@@ -2,6 +2,8 @@
 
 **Open.** It used never to be replaced, at a webhook or at Alertmanager. It now is, but at a webhook that can take 20 s.
 
+Found by a reviewer who tried to break the fix for [a leader that cannot reach its receivers](bug-leader-cannot-reach-receivers.md).
+
 **How it shows.** Something between the leader and a receiver fails its `POST`, and lets its `HEAD` through as usual: a proxy's policy, a wrong secret, or a path that loses large packets. The standbys could page.
 
 **The cause.** The coordinators compared their ways to a receiver by `HEAD` alone.

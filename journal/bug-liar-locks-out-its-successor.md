@@ -2,6 +2,8 @@
 
 **Fixed.**
 
+Found by the outside review of `010f926`.
+
 **How it showed.** `liar_locks_out_its_successor`: a site said once that its process starts in a thousand years. After it was restarted as an honest
 process, it stayed missing until the leader changed.
 

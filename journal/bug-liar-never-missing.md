@@ -2,6 +2,8 @@
 
 **Fixed.**
 
+Found by the outside review of `010f926`.
+
 **How it showed.** `liar_never_missing`: a site announced a large update for each of two keyed rules, sent a byte of them now and then, and kept its sums to
 itself. Every rule was answered with 503 for as long as it liked, and a customer that failed elsewhere was not paged.
 

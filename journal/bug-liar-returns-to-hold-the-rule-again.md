@@ -2,6 +2,8 @@
 
 **Fixed.**
 
+Found by a reviewer who tried to break the fix for [a liar that was never missing](bug-liar-never-missing.md).
+
 **How it showed.** In a story, the site of [`liar_never_missing`](bug-liar-never-missing.md) was left to run for 50 s. It was missing after 10 s, came back at once, and held the rule for another 10 s. The rule had a status for a quarter of
 the time. An honest site whose line cannot carry its start in 10 s would do the same.
 

@@ -2,6 +2,8 @@
 
 **Fixed.** It was what was left of [the lone coordinator that heard no site](bug-lone-coordinator-hears-no-site.md).
 
+Found by a reviewer who tried to break the fix for [a lone coordinator that hears no site](bug-lone-coordinator-hears-no-site.md).
+
 **How it showed.** The coordinator started with a wall clock that was over a year past the last time in its store, and no site could reach it. It answered 503 in place of UNCERTAIN, and repeated no open page.
 
 **The cause.** It declined to go by such a clock, although epochs would rise. A term is named after the time, and can never be taken back, so every later term would be years ahead too.

@@ -2,6 +2,8 @@
 
 **Fixed.** This covers `lone_coordinator_hears_no_site` and the plan `checker-lone-start-beside-a-hung-disk`.
 
+Found by the outside review of `010f926`.
+
 **How it showed.** A lone coordinator restarted on its own disk while no site could reach it. It answered 503, raised no ticket, and stopped repeating an open page.
 
 **The cause.** A term is served only once the fleet's time is known, and only other nodes could tell that.

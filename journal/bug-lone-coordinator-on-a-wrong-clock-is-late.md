@@ -2,6 +2,8 @@
 
 **Fixed.**
 
+Found by a sweep of the simulator, and then taken up by the outside review of `010f926`.
+
 **How it showed.** It started with a clock that was 51 s ahead, beside a paused site. Its partial findings came 0.1 s late. Once that was mended, those of a rule with `for` were still up to 38 ms late under a few timings.
 
 **The cause.** Setting the clock begins a new term, which gave the paused site a whole deadline to answer all over again. That term also took the site to be missing only from its own start, so a partial finding's wait

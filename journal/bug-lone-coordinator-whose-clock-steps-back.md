@@ -2,6 +2,8 @@
 
 **Fixed.**
 
+Found by a sweep of the simulator.
+
 **How it showed.** In seed 880010161, a lone coordinator restarted while it was cut off from its only site, and its clock then stepped back by 24 s. The UNCERTAIN that was due came only when the cut healed.
 
 **The cause.** Having heard nobody, it had begun a term on its wall clock, and it followed that clock's step. The time was then behind that term, so it no longer trusted it, and answered 503.

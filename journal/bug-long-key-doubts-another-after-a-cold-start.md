@@ -2,6 +2,8 @@
 
 **Fixed.** Seed 950033205 found it.
 
+Found by a sweep of the simulator.
+
 **How it showed.** A rule had one key that was too long, and then no leader for 13 s. A watched key that had crossed meanwhile was UNCERTAIN with `too_many_groups` until it fired, where it should have been pending.
 
 **The cause.** The store says only which rules had unwatched keys, so a leader with no last view takes any key for one. That mark was set for a key that is too long as well, although such a key stays too long and casts no doubt on any other.

@@ -2,6 +2,8 @@
 
 **Fixed.** It is what [the fix for a raised bound](bug-raised-bound-is-safe-until-the-next-heartbeat.md) left. It was found by reading that fix.
 
+Found by reading. Who read it was not recorded.
+
 **How it showed.** A site has turned away some keys of a rule with `for = "5s"` for lack of room, and a failing key for its length. An edit raises `max_key_bytes`, the site has room again, and the leader is lost just after it has stored the edit.
 The long key was then SAFE until its `for` is over, however long it had been failing. It should have been UNCERTAIN. That happened when the leader was lost 10 or 20 ms after the edit.
 It did not from 50 ms on, or when the site went on turning keys away, or when every coordinator restarted.

@@ -2,6 +2,8 @@
 
 **Open.** It is the cost of [the fix for restores](bug-restore-resolves-a-firing-page.md), which is kept because the old bug resolved a page during its incident. It delays no alert.
 
+Found by a person or a test that was not recorded.
+
 **How it shows.** Every coordinator is down for about as long as a rule's `for`, and the store is intact. A value that is across when they return is UNCERTAIN with `unknown_past` until it is back or fires.
 So is one whose `for` is under a lease and [was interrupted](bug-for-goes-on-over-a-forgotten-dip.md) by an outage of some seconds.
 The guarantees allow that only for a store that has gone backward. The checker allows it after any loss of every coordinator.

@@ -2,6 +2,8 @@
 
 **Fixed.** It came with [the fix for a backup's resolution](bug-backup-resolves-while-uncertain.md), and was never released. [One case is left](bug-long-stop-without-sites-looks-like-a-backup.md).
 
+Found by a person or a test that was not recorded.
+
 **How it showed.** A resolution waited for a webhook, and every coordinator stopped.
 
 - If they stopped for over 10 s, the resolution waited until its alert was SAFE. If the alert fired first, it was never sent, and the webhook heard two firings.

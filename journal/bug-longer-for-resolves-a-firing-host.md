@@ -2,6 +2,8 @@
 
 **Fixed.**
 
+Found by the outside review of `010f926`.
+
 **How it showed.** A host had just fired when its rule was given a long `for`, and it was SAFE for all of that time. While a script labelled sites, one incident paged and resolved several times.
 The scripts were `longer_for_resolves_a_firing_host` and `edit_resolves_fresh_page`, and the plans `edit-resolves-on-an-older-cut`, `retirement-resolves-on-an-older-cut`,
 `longer-for-resolves-a-firing-key` and `seed-236`.

@@ -2,6 +2,8 @@
 
 **Fixed.** This covers `longer_window_counts_a_retry_twice`.
 
+Found by the outside review of `010f926`.
+
 **How it showed.** A site forgot a batch's key, a longer window brought the batch back from the log, and its retry was taken as new. `sum(x)` doubled and paged.
 
 **The cause.** Keys went before their batches did, and a retry's age was held against the present window, and not against the keys that the site had.

@@ -2,6 +2,8 @@
 
 **Fixed.** It came with the fix for [the empty store](bug-new-store-wipes-rules.md).
 
+Found by the outside check in `checks/`.
+
 **How it showed.** The outside check added a rule, wiped the store, and did not mend it. From then on no rule fired or paged, although the others were unchanged and every site was in reach.
 
 **The cause.** A site that had followed the lost edit was sent no rules, and so could give no sums. Once it gave them, the leader could still call no finding whole: an edition had one digest for the

@@ -2,6 +2,8 @@
 
 **Fixed.** The flooded rule itself is [still late](bug-mass-change-is-slow-to-store.md).
 
+Found by the outside check in `checks/`.
+
 **How it showed.** In `checks/groups.py --seed 5401` at c576ea75, 26,000 made-up keys of 250 bytes fell silent under two rules that silence fires, a second after a takeover. The new leader went unheard for over a second and was replaced, and what fired was paged again.
 The next one took 9 s to store 48,000 changes. Meanwhile every replica answered 503 for all four rules, and changes were up to 7 s late. When the keys were forgotten, the 503s came again for 3.4 s, with no coordinator lost.
 No wrong status was served. The six cores were nearly full.

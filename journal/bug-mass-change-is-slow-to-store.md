@@ -2,6 +2,8 @@
 
 **Open.** Nothing is lost, and no wrong status is served on request.
 
+Found by the outside check in `checks/`, as a part of [a mass change that held up every rule](bug-mass-change-holds-up-other-rules.md).
+
 **How it shows.** 26,000 keys of 250 bytes fall silent under each of two rules. With the whole cluster on three cores, those two rules answered 503 for 3.3 to 5.1 s, and their last changes came as late.
 It is the same when the keys recover or are forgotten. A real key of such a rule waits behind the made-up ones. [Other rules no longer do](bug-mass-change-holds-up-other-rules.md).
 A stream that is open stays open for their sake, and gets the rule's own change only after those of its keys. A fresh one [gets 503](bug-fresh-stream-begins-with-an-old-safe.md).

@@ -2,6 +2,8 @@
 
 **Fixed.** Its reproduction is `mass_recovery_stays_open`.
 
+Found by the outside review of `010f926`.
+
 **How it showed.** 60,000 hosts were paged and then recovered together. The webhook got only the last 25,000 resolutions.
 
 **The cause.** A full outbox dropped resolutions whether or not the receiver had been paged.

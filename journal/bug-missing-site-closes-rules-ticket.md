@@ -2,6 +2,8 @@
 
 **Fixed.** Its reproduction is `missing_site_closes_rules_ticket`.
 
+Found by the outside review of `010f926`.
+
 **How it showed.** A rule had too few records throughout. Its `SafezoneUncertain` was closed whenever a site went missing, and opened again at its return.
 
 **The cause.** A missing site hides a rule's own reason. The leader remembered only some kinds of reason meanwhile, and its successor none.

@@ -2,6 +2,8 @@
 
 **Fixed.**
 
+Found by the outside review of `010f926`.
+
 **How it showed.** Each key whose partial finding had ever been across kept its alert, its stored state and its place in every query (`missing_site_keeps_dead_keys`).
 
 **The cause.** Such a key is owed a SAFE, which cannot be given until every site is back.

@@ -2,6 +2,8 @@
 
 **Open.**
 
+Found by a tester who tried [variants of the fixed bugs](variants-of-the-fixed-bugs.md) on real processes.
+
 **How it showed.** A rule had `rate()` with `below` and `by = ["site.name"]`. A site came back on an empty disk, and its traffic was as before. Its group was UNCERTAIN with `lost_input`, which is right.
 But it also paged as a partial finding, until enough of its window had filled again. A total over the whole fleet does the same if the lost records take it under its limit.
 

@@ -2,6 +2,8 @@
 
 **Fixed.**
 
+Found by the outside review of `010f926`.
+
 **How it showed.** An edit made a `rate()` rule with `below` use a field that it had just declared. Every customer paged, though each one's rate was five times its limit (`new_field_pages_everyone`).
 A window that reaches back further than the log had the same flaw.
 

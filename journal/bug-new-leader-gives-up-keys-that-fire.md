@@ -2,6 +2,8 @@
 
 **Open.** Seeds 950000084 and 950110683 found it, and the first fails at `c576ea75` too.
 
+Found by a sweep of the simulator.
+
 **How it shows.** A query has room for 9 rows, 15 keys fire, and the leader is lost. The new one asks for them in turn. Those whose turn has not come are UNCERTAIN with `too_many_groups` for up to 0.4 s, and then FIRING again,
 although some are old enough to be owed an answer. No page resolves. At 800 sites it would take more firing keys than a query has room for, which is many thousands.
 

@@ -2,6 +2,8 @@
 
 **Fixed.** This covers `new_store_wipes_rules` and `new_store_forgets_sites`.
 
+Found by the outside review of `010f926`.
+
 **How it showed.** A coordinator's store was moved aside, as the guide said. It handed every site the rules from its flags, and the sites dropped a day's
 sums and stopped logging a field. It also refused a site that had been added since, said SAFE without it, and resolved its page.
 

@@ -2,6 +2,8 @@
 
 **Open.** It is what is left of [the empty store](bug-new-store-wipes-rules.md) while sites run a release before wire version 6, or have been upgraded and have heard no leader since.
 
+Found by a person or a test that was not recorded.
+
 **How it shows.** A lost edit of the fleet goes unnoticed, so a site that was added since is left out. And if a store is restored from a backup that an earlier release wrote in the sites' own term,
 before an edit of the rules, they take the old rules, and drop the sums that those do not need.
 

@@ -2,6 +2,8 @@
 
 **Fixed.** That is so for backups that this release has written. [The rest](bug-old-sites-follow-an-old-store.md) is open.
 
+Found by a person or a test that was not recorded.
+
 **How it showed.** The coordinators had been upgraded and the sites had not. The store was put back to just before an edit of the rules. The sites took the old rules, and dropped the sums that those did not need.
 
 **The cause.** Such a site has no edition, and its term was the store's own, so it looked like a site that had missed an edit.

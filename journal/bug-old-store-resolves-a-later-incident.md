@@ -2,6 +2,8 @@
 
 **Fixed.**
 
+Found by the outside check in `checks/`.
+
 **How it showed.** In the trial `lone-short` of `checks/promises.py`, with seed 4101, an incident ended, the store was copied, and a second incident paged. When the copy was put back, Alertmanager was told that the alert had resolved, while it still failed.
 
 **The cause.** The old note had the alert as resolved. Alertmanager listed it as firing, which the leader took for a stale request of the first incident, so it sent that one's end again.

@@ -2,6 +2,8 @@
 
 **Fixed.** It was seed 950063617.
 
+Found by a sweep of the simulator.
+
 **How it showed.** For a minute no record had the field in a rule's `by`. The rule had a window of 1 s and was grouped by region too, and the fleet took four records a second. It was SAFE for half a second.
 
 **The cause.** A region stayed blind for 1 s after its last site had said that it had no such records, but sites say so only at beats, 1.5 s apart. So one beat with empty windows ended the doubt.

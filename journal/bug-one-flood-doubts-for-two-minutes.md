@@ -2,6 +2,8 @@
 
 **Fixed.**
 
+Found by the outside review of `010f926`.
+
 **How it showed.** `one_flood_doubts_for_two_minutes`: 100,000 made-up keys at each of three sites left the window after 5 s, and every key stayed in doubt for two minutes.
 In the plan `dead-keys-hold-the-numbers`, keys of a flood that was over made the leader refuse new ones.
 

@@ -2,6 +2,8 @@
 
 **Fixed.** This covers `one_record_drops_a_batch`.
 
+Found by the outside review of `010f926`.
+
 **How it showed.** One User-Agent had half of a surrogate pair. The array or OTLP body got 400, its 999 failing requests were lost, and the rule stayed SAFE with no ticket.
 
 **The cause.** The JSON parser refuses such an escape, which JSON allows, and any error of the parser ended the body. So did a bad escape, a key that is not UTF-8,

@@ -2,6 +2,8 @@
 
 **Fixed.** It came with the fix for [the recent backup](bug-recent-backup-calls-a-firing-alert-safe.md), and was found in its review.
 
+Found by a reviewer who tried to break the fix for [a recent backup](bug-recent-backup-calls-a-firing-alert-safe.md).
+
 **How it showed.** A lone coordinator restarted on an intact store. One site said that an alert had fired in an epoch just before the new term. The alert fired at once on calm sums, even with `for = "1h"`,
 and went on for all of its `keep_firing_for`. The threat model allows a site no such thing.
 

@@ -2,6 +2,8 @@
 
 **Fixed.** It was as old as 010f926.
 
+Found by the outside review of `010f926`.
+
 **How it showed.** An outside check once saw it twice, for about 20 ms, as a site came back on an old disk. Neither checker could show it again, since neither judged the side of a grouped rule's own cut.
 
 **How it was looked for.** `checks/promises.py` now adds up the batches that such a cut names, and asks whether any group is across there. A trial was run in which every fault is a site that returns on an old disk.

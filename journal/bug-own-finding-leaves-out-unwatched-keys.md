@@ -2,6 +2,8 @@
 
 **Fixed.** It was as old as 010f926.
 
+Found by a reviewer who tried to break the fix for [a grouped rule's own finding](bug-own-finding-comes-before-its-keys.md).
+
 **How it showed.** In the plan `given-up-key-fires-on`, more keys fire than fit into a query. The leader gives them up in turn, and the rule's own status was then UNCERTAIN with a partial finding that is not across.
 A moment later one of those keys was asked for, and was across on that very cut. So the rule's finding was an untrue cut, for up to 0.7 s at a time. The same held, unseen, for a failing key that a site has turned away.
 Nothing was SAFE that should not be, and no page went by this finding.

@@ -2,6 +2,8 @@
 
 **Fixed.** It is what [the fix for floods](bug-firing-flood-delays-other-pages.md) left.
 
+Found by a reviewer who tried to break the fix for [a flood that delays other pages](bug-firing-flood-delays-other-pages.md).
+
 **How it showed.** Six waves of 25,000 made-up hosts fired one rule, 5 s apart, and in every other wave the leader was killed or paused. Three coordinators, etcd and the receiver shared four cores of a busy machine.
 Another rule's page then took 3 s in the second wave, 5 to 8 s in the fourth and 9 to 11 s in the sixth, in three runs. In the run that measured it, each was decided within 1.2 s. None of those pages was lost or out of order, and no epoch went back.
 

@@ -2,6 +2,8 @@
 
 **Fixed.** Its reproduction is `pages_note_fills_etcds_memory`.
 
+Found by the outside review of `010f926`.
+
 **How it showed.** While 10,000 hosts fired and a few came and went, the leader wrote the whole note of its pages at every beat. etcd keeps its last 100,000 writes in memory.
 
 **The cause.** No page may leave before it is saved, and the only way to save one was to save everything. For the same reason, any page waited for a flood to be encoded and written.

@@ -2,6 +2,8 @@
 
 **Open.** Both causes are waits that keep a page from being false or early, so neither was shortened.
 
+Found by a sweep of the simulator.
+
 **After sites return.** Most sites were missing, and all but one come back. Their links take up to 1.85 s to be made again, as an attempt to dial lasts a second. The leader then gives the last site
 [1.2 s to follow](bug-healing-links-page.md), and only then asks for a cut. That is over 3 s from the end of the fault, by 10 to 340 ms in seeds 950018092, 950033744 and 923000096.
 The first and the last were traced. The plan is `partial-finding-waits-for-a-site-that-does-not-follow`.

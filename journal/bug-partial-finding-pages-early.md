@@ -2,6 +2,8 @@
 
 **Fixed.**
 
+Found by the outside review of `010f926`.
+
 **How it showed.** In the plan `partial-finding-pages-early`, it paged after 3 s of 6.
 
 **The cause.** A new leader dates a silent site's absence from a lease after its mark. A leader that had never heard the site passed on its predecessor's mark, which could be 10 s old already.

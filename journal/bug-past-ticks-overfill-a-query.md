@@ -2,6 +2,8 @@
 
 **Fixed.**
 
+Found by a sweep of the simulator, and then taken up by the outside review of `010f926`.
+
 **How it showed.** The plans `900017372`, `past-ticks-overfill-a-query` and `past-ticks-overfill-a-query-after-an-edit`. After a takeover or an edit, a rule with `for` asks for each open key at up to eight ticks. The
 keys are fewer than the leader has room for, but their rows are not. One is given up, and is UNCERTAIN with `too_many_groups` until the next query, for under a second in these plans.
 

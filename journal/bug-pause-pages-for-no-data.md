@@ -2,6 +2,8 @@
 
 **Fixed.**
 
+Found by the outside review of `010f926`.
+
 **How it showed.** A lone coordinator was paused for longer than a lease. It ended every lease, added up the sums of no site, and paged "rate() = 0" (`pause_pages_for_no_data`).
 
 **The cause.** A cut of no site counted as a finding, and a count over it is 0.

@@ -2,6 +2,8 @@
 
 **Fixed.**
 
+Found by the simulator, under other timings of a saved plan.
+
 **How it showed.** In the plan `restarted-site-is-whole-only-at-the-next-beat`, under 3 of 160 timings, a keyed rule was UNCERTAIN for 0.1 s too long after a site's power loss.
 
 **The cause.** The leader sent the restarted site the names of all pushed keys, which took 0.7 s on its new link. Its next order had a query and a few more directives. That one was small and went through a standby, and arrived 21 ms before the names.

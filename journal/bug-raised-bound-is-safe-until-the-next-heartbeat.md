@@ -2,6 +2,8 @@
 
 **Fixed.** It was found by reading the story of the plan `key-that-found-room-waits-out-its-for`, in which the checker had not noticed it.
 
+Found by reading. Who read it was not recorded.
+
 **How it showed.** A rule with a `for` of a lease or more had turned a failing key away, and `max_groups` was raised, as the runbook says. The rule and that key were SAFE from 79.1 s to 86.1 s, and then UNCERTAIN again.
 The key had been across for longer than its `for`, and nobody had watched it.
 

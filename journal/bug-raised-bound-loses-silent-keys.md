@@ -2,6 +2,8 @@
 
 **Fixed.**
 
+Found by a sweep of the simulator, and then taken up by the outside review of `010f926`.
+
 **How it showed.** A rule had turned hosts away, and they had fallen silent. Once its bound was raised they were SAFE, if another rule counted the same records by the same field (`raised_bound_loses_silent_keys`, and the plan of that name).
 
 **Cause.** The edited rule took over the other rule's table, which had never remembered those hosts, and so asked for no fill.

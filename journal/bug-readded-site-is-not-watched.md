@@ -2,6 +2,8 @@
 
 **Fixed.** Its reproduction is `readded_site_is_not_watched`.
 
+Found by the outside review of `010f926`.
+
 **How it showed.** After `sites retire` and `sites add`, as the runbook says, the site was present but counted for no rule that goes by its region. Those rules were SAFE while it failed.
 
 **The cause.** `membership::changed` made a name that returns into a new member with no labels.

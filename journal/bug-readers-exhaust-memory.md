@@ -2,6 +2,8 @@
 
 **Fixed.** Its reproduction is `readers_exhaust_memory`.
 
+Found by the outside review of `010f926`.
+
 **How it showed.** While 10,000 groups fired, 2,000 connections asked for the list and read nothing. The leader reached 2.5 GiB.
 
 **Cause.** Each answer was built whole and held by its connection for 30 s. A fresh event stream likewise held a list of every current status.

@@ -2,6 +2,8 @@
 
 **Fixed.** Its reproduction is `readers_stop_the_leader`.
 
+Found by the outside review of `010f926`.
+
 **How it showed.** 1,500 connections asked for `/v1/coverage` of 800 sites and 100 rules. Each leader missed its heartbeats, and the page was late or never came.
 
 **Cause.** Each call had the protocol's thread describe every site, and a step waited for all the calls that were queued. Beside that, the calls filled both threads that serve statuses and events, and listing many groups held the lock that a commit needs.

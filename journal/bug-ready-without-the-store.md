@@ -2,6 +2,8 @@
 
 **Fixed.** Its reproduction is `ready_without_the_store`.
 
+Found by the outside review of `010f926`.
+
 **How it showed.** A standby lost etcd while all was calm. A load balancer went on sending to it.
 
 **The cause.** Readiness asked only for a read lease that covers the copy. A status also needs a read of the store.

@@ -2,6 +2,8 @@
 
 **Fixed.** [A narrower case](bug-forgotten-alert-that-no-site-remembers-is-safe.md) is open.
 
+Found by a reviewer who tried to break the fix for [restores](bug-restore-resolves-a-firing-page.md).
+
 **How it showed.** Both cases were found in the review of [the fix for restores](bug-restore-resolves-a-firing-page.md). Both need every coordinator to restart on the old store.
 
 1. The backup was from the term of the incident, and its last word of any site was under 10 s and a lease old. The alert was SAFE and pending until its `for` was over again.

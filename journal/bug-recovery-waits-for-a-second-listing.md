@@ -2,6 +2,8 @@
 
 **Fixed.**
 
+Found by the outside check in `checks/`.
+
 **How it showed.** In the trial `leader-without-receivers` of `checks/operations.py`, with seed 4110, an alert recovered just after the leader was cut off from Alertmanager. The resolution came 0.3 to 0.6 s late.
 
 **The cause.** A new leader takes its predecessor's resolutions for sent, until Alertmanager lists one as firing. It dated them just after it had asked for its first listing, so that one passed for out of date, and it waited for the next.

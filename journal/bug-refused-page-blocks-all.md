@@ -2,6 +2,8 @@
 
 **Fixed.**
 
+Found by the outside review of `010f926`.
+
 **How it showed.** A receiver answered 400 to a page whose key held a NUL, which a visitor can choose. No page of any rule left after it, through failovers too.
 
 **The cause.** A receiver's pages were one queue, whose front was tried until it was taken, and one number recorded how far it had got.

@@ -2,6 +2,8 @@
 
 **Fixed.** It came with [the lists for each region](bug-key-is-doubted-for-another-region.md), and was never released.
 
+Found by a reviewer who tried to break the fix for [keys that were doubted for another region](bug-key-is-doubted-for-another-region.md), by reading.
+
 **How it showed.** A reviewer found it by reading. With a large flood in one region and small ones in eight others, the large list became "any key". Every calm key of that region was then UNCERTAIN, though one list for the whole rule had fitted.
 
 **The cause.** A view has 8 MiB for such lists, which were shared evenly among them all, however short.

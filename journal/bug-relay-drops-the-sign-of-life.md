@@ -2,6 +2,8 @@
 
 **Fixed.**
 
+Found by a sweep of the simulator, and then taken up by the outside review of `010f926`.
+
 **How it showed.** The plan `relay-drops-the-sign-of-life`: a site's disk hung, a clone of it started, and the leader heard the site only through a standby.
 The leader did not notice that the two had run at once, and a cut named the wrong batches.
 

@@ -2,6 +2,8 @@
 
 **Fixed.** It is why an alert took 4.45 s in [the run at 800 sites](bug-storm-across-a-failover-is-late.md).
 
+Found by a run of `checks/fleet_failovers.py` at 800 sites.
+
 **How it showed.** The leader and etcd's leader were killed 0.4 s before a crossing, with 1% packet loss and coordinators 70 ms apart. The next leader stored FIRING 1.9 s after the crossing, which is in time.
 But it had not been in touch with the only standby for over a second, so it granted no read lease, and then stepped down. Clients heard of the alert only in the term after that.
 

@@ -2,6 +2,8 @@
 
 **Fixed.**
 
+Found by reading. Who read it was not recorded.
+
 **How it showed.** By reading. A site whose disk was full for a moment had no [reminder](bug-reminders-are-lost.md) after its next restart, however much later that came.
 
 **The cause.** The save was tried once, and a leader sends nothing more while the site has the right reminder in its memory.

@@ -2,6 +2,8 @@
 
 **Fixed.**
 
+Found by a tester who tried [variants of the fixed bugs](variants-of-the-fixed-bugs.md) on real processes.
+
 **How it showed.** Two regions fired, and stayed short of `recover_at`. The store was emptied, and the labels were put back. In 4 of 184 such trials on real processes, one region was then SAFE.
 
 **The cause.** Two sites handed over their reminders, which brought back the alert of a rule over the whole fleet. The leader at once told that rule's third keeper of it, although that site had yet to answer its first order. A site lists its alerts only to a term that is later than theirs.

@@ -2,6 +2,8 @@
 
 **Fixed.** Both were left by the fix for [the recent backup](bug-recent-backup-calls-a-firing-alert-safe.md).
 
+Found by a reviewer who tried to break the fix for [a recent backup](bug-recent-backup-calls-a-firing-alert-safe.md).
+
 **How it showed.** An alert fired only because of `recover_at`, and the store was restored from before it. It was SAFE, which resolves its page, if the sites had restarted too, or once its lost rule was applied again.
 
 **The cause.** A site kept its reminder only in memory. And the leader looked at a reminder once, when the store had no such rule, and then had the site drop it.

@@ -2,6 +2,8 @@
 
 **Fixed.**
 
+Found by a sweep of the simulator.
+
 **How it showed.** Many keys fired under a rule with `keep_firing_for`, `recover_at` or a short `for`, and the line into each coordinator carried 0.3 to 0.6 Mbit/s. After one takeover, a new leader called healthy sites missing
 (seeds 923000772 and 950048896). Or it lost touch with the others and was replaced, as were the next ten, and the rule had no status for over 10 s (seeds 951001404 and 961002070).
 This had been put down to [the names in new streams](bug-state-outgrows-the-line.md). A count of the bytes showed that those were a few percent.

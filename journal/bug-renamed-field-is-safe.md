@@ -2,6 +2,8 @@
 
 **Fixed.**
 
+Found by the outside review of `010f926`.
+
 **How it showed.** Shippers renamed `status` during an incident. Records were accepted and counted for nothing, so a `count`, a `sum` and a ratio by host turned SAFE, and no ticket opened (`renamed_field_is_safe`).
 
 **Cause.** A site noticed only the absence of the fields in `by`.

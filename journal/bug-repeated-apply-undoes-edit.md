@@ -2,6 +2,8 @@
 
 **Fixed.** This covers `repeated_apply_undoes_edit`, also with `together`.
 
+Found by the outside review of `010f926`.
+
 **How it showed.** Alice's apply took effect, but its answer was lost. Bob added a rule. Alice's command repeated its call, which removed Bob's rule, and both
 commands succeeded. Two applies at the same moment did the same.
 

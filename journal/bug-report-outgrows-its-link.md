@@ -2,6 +2,8 @@
 
 **Fixed.**
 
+Found by reading. Who read it was not recorded.
+
 **How it showed.** By reading, as a sibling of `firing_names_cut_every_link`. Each keyed rule could put 4 MiB into a report, and a link carries 16 MiB. Five rules
 with much to say at one beat would have had the coordinator close the site's link, again at each attempt. The leader's view had the same flaw: it holds up to 1 MiB of
 unwatched keys for each rule, and goes to the standbys in one message.

@@ -2,6 +2,8 @@
 
 **Fixed.**
 
+Found by the outside review of `010f926`.
+
 **How it showed.** Waves of 20,000 made-up hosts fired and resolved, and took the leader to 2 GiB in 100 s.
 
 **The cause.** Every resolved alert was kept for 15 minutes, with no bound on their number.

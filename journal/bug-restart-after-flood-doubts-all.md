@@ -2,6 +2,8 @@
 
 **Fixed.**
 
+Found by [the outside check](independent-check.md), as its findings AM and AP, and then taken up by the outside review of `010f926`.
+
 **How it showed.** A few made-up hosts overflowed a site's table. After its restart every calm customer was UNCERTAIN for the rest of the window (`restart_after_flood_doubts_all`, and findings AM and AP).
 
 **Cause.** The checkpoint said that keys had been turned away, but not which. Nor did it have the age of each key, by which a leader prefers old keys to a flood's.

@@ -2,6 +2,8 @@
 
 **Fixed.** It came with [the fix for a backup's resolution](bug-backup-repeats-a-resolution.md), and was never released.
 
+Found by the outside check in `checks/`.
+
 **How it showed.** `checks/promises.py --trial lone-ambushes --seed 5101` found no page for a recovery. A webhook is down while an alert resolves and fires again. A lone coordinator then restarts, or etcd is away for 2 s. The store is intact, but the resolution was dropped, so a page was lost.
 
 **The cause.** Every cold start, and every spell without a leader, was taken for a possible restore.

@@ -2,6 +2,8 @@
 
 **Fixed.**
 
+Found by a person or a test that was not recorded.
+
 **How it showed.** A site's disk was full, so its rules were UNCERTAIN with `input_blocked` and their pages stayed open. The site was killed and started on the same disk. The rules were SAFE for a lease, and three pages resolved, although it had taken no batch.
 
 **Cause.** The site kept its refusals only in memory, so a new process needed a lease of its own to count as blocked.

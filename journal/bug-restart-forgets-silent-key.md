@@ -2,6 +2,8 @@
 
 **Fixed.**
 
+Found by the outside review of `010f926`.
+
 **How it showed.** A customer fired for its silence after an edit of `where` (`restart_forgets_silent_key`), or under a new rule (`new_rule_forgets_silent_key`). Its site restarted before the next checkpoint, and
 the customer turned SAFE. In the plan `short-window-is-never-filled`, the same cause left a rule with `short_log` for all of `forget_after`.
 

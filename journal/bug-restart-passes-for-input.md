@@ -2,6 +2,8 @@
 
 **Fixed.**
 
+Found by the outside review of `010f926`.
+
 **How it showed.** It was seen once, and had no script. A site whose shipper had stopped was restarted, and its input was `flowing` again for 30 s.
 
 **Cause.** The time without a record was counted from the start of the process.

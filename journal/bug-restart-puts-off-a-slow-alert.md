@@ -2,6 +2,8 @@
 
 **Fixed.**
 
+Found by the outside review of `010f926`.
+
 **How it showed.** Under `for = "1m"` with over 500 keys, any site's restart, a site that was briefly missing, or an edit of `max_groups` made a customer's wait start again. The scripts
 `restart_puts_off_a_slow_alert` and `restart_restarts_for` (also `edit`) showed it, and so did the plans `restart-puts-off-a-slow-alert` and `missing-site-puts-off-a-slow-alert`.
 

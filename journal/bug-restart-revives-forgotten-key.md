@@ -2,6 +2,8 @@
 
 **Fixed.**
 
+Found by the outside review of `010f926`.
+
 **How it showed.** An edit raised `forget_after` after a key had been forgotten. The site restarted, and the key paged again (`restart_revives_forgotten_key`).
 
 **Cause.** The log shows an edit only by its first batch. A start dated it just after the last batch before it, if there was no later one, and otherwise at that first batch. The first is too early, and revives a key. The second is too late, and forgets one.

@@ -2,6 +2,8 @@
 
 **Open.** It is late, and not wrong. No fix has been tried.
 
+Found by a sweep of the simulator.
+
 **How it shows.** In seed 950060243 one coordinator is isolated for good. A second restarts while it is cut off from the store, which gives the third a majority again. That one claims a term 2.4 s later.
 A clone of a site starts just then and holds up the first cut for 0.7 s, so a partial finding comes 167 ms after its deadline.
 

@@ -2,6 +2,8 @@
 
 **Fixed.**
 
+Found by the outside review of `010f926`.
+
 **How it showed.** A site restarted while no coordinator led. The next leader called it missing although it answered at once, and lost the store before it could correct that. The leader after it
 did the same, and SAFE came 0.75 s late.
 

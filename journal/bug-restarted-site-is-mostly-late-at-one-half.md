@@ -2,6 +2,8 @@
 
 **Open.** The plans `restarted-site-is-mostly-late-at-one-half` and `restarted-site-at-one-half-doubts-a-slow-alert` are known failures for lateness. They are seeds 950074005 and 950027826, which fail at `c576ea75` too.
 
+Found by a sweep of the simulator.
+
 **How it shows.** A site turns away half of its records as late, which is right at the threshold of "most", and restarts. Its first report says that most were late. The rule is UNCERTAIN with `late_records` for up to 4.5 s
 longer than the checker allows. Nothing is SAFE that should not be.
 

@@ -2,6 +2,8 @@
 
 **Fixed.**
 
+Found by the outside review of `010f926`.
+
 **How it showed.** The store came back from before an incident of a rule with `for`. The new leader served SAFE until that was over again, and on-call was told "resolved" (`restore_resolves_a_firing_page`, also `lone`).
 
 **The cause.** A coordinator that has just started took its store's silence about an alert to mean that the alert was calm.

@@ -2,6 +2,8 @@
 
 **Fixed.** Its reproduction is `restored_store_replays_pages`.
 
+Found by the outside review of `010f926`.
+
 **How it showed.** etcd was put back from a snapshot while the coordinators ran. The webhook was sent `firing` for each incident since.
 
 **The cause.** A claim restates the log from the coordinator's copy, but the notes stay old. The new leader replayed its history on the old note.

@@ -2,6 +2,8 @@
 
 **Fixed.**
 
+Found by a tester who tried [variants of the fixed bugs](variants-of-the-fixed-bugs.md) on real processes.
+
 **How it showed.** A healthy fleet had rules such as `count()` with `below`, by region and by region and customer. Its store was restored from before the sites were labelled, and the runbook was followed to the letter.
 As soon as the first site of a region had its label again, each of those rules and customers paged as `SafezonePartialFinding`. The pages stayed open until the last site was labelled.
 

@@ -2,6 +2,8 @@
 
 **Fixed.** It came with [the fix that keeps those marks](bug-retired-site-loses-its-mark.md), and was never released.
 
+Found by a reviewer of [the fix that keeps retired sites' marks](bug-retired-site-loses-its-mark.md).
+
 **How it showed.** A reviewer asked whether what is kept is bounded. In a test, sites came and went under new names, and every edit was accepted until a claim no longer fitted into one request to etcd. Nobody could have led then.
 
 **The cause.** The check that refuses a fleet which is too large allowed for the marks of members only.

@@ -2,6 +2,8 @@
 
 **Fixed.**
 
+Found by a sweep of the simulator.
+
 **How it showed.** In seed 900015282 a site was retired, started on an empty disk, and added again. Its acknowledged records were still in the window, and its region was SAFE without them.
 
 **The cause.** A site that is added again gets a new id. Its high-water mark had been dropped with the old one, so the leader took the empty log for that of a new site.

@@ -2,6 +2,8 @@
 
 **Fixed.**
 
+Found by a sweep of the simulator, and then taken up by the outside review of `010f926`.
+
 **How it showed.** The plan `returned-site-is-still-marked-silent`: a site returned shortly before a takeover. The new leader gave it only 0.35 s to
 answer, and published a cut without it.
 

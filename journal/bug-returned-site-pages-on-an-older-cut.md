@@ -2,6 +2,8 @@
 
 **Fixed.**
 
+Found by a sweep of the simulator.
+
 **How it showed.** A key of a rule by customer and region was firing. The region's only site was retired, which resolved the key on a cut of no site. The site was added again 0.6 s later,
 and the key was FIRING on a cut from 0.3 s before the one that had resolved it. That cut is true, but the key's cuts are out of order. Two changes of a label did the same (seeds 880002373 and 900007130).
 

@@ -2,6 +2,8 @@
 
 **Fixed.** This covers `revoked_coordinator_gets_new_token` and `revoked_etcd_is_trusted`.
 
+Found by the outside review of `010f926`.
+
 **How it showed.** After the runbook's revocation, the leader passed the new token to the revoked machine with the next `GET /v1/traffic`. A coordinator
 took its rules from a store whose every certificate was revoked.
 

@@ -2,6 +2,8 @@
 
 **Fixed.**
 
+Found by the outside review of `010f926`.
+
 **How it showed.** Under a leader of fc11f08, each such alert turned SAFE, and paged again after its `for` (`rollback_resolves_pages`). The runbook's rollback also stopped at the first node.
 
 **The cause.** An alert's state held the fingerprints of its waits in the field where that release looks for the fingerprint of its rule, so it took the state for another rule's.

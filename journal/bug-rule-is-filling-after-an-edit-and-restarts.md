@@ -2,6 +2,8 @@
 
 **Fixed.** It needs no edit, and it was not new: an edit only makes the leader ask about many keys at once.
 
+Found by the outside check in `checks/`.
+
 **How it showed.** In `checks/operations.py NEW_FOLDER --trial edits-and-restarts --seed 5300`, a healthy rule was UNCERTAIN with `filling` for 5 s, from an edit of its `max_groups` until the next edit. Site-2 had been killed 0.5 s after the first.
 The reason named site-0, but that is only what any edited rule says until its first cut. Forty such edits and restarts on real processes showed it again: one took 10.6 s, and eight more about 2 s.
 

@@ -2,6 +2,8 @@
 
 **Fixed.** Its reproduction is `rules_test_restarts_for`.
 
+Found by the outside review of `010f926`.
+
 **How it showed.** A rule fired, had too few records for a while, and was then across again. A fleet is FIRING at once. `rules test` began `for` anew.
 
 **Cause.** `History::state_at` took a tick with no value as back.

@@ -2,6 +2,8 @@
 
 **Fixed.** It was one of the cases of [the alert that no site remembers](bug-forgotten-alert-that-no-site-remembers-is-safe.md).
 
+Found by a person or a test that was not recorded.
+
 **How it showed.** Every coordinator restarted on a backup from before an incident. The first leader was replaced, or restarted, before it had heard two of the sites that remembered the alert, before the failing site was back,
 or before the alert's lost rule was applied again. Under the next leader the alert was SAFE.
 

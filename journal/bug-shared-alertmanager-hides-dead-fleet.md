@@ -2,6 +2,8 @@
 
 **Fixed.** Its reproduction is `shared_alertmanager_hides_dead_fleet`.
 
+Found by the outside review of `010f926`.
+
 **How it showed.** One fleet's watchdog kept the dead man's switch quiet after the other had died, and each closed the other's tickets about a site of the same name.
 
 **The cause.** No label named the fleet.

@@ -2,6 +2,8 @@
 
 **Fixed.** Its reproduction is `site_cuts_coordinators_apart`.
 
+Found by the outside review of `010f926`.
+
 **How it showed.** A site sent a message that a standby could just decode. The leader refused the relayed copy, closed its link from that standby, and lost its majority.
 
 **Cause.** A message's lists may take more memory the longer it is. Each link predicts numbers from its own past, so the same message has another length on the next link. By the same cause a relay could be longer than the 16 MiB that a link carries.

@@ -2,6 +2,8 @@
 
 **Fixed.** Its reproduction is `site_exhausts_standby_memory`.
 
+Found by the outside review of `010f926`.
+
 **How it showed.** A site sent reports of 110 kB that decode to 47 MB each, on four links. The standby reached 3 GiB in seconds.
 
 **Cause.** A site's allowance counted bytes on the wire, and the queues counted messages. Each link also paid only after it had decoded, and the debt was capped, so more links were read faster.

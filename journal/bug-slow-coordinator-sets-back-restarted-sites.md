@@ -2,6 +2,8 @@
 
 **Open.**
 
+Found by a sweep of the simulator.
+
 **How it shows.** In seed 978000389, both sites restart with nobody to ask for the time, and the lone coordinator then starts on a clock that is 10 s slow. It hears one site first.
 Every rule is UNCERTAIN for missing sites for 9.5 s too long, and an alert that is due then is as late. Afterward the fleet's time is 10 s behind, and it gains only a millisecond in a second.
 When the traffic ends, the checker also finds the last status, SAFE or FIRING, served for 2 to 3 s after the window should be empty. That was not traced separately.

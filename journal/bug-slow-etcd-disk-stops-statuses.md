@@ -2,6 +2,8 @@
 
 **Fixed.**
 
+Found by the outside check in `checks/`.
+
 **How it showed.** While a machine's syncs took 100 to 360 ms, every replica answered 503 for 4 to 12 s, and pages were up to 8 s late. With 190 ms added to each of etcd's syncs,
 the longest gap between answers was 21 to 25 s of the 25, against 6 to 9 s for the last release.
 

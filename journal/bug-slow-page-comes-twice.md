@@ -2,6 +2,8 @@
 
 **Fixed.** It came with the first fix for [a page that hangs](bug-hanging-page-holds-up-others.md), and was never released.
 
+Found by a person or a test that was not recorded.
+
 **How it showed.** A receiver took 0, 1.5 or 4.5 s at random over the pages of six rules, and got two of them twice. It is promised 5 s for each.
 
 **The cause.** A request that had been unanswered for 1 s was given up if another rule had a page waiting. The receiver could also still be working on it when the next came, so that it saw an epoch go back.

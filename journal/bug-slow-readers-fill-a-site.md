@@ -2,6 +2,8 @@
 
 **Fixed.**
 
+Found by a reviewer who [attacked the fixes for tokens, disks, links and readers](attacks-on-the-edge.md).
+
 **How it showed.** At a site with 100,000 keys, 3,000 connections asked for `/v1/sums/RULE` with gzip and read nothing. The site went from 59 MiB to 796 MiB. Without gzip, slow readers that each began at another tick took 1 MiB each.
 
 **Cause.** The [bound on unread answers](bug-readers-exhaust-memory.md) covered only those of a known length. These are made as they are read, so each held a compressor and the table of its tick.

@@ -2,6 +2,8 @@
 
 **Fixed.**
 
+Found by a reviewer who [attacked the fixes for tokens, disks, links and readers](attacks-on-the-edge.md).
+
 **How it showed.** In a story, one site had a large update every 9 s and took about 7 s over each. Its rule had no status for 48 s of 72, and the site was never named.
 
 **Cause.** Each wait had 10 s of its own, and only one that used all of them [put the site on probation](bug-liar-returns-to-hold-the-rule-again.md).

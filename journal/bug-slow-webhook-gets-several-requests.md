@@ -2,6 +2,8 @@
 
 **Open.** No fix is possible. It is the cost of [the fix for a page that hangs](bug-hanging-page-holds-up-others.md), and it narrows a promise: earlier releases said that pages come one at a time, with no exception.
 
+Found by a reviewer who tried to break the fix for [a page that came twice](bug-slow-page-comes-twice.md).
+
 **How it shows.** Once a request has been unanswered for 1 s, another page can leave beside it, and up to eight can be open. A receiver that answers within 1 s never sees that.
 Those that are open together have one `epoch`, so a page's can be lower than that of its evidence, and stays the same for as long as requests overlap.
 No two are of one alert. No epoch goes back, in whatever order the receiver takes them.

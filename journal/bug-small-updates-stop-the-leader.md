@@ -2,6 +2,8 @@
 
 **Fixed.**
 
+Found by a reviewer who [attacked the fixes for tokens, disks, links and readers](attacks-on-the-edge.md).
+
 **How it showed.** A hostile site sent a story's leader reports of 16 tiny updates each. Its link allows 200 reports a second.
 
 | Each update | The leader's work for one report, in a test build |

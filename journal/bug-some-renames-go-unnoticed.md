@@ -2,6 +2,8 @@
 
 **Fixed.** The healthy field in the table's second row is [still open](bug-dropped-field-looks-like-ended-errors.md).
 
+Found by a person or a test that was not recorded.
+
 **How it showed.** These were left of [a renamed field that is SAFE](bug-renamed-field-is-safe.md). The first three tests are in `site/src/writer/tests/uncounted.rs`, and the last is a story.
 
 | What happened | Test |

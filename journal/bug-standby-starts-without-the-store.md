@@ -2,6 +2,8 @@
 
 **Fixed.** This covers `standby_starts_without_the_store` and the plan `standby-restarts-without-the-store`.
 
+Found by the outside review of `010f926`.
+
 **How it showed.** A standby started while it could not reach etcd. When the leader was then lost, the third coordinator had no majority, although it could reach both that standby and etcd.
 
 **The cause.** The daemon read the store before it dialled or accepted any peer.

@@ -2,6 +2,8 @@
 
 **Open.** It is nearly fixed for names that compress, and not for random ones.
 
+Found by the simulator, in the plan `flooded-leader`, and then taken up by the outside review of `010f926` with more plans.
+
 **How it shows.** The line into the coordinator is narrow beside what the sites have to say of their keys: 1,000 failing keys at each of 24 sites on 1.2 Mbit/s, or names of 1,000 bytes on 0.3 to 2.8 Mbit/s.
 A keyed rule is then about 0.5 s late.
 

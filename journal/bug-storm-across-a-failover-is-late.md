@@ -2,6 +2,8 @@
 
 **Open.** It is less late than it was. This is the outside check's finding AL. The latest runs of `checks/fleet_failovers.py`, with and without `--for 0s`, have [a file of their own](bug-keys-are-late-after-a-failover-under-loss.md).
 
+Found by [the outside check](independent-check.md), as its finding AL, and then taken up by the outside review of `010f926`.
+
 **How it shows.** In `checks/storm.py`, 3,000 customers with random names of 223 bytes cross 1.3 s before the leader is killed, while 3,000 others fire already. At `928f132` all of them fired late, the first after 3.36 s,
 and Alertmanager heard of the first after 3.56 s. At `010f926`, with 1% loss and 800 sites on cores that were saturated, alerts were up to 2.9 s late.
 

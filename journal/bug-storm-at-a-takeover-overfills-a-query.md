@@ -2,6 +2,8 @@
 
 **Open.** It is what is left of [past ticks that overfill a query](bug-past-ticks-overfill-a-query.md).
 
+Found by a reviewer who tried to break the fix for [past ticks that overfill a query](bug-past-ticks-overfill-a-query.md).
+
 **How it shows.** A query has room for 20 rows, and 12 or more keys of a rule with `for = "5s"` cross just as the leader is lost. The rule is UNCERTAIN with `too_many_groups` until they fire, which they do in time.
 At 800 sites that takes some 8,000 keys.
 

@@ -2,6 +2,8 @@
 
 **Fixed.** Its reproduction is `storm_deposes_leader`. It also covers the terms that began with no fault in `firing_flood_delays_other_pages`, whose [late pages had other causes](bug-firing-flood-delays-other-pages.md).
 
+Found by the outside review of `010f926`.
+
 **How it showed.** At 800 sites, 5,000 customers failed at once. In about one run of two the standbys deposed the leader, and its successor had to take everything in again.
 
 **Cause.** One step of the protocol's thread can take 0.8 s, and the standbys wait 0.4 s for a heartbeat.

@@ -2,6 +2,8 @@
 
 **Fixed.** Its reproduction is `storm_lets_other_alerts_lapse`.
 
+Found by the outside review of `010f926`.
+
 **How it showed.** While a storm kept changing in size, no other alert was repeated. After 15 minutes Alertmanager called it resolved, and one that restarted never got it back.
 
 **The cause.** Each change of the storm's size put all its alerts ahead of the repeats, and the queue was rebuilt before the repeats were reached.

@@ -2,6 +2,8 @@
 
 **Open.**
 
+Found by a tester who tried [variants of the fixed bugs](variants-of-the-fixed-bugs.md) on real processes.
+
 **How it showed.** One late record among thousands opened `SafezoneRecordsRejected`, which is meant for over 0.1%, and made `status --check` fail. The file had a rule over 30 days beside a short one.
 
 **The cause.** A site reports how many records it has turned away, but not how many it has taken. The leader estimated that from the largest count of any rule, and divided it by the longest window of any rule.

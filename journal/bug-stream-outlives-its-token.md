@@ -2,6 +2,8 @@
 
 **Fixed.** This covers `stream_outlives_its_token`.
 
+Found by the outside review of `010f926`.
+
 **How it showed.** 15 s after the read token was replaced, a stream that had been opened with it was told of a customer that fired.
 
 **The cause.** A token was checked once, when the request's head arrived. A request whose body came slowly outlived its token in the same way.

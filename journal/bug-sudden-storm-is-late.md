@@ -2,6 +2,8 @@
 
 **Fixed.**
 
+Found by the outside review of `010f926`.
+
 **How it showed.** `sudden_storm_is_late`: 800 sites in the backtest, up to 200 ms away, and a rule with no `for`. With no loss, 6,000 customers fired after 3.1 s. At 1% loss, 2,000 took 4.0 to 4.9 s.
 
 **Cause.** After the beat, five steps each waited for the slowest site: the announcement of its update, the fetch of that, new lenders' floors, the query, and the fetch of its answer. Among 800 sites

@@ -2,6 +2,8 @@
 
 **Fixed.** This covers `tail_drops_waiting_file`.
 
+Found by the outside review of `010f926`.
+
 **How it showed.** `tail` found two rotated files, was stopped while it sent the first, and the second was compressed. Its 100 lines were never sent, and nothing was logged.
 
 **The cause.** A cursor learned its file's first line only when it sent a batch. Until then it knew the file by its inode alone.

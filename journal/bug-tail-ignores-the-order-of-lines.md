@@ -2,6 +2,8 @@
 
 **Fixed.** That is so for every line that [can be told from a lost one](bug-tail-leaves-out-lines-that-are-alike.md).
 
+Found by a reviewer who tried to break the fix for [new lines that passed for old ones](bug-tail-takes-new-lines-for-old.md).
+
 **How it showed.** A log without times lost its end, and the server wrote new lines before `tail` looked. With few kinds of line, all the new ones up to the old offset were left out, such as 100 errors after a log of nearly all successes.
 An attack on [the earlier fix](bug-tail-takes-new-lines-for-old.md) showed that 5,000 kinds were not enough either, if the log had lost fewer than 1,024 lines. And if the last batch had been one short line, the loss could go unnoticed altogether.
 

@@ -2,6 +2,8 @@
 
 **Open.** It is what is left of [`tail` losing its place](bug-tail-loses-its-place.md). Most of it is now [fixed](bug-tail-ignores-the-order-of-lines.md).
 
+Found by a person or a test that was not recorded.
+
 **How it shows.** A log without times loses its end, and the server writes new lines before `tail` looks. Those at the start that are the same as the lost lines in their places are left out. With two kinds of line that is one line on average, and with one kind it is all that fill the gap.
 
 **Why no fix is possible for that.** A log that lost 100 lines and gained 10, of which the first two are the same as the first two lost, is byte for byte the log that lost 98 and gained 8. The test checks that of its own two files.

@@ -2,6 +2,8 @@
 
 **Fixed.** It was left of [`tail_resends_log`](bug-tail-resends-log.md). [One kind of edit](bug-tail-resends-a-rewritten-log.md) still cannot be told from a new log.
 
+Found by a person or a test that was not recorded.
+
 **How it showed, and the tests.** They are in `site/src/tail/tests/`.
 
 | What happened | Test |

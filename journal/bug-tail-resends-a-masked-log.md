@@ -2,6 +2,8 @@
 
 **Fixed.** [What is left](bug-tail-resends-a-rewritten-log.md) is an edit that leaves nothing of the lines, or gives them new words.
 
+Found by a person or a test that was not recorded.
+
 **How it showed.** An edit took the addresses out of every line while `tail` was stopped, or wrote its result into the same file. `tail` sent the whole log again, and the lines that were not older than `max_age` counted twice.
 
 An attack on the earlier fix found the opposite too. A prober moves each round over the last. When all its probes timed out, each line had kept its host and lost its latency, so `tail` took the round for the old one masked, and left it out.

@@ -2,6 +2,8 @@
 
 **Open.** It is what is left of [`tail` losing its place](bug-tail-loses-its-place.md).
 
+Found by a person or a test that was not recorded.
+
 **How it shows.** An edit rewrites every line so that none keeps a word of its own, or gives each a new one, as hashing addresses does. `tail` warns, and sends the file from its start. The site counts the lines that are not older than `max_age` twice.
 
 **Why no fix is possible for that.** A program that writes 100 new lines to another file and moves it over the log makes the same calls as `sed -i`, and can write the same bytes. Its lines must be sent, and the edit's must not.

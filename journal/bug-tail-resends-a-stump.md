@@ -2,6 +2,8 @@
 
 **Fixed.**
 
+Found by the randomised test of `tail`.
+
 **How it showed.** In one of 1,000 runs of `no_mix_of_rotations_edits_and_restarts_loses_or_doubles_a_line`, a file with under 4 KiB of the log's beginning and none of its last lines replaced it. Those lines counted twice.
 For a while the test left such copies out. It draws them again.
 

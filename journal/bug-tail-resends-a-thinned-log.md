@@ -2,6 +2,8 @@
 
 **Fixed.** It came with [knowing lines by their order](bug-tail-ignores-the-order-of-lines.md), and was in no release.
 
+Found by a reviewer who tried to break the fix for [a new log with a banner](bug-tail-skips-a-new-log-with-a-banner.md), with the real `tail`.
+
 **How it showed.** Some 250 edits were made under the real `tail`, and each line was counted. One line in twenty of a log had no time, or was a health check like others in its second. An edit deleted every third line, and `tail` sent hundreds of the rest again.
 And when a busy log lost its first half while a batch was in flight, that batch counted twice.
 

@@ -2,6 +2,8 @@
 
 **Fixed.** This covers `tail_resends_log`, also with `replaced`.
 
+Found by the outside review of `010f926`.
+
 **How it showed.** 1,000 lines were sent, the log came back 100 lines shorter, and the other 900 were counted again. `count()` paged.
 
 **The cause.** `tail` synced its own state, and nobody synced the log, so the state could be ahead of it. A file that did not hold

@@ -2,6 +2,8 @@
 
 **Fixed.** It came with [`tail` finding its place in a copy](bug-tail-loses-its-place.md), and was in no release.
 
+Found by a reviewer who tried to break the fix for [new lines that passed for old ones](bug-tail-takes-new-lines-for-old.md).
+
 **How it showed.** It was found in an attack on the fixes for [new lines that passed for old ones](bug-tail-takes-new-lines-for-old.md) and for [a stump](bug-tail-resends-a-stump.md). A log of 900 lines began with a header, as a CSV file does, and had no times.
 It was rotated in the ordinary way while `tail` was stopped. Of the new log's 500 lines, 472 were left out, with no warning. If a longer such log was emptied in place and begun again, all new lines up to the old offset were.
 

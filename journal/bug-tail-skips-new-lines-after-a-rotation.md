@@ -2,6 +2,8 @@
 
 **Fixed.** It came with [`tail` finding its place in a copy](bug-tail-loses-its-place.md), and was in no release.
 
+Found by a reviewer who tried to break the fix for [a new log with a banner](bug-tail-skips-a-new-log-with-a-banner.md), with the real `tail`.
+
 **How it showed.** The real `tail` followed logs of ten kinds through some 800 rotations, with and without `copytruncate`, gzip, a header, a restart, a batch in flight, or a state of the last release. Each line was counted.
 It lost lines in three ways that the last release did not:
 

@@ -2,6 +2,8 @@
 
 **Fixed.** It came with [`tail` finding its place in a copy](bug-tail-loses-its-place.md), and was in no release.
 
+Found by a person or a test that was not recorded.
+
 **How it showed.** A log without times was rotated, and the new one began with the same few lines. They were left out, with no warning.
 
 **The cause.** One first line in common was enough for `tail` to take the new log for a copy that had lost its end.

@@ -2,6 +2,8 @@
 
 **Fixed.** This covers `tail_stops_at_cut_gzip`.
 
+Found by the outside review of `010f926`.
+
 **How it showed.** nginx writes one gzip member for each flush. After one was cut short, 5,000 failing requests were logged, none was counted, and the rule stayed SAFE.
 
 **The cause.** The reader began the damaged member again each time that the file grew, and failed at the same place.

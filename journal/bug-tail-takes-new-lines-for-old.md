@@ -2,6 +2,8 @@
 
 **Fixed.** Both cases came with the fix for [`tail` losing its place](bug-tail-loses-its-place.md), and were in no release.
 
+Found by a reviewer who tried to break the fix for [`tail` losing its place](bug-tail-loses-its-place.md).
+
 **How it showed.** A log without times was cut back to its banner. Nearly every new line was among the millions that `tail` remembers, so it left them out until the log was as long as before.
 And a program that moves a new round of probes over the log, with the same hosts in the same order, had every round but the first taken for the last one masked.
 

@@ -2,6 +2,8 @@
 
 **Fixed.**
 
+Found by a sweep of the simulator.
+
 **How it showed.** A key of a rule whose `for` is a lease had a partial finding that was across at a heartbeat. The doubt about its site ended, and the key was SAFE on a cut
 2.5 s later. The leader was lost before the next heartbeat, and the next one said FIRING on the cut of that same heartbeat, for 3 s. It came from 1 seed in 3,000.
 

@@ -2,6 +2,8 @@
 
 **Fixed.** Seed 951001404 found it, and fails at `c576ea75` too.
 
+Found by a sweep of the simulator.
+
 **How it showed.** The plan `takeovers-on-a-full-line-restart-waits`. The line into a coordinator carries 568 kbit/s, the lease is 3 s, and 150 keys have random names. Three rollbacks of the store and a cut link start a run of takeovers.
 For 20 s after the last fault, leader after leader was replaced before it had judged the keyed rule, which has `for = "7s"`. Its keys were then SAFE and pending for 7 s, although they had been across for longer than that.
 

@@ -2,6 +2,8 @@
 
 **Open.** These came from 5,000 fresh seeds, and each also fails without the latest fixes. The plans are known failures for lateness only.
 
+Found by a sweep of the simulator.
+
 - `client-hears-late-after-the-majority-returns` and `client-hears-late-beside-a-hostile-site`, each under about one timing in 40. No replica can stream until a majority is back, so a client goes round them.
   The new leader stores a change 0.75 s before its deadline, while the client has just begun to wait a second for the replica that has no power. No coordinator can help that client.
   The product's own, in `safezone watch`, did the same for 1.2 s. It now asks the next replica as well after 0.25 s, and leaves a silent stream after 0.8 s, and [the API's reference](../docs/reference/api.md#events) tells others to.

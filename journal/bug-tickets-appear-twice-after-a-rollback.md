@@ -2,6 +2,8 @@
 
 **Open.** No fix is possible in this release that does not cost more than the bug.
 
+Found by a person or a test that was not recorded.
+
 **How it shows.** If an earlier release takes over while a ticket that this one opened is firing, Alertmanager has that ticket twice until the first lapses, 15 minutes later. Pages about rules and webhooks are not affected.
 
 **The cause.** An alert's labels are its identity in Alertmanager. This release [adds `safezone_fleet`](bug-shared-alertmanager-hides-dead-fleet.md) to tickets, and the earlier one cannot.

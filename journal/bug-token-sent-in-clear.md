@@ -2,6 +2,8 @@
 
 **Fixed.** This covers `token_sent_in_clear`, and the answer to `audit` that had no bound.
 
+Found by the outside review of `010f926`.
+
 **How it showed.** `safezone sites list --url HOST:PORT --ca ca.pem --token-file admin.token` failed, but only after it had sent the token over plain HTTP.
 
 **The cause.** `ClientArgs::client`, which every command and `tail` use, took a bare address for `http://`, and sent the token to any scheme.

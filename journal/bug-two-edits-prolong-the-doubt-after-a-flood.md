@@ -2,6 +2,8 @@
 
 **Open.** It is [the key that finds room and waits out its `for`](bug-key-that-found-room-waits-out-its-for.md), where the reasons are given why no other answer would be right.
 
+Found by a sweep of the simulator.
+
 **How it shows.** The plan `two-edits-prolong-the-doubt-after-a-flood`, which is seed 923001065. A site with a tiny table turns some made-up keys away. Some 25 s later the rules are edited twice, 1.5 s apart. The rule then stays UNCERTAIN with
 `too_many_groups` after the checker sees no more cause for it. The checker calls that wrong, because it outlasts its cause by over a lease.
 

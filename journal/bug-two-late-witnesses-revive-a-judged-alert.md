@@ -2,6 +2,8 @@
 
 **Fixed.** It is what [the fix for one late site](bug-late-witness-revives-a-judged-alert.md) left. It was found by reading that fix.
 
+Found by reading. Who read it was not recorded.
+
 **How it showed.** Two of the three sites that remember an alert are away on maintenance when the store is restored. The alert is judged without them, and is SAFE. The third site then goes missing, and 15 s later both return.
 The alert paged as a partial finding for all of its `keep_firing_for`, although the value was calm at every site. That happened with or without a takeover. It did not when only one returned, or when the third had been missing for only 3 s.
 

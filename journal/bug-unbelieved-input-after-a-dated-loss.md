@@ -2,6 +2,8 @@
 
 **Fixed.** It came with [the fix that keeps the date of a loss](bug-forgotten-duplicate-is-doubted-again.md), and was never released.
 
+Found by a reviewer, by reading.
+
 **How it showed.** A reviewer found it by reading. The store's mark names a clone, although an earlier leader has gone back to the real site. The real site reports once to the new leader, with input of its own, and stops.
 The clone answers, and is believed. After a lease the site was no longer in doubt, although the real one's input was left out.
 

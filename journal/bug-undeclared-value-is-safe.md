@@ -2,6 +2,8 @@
 
 **Fixed.** Its reproduction is `undeclared_value_is_safe`.
 
+Found by the outside review of `010f926`.
+
 **How it showed.** Every record had the origin `north`, which the category does not declare, and the version `1.5`, and every one failed. `?origin=north` and `?version=1.5` were answered SAFE.
 
 **Cause.** The API took the text of the query as the key. Those records count under `other` and `1.50`, and a key that was never mentioned is SAFE.

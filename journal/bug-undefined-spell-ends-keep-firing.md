@@ -2,6 +2,8 @@
 
 **Fixed.**
 
+Found by the outside review of `010f926`.
+
 **How it showed.** After a time with too few records, the first value that was back resolved the page at once, and the same incident paged again (`undefined_spell_ends_keep_firing`).
 
 **The cause.** A tick with no value was observed as not across, which started the wait to recover and kept it going.

@@ -2,6 +2,8 @@
 
 **Fixed.**
 
+Found by reading. Who read it was not recorded.
+
 **How it showed.** A site's table was full, and it turned away a customer whose requests all failed. Asked for by name, that customer was UNCERTAIN with `too_many_groups`, as it must be.
 But the answer also had `"partial": {"across": false}` and named a cut, at which the customer was across. It was found by reading, since the checker does not judge the cuts of such answers.
 

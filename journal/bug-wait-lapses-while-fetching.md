@@ -2,6 +2,8 @@
 
 **Fixed.**
 
+Found by the simulator, in the plan `flooded-leader`, and then taken up by the outside review of `010f926`.
+
 **How it showed.** On a line too narrow for a rule's state, as in the plan `flooded-leader`, a wait of `for` began again, and the key was served as SAFE meanwhile.
 
 **The cause.** The leader judges no round while it fetches, and then skips to the latest. The sites no longer have the ticks between, so the wait lapsed.

@@ -2,6 +2,8 @@
 
 **Fixed.**
 
+Found by a reviewer who [attacked the fixes for tokens, disks, links and readers](attacks-on-the-edge.md).
+
 **How it showed.** 500 links were dialed in a site's name and given up. The real site then could not link for two minutes. 30,000 would have made that two hours, and revoking the thief's certificate did not shorten it.
 
 **Cause.** A site may make four links a second. The others waited for their turn without limit, whether or not anyone was still at the other end, and were admitted without another look at the revocation list.

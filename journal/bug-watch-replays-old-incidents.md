@@ -2,6 +2,8 @@
 
 **Fixed.** Its reproduction is `watch_replays_old_incidents`.
 
+Found by the outside review of `010f926`.
+
 **How it showed.** At its first reconnection, `watch` printed FIRING for a host that had recovered before it was started. After a 410 it had the opposite fault: a group that recovered in the gap stayed FIRING in its output.
 
 **Cause.** It resumed after the last epoch among the current statuses, which can be far behind the stream. And a fresh stream does not mention a group that is not across.

@@ -2,6 +2,8 @@
 
 **Fixed.** It was seed 950005493.
 
+Found by a sweep of the simulator.
+
 **How it showed.** A lone coordinator started with its clock eight days ahead while its only site was cut off. It said UNCERTAIN, with a partial finding over no site at a tick of that clock. The site then corrected it.
 The next FIRING had an older cut than that finding, so to a client it undid newer news.
 
