@@ -30,6 +30,9 @@ def arguments():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("out", type=Path, help="a new folder for the records and the nodes' logs")
     parser.add_argument("--binary", type=Path, default="target/release/safezone")
+    # Off by default, since it needs a second build. It adds the trials of upgrades and of a rollback, which is a gain
+    # that was not measured. Give it before a release, and after a change to the wire or the store.
+    # journal/outside-check-of-every-promise.md records such runs.
     parser.add_argument("--older", type=Path, help="a build of an earlier release; without it, no upgrade or rollback is tried")
     parser.add_argument("--seed", type=int, default=1, help="chooses the failures and the faults, but not the scheduling")
     parser.add_argument("--trial", action="append", choices=PROCEDURES, help="only these; may be repeated")

@@ -28,6 +28,9 @@ def arguments():
     parser.add_argument("--seed", type=int, default=1, help="chooses the records and the faults, but not the scheduling")
     parser.add_argument("--duration", type=int, default=240, metavar="SECONDS", help="of each trial; all run at once")
     parser.add_argument("--trial", action="append", choices=trial.PLANS, help="only these; may be repeated")
+    # Off by default, since it leaves out most trials and all mutations. It takes two minutes on two cores, against
+    # ten on about twenty (checks/README.md). Turn it on for CI, as test.sh does. No journal entry weighs it;
+    # journal/outside-check-of-every-promise.md records runs with and without it.
     parser.add_argument("--short", action="store_true", help="one small trial, with one fault of each main kind, and no mutations")
     parser.add_argument("--out", type=Path, help="a new folder for the records and the nodes' logs")
     parser.add_argument("--judge", type=Path, metavar="FOLDER", help="run nothing, and judge an earlier run's records")

@@ -366,6 +366,8 @@ if __name__ == "__main__":
     parser.add_argument("out", type=Path, help="a new folder for the record")
     parser.add_argument("--binary", type=Path, default="target/release/safezone")
     parser.add_argument("--judge", action="store_true", help="run nothing, and judge the record that is there")
+    # Off by default, since a late customer breaks a promise. It lets the run fail only for something new, which is a
+    # gain that was not measured. Turn it on while journal/bug-storm-across-a-failover-is-late.md is open.
     parser.add_argument("--expect-known-issue", action="store_true", help="still print customers that are late across a kill, but exit with 0")
     args = parser.parse_args()
     if not args.judge:

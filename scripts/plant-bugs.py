@@ -22,6 +22,9 @@ COPY = ROOT / "target" / "planted" / "source"
 # Cargo would take a planted build for a fresh one of the real source, so the two never share a directory.
 BUILD = ROOT / "target" / "planted" / "build"
 # The environment variable that names the bug to switch on.
+# It is unset by default, when the copy behaves as the real source does. With it one build serves all the bugs, and
+# most then take seconds each; the time saved was not measured. Only this script should set it. See "One build" in
+# journal/planted-bugs.md.
 SWITCH = "PLANTED_BUG"
 
 

@@ -60,6 +60,10 @@ pub struct Replay {
     /// The protocol to run
     #[arg(long, value_name = "NAME", default_value_t)]
     protocol: Protocol,
+    // Off by default, since it replays the traffic once for each protocol. It shows what the others would cost on the
+    // same traffic: in a hover, 7.35 messages per site per second for `classic` on entropy, and 0.667 for `push`. The
+    // flag itself has no gain that was measured. Turn it on to judge whether the method pays on your traffic. See
+    // journal/baseline.md.
     /// Run every protocol on the same traffic
     #[arg(long, conflicts_with = "protocol")]
     pub compare: bool,

@@ -5,6 +5,8 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 
+// All are off by default, so that a replay is of the rules as they are written. Use them to try a setting before you
+// edit the file. What each gains, and its journal entry, is beside the setting in crates/rules/src/file/rules.rs.
 /// What to change in each rule. `None` leaves a setting as it is written.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize, clap::Args)]
 pub struct RuleSettings {

@@ -51,11 +51,18 @@ pub struct Options {
     /// How much room they may take, in the store and in memory
     #[arg(long, value_name = "MIB", default_value_t = 64)]
     pub retain_mib: usize,
+    // Off by default. The record of an edit then names the person, and not only the proxy's token. That gain was not
+    // measured. It is off because anyone who holds an admin token can send that header. Turn it on behind a proxy
+    // that signs people in and sets it. No journal entry covers it.
     /// The header in which a proxy in front of the API names its user, such as X-Forwarded-User. Changes of the rules
     /// and the fleet then record that user, beside the token that the proxy showed
     #[arg(long, value_name = "NAME")]
     pub user_header: Option<axum::http::HeaderName>,
 
+    // Replicas are off by default, and `--peer` with `--etcd` turns them on. Alerts then keep their deadline when one
+    // coordinator is lost, where a lone one answers nothing until it is back. The gain in availability was not
+    // measured. They are off because they need etcd and more machines. Turn them on wherever on-call relies on the
+    // fleet. journal/election.md has the design, and the times of failovers.
     /// A coordinator. List all of them, this one too, in the same order on every node
     #[arg(long = "peer", value_name = "NAME=LINK_HOST:PORT,URL", help_heading = "Replicas")]
     pub peers: Vec<Peer>,

@@ -15,6 +15,9 @@ use safezone_net::link::{Dialer, Hello, Listener, Traffic};
 struct Args {
     #[arg(long)]
     sites: usize,
+    // Off by default, which gives the figure to compare with: 0.7 s of CPU for 10,000 sites, against 4.2 to 4.3 s
+    // with it. It gains nothing else. Turn it on to measure a change to certificates or handshakes. See
+    // journal/credentials.md.
     #[arg(long)]
     tls: bool,
     /// Makes this process the sites, so that their memory is not counted.

@@ -65,6 +65,9 @@ pub fn init_logging() -> WorkerGuard {
     // Lines are dropped once the queue is full, so that a stuck reader of the log cannot stall a link.
     let (writer, guard) =
         NonBlockingBuilder::default().buffered_lines_limit(MAX_QUEUED_LINES).finish(std::io::stderr());
+    // Debug lines are off by default. They say more about what a node does, which is a gain that was not measured.
+    // They are off because lines are dropped once the queue is full. Turn them on while you trace a fault. No journal
+    // entry covers it.
     let levels = std::env::var("SAFEZONE_LOG").ok().and_then(|levels| levels.parse().ok());
     let levels = levels.unwrap_or_else(|| Targets::new().with_default(Level::INFO));
     let lines = tracing_subscriber::fmt::layer().with_writer(writer);

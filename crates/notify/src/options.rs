@@ -13,12 +13,18 @@ use crate::webhook::Secret;
 #[derive(Clone, Debug, clap::Args)]
 #[command(next_help_heading = "Pages")]
 pub struct NotifyArgs {
+    // Paging is off until this or `--webhook` names a receiver, since there is no address to assume. Without it a
+    // change reaches only those who poll or stream. That gain was not measured. Give one of the two wherever on-call
+    // relies on the fleet. journal/pages.md has the design, and how long a page takes.
     /// An Alertmanager to send alerts to. Give each replica, not a load balancer
     #[arg(long, value_name = "URL")]
     pub alertmanager: Vec<Url>,
     /// A receiver to post each page to
     #[arg(long, value_name = "URL")]
     pub webhook: Vec<Url>,
+    // Signing is off by default. It lets a receiver tell our pages from forged ones, which is a gain that was not
+    // measured. It is off because the receiver must be given the secret too. A webhook beyond loopback is refused
+    // without it; turn it on for one on loopback if the machine has other users. No journal entry covers it.
     /// A file with the secret that signs webhooks. Needed for any receiver beyond loopback
     #[arg(long, value_name = "FILE")]
     pub webhook_secret_file: Option<PathBuf>,

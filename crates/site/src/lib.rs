@@ -38,6 +38,9 @@ mod writer;
 
 use std::sync::{Mutex, MutexGuard};
 
+// `--cfg fuzzing` is off by default, since it makes the site's private formats public. It lets the fuzzers reach the
+// log and the checkpoint, in which they have found no failure; no other gain was measured. Turn it on only to build
+// the fuzz targets. See journal/fuzzing.md.
 #[cfg(fuzzing)]
 pub use checkpoint::Checkpoint;
 pub use daemon::{SiteArgs, run};

@@ -46,6 +46,8 @@ pub async fn version(State(api): Shared, Path(version): Path<u64>) -> Answer<Con
 #[into_params(parameter_in = Query)]
 #[serde(deny_unknown_fields)]
 pub struct ApplyQuery {
+    // Off by default, since the call is there to apply. It shows what an edit would do before it does it, which is a
+    // gain that was not measured. Turn it on to review an edit. No journal entry covers it.
     /// Give the difference, and change nothing.
     #[serde(default)]
     dry_run: bool,

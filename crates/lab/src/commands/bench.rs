@@ -42,6 +42,9 @@ pub struct Args {
     /// The busiest site's rate, over the mean [default: the scenario's]
     #[arg(long)]
     busiest: Option<f64>,
+    // Off by default, since real traffic has that chance. At 1,000 records a second, chance keeps a hovering value on
+    // one side of its limit for many minutes. How many more crossings this flag alone gives was not measured. Turn it
+    // on to measure delays in a hover at a low rate. See "Enough crossings" in journal/prometheus-rival.md.
     /// Leave the chance out of each tick's counts, so that a hover hovers at a low rate too
     #[arg(long)]
     exact_counts: bool,
@@ -51,12 +54,19 @@ pub struct Args {
     /// How many coordinators to start; several need `etcd` on the PATH [default: 1, or 3 with faults]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u8).range(1..))]
     coordinators: Option<u8>,
+    // Off by default, except in the scenarios named `failover…`, so that a run measures a healthy fleet and needs no
+    // etcd. It holds real processes to the promises while they fail, which is a gain that was not measured. Turn it
+    // on after a change to failovers, links or recovery. journal/real-process-harness.md says how the faults are
+    // made.
     /// The kinds of fault to inflict, in turn
     #[arg(long, value_enum, value_delimiter = ',')]
     faults: Vec<Faults>,
     /// Each region's round trip, such as 20ms,200ms [default: none, or 20 to 200 ms with faults]
     #[arg(long, value_parser = humantime::parse_duration, value_delimiter = ',')]
     rtt: Vec<Duration>,
+    // Off by default. It gives a comparison on the same traffic, such as 327 wire bytes per site per second against
+    // 7,507 at 800 sites. It is off because it needs Prometheus, which took 13.5 cores and 14,081 MiB in that run,
+    // and cannot be combined with faults. Turn it on to repeat that comparison. See journal/prometheus-rival.md.
     /// Let Prometheus watch the same sites with the same rules, and compare; needs `prometheus` on the PATH
     #[arg(long, conflicts_with_all = ["faults", "rtt"])]
     prometheus: bool,

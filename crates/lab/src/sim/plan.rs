@@ -58,9 +58,13 @@ pub struct Plan {
     pub policy: Policy,
     /// What goes wrong.
     pub episodes: Vec<Episode>,
+    // Off by default, since it is a planted bug that loses acknowledged input. It shows that the checker can fail,
+    // which is a gain that was not measured. Turn it on only in tests of the checker and the shrinker. No journal
+    // entry covers it.
     /// Has the sites' machines answer clients before the fsync, which the checker must catch.
     #[serde(default, skip_serializing_if = "is_default")]
     pub acks_before_fsync: bool,
+    // Off by default. `sim --checkpoints` turns it on, and the comment there says when to.
     /// Has sites restart from checkpoints, and fill new rules from only the last ten minutes of their logs where that is enough.
     #[serde(default, skip_serializing_if = "is_default")]
     pub has_checkpoints: bool,

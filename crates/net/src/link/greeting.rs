@@ -18,6 +18,10 @@ pub(super) const MAX_GREETING_BYTES: usize = 2048;
 /// The flag that holds a node back to an older wire version.
 #[derive(Clone, Copy, Debug, Default, clap::Args)]
 pub struct WireArgs {
+    // By default nothing is held back. Holding a node back lets you roll out the program first and the format later.
+    // That gain was not measured. It is off because each link agrees on a version by itself, and an older one lacks
+    // what later ones carry. Set it during an upgrade that you want in two steps (docs/guides/deploy.md). No journal
+    // entry covers the flag; journal/wire.md is about the format.
     /// The newest wire version to speak. Each link uses the newest that both of its ends speak
     #[arg(long, value_name = "N", env = "SAFEZONE_MAX_WIRE_VERSION", default_value_t, value_parser = parse_version)]
     pub max_wire_version: Version,

@@ -12,6 +12,10 @@ use tokio::time::Instant;
 use crate::Alert;
 use crate::labels::Labels;
 
+// Off by default. On a day when 600 customers crossed over 24 s, it cut 48 notifications to 12, and to 13 in a second
+// run. It is off because a storm's changes then wait for up to a minute, and whoever can make up failing keys can
+// delay that rule's real pages as long. Put it on a grouped rule whose storms are too loud, if that wait is
+// acceptable. See "A storm that grows slowly" in journal/one-incident-one-page.md.
 /// Holding changes back narrows the promise of 3 s, so a rule must ask for it with this label.
 const EVERY_MINUTE: (&str, &str) = ("updates", "every-minute");
 

@@ -37,6 +37,10 @@ struct File {
     window: Option<Text>,
     lease: Option<Text>,
     coordinators_apart: Option<Text>,
+    // `time_field` and `max_age` are off by default. They keep a stuck shipper's backlog from counting as new
+    // traffic, where it could hide a failure. That gain was not measured. They are off because the age must suit the
+    // windows and the shipper's restarts, and an older record never counts. `tail` asks for a default with
+    // `check_age`. Set both if your records carry a time. See "Late records" in journal/bad-input.md.
     time_field: Option<Text>,
     max_age: Option<Text>,
     #[serde(default)]

@@ -32,6 +32,10 @@ pub(super) struct RuleEntry {
     value: Text,
     above: Option<Spanned<f64>>,
     below: Option<Spanned<f64>>,
+    // Off by default. With it 5% from the limit, a hover cost 0.138 messages per site per second, where the worst
+    // trace without it cost 0.684 (docs/performance.md). The pages that it saves were not measured. It is off because
+    // the alert then goes on firing while the value is back inside its limit. Set it for a value that hovers at its
+    // limit. See journal/near-the-limit.md.
     recover_at: Option<Spanned<f64>>,
     #[serde(default)]
     pub by: Vec<Text>,
@@ -41,14 +45,33 @@ pub(super) struct RuleEntry {
     forget_after: Option<Text>,
     r#where: Option<Text>,
     window: Option<Text>,
+    // Off by default, beyond the one record that most statistics need. It keeps a handful of requests from paging, as
+    // one request did in a drill. That gain was not measured. It is off because a group with fewer records is SAFE
+    // even if all of them fail, and a rule without groups is UNCERTAIN. Set it for a mean or a ratio whose traffic
+    // can be thin. See "Following the guide" in journal/credentials.md.
     min_records: Option<Spanned<i64>>,
     #[serde(default)]
     labels: BTreeMap<Text, Text>,
     #[serde(default)]
     annotations: BTreeMap<Text, Text>,
+    // Off by default. In 20 minutes of a hover on entropy, 10 s cut 182 pages to 46, and 1 min to none. With 1 min
+    // the worst trace cost 0.115 messages per site per second, against 0.684 (docs/performance.md). It is off because
+    // it delays every page, and a shorter crossing never pages. Set it where such a crossing does not matter. To
+    // quiet a hover, try `keep_firing_for` first. See "Which damping to recommend" in journal/pages.md.
     r#for: Option<Text>,
+    // Off by default. In 20 minutes of a hover on entropy, 10 s cut 182 pages to 37, and 5 min to one, which came at
+    // the first crossing. It is off because it delays every recovery by as long. Set it for a value that hovers at
+    // its limit. See "Which damping to recommend" in journal/pages.md.
     keep_firing_for: Option<Text>,
+    // Off by default. It spares on-call the `SafezoneUncertain` of a short spell with no value. That gain was not
+    // measured. It is off because nobody is told meanwhile that the rule cannot be judged. Set it where such spells
+    // are expected, as in the first hour of a rule with `offset 1h` (examples/traffic.toml). No journal entry covers
+    // it.
     uncertain_for: Option<Text>,
+    // Off by default. It resolves a page once the sites at hand have recovered, without waiting for a missing one.
+    // That gain was not measured. It is off because the missing site may still be failing, and its return then pages
+    // again. Turn it on if a page that stays open for a missing site is worse for you than that. No journal entry
+    // weighs this setting; journal/one-incident-one-page.md has the design of the pages that it changes.
     #[serde(default)]
     resolve_on_partial: bool,
 }

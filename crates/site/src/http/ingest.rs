@@ -73,9 +73,17 @@ struct Upload<'a> {
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 struct Options {
+    // Off by default. It makes a retry count once for a shipper that sends no key. That gain was not measured. It is
+    // off because two batches that are alike byte for byte then count once. Turn it on for such a shipper, with a
+    // time or a request id in each record. No journal entry weighs it; the end of journal/credentials.md notes that
+    // risk.
     /// With `body`, a request that has no `Idempotency-Key` takes the hash of its body as its key.
     #[param(inline)]
     key: Option<KeySource>,
+    // Off by default, though `tail` always asks for it. It keeps a backlog from counting as new traffic. That gain
+    // was not measured. It is off because it assumes that the field `time` is the record's time, and a late record
+    // never counts. Turn it on for a shipper whose records have that field. See "Late records" in
+    // journal/bad-input.md.
     /// If the rule file has no `max_age`, answer records whose `time` is older than the shortest window as late.
     #[serde(default)]
     check_age: bool,

@@ -42,6 +42,9 @@ pub struct TailArgs {
     /// How lines that are not JSON are laid out: `combined`, `common`, or the text of an nginx log_format
     #[arg(long, value_name = "FORMAT", default_value = "combined", env = "SAFEZONE_LOG_FORMAT")]
     pub log_format: LogFormat,
+    // Off by default. It counts the lines that were written before the first run. That gain was not measured. It is
+    // off because a line counts in the tick in which the site takes it, so old lines that are not late pass for new
+    // traffic. Turn it on for a trial, or for a log that has only just begun. No journal entry covers it.
     /// On the first run, also send the lines that are there already; the site takes those that are not late
     #[arg(long)]
     pub from_start: bool,

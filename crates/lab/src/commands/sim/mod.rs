@@ -37,6 +37,9 @@ pub struct Args {
     /// With --seed or --plan, show every link and message too
     #[arg(long, requires = "one")]
     messages: bool,
+    // Off by default, since it takes up to a minute. It cut one run from 23 faults to 3 in 6 s, and another from 800
+    // sites to 2 in 35 s. Turn it on for a seed that fails, before you trace or save it. See "The shrinker" in
+    // journal/saved-plans.md.
     /// With --seed or --plan, cut a failing run down to the least that fails in the same way. It takes up to a minute
     #[arg(long, requires = "one")]
     shrink: bool,
@@ -62,18 +65,32 @@ pub struct Args {
 /// How a seed becomes a plan.
 #[derive(Clone, Debug, clap::Args, Serialize, Deserialize)]
 struct Generator {
+    // The other two policies are off by default, since they do not ship and are not held to deadlines. They show that
+    // no advice can make a status wrong. What they find beyond the shipped one was not measured. Run them after a
+    // change to the kernel. journal/sweeps-after-the-fixes.md counts such runs.
     /// Who advises the kernel. Under any but the shipped policy, a status may be late but never wrong
     #[arg(long, value_enum, default_value_t)]
     policy: Policy,
+    // Off by default, since a sweep should meet every feature. Leaving some out narrows down which one a failure
+    // needs, which is a gain that was not measured. Use it while you trace a failure. No journal entry covers it.
     /// What not to draw
     #[arg(long, value_enum, value_name = "FEATURE,...", value_delimiter = ',')]
     without: Vec<Feature>,
+    // Off by default, since such a seed has 800 sites to simulate where others have at most 24. It runs the protocol
+    // at the size that it is meant for. What it finds beyond small fleets was not measured. Turn it on after a change
+    // whose effect grows with the fleet. journal/sweeps-after-the-fixes.md counts such runs.
     /// Draw fleets of 800 sites
     #[arg(long)]
     large: bool,
+    // Off by default, when one seed in 50 has such a crowd and the rest are left for other cases. Sweeps with it
+    // found two runs in which a key fired up to 14 s late; its rate of finds was not measured. Turn it on after a
+    // change to keys, waits or takeovers. See journal/bug-hand-over-restarts-a-wait.md.
     /// Give every seed over 500 keys under a long `for`, with edits, restarts and takeovers
     #[arg(long, conflicts_with = "large")]
     crowded: bool,
+    // Off by default; why was not recorded. It brings a site's checkpoints into the simulation. What it finds was not
+    // measured. Turn it on after a change to checkpoints, or to how an edit keeps old sums. No journal entry covers
+    // it.
     /// Have sites restart from checkpoints, and fill new rules from only ten minutes of their logs where that is enough
     #[arg(long)]
     checkpoints: bool,

@@ -14,6 +14,8 @@ use crate::print;
 pub struct Args {
     /// The whole configuration. A running rule that it lacks is removed
     file: PathBuf,
+    // Off by default, since the command is there to apply. It shows what an edit would do before it does it, which is
+    // a gain that was not measured. Turn it on to review an edit. No journal entry covers it.
     /// Show the difference, and change nothing
     #[arg(long)]
     dry_run: bool,

@@ -28,6 +28,9 @@ pub struct Args {
     /// Only this group, calm or not, with its value now: customer=acme
     #[arg(value_name = "LABEL=VALUE", value_parser = one_group::parse_label, conflicts_with = "check")]
     group: Vec<(String, String)>,
+    // Off by default, so that the command fails only if it gets no answer. It lets a script wait until all is well,
+    // which is a gain that was not measured. Turn it on in such a script. No journal entry weighs it;
+    // journal/bug-restart-passes-for-input.md is about what it checks.
     /// Fail unless every rule that is shown is SAFE, and none of their sites has stopped or late input
     #[arg(long)]
     check: bool,

@@ -28,6 +28,9 @@ fn script(name: &str) -> Command {
 
 /// Puts the package that is to be tested into a folder, which need not exist.
 fn package(folder: &Path) -> Result<PathBuf> {
+    // Off by default, since the static program takes five minutes of two cores to build, and this test otherwise 2 s.
+    // It tests the package that will ship, whose build CI does not check. That gain was not measured. Set it before a
+    // release. See journal/packaging.md.
     let Some(built) = env::var_os("SAFEZONE_PACKAGE").map(PathBuf::from) else {
         return package_of(Path::new(BINARY), folder);
     };
