@@ -68,6 +68,8 @@ export function Chart({ rule, series, changes, ticks }) {
   const [cursorTick, setCursorTick] = useState(null);
 
   const statuses = stretches(rule, changes, ticks);
+  // Until the frame has been measured the plot is one pixel wide, and each stretch would cover all of it.
+  const strip = width > 0 ? statuses : [];
   const points = label(series, statuses, ticks[0]);
   const only = (kind) => points.filter((point) => point.kind === kind);
   const values = valueRange(points, rule.limit);
@@ -96,7 +98,7 @@ export function Chart({ rule, series, changes, ticks }) {
       <svg width=${width} height=${HEIGHT}>
         <${Axes} x=${x} y=${y} ticks=${ticks} values=${values} across=${across} />
         <${Limit} rule=${rule} y=${y(rule.limit)} across=${across} />
-        ${statuses.map((stretch) => html`<${Stretch} look=${stretch.look} from=${x(stretch.from)} to=${x(stretch.to)} />`)}
+        ${strip.map((stretch) => html`<${Stretch} look=${stretch.look} from=${x(stretch.from)} to=${x(stretch.to)} />`)}
         <path class="estimate ${points.length > width ? "dense" : ""}" d=${line(points, x, y, gapAfter)} />
         <path class="exact" stroke-width=${dotPx} d=${dots([...only("exact"), ...only("partial")], x, y)} />
         <path class="hole" stroke-width=${dotPx * 0.55} d=${dots(only("partial"), x, y)} />

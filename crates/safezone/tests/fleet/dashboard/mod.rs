@@ -271,3 +271,20 @@ async fn a_time_with_no_coordinator_is_not_shown_as_safe() {
     browser.sees(".facts", "SAFE since").await;
     assert_ne!(since().await, before);
 }
+
+#[tokio::test]
+async fn the_chart_draws_no_status_before_it_knows_its_width() {
+    let (_cluster, browser) = watch(three_sites()).await;
+    let hold_back_the_width = "((Real) => { window.ResizeObserver = class extends Real {
+        observe(element) { window.measure = () => super.observe(element); }
+    } })(window.ResizeObserver)";
+    browser.evaluate(hold_back_the_width).await;
+    browser.evaluate("location.hash = '#/rules/calm'").await;
+    browser.sees(".history li", "SAFE").await;
+    browser.sees(".legend", "exact").await;
+    assert_eq!(browser.count(".stretch").await, 0, "a status is drawn in a chart that has no width");
+
+    browser.evaluate("window.measure()").await;
+    let is_shown = async || (browser.count(".stretch.SAFE").await > 0).then_some(());
+    wait_until("the chart shows the status", Duration::from_secs(30), is_shown).await.unwrap();
+}
