@@ -1,18 +1,17 @@
 # With too many sites away, a long stop still looks like a backup
 
-**Open.** No fix is possible, but for a part of one case. It is what [bookmarks](bug-long-stop-looks-like-a-backup.md) leave.
+**Open.** No fix is possible. It is what [bookmarks](bug-long-stop-looks-like-a-backup.md) leave.
 
 **How it shows.** A resolution waits for a webhook, and every coordinator stops for over 10 s. When they start, three sites or half of all have no link to the leader, or none has a bookmark, as after an upgrade.
 The resolution then waits until its alert is SAFE, and is dropped if the alert fires first. The webhook hears two firings, and holds the alert open, which is right.
 With no bookmark to be had, a backup that is under 10 s old also passes for a restart. And if the sites' disks are put back with the store, a backup of any age passes for intact, and its resolution is repeated.
-So does a backup that was made before a rollback and restored as the coordinators are upgraded again, since an earlier release leaves no bookmarks. That was seen with real processes. A site could forget its bookmark
-when an earlier release leads, but not if it is rolled back itself, so that was not built.
+So does a backup that was made before a rollback and restored as the coordinators are upgraded again, if the sites were rolled back too, since an earlier release knows no bookmarks.
+With sites that stay on this release, [that is fixed](bug-backup-from-before-a-rollback.md).
 
 **Why no fix is possible.** All that the leader can reach is then the same as after a restore, in which the webhook had that resolution long ago and holds a later incident open. Sending it would resolve a page during its incident.
 Waiting for the sites would hold up the next incident's page. More keepers would change how many sites must be away, and cost a message each.
 
 **Why the bookmarks stay.** Before them, an old backup was doubted in the last two cases, so those are their cost. But any stop of over 10 s could lose a page, with nothing restored at all, and `010f926` repeated the resolution of every backup.
-For the rollback, a site that forgets its bookmark is still left to try.
 
 **The test.** `a_long_stop_after_which_no_site_answers_loses_no_resolution_that_was_waiting` is expected to fail. So are `a_backup_of_seconds_ago_resolves_no_later_incident_although_no_site_answers`
 and `an_old_backup_resolves_no_later_incident_although_the_sites_disks_are_put_back_too`.

@@ -13,10 +13,10 @@ use safezone_rules::RuleSet;
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 
-use crate::lock;
 use crate::log::reread;
 use crate::metrics::gauge_value;
 use crate::shared::Shared;
+use crate::{bookmark, lock};
 
 /// A link that falls this many messages behind is dropped. The protocol restates what matters on the next one.
 const QUEUE_MESSAGES: usize = 256;
@@ -157,10 +157,10 @@ impl Uplink {
                     outbox.take_if(|link| {
                         given.is_none() && link.try_send(FromSite::Bookmark(self.bookmark)).is_err()
                     });
-                    if given > self.bookmark {
-                        self.bookmark = given;
-                        self.shared.inbox.ask(|requests| requests.bookmark = given);
-                    }
+                }
+                if let Some(later) = bookmark::advanced_by(&message, self.bookmark) {
+                    self.bookmark = Some(later);
+                    self.shared.inbox.ask(|requests| requests.bookmark = Some(later));
                 }
                 self.site.handle_message(now, from, message);
             }
