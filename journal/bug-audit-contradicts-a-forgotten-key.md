@@ -16,3 +16,6 @@ Found by a tester who tried [variants of the fixed bugs](variants-of-the-fixed-b
 
 **Review.** A second reader accepts the change, by reading. It touches only a claim that a key is not across, under a rule that remembers silent keys, when every sum is 0. The test's two falsified claims still fail.
 It is wider than its cause by the cost above: a false SAFE passes even where the log still has a record of that key from within `forget_after`. To narrow that, a site would have to say when it last saw the key.
+
+A third reader found that its condition is the very one under which a leader may call a key forgotten, and weighed two ways to narrow it. The cut could say that its key was forgotten, but a leader that forgets too soon would say so too.
+Or `audit` could ask for earlier windows. But a key that was forgotten before `forget_after` was raised stays so, and that true SAFE would then be called forged. Neither was built.

@@ -13,3 +13,6 @@ Found by a tester who tried [variants of the fixed bugs](variants-of-the-fixed-b
 **The test.** `a_rule_for_each_site_is_judged_by_that_sites_own_records`.
 
 **What it cost.** A backtest of such a rule takes memory for each site and tick.
+
+**Review.** A second reader accepts the change to the oracle, by reading. Keeping more sums only lets the checker judge more, and other rules may still leave out only a site that was down.
+A rule that is grouped by site is no longer held to that. But the checker still refuses a SAFE or FIRING that leaves out one of its own sites, and a group has just one site here, so a partial finding has no other to drop.
