@@ -243,10 +243,23 @@ def open_partial_alerts(alert, cuts):
         yield status["epoch"], is_open if is_known else None
 
 
+def has_only_joined(alert, epoch):
+    """Whether each partial finding up to this change was across, and came after a FIRING that its store still had.
+
+    None of them can then have opened an alert of its own, so no backup holds one either.
+    """
+    def has_joined(status):
+        before = next((each for each in alert.statuses_before(status["epoch"]) if each["status"] != "UNCERTAIN"), None)
+        span = before and (before["changed_at_unix_ms"], status["changed_at_unix_ms"] + PROMISE_MS)
+        return partial_is_across(status) and before and before["status"] == "FIRING" and not alert.truth.lost_store(*span)
+
+    return all(has_joined(status) for status in alert.statuses_before(epoch + 1) if status.get("partial"))
+
+
 def owed_pages(alert, event, partial_is_open, lost_at):
     """Lists of the names of alerts, and whether one in each is to be open. A store that was lost at `lost_at` may have forgotten either.
 
-    The rule's own alert is known again from the next SAFE or FIRING, and the partial finding's from the next SAFE.
+    The rule's own alert is known again from the next SAFE or FIRING, and the partial finding's from the next SAFE, unless it was never open.
     """
     status = event["status"]
     since = {each["status"] for each in alert.statuses_before(status["epoch"] + 1) if each["changed_at_unix_ms"] > lost_at} if lost_at else set(SIDES.values())
@@ -256,6 +269,8 @@ def owed_pages(alert, event, partial_is_open, lost_at):
         yield ["SafezonePartialFinding"], partial_is_open
     elif lost_at and since and partial_is_across(status) and not alert.rule.keep_s:
         yield [alert.name, "SafezonePartialFinding"], True
+        if has_only_joined(alert, status["epoch"]):
+            yield ["SafezonePartialFinding"], False
 
 
 def each_group_and_partial_finding_is_paged(record, truth):

@@ -358,8 +358,21 @@ def nothing_is_paged_after_a_lost_store(record, truth):
 
 
 def a_partial_finding_joins_an_open_alert(record, truth):
-    events = ((alert, event) for alert in truth.plain_alerts + truth.option_alerts for event in alert.events)
-    joined = [(alert, event) for alert, event in events if partial_is_across(event["status"]) and alert.was_firing_before(event["status"]["epoch"])]
+    """And is paged all the same. That is no falsehood if the incident began with a partial finding, whose alert is still open."""
+    cuts = {cut["epoch"]: cut["cut"] for cut in record["cut"] if cut["code"] == 200}
+
+    def joins(alert, status, partial_is_open):
+        """A lost store may also bring such an alert back, until the next SAFE."""
+        safe_at = next((each["changed_at_unix_ms"] for each in alert.statuses_before(status["epoch"]) if each["status"] == "SAFE"), 0)
+        is_known = not truth.lost_store(safe_at, status["changed_at_unix_ms"] + PROMISE_MS) or judge_options.has_only_joined(alert, status["epoch"])
+        return partial_is_across(status) and alert.was_firing_before(status["epoch"]) and partial_is_open is False and is_known
+
+    joined = [
+        (alert, event)
+        for alert in truth.plain_alerts + truth.option_alerts
+        for event, (_, is_open) in zip(alert.events, judge_options.open_partial_alerts(alert, cuts))
+        if joins(alert, event["status"], is_open)
+    ]
     judged = {at for at, _ in judge_options.each_group_and_partial_finding_is_paged(record, truth)}
     middle(event for _, event in joined if event["at"] in judged)
     for alert, event in joined:
