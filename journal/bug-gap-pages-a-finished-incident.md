@@ -20,4 +20,4 @@ That one drives the leader's choice of alerts and its comparison with Alertmanag
 No alert may resolve there during its incident or fire again after its end, and at last it must hold open exactly what fires. `PAGER_SEEDS` sets how many seeds it runs, and 500 have passed.
 
 **Review.** Several thousand more seeds found [a lost resolution](bug-dropped-resolution-passes-for-delivered.md) and [a retry with no pause](bug-failing-page-is-tried-without-a-pause.md), neither of which came with this fix.
-Seeds 2116, 7723, 7749 and 8528 fail for a fault of the model. After gaps in the history, an incident that truly fires goes on under a start that a restatement gave its predecessor, and the model takes it for that one.
+Seeds 2116, 7723, 7749 and 8528 failed for [a fault of the model](bug-model-of-alertmanager-miscounts-incidents.md). After gaps in the history, an incident that truly fires goes on under a start that a restatement gave its predecessor, and the model took it for that one.

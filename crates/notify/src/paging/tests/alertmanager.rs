@@ -18,8 +18,8 @@ struct Kept(Value, u64, u64);
 pub struct Alertmanager {
     zero: Instant,
     kept: BTreeMap<AlertId, Kept>,
-    /// The incidents that it has been told are over.
-    ended: BTreeSet<(AlertId, u64)>,
+    /// The incidents that it has been told are over, by their alerts and starts, each with the latest end that it was told.
+    ended: BTreeMap<(AlertId, u64), u64>,
     /// Whether a request has come from a leader that had been replaced, after which anything may be wrong for a moment.
     has_had_stale_request: bool,
     informer: Informer,
@@ -75,21 +75,26 @@ impl Alertmanager {
             let (fires, incident) = (end_ms > now_ms, (id.clone(), start_ms));
             let open = self.kept.get(&id).filter(|Kept(.., end_ms)| *end_ms > now_ms);
             if !self.has_had_stale_request {
+                // After a gap in the history, an incident's start may be that of a later leader's restatement.
                 let was_paged =
-                    |since_ms| open.is_some_and(|Kept(last, ..)| unix_ms(&last["startsAt"]) == since_ms);
+                    |since_ms| open.is_some_and(|Kept(last, ..)| unix_ms(&last["startsAt"]) >= since_ms);
                 assert!(
                     fires || !world.firing_since(&id).is_some_and(was_paged),
                     "{id} resolved during its incident"
                 );
-                // After a gap in the history, a later incident can go on under the start of this one.
-                let is_last =
-                    world.incidents.range(incident.clone()..).nth(1).is_none_or(|(next, _)| *next != id);
+                // A gap can also hide an end, and the next incident then goes on under the start of this one.
+                let is_last = |ended_ms: &u64| {
+                    let mut later = world.incidents.range((id.clone(), ended_ms + 1)..);
+                    later.next().is_none_or(|(next, _)| *next != id)
+                };
                 assert!(
-                    !(fires && is_last && self.ended.contains(&incident)),
+                    !(fires && self.ended.get(&incident).is_some_and(is_last)),
                     "{incident:?} fired again after its end"
                 );
             }
-            self.ended.extend((!fires && world.firing_since(&id) != Some(start_ms)).then_some(incident));
+            if !fires && world.firing_since(&id) != Some(start_ms) {
+                self.ended.entry(incident).and_modify(|it| *it = end_ms.max(*it)).or_insert(end_ms);
+            }
             // It merges an alert with one that it overlaps, and keeps the earlier start.
             let overlapped = self.kept.get(&id).filter(|it| start_ms < it.2 && end_ms > it.1);
             let start_ms = overlapped.map_or(start_ms, |it| it.1.min(start_ms));

@@ -172,5 +172,7 @@ fn the_same_holds_at_alertmanager_and_through_takeovers_in_two_parts_and_request
         let slice = [usize::MAX, 2, 8, 32][usize::try_from(seed / 2 % 4).unwrap()];
         std::panic::catch_unwind(|| run_with(*seed, slice, seed % 2 == 1, Some(Alertmanager::new()))).is_err()
     };
-    assert_eq!(Vec::from_iter((0..seeds).filter(fails)), [0; 0], "these seeds fail");
+    // In these, an incident goes on under a start that a restatement gave the one before it.
+    let saved = [2116, 7723, 7749, 8528];
+    assert_eq!(Vec::from_iter((0..seeds).chain(saved).filter(fails)), [0; 0], "these seeds fail");
 }
