@@ -102,10 +102,7 @@ impl Trail {
     /// Only the lines that are here once count.
     pub fn is_thinned_in(&self, source: &mut Source, bytes: Range<u64>) -> io::Result<bool> {
         const ENOUGH: usize = 2 * TELLING_LINES;
-        let mut places = HashMap::new();
-        for (place, &hash) in self.0.iter().enumerate() {
-            places.entry(hash).and_modify(|it| *it = None).or_insert(Some(place));
-        }
+        let places = self.single_places();
         // The place of the last line that counted, and how many lines and unknown lines have come since.
         let (mut hits, mut last, mut lines, mut misses) = (0, 0, 0, 0);
         each_line(source, bytes.start, |hash, end| {
@@ -121,6 +118,36 @@ impl Trail {
             hits < ENOUGH && end < bytes.end
         })?;
         Ok(hits >= ENOUGH)
+    }
+
+    /// Whether the file's first `bytes` have lines that only a copy would: some that are here just once, in their order.
+    /// A line that has come twice may come again, as it does from a client that retries within a second.
+    pub fn is_copied_in(&self, source: &mut Source, bytes: u64) -> io::Result<bool> {
+        let places = self.single_places();
+        // The place of the last line that counted, and how many lines and unknown lines have come since.
+        let (mut hits, mut last, mut lines, mut misses, mut all_lines) = (0, 0, 0, 0, 0);
+        each_line(source, 0, |hash, end| {
+            (lines, all_lines) = (lines + 1, all_lines + 1);
+            match places.get(&hash) {
+                Some(&Some(place)) => {
+                    let follows = misses == 0 && place > last || place == last + lines;
+                    (hits, last, lines, misses) = (if follows { hits + 1 } else { 1 }, place, 0, 0);
+                }
+                Some(None) => {}
+                None => misses += 1,
+            }
+            hits < TELLING_LINES && end < bytes
+        })?;
+        Ok(hits >= TELLING_LINES.min(all_lines))
+    }
+
+    /// The place of each line, or none if it is here more than once.
+    fn single_places(&self) -> HashMap<u32, Option<usize>> {
+        let mut places = HashMap::new();
+        for (place, &hash) in self.0.iter().enumerate() {
+            places.entry(hash).and_modify(|it| *it = None).or_insert(Some(place));
+        }
+        places
     }
 
     /// See [`Known::in_order`].

@@ -326,6 +326,47 @@ fn a_rotation_loses_none_of_the_first_lines_although_the_old_log_began_with_the_
     }
 }
 
+/// Times are in whole seconds, so a client that tries again and again writes the same line on both sides of a rotation.
+#[test]
+fn a_rotation_loses_no_line_of_a_burst_of_retries() {
+    let ways = ["renamed", "compressed", "deleted", "copied and emptied", "copied early and emptied"];
+    let mixed = |from: u32| String::from_iter((from..from + 9).map(|nth| numbered(nth..nth + 1) + "retry\n"));
+    let bursts = [
+        ("retry\n".repeat(15), "retry\n".repeat(15)),
+        ("retry\n".repeat(400), "retry\n".repeat(400)),
+        ("get\npost\n".repeat(15), "get\npost\n".repeat(15)),
+        ("retry\n".repeat(30), mixed(5000) + &"retry\n".repeat(9) + &mixed(6000)),
+    ];
+    for (way, is_running) in ways.into_iter().flat_map(|way| [(way, false), (way, true)]) {
+        for (before, after) in &bursts {
+            let (old, new) = (numbered(0..3000) + before, after.clone() + &numbered(3000..3100));
+            let (mut bench, running) = Bench::having_sent(&old);
+            match way {
+                "renamed" => bench.rename("log", "log.1"),
+                "compressed" => bench.compress("log", "log.1.gz"),
+                "deleted" => std::fs::remove_file(bench.path("log")).unwrap(),
+                _ => {
+                    bench.write("log.1", &old[..old.len() - if way.contains("early") { 18 } else { 0 }]);
+                    bench.cut(0);
+                }
+            }
+            bench.write("log", &new);
+            let counted = bench.count(&mut if is_running { running } else { bench.start() });
+            assert_eq!(counted, (old + &new).lines().count(), "{way}, running: {is_running}");
+        }
+    }
+}
+
+#[test]
+fn a_trimmed_copy_of_a_log_that_ends_in_a_burst_of_retries_is_not_sent_again() {
+    for (first, is_running) in [1, 2500, 2990].into_iter().flat_map(|it| [(it, false), (it, true)]) {
+        let (mut bench, running) = Bench::having_sent(numbered(0..3000) + &"retry\n".repeat(50));
+        bench.write("copy", numbered(first..3000) + &"retry\n".repeat(50) + &numbered(3000..3100));
+        bench.rename("copy", "log");
+        assert_eq!(bench.count(&mut if is_running { running } else { bench.start() }), 3150);
+    }
+}
+
 #[test]
 fn a_log_that_is_put_back_from_its_rotated_name_is_not_sent_again() {
     let copies = [numbered(0..800), numbered(0..700), numbered(1..800), numbered(790..800)];
