@@ -16,28 +16,100 @@ use crate::http::retries::{BATCH_NUMBER, FIRST_ATTEMPT_AGE_MS, IDEMPOTENCY_KEY};
 const RETRY: Duration = Duration::from_millis(500);
 const MAX_ANSWER_BYTES: usize = 1 << 20;
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(30);
+const WILL_NOT_TAKE: &str = "the site will not take the log; no line has been skipped";
 
 pub enum Delivery {
-    /// The batch needs no more sending. This is the site's answer, if it took the batch.
-    Done(Option<Answer>),
+    /// The batch needs no more sending. These are the site's answers to the parts that it took.
+    Done(Vec<Answer>),
     /// The site has seen higher numbers in this stream, so the state file is an old copy or another shipper's.
     Overtaken,
 }
 
+/// The site's last word on one body.
+enum Reply {
+    Taken(Answer),
+    Skipped,
+    TooLarge(ClientError),
+    Overtaken,
+}
+
+/// The first attempt that the site may have taken: as of when, and how long before that.
+type Doubt = Option<(Instant, Duration)>;
+
 /// Sends `records`, which are the batch's lines as JSON, until the site has answered for good.
-pub async fn deliver(client: &Client, batch: &Batch, records: Bytes) -> anyhow::Result<Delivery> {
+///
+/// What is larger than `max_bytes`, which falls with each 413, goes in halves with keys of their own. First an empty body
+/// goes under the key of the whole. The site answers a key as it did the first time, so that tells whether it has the whole
+/// already, and tells any later run that the halves stand for it. See `a_batch_counts_once_whatever_size_the_site_takes`.
+pub async fn deliver(
+    client: &Client,
+    batch: &Batch,
+    records: Bytes,
+    max_bytes: &mut usize,
+) -> anyhow::Result<Delivery> {
+    let (mut parts, mut answers) = (vec![(format!("tail-{:x}", batch.stream), records)], Vec::new());
+    while let Some((key, records)) = parts.pop() {
+        let halves = halves(&records);
+        let mut in_doubt =
+            batch.chosen_earlier.map(|chosen| (Instant::now(), chosen.elapsed().unwrap_or_default()));
+        let reply = loop {
+            let is_split = halves.is_some() && records.len() > *max_bytes;
+            let body = if is_split { Bytes::new() } else { records.clone() };
+            match send(client, &key, batch.number, body, &mut in_doubt).await? {
+                Reply::TooLarge(error) if is_split => return Err(error).context(WILL_NOT_TAKE),
+                Reply::TooLarge(_) if halves.is_some() => {
+                    *max_bytes = records.len() / 4 * 3;
+                    tracing::info!(max_bytes, "a batch is too large for the site; sending smaller ones");
+                }
+                reply => break reply,
+            }
+        };
+        match (reply, halves) {
+            (Reply::Taken(Answer { accepted: 0, rejected: 0, late: 0, .. }), Some([first, second])) => {
+                if !records.trim_ascii().is_empty() {
+                    parts.extend([(format!("{key}-2"), second), (format!("{key}-1"), first)]);
+                }
+            }
+            (Reply::Taken(answer), _) => answers.push(answer),
+            (Reply::TooLarge(error), _) => {
+                tracing::error!(%error, bytes = records.len(), "skipping a line that is too large for the site");
+            }
+            (Reply::Skipped, _) => {}
+            (Reply::Overtaken, _) => return Ok(Delivery::Overtaken),
+        }
+    }
+    Ok(Delivery::Done(answers))
+}
+
+/// None for a single line. They are halves by count, so that they stay the same if the lines are masked.
+fn halves(records: &Bytes) -> Option<[Bytes; 2]> {
+    let ends = || memchr::memchr_iter(b'\n', records.strip_suffix(b"\n").unwrap_or(records));
+    let middle = ends().nth(ends().count() / 2)? + 1;
+    Some([records.slice(..middle), records.slice(middle..)])
+}
+
+async fn send(
+    client: &Client,
+    key: &str,
+    number: u32,
+    records: Bytes,
+    in_doubt: &mut Doubt,
+) -> anyhow::Result<Reply> {
     let mut last_complaint = String::new();
-    // The first attempt that the site may have taken: as of when, and how long before that.
-    let mut in_doubt =
-        batch.chosen_earlier.map(|chosen| (Instant::now(), chosen.elapsed().unwrap_or_default()));
+    let mut complain = |complaint: String| {
+        if complaint != last_complaint {
+            tracing::warn!(error = complaint, "cannot deliver; will keep trying");
+            last_complaint = complaint;
+        }
+    };
     loop {
         let mut request = client
             .post("/v1/records?check_age=true")
             .timeout(ANSWER_TIMEOUT)
             .header(CONTENT_TYPE, "application/x-ndjson")
-            .header(IDEMPOTENCY_KEY, format!("tail-{:x}", batch.stream))
-            .header(BATCH_NUMBER, batch.number);
-        if let Some((as_of, before)) = in_doubt {
+            .header(IDEMPOTENCY_KEY, key)
+            .header(BATCH_NUMBER, number);
+        if let Some((as_of, before)) = *in_doubt {
             request =
                 request.header(FIRST_ATTEMPT_AGE_MS, (before + as_of.elapsed()).as_millis().to_string());
         }
@@ -45,27 +117,34 @@ pub async fn deliver(client: &Client, batch: &Batch, records: Bytes) -> anyhow::
         let error = match client.send(request.body(records.clone())).await {
             Ok(response) => {
                 let answer = safezone_net::read_within(response, MAX_ANSWER_BYTES).await.unwrap_or_default();
-                return Ok(Delivery::Done(serde_json::from_slice(&answer).ok()));
+                if let Ok(answer) = serde_json::from_slice(&answer) {
+                    return Ok(Reply::Taken(answer));
+                }
+                // Only the answer tells whether it was these lines that the site took, or an empty body.
+                *in_doubt = in_doubt.or(Some((sent, Duration::ZERO)));
+                complain("the answer is cut short, or is not a site's".into());
+                sleep(RETRY).await;
+                continue;
             }
             Err(error) => error,
         };
         match &error {
-            ClientError::Refused { status: StatusCode::CONFLICT, .. } => return Ok(Delivery::Overtaken),
+            ClientError::Refused { status: StatusCode::CONFLICT, .. } => return Ok(Reply::Overtaken),
+            ClientError::Refused { status: StatusCode::PAYLOAD_TOO_LARGE, .. } => {
+                return Ok(Reply::TooLarge(error));
+            }
             ClientError::Refused { status: StatusCode::BAD_REQUEST | StatusCode::GONE, message } => {
-                tracing::error!(reason = message, bytes = batch.lines.len(), "skipping a batch");
-                return Ok(Delivery::Done(None));
+                tracing::error!(reason = message, bytes = records.len(), "skipping a batch");
+                return Ok(Reply::Skipped);
             }
             ClientError::Refused { status: StatusCode::TOO_MANY_REQUESTS, .. } => {}
             ClientError::Refused { status, .. } if status.is_client_error() => {
-                return Err(error).context("the site will not take the log; no line has been skipped");
+                return Err(error).context(WILL_NOT_TAKE);
             }
             ClientError::Unreachable { source, .. } if source.is_connect() => {}
-            _ => in_doubt = in_doubt.or(Some((sent, Duration::ZERO))),
+            _ => *in_doubt = in_doubt.or(Some((sent, Duration::ZERO))),
         }
-        if error.to_string() != last_complaint {
-            last_complaint = error.to_string();
-            tracing::warn!(error = last_complaint, "cannot deliver; will keep trying");
-        }
+        complain(error.to_string());
         sleep(RETRY).await;
     }
 }

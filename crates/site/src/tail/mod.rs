@@ -60,7 +60,7 @@ pub async fn run(args: &TailArgs) -> anyhow::Result<()> {
     let cannot_keep = || format!("cannot keep --state {}", args.state.display());
     let _lock = files::lock(&args.state.with_added_extension("lock")).with_context(cannot_keep)?;
     let mut follower = Follower::open(&args.file, &args.state, args.from_start).with_context(cannot_keep)?;
-    let mut flaws = Flaws::default();
+    let (mut flaws, mut max_bytes) = (Flaws::default(), usize::MAX);
     tracing::info!(file = %args.file.display(), site = client.url(), "following");
     while !stop.is_cancelled() {
         flaws.warn();
@@ -70,10 +70,11 @@ pub async fn run(args: &TailArgs) -> anyhow::Result<()> {
             continue;
         };
         let records = to_json(&args.log_format, &batch.lines, &mut flaws);
-        match stop.run_until_cancelled(deliver(&client, &batch, records.into())).await.transpose()? {
-            Some(Delivery::Done(answer)) => {
+        let delivery = deliver(&client, &batch, records.into(), &mut max_bytes);
+        match stop.run_until_cancelled(delivery).await.transpose()? {
+            Some(Delivery::Done(answers)) => {
                 follower.advance();
-                answer.into_iter().for_each(|answer| flaws.add(answer));
+                answers.into_iter().for_each(|answer| flaws.add(answer));
             }
             Some(Delivery::Overtaken) => {
                 tracing::warn!(

@@ -124,6 +124,58 @@ async fn a_batch_is_not_counted_again_after_a_downtime_that_outlasts_its_key() {
     kill(tail);
 }
 
+/// A site that takes bodies of this size, and the state of a `tail` that was killed with a batch of `lines` in flight.
+async fn killed_in_a_batch(max_body_size: &str, lines: &str) -> (Cluster, String) {
+    let mut cluster = lay_out(&["--max-body-size", max_body_size]);
+    fs::write(cluster.dir().join("access.log"), lines).unwrap();
+    let (tail, state) = (start_tail(&cluster), cluster.dir().join("tail.json"));
+    let is_sending = async || fs::read_to_string(&state).ok().filter(|json| json.contains("\"number\":1"));
+    let sending = wait_until("a batch is chosen", PATIENCE, is_sending).await.unwrap();
+    kill(tail);
+    cluster.restart(SITE).await.unwrap();
+    (cluster, sending)
+}
+
+/// Adds a line of `x` to the log, and runs `tail` until that is in. The other lines must add up to less.
+async fn window_after_line(cluster: &Cluster, x: i64) -> [i64; 2] {
+    let mut log = fs::File::options().append(true).open(cluster.dir().join("access.log")).unwrap();
+    std::io::Write::write_all(&mut log, format!("{{\"x\": {x}}}\n").as_bytes()).unwrap();
+    let tail = start_tail(cluster);
+    let is_in = async || sealed(cluster).await.filter(|(_, [_, sum])| *sum >= x);
+    wait_until("the last line is in", PATIENCE, is_in).await.unwrap();
+    kill(tail);
+    window(cluster).await
+}
+
+#[tokio::test]
+async fn a_backlog_that_is_too_large_for_the_site_goes_in_parts_and_only_an_overlong_line_is_skipped() {
+    let some = "{\"x\": 1}\n".repeat(500);
+    let lines = format!("{some}{{\"x\": 1, \"pad\": \"{}\"}}\n{some}", "a".repeat(3000));
+    let (cluster, _) = killed_in_a_batch("2KiB", &lines).await;
+    assert_eq!(window_after_line(&cluster, 10_000).await, [1001, 11_000]);
+}
+
+#[tokio::test]
+async fn a_batch_counts_once_whatever_size_the_site_takes() {
+    let (line, half) = ("{\"x\": 1}\n", "{\"x\": 1}\n".repeat(501));
+    // What the site took before the kill, when it may have had another limit. One line stands for all of the batch.
+    let cases = [
+        ("2KiB", vec![("", line)], 1),
+        ("6KiB", vec![("", ""), ("-1", &half)], 1001),
+        ("1MiB", vec![("", ""), ("-1", &half)], 1001),
+    ];
+    for (max_body_size, taken, count) in cases {
+        let (cluster, state) = killed_in_a_batch(max_body_size, &line.repeat(1001)).await;
+        let stream = serde_json::from_str::<serde_json::Value>(&state).unwrap()["stream"].as_u64().unwrap();
+        for (part, body) in taken {
+            let request =
+                post(&cluster, "/v1/records").header("idempotency-key", format!("tail-{stream:x}{part}"));
+            answer(request.header("batch-number", 1).body(body.to_owned())).await;
+        }
+        assert_eq!(window_after_line(&cluster, 10_000).await, [count + 1, count + 10_000], "{max_body_size}");
+    }
+}
+
 async fn await_metric(cluster: &Cluster, line: &str) {
     let is_there = async || {
         let metrics = cluster.http().get(format!("{}/metrics", cluster.url(SITE))).send().await.ok()?;
