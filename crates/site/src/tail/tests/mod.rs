@@ -93,6 +93,27 @@ fn a_crash_after_sending_repeats_the_same_batch_though_the_log_has_grown() {
 }
 
 #[test]
+fn two_servers_that_were_cloned_with_the_state_share_only_the_batch_that_was_in_flight() {
+    let (bench, mut follower) = Bench::having_sent("a\n");
+    bench.write("log", "b\n");
+    let in_flight = follower.next().unwrap().unwrap();
+    bench.copy("state", "cloned");
+    let keys = ["state", "cloned"].map(|state| {
+        let mut follower = Follower::open(&bench.path("log"), &bench.path(state), false).unwrap();
+        let again = follower.next().unwrap().unwrap();
+        assert_eq!((again.stream, again.number), (in_flight.stream, in_flight.number));
+        follower.advance();
+        bench.write("log", "c\n");
+        let new = follower.next().unwrap().unwrap();
+        let mut restarted = Follower::open(&bench.path("log"), &bench.path(state), false).unwrap();
+        let again = restarted.next().unwrap().unwrap();
+        assert_eq!((again.stream, again.number), (new.stream, new.number));
+        (new.stream, new.number)
+    });
+    assert_ne!(keys[0], keys[1], "the site would take the second batch for a repeat of the first");
+}
+
+#[test]
 fn lines_written_to_the_old_file_after_a_rotation_count() {
     let mut bench = Bench::new();
     let mut follower = bench.start();

@@ -1,0 +1,20 @@
+# Two servers with copies of one `--state` lost each other's lines
+
+**Fixed.** Commit 010f926 has it too.
+
+Found by a tester of the clients and connectors, on real processes.
+
+**How it showed.** Two servers were cloned from one image, and wrote in turn. Of 420 lines the site took 220. All 200 errors of the second were lost, the rule stayed SAFE, and there was no warning.
+
+**The cause.** The name of a `tail`'s stream of batches was kept in its state for good. So both sent other lines under the same name and number, and the site answered the second as a repeat.
+`tail` took a new name only on a 409, for which the other has to be two batches ahead.
+
+**The fix.** Each run draws a new name when it chooses its first new batch, and saves it with that batch. A batch that was in flight goes first, under its old name, so a crash doubles nothing.
+
+**What was not done.** Taking a new name when a first attempt is answered as a repeat needs a new field in the answer, and would miss a retry.
+
+**The cost.** A site holds one more key for each start of `tail`, for as long as its longest window. A state that is put back by one batch now sends that batch's lines again, as one that is put back further always has.
+
+**The test.** `two_servers_that_were_cloned_with_the_state_share_only_the_batch_that_was_in_flight` fails without the fix.
+
+**What is left.** A machine that is cloned with its memory has the same run of `tail` twice, and so the same name. The [guide](../docs/guides/ingest.md#a-site-that-is-20-servers) says to restart it.
