@@ -101,7 +101,7 @@ fn to_json(format: &LogFormat, lines: &[u8], flaws: &mut Flaws) -> Vec<u8> {
         records.push(b'\n');
         start = end + 1;
     }
-    records.extend_from_slice(&lines[start..]);
+    records.extend(lines[start..].iter().skip_while(|&&byte| byte == 0));
     records
 }
 

@@ -114,6 +114,34 @@ fn two_servers_that_were_cloned_with_the_state_share_only_the_batch_that_was_in_
 }
 
 #[test]
+fn copytruncate_loses_no_line_of_a_server_that_writes_on_at_its_old_offset() {
+    for is_running in [false, true] {
+        let mut bench = Bench::new();
+        let mut server = File::create(bench.path("log")).unwrap();
+        let mut follower = bench.start();
+        for turn in 0..4 {
+            server.write_all(numbered(500 * turn..500 * (turn + 1)).as_bytes()).unwrap();
+            if !is_running {
+                follower = bench.start();
+            }
+            bench.drain(&mut follower);
+            // So that nothing is waited for as a copy in the making.
+            bench.set_modified(SystemTime::now() - Duration::from_secs(2));
+            let counted = bench.drain(&mut follower).split(' ').count();
+            assert_eq!(counted, 500 * (turn as usize + 1), "running: {is_running}");
+            bench.copy("log", &format!("log-{turn}"));
+            bench.cut(0);
+        }
+    }
+}
+
+#[test]
+fn a_hole_that_is_longer_than_a_batch_is_no_record() {
+    let format = "combined".parse().unwrap();
+    assert_eq!(super::to_json(&format, &[0; 100], &mut super::Flaws::default()), b"");
+}
+
+#[test]
 fn lines_written_to_the_old_file_after_a_rotation_count() {
     let mut bench = Bench::new();
     let mut follower = bench.start();
