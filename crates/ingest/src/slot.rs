@@ -135,6 +135,16 @@ impl Converter<'_> {
         }
     }
 
+    /// `units` divided by ten to the power of `scale`. As a text it has no zeros at the end of its fraction, as a
+    /// float has none: the scale belongs to the column, and 503 is the same status in a column with nine places.
+    pub fn decimal(self, units: i128, scale: i32) -> Cell {
+        let plain = match self.kind {
+            Kind::Category { .. } | Kind::String => without_exponent(units, scale),
+            Kind::Number { .. } | Kind::Time => None,
+        };
+        self.text(plain.unwrap_or_else(|| format!("{units}e{}", -i64::from(scale))).as_bytes())
+    }
+
     /// A float stands for the shortest decimal that prints it, as it would in JSON. NaN is how data frames
     /// say that a value is missing.
     #[inline]
@@ -154,6 +164,18 @@ impl Converter<'_> {
         }
         if wide.is_nan() { ABSENT } else { self.text(value.to_string().as_bytes()) }
     }
+}
+
+/// `None` if the scale is beyond any honest one, so that a few bytes cannot ask for gigabytes of zeros.
+fn without_exponent(units: i128, scale: i32) -> Option<String> {
+    let places = usize::from(i8::try_from(scale).ok()?.unsigned_abs());
+    if scale <= 0 {
+        return Some(format!("{units}{}", "0".repeat(if units == 0 { 0 } else { places })));
+    }
+    let digits = format!("{:0width$}", units.unsigned_abs(), width = places + 1);
+    let (whole, fraction) = digits.split_at(digits.len() - places);
+    let (sign, fraction) = (if units < 0 { "-" } else { "" }, fraction.trim_end_matches('0'));
+    Some(format!("{sign}{whole}{}{fraction}", if fraction.is_empty() { "" } else { "." }))
 }
 
 /// When nginx tries several upstreams it logs a value for each: `0.003, 0.120`, or `502 : 200` across a redirect.

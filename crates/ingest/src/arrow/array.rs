@@ -92,8 +92,7 @@ impl<'a> Array<'a> {
             Values::Float32 => self.fixed(|bytes| Some(slot.float(f32::from_le_bytes(bytes))), push),
             Values::Float64 => self.fixed(|bytes| Some(slot.float(f64::from_le_bytes(bytes))), push),
             Values::Decimal128 { scale } => {
-                let text = |bytes| format!("{}e{}", i128::from_le_bytes(bytes), -i64::from(scale));
-                self.fixed(|bytes| Some(slot.text(text(bytes).as_bytes())), push)
+                self.fixed(|bytes| Some(slot.decimal(i128::from_le_bytes(bytes), scale)), push)
             }
             Values::Text => self.texts(|bytes| i32::from_le_bytes(bytes).into(), slot, push),
             Values::LargeText => self.texts(i64::from_le_bytes, slot, push),

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use arrow_array::builder::StringViewBuilder;
-use arrow_array::{ArrayRef, RecordBatch};
+use arrow_array::{ArrayRef, Decimal128Array, RecordBatch};
 use arrow_ipc::writer::StreamWriter;
 use safezone_ingest::{DecodeError, Decoded, Decoder, Encoding, Format, Limits};
 use safezone_rules::RuleSet;
@@ -50,4 +50,35 @@ fn a_small_arrow_body_of_many_long_overlapping_strings_is_refused() {
     writer.write(&batch).unwrap();
     let error = decode(Format::Arrow, &writer.into_inner().unwrap()).unwrap_err();
     assert!(error.to_string().contains("bytes of text in one field"), "{error}");
+}
+
+#[test]
+fn an_arrow_decimal_is_the_same_text_as_the_number_in_json() {
+    let fields = "fields.status = { type = 'category', values = ['503', '1.5', '-0.05', '0'] }
+        fields.customer = { type = 'string' }
+        rule = [{ name = 'r', value = 'mean(status == \"503\")', above = 1, by = ['customer'] }]";
+    let decoder = Decoder::new(&RuleSet::parse(fields).unwrap(), Limits::default());
+    for (units, scale, text) in [
+        (503, 0, "503"),
+        (503_000_000_000, 9, "503"),
+        (150, 2, "1.5"),
+        (-5, 2, "-0.05"),
+        (0, 2, "0"),
+        (0, -2, "0"),
+        (47, -2, "4700"),
+        (10i128.pow(37), 0, "10000000000000000000000000000000000000"),
+    ] {
+        let column = Decimal128Array::from(vec![units]).with_precision_and_scale(38, scale);
+        let column: ArrayRef = Arc::new(column.unwrap());
+        let columns = [("status", column.clone()), ("customer", column)];
+        let batch = RecordBatch::try_from_iter(columns).unwrap();
+        let mut stream = StreamWriter::try_new(Vec::new(), &batch.schema()).unwrap();
+        stream.write(&batch).unwrap();
+        let decode = |format, body: &[u8]| decoder.decode(format, Encoding::Identity, body).unwrap().batch;
+        let json = format!(r#"{{"status": {text}, "customer": {text}}}"#);
+        assert_eq!(
+            decode(Format::Arrow, &stream.into_inner().unwrap()),
+            decode(Format::Ndjson, json.as_bytes())
+        );
+    }
 }
