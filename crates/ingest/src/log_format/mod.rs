@@ -181,8 +181,12 @@ impl Variable {
 
     /// Whether a list's own separator lies here, which an unquoted list may share with its end.
     fn list_goes_on(&self, before: &[u8], after: &[u8]) -> bool {
-        self.kind == Kind::UpstreamList
-            && self.end == b" "
-            && (before.ends_with(b",") || before.ends_with(b" :") || after.starts_with(b" : "))
+        let is_within = |separator: &[u8]| {
+            // An end that is a whole separator, or begins with one, cannot be told from it, and is taken for the end.
+            let first = usize::from(self.end.starts_with(separator));
+            (first..separator.len())
+                .any(|at| before.ends_with(&separator[..at]) && after.starts_with(&separator[at..]))
+        };
+        self.kind == Kind::UpstreamList && (is_within(b", ") || is_within(b" : "))
     }
 }

@@ -53,6 +53,24 @@ fn a_directive_can_be_pasted_from_nginxs_configuration() {
 }
 
 #[test]
+fn a_list_of_upstreams_is_not_cut_where_its_own_separator_looks_like_its_end() {
+    for end in [",", ":", ": ", " ", " - ", "|"] {
+        for list in ["0.004", "0.003, 0.120", "0.003 : 0.120", "0.003, - : 0.120", "0.003, -"] {
+            let format = ["$upstream_response_time", "$status", "$uri"].join(end);
+            let expected = json!({"upstream_response_time": list, "status": "502", "uri": "/"});
+            assert_eq!(read(&format, &[list, "502", "/"].join(end)), Some(expected), "{format}");
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "the fields after the list are shifted")]
+fn a_list_of_upstreams_is_read_although_its_own_separator_follows_it() {
+    let record = read("$upstream_response_time, $status, $uri", "0.003, 0.120, 502, /").unwrap();
+    assert_eq!(record["status"], "502", "the fields after the list are shifted");
+}
+
+#[test]
 fn a_line_of_json_is_left_alone_and_one_that_does_not_fit_is_reported() {
     assert_eq!(read("combined", r#"{"x": 1}"#), Some(json!({"x": 1})));
     assert_eq!(read("combined", "2027/01/04 18:50:08 [error] 7#7: no live upstreams"), None);
