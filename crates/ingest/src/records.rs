@@ -40,6 +40,11 @@ impl<'a> Row<'a> {
         }
     }
 
+    /// Whether a time is wanted, and the record has none so far.
+    pub fn lacks_time(&self) -> bool {
+        self.decoder.time_slot().is_some_and(|slot| self.cells[slot] == ABSENT)
+    }
+
     /// Gives a value to each field whose path is `place`.
     #[inline]
     pub fn set(&mut self, place: &Place, cell: impl Fn(Converter) -> Cell) {

@@ -27,6 +27,7 @@ const SCOPE: Member = (1, "scope");
 const SCOPE_ATTRIBUTES: Member = (3, "attributes");
 const LOG_RECORDS: Member = (2, "logRecords");
 const TIME: Member = (1, "timeUnixNano");
+const OBSERVED_TIME: Member = (11, "observedTimeUnixNano");
 const SEVERITY_TEXT: Member = (3, "severityText");
 const BODY: Member = (5, "body");
 const LOG_ATTRIBUTES: Member = (6, "attributes");
@@ -94,15 +95,7 @@ pub(crate) fn decode<S: Syntax>(
 fn log_record<'a, S: Syntax>(log: &[u8], inherited: &Row<'a>) -> Result<Row<'a>, DecodeError> {
     let (mut row, paths) = (inherited.clone(), &inherited.decoder.paths);
     if inherited.decoder.time_slot().is_some() {
-        S::visit(log, &[TIME], |_, item| {
-            // Zero is how OTLP says that the time is unknown.
-            match item {
-                Item::Fixed64(nanos @ 1..) => row.set_time(|slot| slot.integer(nanos)),
-                Item::Bytes(text) if *text != *b"0" => row.set_time(|slot| slot.text(&text)),
-                _ => {}
-            }
-            Ok(())
-        })?;
+        set_time::<S>(log, TIME, &mut row)?;
     }
     if let Some(place) = paths.follow(paths.root(), b"severity_text") {
         S::each(log, SEVERITY_TEXT, |text| {
@@ -112,14 +105,33 @@ fn log_record<'a, S: Syntax>(log: &[u8], inherited: &Row<'a>) -> Result<Row<'a>,
     }
     S::each(log, BODY, |value| body::<S>(value, &mut row))?;
     entries::<S>(log, LOG_ATTRIBUTES, paths.root(), &mut row)?;
+    // A `null` in the body may have erased the record's own time. And a collector that reads a file without parsing
+    // its times gives only the time at which it read the line.
+    for member in [TIME, OBSERVED_TIME] {
+        if row.lacks_time() {
+            set_time::<S>(log, member, &mut row)?;
+        }
+    }
     Ok(row)
+}
+
+fn set_time<S: Syntax>(log: &[u8], member: Member, row: &mut Row) -> Walk {
+    S::visit(log, &[member], |_, item| {
+        // Zero is how OTLP says that the time is unknown.
+        match item {
+            Item::Fixed64(nanos @ 1..) => row.set_time(|slot| slot.integer(nanos)),
+            Item::Bytes(text) if *text != *b"0" => row.set_time(|slot| slot.text(&text)),
+            _ => {}
+        }
+        Ok(())
+    })
 }
 
 /// A body has fields if it is a map, or a line of JSON that a collector passed on unparsed.
 fn body<S: Syntax>(value: &[u8], row: &mut Row) -> Walk {
     S::visit(value, &[STRING, MAP], |member, item| match (member, item) {
         (MAP, Item::Bytes(map)) => entries::<S>(&map, MAP_ENTRIES, row.decoder.paths.root(), row),
-        (STRING, Item::Bytes(mut text)) if text.starts_with(b"{") => {
+        (STRING, Item::Bytes(mut text)) if text.trim_ascii_start().starts_with(b"{") => {
             crate::json::mend_surrogates(&mut text);
             let mut with_body = row.clone();
             if crate::json::read_record(&text, &mut with_body).is_ok() {

@@ -62,3 +62,39 @@ fn an_otlp_record_has_a_time_of_its_own() {
     let body = format!(r#"{{"resourceLogs": [{{"scopeLogs": [{{"logRecords": [{records}]}}]}}]}}"#);
     assert_eq!(take(&timed(), Format::OtlpJson, body), (vec![1], 1, 0));
 }
+
+#[test]
+fn an_otlp_record_with_no_other_time_is_as_old_as_when_it_was_observed() {
+    let (old, new) = ((OLDEST_UNIX_MS - 1) * 1_000_000, OLDEST_UNIX_MS * 1_000_000);
+    for (time, observed, at, late) in [
+        (0, old, String::new(), 1),
+        (0, new, String::new(), 0),
+        (0, 0, String::new(), 0),
+        (new, old, String::new(), 0),
+        (old, new, String::new(), 1),
+        (0, old, format!(r#", "at": {new}"#), 0),
+        (old, 0, r#", "at": null"#.into(), 1),
+    ] {
+        let text = format!(r#"{{"x": 1{at}}}"#);
+        let record = serde_json::json!({
+            "timeUnixNano": time.to_string(), "observedTimeUnixNano": observed.to_string(),
+            "body": {"stringValue": text},
+        });
+        let json = format!(r#"{{"resourceLogs": [{{"scopeLogs": [{{"logRecords": [{record}]}}]}}]}}"#);
+        let within =
+            |tag: u8, bytes: &[u8]| [&[tag << 3 | 2, u8::try_from(bytes.len()).unwrap()], bytes].concat();
+        let fixed = |tag: u8, nanos: i64| [&[tag << 3 | 1][..], &nanos.to_le_bytes()].concat();
+        let record = [fixed(1, time), within(5, &within(1, text.as_bytes())), fixed(11, observed)].concat();
+        let protobuf = within(1, &within(2, &within(2, &record)));
+        let expected = (vec![1; 1 - late], late, 0);
+        assert_eq!(take(&timed(), Format::OtlpJson, &json), expected, "{json}");
+        assert_eq!(take(&timed(), Format::OtlpProtobuf, protobuf), expected, "{json}");
+    }
+}
+
+#[test]
+fn an_otlp_body_of_json_may_begin_with_a_space() {
+    let record = r#"{"body": {"stringValue": " {\"x\": 1}"}}"#;
+    let body = format!(r#"{{"resourceLogs": [{{"scopeLogs": [{{"logRecords": [{record}]}}]}}]}}"#);
+    assert_eq!(take(&timed(), Format::OtlpJson, body), (vec![1], 0, 0));
+}
