@@ -59,7 +59,7 @@ pub struct EventsQuery {
     params(EventsQuery, ("Last-Event-ID" = Option<u64>, Header, description = "Resume after this epoch")),
     responses(
         (status = 200, content_type = "text/event-stream", body = json::RuleStatus),
-        (status = 410, description = "Some change after that epoch is no longer retained"),
+        (status = 410, description = "The store does not have that epoch, or some change after it"),
         (status = 503, description = "This replica has no read lease"),
     ),
 )]
@@ -100,10 +100,20 @@ fn current(leased: &Leased) -> Option<(Vec<Arc<Published>>, Epoch)> {
 }
 
 /// A client that lost the leader comes here in the middle of the failover, and should be here for its end.
-/// So a stream may resume whenever one that was already open would go on.
+/// So a stream may resume whenever one that was already open would go on, if this replica has its epoch.
 async fn resume(api: &Api, cursor: Epoch) -> Result<Epoch, ApiError> {
     if !*api.replica.in_touch.borrow() {
         api.replica.read_linearizable(|_| Some(())).await?;
+    }
+    // An epoch that the copy has not reached may come from a replica that is a little ahead. If the store has not
+    // reached it either, the stream would skip every change until it does, and look live all the while.
+    let is_ahead = || cursor > api.replica.store.copy().history.epoch();
+    if is_ahead() {
+        api.replica.confirm().await?;
+        if is_ahead() {
+            let why = format!("the store does not have epoch {cursor}; start again without Last-Event-ID");
+            return Err(ApiError::new(StatusCode::GONE, why));
+        }
     }
     let count = |limit| api.replica.store.copy().history.after(cursor, limit).map(|changes| changes.len());
     // A client that is far behind has the whole history searched for a gap, which is work like any other reader's.

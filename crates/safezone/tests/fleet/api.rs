@@ -122,6 +122,19 @@ async fn a_stream_resumes_exactly_or_gets_410() {
     assert_eq!(client.events(None).next().await.unwrap(), changes[3]);
 }
 
+/// A client has such an epoch if the store was emptied after the clocks had been ahead.
+#[tokio::test]
+async fn a_stream_from_an_epoch_that_the_store_has_not_reached_gets_410() {
+    let cluster = Cluster::start(Spec::new(BINARY, CONFIG, 1)).await.unwrap();
+    let last = swing(&cluster, 1).await.epoch;
+    let answer = async |epoch: u64| {
+        let probe =
+            async || Some(code(&cluster, "/v1/events", &epoch.to_string()).await).filter(|it| *it != 503);
+        wait_until("the coordinator answers", PATIENCE, probe).await.unwrap()
+    };
+    assert_eq!((answer(last).await, answer((1 << 53) - 1).await), (200, 410));
+}
+
 #[tokio::test]
 async fn a_stream_on_a_standby_rides_out_a_failover() {
     let mut cluster = Cluster::start(on_etcd(Spec::new(BINARY, CONFIG, 1))).await.unwrap();
