@@ -8,6 +8,7 @@ use safezone_rules::Rule;
 use safezone_zones::{Finding, Undefined};
 use serde::Deserialize;
 
+use super::blindness::Blindness;
 use super::history::{History, State};
 use super::input::GroupValues;
 use super::tick;
@@ -50,19 +51,22 @@ impl Expectation {
         &self,
         rule: &Rule,
         alerts: &BTreeMap<GroupValues, History>,
+        blindness: &Blindness,
     ) -> anyhow::Result<Option<String>> {
         let now = tick(&self.at)?;
         let found = if rule.is_grouped() && self.group.is_none() {
             ensure!(self.value.is_none(), "`{}` has a value for each group: add `group`", rule.name);
             Found::of_all_groups(alerts.iter().map(|(group, history)| (group, history.state_at(now))))
+                .unless_blind(blindness.no_keys(None, now))
         } else {
             // A misspelt group would be SAFE whatever the rule did.
             let group = self.group_values(rule)?;
             let history = alerts.get(&group);
             let history =
                 history.with_context(|| format!("no input counts for {group:?} in `{}`", rule.name))?;
-            Found::of_alert(rule, history.state_at(now))
+            Found::of_alert(rule, history.state_at(now)).unless_blind(blindness.no_keys(Some(&group), now))
         };
+        let found = blindness.no_sites().map_or(found, Found::uncertain);
         let value_is_right = self.value.is_none_or(|expected| {
             let tolerance = self.within.unwrap_or(DEFAULT_TOLERANCE * expected.abs());
             found.value.is_some_and(|value| (value - expected).abs() <= tolerance)
@@ -88,6 +92,20 @@ impl Expectation {
 }
 
 impl Found {
+    fn uncertain(why: &str) -> Self {
+        Self { status: Status::Uncertain, pending: false, value: None, detail: why.to_owned() }
+    }
+
+    /// What a rule cannot see keeps it from being SAFE, and not from firing.
+    fn unless_blind(self, why: Option<&str>) -> Self {
+        match why {
+            Some(why) if self.status == Status::Safe => {
+                Self { pending: self.pending, ..Self::uncertain(why) }
+            }
+            _ => self,
+        }
+    }
+
     fn of_alert(rule: &Rule, state: State) -> Self {
         let (value, detail) = match state.finding {
             Some(Finding::Safe(value) | Finding::Across(value)) => (Some(value), value.to_string()),

@@ -108,6 +108,23 @@ pub(super) fn by_group(rule: &Rule, all: &[Arrivals]) -> anyhow::Result<BTreeMap
 }
 
 impl Arrivals<'_> {
+    /// The labels of its site.
+    pub fn site(&self) -> &BTreeMap<String, String> {
+        &self.input.site
+    }
+
+    /// The ticks at which records come. An input with `times = 0` only says that its site is there.
+    pub fn ticks(&self) -> &[u64] {
+        if self.input.times == Some(0) { &[] } else { &self.ticks }
+    }
+
+    /// Whether the record has the fields in a keyed rule's `by`. `None` if it would not count even with them.
+    pub fn has_key(&self, rule: &Rule) -> Option<bool> {
+        let mut has_key = false;
+        let is_keyless = rule.accumulate_groups(&self.batch, |_, _| has_key = true);
+        (has_key || is_keyless).then_some(has_key)
+    }
+
     /// The record's key, and what it adds. `None` if the rule is keyed and the record does not count for it.
     fn sums(&self, rule: &Rule) -> Option<(GroupKey, Vec<i128>)> {
         if !rule.is_keyed() {

@@ -2,6 +2,7 @@
 //!
 //! Records go through the decoder, the sums and the statistics that a site uses.
 
+mod blindness;
 mod expectation;
 mod history;
 mod input;
@@ -17,6 +18,7 @@ use safezone_protocol::TICK_MS;
 use safezone_rules::RuleSet;
 use serde::{Deserialize, Serialize};
 
+use self::blindness::Blindness;
 use self::expectation::Expectation;
 use self::history::History;
 use self::input::Input;
@@ -81,7 +83,7 @@ impl Case {
             let rule = rule.with_context(|| format!("there is no rule `{}`", expectation.rule))?;
             let groups = input::by_group(rule, &arrivals)?.into_iter();
             let alerts = groups.map(|(group, inputs)| (group, History::new(rule, inputs))).collect();
-            failures.extend(expectation.failure(rule, &alerts)?);
+            failures.extend(expectation.failure(rule, &alerts, &Blindness::new(rule, &arrivals))?);
         }
         Ok(Outcome { name: self.name.clone(), failures })
     }

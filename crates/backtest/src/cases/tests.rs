@@ -9,6 +9,9 @@ rule = [
     { name = "silent", value = "count()", below = 1, by = ["customer"], forget_after = "1m" },
     { name = "failing", value = "ratio(x > 10, x == 0)", above = 1, by = ["customer"] },
     { name = "each-site", value = "mean(x)", above = 10, by = ["site.name"] },
+    { name = "eu-outage", value = "count()", below = 1, sites = "region == 'eu'" },
+    { name = "regions", value = "sum(x)", above = 10, by = ["site.region"] },
+    { name = "regional", value = "sum(x)", above = 10, by = ["site.region", "customer"] },
 ]"#;
 
 fn failures(input: &str, expect: &str) -> anyhow::Result<Vec<String>> {
@@ -76,5 +79,33 @@ fn a_group_with_errors_and_no_successes_is_uncertain_and_casts_no_doubt_on_anoth
         { rule = 'failing', group.customer = 'b', status = 'SAFE' },
         { rule = 'failing', status = 'UNCERTAIN' },
         { at = '11s', rule = 'failing', status = 'SAFE' }";
+    assert_eq!(failures(input, expect).unwrap(), [""; 0]);
+}
+
+#[test]
+fn a_rule_that_has_no_sites_is_uncertain() {
+    let expect = "{ rule = 'eu-outage', status = 'UNCERTAIN' }, { rule = 'regions', status = 'UNCERTAIN' },
+        { rule = 'regional', status = 'UNCERTAIN' }, { rule = 'each-site', status = 'SAFE' }";
+    for input in ["", "{ site.zone = 'eu', record = { customer = 'a', x = 1 } }"] {
+        assert_eq!(failures(input, expect).unwrap(), [""; 0]);
+    }
+    let expect = "{ rule = 'eu-outage', status = 'FIRING' }, { rule = 'regions', status = 'SAFE' },
+        { rule = 'regional', status = 'SAFE' }";
+    assert_eq!(failures("{ times = 0, site.region = 'eu', record.x = 1 }", expect).unwrap(), [""; 0]);
+}
+
+#[test]
+fn a_rule_is_uncertain_while_its_window_holds_only_records_without_a_key() {
+    let input = "{ site.region = 'eu', record = { customer = 'a', x = 1 } },
+        { every = '1s', until = '30s', site.region = 'eu', record.x = 11 },
+        { every = '1s', until = '30s', site.region = 'us', record = { customer = 'a', x = 0 } },
+        { at = '20s', site.region = 'us', record = { customer = 'a', x = 11 } }";
+    let expect = "{ at = '9900ms', rule = 'regional', status = 'SAFE' },
+        { at = '10s', rule = 'regional', status = 'UNCERTAIN' },
+        { at = '10s', rule = 'regional', group = { 'site.region' = 'eu', customer = 'a' }, status = 'UNCERTAIN' },
+        { at = '10s', rule = 'regional', group = { 'site.region' = 'us', customer = 'a' }, status = 'SAFE' },
+        { at = '10s', rule = 'silent', status = 'SAFE' },
+        { at = '20s', rule = 'regional', status = 'FIRING' },
+        { at = '39s', rule = 'regional', status = 'SAFE' }";
     assert_eq!(failures(input, expect).unwrap(), [""; 0]);
 }
