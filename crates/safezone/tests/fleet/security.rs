@@ -266,3 +266,21 @@ async fn a_node_will_not_listen_beyond_loopback_without_credentials() -> Result<
     }
     Ok(())
 }
+
+#[test]
+fn a_coordinator_whose_credentials_lack_those_for_etcd_does_not_reach_it_in_the_clear() -> Result<()> {
+    let dir = tempfile::TempDir::new()?;
+    // `timeout` ends a coordinator that starts although it should not.
+    let run = |args: &str| {
+        let mut command = Command::new("timeout");
+        command.args(["20", BINARY]).args(args.split(' ')).current_dir(dir.path()).output()
+    };
+    assert!(run("certs init")?.status.success() && run("certs issue coordinator c0")?.status.success());
+    fs::remove_file(dir.path().join("pki/nodes/c0/etcd-node.pem"))?;
+    fs::write(dir.path().join("r.toml"), "rule = [{ name = 'r', value = 'count()', above = 1 }]")?;
+    let output = run("coordinator --name c0 --credentials pki/nodes/c0 --etcd http://0.0.0.0:1 \
+                      --config r.toml --sites 1 --listen 127.0.0.1:0 --link 127.0.0.1:0")?;
+    let said = String::from_utf8(output.stderr)?;
+    assert!(!output.status.success() && said.contains("has no etcd-node.pem"), "{said}");
+    Ok(())
+}

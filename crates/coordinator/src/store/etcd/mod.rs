@@ -65,6 +65,7 @@ impl Keys {
 impl Etcd {
     /// The cluster with these members, of which there is at least one.
     pub fn new(urls: &[String], prefix: &str, security: &safezone_net::Security) -> anyhow::Result<Self> {
+        urls.iter().try_for_each(|url| security.allow_etcd(url))?;
         let http = security.etcd_client(grpc::settings).context("cannot make a client for etcd")?;
         let members = urls.iter().map(|url| Member::new(url, http.clone())).collect();
         Ok(Self { members: Members::new(members), keys: Keys(prefix.to_owned()) })
