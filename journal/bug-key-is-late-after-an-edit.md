@@ -27,7 +27,7 @@ Those figures are from a draft of that commit, which also repeats no more than 4
 
 - A site answers each request for a part with a first piece of 700 bytes. That comes at once even on a narrow link, so the leader can tell a busy link from a dead one. A part of any length is asked for again if that piece has not come.
 - An order that is given up for lost is sent again at once. It had waited 350 ms for the next probe.
-- Between coordinators that are at most 25 ms apart, 2 MiB of orders may be repeated in place of 48 KiB.
+- Between coordinators that are at most 25 ms apart, 2 MiB of orders may be repeated in place of 48 KiB. That [jammed narrow lines](bug-repeated-orders-jam-a-narrow-line.md), and now needs a line that has proved fast.
 - When a site's part has to come through a standby, the sites that have been quiet for a second are probed. Otherwise the leader found out only after its query that their links were dead too.
 
 The cost is one more message for each request, and one probe of the quiet sites on every route when a lost packet meets an urgent part. A site on a narrow link may be sent a large order twice.
