@@ -1,6 +1,8 @@
 # A grouped rule's own FIRING can name a cut on which no key is across
 
-**Open.** It is an untrue cut, against [promise C1](../checks/promises.md). It was found too late for a fix to be tested, and none has been tried.
+**Fixed.** It was an untrue cut, against [promise C1](../checks/promises.md).
+
+Found by the outside check in `checks/`.
 
 **How it showed.** In `checks/promises.py --trial options-failovers --seed 5600` at 76a9b6d7, every node had just been killed and started again. The new leader restated a key as FIRING, on a cut where it was at 0.47 against a limit of 0.25.
 In the next epoch the rule itself was FIRING, on a cut 1.5 s later. That key was at 0.24 there, and no other was across. Both were SAFE on that later cut 22 ms afterwards. It was one of 269 such cuts in that trial, and no other trial had one.
@@ -11,7 +13,10 @@ The status itself was allowed, since the recovery was not yet due. Each key's cu
 By then a second round can have made a later cut, at which the firing key is still open. [An earlier fix](bug-own-finding-comes-before-its-keys.md) covered only the claim that no key is across.
 From reading, 010f926 chose the cut in the same way, and urgent news while keys are open can do the same with no new leader.
 
-**What is left to try.** While keys are open, name the last cut of a key that is across, or wait until one such key is settled at the latest cut. The calm keys' SAFE names the rule's cut too, so it must be true for them as well.
-Naming no cut [has cost them their SAFE before](bug-own-finding-leaves-out-unwatched-keys.md).
+**The fix.** If every key that is across is still open at the latest round, the rule names the last cut of one of those keys. It does so only if that cut is as whole as its own finding,
+and is later than the last cut on which the rule was not across, so that its cuts stay in order. Otherwise it names the latest cut, as before.
+It still always names a cut, since naming none [has cost the calm keys their SAFE before](bug-own-finding-leaves-out-unwatched-keys.md).
 
-**The test.** The story `a_grouped_rule_fires_only_on_a_cut_on_which_a_key_is_across` is expected to fail.
+**The cost.** None in time or messages. The rule's cut can be a round older than it was.
+
+**The test.** The story `a_grouped_rule_fires_only_on_a_cut_on_which_a_key_is_across` fails without the fix.

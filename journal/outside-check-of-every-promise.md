@@ -12,7 +12,7 @@ Every run had four or six cores of a busy machine. All are listed here, and none
 A sixth person, who wrote none of the product, ran all 42 trials once, with fresh seeds and at their default lengths: 270 million records and 8.3 million checks. They shared 14 cores that were up to 96% busy, and syncs took up to 0.26 s.
 Forty held, and two broke a promise. No record or page was lost, and no wrong status was served, but one cut was untrue.
 
-- **A grouped rule's own FIRING named a cut on which no key was across** (C1, B5, D4), for 22 ms, in `options-failovers`. A story now shows it, and it is [open](bug-rule-fires-on-a-cut-with-no-key-across.md).
+- **A grouped rule's own FIRING named a cut on which no key was across** (C1, B5, D4), for 22 ms, in `options-failovers`. A story now shows it, and it has since been [fixed](bug-rule-fires-on-a-cut-with-no-key-across.md).
 - **No replica answered for 3.12 s after every coordinator had restarted, and 13 changes were late** (B1, D1, O1), the first by 0.37 s, in `groups.py`. It is [open](bug-cold-start-with-a-long-history-is-late.md).
 
 | Commit | Command | Seed | Result |

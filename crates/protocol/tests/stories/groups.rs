@@ -218,9 +218,7 @@ fn a_sites_rate_of_records_is_not_diluted_by_another_rules_long_window() {
     assert!((4_999.0..5_001.0).contains(&rate), "{rate}");
 }
 
-/// A known issue: see journal/bug-rule-fires-on-a-cut-with-no-key-across.md.
 #[test]
-#[should_panic(expected = "it fires on the cut on which its only firing key has recovered")]
 fn a_grouped_rule_fires_only_on_a_cut_on_which_a_key_is_across() {
     let mut stage = settled(1, ERRORS);
     stage.set(1, "acme", FAILING);
