@@ -121,7 +121,6 @@ One file for each: how it showed, its cause, the fix and its test. [What the fix
 - [`tail` leaves out new lines of a damaged log that it cannot tell from old ones](bug-tail-leaves-out-lines-that-are-alike.md)
 - [`tail` sends a log again if an edit has left nothing of its lines](bug-tail-resends-a-rewritten-log.md)
 - [A client gets a stored change late](bug-three-rare-late-seeds.md)
-- [Three fresh seeds fail, and are shrunk but not traced](bug-three-untraced-seeds-of-the-last-sweep.md)
 - [Tickets appear twice in Alertmanager after a rollback](bug-tickets-appear-twice-after-a-rollback.md)
 - [After a flood and two quick edits, a rule is UNCERTAIN for too long](bug-two-edits-prolong-the-doubt-after-a-flood.md)
 

@@ -59,7 +59,7 @@ These are under the shipped policy, and none crashed. Only the last row is from 
 | `496c8e73` | 950150000..950186000 | 36,000 | 2 | 8 |
 
 Three of the four wrong seeds at `c576ea75` are mended (950005493, 950008549 and 950063617), and the fourth was [the checker's mistake](bug-checker-recalls-a-key-of-a-retired-site.md).
-The two at `496c8e73` are [doubts that last too long](bug-three-untraced-seeds-of-the-last-sweep.md). The sweeps of single fixes found two more wrong seeds: 951001404, whose wrong SAFE is mended,
+The two at `496c8e73` are doubts that last too long, [after a flood](bug-long-list-of-unwatched-keys-does-not-fit-a-report.md) and [after a clone](bug-clone-delays-a-new-log-id.md). The sweeps of single fixes found two more wrong seeds: 951001404, whose wrong SAFE is mended,
 and [978000389](bug-slow-coordinator-sets-back-restarted-sites.md), which is open. One late seed is [a new bug](bug-repeated-orders-jam-a-narrow-line.md).
 
 Most of the late seeds of the last three rows have not been shrunk, so they may hold causes that have no file. Those of the last row are 950150770, 950150897, 950154240, 950155687, 950169021, 950169829, 950170696 and 950178721.
