@@ -9,6 +9,14 @@ use std::str::FromStr;
 
 pub use self::template::LogFormatError;
 
+/// nginx's variables that are a number or a word, or a list or a time made of those. Any other may hold spaces.
+const WORDS: &str = "body_bytes_sent bytes_sent connection connection_requests connection_time gzip_ratio host \
+    hostname http2 http3 https limit_conn_status limit_req_status msec pid pipe remote_addr remote_port request_completion \
+    request_id request_length request_method request_time scheme server_addr server_name server_port server_protocol \
+    ssl_cipher ssl_protocol ssl_server_name ssl_session_reused status time_iso8601 time_local upstream_addr \
+    upstream_bytes_received upstream_bytes_sent upstream_cache_status upstream_connect_time upstream_header_time \
+    upstream_response_length upstream_response_time upstream_status";
+
 /// How a log's lines are laid out: `combined`, `common`, or an nginx `log_format`.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct LogFormat {
@@ -30,8 +38,11 @@ enum Escape {
 #[derive(Clone, Debug, PartialEq, Eq)]
 struct Variable {
     name: String,
-    /// The text that follows it. Only the last variable may have none, and then runs to the end of the line.
+    /// The text that follows it. Only the last variable may have none, and then runs to the end of the line,
+    /// unless it is a word.
     end: Vec<u8>,
+    /// Whether it is one of [`WORDS`].
+    is_word: bool,
     kind: Kind,
 }
 
@@ -96,7 +107,8 @@ impl LogFormat {
         out.pop_if(|last| *last == b',');
         out.push(b'}');
         // Many a log has a few more fields than the format that it is known by.
-        matches!(rest, [] | [b' ', ..]).then_some(())
+        let ends_in_variable = self.variables.last().is_some_and(|last| last.end.is_empty());
+        (ends_in_variable || matches!(rest, [] | [b' ', ..])).then_some(())
     }
 
     fn write_request_parts(&self, request: &[u8], out: &mut Vec<u8>) {
@@ -155,12 +167,13 @@ impl Variable {
             name if name.starts_with("upstream_") => Kind::UpstreamList,
             _ => Kind::Plain,
         };
-        Self { name, end: end.to_vec(), kind }
+        let is_word = WORDS.split(' ').any(|word| word == name);
+        Self { name, end: end.to_vec(), is_word, kind }
     }
 
     /// The length of this variable's value at the start of `text`, if its end is there.
     fn length_in(&self, text: &[u8], escape: Escape) -> Option<usize> {
-        let Some(&first) = self.end.first() else { return Some(text.len()) };
+        let Some(&first) = self.end.first() else { return Some(self.length_as_last(text)) };
         let mut inner_spaces = match self.kind {
             Kind::Request if first == b' ' => 2,
             Kind::LocalTime if first == b' ' => 1,
@@ -177,6 +190,17 @@ impl Variable {
             }
             at += escape.unescape(after).1;
         }
+    }
+
+    /// The length of the value of a variable with which the format ends. The line may have further fields.
+    fn length_as_last(&self, text: &[u8]) -> usize {
+        if !self.is_word {
+            return text.len();
+        }
+        let is_end =
+            |&at: &usize| b" \t,;|".contains(&text[at]) && !self.list_goes_on(&text[..at], &text[at..]);
+        let inner_spaces = usize::from(self.kind == Kind::LocalTime);
+        (0..text.len()).filter(is_end).nth(inner_spaces).unwrap_or(text.len())
     }
 
     /// Whether a list's own separator lies here, which an unquoted list may share with its end.

@@ -71,6 +71,26 @@ fn a_list_of_upstreams_is_read_although_its_own_separator_follows_it() {
 }
 
 #[test]
+fn a_last_variable_that_is_one_word_does_not_take_in_the_rest_of_the_line() {
+    for (name, value) in [
+        ("upstream_cache_status", "MISS"),
+        ("request_time", "0.120"),
+        ("upstream_status", "502, 404 : 200"),
+        ("time_local", "04/Jan/2027:18:50:08 +0000"),
+    ] {
+        for more in ["", " 0.120", "\t0.120", ",0.120", "|a b"] {
+            let record = read(&format!("$status ${name}"), &format!("200 {value}{more}")).unwrap();
+            assert_eq!(record[name], value);
+        }
+    }
+    let combined = r#"::1 - - [04/Jan/2027:18:50:08 +0000] "GET / HTTP/1.1" 200 157 "-" "curl/8""#;
+    assert_eq!(read("common", combined).unwrap()["body_bytes_sent"], "157");
+    for name in ["http_user_agent", "upstream_http_server"] {
+        assert_eq!(read(&format!("$status ${name}"), "200 a (b, c)").unwrap()[name], "a (b, c)");
+    }
+}
+
+#[test]
 fn a_line_of_json_is_left_alone_and_one_that_does_not_fit_is_reported() {
     assert_eq!(read("combined", r#"{"x": 1}"#), Some(json!({"x": 1})));
     assert_eq!(read("combined", "2027/01/04 18:50:08 [error] 7#7: no live upstreams"), None);

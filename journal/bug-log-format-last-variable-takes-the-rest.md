@@ -1,0 +1,17 @@
+# A log format's last variable took in the rest of the line
+
+**Fixed.**
+
+Found by a tester of the clients and connectors, on real processes. `010f926` has it too.
+
+**How it showed.** nginx's log had gained a field at its end, and `--log-format '$msec $status $upstream_cache_status'` had not. Every request was a `MISS`, but the field was `MISS 0.120`,
+which counted as `other`. The rule on misses was SAFE at 0, with no warning.
+
+**The cause.** A variable with no text after it ran to the end of the line. That is right for a header, which may hold spaces, and was done for every variable.
+
+**The fix.** There is a list of nginx's variables that are a number or a single word. As the last variable, one of those ends at a space, a tab, `,`, `;` or `|`, other than those of a list of upstreams or of `$time_local`.
+A line that fitted its format still does.
+
+**The test.** `a_last_variable_that_is_one_word_does_not_take_in_the_rest_of_the_line`, which fails without the fix.
+
+**What it cost.** The list has to be kept by hand. Any other last variable still runs to the end of the line, since nothing shows whether a space is its own. The guide says to quote it.
