@@ -891,3 +891,21 @@ async fn a_page_that_takes_seconds_comes_once_and_another_rules_goes_past_it_wit
     assert_eq!(arrivals.recv().await.unwrap().0, "1", "the slow page came twice");
     assert_eq!(beside, (Value::Null, json!(1)));
 }
+
+/// The stall may have let a repeat overtake a resolution, and only a listing shows that.
+#[tokio::test]
+async fn alertmanager_is_soon_asked_again_what_fires_after_it_has_stalled() {
+    const STALL: Duration = Duration::from_secs(3);
+    for status in [StatusCode::OK, StatusCode::GATEWAY_TIMEOUT] {
+        let (sender, mut listings) = mpsc::unbounded_channel();
+        let list = async move || {
+            let _ = sender.send(());
+            tokio::time::sleep(STALL).await;
+            (status, Json(json!([])))
+        };
+        let alertmanager = Receiver::also_serving(get(list)).await;
+        Arc::new(Store::default()).elect(&paging_at(&alertmanager.url));
+        listings.recv().await;
+        timeout(5 * STALL, listings.recv()).await.expect("it is asked again");
+    }
+}

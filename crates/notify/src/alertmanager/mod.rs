@@ -52,6 +52,10 @@ const LISTING_TIMEOUT: Duration = Duration::from_secs(10);
 /// A long list is costly for Alertmanager, so it rests for this many times as long as the last one took.
 const LISTING_REST: u32 = 10;
 
+/// About four times what it takes Alertmanager to list one alert. A listing that takes longer has waited out a stall,
+/// which earns no rest: requests may have been lost or taken out of order in it, and only the next listing shows that.
+const LISTING_ONE_MAX: Duration = Duration::from_micros(200);
+
 /// Far shorter than an alert's lifetime, so that on-call hears of our death before it can look like a recovery.
 const WATCHDOG_LIFETIME_MS: u64 = 30_000;
 
@@ -152,19 +156,22 @@ pub(crate) async fn keep_informed(to: &Destination, session: &Session<'_, impl S
     let mut informer = Informer { to, session, began, parts: 0, last_refusal: None, uncrowded_due: began };
     let mut sent = Sent::default();
     informer.note_resolved_earlier(&mut sent);
-    tokio::join!(keep_listing(to, sender), informer.keep_sending(sent, listings));
+    tokio::join!(keep_listing(to, session, sender), informer.keep_sending(sent, listings));
 }
 
-async fn keep_listing(to: &Destination, listings: mpsc::Sender<Listing>) {
+async fn keep_listing(to: &Destination, session: &Session<'_, impl Source>, listings: mpsc::Sender<Listing>) {
+    let mut listed = 0;
     while let Ok(slot) = listings.reserve().await {
         let asked = Instant::now();
         if let Some(answer) = to.get(LISTING_TIMEOUT).await {
-            slot.send((
-                asked,
-                off_the_runtime(move || serde_json::from_slice(&answer).unwrap_or_default()).await,
-            ));
+            let held: Vec<Held> =
+                off_the_runtime(move || serde_json::from_slice(&answer).unwrap_or_default()).await;
+            listed = held.len();
+            slot.send((asked, held));
         }
-        sleep(RESEND.max(asked.elapsed() * LISTING_REST)).await;
+        // A flood's list may be too long ever to arrive, so the leader's own alerts count too.
+        let alerts = u32::try_from(listed.max(session.paging.borrow().alert_count())).unwrap_or(u32::MAX);
+        sleep(RESEND.max(asked.elapsed().min(LISTING_ONE_MAX * alerts) * LISTING_REST)).await;
     }
 }
 
