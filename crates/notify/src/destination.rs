@@ -154,7 +154,18 @@ impl Destination {
 
     /// What it answers to a GET, if that succeeds.
     pub async fn get(&self, timeout: Duration) -> Option<Vec<u8>> {
-        let response = self.http.get(self.url.clone()).timeout(timeout).send().await.ok()?;
+        self.get_url(self.url.clone(), timeout).await
+    }
+
+    /// The same, with `name` as the last part of its path.
+    pub async fn get_beside(&self, name: &str, timeout: Duration) -> Option<Vec<u8>> {
+        let mut url = self.url.clone();
+        url.path_segments_mut().ok()?.pop().push(name);
+        self.get_url(url, timeout).await
+    }
+
+    async fn get_url(&self, url: Url, timeout: Duration) -> Option<Vec<u8>> {
+        let response = self.http.get(url).timeout(timeout).send().await.ok()?;
         Some(response.error_for_status().ok()?.bytes().await.ok()?.into())
     }
 
