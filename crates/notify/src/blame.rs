@@ -8,6 +8,7 @@ use safezone_rules::Rule;
 use safezone_zones::{Limit, Statistic};
 
 use crate::Counts;
+use crate::counts::passes_are_failures;
 
 /// Two values are alike if they differ by no more than this part of the larger.
 const ALIKE: f64 = 0.25;
@@ -17,6 +18,9 @@ const ODDS: f64 = 100.0;
 
 /// For any other statistic, a site with fewer records than this is blamed only if the rest are not across without it.
 const RECORDS_MIN: u64 = 30;
+
+/// Two values that differ by no more than this part of their range are the same.
+const ROUNDING: f64 = 1e-6;
 
 /// One site or region, beside all the others.
 #[derive(Clone, Copy)]
@@ -54,7 +58,7 @@ impl<'a> Blame<'a> {
             matches!(&rule.condition.statistic, Statistic::Totals { divisors, .. } if divisors.is_empty());
         let is_above = matches!(rule.condition.limit, Limit::Above(_));
         let measure = match counts.failures {
-            Some(failures) if is_above || !is_total => {
+            Some(failures) if (is_above || !is_total) && range(rule, counts.records).is_some() => {
                 Measure::Failures { failures: failures as f64, records: counts.records as f64 }
             }
             _ if is_total => {
@@ -81,11 +85,8 @@ impl<'a> Blame<'a> {
         match self.measure {
             Measure::Failures { failures, records } => {
                 let own_records = suspect.records as f64;
-                let own_failures = match (self.rule.condition.statistic.is_per_record(), is_above) {
-                    (true, true) => own * own_records,
-                    (true, false) => (1.0 - own) * own_records,
-                    (false, _) => failures * own / self.value,
-                };
+                let Some((best, worst)) = range(self.rule, suspect.records) else { return false };
+                let own_failures = (own - best) / (worst - best) * own_records;
                 let samples = [(own_failures, own_records), (failures - own_failures, records - own_records)];
                 let [own, rest] = samples.map(|(failures, records)| failures / records);
                 let surprise: f64 = samples.into_iter().map(|it| surprise(it, failures / records)).sum();
@@ -102,6 +103,21 @@ impl<'a> Blame<'a> {
             }
         }
     }
+}
+
+/// Of a rule that counts a test: its value if none of these `records` fails, and if all do. None unless each failure moves
+/// it equally far, so that a value tells how many there are.
+fn range(rule: &Rule, records: u64) -> Option<(f64, f64)> {
+    let (condition, records) = (&rule.condition, i128::from(records).max(1));
+    let (none, all) = if matches!(condition.statistic, Statistic::Mean { .. }) {
+        (0.0, 1.0)
+    } else {
+        let value = |passes| condition.estimate(&[records, passes]);
+        let (none, some, all) = (value(0)?, value(records / 3)?, value(records)?);
+        let share = (records / 3) as f64 / records as f64;
+        (((some - none) / (all - none) - share).abs() <= ROUNDING).then_some((none, all))?
+    };
+    Some(if passes_are_failures(rule, records)? { (none, all) } else { (all, none) })
 }
 
 fn exceeds(one: f64, other: f64) -> bool {

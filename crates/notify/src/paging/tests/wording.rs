@@ -120,6 +120,58 @@ fn a_rule_on_successes_counts_the_other_records_as_its_failures() {
     );
 }
 
+/// The evidence of a rule over one test, with sites that have these records and passes.
+fn evidence_of_formula(value: &str, limit: &str, sites: [[i128; 2]; 3]) -> Evidence {
+    let story = story_of(&format!("value = '{value}'\n{limit}"), 3);
+    let condition = &story.news.stored.rules.set.rules()[0].condition;
+    let sums = [0, 1].map(|nth| sites.iter().map(|site| site[nth]).sum::<i128>());
+    let value = condition.estimate(&sums).unwrap();
+    let mover = |(site, own): (_, [i128; 2])| Mover {
+        site: SiteId(site),
+        moved_by: value - condition.estimate(&[sums[0] - own[0], sums[1] - own[1]]).unwrap(),
+        own_value: condition.estimate(&own),
+        rest_value: None,
+        records: own[0].try_into().unwrap(),
+    };
+    let (movers, sums) = ((0..).zip(sites).map(mover).collect(), sums.into());
+    evidence_of(&story, Decision { value: Some(value), sums, movers, compares_sites: true, ..decision(true) })
+}
+
+#[test]
+fn a_formula_over_one_test_counts_and_blames_the_records_that_take_it_toward_its_limit() {
+    for (value, limit) in [
+        ("1 - mean(status < 500)", "above = 0.05"),
+        ("(1 - mean(status < 500)) / (1 - 0.999)", "above = 14"),
+        ("100 * mean(status < 500)", "below = 95"),
+        ("count() - sum(status < 500)", "above = 100"),
+        ("sum(status < 500) / count()", "below = 0.95"),
+        ("1 - mean(status >= 500)", "below = 0.95"),
+        ("sum(status >= 500) / count()", "above = 0.05"),
+        ("sum(status >= 500)", "above = 100"),
+        ("rate(status >= 500)", "above = 0.1"),
+    ] {
+        let site = |records, errors| [records, if value.contains('<') { records - errors } else { errors }];
+        let told = |sites| {
+            let evidence = evidence_of_formula(value, limit, sites);
+            (evidence.counts.unwrap().failures, evidence.blame.unwrap())
+        };
+        let at_one = [site(1500, 500), site(1000, 0), site(1000, 0)];
+        assert_eq!(told(at_one), (Some(500), "at s0".into()), "{value}");
+        let at_all = [site(3000, 300), site(1000, 100), site(1000, 100)];
+        assert_eq!(told(at_all), (Some(500), "everywhere".into()), "{value}");
+    }
+}
+
+#[test]
+fn a_formula_that_is_not_linear_has_failures_only_if_they_all_move_it_one_way() {
+    let sites = [[1500, 1400], [1000, 500], [1000, 500]];
+    for (value, failures) in [("mean(status >= 500)^2", Some(2400)), ("abs(mean(status >= 500) - 0.5)", None)]
+    {
+        let evidence = evidence_of_formula(value, "above = 0.1", sites);
+        assert_eq!((evidence.counts.unwrap().failures, &*evidence.blame.unwrap()), (failures, "at s0"));
+    }
+}
+
 #[test]
 fn a_total_blames_the_site_that_fell_further_than_the_rest_and_not_the_busiest() {
     let story = story_of("value = 'count()'\nbelow = 900", 2);
