@@ -163,3 +163,29 @@ fn a_request_that_was_given_up_has_a_lower_epoch_than_its_alerts_next_page_altho
     let [given_up, _, resolution] = Vec::from_iter(epochs)[..] else { panic!("{:?}", world.heard) };
     assert!(given_up < resolution, "were the first request to arrive last, it would open the alert again");
 }
+
+/// A rule is UNCERTAIN for this reason, but for a site's absence from 15 to 18 s, in which a new leader begins.
+fn with_a_site_away_at_a_takeover(reason: Reason) -> Story {
+    let mut story = Story::new("uncertain_for = '20s'");
+    story.reason = Some(reason.clone());
+    story.expect(0, "", &[]);
+    story = story.successor(15);
+    story.reason = Some(Reason::MissingSites);
+    [15, 16].into_iter().for_each(|at_s| story.expect(at_s, "", &[]));
+    story.reason = Some(reason);
+    story.expect(18, "", &[]);
+    story
+}
+
+#[test]
+fn a_site_that_is_away_at_a_takeover_does_not_restart_the_wait_of_an_uncertain_rule() {
+    let mut story = with_a_site_away_at_a_takeover(Reason::Undefined(Undefined::TooFewRecords));
+    story.expect(20, "", &["+SafezoneUncertain"]);
+}
+
+#[test]
+fn a_site_that_is_away_at_a_takeover_still_restarts_the_wait_for_a_window_to_fill() {
+    let mut story = with_a_site_away_at_a_takeover(Reason::Incomplete(SiteId(0), Caveat::Filling));
+    story.expect(37, "", &[]);
+    story.expect(38, "", &["+SafezoneUncertain"]);
+}
