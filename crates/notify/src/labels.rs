@@ -45,3 +45,8 @@ pub(crate) fn of_site(kind: Kind, site: &Member) -> Labels {
     labels.insert("site".into(), site.name.clone());
     labels
 }
+
+/// What a ticket is about. Unlike its labels, that outlasts an edit of its rule's or its site's.
+pub(crate) fn subject_of_ticket(labels: &Labels) -> [Option<&String>; 2] {
+    [labels.get("alertname"), ["rule", "site", "destination"].iter().find_map(|name| labels.get(*name))]
+}

@@ -161,3 +161,36 @@ fn a_store_that_is_behind_is_a_ticket_at_once_and_blames_no_site() {
     story.reason = None;
     story.expect(1_200, "", &[]);
 }
+
+#[test]
+fn labelling_a_missing_site_neither_restarts_its_wait_nor_closes_its_ticket() {
+    let label = |story: &mut Story, owner: &str| {
+        Arc::make_mut(&mut story.news.stored.fleet).sites[0].labels.insert("owner".into(), owner.into());
+    };
+    let mut story = Story::new("");
+    story.oslo.present = false;
+    story.expect(0, "", &[]);
+    label(&mut story, "ann");
+    story.expect(2, "", &[]);
+    story = story.successor(3);
+    label(&mut story, "bob");
+    story.expect(5, "", &["+SafezoneSiteMissing oslo"]);
+    label(&mut story, "cyd");
+    [6, 20].into_iter().for_each(|at_s| story.expect(at_s, "", &[]));
+    story = story.successor(21);
+    [21, 40].into_iter().for_each(|at_s| story.expect(at_s, "", &[]));
+    assert_eq!(story.first_alert().labels["site_owner"], "bob");
+    story.oslo.present = true;
+    story.expect(43, "", &["-SafezoneSiteMissing oslo"]);
+}
+
+#[test]
+fn an_edit_of_a_rules_labels_does_not_close_its_ticket() {
+    let mut story = Story::new("");
+    story.reason = Some(Reason::Undefined(Undefined::TooFewRecords));
+    story.expect(0, "", &["+SafezoneUncertain"]);
+    story.news.stored.rules.set = rules("labels = { team = 'edge' }");
+    story.expect(1, "", &[]);
+    story.reason = None;
+    story.expect(2, "", &["-SafezoneUncertain"]);
+}
