@@ -968,3 +968,42 @@ async fn an_open_alert_that_alertmanager_never_got_is_sent_after_a_cold_start_wi
     let (_store, mut alertmanager) = start_cold_during_an_incident(json!([]), LONG_AGO).await;
     assert!(is_soon_told_that_it_fires(&mut alertmanager).await, "the open alert is not sent");
 }
+
+/// Waits until each of 600 groups has been in a request that `arrives`. Only those that it `answers` get an answer. Both go by
+/// the number of alerts.
+async fn every_group_reaches_alertmanager(arrives: fn(usize) -> bool, answers: fn(usize) -> bool) {
+    const KEYS: u32 = 600;
+    let (store, (listener, url)) = (Arc::new(Store::default()), listen().await);
+    (0..KEYS).for_each(|key| store.commit("keyed", Some(key), true));
+    let (sender, mut requests) = mpsc::unbounded_channel();
+    let take = async move |Json(alerts): Json<Vec<Value>>| {
+        let count = alerts.len();
+        if count > 1 {
+            let _ = sender.send(if arrives(count) { alerts } else { Vec::new() });
+        }
+        if !answers(count) {
+            std::future::pending::<()>().await;
+        }
+    };
+    tokio::spawn(axum::serve(listener, Router::new().fallback_service(post(take))).into_future());
+    store.elect(&paging_at(&url));
+    let mut keys = HashSet::new();
+    for _ in 0..15 {
+        let alerts = timeout(10 * PATIENCE, requests.recv()).await.expect("a request comes").unwrap();
+        keys.extend(alerts.iter().filter_map(|alert| Some(alert["labels"]["key"].as_str()?.to_owned())));
+        if keys.len() == KEYS as usize {
+            return;
+        }
+    }
+    panic!("only {} groups have arrived", keys.len());
+}
+
+#[tokio::test]
+async fn every_group_reaches_an_alertmanager_that_never_answers_in_time() {
+    every_group_reaches_alertmanager(|_| true, |_| false).await;
+}
+
+#[tokio::test]
+async fn every_group_reaches_alertmanager_over_a_line_that_is_too_narrow_for_a_full_request() {
+    every_group_reaches_alertmanager(|count| count < 300, |count| count < 300).await;
+}

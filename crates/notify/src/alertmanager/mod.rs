@@ -209,7 +209,7 @@ impl<S: Source> Informer<'_, S> {
                 request
             };
             is_in_backlog = false;
-            let mut over = forgotten.split_off(forgotten.len().saturating_sub(ALERTS_PER_REQUEST));
+            let mut over = forgotten.split_off(forgotten.len().saturating_sub(sent.room()));
             over.retain(|held| held.alert_in(&paging.borrow()).is_none());
             if !self.tell(&mut sent, alerts, &over, &storms).await {
                 resend = Instant::now() + RETRY;
@@ -314,10 +314,18 @@ impl<S: Source> Informer<'_, S> {
         over: &[Held],
         storms: &Storms,
     ) -> bool {
-        let Some(refused) = send(self.to, self.session, &alerts, over, storms).await else {
-            self.to.set_backlog((0, alerts.len()));
-            return false;
+        let began = Instant::now();
+        let refused = match send(self.to, self.session, &alerts, over, storms).await {
+            Ok(refused) => refused,
+            Err(outcome) => {
+                if outcome == Outcome::TimedOut {
+                    sent.note_timeout(Instant::now(), &alerts);
+                }
+                self.to.set_backlog((0, alerts.len()));
+                return false;
+            }
         };
+        sent.note_answer(began.elapsed());
         self.last_refusal = (refused > 0).then(|| (Instant::now(), refused)).or(self.last_refusal);
         self.last_refusal.take_if(|(at, _)| at.elapsed() > REFUSAL_LASTS);
         self.to.set_backlog((0, self.last_refusal.map_or(0, |(_, refused)| refused)));
@@ -326,7 +334,7 @@ impl<S: Source> Informer<'_, S> {
     }
 }
 
-/// Sends alerts, and gives how many were in requests that were refused. None if Alertmanager takes nothing just now.
+/// Sends alerts, and gives how many were in requests that were refused. It fails if Alertmanager takes nothing just now.
 ///
 /// A request that is refused for one alert in it must not be sent for ever, or it would hold up all the rest. So it is
 /// split until each part is of one rule. Alertmanager then keeps those of a part's alerts that are valid, but a proxy in
@@ -337,7 +345,7 @@ async fn send(
     alerts: &[Arc<Alert>],
     forgotten: &[Held],
     storms: &Storms,
-) -> Option<usize> {
+) -> Result<usize, Outcome> {
     const TOO_LARGE: u16 = 413;
     /// Enough to single out two alerts in a full request.
     const SPLITS_MAX: usize = 20;
@@ -348,9 +356,9 @@ async fn send(
         })
     };
     match post(alerts, forgotten).await {
-        Outcome::Taken => return Some(0),
+        Outcome::Taken => return Ok(0),
         Outcome::Refused(400..500) if post(&[], &[]).await == Outcome::Taken => {}
-        _ => return None,
+        outcome => return Err(outcome),
     }
     let mut by_rule = alerts.to_vec();
     by_rule.sort_by(|one, other| one.rule().cmp(other.rule()));
@@ -367,10 +375,10 @@ async fn send(
                 parts.extend([second, first]);
             }
             Outcome::Refused(_) => refused += part.len(),
-            Outcome::Unavailable | Outcome::TimedOut => return None,
+            outcome @ (Outcome::Unavailable | Outcome::TimedOut) => return Err(outcome),
         }
     }
-    Some(refused)
+    Ok(refused)
 }
 
 /// An alert's labels in Alertmanager.
