@@ -194,3 +194,18 @@ fn an_edit_of_a_rules_labels_does_not_close_its_ticket() {
     story.reason = None;
     story.expect(2, "", &["-SafezoneUncertain"]);
 }
+
+/// See journal/bug-one-to-three-strands-webhook-page.md.
+#[test]
+#[should_panic(expected = "the first page is never resolved")]
+fn a_page_that_a_new_store_knows_only_as_a_partial_finding_resolves_at_the_webhook() {
+    let mut open = BTreeMap::new();
+    for statuses in [&["firing"][..], &["partly-across", "firing", "safe"]] {
+        let mut story = Story::new("");
+        (0..).zip(statuses).for_each(|(at_s, status_name)| story.store(at_s, status_name));
+        story.catch_up(3);
+        let pages = story.waiting(RECEIVER).into_iter();
+        open.extend(pages.map(|page| (page.alert.labels.clone(), page.alert.is_firing())));
+    }
+    assert!(!open.values().any(|is_open| *is_open), "the first page is never resolved");
+}
