@@ -7,8 +7,8 @@ use axum::extract::{Path, Query, State};
 use axum::http::header::IF_MATCH;
 use axum::http::{HeaderMap, StatusCode};
 use safezone_net::http::ApiError;
-use safezone_protocol::AlertId;
 use safezone_protocol::store::{AlertState, Rules, Stored};
+use safezone_protocol::{AlertId, Edition};
 use safezone_rules::{Difference, Rule, RuleSet};
 use serde::Deserialize;
 use utoipa::IntoParams;
@@ -115,7 +115,11 @@ async fn replace(
     dry_run: bool,
 ) -> Result<Applied, ApiError> {
     let (running, set) = (&before.rules, before.rules.set.clone());
-    let rules = tokio::task::spawn_blocking(move || Arc::new(rules.with_order_of_by(&set))).await;
+    // A store that has lost edits may have `by` in another order than the sites, and theirs is the one to keep.
+    // See `the_saved_rules_mend_a_store_that_began_with_by_in_another_order`.
+    let sites_run_them = before.lineage.lost.is_some_and(|(_, lost)| has_rules(lost, &rules));
+    let ordered = move || Arc::new(if sites_run_them { rules } else { rules.with_order_of_by(&set) });
+    let rules = tokio::task::spawn_blocking(ordered).await;
     let rules = rules.map_err(|_| ApiError::unavailable("this coordinator is stopping"))?;
     let already_running = running.set.source() == rules.source();
     let differences = running.set.diff(&rules);
@@ -132,8 +136,14 @@ async fn replace(
             |stored: &Stored| stored.rules.version == version && stored.rules.set.source() == rules.source();
         api.stored(&before, done).await?;
     }
-    let held_back = Vec::from_iter(api.replica.store.stored().lineage.lost.map(|_| {
-        "the store has lost edits, so sites keep the rules that they run until `safezone store confirm`"
+    let would_mend = |lost: Edition| {
+        lost.digest == before.fleet.digest_with(rules.digest())
+            && !before.lineage.maintenance.contains(&lost.since)
+    };
+    let lost = api.replica.store.stored().lineage.lost.filter(|(_, lost)| !(dry_run && would_mend(*lost)));
+    let held_back = Vec::from_iter(lost.map(|_| {
+        "the store has lost edits, so sites keep the rules that they run until you make those edits again, \
+         or give them up with `safezone store confirm`"
             .to_owned()
     }));
     Ok(Applied {
@@ -143,6 +153,12 @@ async fn replace(
         warnings: [unmatched::warnings(&rules, &before.fleet), restarted_waits(&before, &rules), held_back]
             .concat(),
     })
+}
+
+/// Whether an edition has these very rules, whatever its fleet. Its digest is the sum of theirs and the fleet's, and its
+/// `labels` is the upper half of the fleet's, or 1 in place of 0.
+fn has_rules(edition: Edition, rules: &RuleSet) -> bool {
+    (edition.digest.wrapping_sub(rules.digest()) >> 32).max(1) == u64::from(edition.labels)
 }
 
 /// A warning for each rule whose edit makes some alert wait out its `for` from the start again.

@@ -155,6 +155,39 @@ async fn a_finding_can_be_audited_while_the_store_is_behind() {
     run(&cluster, &["audit", &finding["epoch"].to_string()]);
 }
 
+#[tokio::test]
+async fn the_saved_rules_mend_a_store_that_began_with_by_in_another_order() {
+    let rules = |by: &str| {
+        format!(
+            "{FIRST}[[rule]]\nname = 'keys'\nvalue = 'count()'\nby = [{by}]\nabove = 5\n\
+             [fields]\na = {{ type = 'string' }}\nb = {{ type = 'string' }}\n"
+        )
+    };
+    let (own, saved) = (rules("'b', 'a'"), rules("'a', 'b'"));
+    for is_fleet_first in [true, false] {
+        let mut cluster = Cluster::start(Spec::new(BINARY, &own, 1)).await.unwrap();
+        run(&cluster, &["sites", "label", "site-0", "region=eu"]);
+        apply(&cluster, FIRST);
+        apply(&cluster, &saved);
+        apply(&cluster, &own);
+        let is_saved = async || (rules_of_a_site(&cluster) == saved).then_some(());
+        wait_until("the site has saved its rules", Duration::from_secs(60), is_saved).await.unwrap();
+        cluster.wipe(COORDINATOR).unwrap();
+        cluster.restart(COORDINATOR).await.unwrap();
+        until(&cluster, "busy", "reason_code", "store_behind").await;
+
+        let label = || run(&cluster, &["sites", "label", "site-0", "region=eu"]);
+        let file = cluster.dir().join("saved.toml");
+        fs::write(&file, &saved).unwrap();
+        is_fleet_first.then(label);
+        let applied = run(&cluster, &["rules", "apply", "--json", file.to_str().unwrap()]);
+        assert_eq!(cluster.get(COORDINATOR, "/v1/config").await.unwrap()["source"], saved);
+        assert_eq!(applied.contains("store confirm"), !is_fleet_first, "{applied}");
+        label();
+        until(&cluster, "busy", "status", "SAFE").await;
+    }
+}
+
 /// Starts the coordinator after this command of the shell. It must fail, and this gives what it said.
 fn fails_to_start(cluster: &Cluster, setting: &str) -> String {
     let mut shell = Command::new("sh");
