@@ -11,7 +11,7 @@ use super::embedded::open;
 use super::*;
 use crate::served_rule::Leased;
 
-fn customer(number: u64) -> AlertId {
+pub fn customer(number: u64) -> AlertId {
     AlertId { rule: "a".into(), group: Group(vec![("customer".into(), format!("customer-{number}"))]) }
 }
 
@@ -57,16 +57,8 @@ fn in_force(author: &Author) -> (Vec<AlertId>, Vec<AlertId>) {
     )
 }
 
-#[test]
-fn a_thousand_groups_store_their_cut_once() {
-    let bytes = record(Stamp::default(), &turn(5, 0, 0..1000, true)).0.len();
-    let cut_bytes = record(Stamp::default(), &turn(5, 0, 0..1, true)).0.len();
-    println!("1,000 groups take {bytes} bytes, and one takes {cut_bytes}");
-    assert!(bytes < cut_bytes + 1000 * 130, "{bytes} bytes, where the cut alone takes {cut_bytes}");
-}
-
-#[tokio::test]
-async fn a_fresh_stream_does_not_begin_with_the_old_safe_of_a_rule_whose_groups_are_still_being_stored() {
+/// A read lease that covers these rules.
+pub fn view_of(stored: &Stored, rules: &[&str]) -> View {
     let live = |name: &&str| RuleView {
         name: (*name).into(),
         checked_through: Tick(0),
@@ -80,17 +72,30 @@ async fn a_fresh_stream_does_not_begin_with_the_old_safe_of_a_rule_whose_groups_
         estimate: None,
         mode: Mode::Zone,
     };
+    View {
+        leader: CoordinatorId(0),
+        term: stored.term,
+        epoch: stored.epoch,
+        until_unix_ms: u64::MAX,
+        missing: Vec::new(),
+        lately_excluded: Vec::new(),
+        rules: rules.iter().map(live).collect(),
+    }
+}
+
+#[test]
+fn a_thousand_groups_store_their_cut_once() {
+    let bytes = record(Stamp::default(), &turn(5, 0, 0..1000, true)).0.len();
+    let cut_bytes = record(Stamp::default(), &turn(5, 0, 0..1, true)).0.len();
+    println!("1,000 groups take {bytes} bytes, and one takes {cut_bytes}");
+    assert!(bytes < cut_bytes + 1000 * 130, "{bytes} bytes, where the cut alone takes {cut_bytes}");
+}
+
+#[tokio::test]
+async fn a_fresh_stream_does_not_begin_with_the_old_safe_of_a_rule_whose_groups_are_still_being_stored() {
     let beginning = |author: &Author, served: &[&str]| {
         let copy = author.store.copy();
-        let view = View {
-            leader: CoordinatorId(0),
-            term: copy.stored.term,
-            epoch: copy.stored.epoch,
-            until_unix_ms: u64::MAX,
-            missing: Vec::new(),
-            lately_excluded: Vec::new(),
-            rules: served.iter().map(live).collect(),
-        };
+        let view = view_of(&copy.stored, served);
         Leased { view: &view, copy: &copy }.in_force().map(|statuses| statuses.len())
     };
     let directory = tempfile::tempdir().unwrap();

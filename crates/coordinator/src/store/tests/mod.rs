@@ -4,6 +4,7 @@ mod embedded;
 mod etcd;
 mod groups;
 mod measure;
+mod recovered_keys;
 mod unpaged;
 
 use std::collections::BTreeMap;

@@ -1,0 +1,97 @@
+//! What is answered for a key whose recovery may have left the history.
+
+use std::path::Path;
+
+use super::embedded::open;
+use super::groups::{customer, turn, view_of};
+use super::*;
+use crate::json::State;
+use crate::served_rule::Leased;
+
+const SHORT: Retention = Retention { changes: 10, ..AMPLE };
+const CUT: Option<u64> = Some(17_990_000_000);
+
+/// A change of rule `a` itself.
+fn of_rule(count: u64, is_firing: bool) -> Commit {
+    let mut commit = commit(5, &[("a", count)]);
+    if is_firing {
+        let found = Decision { across: true, cut: cut(4, 0), ..Decision::default() };
+        commit.changes[0].status = Status::Firing(found);
+    }
+    commit
+}
+
+/// Customers 0 and 1 fire, the rule does so with the third epoch, and customer 1 recovers with the fourth.
+async fn after_a_recovery(directory: &Path, retention: Retention) -> Author {
+    let source = "[fields]\ncustomer = { type = 'string' }\n\
+                  [[rule]]\nname = 'a'\nvalue = 'count()'\nby = ['customer']\nabove = 5\n";
+    let rules = Rules { version: 1, set: Arc::new(RuleSet::parse(source).unwrap()) };
+    let mut author = open(directory, retention).await;
+    assert!(author.claims(0, 5).await);
+    let rules = Commit { rules: Some(Rules { version: 2, ..rules }), ..commit(5, &[]) };
+    for mut commit in [rules, turn(5, 0, 0..2, true), of_rule(3, true), turn(5, 3, [1], false)] {
+        commit.changes.iter_mut().for_each(|change| change.rules_version = 2);
+        assert!(author.commits(commit).await);
+    }
+    author
+}
+
+async fn change_another_rule(author: &mut Author, counts: std::ops::Range<u64>) {
+    for count in counts {
+        assert!(author.commits(commit(5, &[("b", count)])).await);
+    }
+}
+
+/// The status, the epoch and the cut of a customer. A list of groups must say the same.
+fn answer(author: &Author, number: u64) -> (State, Epoch, Option<u64>) {
+    let (copy, group) = (author.store.copy(), customer(number).group);
+    let view = view_of(&copy.stored, &["a"]);
+    let served = Leased { view: &view, copy: &copy }.rule(&copy.stored.rules.set.rules()[0]).unwrap();
+    let status = served.look_up(&group).unwrap();
+    assert_eq!(served.detach(true).served().look_up_all(&[&group]), std::slice::from_ref(&status));
+    (status.status, Epoch(status.epoch), status.cut_tick)
+}
+
+#[tokio::test]
+async fn the_epoch_of_a_key_does_not_go_back_when_its_recovery_leaves_the_history() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut author = after_a_recovery(directory.path(), SHORT).await;
+    assert_eq!(answer(&author, 1), (State::Safe, epoch(5, 4), CUT));
+    change_another_rule(&mut author, 5..31).await;
+    assert_eq!(answer(&author, 1), (State::Safe, epoch(5, 20), None));
+    assert_eq!(answer(&author, 0), (State::Firing, epoch(5, 1), CUT));
+
+    // A replica that starts now never sees the recovery, but does see the key fire.
+    assert!(author.store.sweep().await > 0);
+    drop(author);
+    let author = open(directory.path(), SHORT).await;
+    assert_eq!(answer(&author, 1), (State::Safe, epoch(5, 20), None));
+    drop(author);
+    let author = open(directory.path(), AMPLE).await;
+    assert_eq!(answer(&author, 1), (State::Safe, epoch(5, 20), None));
+}
+
+#[tokio::test]
+async fn the_keys_of_a_safe_rule_keep_its_epoch_and_its_cut() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut author = after_a_recovery(directory.path(), SHORT).await;
+    for mut commit in [turn(5, 4, [0], false), of_rule(6, false)] {
+        commit.changes[0].rules_version = 2;
+        assert!(author.commits(commit).await);
+    }
+    change_another_rule(&mut author, 7..31).await;
+    assert_eq!(answer(&author, 1), (State::Safe, epoch(5, 6), CUT));
+}
+
+/// See journal/bug-key-epoch-goes-back.md.
+#[tokio::test]
+#[should_panic(expected = "the epoch went back")]
+async fn the_epoch_of_a_key_does_not_go_back_at_a_replica_that_retains_more() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut author = after_a_recovery(directory.path(), SHORT).await;
+    change_another_rule(&mut author, 5..31).await;
+    let (_, first, _) = answer(&author, 1);
+    drop(author);
+    let (_, second, _) = answer(&open(directory.path(), AMPLE).await, 1);
+    assert!(second >= first, "the epoch went back");
+}
