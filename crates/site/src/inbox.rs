@@ -28,6 +28,13 @@ pub struct Submission {
     pub _room: Box<dyn Send>,
 }
 
+/// Asks what became of a key's batch, for a request whose own body cannot be taken.
+pub struct Inquiry {
+    pub key: Key,
+    /// It is dropped if no batch has that key.
+    pub reply: oneshot::Sender<(LogId, Receipt)>,
+}
+
 pub type Outcome = Result<(LogId, Receipt), Refusal>;
 
 /// Why a batch was not logged.
@@ -49,10 +56,11 @@ pub enum Refusal {
     Disk(String),
 }
 
-/// Each request but `batches` and `auditable` replaces the one before it.
+/// Each request but `batches`, `inquiries` and `auditable` replaces the one before it.
 #[derive(Default)]
 pub struct Requests {
     pub batches: Vec<Submission>,
+    pub inquiries: Vec<Inquiry>,
     pub term: Option<Term>,
     pub edition: Option<Option<Edition>>,
     pub reminder: Option<Option<Reminder>>,

@@ -16,7 +16,7 @@ use utoipa::{IntoParams, ToSchema};
 
 use super::body::{self, Unread};
 use super::{Api, retries};
-use crate::inbox::{Outcome, Refusal, Submission};
+use crate::inbox::{Inquiry, Outcome, Refusal, Submission};
 use crate::keys::{FlawCounts, Key, Receipt};
 use crate::lock;
 use crate::log::columns;
@@ -157,8 +157,18 @@ impl Api {
         format_of: fn(Option<&str>) -> Result<Format, DecodeError>,
     ) -> Result<(Format, Answer), ApiError> {
         let (head, body) = request.into_parts();
-        let (body, room) = self.room.read(body).await.map_err(|unread| self.unread(unread))?;
-        let format = format_of(text(&head.headers, CONTENT_TYPE)).map_err(undecodable)?;
+        let format = format_of(text(&head.headers, CONTENT_TYPE));
+        let (body, room) = match self.room.read(body).await {
+            Ok(read) => read,
+            Err(unread) => {
+                let error = self.unread(unread);
+                let (Ok(format), Ok(key)) = (format, retries::key(&head.headers, None)) else {
+                    return Err(error);
+                };
+                return Ok((format, self.first_answer_or(error, key).await?));
+            }
+        };
+        let format = format.map_err(undecodable)?;
         let encoding = Encoding::of(text(&head.headers, CONTENT_ENCODING)).map_err(undecodable)?;
         let options = Query::<Options>::try_from_uri(&head.uri);
         let Options { key, check_age } = options.map_err(|error| ApiError::bad_request(error.body_text()))?.0;
@@ -168,7 +178,10 @@ impl Api {
             Upload { format, encoding, key, first_attempt_age_ms, check_age, body, room: Arc::new(room) };
 
         for _ in 0..ATTEMPTS {
-            let (outcome, problems) = self.submit(&upload).await?;
+            let (outcome, problems) = match self.submit(&upload).await {
+                Ok(submitted) => submitted,
+                Err(error) => return Ok((format, self.first_answer_or(error, key).await?)),
+            };
             match outcome.await.map_err(|_| ApiError::unavailable("the site is stopping"))? {
                 Ok((log, receipt)) => return Ok((format, Answer::new(log, receipt, problems))),
                 Err(Refusal::RulesChanged) => {}
@@ -176,6 +189,18 @@ impl Api {
             }
         }
         Err(self.refused(&Refusal::RulesChanged))
+    }
+
+    /// A repeat gets the first answer whatever its body. Refusing it would tell the shipper that nothing was taken.
+    async fn first_answer_or(&self, error: ApiError, key: Option<Key>) -> Result<Answer, ApiError> {
+        let Some(key) = key.filter(|_| is_for_good(&error)) else { return Err(error) };
+        let (reply, first) = oneshot::channel();
+        self.shared.inbox.ask(|requests| {
+            // Those of clients that have hung up would pile up while the disk hangs.
+            requests.inquiries.retain(|inquiry| !inquiry.reply.is_closed());
+            requests.inquiries.push(Inquiry { key, reply });
+        });
+        first.await.map(|(log, receipt)| Answer::new(log, receipt, Vec::new())).map_err(|_| error)
     }
 
     /// Does all the work on a batch that needs no lock, and hands it to the writer.
@@ -259,10 +284,7 @@ impl Api {
     fn count(&self, error: ApiError) -> ApiError {
         let metrics = &self.shared.metrics;
         // A shipper drops such a body. Its records cannot be counted, so it stands for as many as a usual batch has.
-        if matches!(
-            error.status,
-            StatusCode::BAD_REQUEST | StatusCode::PAYLOAD_TOO_LARGE | StatusCode::UNSUPPORTED_MEDIA_TYPE
-        ) {
+        if is_for_good(&error) {
             metrics
                 .records_rejected
                 .inc_by((metrics.records_accepted.get() / metrics.batches.get().max(1)).max(1));
@@ -270,6 +292,14 @@ impl Api {
         metrics.refusals.get_or_create(&[("code", error.status.as_u16())]).inc();
         error
     }
+}
+
+/// Whether sending the same again would not help.
+fn is_for_good(error: &ApiError) -> bool {
+    matches!(
+        error.status,
+        StatusCode::BAD_REQUEST | StatusCode::PAYLOAD_TOO_LARGE | StatusCode::UNSUPPORTED_MEDIA_TYPE
+    )
 }
 
 fn count(items: usize) -> u32 {

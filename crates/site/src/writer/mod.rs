@@ -19,7 +19,7 @@ use safezone_protocol::message::Reminder;
 use safezone_rules::RuleSet;
 
 use self::checkpoints::Checkpoints;
-use crate::inbox::{Outcome, Refusal, Submission};
+use crate::inbox::{Inquiry, Outcome, Refusal, Submission};
 use crate::keys::{Keys, Receipt, Seen};
 use crate::log::format::Logged;
 use crate::log::{Log, Segment};
@@ -66,6 +66,7 @@ impl Writer {
             self.rewind()?;
             self.keep_state(&requests);
             self.commit_all(requests.batches);
+            requests.inquiries.into_iter().for_each(|inquiry| self.answer(inquiry));
             if requests.stop {
                 return Ok(self.save_position()?);
             }
@@ -77,6 +78,13 @@ impl Writer {
                     self.log_failure("check the older segments", scrub);
                 }
             }
+        }
+    }
+
+    fn answer(&self, Inquiry { key, reply }: Inquiry) {
+        if let Seen::Repeat(receipt) = self.keys.look_up(key) {
+            self.shared.metrics.repeats.inc();
+            let _ = reply.send((self.state.get().log, receipt));
         }
     }
 

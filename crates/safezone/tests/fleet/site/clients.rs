@@ -60,6 +60,22 @@ async fn bad_records_are_named_the_rest_are_taken_and_every_repeat_gets_the_same
 }
 
 #[tokio::test]
+async fn a_repeat_gets_the_first_answer_although_its_body_cannot_be_taken() {
+    let cluster = start(&["--max-body-size", "1MiB"]).await;
+    let batch = |key: &str, body: &[u8]| {
+        let request = post(&cluster, "/v1/records").header("content-type", "application/json");
+        request.header("idempotency-key", key).body(body.to_vec())
+    };
+    let first = answer(batch("k", b"[{\"x\": 7}]")).await;
+    let (broken, large) = (b"[{\"x\": 1}, {\"x\"", vec![b' '; 5 << 20]);
+    assert_eq!(answer(batch("k", broken)).await, first);
+    assert_eq!(answer(batch("k", &large)).await, first);
+    assert_eq!(batch("new", broken).send().await.unwrap().status(), StatusCode::BAD_REQUEST);
+    refusal(batch("new", &large), StatusCode::PAYLOAD_TOO_LARGE, "smaller batches").await;
+    assert_eq!(window(&cluster).await, [1, 7]);
+}
+
+#[tokio::test]
 async fn a_request_that_cannot_be_taken_is_told_why() {
     let cluster = start(&["--max-body-size", "1MiB"]).await;
     let records = || post(&cluster, "/v1/records");
