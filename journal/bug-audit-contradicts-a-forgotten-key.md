@@ -10,7 +10,7 @@ Found by a tester who tried [variants of the fixed bugs](variants-of-the-fixed-b
 
 **The fix.** A key with no record in its windows may be on either side, if its rule remembers silent keys. Its value and its batches must still match, and a key with any record must still be on the right side.
 
-**The test.** `a_silent_key_that_has_been_forgotten_is_not_contradicted_by_its_count`.
+**The test.** `a_silent_key_that_may_have_been_forgotten_is_neither_contradicted_nor_confirmed`.
 
 **What it cost.** `audit` would not notice a key that was forgotten too soon. The log is seldom kept for long enough to tell.
 
@@ -19,3 +19,5 @@ It is wider than its cause by the cost above: a false SAFE passes even where the
 
 A third reader found that its condition is the very one under which a leader may call a key forgotten, and weighed two ways to narrow it. The cut could say that its key was forgotten, but a leader that forgets too soon would say so too.
 Or `audit` could ask for earlier windows. But a key that was forgotten before `forget_after` was raised stays so, and that true SAFE would then be called forged. Neither was built.
+
+Such a claim [no longer counts as a match](bug-audit-accepts-a-key-forgotten-too-soon.md).

@@ -88,7 +88,7 @@ pub struct Witness {
 pub enum Verdict {
     /// The logs give the same inputs, the same value and the same side of the limit.
     Match,
-    /// Some site could not be asked, or no longer holds the records.
+    /// Some site could not be asked, or no longer holds the records, or the window alone cannot tell.
     Unverifiable,
     /// The logs contradict the cut.
     Mismatch,
@@ -165,10 +165,13 @@ impl Claim {
                     Finding::Safe(_) => false,
                 }
         } else {
-            // A silent key is no longer across once it has been forgotten. The log is seldom long enough to say when that was.
-            let may_be_forgotten = rule.key_limits.forget_after_ticks > 0 && sums.iter().all(|sum| *sum == 0);
-            rule.for_ms > 0 || may_be_forgotten || !matches!(rule.condition.judge(sums), Finding::Across(_))
+            rule.for_ms > 0 || !matches!(rule.condition.judge(sums), Finding::Across(_))
         }
+    }
+
+    /// A silent key is no longer across once it has been forgotten. Its window cannot say whether that was due.
+    fn may_be_forgotten(&self, rule: &Rule, sums: &[i128]) -> bool {
+        !self.across && rule.key_limits.forget_after_ticks > 0 && sums.iter().all(|sum| *sum == 0)
     }
 
     fn weigh(&self, answers: Vec<anyhow::Result<Testimony>>) -> anyhow::Result<Report> {
@@ -196,7 +199,12 @@ impl Claim {
                 (Some(exact), Some(claimed)) => (exact - claimed).abs() <= TOLERANCE * exact.abs(),
                 (exact, claimed) => exact == claimed,
             };
-            if !same_value || !self.side_fits(&rule, &total) {
+            let side_fits = self.side_fits(&rule, &total);
+            if same_value && !side_fits && self.may_be_forgotten(&rule, &total) {
+                let detail = "the key is silent, so the cut is right only if its `forget_after` was over, \
+                              which an audit cannot tell";
+                problems.push(Problem { verdict: Verdict::Unverifiable, site: None, detail: detail.into() });
+            } else if !same_value || !side_fits {
                 let claimed = self.value.map_or_else(|| "no value".into(), |value| value.to_string());
                 let detail = format!("the logs give {finding:?}, and the cut has {claimed}");
                 problems.push(Problem { verdict: Verdict::Mismatch, site: None, detail });
@@ -277,7 +285,7 @@ mod tests {
     }
 
     #[test]
-    fn a_silent_key_that_has_been_forgotten_is_not_contradicted_by_its_count() {
+    fn a_silent_key_that_may_have_been_forgotten_is_neither_contradicted_nor_confirmed() {
         let verdict = |by: &str, count: u8| {
             let rule = format!("name = 'r'\nvalue = 'count()'\nby = ['{by}']\nbelow = 5\n");
             let config = format!("fields.customer.type = 'string'\n[[rule]]\n{rule}");
@@ -292,7 +300,7 @@ mod tests {
             let said = Testimony { log, first, last, sums: vec![count.to_string()], caveat: None };
             claim.weigh(vec![Ok(said)]).unwrap().verdict
         };
-        assert_eq!(verdict("customer", 0), Verdict::Match);
+        assert_eq!(verdict("customer", 0), Verdict::Unverifiable);
         assert_eq!(verdict("customer", 1), Verdict::Mismatch, "a key that has a record is known");
         assert_eq!(verdict("site.name", 0), Verdict::Mismatch, "only keys are forgotten");
     }
