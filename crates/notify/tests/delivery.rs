@@ -898,9 +898,11 @@ async fn alertmanager_is_soon_asked_again_what_fires_after_it_has_stalled() {
     const STALL: Duration = Duration::from_secs(3);
     for status in [StatusCode::OK, StatusCode::GATEWAY_TIMEOUT] {
         let (sender, mut listings) = mpsc::unbounded_channel();
-        let list = async move || {
-            let _ = sender.send(());
-            tokio::time::sleep(STALL).await;
+        let list = async move |uri: axum::http::Uri| {
+            if uri.path() == "/api/v2/alerts" {
+                let _ = sender.send(());
+                tokio::time::sleep(STALL).await;
+            }
             (status, Json(json!([])))
         };
         let alertmanager = Receiver::also_serving(get(list)).await;
@@ -1006,4 +1008,35 @@ async fn every_group_reaches_an_alertmanager_that_never_answers_in_time() {
 #[tokio::test]
 async fn every_group_reaches_alertmanager_over_a_line_that_is_too_narrow_for_a_full_request() {
     every_group_reaches_alertmanager(|count| count < 300, |count| count < 300).await;
+}
+
+/// It may have stopped before it notified anyone. Its log then says that the alert fires, and the next incident is dropped as a repeat.
+#[tokio::test]
+async fn recent_resolutions_are_sent_once_more_after_alertmanager_has_restarted_and_behind_what_fires() {
+    let (store, started) = (Arc::new(Store::default()), Arc::new(Mutex::new(LONG_AGO)));
+    let since = started.clone();
+    let answer = async move |uri: axum::http::Uri| {
+        let since = *since.lock().unwrap();
+        let labels = json!({"alertname": "SafezoneWatchdog", "safezone_fleet": "ours"});
+        match uri.path() {
+            "/api/v2/status" => Json(json!({"uptime": since})),
+            _ => Json(json!([{"labels": labels, "startsAt": since}])),
+        }
+    };
+    let mut alertmanager = Receiver::also_serving(get(answer)).await;
+    [(0, true), (1, true), (0, false)].into_iter().for_each(|(key, is)| store.commit("keyed", Some(key), is));
+    store.elect(&NotifyArgs { fleet_name: Some("ours".into()), ..paging_at(&alertmanager.url) });
+    let mut keys_in_next_requests = async || {
+        let mut keys = Vec::new();
+        for _ in 0..5 {
+            let alerts = alertmanager.next().await;
+            let alerts = alerts.as_array().unwrap().iter();
+            keys.push(String::from_iter(alerts.filter_map(|alert| alert["labels"]["key"].as_str())));
+        }
+        keys.retain(|keys| keys.contains('0'));
+        keys
+    };
+    assert_eq!(keys_in_next_requests().await, ["10"]);
+    *started.lock().unwrap() = "2100-01-01T00:00:00.000Z";
+    assert_eq!(keys_in_next_requests().await, ["10"], "after the restart");
 }

@@ -1,15 +1,16 @@
 //! Alertmanager's v2 API. It knows no epochs and the last request wins, so what it believes must be corrected.
 //!
 //! An alert that fires is sent again and again, which notifies nobody. One that has resolved would notify again, so it is
-//! sent once, and after that only if Alertmanager lists it as firing.
+//! sent once, and after that only if Alertmanager lists it as firing or has restarted.
 
 mod pace;
+mod restarts;
 mod sent;
 mod unconfirmed;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use reqwest::Url;
 use reqwest::header::HeaderMap;
@@ -21,6 +22,7 @@ use serde_json::{Value, json};
 use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
+use self::restarts::Restarts;
 pub(crate) use self::sent::Sent;
 use crate::destination::Destination;
 use crate::evidence::short;
@@ -56,6 +58,8 @@ const LISTING_REST: u32 = 10;
 /// About four times what it takes Alertmanager to list one alert. A listing that takes longer has waited out a stall,
 /// which earns no rest: requests may have been lost or taken out of order in it, and only the next listing shows that.
 const LISTING_ONE_MAX: Duration = Duration::from_micros(200);
+
+const WATCHDOG: &str = "SafezoneWatchdog";
 
 /// Far shorter than an alert's lifetime, so that on-call hears of our death before it can look like a recovery.
 const WATCHDOG_LIFETIME_MS: u64 = 30_000;
@@ -140,8 +144,8 @@ pub(crate) enum Mismatch {
     Forgotten(Held),
 }
 
-/// All that it lists, and when they were asked for.
-type Listing = (Instant, Vec<Held>);
+/// All that it lists, when they were asked for, and the time before which a restart may have lost resolutions.
+type Listing = (Instant, Vec<Held>, Option<SystemTime>);
 
 /// Where the Alertmanager at `base` takes alerts and lists them.
 pub(crate) fn alerts_url(base: &Url) -> Url {
@@ -161,7 +165,7 @@ pub(crate) async fn keep_informed(to: &Destination, session: &Session<'_, impl S
 }
 
 async fn keep_listing(to: &Destination, session: &Session<'_, impl Source>, listings: mpsc::Sender<Listing>) {
-    let mut listed = 0;
+    let (mut listed, mut restarts) = (0, Restarts::default());
     while let Ok(slot) = listings.reserve().await {
         let asked = Instant::now();
         let held: Option<Vec<Held>> = match to.get(LISTING_TIMEOUT).await {
@@ -171,7 +175,8 @@ async fn keep_listing(to: &Destination, session: &Session<'_, impl Source>, list
         let took = asked.elapsed();
         if let Some(held) = unconfirmed::confirm(to, session, held).await {
             listed = held.len();
-            slot.send((asked, held));
+            let lost_before = restarts.notice(to, &held, &session.fleet).await;
+            slot.send((asked, held, lost_before));
         }
         // A flood's list may be too long ever to arrive, so the leader's own alerts count too.
         let alerts = u32::try_from(listed.max(session.paging.borrow().alert_count())).unwrap_or(u32::MAX);
@@ -218,11 +223,13 @@ impl<S: Source> Informer<'_, S> {
                 continue;
             }
             loop {
-                let (asked, held) = tokio::select! {
+                let (asked, held, lost_before) = tokio::select! {
                     _ = timeout_at(resend, paging.changed()) => break,
                     Some(listing) = listings.recv() => listing,
                 };
-                let (mut held, mut is_wrong) = (held.into_iter(), false);
+                self.note_resolved_earlier(&mut sent);
+                let mut is_wrong = lost_before.is_some_and(|time| sent.take_back_before(time, &held));
+                let mut held = held.into_iter();
                 forgotten.clear();
                 while held.len() > 0 {
                     self.note_resolved_earlier(&mut sent);
@@ -397,7 +404,7 @@ pub(crate) fn body(
     now_ms: u64,
 ) -> Value {
     let watchdog = json!({
-        "labels": {"alertname": "SafezoneWatchdog", FLEET: fleet},
+        "labels": {"alertname": WATCHDOG, FLEET: fleet},
         "annotations": {"summary": "This fires for as long as safezone can page. Be paged when it stops."},
         "startsAt": timestamp(now_ms),
         "endsAt": timestamp(now_ms + WATCHDOG_LIFETIME_MS),

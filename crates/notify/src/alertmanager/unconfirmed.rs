@@ -4,10 +4,9 @@
 //! resolved there, and only a finding may raise it again. Whenever Alertmanager cannot tell, the alert is sent.
 
 use std::collections::HashSet;
-use std::time::{Duration, SystemTime, UNIX_EPOCH};
+use std::time::{Duration, UNIX_EPOCH};
 
-use serde_json::Value;
-
+use super::restarts::start_of;
 use super::{COMPARED_AT_ONCE, Held, TIMEOUT, labels_of};
 use crate::Source;
 use crate::destination::{Access, Destination};
@@ -40,34 +39,4 @@ pub(super) async fn confirm(
         tokio::task::yield_now().await;
     }
     listing
-}
-
-/// When it last started. It keeps no alert through a restart.
-async fn start_of(to: &Destination) -> Option<SystemTime> {
-    let status: Value = serde_json::from_slice(&to.get_beside("status", TIMEOUT).await?).ok()?;
-    parse_time(status["uptime"].as_str()?)
-}
-
-/// Alertmanager gives this time in its host's zone, as in `2027-01-06T06:44:50.095+01:00`.
-fn parse_time(text: &str) -> Option<SystemTime> {
-    if text.ends_with('Z') {
-        return humantime::parse_rfc3339(text).ok();
-    }
-    let (local, zone) = text.split_at_checked(text.len().checked_sub("+01:00".len())?)?;
-    let local = humantime::parse_rfc3339(&format!("{local}Z")).ok()?;
-    let (hours, minutes) = zone.strip_prefix(['+', '-'])?.split_once(':')?;
-    let offset = Duration::from_secs(3600 * hours.parse::<u64>().ok()? + 60 * minutes.parse::<u64>().ok()?);
-    if zone.starts_with('+') { local.checked_sub(offset) } else { local.checked_add(offset) }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn alertmanagers_start_is_read_in_any_time_zone() {
-        let utc = parse_time("2027-01-06T05:44:50.095Z").unwrap();
-        let others = ["2027-01-06T11:14:50.095+05:30", "2027-01-05T21:44:50.095-08:00"];
-        assert_eq!(others.map(parse_time), [Some(utc); 2]);
-    }
 }

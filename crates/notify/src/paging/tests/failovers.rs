@@ -189,3 +189,13 @@ fn a_site_that_is_away_at_a_takeover_still_restarts_the_wait_for_a_window_to_fil
     story.expect(37, "", &[]);
     story.expect(38, "", &["+SafezoneUncertain"]);
 }
+
+/// See journal/bug-alertmanager-restart-swallows-next-page.md.
+#[test]
+#[should_panic(expected = "it cannot be sent again")]
+fn a_new_leader_has_the_resolutions_that_alertmanager_may_not_have_notified() {
+    let mut story = Story::new("");
+    story.expect(0, "firing", &["+narrow"]);
+    story.expect(1, "safe", &["-narrow"]);
+    assert!(story.successor(120).paging.alerts().next().is_some(), "it cannot be sent again");
+}

@@ -1,0 +1,20 @@
+# A restart of Alertmanager just after a resolution swallowed it, and the next page too
+
+**Fixed, for a restart within 15 minutes.** `010f926` has it too.
+
+Found by a tester of the clients and connectors, with a real Alertmanager.
+
+**How it showed.** Alertmanager took a resolution, and was restarted before its next notification, which may be a `group_interval` later. On-call never heard "resolved", and the rule's next incident notified nobody.
+
+**The cause.** Alertmanager keeps alerts in memory, and its log of notifications on disk. That log still said that on-call knew of the alert as firing, so the next incident was a repeat to it.
+The leader sent a resolution again only if the alert was listed as firing, and a restarted Alertmanager lists nothing.
+
+**The fix.** When the watchdog has a new start in a listing, the leader reads `uptime` from `/api/v2/status`. If that has changed, it sends the resolutions that it remembers once more.
+A new leader does that for those from before Alertmanager's start. The alerts that fire go first, so that a storm which goes on is not notified as resolved.
+
+**What it cost.** After a restart of Alertmanager, a notification whose group still has alerts that fire can come once more, with recoveries that on-call has had already.
+
+**What is left.** The leader remembers a resolution for 15 minutes, and a new leader for one. So a longer outage of Alertmanager still loses it, as does an incident that begins again before Alertmanager is back.
+
+**The test.** `recent_resolutions_are_sent_once_more_after_alertmanager_has_restarted_and_behind_what_fires`.
+`a_new_leader_has_the_resolutions_that_alertmanager_may_not_have_notified` shows what is left, and is expected to fail.
