@@ -23,6 +23,7 @@ mod room;
 mod stage;
 mod storms;
 mod tell;
+mod turns;
 mod unknowns;
 mod waits;
 

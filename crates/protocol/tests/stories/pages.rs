@@ -7,12 +7,12 @@ use crate::stage::{CALM, KEYED_CONFIG, SKEWED, Stage, config, wide_config};
 use crate::tell::{assert_first, changes};
 
 /// A rule with `options`: with its sums pushed, with floors, and by customer.
-fn configs(options: &str) -> [String; 3] {
+pub fn configs(options: &str) -> [String; 3] {
     [config("10s", options), wide_config("10s", options), format!("{KEYED_CONFIG}{ERRORS}{options}")]
 }
 
 /// Takes the value of any of those across its limit, or well back.
-fn set_across(stage: &mut Stage, is_across: bool) {
+pub fn set_across(stage: &mut Stage, is_across: bool) {
     stage.windows[1] = if is_across { SKEWED } else { CALM };
     stage.set(1, "acme", if is_across { FAILING } else { HEALTHY });
 }

@@ -96,6 +96,8 @@ pub struct Stage {
     pub filling: bool,
     /// What every site says of its sums otherwise.
     pub caveat: Option<Caveat>,
+    /// The batches that every site has in its window.
+    pub span: Option<safezone_protocol::Span>,
     /// What each site says that it cannot count.
     pub uncounted: [Uncounted; 3],
     /// With a keyed rule, each site's window instead: requests and errors for each customer.
@@ -204,6 +206,7 @@ impl Stage {
             keeps_marks: false,
             filling: false,
             caveat: None,
+            span: None,
             uncounted: Default::default(),
             customers: [(); 3].map(|()| ["acme", "bolt"].map(|name| (name.into(), [1_000, 0])).into()),
             arrivals: Default::default(),
@@ -480,7 +483,7 @@ impl Stage {
             }
             let caveat = (self.crowded == Some(index)).then_some(Caveat::TooManyGroups);
             let caveat = self.filling.then_some(Caveat::Filling).or(caveat).or(self.caveat.clone());
-            let spans = vec![None; rules.rules().len()];
+            let spans = vec![self.span; rules.rules().len()];
             let caveats = Vec::from_iter(caveat.map(|caveat| (0, caveat)));
             let rows = self.customers[index].iter().map(|(name, sums)| (GroupKey::new([name]), sums));
             let table = |(nth, rule): (usize, &Rule)| {

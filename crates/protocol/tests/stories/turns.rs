@@ -1,0 +1,97 @@
+//! A partial finding that turns back resolves a page. One that is back only because something is not known is no turn.
+
+use safezone_protocol::{Caveat, NoKeys, Span, Status, Tick};
+
+use crate::pages::{configs, set_across};
+use crate::stage::Stage;
+
+/// Site 2 is missing, and site 1 fails. `prepare` comes before both.
+fn with_a_partial_page(config: &str, prepare: fn(&mut Stage)) -> Stage {
+    let mut stage = Stage::with_config(1, config);
+    stage.span = Some(Span { first: 1, last: 2 });
+    stage.run_to(5.0);
+    prepare(&mut stage);
+    stage.cut_off.insert((2, 0));
+    stage.run_to(20.0);
+    set_across(&mut stage, true);
+    stage.run_to(30.0);
+    assert!(stage.has_paged(), "{config}");
+    stage.changes.clear();
+    stage
+}
+
+/// Whether the alert that pages has had a partial finding that is back.
+fn has_turned(stage: &Stage) -> bool {
+    let is_keyed = stage.rules().rules()[0].is_keyed();
+    let mut own = stage.changes.iter().filter(|change| change.group.is_empty() != is_keyed);
+    own.any(|it| matches!(&it.status, Status::Uncertain { partial: Some(found), .. } if !found.across))
+}
+
+/// The failures vanish from the sums as `hide` strikes. The finding may turn only once that has ended.
+fn assert_no_turn_until_mended(prepare: fn(&mut Stage), hide: fn(&mut Stage, &str)) {
+    for config in ["", "for = '2s'", "keep_firing_for = '2s'"].into_iter().flat_map(configs) {
+        let mut stage = with_a_partial_page(&config, prepare);
+        hide(&mut stage, &config);
+        set_across(&mut stage, false);
+        let story = stage.run_to(60.0);
+        assert!(!has_turned(&stage), "it turns while the failures are hidden, under {config}: {story}");
+        (stage.caveat, stage.uncounted) = Default::default();
+        let story = stage.run_to(75.0);
+        assert!(has_turned(&stage), "it does not turn in the end, under {config}: {story}");
+    }
+}
+
+#[test]
+fn a_finding_does_not_turn_because_the_older_part_of_its_window_is_no_longer_known() {
+    assert_no_turn_until_mended(|_| {}, |stage, _| stage.caveat = Some(Caveat::LacksField("x".into())));
+    assert_no_turn_until_mended(|_| {}, |stage, _| stage.caveat = Some(Caveat::ShortLog));
+}
+
+#[test]
+fn a_finding_does_not_turn_on_a_second_edit_that_makes_less_of_its_window_known() {
+    assert_no_turn_until_mended(
+        |stage| stage.caveat = Some(Caveat::ShortLog),
+        |stage, config| stage.apply_rules(&format!("{config}\nwindow = '20m'")),
+    );
+}
+
+#[test]
+fn a_finding_does_not_turn_while_its_rule_is_blind() {
+    assert_no_turn_until_mended(|_| {}, |stage, _| stage.uncounted[1].is_mostly_late = true);
+    assert_no_turn_until_mended(
+        |_| {},
+        |stage, _| {
+            let renamed = NoKeys { since: Tick(1), keyless_since: Some(Tick(1)), is_renamed: true };
+            stage.uncounted[1].no_keys.push((0, renamed));
+        },
+    );
+}
+
+#[test]
+fn a_finding_does_not_turn_because_a_site_takes_no_records() {
+    assert_no_turn_until_mended(|_| {}, |stage, _| stage.caveat = Some(Caveat::InputBlocked));
+    assert_no_turn_until_mended(|stage| stage.caveat = Some(Caveat::InputBlocked), |_, _| {});
+}
+
+/// A new rule may lack a field for days, and a disk may stay full as long. Incidents must still end meanwhile.
+#[test]
+fn a_finding_turns_if_it_was_across_without_what_is_not_known() {
+    let preparations: [fn(&mut Stage); 2] = [
+        |stage| stage.caveat = Some(Caveat::LacksField("x".into())),
+        |stage| (stage.caveat, stage.span) = (Some(Caveat::InputBlocked), None),
+    ];
+    for (config, prepare) in configs("").iter().flat_map(|it| preparations.map(|prepare| (it, prepare))) {
+        for is_edited in [false, true] {
+            let mut stage = with_a_partial_page(config, prepare);
+            if is_edited {
+                stage.apply_rules(
+                    &config.replace("below = 0.8", "below = 0.1").replace("above = 0.1", "above = 0.99"),
+                );
+            } else {
+                set_across(&mut stage, false);
+            }
+            let story = stage.run_to(35.0);
+            assert!(has_turned(&stage), "under {config}: {story}");
+        }
+    }
+}
