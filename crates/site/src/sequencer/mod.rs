@@ -187,7 +187,9 @@ impl Sequencer {
         }
         self.unsealed = tick + 1;
         self.feed_window(tick);
-        Some(self.window.seal(tick, wants_groups))
+        let mut sealed = self.window.seal(tick, wants_groups);
+        self.window.withhold_short_totals(&mut sealed);
+        Some(sealed)
     }
 
     /// The earliest tick that a batch may still be stamped with.
