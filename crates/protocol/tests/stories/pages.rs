@@ -58,6 +58,26 @@ fn a_partial_finding_that_has_paged_still_counts_after_the_site_that_fails_has_b
     }
 }
 
+/// The site that fails is away from 20 s to 45 s, and returns healthy. Only if the others were across without it, and then
+/// came back, has on-call heard that the incident is over.
+#[test]
+fn resolve_on_partial_skips_keep_firing_for_only_after_a_turn() {
+    for config in configs("keep_firing_for = '8s'\nresolve_on_partial = true") {
+        for (away, safe_at) in [(1, 51.0..=58.0), (2, 45.0..=48.0)] {
+            let mut stage = Stage::with_config(1, &config);
+            set_across(&mut stage, true);
+            stage.run_to(20.0);
+            stage.cut_off.insert((away, 0));
+            stage.run_to(33.0);
+            set_across(&mut stage, false);
+            stage.run_to(45.0);
+            stage.cut_off.clear();
+            stage.redial(away);
+            assert_first(&stage.run_to(60.0), "SAFE", safe_at);
+        }
+    }
+}
+
 #[test]
 fn an_edit_does_not_resolve_a_page_and_the_new_rule_says_when_it_recovers() {
     let edits: [fn(&str) -> String; 3] = [
