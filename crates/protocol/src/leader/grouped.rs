@@ -23,9 +23,12 @@ impl GroupedRule {
         &mut self,
         parts: impl Iterator<Item = (&'a Summary, &'a Scope)> + Clone,
     ) -> Option<Status> {
-        let summaries = || parts.clone().map(|(summary, _)| summary);
+        let fires = parts.clone().any(|(summary, _)| summary.firing && summary.reason.is_none());
+        // Sites that are all away for maintenance keep it from being SAFE, and not from firing.
+        // See `a_rule_fires_while_another_of_its_regions_is_away_for_maintenance`.
+        let counts = |summary: &&Summary| !(fires && summary.reason == Some(Reason::Maintenance));
+        let summaries = || parts.clone().map(|(summary, _)| summary).filter(counts);
         let across = summaries().any(|summary| summary.firing);
-        let fires = summaries().any(|summary| summary.firing && summary.reason.is_none());
         // What a rule cannot see keeps it from being SAFE, and not from firing.
         let mut doubted = summaries().filter(|summary| !(fires && summary.is_whole));
         let lacks_a_value = !fires && summaries().any(|summary| summary.lacks_a_value);

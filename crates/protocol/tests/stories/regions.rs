@@ -38,6 +38,18 @@ fn a_region_fires_while_another_lacks_a_site() {
 }
 
 #[test]
+fn a_rule_fires_while_another_of_its_regions_is_away_for_maintenance() {
+    let mut stage = with_regions("by = ['site.region']");
+    grant_maintenance(&mut stage, 2, 3_600);
+    stage.cut_off.insert((2, 0));
+    assert_eq!(changes(&stage.run_to(20.0)).last().unwrap(), "UNCERTAIN (Maintenance)");
+    stage.windows[1] = SKEWED;
+    assert_eq!(changes(&stage.run_to(25.0)), [&format!("{EU} FIRING"), "FIRING"]);
+    stage.windows[1] = stage.windows[0];
+    assert_eq!(changes(&stage.run_to(30.0)), [&format!("{EU} SAFE"), "UNCERTAIN (Maintenance)"]);
+}
+
+#[test]
 fn a_rule_for_one_region_ignores_the_other() {
     let mut stage = with_regions("sites = \"region == 'eu'\"");
     stage.windows[2] = SKEWED;
