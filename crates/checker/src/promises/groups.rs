@@ -56,6 +56,8 @@ pub struct Groups {
     pub overdue: Tally,
     /// The ticks at which some group may have been UNCERTAIN though all sites were there.
     pub blind: Ranges,
+    /// The same for a group whose sites may all have been away for maintenance. Its rule must still fire if another group does.
+    pub away: Ranges,
     /// The spans of time in which some group was held to fire.
     firing_ms: Ranges,
 }
@@ -80,15 +82,17 @@ impl Groups {
         verdict: &mut Verdict,
     ) {
         let Blindness { certain, possible, .. } = Blindness::of(case);
-        let blind = ranges::merged(self.blind.iter().cloned().chain(possible));
+        let may_not_fire = ranges::merged(self.blind.iter().cloned().chain(possible));
+        let blind = ranges::merged(may_not_fire.iter().chain(&self.away).cloned());
         let (news, dues) = (timing::news(own), self.owed.dues(self.count).collect::<Vec<_>>());
         // Each group's own lateness under loss has been counted.
         let mut of_groups = Verdict::default();
         for stretch in Stretch::all(case) {
             let mut held = Held::new(case, own, &news, &stretch);
             held.expect_either(&blind, verdict);
-            for run in ranges::without(vec![stretch.ticks.clone()], &blind) {
-                for (due, ticks) in &dues {
+            for (due, ticks) in &dues {
+                let excused = if matches!(due, Due::Firing) { &may_not_fire } else { &blind };
+                for run in ranges::without(vec![stretch.ticks.clone()], excused) {
                     let start = ticks.start.max(run.start + stretch.deadline_ticks(case, 0));
                     held.expect(*due, start..ticks.end.min(run.end), None, &mut of_groups);
                 }
