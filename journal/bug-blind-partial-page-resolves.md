@@ -1,6 +1,6 @@
 # A page resolved when its rule went blind while a site was missing
 
-Found by a tester of the core, on real processes.
+Found by a tester of the core, on real processes. `010f926` has it too.
 
 **How it showed.** One site was dead, so the incident's page was a partial finding. The other sites' records then came too late to count, or their key was renamed.
 As the window drained, the page resolved, although every request still failed.

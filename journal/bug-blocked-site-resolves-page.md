@@ -1,6 +1,6 @@
 # A page resolved when the failing site stopped taking records
 
-Found by a tester of the core, on real processes.
+Found by a tester of the core, on real processes. `010f926` has it too.
 
 **How it showed.** Only one site failed, and it began to refuse every batch, as it does on a full disk. When its failures had left the window, the page resolved.
 That took `resolve_on_partial`, or else another site that was missing.

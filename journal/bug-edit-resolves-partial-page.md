@@ -1,6 +1,6 @@
 # An edit resolved a page while a site was missing
 
-Found by a tester of the core, on real processes.
+Found by a tester of the core, on real processes. `010f926` has it too.
 
 **How it showed.** One site was dead, so the page for `count() where status >= 500` was a partial finding. An edit made the rule read a new field.
 The page resolved 0.4 s later with "count() = 20, not above 500", although the errors had not eased, and paged again once enough of the window was known.

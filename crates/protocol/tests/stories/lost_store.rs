@@ -454,3 +454,22 @@ fn sites_that_have_no_edition_still_page_after_the_store_has_lost_a_label() {
     let transcript = stage.run(3_000);
     assert!(stage.has_paged(), "{transcript}");
 }
+
+/// A known issue: see journal/bug-restore-revives-finished-alert.md.
+#[test]
+#[should_panic(expected = "the finished alert fires again")]
+fn a_backup_from_during_an_incident_does_not_make_the_finished_alert_fire_again() {
+    let mut stage = Stage::with_config(1, &config("10s", "recover_at = 0.95"));
+    (stage.keeps_marks, stage.windows[1]) = (true, SKEWED);
+    assert!(stage.run(10_000).contains("FIRING"));
+    let backup = stage.back_up();
+    stage.windows[1] = CALM;
+    assert!(stage.run(10_000).contains("SAFE"));
+    // An entropy of 0.88 is between the two limits.
+    stage.windows = [[70_000, 30_000]; 3];
+    stage.run(60_000);
+    assert!(is_safe(&stage));
+    stage.restore(backup);
+    let transcript = stage.run(10_000);
+    assert!(!transcript.contains("FIRING"), "the finished alert fires again: {transcript}");
+}
