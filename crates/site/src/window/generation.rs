@@ -129,6 +129,11 @@ impl Generation {
         parts.fold(Shortfall { lacks_through: None, is_inexact }, Shortfall::and)
     }
 
+    /// Whether records have left its part of a rule's sums that may still be in the window at `tick`.
+    pub fn lacks_records(&self, lookup: &Lookup, tick: Tick) -> bool {
+        lookup.parts.iter().any(|it| self.tracks[it.track].lacks_through(it.total, tick).is_some())
+    }
+
     /// Notes what its part of a rule's sums lacks at `tick`.
     pub fn note_gaps(&self, lookup: &Lookup, tick: Tick, gaps: &mut Gaps) {
         let lacking =

@@ -40,11 +40,13 @@ impl Window {
     }
 
     /// A position that no batch in a running rule's window comes before. A table can hold batches that the panes have lost.
-    /// See `a_keyed_rule_names_all_its_batches_after_an_upgrade_and_three_edits`.
+    /// See `a_keyed_rule_names_all_its_batches_after_an_upgrade_and_three_edits`. Panes that are longer than the rule's steps
+    /// leave early, and so lose batches too. See `a_keyed_rule_names_all_its_batches_after_an_edit_while_its_panes_are_too_long`.
     pub(super) fn first_position(&self, index: usize) -> Option<u64> {
         let (rule, sources) = (&self.rules().rules()[index], &self.sources[index]);
         let is_lacking = |(generation, lookup): (&Generation, &Lookup)| {
             generation.shortfall(rule, lookup, self.tick).lacks_through.is_some()
+                || generation.lacks_records(lookup, self.tick)
         };
         match self.parts(sources).any(is_lacking) {
             true => Some(0),

@@ -115,3 +115,54 @@ fn a_keyed_rule_names_all_its_batches_after_an_upgrade_and_three_edits() {
     let sealed = site.seal();
     assert_eq!((sealed.spans[0].map(|span| span.first), sealed.caveats), (Some(1), vec![]));
 }
+
+fn take_one_each_tick(site: &mut Site, ticks: u64) {
+    for _ in 0..ticks {
+        site.take("a", 1);
+        site.seal();
+    }
+}
+
+/// A keyed rule that has just gone from an hour to 20 s, and whose field the log has had for 12 s. Its panes are the hour's.
+fn with_panes_that_are_too_long() -> Site {
+    let over = |value, ticks| rules(&[(value, ticks, "by = ['key']")]);
+    let mut site = Site::new(over("sum(y)", 36_000));
+    take_one_each_tick(&mut site, 250);
+    site.window.install(rules(&[("sum(y)", 36_000, "by = ['key']"), ("sum(y)", 36_000, "")]), site.tick);
+    site.fill();
+    let declared = site.tick;
+    take_one_each_tick(&mut site, 120);
+    site.window.install(over("sum(x)", 200), site.tick);
+    let mut fill = site.build_fill().unwrap();
+    fill.gaps.note(Caveat::LacksField("x".into()), declared - 1);
+    site.window.handle_filled(fill);
+    site
+}
+
+#[test]
+fn a_keyed_rule_names_all_its_batches_after_an_edit_while_its_panes_are_too_long() {
+    // The last edit comes at each stage of a long pane's leaving. Each seal checks the batches.
+    for wait in (0..100).step_by(10) {
+        let mut site = with_panes_that_are_too_long();
+        take_one_each_tick(&mut site, wait);
+        site.window.install(Arc::clone(site.window.rules()), site.tick);
+        site.fill();
+        take_one_each_tick(&mut site, 300);
+        assert_eq!(site.seal().caveats, []);
+    }
+}
+
+/// A known issue: the table is filled from the log, but the batches are those of the long panes, which leave early.
+#[test]
+#[should_panic(expected = "it names too few batches")]
+fn a_partial_finding_names_all_its_batches_while_its_panes_are_too_long() {
+    let mut site = with_panes_that_are_too_long();
+    for _ in 0..200 {
+        site.take("a", 1);
+        let sealed = site.seal();
+        for (_, _, sums) in sealed.groups.iter().flat_map(|(_, table)| table.iter()) {
+            let named = sealed.spans[0].map_or(0, |span| span.last + 1 - span.first);
+            assert!(sums[0] <= named.into(), "it names too few batches: {named} for {sums:?}");
+        }
+    }
+}
