@@ -13,6 +13,8 @@ use flate2::bufread::GzDecoder;
 
 const CHUNK_BYTES: u64 = 64 << 10;
 const HEADER_BYTES: usize = 10;
+/// How much text there is at least between two places that inflating can start again from.
+const RESTART_BYTES: u64 = 1 << 20;
 
 #[derive(Default)]
 pub struct Inflater {
@@ -22,6 +24,9 @@ pub struct Inflater {
     /// Where the current member begins, in the file and in the text.
     member_offsets: (u64, u64),
     member: Option<Member>,
+    /// The same for some earlier members, in order. Without them, a step back in a large log would inflate all of it again.
+    /// See `a_rotation_does_not_inflate_a_compressed_log_from_its_start_again`.
+    restarts: Vec<(u64, u64)>,
     /// The file's length at the last read.
     file_bytes: u64,
     /// Whether it had no more to give at that length.
@@ -50,7 +55,7 @@ impl Inflater {
         limit_bytes: u64,
     ) -> io::Result<Vec<u8>> {
         if offset < self.text_offset {
-            *self = Self::default();
+            self.go_back(file_bytes, offset);
         }
         self.is_exhausted &= file_bytes <= self.file_bytes;
         self.file_bytes = self.file_bytes.max(file_bytes);
@@ -74,8 +79,17 @@ impl Inflater {
         self.damaged_at
     }
 
-    fn text_end(&self) -> u64 {
+    /// How far the text has been inflated.
+    pub fn text_end(&self) -> u64 {
         self.text_offset + self.text.len() as u64
+    }
+
+    /// Starts again from a member that begins no later than `offset` in the text. Of a file that has shrunk, nothing is known.
+    fn go_back(&mut self, file_bytes: u64, offset: u64) {
+        let mut restarts = std::mem::take(&mut self.restarts);
+        restarts.retain(|(_, text_offset)| *text_offset <= offset && file_bytes >= self.file_bytes);
+        let member_offsets = restarts.last().copied().unwrap_or_default();
+        *self = Self { text_offset: member_offsets.1, member_offsets, restarts, ..Self::default() };
     }
 
     /// The place in `text` that is nearest to an offset in the whole text.
@@ -102,6 +116,9 @@ impl Inflater {
                 let reader = member.decoder.into_inner();
                 self.member_offsets =
                     (reader.get_ref().start - reader.buffer().len() as u64, self.text_end());
+                if self.text_end() >= self.restarts.last().map_or(0, |last| last.1) + RESTART_BYTES {
+                    self.restarts.push(self.member_offsets);
+                }
             }
             (Ok(_), _) => self.member = Some(member),
             (Err(error), _) if error.raw_os_error().is_some() => return Err(error),

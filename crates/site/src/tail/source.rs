@@ -73,6 +73,11 @@ impl Source {
         Ok(self.metadata()?.len() < if self.is_compressed()? { self.inflater.file_bytes() } else { bytes })
     }
 
+    /// How long its text is known to be. That of a compressed file is known only as far as it has been read.
+    pub fn known_bytes(&self) -> io::Result<u64> {
+        Ok(if self.is_compressed()? { self.inflater.text_end() } else { self.metadata()?.len() })
+    }
+
     /// Makes what has been read outlast a power loss, as the note that it was sent will. A server never syncs its log.
     pub fn sync(&self) {
         // Not every file system can, and the lines must be sent all the same.

@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::Write;
 use std::ops::Range;
+use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::time::{Duration, SystemTime};
 
@@ -197,6 +198,20 @@ fn gzip(text: &str) -> Vec<u8> {
     let mut encoder = GzEncoder::new(Vec::new(), Compression::fast());
     encoder.write_all(text.as_bytes()).unwrap();
     encoder.finish().unwrap()
+}
+
+#[test]
+fn a_rotation_does_not_inflate_a_compressed_log_from_its_start_again() {
+    let member = |nth: u32| gzip(&numbered(20_000 * nth..20_000 * (nth + 1)));
+    let (mut bench, mut follower) = Bench::having_sent((0..16).flat_map(member).collect::<Vec<_>>());
+    bench.taken.clear();
+    // With the second member gone, whoever inflates the file again finds every later line in another place.
+    let file = File::options().write(true).open(bench.path("log")).unwrap();
+    file.write_all_at(&vec![0; member(1).len()], member(0).len() as u64).unwrap();
+    bench.write("log", gzip("a\n"));
+    bench.rename("log", "log.1");
+    bench.write("log", gzip("b\n"));
+    assert_eq!(bench.drain(&mut follower), "a b");
 }
 
 #[test]
