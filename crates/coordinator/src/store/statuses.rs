@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use safezone_protocol::{Change, Epoch, Group};
+use safezone_protocol::{Change, Epoch, Group, Status};
 
 use super::Published;
 
@@ -54,7 +54,7 @@ impl Statuses {
             return;
         }
         let statuses = Arc::make_mut(self.rules.entry(change.rule.clone()).or_default());
-        if stays_in_force(change) {
+        if stays_in_force(change) && !only_ends_an_alert(published) {
             statuses.insert(change.group.clone(), published.clone());
         } else {
             statuses.remove(&change.group);
@@ -82,4 +82,14 @@ fn stays_in_force(change: &Change) -> bool {
     change.group.0.iter().all(|(name, _)| name.starts_with("site."))
         || change.status.decision().is_some_and(|decision| decision.across)
         || change.status.is_out_of_domain()
+}
+
+/// The leader ends the alert of a group that nothing watches any more with a SAFE over no site. That resolves its page, and
+/// says nothing of its value. See `a_group_that_nothing_watches_any_more_does_not_stay_safe`.
+fn only_ends_an_alert(published: &Published) -> bool {
+    let Change { group, status: Status::Safe(decision), .. } = &*published.change else { return false };
+    !group.is_empty()
+        && decision.value.is_none()
+        && decision.cut.inputs.is_empty()
+        && published.inputs().is_ok_and(|inputs| inputs.is_empty())
 }

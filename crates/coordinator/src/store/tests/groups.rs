@@ -271,3 +271,20 @@ fn a_field_that_a_newer_release_added_is_skipped() {
     let newer = Packed([&packed.0[..1], &compress(&newer).unwrap()].concat().into());
     assert_eq!(newer.unpack().unwrap().changes[0].0, specimen().changes[0]);
 }
+
+#[tokio::test]
+async fn a_group_that_nothing_watches_any_more_does_not_stay_safe() {
+    let folder = tempfile::tempdir().unwrap();
+    let mut author = open(folder.path(), AMPLE).await;
+    assert!(author.claims(0, 5).await);
+    let region = |name: &str| Group(vec![("site.region".into(), name.into())]);
+    // Neither has a value, but that of `eu` is a finding over sites.
+    let safe = |count, name, sites| Change {
+        group: region(name),
+        status: Status::Safe(Decision { cut: cut(sites, 0), ..Decision::default() }),
+        ..change("a", epoch(5, count), cut(3, 0))
+    };
+    let changes = vec![safe(1, "eu", 3), safe(2, "us", 3), safe(3, "us", 0)];
+    assert!(author.commits(Commit { changes, ..commit(5, &[]) }).await);
+    assert_eq!(in_force(&author).0, [AlertId { rule: "a".into(), group: region("eu") }]);
+}
