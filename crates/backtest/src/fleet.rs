@@ -59,7 +59,7 @@ impl Fleet {
                 sealed.clear();
                 for (tick, (total, own)) in source.ticks.clone().zip(&mut inputs.0) {
                     source.read(tick, site, &mut input)?;
-                    source.push(tick, &input, window);
+                    source.push(tick, site, &input, window);
                     sealed.extend(
                         source.seen.contains(&tick).then(|| window.seal(Tick(tick), may_want_groups)),
                     );
@@ -107,8 +107,12 @@ impl Source<'_> {
         tables.try_for_each(|(&rule, table)| self.trace.read_groups(tick, site, rule, table))
     }
 
-    fn push(&self, tick: u64, input: &Input, window: &mut Window) {
-        window.push(Tick(tick), Span { first: tick + 1, last: tick + 1 }, &input.pane);
+    fn push(&self, tick: u64, site: usize, input: &Input, window: &mut Window) {
+        let span = Span { first: tick + 1, last: tick + 1 };
+        if let Some(batches) = self.trace.batches(tick, site) {
+            return batches.iter().for_each(|pane| window.push_pane(Tick(tick), span, pane));
+        }
+        window.push(Tick(tick), span, &input.pane);
         for (&rule, table) in self.keyed.iter().zip(&input.tables).filter(|(_, table)| !table.is_empty()) {
             window.push_groups(rule, self.trace.keys(rule), table);
         }

@@ -143,3 +143,44 @@ fn a_rule_for_each_site_is_judged_by_that_sites_own_records() {
     let report = &replay(&mut logs, &options(&[Protocol::default()]), |_| {}).unwrap().reports[0];
     assert_eq!((&report.broken_promises[..], report.alert_delays_ms.len()), (&[][..], 1));
 }
+
+/// Replays a rule on 90 s of logs, with five lines a second that go to two sites in turn. `fields` makes a line from its time and its number.
+fn replay_log(rule: &str, fields: impl Fn(u32, u32) -> String) -> Report {
+    let config = format!(
+        "window = '10s'\ntime_field = 'time'\nmax_age = '5s'\n[fields]\nstatus = {{ type = 'number' }}\n\
+         host = {{ type = 'string' }}\n[[rule]]\nname = 'r'\nabove = 0.5\n{rule}"
+    );
+    let folder = tempfile::tempdir().unwrap();
+    let line = |nth: u32| format!("{{{}}}\n", fields(1_800_000_000 + nth / 5, nth));
+    let paths = [0, 1].map(|site: u32| {
+        let path = folder.path().join(site.to_string());
+        std::fs::write(&path, (site..450).step_by(2).map(line).collect::<String>()).unwrap();
+        path
+    });
+    let rules = Arc::new(RuleSet::parse(&config).unwrap());
+    let mut logs = Logs::open(rules, &paths, &Default::default()).unwrap();
+    replay(&mut logs, &options(&[Protocol::default()]), |_| {}).unwrap().reports.remove(0)
+}
+
+/// A log with no keys, one whose field goes, and one whose lines become late.
+fn blind_replays() -> [Report; 3] {
+    [
+        replay_log("value = 'mean(status >= 500)'\nby = ['host']", |time, _| {
+            format!("\"time\": {time}, \"status\": 502")
+        }),
+        replay_log("value = 'sum(status >= 500)'", |time, nth| {
+            format!("\"time\": {time}, \"{}\": 200", if nth < 150 { "status" } else { "code" })
+        }),
+        replay_log("value = 'sum(status >= 500)'", |time, nth| {
+            let is_late = nth > 150 && nth % 5 > 0;
+            format!("\"time\": {}, \"status\": 200", time - 20 * u32::from(is_late))
+        }),
+    ]
+}
+
+#[test]
+fn a_rule_that_cannot_count_the_lines_of_a_log_is_not_safe() {
+    for report in blind_replays() {
+        assert_eq!(statuses(&report).last(), Some(&State::Uncertain), "{:?}", report.changes);
+    }
+}

@@ -10,6 +10,7 @@ use rayon::prelude::*;
 use safezone_ingest::{Decoder, Encoding, Format, Limits};
 use safezone_protocol::{TICK_MS, Tick};
 use safezone_rules::{GroupKey, RuleSet};
+use safezone_site::window::Pane;
 
 use super::log_file::{Layout, LogFile};
 use super::{Shape, Trace};
@@ -29,6 +30,8 @@ pub struct Logs {
     keys: Vec<Keys>,
     /// The keyed sums of the ticks that were last read, by tick, site and rule.
     rows: HashMap<(u64, usize, usize), Vec<Row>>,
+    /// The batches of those ticks, by tick and site.
+    batches: HashMap<(u64, usize), Vec<Pane>>,
 }
 
 /// A key's number, and what some records add to its sums.
@@ -78,6 +81,7 @@ impl Logs {
             first,
             keys: vec![Keys::default(); rules.rules().len()],
             rows: HashMap::new(),
+            batches: HashMap::new(),
             logs: paths.iter().map(|path| LogFile::open(path, layout)).collect::<Result<_>>()?,
             rules,
         })
@@ -98,6 +102,7 @@ impl Trace for Logs {
         let pane_len = self.rules.pane_keys().len();
         let read = |log: &mut LogFile| {
             let (mut panes, mut rows) = (vec![0; pane_len * ticks.clone().count()], Vec::new());
+            let mut batches = Vec::new();
             for (nth, tick) in ticks.clone().enumerate() {
                 while let Some(lines) = log.lines_through(self.first + tick)? {
                     let decoded = self.decoder.decode(format, Encoding::of(None)?, &lines);
@@ -109,13 +114,18 @@ impl Trace for Logs {
                             rows.push((tick, index, key.to_key(), sums.to_vec()))
                         });
                     }
+                    let late = u32::try_from(decoded.flaws.late).unwrap_or(u32::MAX);
+                    let pane = Pane::of(&self.rules, &decoded.batch);
+                    batches.push((tick, pane.with_late(late).with_names(decoded.names)));
                 }
             }
-            Ok((panes, rows))
+            Ok((panes, rows, batches))
         };
         let sites: Vec<_> = self.logs.par_iter_mut().map(read).collect::<Result<_>>()?;
         self.rows.clear();
-        for (site, (own, rows)) in sites.into_iter().enumerate() {
+        self.batches.clear();
+        for (site, (own, rows, batches)) in sites.into_iter().enumerate() {
+            batches.into_iter().for_each(|(tick, it)| self.batches.entry((tick, site)).or_default().push(it));
             panes[site * own.len()..][..own.len()].copy_from_slice(&own);
             for (tick, rule, key, sums) in rows {
                 let number = self.keys[rule].number(key);
@@ -136,6 +146,10 @@ impl Trace for Logs {
             table[number * sums.len()..].iter_mut().zip(sums).for_each(|(total, sum)| *total += sum);
         }
         Ok(())
+    }
+
+    fn batches(&self, tick: u64, site: usize) -> Option<&[Pane]> {
+        Some(self.batches.get(&(tick, site)).map_or(&[], Vec::as_slice))
     }
 
     fn origin(&self) -> Option<Tick> {

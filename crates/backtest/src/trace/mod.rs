@@ -9,6 +9,7 @@ use std::sync::Arc;
 
 use safezone_protocol::{TICK_MS, Tick};
 use safezone_rules::{GroupKey, RuleSet};
+use safezone_site::window::Pane;
 
 pub use self::log_file::Layout;
 pub use self::logs::Logs;
@@ -93,6 +94,12 @@ pub trait Trace: Send + Sync {
             "`{}` is grouped by a field, and this input has no keys",
             self.rules().rules()[rule].name
         )
+    }
+
+    /// The batches of one site in one of the ticks that were last read, as a site would hand them to its window. Unlike
+    /// the sums, they show the records that lack a field or are late. `None` if the trace has only sums.
+    fn batches(&self, _tick: u64, _site: usize) -> Option<&[Pane]> {
+        None
     }
 
     /// The sites that no coordinator can reach after this tick, in order.
