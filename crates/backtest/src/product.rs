@@ -261,6 +261,10 @@ impl ProductHub {
                 value: decision.and_then(|decision| decision.value),
                 across: decision.map(|decision| decision.across),
                 left_out,
+                reason_code: match &change.status {
+                    Status::Uncertain { reason, .. } => Some(safezone_coordinator::render::code(reason)),
+                    Status::Safe(_) | Status::Firing(_) => None,
+                },
                 group: change.group.0.into_iter().collect(),
                 rule: change.rule,
             }));

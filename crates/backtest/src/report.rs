@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use safezone_coordinator::json::ReasonCode;
 pub use safezone_coordinator::json::State;
 use serde::{Deserialize, Serialize};
 
@@ -30,6 +31,9 @@ pub struct Change {
     /// The sites that the cut does not cover.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub left_out: Vec<u32>,
+    /// Why it is UNCERTAIN, if the protocol says.
+    #[serde(skip)]
+    pub reason_code: Option<ReasonCode>,
 }
 
 /// The cost and the answers of one protocol.

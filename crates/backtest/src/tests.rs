@@ -184,3 +184,43 @@ fn a_rule_that_cannot_count_the_lines_of_a_log_is_not_safe() {
         assert_eq!(statuses(&report).last(), Some(&State::Uncertain), "{:?}", report.changes);
     }
 }
+
+#[test]
+fn a_doubt_that_the_records_give_cause_for_is_no_broken_promise() {
+    let no_value = replay_log("value = 'ratio(status >= 500, status < 500)'\nby = ['host']", |time, _| {
+        format!("\"time\": {time}, \"host\": \"shop\", \"status\": 502")
+    });
+    let no_room = replay_log("value = 'mean(status >= 500)'\nby = ['host']\nmax_groups = 2", |time, nth| {
+        // The first site has only host 0. That comes to the second once its table is full.
+        let host = match (nth % 2, nth) {
+            (0, _) => 0,
+            (_, ..100) => 1,
+            (_, ..250) => 1 + nth / 2 % 2,
+            _ => nth / 2 % 3,
+        };
+        format!("\"time\": {time}, \"host\": \"{host}\", \"status\": 502")
+    });
+    for report in [no_value, no_room].into_iter().chain(blind_replays()) {
+        assert!(statuses(&report).contains(&State::Uncertain));
+        assert_eq!(report.broken_promises, [""; 0], "{:?}", report.changes);
+    }
+}
+
+#[test]
+fn a_doubt_that_blames_healthy_records_is_a_broken_promise() {
+    use safezone_coordinator::json::ReasonCode::{LateRecords, NoKeys, OutOfDomain, TooManyGroups};
+    let config = "window = '5s'\n[fields]\nhost = { type = 'string' }\n\
+                  [[rule]]\nname = 'r'\nvalue = 'count()'\nabove = 100\nby = ['host']";
+    let log = tempfile::NamedTempFile::new().unwrap();
+    let line = |second| format!("{{\"time\": {}, \"host\": \"shop\"}}\n", 1_800_000_000 + second);
+    std::fs::write(&log, (0..60).map(line).collect::<String>()).unwrap();
+    let rules = Arc::new(RuleSet::parse(config).unwrap());
+    let mut logs = Logs::open(rules, &[log.path().into()], &Default::default()).unwrap();
+    let mut outcome = replay(&mut logs, &options(&[Protocol::default()]), |_| {}).unwrap();
+    let safe = outcome.reports[0].changes[0].clone();
+    assert_eq!(outcome.broken_promises(std::slice::from_ref(&safe)), [""; 0]);
+    for reason in [OutOfDomain, TooManyGroups, NoKeys, LateRecords] {
+        let doubt = Change { status: State::Uncertain, reason_code: Some(reason), ..safe.clone() };
+        assert_ne!(outcome.broken_promises(&[doubt]), [""; 0], "{reason:?}");
+    }
+}

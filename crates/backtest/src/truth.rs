@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use anyhow::Result;
 use safezone_checker::oracle::{Ack, Key, Ledger, Oracle, Rows};
 use safezone_checker::promises::{self, Applied, Channel, FaultKind, FaultSpan, Record, Sighting, Verdict};
-use safezone_coordinator::json::{Partial, RuleStatus};
-use safezone_protocol::{LogId, TICK_MS, Tick};
+use safezone_coordinator::json::{Partial, ReasonCode, RuleStatus};
+use safezone_protocol::{LogId, SealedTick, TICK_MS, Tick};
 
 use super::report::{Change, State};
 use super::trace::{Shape, Trace};
@@ -63,9 +63,11 @@ impl Truth {
         if trace.rules().rules().iter().any(has_own_sites) {
             fallible.extend((0..).take(sites));
         }
-        if has_random_loss {
-            // A partial finding may then leave out any site. The checker must know that each has input whose sums
-            // were not kept, or it would hold the finding's value against that of the whole fleet.
+        let may_lack_room = trace.origin().is_some() && trace.rules().rules().iter().any(|it| it.is_keyed());
+        record.lacks_keys_by_site = may_lack_room && fallible.len() < sites;
+        if has_random_loss || may_lack_room {
+            // A partial finding may then leave out any site, as too slow or as having no room for its key. The checker must know
+            // that each has input whose sums were not kept, or it would hold the finding's value against that of the whole fleet.
             record.ledger.keep_sums_only_of(fallible.iter().map(|site| *site as usize).collect());
             for site in (0..).take(sites).filter(|site| !fallible.contains(site)) {
                 let ack = Ack { site: site as usize, log: LogId(0), position: 0, tick: Tick(0) };
@@ -85,6 +87,22 @@ impl Truth {
                 self.rows(trace, input),
             );
             self.record.ledger.add_to_site(ack, &input.pane, &rows);
+        }
+    }
+
+    /// Takes what a site could not count at one tick. Ticks come in order.
+    pub fn note_uncounted(&mut self, sealed: &SealedTick) {
+        let (tick, uncounted) = (sealed.tick.0, &sealed.uncounted);
+        for (index, rule) in sealed.rules.rules().iter().enumerate() {
+            let lacks_fields =
+                uncounted.no_keys.iter().any(|(of, it)| *of == index && it.keyless_since.is_some());
+            if lacks_fields || uncounted.is_mostly_late {
+                let spells = self.record.uncounted.entry(rule.name.clone()).or_default();
+                match spells.last_mut().filter(|last| tick <= last.end) {
+                    Some(last) => last.end = tick + 1,
+                    None => spells.push(tick..tick + 1),
+                }
+            }
         }
     }
 
@@ -126,7 +144,19 @@ impl Truth {
         } = promises::check_replay(&self.record, &left_out);
         alert_delays_ms.extend(partial_delays_ms.into_iter().chain(waited_delays_ms));
         let down: BTreeSet<usize> = self.outages().filter_map(|fault| fault.kind.site()).collect();
-        let dropped = changes.iter().filter_map(|change| {
+        // These reasons come from the records, and need no outage. The checker has judged whether the records gave cause.
+        let blames_records = |change: &Change| {
+            use ReasonCode::{KeyTooLong, LateRecords, NoKeys, OutOfDomain, TooManyGroups};
+            matches!(
+                change.reason_code,
+                Some(OutOfDomain | TooManyGroups | KeyTooLong | NoKeys | LateRecords)
+            )
+        };
+        // A key's cut leaves out the sites that had no room for it.
+        let lacks_room = |change: &Change| {
+            matches!(change.reason_code, Some(ReasonCode::TooManyGroups | ReasonCode::KeyTooLong))
+        };
+        let dropped = changes.iter().filter(|change| !lacks_room(change)).filter_map(|change| {
             let site = change.left_out.iter().find(|site| !down.contains(&(**site as usize)))?;
             (!self.oracles().any(|it| it.rule.name == change.rule && has_own_sites(it.rule)))
                 .then(|| format!("epoch {} leaves out site {site}, which was never down", change.epoch))
@@ -137,6 +167,7 @@ impl Truth {
             .iter()
             .filter(|it| it.status == State::Uncertain && it.across.is_some() && it.at_ms < first_outage_ms);
         let doubts = doubts
+            .filter(|change| !blames_records(change))
             .map(|change| format!("UncertainOnlyWithCause: epoch {} is before any outage", change.epoch));
         let [mut broken_promises, mut late_under_loss] =
             [broken, late_under_loss].map(|all| all.iter().map(ToString::to_string).collect::<Vec<_>>());
@@ -204,7 +235,7 @@ fn sighting(change: &Change, client: usize, channel: Channel, at_ms: u64) -> Sig
         status: change.status,
         epoch: change.epoch,
         value: change.value.filter(|_| !is_uncertain),
-        reason_code: None,
+        reason_code: change.reason_code,
         partial: change.across.filter(|_| is_uncertain).map(|across| Partial {
             across,
             value: change.value,

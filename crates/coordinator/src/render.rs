@@ -149,7 +149,8 @@ fn names(sites: &[SiteId], fleet: &Fleet) -> Vec<String> {
     sites.iter().map(|&site| name(site, fleet)).collect()
 }
 
-fn code(reason: &Reason) -> ReasonCode {
+/// The name that clients know a reason by.
+pub fn code(reason: &Reason) -> ReasonCode {
     match reason {
         Reason::MissingSites => ReasonCode::MissingSites,
         Reason::DuplicateSite(_) => ReasonCode::DuplicateSite,

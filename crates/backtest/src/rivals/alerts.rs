@@ -134,6 +134,7 @@ impl Alerts {
             value,
             across,
             left_out: cut.map_or_else(Vec::new, |(_, left_out)| left_out.to_vec()),
+            reason_code: None,
         }
     }
 }

@@ -55,6 +55,14 @@ pub struct Record {
     /// Whether the kernel had other advice than the shipped policy's. Lateness is then never wrong, however long it lasts.
     #[serde(default)]
     pub has_bad_advice: bool,
+    /// By rule, the ticks at which a site said that it had records which it could not count for it. Only a replay of logs
+    /// gives these, since its ledger has no record of late lines or of absent fields. The rule need not be SAFE then.
+    #[serde(default)]
+    pub uncounted: BTreeMap<String, Vec<std::ops::Range<u64>>>,
+    /// Whether the ledger cannot say which site had which key, as in a replay of logs. While there are too many keys, any
+    /// of them may then be new to a site whose table is full.
+    #[serde(default)]
+    pub lacks_keys_by_site: bool,
 }
 
 impl Record {
@@ -79,6 +87,8 @@ impl Record {
             report_bytes: None,
             oversized: Vec::new(),
             has_bad_advice: false,
+            uncounted: BTreeMap::new(),
+            lacks_keys_by_site: false,
         }
     }
 }
