@@ -162,6 +162,27 @@ def a_cold_start_pages_twice_more(record, history):
     forge_a_page(record, [it for it in pages_of(record, "customers", "stuck-0", "firing") if it["at"] > lost][0])
 
 
+def first_page_and_repeat(record, history):
+    """Of an alert that fires throughout. The repeat is the first that came too long after its blackout began to have been on its way."""
+    pages = pages_of(record, "customers", "stuck-0", "firing")
+    blackouts = [it for it in history.deeds["blackout"] if it["began"] > pages[0]["at"]]
+    repeat = [page for page in pages[1:2] if page["at"] > blackouts[0]["began"] + 1000][0]
+    return pages[0], repeat
+
+
+def a_page_that_a_blackout_held_is_repeated_twice(record, history):
+    first, repeat = first_page_and_repeat(record, history)
+    record["page"].remove(first)
+    record["page"].insert(record["page"].index(repeat), first | {"at": repeat["at"] - 0.001})
+    forge_a_page(record, repeat)
+
+
+def a_first_page_made_after_a_blackout_is_repeated(record, history):
+    first, repeat = first_page_and_repeat(record, history)
+    record["page"].remove(first)
+    forge_a_page(record, repeat)
+
+
 def a_made_up_key_never_resolves(record, _):
     forge_a_page(record, pages_of(record, "customers", "stuck-0", "firing")[0])["alert"]["labels"]["customer"] = "junk-0"
 
@@ -198,6 +219,8 @@ FALSEHOODS = {
     a_wait_is_a_lease_short: judges.no_page_is_false_or_early,
     an_incident_that_is_over_pages_again: judges.one_incident_is_one_page,
     a_cold_start_pages_twice_more: judges.one_incident_is_one_page,
+    a_page_that_a_blackout_held_is_repeated_twice: judges.one_incident_is_one_page,
+    a_first_page_made_after_a_blackout_is_repeated: judges.one_incident_is_one_page,
     a_page_is_repeated_after_its_resolution: judges.no_repeat_follows_a_later_page,
     a_made_up_key_never_resolves: judges.no_page_of_a_flood_stays_open,
     a_node_dies: judges.nothing_else_went_wrong,

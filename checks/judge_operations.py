@@ -213,19 +213,37 @@ def no_page_is_false_or_early(record, history):
                 yield at, not alert.may_have_waited(cut or tick_at(at)) and f"{words} fired at tick {cut}, when it had not been across for all of its `for`"
 
 
+def held_by_a_blackout(record, history):
+    """When the webhook got each page whose change was made before a blackout, and which came only after that had begun."""
+    made = {event["status"]["epoch"]: event["status"]["changed_at_unix_ms"] for event in record["event"]}
+    held = set()
+    for blackout in history.deeds["blackout"]:
+        down = max((it["down"] for it in record["outage"] if it["role"] != "site" and blackout["began"] <= it["began"] <= blackout["at"]), default=0)
+        for page in (it for it in record["page"] if it["at"] > blackout["began"]):
+            if made.get((page["page"]["alert"].get("evidence") or {}).get("epoch"), down) < down:
+                held.add(page["at"])
+    return held
+
+
 def one_incident_is_one_page(record, history):
-    """After each blackout, what still fires may be paged once more, also when it has waited anew. What has resolved may not."""
+    """After each blackout, what still fires may be paged once more, also when it has waited anew. What has resolved may not.
+
+    If the blackout came between an incident's first change and its page, that page is still owed, and the repeat follows it.
+    """
+    held = held_by_a_blackout(record, history)
     for words, alert, pages in pages_by_alert(record, history):
         last, states, repeats = None, {}, history.during("blackout", "lost store", after=100) | alert.lost_waits
-        paged_at = 0
+        paged_at, was_held = 0, False
         for at, name, fires, cut, wakes in pages:
             if fires and wakes:
                 cut = cut or tick_at(at)
                 # A page that was on its way may arrive just after a blackout has begun.
                 is_first_repeat = tick_at(at) in repeats and any(paged_at - 1000 < it["began"] < at for it in history.deeds["blackout"])
-                is_allowed = last is None or alert.may_have_been_back(last, cut) or any(states.values()) and is_first_repeat
+                is_first_repeat |= was_held and tick_at(at) in repeats
+                is_new = last is None or alert.may_have_been_back(last, cut)
+                is_allowed = is_new or any(states.values()) and is_first_repeat
                 yield at, not is_allowed and f"{words} paged for tick {cut}, after a page for tick {last} and with no recovery between them"
-                last, paged_at = max(cut, last or 0), at
+                last, paged_at, was_held = max(cut, last or 0), at, is_new and at in held
             states[name] = fires
 
 
