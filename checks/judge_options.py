@@ -273,16 +273,24 @@ def owed_pages(alert, event, partial_is_open, lost_at):
             yield ["SafezonePartialFinding"], False
 
 
+def may_be_removed(record, name, start, end):
+    """Each edit replaces the rule that the one before had added, and that resolves its alerts."""
+    return any(edit["rule"] != name and edit["sent"] <= end and start <= edit["at"] for edit in record["apply"] + record["mend"])
+
+
 def each_group_and_partial_finding_is_paged(record, truth):
     """Whatever clients held for 3 s. Only SAFE resolves an alert, and a partial finding is an alert of its own."""
     words = told(record)
     cuts = {cut["epoch"]: cut["cut"] for cut in record["cut"] if cut["code"] == 200}
-    for alert in truth.plain_alerts + truth.option_alerts:
+    added = [truth.alert(applied["rule"], ()) for applied in record["apply"]]
+    for alert in truth.plain_alerts + truth.option_alerts + added:
         partial_is_open = dict(open_partial_alerts(alert, cuts))
         # A receiver may hear of the next change before a stream does.
         for event, until in zip(alert.events, [*(event["status"]["changed_at_unix_ms"] for event in alert.events[1:]), truth.ended]):
             status, start, deadline = event["status"], event["at"], event["at"] + PROMISE_MS
             if deadline > min(until, truth.ended) or not truth.coordinators_can_work(start, deadline):
+                continue
+            if alert in added and may_be_removed(record, alert.name, status["changed_at_unix_ms"], deadline):
                 continue
             lost_at = max((loss["back"] for loss in truth.store_losses(0, deadline)), default=0)
             for names, due in owed_pages(alert, event, partial_is_open[status["epoch"]], lost_at):
