@@ -15,3 +15,5 @@ A line that fitted its format still does.
 **The test.** `a_last_variable_that_is_one_word_does_not_take_in_the_rest_of_the_line`, which fails without the fix.
 
 **What it cost.** The list has to be kept by hand. Any other last variable still runs to the end of the line, since nothing shows whether a space is its own. The guide says to quote it.
+
+**What is left.** The guide says that a line may go on after its format has ended, which is untrue after such a variable. That is a [known issue](../README.md#known-issues), and `checks/odd_input.py NEW_FOLDER last-variable` shows it: 100 misses leave their rule SAFE.

@@ -15,3 +15,5 @@ A body that is not valid JSON, such as one with `NaN`, is still a line of text w
 **The tests.** `an_otlp_record_with_no_other_time_is_as_old_as_when_it_was_observed` and `an_otlp_body_of_json_may_begin_with_a_space`, which fail without the fix. No real collector was run.
 
 **What it cost.** Where ages are checked, a record with no time is walked twice more. That was not measured. A collector's clock must now be right to within `max_age`, as a server's must.
+
+**What is left.** A body with `NaN` is accepted, where the same line of NDJSON is rejected. That is a [known issue](../README.md#known-issues), and `checks/odd_input.py NEW_FOLDER otlp-nan` shows it: 100 errors are accepted, and their rule is SAFE.

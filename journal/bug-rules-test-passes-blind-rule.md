@@ -15,3 +15,5 @@ So a case such as "an outage in eu fires" passed for a rule that would never pag
 
 **What it cost.** A case that left out a rule's sites to show them silent now fails, until it names one in an input with `times = 0`. The failure says so.
 The cases still do not follow a field that is renamed or dropped after records have had it, which each site infers from its own traffic.
+
+**What is left.** After a rename the cases say SAFE where a fleet says UNCERTAIN. That is a [known issue](../README.md#known-issues), and `checks/odd_input.py NEW_FOLDER rules-test` shows it.

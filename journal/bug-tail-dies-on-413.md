@@ -21,3 +21,5 @@ A 200 whose body cannot be read is now followed by a retry, since only the body 
 If `tail` is killed amid the parts, and lines of that very batch are deleted from the log before it starts again, the halves shift, and up to as many lines can be left out or count twice.
 
 **The tests.** `a_backlog_that_is_too_large_for_the_site_goes_in_parts_and_only_an_overlong_line_is_skipped` and `a_batch_counts_once_whatever_size_the_site_takes`. Both fail without the fix.
+
+**What is left.** The halves shift after a kill and a deletion, as above. That is a [known issue](../README.md#known-issues), and `checks/odd_input.py NEW_FOLDER split-batch` shows it: with 100 lines of the first half deleted, 50 others of 1,000 were left out.
