@@ -7,6 +7,54 @@ that misbehave, which `checks/` barely tried. So someone who wrote none of the p
 The list has the 83 promises that were gathered at 010f926, word for word, and 13 more (N1 to N13) from a second reading of the brief and the documents.
 Every run had four or six cores of a busy machine. All are listed here, and none was repeated to make it pass. Someone else, who also wrote none of the product, made the runs from 74d5caf on and reviewed the new judges.
 
+## At 1551cbac
+
+A seventh person, who wrote none of the product, ran all 40 trials of `promises.py` and `operations.py` and eight runs of the other checks, once each and at their default lengths: 240 million records, and 7 million checks in the 40.
+They were packed too tightly. Their six cores were full for 16 of the 27 minutes, so lateness may be starvation, but each failure counts. Six of the 48 failed, and one mutation was missed. `fleet_failovers.py` was not run.
+
+| Command | Seed | Result |
+|---|---|---|
+| `promises.py`, all 20 trials | 6000 to 6019 | **`options-failovers` was late** (B1, D2). One key's SAFE came after 3,123 ms, once every node had been killed, while syncs took up to 0.26 s. It looks like [the cold start on busy cores](bug-cold-start-with-a-long-history-is-late.md), and was not traced. The other 19 held |
+| The mutations, on those records | | **One of 72 was missed**, by a gap in the judge, which is below |
+| `operations.py --older` 010f926, all 20 trials | 6020 to 6039 | **`lone-power-losses` failed** by the judge's mistake, which is below. The other 19 held, both upgrades and the rollback too |
+| `storm.py` | | **Late across kills of the leader** (B1, D1, P1): 387 of 30,100 checks of the stream, the first after 3,011 ms, and 3,575 of 6,075 of Alertmanager. It is [open](bug-storm-across-a-failover-is-late.md) |
+| `firing_flood.py` | | **Three of another rule's eight pages were late** (W5, P1), the worst after 4.7 s. That was no known issue, and was not traced |
+| `slow_store.py` | | **No replica answered for 3.3 s** (O1). It was not traced |
+| `silent_flood.py --rule silent` | | **No status for 3.6 s** (O1), as is expected of it. It is [open](bug-mass-change-is-slow-to-store.md) |
+| `groups.py` | 6040 | Held |
+| `flood_failovers.py`, `silent_flood.py`, `cold_start.py` | | Held |
+
+Some were run again to tell starvation from bugs. The first results stand. `firing_flood.py` held (2.0 s), as did `slow_store.py` twice (1.5 and 1.4 s), `storm.py`, `options-failovers` (seed 6412) and `groups.py` (6301 and 6302).
+
+### Two checkers that were not kept
+
+The same person wrote two more checkers, which are not part of the project: one judged 23 randomly edited rules from raw records, sent in four encodings through kills, pauses and full, failing or slow disks,
+and the other judged four administrators at once, resumed streams and tickets through kills and pauses of the coordinators and etcd. Neither was tested with mutations. Five of their 11 runs held, and two more failed only by their own mistakes.
+
+| Seed | Result |
+|---|---|
+| 6101, 6103, 6104, 6106, 6202 | Held |
+| 6102 | **Three batches that a site had refused were counted** (S2), and so 1,068 cuts, 273 pages and 17 look-ups were untrue (C1, B5, P9, C5, D4). **One fresh stream lacked alerts that were firing** (E3). Short scripts reproduced both |
+| 6105, with sites of both releases | **Nine answers were UNCERTAIN for a wrong or doubtful reason**: `filling` where `lacks_field` was right, and `short_log` for over 10 s after an edit, although the log was minutes old. Neither was traced. Three more complaints were the checker's mistakes |
+| 6107 | **One answer said `filling` where `lacks_field` was right** |
+| 6200 | **A missing site's ticket came after 10.6 s and not 5 s** (P8, N1), across a takeover. That was not reproduced, but the search for it found that [a takeover restarted `uncertain_for`](bug-takeover-restarts-uncertain-for.md) |
+| 6100, 6201 | 38 complaints and one, all by the checkers' mistakes. The first record held once the oracle was mended |
+
+A partial finding with `lacks_field` is taken over the known part of the window, and was across where the whole window was not. That looks intended, but C1 has no such exception.
+No run reached B6, D8, W6, W7, P5, I5, K2, X1 to X3, X5, O3 to O5, or N4 to N13.
+
+### Two changes to the judges
+
+They were made by someone other than the person who ran the checks.
+
+- **No judge looked at the pages of the rules that a trial adds.** That is why "nothing is paged after a lost store" was missed in `lost-stores`. Its three standing rules were open before the first loss, and never SAFE for 3 s between two losses,
+  so they were owed nothing more. The pages that were owed belonged to added rules. `each_group_and_partial_finding_is_paged` now judges those too, unless an edit may have removed the rule within the 3 s.
+  It makes 140 checks in that record, where it made 110. None of 21 records fails it, and it catches the mutation in all six that lose a store. A record in which no page at all is owed after a loss would still be reported as a miss.
+- **`one_incident_is_one_page` refused a repeat that P4 promises.** A lone coordinator lost power just after it had stored two keys' FIRING. Once it was back it sent their pages, 1.44 s after the blackout began, and about 0.1 s later a repeat of each with a new `id`.
+  pages.md at 010f926 asks for both: each page comes "across any number of failovers", and after a cold start "what still fires is paged again, with a new `id`". The judge took a page for the original only if it came within 1 s of the blackout's start.
+  That limit is unchanged. One repeat may now also follow an incident's first page at the webhook if a stream shows that the page's change was made before the blackout.
+  Two new falsehoods must be caught: a second repeat after such a page, and a repeat of a first page that was made after the blackout. Both are, in all seven records with a blackout, and none of the 20 records fails that judge.
+
 ## At 76a9b6d7
 
 A sixth person, who wrote none of the product, ran all 42 trials once, with fresh seeds and at their default lengths: 270 million records and 8.3 million checks. They shared 14 cores that were up to 96% busy, and syncs took up to 0.26 s.
@@ -307,5 +355,5 @@ At `c576ea75`, `operations.py` ran its 19 usual trials with seed 5300, with the 
 
 ## What has not been run
 
-Each row names its commit. The whole check last ran at its default length at 76a9b6d7. Later fixes, such as 8834a3f2 and a022f84a, have not been through it.
+Each row names its commit. The whole check last ran at its default length at 1551cbac. Later fixes have not been through it.
 [The checks' README](../checks/README.md#what-is-promised-and-not-checked-here) lists what no trial reaches, such as `tail` and hostile sites.
