@@ -1,6 +1,6 @@
 # A short restart of one site pages for a total that fires `below`
 
-**Open.** It is fixed for a rule with no `for` and a restart of about 2 s. The cases under "What is left" still page.
+**Open.** A fix was built, and undone because it lost pages.
 
 Found by a tester of variants of the fixed bugs, on real processes.
 
@@ -11,23 +11,15 @@ The finding is true at its cut, and says that it is on incomplete data. But it b
 **The cause.** If the leader takes a cut while the site is down, it goes on without that site long before the lease is over. The missing part counts as none, which takes such a total across.
 Whether a cut is taken just then is a matter of timing.
 
-**The fix.** [The guarantees](../docs/guarantees.md#when-an-answer-may-be-late) ask for no partial finding until 3 s after a silent site is heard again or its lease ends. No word of them has changed.
-A site that is lost now has a grace, which ends 1.2 s after its lease would have, or 1.4 s after it is heard again if that is sooner.
-A cut without that site does not start a page for a total that more records could take back over its limit. The rule is UNCERTAIN as before, and is cut again when the grace ends.
-Means, shares, a count that fires `above`, and alerts that have already paged are judged as before.
+**What was tried.** `47517553` gave a lost site a grace, until 1.2 s after its lease. A cut without that site then started no page for a total that more records could take back over its limit.
+Restarts of 2 s no longer paged. Longer ones still did, and so did a second restart within 90 s, one across a change of leader, and a rule whose `for` is shorter than the restart.
 
-Sites cannot hold a page off for long. One that is lost twice in 90 s gets no grace the second time, and while several are away in turn, the grace of the first ends it for all.
+**Why it was undone.** A tester who tried to break it found two new bugs on real processes. With one site paused, an outage of 8 s at all the others was never paged, and the rule said meanwhile that it was not across.
+That breaks the promise that one paused site hides no crossing. And a key whose finding was held back was answered as not across, on a cut on which it was.
+For its first seconds a restart looks just like a paused site beside a real drop, so any such wait can hide a drop that is shorter than the wait. A needless page, which says that its data are incomplete, is the smaller harm.
 
-**What failed.** A grace that ended with the lease still paged in 3 of the story's 20 restarts. A calm site speaks every 9 s, so one that stops just before its heartbeat has only a second of its lease left.
+**What is left to try.** A site could say that it is about to restart, or the leader could judge a paused site by the sums that it last reported. Either changes the protocol.
 
-**The cost.** A real drop beside a site that has just stopped pages up to a lease and 1.2 s after that site was last heard, where it could page within 3 s of the drop.
+**Until then,** give such a rule a `for` that is longer than a restart takes. The story `a_for_keeps_a_short_restart_from_paging_for_a_total_that_fires_below` shows that this works.
 
-**What is left.** These still page, and a `for` that is longer than a restart takes prevents each:
-
-- A restart that outlasts the grace. That is 2.2 s at least and 11.2 s at most, with the default lease.
-- A second restart of the same site within 90 s, or one during which the leader changes, since a new leader knows of no grace.
-- A rule whose `for` is shorter than the restart. A withheld finding leaves nothing to keep a wait going by, and a wait must go on through missing sites, so rules with `for` were left alone.
-
-**The tests.** `a_short_restart_of_a_site_pages_nobody_for_a_total_that_fires_below` and `a_key_whose_total_fires_below_waits_for_a_restart_and_no_longer_than_the_lease` fail without the fix.
-`a_total_that_fires_below_pages_once_the_lease_of_a_stopped_site_has_ended` holds the deadline, and `a_for_keeps_a_short_restart_from_paging_for_a_total_that_fires_below` shows the way round.
-`a_short_restart_pages_nobody_for_a_total_whose_for_is_shorter_still` is expected to fail.
+**The test.** The story `a_short_restart_of_a_site_pages_nobody_for_a_total_that_fires_below` is expected to fail. `a_short_drop_beside_a_stopped_site_pages_for_a_total_that_fires_below` guards against the lost page.
