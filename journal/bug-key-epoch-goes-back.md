@@ -1,6 +1,6 @@
-# A recovered key's epoch went back once its recovery left the history
+# A recovered key's epoch goes back once its recovery has left the history
 
-**Fixed for coordinators that have the same retention, and open for those that do not.**
+**Open.** A fix was built, and undone because it did wider harm. `010f926` has the bug too.
 
 Found by a tester of the core, on real processes.
 
@@ -9,14 +9,11 @@ went back by one epoch, and its SAFE named the cut on which it had fired. The li
 
 **The cause.** A key that is not across has no change in force. Its recovery was looked for in the history, and without one the answer was made from the rule's own last change, which may be older.
 
-**The fix.** The history knows the last epoch that it has lost. If that is later than the answer for a key with no change in force, the answer carries that epoch, and names no cut. That epoch follows from the records and the retention alone,
-so a coordinator that has just started gives the same one. A rule that is SAFE became so after all its keys, and they keep its epoch and cut. The list of groups now reads the changes since the rule's own.
+**What was tried.** In `fec423c3`, a key with no change in force carried the last epoch that the history had lost, if that was later, and named no cut. The recovered key's epoch then no longer went back.
 
-**The tests.** `the_epoch_of_a_key_does_not_go_back_when_its_recovery_leaves_the_history` and `the_keys_of_a_safe_rule_keep_its_epoch_and_its_cut`.
+**Why it was undone.** A coordinator cannot tell a key that recovered from one that never fired. A tester who tried to break the fix saw every calm key of a firing rule answered as SAFE with no cut, although every SAFE must name one.
+With one standby on `010f926`, a third of the answers went back in epoch, and so they would between coordinators whose retention differs. Before the fix, only recovered keys were touched.
 
-**What it cost.** Once the history has lost changes that came after a rule fired or became UNCERTAIN, all its calm keys have a null `cut_tick`, and an epoch that rises with no change of their own.
-A list with `show` other than `firing` copies a pointer to each change since the rule's own, unless the rule is SAFE. That was not timed.
+**What is left to try.** The leader could restate a rule's own status on a later cut before a recovery can leave the history. Earlier releases would then answer rightly too.
 
-**What is left.** A coordinator that retains more gives a lower epoch than one that retains less, though with a true cut. Before the fix that showed only for recovered keys and in the other direction, and now it shows for any calm key of such a rule.
-`the_epoch_of_a_key_does_not_go_back_at_a_replica_that_retains_more` shows it, and is expected to fail. A coordinator that has forgotten the recovery cannot give its epoch, so the others would have to give it up too.
-That takes a limit that they share through the store, which is a new format, or the store's latest epoch in every such answer, which would no longer name the key's recovery. Neither was built.
+**The test.** `the_epoch_of_a_key_does_not_go_back_when_its_recovery_leaves_the_history` is expected to fail.

@@ -1,6 +1,6 @@
 //! A rule and its groups as this replica may serve them: the stored changes and waits, with the leader's view on top.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeSet, HashMap};
 use std::sync::{Arc, Mutex, PoisonError};
 
 use safezone_notify::Counts;
@@ -8,7 +8,7 @@ use safezone_protocol::store::{AlertState, Commit, Stored};
 use safezone_protocol::{AlertId, Change, Decision, Group, Reason, RuleView, SiteId, Status, Tick, View};
 use safezone_rules::Rule;
 
-use crate::json::{GroupCounts, Partial, RuleStatus, State};
+use crate::json::{GroupCounts, RuleStatus, State};
 use crate::render;
 use crate::store::{History, LocalCopy, Published, Statuses, ended_rules};
 
@@ -57,7 +57,7 @@ impl<'a> Contents<'a> {
     }
 }
 
-/// A [`ServedRule`] that needs no lock on the copy of the store, and has no history from before the rule's own change.
+/// A [`ServedRule`] that needs no lock on the copy of the store, and has no history.
 ///
 /// Listing 100,000 groups takes so long that the leader's commits would stall behind that lock.
 pub(crate) struct DetachedRule {
@@ -154,13 +154,9 @@ fn has_paged(state: &AlertState) -> bool {
 }
 
 impl<'a> ServedRule<'a> {
-    /// `wants_calm_groups` says that it will be asked about groups that are not across.
-    pub(crate) fn detach(&self, wants_calm_groups: bool) -> DetachedRule {
+    pub(crate) fn detach(&self) -> DetachedRule {
         let name = self.rule.name.clone();
-        let history = (wants_calm_groups && self.may_have_later_recoveries())
-            .then(|| self.copy.history.only_after(self.last.epoch));
-        let changes =
-            HeldChanges { statuses: self.copy.statuses.only(&name), history: history.unwrap_or_default() };
+        let changes = HeldChanges { statuses: self.copy.statuses.only(&name), history: History::default() };
         DetachedRule { name, view: self.view.clone(), stored: self.copy.stored.clone(), changes }
     }
 
@@ -398,52 +394,14 @@ impl<'a> ServedRule<'a> {
     /// The same as [`Self::group_status`], but a group that has recovered shows that change, with its epoch and value.
     /// This searches the history, so it is for one group at a time. It gives `None` until the view that it needs has come.
     pub fn look_up(&self, group: &Group) -> Option<RuleStatus> {
-        (self.knows_every_group() || self.last_of(group).is_some())
-            .then(|| self.latest_status(group, self.past_changes().find(|past| past.group == *group)))
+        (self.knows_every_group() || self.last_of(group).is_some()).then(|| self.latest_status(group))
     }
 
-    /// The same for many groups, with one search of the history.
-    pub(crate) fn look_up_all(&self, groups: &[&Group]) -> Vec<RuleStatus> {
-        let calm = groups.iter().filter(|group| self.last_of(group).is_none());
-        let mut found: BTreeMap<&Group, Option<&Change>> = calm.map(|group| (*group, None)).collect();
-        for past in self.past_changes() {
-            if let Some(latest) = found.get_mut(&past.group) {
-                latest.get_or_insert(past);
-            }
-        }
-        groups.iter().map(|group| self.latest_status(group, found.get(group).copied().flatten())).collect()
-    }
-
-    /// The changes of this rule and term that the history holds, newest first.
-    fn past_changes(&self) -> impl Iterator<Item = &'a Change> {
-        let of_this_term = self.copy.history.newest_first().map_while(|past| covered(past, self.view));
-        of_this_term.filter(|past| past.rule == self.rule.name)
-    }
-
-    /// A key's recovery leaves its rule's own status as it is while another key fires or is in doubt. A rule is SAFE only
-    /// after all its keys are.
-    fn may_have_later_recoveries(&self) -> bool {
-        self.rule.is_keyed() && !matches!(self.last.status, Status::Safe(_))
-    }
-
-    /// `past` is the group's last change in the history.
-    fn latest_status(&self, group: &Group, past: Option<&Change>) -> RuleStatus {
+    fn latest_status(&self, group: &Group) -> RuleStatus {
         let status = self.group_status(group);
-        let status = match past {
-            Some(past) => self.with_past_change(status, past),
-            None => status,
-        };
-        // The key may have recovered in a change that is forgotten, and have been across on any cut before that.
-        // See `the_epoch_of_a_key_does_not_go_back_when_its_recovery_leaves_the_history`.
-        let forgotten = self.copy.history.forgotten_through().0;
-        if status.epoch < forgotten && self.may_have_later_recoveries() && self.last_of(group).is_none() {
-            let partial = status.partial.map(|partial| Partial { value: None, ..partial });
-            return RuleStatus { epoch: forgotten, cut_tick: None, value: None, partial, ..status };
-        }
-        status
-    }
-
-    fn with_past_change(&self, status: RuleStatus, past: &Change) -> RuleStatus {
+        let of_this_term = self.copy.history.newest_first().map_while(|past| covered(past, self.view));
+        let mut of_group = of_this_term.filter(|past| past.group == *group && past.rule == self.rule.name);
+        let Some(past) = of_group.next() else { return status };
         let (own, is_newer) = (self.render(past), past.epoch.0 > status.epoch);
         // The leader lets go of keys that have ended while a site is missing, if there are too many. They have no state then.
         // See the plan `key-that-was-let-go-stays-uncertain`.

@@ -61,26 +61,12 @@ pub struct History {
     bytes: usize,
     /// The last epoch, whether or not its change is held.
     epoch: Epoch,
-    forgotten_through: Epoch,
     pub(super) unpaged: Unpaged,
 }
 
 impl History {
     pub fn epoch(&self) -> Epoch {
         self.epoch
-    }
-
-    /// Every change after this epoch is held. It depends only on the records and the retention, and not on when this
-    /// replica started.
-    pub fn forgotten_through(&self) -> Epoch {
-        self.forgotten_through
-    }
-
-    /// The same without the changes up to `cursor`, for a reader who needs none of those.
-    pub fn only_after(&self, cursor: Epoch) -> Self {
-        let changes = self.held_after(cursor).cloned().collect();
-        let forgotten_through = self.forgotten_through.max(cursor);
-        Self { changes, epoch: self.epoch, forgotten_through, ..Self::default() }
     }
 
     pub fn change(&self, epoch: Epoch) -> Option<&Arc<Published>> {
@@ -118,7 +104,6 @@ impl History {
             // Some records have been deleted, which they are only once they are paged. Among those before them, an
             // incident may have its beginning and lack its end.
             self.unpaged.release(previous);
-            self.forgotten_through = previous;
         }
         self.epoch = self.epoch.max(previous);
         for (change, inputs) in record.changes.drain(..) {
@@ -156,7 +141,6 @@ impl History {
             && let Some(oldest) = self.changes.pop_front_if(|oldest| oldest.change.epoch <= spared)
         {
             self.bytes -= oldest.bytes;
-            self.forgotten_through = self.forgotten_through.max(oldest.change.epoch);
             if let Some(room) = retention.unpaged {
                 self.unpaged.push(oldest, room);
             }
