@@ -15,3 +15,5 @@ A line that has come twice is no evidence, since it may come again.
 **The cost.** If someone trims a log so far that little but recurring lines are left of its last 1,024, those count twice. A new log that begins with more retries leaves the very same file.
 
 **The tests.** `a_rotation_loses_no_line_of_a_burst_of_retries` fails without the fix. `a_trimmed_copy_of_a_log_that_ends_in_a_burst_of_retries_is_not_sent_again` shows that a copy still doubles nothing.
+
+This test of a copy was too strict, and [has been replaced](bug-tail-resends-trimmed-log-of-paired-probes.md).

@@ -120,25 +120,32 @@ impl Trail {
         Ok(hits >= ENOUGH)
     }
 
-    /// Whether the file's first `bytes` have lines that only a copy would: some that are here just once, in their order.
-    /// A line that has come twice may come again, as it does from a client that retries within a second.
+    /// Whether the file's first `bytes` have lines that only a copy would: different ones in their order, of which each
+    /// came for the last time before the next came for the first. Lines that take turns may do so again, as they do from
+    /// clients that retry within a second. See `a_trimmed_copy_of_a_log_whose_last_lines_come_in_pairs_is_not_sent_again`.
     pub fn is_copied_in(&self, source: &mut Source, bytes: u64) -> io::Result<bool> {
-        let places = self.single_places();
-        // The place of the last line that counted, and how many lines and unknown lines have come since.
-        let (mut hits, mut last, mut lines, mut misses, mut all_lines) = (0, 0, 0, 0, 0);
+        /// So many will do if the file has no other known line.
+        const FEW: usize = 3;
+        let mut spans = HashMap::new();
+        for (place, &hash) in self.0.iter().enumerate() {
+            spans.entry(hash).or_insert((place, place)).1 = place;
+        }
+        // The earliest place at which a series of one such line can end, then a series of two, and so on.
+        let mut ends: Vec<usize> = Vec::new();
+        let (mut known, mut lines) = (HashSet::new(), 0);
         each_line(source, 0, |hash, end| {
-            (lines, all_lines) = (lines + 1, all_lines + 1);
-            match places.get(&hash) {
-                Some(&Some(place)) => {
-                    let follows = misses == 0 && place > last || place == last + lines;
-                    (hits, last, lines, misses) = (if follows { hits + 1 } else { 1 }, place, 0, 0);
+            lines += 1;
+            if let Some(&(first, last)) = spans.get(&hash) {
+                known.insert(hash);
+                let before = ends.partition_point(|&place| place < first);
+                match ends.get_mut(before) {
+                    Some(place) => *place = last.min(*place),
+                    None => ends.push(last),
                 }
-                Some(None) => {}
-                None => misses += 1,
             }
-            hits < TELLING_LINES && end < bytes
+            ends.len() < TELLING_LINES && end < bytes
         })?;
-        Ok(hits >= TELLING_LINES.min(all_lines))
+        Ok(ends.len() >= known.len().max(FEW.min(lines)).min(TELLING_LINES))
     }
 
     /// The place of each line, or none if it is here more than once.

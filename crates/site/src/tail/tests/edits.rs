@@ -335,6 +335,7 @@ fn a_rotation_loses_no_line_of_a_burst_of_retries() {
         ("retry\n".repeat(15), "retry\n".repeat(15)),
         ("retry\n".repeat(400), "retry\n".repeat(400)),
         ("get\npost\n".repeat(15), "get\npost\n".repeat(15)),
+        (numbered(7000..7012).repeat(3), numbered(7000..7012).repeat(3)),
         ("retry\n".repeat(30), mixed(5000) + &"retry\n".repeat(9) + &mixed(6000)),
     ];
     for (way, is_running) in ways.into_iter().flat_map(|way| [(way, false), (way, true)]) {
@@ -365,6 +366,42 @@ fn a_trimmed_copy_of_a_log_that_ends_in_a_burst_of_retries_is_not_sent_again() {
         bench.rename("copy", "log");
         assert_eq!(bench.count(&mut if is_running { running } else { bench.start() }), 3150);
     }
+}
+
+/// How many lines count when a log is trimmed to its last `kept`, and then gains 100.
+fn count_after_trim(old: &str, kept: usize, is_running: bool) -> usize {
+    let (mut bench, running) = Bench::having_sent(old);
+    let rest = String::from_iter(old.split_inclusive('\n').skip(old.lines().count() - kept));
+    bench.write("copy", rest + &numbered(9000..9100));
+    bench.rename("copy", "log");
+    bench.count(&mut if is_running { running } else { bench.start() })
+}
+
+/// 600 lines that each come twice, in turns of `step`.
+fn pairs(step: u32) -> Vec<String> {
+    Vec::from_iter((0..600 / step).map(|nth| numbered(3000 + nth * step..3000 + (nth + 1) * step).repeat(2)))
+}
+
+/// Two health checkers behind one address write each line twice, and a quiet server logs little else.
+#[test]
+fn a_trimmed_copy_of_a_log_whose_last_lines_come_in_pairs_is_not_sent_again() {
+    for (step, kept) in [(1, 4100), (1, 100), (1, 10), (2, 4100), (2, 100)] {
+        let mut probes = pairs(step);
+        probes.insert(probes.len() / 2, numbered(5000..5003));
+        let old = numbered(0..3000) + &probes.concat();
+        for is_running in [false, true] {
+            let counted = count_after_trim(&old, kept, is_running);
+            assert_eq!(counted, 4303, "{kept} lines kept, in turns of {step}, running: {is_running}");
+        }
+    }
+}
+
+/// A known issue: see journal/bug-tail-resends-trimmed-log-of-paired-probes.md.
+#[test]
+#[should_panic(expected = "it was sent again")]
+fn a_trimmed_copy_of_a_log_whose_last_lines_all_come_twice_is_not_sent_again() {
+    let old = numbered(0..3000) + &pairs(1).concat();
+    assert_eq!(count_after_trim(&old, 4100, false), 4300, "it was sent again");
 }
 
 #[test]
