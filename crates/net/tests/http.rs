@@ -15,7 +15,7 @@ use hyper_util::service::TowerToHyperService;
 use prometheus_client::collector::Collector;
 use prometheus_client::encoding::DescriptorEncoder;
 use prometheus_client::registry::Registry;
-use safezone_net::http::{Server, operations};
+use safezone_net::http::{ApiError, Server, operations};
 use safezone_net::{ClientArgs, Security};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
@@ -28,6 +28,7 @@ async fn begin(request: &str, shutdown: CancellationToken) -> (TcpStream, JoinHa
     let endless = async || Body::from_stream(futures::stream::pending::<std::io::Result<String>>());
     let router =
         Router::new().route("/endless", get(endless)).route("/echo", post(async |body: String| body));
+    let router = router.route("/withheld", get(async || ApiError::unavailable("in doubt").withheld()));
     let server = Server::bind(([127, 0, 0, 1], 0).into(), &Security::default()).unwrap();
     let mut client = TcpStream::connect(server.local_addr()).await.unwrap();
     client.write_all(request.as_bytes()).await.unwrap();
@@ -43,6 +44,13 @@ async fn a_client_that_stalls_at_any_point_is_dropped() {
         let _ = client.read_to_end(&mut Vec::new()).await;
         assert!(start.elapsed() <= Duration::from_secs(61), "after {sent} bytes");
     }
+}
+
+#[tokio::test]
+async fn a_withheld_answer_closes_the_connection_without_a_byte() {
+    let request = "GET /withheld HTTP/1.1\r\nHost: localhost\r\n\r\n";
+    let (mut client, _server) = begin(request, CancellationToken::new()).await;
+    assert_eq!(client.read(&mut [0]).await.unwrap(), 0);
 }
 
 #[tokio::test]

@@ -54,6 +54,9 @@ pub enum Refusal {
     DiskFull,
     #[error("the site cannot write its log ({0}); send the batch again with the same key")]
     Disk(String),
+    /// The shipper is told nothing, since this batch may be in the log after all.
+    #[error("the site can neither sync its log nor take the last batches out of it again ({0})")]
+    InDoubt(String),
 }
 
 /// Each request but `batches`, `inquiries` and `auditable` replaces the one before it.

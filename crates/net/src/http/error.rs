@@ -1,9 +1,9 @@
 //! The one form that every failed call takes.
 
-use axum::Json;
 use axum::http::StatusCode;
 use axum::http::header::RETRY_AFTER;
 use axum::response::{IntoResponse, Response};
+use axum::{Extension, Json};
 use serde::{Deserialize, Serialize};
 
 /// A failed call, answered as `{"error": "…"}`.
@@ -14,7 +14,12 @@ pub struct ApiError {
     pub status: StatusCode,
     /// What was wrong, and what to do next.
     pub message: String,
+    is_withheld: bool,
 }
+
+/// Marks a response in place of which the server closes the connection.
+#[derive(Clone, Copy)]
+pub(super) struct Withheld;
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct ErrorBody {
@@ -24,7 +29,14 @@ pub(crate) struct ErrorBody {
 impl ApiError {
     /// An error with any status. 429 and 503 also say `Retry-After: 1`.
     pub fn new(status: StatusCode, message: impl Into<String>) -> Self {
-        Self { status, message: message.into() }
+        Self { status, message: message.into(), is_withheld: false }
+    }
+
+    /// The same, but the client gets no answer and its connection is closed. This is for a call that may yet take
+    /// effect, where every status would say that it has not.
+    #[must_use]
+    pub fn withheld(self) -> Self {
+        Self { is_withheld: true, ..self }
     }
 
     /// 400.
@@ -47,6 +59,7 @@ impl IntoResponse for ApiError {
     fn into_response(self) -> Response {
         let passing = matches!(self.status, StatusCode::TOO_MANY_REQUESTS | StatusCode::SERVICE_UNAVAILABLE);
         let retry = passing.then_some([(RETRY_AFTER, "1")]);
-        (self.status, retry, Json(ErrorBody { error: self.message })).into_response()
+        let withheld = self.is_withheld.then_some(Extension(Withheld));
+        (self.status, retry, withheld, Json(ErrorBody { error: self.message })).into_response()
     }
 }

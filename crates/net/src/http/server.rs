@@ -8,12 +8,14 @@ use std::time::Duration;
 use axum::Router;
 use axum::middleware::{map_request, map_response};
 use hyper::server::conn::http1;
+use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
 use super::body::bound_stalls;
+use super::error::Withheld;
 use super::origin;
 use super::unread::{self, ANSWERS_BYTES, Unread};
 use crate::Security;
@@ -88,12 +90,24 @@ async fn converse(
     socket::tune(&tcp, IDLE_TIMEOUT)?;
     let handshake = tokio::time::timeout(HANDSHAKE_TIMEOUT, security.accept_http(tcp));
     let Some(stream) = shutdown.run_until_cancelled(handshake).await else { return Ok(()) };
+    let router = TowerToHyperService::new(router);
+    // hyper writes nothing for a service that fails, and closes the connection.
+    let service = service_fn(move |request| {
+        let response = router.call(request);
+        async move {
+            let Ok(response) = response.await;
+            match response.extensions().get::<Withheld>() {
+                Some(Withheld) => Err("the answer was withheld"),
+                None => Ok(response),
+            }
+        }
+    });
     let mut connection = pin!(
         http1::Builder::new()
             .timer(TokioTimer::new())
             .max_buf_size(BUFFER_BYTES)
             .header_read_timeout(IDLE_TIMEOUT)
-            .serve_connection(TokioIo::new(stream??), TowerToHyperService::new(router))
+            .serve_connection(TokioIo::new(stream??), service)
     );
     if let Some(outcome) = shutdown.run_until_cancelled(connection.as_mut()).await {
         return outcome.map_err(io::Error::other);

@@ -271,6 +271,7 @@ impl Api {
             Refusal::TooManyKeys => self.unable(StatusCode::TOO_MANY_REQUESTS, reason),
             Refusal::DiskFull => self.unable(StatusCode::INSUFFICIENT_STORAGE, reason),
             Refusal::RulesChanged | Refusal::Disk(_) => self.unable(StatusCode::SERVICE_UNAVAILABLE, reason),
+            Refusal::InDoubt(_) => self.unable(StatusCode::SERVICE_UNAVAILABLE, reason).withheld(),
         }
     }
 

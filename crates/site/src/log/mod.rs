@@ -31,6 +31,20 @@ const SEGMENT_BYTES: u64 = 4 << 20;
 /// A quiet site closes its segments too, so that old records are removed.
 const SEGMENT_TICKS: u64 = 600;
 
+#[cfg(test)]
+thread_local! {
+    /// So many of the next syncs and repairs fail.
+    pub static FAILURES: std::cell::Cell<u32> = const { std::cell::Cell::new(0) };
+}
+
+#[cfg(test)]
+fn fail_if_told() -> io::Result<()> {
+    match FAILURES.replace(FAILURES.get().saturating_sub(1)) {
+        0 => Ok(()),
+        _ => Err(io::Error::other("the disk failed")),
+    }
+}
+
 /// What the log holds. Readers take a copy.
 #[derive(Clone, Debug, Default)]
 pub struct Catalog {
@@ -72,6 +86,8 @@ pub struct Log {
     open: Option<Open>,
     /// The segment that a failed write may have left bytes in, as it was before.
     spoiled: Option<Segment>,
+    /// Whether those bytes are a whole group, which a restart would take for acknowledged.
+    is_spoiled_by_whole_group: bool,
     buffer: Vec<u8>,
 }
 
@@ -85,7 +101,7 @@ struct Open {
 impl Log {
     /// Goes on after the segments in `catalog`. It never appends to one of them.
     pub fn new(dir: PathBuf, catalog: Arc<Mutex<Catalog>>) -> Self {
-        Self { dir, catalog, open: None, spoiled: None, buffer: Vec::new() }
+        Self { dir, catalog, open: None, spoiled: None, is_spoiled_by_whole_group: false, buffer: Vec::new() }
     }
 
     /// Writes a group and syncs it. After an error, nothing more is written until [`Self::repair`] succeeds.
@@ -106,10 +122,14 @@ impl Log {
         BatchGroup { tick, first: span.first, names, batches }.put(&mut self.buffer);
 
         let is_new = open.segment.bytes == 0;
-        let written = open.file.write_all(&self.buffer).and_then(|()| open.file.sync_data());
+        let written = open.file.write_all(&self.buffer);
+        let is_whole = written.is_ok();
+        let written = written.and_then(|()| open.file.sync_data());
+        #[cfg(test)]
+        let written = written.and_then(|()| fail_if_told());
         if let Err(error) = written.and_then(|()| if is_new { open.segment.sync_directory() } else { Ok(()) })
         {
-            self.spoiled = Some(open.segment);
+            (self.spoiled, self.is_spoiled_by_whole_group) = (Some(open.segment), is_whole);
             return Err(error);
         }
         open.segment.last = Place { tick, position: span.last };
@@ -122,8 +142,16 @@ impl Log {
     /// Durably removes whatever a failed write left, so that a restart cannot find a batch that was refused.
     /// Says whether there had been one.
     pub fn repair(&mut self) -> io::Result<bool> {
+        #[cfg(test)]
+        self.spoiled.as_ref().map_or(Ok(()), |_| fail_if_told())?;
         self.spoiled.as_ref().map_or(Ok(()), Segment::trim)?;
+        self.is_spoiled_by_whole_group = false;
         Ok(self.spoiled.take().is_some())
+    }
+
+    /// Whether a restart could find the group whose write failed.
+    pub fn may_hold_failed_group(&self) -> bool {
+        self.is_spoiled_by_whole_group
     }
 
     /// Removes the segments up to a batch. The caller has saved that they were meant to go.

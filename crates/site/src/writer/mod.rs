@@ -122,7 +122,7 @@ impl Writer {
             }
         }
         if let Err(error) = self.repair() {
-            self.refuse(fresh, &error);
+            self.refuse(fresh, &error, false);
         } else if let Some(group) = self.stamp(fresh) {
             self.write(group);
         }
@@ -150,7 +150,9 @@ impl Writer {
             Err(error) => {
                 // If the repair fails too, the group stays in the sequencer, and holds up its tick's seal.
                 let error = self.repair().err().unwrap_or(error);
-                return self.refuse(batches, &error);
+                // A restart would then find the group, so its shippers must not be told that it does not count.
+                // See `a_batch_that_cannot_be_cut_off_the_log_is_not_said_to_be_refused`.
+                return self.refuse(batches, &error, self.log.may_hold_failed_group());
             }
         };
         let (ack, now) = {
@@ -191,7 +193,7 @@ impl Writer {
         Ok(())
     }
 
-    fn refuse(&mut self, batches: Vec<Submission>, error: &io::Error) {
+    fn refuse(&mut self, batches: Vec<Submission>, error: &io::Error, may_be_logged: bool) {
         let refusal = if files::is_full(error) {
             self.make_room();
             Refusal::DiskFull
@@ -200,6 +202,7 @@ impl Writer {
         };
         self.shared.metrics.disk_errors.inc();
         self.shared.set_fault(Some(refusal.to_string()));
+        let refusal = if may_be_logged { Refusal::InDoubt(error.to_string()) } else { refusal };
         batches.into_iter().for_each(|batch| batch.answer(Err(refusal.clone())));
     }
 }

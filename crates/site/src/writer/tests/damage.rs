@@ -4,6 +4,8 @@ use std::path::PathBuf;
 use safezone_protocol::{Caveat, LogId};
 
 use super::{MEAN_OF_X, MINUTE_MS, Site};
+use crate::inbox::Refusal;
+use crate::log::FAILURES;
 
 /// Three segments of two batches each, all known to the state.
 fn site() -> Site {
@@ -155,4 +157,22 @@ fn a_site_starts_whichever_other_file_the_disk_cannot_read() {
         site.restart();
         assert_eq!(site.window().0, [6, 21], "{name}");
     }
+}
+
+#[test]
+fn a_batch_that_cannot_be_cut_off_the_log_is_not_said_to_be_refused() {
+    let mut site = Site::new(MEAN_OF_X);
+    site.take_x(1);
+    // The sync fails, and the cut succeeds.
+    FAILURES.set(1);
+    assert!(matches!(site.offer(None, r#"{"x": 10}"#), Err(Refusal::Disk(_))));
+    // The sync fails, and so does every cut. The second batch is never written.
+    FAILURES.set(u32::MAX);
+    let first = site.offer(Some("key"), r#"{"x": 100}"#);
+    assert!(matches!(site.offer(None, r#"{"x": 1000}"#), Err(Refusal::Disk(_))));
+    FAILURES.set(0);
+    site.restart();
+    site.offer(Some("key"), r#"{"x": 100}"#).unwrap();
+    assert_eq!(site.window().0, [2, 101]);
+    assert!(matches!(first, Err(Refusal::InDoubt(_))), "it counts, and the answer was {first:?}");
 }
