@@ -194,13 +194,19 @@ impl Variable {
 
     /// The length of the value of a variable with which the format ends. The line may have further fields.
     fn length_as_last(&self, text: &[u8]) -> usize {
-        if !self.is_word {
+        // Other servers borrow this name for times that have a space or a comma.
+        let is_foreign_time = self.name == "time_iso8601"
+            && !matches!((text.get(10), text.get(19)), (Some(b'T'), Some(b'+' | b'-' | b'Z')));
+        if !self.is_word || is_foreign_time {
             return text.len();
         }
+        // nginx logs the name of a server as it was configured, which may be a regular expression.
+        let is_pattern = self.name == "server_name" && text.starts_with(b"~");
+        let separators: &[u8] = if is_pattern { b" \t" } else { b" \t,;|" };
         let is_end =
-            |&at: &usize| b" \t,;|".contains(&text[at]) && !self.list_goes_on(&text[..at], &text[at..]);
+            |&at: &usize| separators.contains(&text[at]) && !self.list_goes_on(&text[..at], &text[at..]);
         let inner_spaces = usize::from(self.kind == Kind::LocalTime);
-        (0..text.len()).filter(is_end).nth(inner_spaces).unwrap_or(text.len())
+        (0..text.len()).filter(is_end).nth(inner_spaces).filter(|&length| length > 0).unwrap_or(text.len())
     }
 
     /// Whether a list's own separator lies here, which an unquoted list may share with its end.

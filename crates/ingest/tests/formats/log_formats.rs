@@ -91,6 +91,22 @@ fn a_last_variable_that_is_one_word_does_not_take_in_the_rest_of_the_line() {
 }
 
 #[test]
+fn a_last_variable_is_not_cut_at_a_separator_of_its_own() {
+    for (name, value) in [
+        ("server_name", "~^(www|api)[0-9]{1,2}[.]example[.]com$"),
+        ("time_iso8601", "2020-01-01 10:00:00Z"),
+        ("time_iso8601", "2020-01-01T10:00:00,123Z"),
+        ("request_time", " 0.120"),
+    ] {
+        assert_eq!(read(&format!("$status ${name}"), &format!("200 {value}")).unwrap()[name], value);
+    }
+    assert_eq!(read("$status $server_name", "200 ~^(a|b)$ 0.120").unwrap()["server_name"], "~^(a|b)$");
+    assert_eq!(read("$status $server_name", "200 example.com|0.120").unwrap()["server_name"], "example.com");
+    let record = read("$status $time_iso8601", "200 2020-01-01T10:00:00+00:00,0.120").unwrap();
+    assert_eq!(record["time_iso8601"], "2020-01-01T10:00:00+00:00");
+}
+
+#[test]
 fn a_line_of_json_is_left_alone_and_one_that_does_not_fit_is_reported() {
     assert_eq!(read("combined", r#"{"x": 1}"#), Some(json!({"x": 1})));
     assert_eq!(read("combined", "2027/01/04 18:50:08 [error] 7#7: no live upstreams"), None);
