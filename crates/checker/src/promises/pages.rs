@@ -150,9 +150,10 @@ fn may_resolve(
     at_ms: u64,
 ) -> bool {
     let Some(Sighting { status: last, .. }) = changes.last() else { return false };
-    // A removed rule resolves. With no coordinator to page, that may wait until it has been added again.
+    // A removed rule resolves, and so does an alert that a new `by` cannot have. With no coordinator to page, that may wait
+    // until the edit has been undone. See the plan `checker-new-by-resolves-after-it-is-undone`.
     if last.status == State::Safe
-        || case.definition.was_removed_since(last)
+        || case.definition.lost_its_alerts_since(last)
         || (is_partial || case.oracle.rule.resolve_on_partial) && is_turn(case.record, changes)
     {
         return true;

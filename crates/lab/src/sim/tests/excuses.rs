@@ -216,3 +216,25 @@ fn a_dip_that_falls_on_a_look_ends_the_doubt_after_a_blind_spell() {
     });
     assert_says(&verdict, "was served as UNCERTAIN (Some(LateRecords))");
 }
+
+#[test]
+fn a_page_resolves_for_a_new_by_only_if_its_rule_has_had_one() {
+    let name = "new-by-resolves-after-it-is-undone";
+    let resolution = |record: &Record| {
+        let pages = record.pages.iter().flatten();
+        pages.filter(|page| page.rule == "origin-concentration").last().unwrap().clone()
+    };
+    let mut resolved = None;
+    let verdict = falsified(name, |record| resolved = Some(resolution(record)));
+    assert_eq!(verdict.broken, []);
+
+    // The same run, in which that edit changes only an annotation, gets the same resolution.
+    let mut plan = Saved::load(&saved::folder().join(format!("checker-{name}.toml"))).unwrap().plan;
+    plan.next_configs[3] = plan.next_configs[1].clone();
+    let mut record = sound(&plan);
+    assert!(resolution(&record).is_firing);
+    let (pages, resolved) = (record.pages.as_mut().unwrap(), resolved.unwrap());
+    assert!(!resolved.is_firing);
+    pages.insert(pages.partition_point(|page| page.at_ms <= resolved.at_ms), resolved);
+    find(&promises::check(&record), Promise::IncidentLasts, Wrong);
+}
