@@ -238,3 +238,13 @@ fn a_page_resolves_for_a_new_by_only_if_its_rule_has_had_one() {
     pages.insert(pages.partition_point(|page| page.at_ms <= resolved.at_ms), resolved);
     find(&promises::check(&record), Promise::IncidentLasts, Wrong);
 }
+
+#[test]
+fn a_shorter_for_fires_at_once_unless_a_fault_may_have_ended_the_longer_wait() {
+    let verdict = falsified("wait-lapses-before-its-for-is-shortened", |record| {
+        // The site is said to have been silent for only the last half second, which ends no wait.
+        let silences = record.faults.iter_mut().filter(|fault| fault.kind == FaultKind::Unreachable(0));
+        silences.for_each(|fault| fault.from_ms = fault.until_ms - 500);
+    });
+    assert_says(&verdict, "though it had to fire");
+}
