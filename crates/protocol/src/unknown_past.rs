@@ -4,7 +4,7 @@
 //! restored from a backup looks just like one that nobody has written to since.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 
 use crate::message::{Reminder, Report};
@@ -31,6 +31,10 @@ pub(crate) struct UnknownPast {
     /// The epochs between the store's last and each of those terms of its own, and those that earlier leaders have stored.
     /// None of them should exist either.
     skipped_epochs: Vec<Range<Epoch>>,
+    /// The latest terms that it has found in the store. One that stored no status lies among those epochs, but is not lost.
+    stored_terms: VecDeque<Term>,
+    /// The term that each site has first named since this process last stood. `None` once one of them was of such epochs.
+    named_terms: Option<BTreeMap<SiteId, Term>>,
     /// The reminders that sites have handed over, until a claim shows whether they are from such epochs.
     reminders: BTreeMap<SiteId, Reminder>,
     /// What each site first reported, for as long as it has no edition and goes on with other rules than the store's.
@@ -60,6 +64,9 @@ impl UnknownPast {
     }
 
     pub fn note_claim(&mut self, expected: Term, term: Term) {
+        self.named_terms = Some(BTreeMap::new());
+        self.stored_terms.truncate(MAX_GAPS - 1);
+        self.stored_terms.push_front(expected);
         if !self.has_served && self.skipped.last().is_none_or(|last| last.end == expected) {
             self.skipped.push(Term(expected.0 + 1)..term);
             self.note_followed(self.followed);
@@ -109,6 +116,23 @@ impl UnknownPast {
         let is_news = !self.has_lost_terms && self.is_lost(term);
         self.has_lost_terms |= is_news;
         is_news
+    }
+
+    /// A site has named this term to a candidate or a leader. Only the first can be from before the claim.
+    pub fn note_named(&mut self, site: SiteId, term: Term) {
+        self.named_terms.iter_mut().for_each(|terms| _ = terms.entry(site).or_insert(term));
+    }
+
+    /// Whether the first term that this site named lies among the skipped epochs. Call it only while leading.
+    ///
+    /// Only the first leader after a start knows which terms it has skipped. If it hears no site, it has no doubt to hand on,
+    /// and to the next the sites' term looks like any old one. It is true at most once in a term.
+    /// See `the_second_leader_on_an_empty_store_doubts_the_past_although_the_first_heard_no_site`.
+    pub fn take_skipped_term(&mut self, site: SiteId) -> bool {
+        let term = self.named_terms.as_ref().and_then(|terms| terms.get(&site));
+        let is_skipped =
+            term.is_some_and(|term| self.lacks(Epoch::start_of(*term)) && !self.stored_terms.contains(term));
+        self.named_terms.take_if(|_| is_skipped).is_some()
     }
 
     /// The edition that stands in for that of a site which has none, because it runs an earlier release or has only just

@@ -570,6 +570,68 @@ fn the_second_leader_doubts_the_past_that_the_first_had_yet_to_judge() {
     assert_fires_before_it_is_safe(&mut stage, "acme");
 }
 
+/// Only the sites' old term shows that an empty store has a past, and the first leader hears no site. It may not even last
+/// until its first commit. The sites come back to the second while it stands, or once it leads.
+#[test]
+fn the_second_leader_on_an_empty_store_doubts_the_past_although_the_first_heard_no_site() {
+    let cases = [(1, 8_000), (1, 0), (3, 8_000)].into_iter().flat_map(|it| [(it, 0), (it, 4_000)]);
+    for ((coordinators, first_ms), unheard_ms) in cases {
+        let mut stage = Stage::with_config(coordinators, &crate::stage::config("10s", "for = '30s'"));
+        let empty = stage.back_up();
+        stage.windows[0] = SKEWED;
+        stage.run(40_000);
+        assert!(stage.has_paged());
+        stage.cut_off.extend((0..3).flat_map(|site| (0..coordinators).map(move |id| (site, id))));
+        stage.restore(empty);
+        assert!((0..500).any(|_| stage.run(10).contains("leads")));
+        stage.run(first_ms);
+        stage.claim_ms = 400;
+        if coordinators == 1 {
+            stage.restore(stage.back_up());
+        } else {
+            stage.dead = Some(0);
+        }
+        let mut transcript = stage.run(unheard_ms);
+        stage.cut_off.clear();
+        transcript += &stage.run(50_000);
+        let case = (coordinators, first_ms, unheard_ms);
+        assert!(transcript.contains("FIRING") && !transcript.contains("SAFE"), "{case:?}: {transcript}");
+    }
+}
+
+/// The first leader stores the epochs that it skipped, since it lacks two sites. None has followed an earlier term.
+#[test]
+fn a_first_start_calls_a_crossing_pending_under_its_second_leader_too() {
+    for coordinators in [1, 3] {
+        let mut stage = Stage::with_config(coordinators, &crate::stage::config("10s", "for = '30s'"));
+        stage.windows[0] = SKEWED;
+        stage.cut_off.extend((1..3).flat_map(|site| (0..coordinators).map(move |id| (site, id))));
+        stage.run(8_000);
+        assert!(!stage.back_up().lineage.unjudged.epochs.is_empty());
+        if coordinators == 1 {
+            stage.restore(stage.back_up());
+        } else {
+            stage.dead = Some(0);
+        }
+        stage.cut_off.clear();
+        let transcript = stage.run(15_000);
+        assert!(transcript.contains("SAFE") && !transcript.contains("UnknownPast"), "{transcript}");
+    }
+}
+
+/// The sites follow a term that has left no epoch in the store, which is intact.
+#[test]
+fn a_leader_that_stored_no_status_leaves_no_doubt() {
+    let mut stage = Stage::with_config(1, &crate::stage::config("10s", "for = '30s'"));
+    stage.windows[0] = SKEWED;
+    assert!((0..500).any(|_| stage.run(10).contains("leads")));
+    let claimed = stage.back_up();
+    stage.run(2_000);
+    stage.restore(claimed);
+    let transcript = stage.run(8_000);
+    assert!(transcript.contains("SAFE") && !transcript.contains("UnknownPast"), "{transcript}");
+}
+
 /// A known issue: see journal/bug-forgotten-alert-that-no-site-remembers-is-safe.md.
 #[test]
 #[should_panic(expected = "some are SAFE")]
