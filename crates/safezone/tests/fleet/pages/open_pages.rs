@@ -48,6 +48,22 @@ async fn a_page_that_waits_for_a_site_is_listed_and_excusing_that_site_says_what
     Ok(())
 }
 
+/// A known issue: see journal/bug-dashboard-calm-with-open-page.md.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "its page is open")]
+async fn a_page_that_resolve_on_partial_has_left_open_is_listed_as_open() {
+    let config = CONFIG.replace("by = ['customer']", "resolve_on_partial = true");
+    let mut fleet = SmallFleet::start(Spec::new(BINARY, &config, 2), &[]).await.unwrap();
+    fleet.send(0, requests("acme", 200, 100)).await.unwrap();
+    fleet.send(1, requests("acme", 502, 100)).await.unwrap();
+    fleet.until("/v1/rules/errors", |rule| rule["status"] == "FIRING").await.unwrap();
+
+    // It takes the failures with it, so the finding has not turned back over the same sites.
+    fleet.cluster[Node::Site(1)].kill();
+    let rule = fleet.until("/v1/rules/errors", |rule| rule["partial"]["across"] == false).await.unwrap();
+    assert_eq!(rule["unresolved"], true, "its page is open");
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_storm_names_the_customer_that_is_worst_now_and_that_notifies_nobody() -> Result<()> {
     let fleet = SmallFleet::start(Spec::new(BINARY, CONFIG, 1), &[]).await?;
