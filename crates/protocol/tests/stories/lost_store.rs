@@ -3,6 +3,8 @@
 use safezone_protocol::store::{Fleet, Maintenance, Stored};
 use safezone_protocol::{Edition, Reason, SiteId, Status, Tick};
 
+use crate::floods::are_vouched_for;
+use crate::groups::{ERRORS, FAILING, seconds_to_fire};
 use crate::stage::{CALM, KEYED_CONFIG, SKEWED, Stage, config};
 
 fn is_behind(stage: &Stage) -> bool {
@@ -472,4 +474,34 @@ fn a_backup_from_during_an_incident_does_not_make_the_finished_alert_fire_again(
     stage.restore(backup);
     let transcript = stage.run(10_000);
     assert!(!transcript.contains("FIRING"), "the finished alert fires again: {transcript}");
+}
+
+/// The first round of the rule finds the sites still filling its window, so it says nothing of any key.
+#[test]
+fn the_view_vouches_for_no_key_while_the_past_of_a_rule_that_was_applied_again_is_unknown() {
+    let first = format!("{}{ERRORS}", KEYED_CONFIG.replace("by-customer", "first"));
+    let applied = format!("{KEYED_CONFIG}{ERRORS}for = '30s'");
+    for filling_ms in (0..12).map(|nth| nth * 200) {
+        let mut stage = Stage::with_config(1, &first);
+        let empty = stage.back_up();
+        stage.run(5_000);
+        stage.apply_rules(&applied);
+        stage.run(3_000);
+        stage.set(1, "acme", FAILING);
+        assert!(seconds_to_fire(&mut stage).is_some());
+        stage.restore(empty);
+        stage.run(10_000);
+        stage.changes.clear();
+        stage.apply_rules(&applied);
+        for ms in (0..15_000).step_by(10) {
+            stage.filling = ms < filling_ms;
+            stage.run(10);
+            let has_status = stage.changes.iter().any(|it| !it.group.is_empty());
+            let (leader, now) = stage.first();
+            if !has_status && leader.view(now).is_some_and(|view| !view.rules.is_empty()) {
+                let vouched = are_vouched_for(&mut stage, ["acme"]);
+                assert_eq!(vouched, [false], "at {ms} ms, after filling for {filling_ms} ms");
+            }
+        }
+    }
 }
