@@ -1,28 +1,29 @@
-# After a restore, Alertmanager was told that a long-finished incident fires
+# After a restore, Alertmanager is told that a long-finished incident fires
 
-**Fixed, unless Alertmanager has restarted since that incident began.** `010f926` has it too.
+**Open.** A fix was made and undone. `010f926` has it too.
 
 Found by a tester of the operator's tools, on real processes.
 
-**How it showed.** A backup was taken during an incident, and restored after its end. While the rules were UNCERTAIN, for a lost edit or a missing site, Alertmanager fired `mean(x) = 200` although every record was 0. That notified on-call.
+**How it shows.** A backup was taken during an incident, and restored after its end. While the rules were UNCERTAIN, for a lost edit or a missing site, Alertmanager fired `mean(x) = 200` although every record was 0. That notified on-call.
+The alert resolves once its rule is SAFE. A webhook is not affected.
 
 **The cause.** An open alert stays open while its rule is UNCERTAIN, and the leader repeats all open alerts. The backup had these open.
 
-**The fix.** After a cold start, each page that is open in the store is *unconfirmed*, and is not sent to Alertmanager as firing. Its resolution is sent as ever. Any of these confirms it:
+**The first attempt, which was undone.** After every cold start, a page that was open in the store was kept from Alertmanager until a finding was across, or until Alertmanager listed it, had restarted since it began, or could not say.
+That stopped the false page. But an intact store looks the same if Alertmanager could not be reached when the alert fired, or if the alert lapsed there in a stop of over 15 minutes.
+Such a true page was then not sent for as long as its rule was UNCERTAIN. A tester who tried to break the fix needed only a restart of a lone coordinator during a storm, with `updates = "every-minute"` and the failing site down: Alertmanager got 32 of 55 pages.
+A lost page is worse than a false one.
 
-- A finding is across, whole or partial, or its grouped rule is FIRING and the group is not SAFE or UNCERTAIN.
-- An Alertmanager lists it. So an incident that goes on does not lapse there while its rule is UNCERTAIN.
-- An Alertmanager has started since the alert began, by `uptime` in `/api/v2/status`, and so may have forgotten it.
-- An Alertmanager takes requests, but gives no list or no status.
+**The second attempt, which was worked out but not built.** The page would be held back only on evidence that the store has gone backward. That is neither enough nor safe:
 
-**What would not do.** Treating these alerts like those [after a gap](bug-gap-pages-a-finished-incident.md) would lose a true page whenever a lone coordinator and its Alertmanager restart together.
-The sites' bookmarks show a backup for what it is, but there are none without a webhook.
+- `store_behind` needs a lost edit, so it says nothing when the rules are UNCERTAIN for a missing site. The sites' bookmarks would, but there are none without a webhook. Other evidence needs a change to the protocol.
+- The evidence comes only once sites have reported, and one request to Alertmanager is enough to page. So after every cold start the open pages would have to wait for it, and slow sites would still come too late.
+- It shows that the store is old, and not that the incident has ended. An incident can outlast both the backup and a restore of over 15 minutes. Its page would be held back for as long as its rule is UNCERTAIN with no finding across.
 
-**What it cost.** A saved alert has a new field, which earlier releases ignore. While any is unconfirmed, each listing is followed by a request for the status.
-An alert that a running Alertmanager never got, or that lapsed there in a stop of over 15 minutes, now waits for a finding that is across. Until then its rule is UNCERTAIN, and has a ticket or a site's.
+Another idea is to hold back only the pages that some Alertmanager has taken. The store does not record that, and a page that has lapsed would still be lost.
 
-**What is left.** The backup's incident still pages if Alertmanager has restarted since it began, or if the backup's notes lack a change that called for it. A ticket that is open in the backup is still sent until it is found to be over.
+**What was kept.** An edit of a rule's annotations no longer sends Alertmanager an incident that [ended in a gap of the history](bug-gap-pages-a-finished-incident.md).
+`an_edit_of_annotations_does_not_send_an_incident_that_ended_in_a_gap_again` fails without that.
 
-**The tests.** `an_incident_from_a_backup_is_not_sent_to_alertmanager_again_until_a_finding_is_across` and `an_alert_from_a_backup_is_kept_from_alertmanager_by_every_leader_until_its_rule_is_judged`.
-`after_a_cold_start_an_alert_is_repeated_if_alertmanager_has_it_or_may_have_forgotten_it` guards against the opposite failure.
-`an_open_alert_that_alertmanager_never_got_is_sent_after_a_cold_start_with_no_finding` shows the cost, and is expected to fail.
+**The tests.** `a_finished_incident_from_a_backup_is_not_sent_to_alertmanager_while_its_rule_is_uncertain` shows the bug, and is expected to fail.
+`an_open_alert_that_alertmanager_never_got_is_sent_after_a_cold_start_with_no_finding` failed under the first attempt, and any fix must keep it passing.

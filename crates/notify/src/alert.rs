@@ -101,10 +101,6 @@ pub struct Alert {
     /// have been told that, so it is not sent there. No page has this.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub(crate) may_have_ended: bool,
-    /// Whether it comes from a store that may be a backup, and nothing has shown since that Alertmanager
-    /// should have it. It is not sent there as firing. No page has this.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub(crate) is_unconfirmed: bool,
 }
 
 impl Alert {
@@ -139,7 +135,6 @@ impl Alert {
             evidence,
             fleet: None,
             may_have_ended: false,
-            is_unconfirmed: false,
         }
     }
 
@@ -190,7 +185,6 @@ impl Alert {
 
     pub(crate) fn resolved(&self, now_ms: u64, evidence: Evidence) -> Self {
         // Alertmanager refuses an alert that ends before it starts, and the last leader's clock may have been ahead.
-        let ends_at_unix_ms = Some(now_ms.max(self.starts_at_unix_ms));
-        Self { ends_at_unix_ms, evidence, is_unconfirmed: false, ..self.clone() }
+        Self { ends_at_unix_ms: Some(now_ms.max(self.starts_at_unix_ms)), evidence, ..self.clone() }
     }
 }

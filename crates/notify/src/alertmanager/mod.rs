@@ -6,7 +6,6 @@
 mod pace;
 mod restarts;
 mod sent;
-mod unconfirmed;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -168,19 +167,16 @@ async fn keep_listing(to: &Destination, session: &Session<'_, impl Source>, list
     let (mut listed, mut restarts) = (0, Restarts::default());
     while let Ok(slot) = listings.reserve().await {
         let asked = Instant::now();
-        let held: Option<Vec<Held>> = match to.get(LISTING_TIMEOUT).await {
-            Some(answer) => off_the_runtime(move || serde_json::from_slice(&answer).ok()).await,
-            None => None,
-        };
-        let took = asked.elapsed();
-        if let Some(held) = unconfirmed::confirm(to, session, held).await {
+        if let Some(answer) = to.get(LISTING_TIMEOUT).await {
+            let held: Vec<Held> =
+                off_the_runtime(move || serde_json::from_slice(&answer).unwrap_or_default()).await;
             listed = held.len();
             let lost_before = restarts.notice(to, &held, &session.fleet).await;
             slot.send((asked, held, lost_before));
         }
         // A flood's list may be too long ever to arrive, so the leader's own alerts count too.
         let alerts = u32::try_from(listed.max(session.paging.borrow().alert_count())).unwrap_or(u32::MAX);
-        sleep(RESEND.max(took.min(LISTING_ONE_MAX * alerts) * LISTING_REST)).await;
+        sleep(RESEND.max(asked.elapsed().min(LISTING_ONE_MAX * alerts) * LISTING_REST)).await;
     }
 }
 

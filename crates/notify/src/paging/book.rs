@@ -98,15 +98,6 @@ impl Book {
         }
     }
 
-    /// Says whether an alert that fires is unconfirmed. Only the next checkpoint saves that: a leader that finds the
-    /// stored one has started cold too, or asks Alertmanager again.
-    pub fn set_unconfirmed(&mut self, labels: &Labels, is_unconfirmed: bool) {
-        let differs = |alert: &&mut Arc<Alert>| alert.is_firing() && alert.is_unconfirmed != is_unconfirmed;
-        if let Some(alert) = self.alerts.get_mut(labels).filter(differs) {
-            Arc::make_mut(alert).is_unconfirmed = is_unconfirmed;
-        }
-    }
-
     pub fn resolve(&mut self, alert: &Alert, now_ms: u64, evidence: Evidence) {
         self.announce(Arc::new(alert.resolved(now_ms, evidence)));
     }
@@ -199,8 +190,8 @@ impl Book {
     fn page(&mut self, alert: &Arc<Alert>) -> Page {
         self.last_page += 1;
         let mut alert = alert.clone();
-        if alert.may_have_ended || alert.is_unconfirmed {
-            alert = Arc::new(Alert { may_have_ended: false, is_unconfirmed: false, ..Alert::clone(&alert) });
+        if alert.may_have_ended {
+            Arc::make_mut(&mut alert).may_have_ended = false;
         }
         Page { number: self.last_page, epoch: self.epoch, alert, was_closed: false, is_withheld: false }
     }

@@ -157,7 +157,6 @@ impl Findings {
         let has_caught_up = were_behind.iter().any(|rule| self.intake.behind(rule).is_none());
         if has_grouped_rule_changed || has_gap || (self.is_search_due && has_caught_up) {
             self.resolve_unmentioned(book, &news.stored);
-            self.confirm_unmentioned(book);
             if self.after_gap.is_some() {
                 self.doubt_stateless(book, &news.stored);
             }
@@ -247,14 +246,9 @@ impl Findings {
                 book.announce(Arc::new(known.continued_as(alert(known.kind))));
             } else if is_whole || known.kind == Kind::PartialFinding {
                 book.fire(known.continued_as(alert(known.kind)));
-            } else if known.evidence.waiting.is_some() || known.may_have_ended || known.is_unconfirmed {
+            } else if known.evidence.waiting.is_some() || known.may_have_ended {
                 let evidence = Evidence { waiting: None, ..known.evidence.clone() };
-                book.fire(Alert {
-                    evidence,
-                    may_have_ended: false,
-                    is_unconfirmed: false,
-                    ..Alert::clone(known)
-                });
+                book.fire(Alert { evidence, may_have_ended: false, ..Alert::clone(known) });
             }
         }
         if is_whole && crossing.is_none() {
@@ -290,25 +284,7 @@ impl Findings {
         }
     }
 
-    /// Once its rule is FIRING, a group that is still open must be at Alertmanager, even with no change of its own.
-    fn confirm_unmentioned(&self, book: &mut Book) {
-        let is_judged = |alert: &&Arc<Alert>| {
-            let Some(last) = self.last_changes.get(alert.rule()) else { return false };
-            let group = self.rule(&last.rule).and_then(|rule| group_of(rule, &alert.group));
-            let is_certain =
-                |group| !self.uncertain_groups.contains(&AlertId { rule: last.rule.clone(), group });
-            matches!(last.status, Status::Firing(_))
-                && last.epoch > alert.evidence.epoch
-                && self.intake.behind(&last.rule).is_none()
-                && group.is_some_and(is_certain)
-        };
-        let judged = book.firing().filter(|alert| alert.is_unconfirmed).filter(is_judged);
-        for alert in Vec::from_iter(judged.cloned()) {
-            book.set_unconfirmed(&alert.labels, false);
-        }
-    }
-
-    /// While its rule is UNCERTAIN, a group that has lost its state stays open. But the last leader may have resolved it in Alertmanager, where
+    /// While its rule is UNCERTAIN, such an alert stays open. But the last leader may have resolved it in Alertmanager, where
     /// a repeat would page anew. See `an_incident_that_ended_in_a_gap_of_the_history_is_not_sent_to_alertmanager_again`.
     fn doubt_stateless(&self, book: &mut Book, stored: &Stored) {
         let is_stateless = |alert: &&Arc<Alert>| {
@@ -362,8 +338,9 @@ impl Findings {
                 Some((rule, Some(group))) => {
                     let edited = Alert::of_rule(alert.kind, rule, &group, now_ms, alert.evidence.clone());
                     if edited.annotations != alert.annotations {
-                        let Alert { may_have_ended, is_unconfirmed, .. } = *alert;
-                        book.fire(alert.continued_as(Alert { may_have_ended, is_unconfirmed, ..edited }));
+                        book.fire(
+                            alert.continued_as(Alert { may_have_ended: alert.may_have_ended, ..edited }),
+                        );
                     }
                     continue;
                 }

@@ -176,12 +176,6 @@ impl PagingState {
         recent.rules.retain(|rule, _| rules(rule));
         let mut paging = Self::restore(checkpoint, recent, &receivers, bounds, &rules);
         paging.resolved_earlier = vec![paging.alerts().filter(|alert| !alert.is_firing()).cloned().collect()];
-        // The store may be a backup, whose incidents have long been resolved in Alertmanager. A repeat would page anew.
-        // See `an_incident_from_a_backup_is_not_sent_to_alertmanager_again_until_a_finding_is_across`.
-        let inherited = paging.book.firing().filter(|alert| is_cold && alert.kind.is_finding());
-        for alert in Vec::from_iter(inherited.cloned()) {
-            paging.book.set_unconfirmed(&alert.labels, true);
-        }
         if is_old || !has_same_receivers || paging.book.log.lineage == 0 {
             paging.book.log = Log::starting(takeover.lineage);
         }

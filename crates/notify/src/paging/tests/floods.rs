@@ -226,6 +226,18 @@ fn an_incident_that_ended_in_a_gap_of_the_history_is_not_sent_to_alertmanager_ag
 }
 
 #[test]
+fn an_edit_of_annotations_does_not_send_an_incident_that_ended_in_a_gap_again() {
+    let mut world = World::new(Bounds::default());
+    world.turn("keyed", 0..10);
+    world.settle();
+    world.turn("keyed", 1..10);
+    world.forget_history(1);
+    world.fail_over_in_doubt("keyed");
+    world.annotate();
+    assert_eq!(world.paging.snapshot(|_| true).alerts.iter().filter(|it| it.is_firing()).count(), 1);
+}
+
+#[test]
 fn a_checkpoint_from_the_middle_of_a_flood_does_not_hide_a_gap_from_the_next_leader() {
     let mut world = World::new(Bounds { slice: 8, ..Bounds::default() });
     world.turn("keyed", 0..5);

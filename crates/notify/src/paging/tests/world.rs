@@ -143,6 +143,14 @@ impl World {
         self.catch_up();
     }
 
+    /// Edits the rules so that the keyed one has an annotation.
+    pub fn annotate(&mut self) {
+        let edited = CONFIG.replace("name = 'keyed'", "name = 'keyed', annotations = { note = 'new' }");
+        assert_ne!(edited, CONFIG);
+        self.stored.rules.set = Arc::new(RuleSet::parse(&edited).unwrap());
+        self.catch_up();
+    }
+
     pub fn forget_history(&mut self, but_the_last: usize) {
         let gone = self.history.len().saturating_sub(but_the_last);
         self.forgotten = self.history.drain(..gone).next_back().map_or(self.forgotten, |last| last.epoch);
