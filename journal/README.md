@@ -84,34 +84,39 @@ One file for each: how it showed, its cause, the fix and its test. [What the fix
 
 ### Open
 
+- [A clone keeps a site on an old disk from getting its new log id, which prolongs the doubt](bug-clone-delays-a-new-log-id.md)
 - [After a cold start in a flood, a watched key that crosses is UNCERTAIN until it fires](bug-cold-start-in-a-flood-doubts-watched-keys.md)
 - [After every coordinator restarts with a long history, the first answers can be late](bug-cold-start-with-a-long-history-is-late.md)
-- [The dashboard's strip was once measured as green over an outage](bug-dashboard-first-frame-is-green.md)
+- [Under `resolve_on_partial`, the dashboard shows CALM while a page is open](bug-dashboard-calm-with-open-page.md)
 - [After a clone was believed, its site can be doubted for longer than is promised](bug-doubt-after-a-duplicate-lasts-too-long.md)
 - [A dropped field can look just like errors that have ended](bug-dropped-field-looks-like-ended-errors.md)
 - [Quick edits of labels during a flood make a watched key UNCERTAIN for a moment](bug-edits-in-a-flood-doubt-a-watched-key.md)
+- [Edits in a row keep a new leader from serving a rule whose keys need many queries](bug-edits-in-a-row-keep-a-new-leader-from-serving.md)
 - [A window that is shortened to finer steps is UNCERTAIN for its new length](bug-finer-steps-are-in-doubt.md)
 - [A large flood puts every calm customer in doubt while it lasts](bug-flood-at-several-sites-doubts-all.md)
 - [An alert that a restored store has forgotten can be SAFE if the sites do not remember it](bug-forgotten-alert-that-no-site-remembers-is-safe.md)
 - [Four fresh seeds are late, and are not traced](bug-four-untraced-late-seeds.md)
 - [A jammed site holds up a lone coordinator that starts on a wrong clock](bug-jammed-site-holds-up-the-clock.md)
+- [A recovered key's epoch goes back once its recovery has left the history](bug-key-epoch-goes-back.md)
 - [A key can be late just after another rule is edited](bug-key-is-late-after-an-edit.md)
 - [A key that finds room stays UNCERTAIN for longer than the guarantees allow](bug-key-that-found-room-waits-out-its-for.md)
 - [Single keys are late after a failover under packet loss](bug-keys-are-late-after-a-failover-under-loss.md)
 - [A change is late if the leader loses a store that is slow](bug-leader-loses-a-slow-store.md)
 - [A leader whose `POST` alone fails at a webhook is replaced late](bug-leader-whose-posts-fail-is-replaced-late.md)
+- [A list of unwatched keys that takes over half a report puts every calm key in doubt](bug-long-list-of-unwatched-keys-does-not-fit-a-report.md)
 - [After a long outage of the coordinators, a value that crossed meanwhile is UNCERTAIN, and not pending](bug-long-outage-doubts-a-new-wait.md)
 - [With too many sites away, a long stop still looks like a backup](bug-long-stop-without-sites-looks-like-a-backup.md)
 - [A rule whose keys change by tens of thousands at once is late, and has no status meanwhile](bug-mass-change-is-slow-to-store.md)
 - [A site on an empty disk pages for a total that fires `below`](bug-new-disk-pages-a-total-that-fires-below.md)
 - [A new leader gives up keys that fire, if they do not fit into one query](bug-new-leader-gives-up-keys-that-fire.md)
 - [Sites of an earlier release follow a store that has lost edits](bug-old-sites-follow-an-old-store.md)
+- [Going from one coordinator to three during an incident leaves its page open at a webhook](bug-one-to-three-strands-webhook-page.md)
 - [A partial finding can be a few tenths of a second late after sites return, or after a takeover](bug-partial-finding-is-late-after-a-return.md)
-- [Orders that are sent again jam a narrow line, and healthy sites are then missing](bug-repeated-orders-jam-a-narrow-line.md)
 - [A short restart of one site pages for a total that fires `below`](bug-restart-pages-a-total-that-fires-below.md)
 - [A finding can be late if the majority returns with a coordinator that cannot read the store](bug-restart-without-the-store-delays-the-majority.md)
 - [A site that turns half of its records away can make its rules UNCERTAIN when it restarts](bug-restarted-site-is-mostly-late-at-one-half.md)
-- [A grouped rule's own FIRING can name a cut on which no key is across](bug-rule-fires-on-a-cut-with-no-key-across.md)
+- [After a restore, Alertmanager is told that a long-finished incident fires](bug-restore-pages-alertmanager-for-old-incident.md)
+- [A backup from during an incident makes the finished alert fire again](bug-restore-revives-finished-alert.md)
 - [A lone coordinator that starts on a slow clock sets back sites that have restarted](bug-slow-coordinator-sets-back-restarted-sites.md)
 - [A webhook that takes over a second no longer gets one page at a time](bug-slow-webhook-gets-several-requests.md)
 - [On a narrow line, statuses are late after a takeover or a site's return](bug-state-outgrows-the-line.md)
@@ -122,33 +127,45 @@ One file for each: how it showed, its cause, the fix and its test. [What the fix
 - [`tail` sends a log again if an edit has left nothing of its lines](bug-tail-resends-a-rewritten-log.md)
 - [A client gets a stored change late](bug-three-rare-late-seeds.md)
 - [Tickets appear twice in Alertmanager after a rollback](bug-tickets-appear-twice-after-a-rollback.md)
+- [Two dead links keep a restarted site missing](bug-two-dead-links-keep-a-restarted-site-missing.md)
 - [After a flood and two quick edits, a rule is UNCERTAIN for too long](bug-two-edits-prolong-the-doubt-after-a-flood.md)
 
 ### Fixed
 
+- [A restart of Alertmanager just after a resolution swallowed it, and the next page too](bug-alertmanager-restart-swallows-next-page.md)
+- [After Alertmanager had stalled, a finished alert stayed firing there and hid the next incident](bug-alertmanager-stall-stops-corrections.md)
 - [A customer's page resolved when the last of its requests began to fail](bug-all-failing-customer-is-safe.md)
+- [An Arrow decimal matched no category, and made a key of its own](bug-arrow-decimal-is-other.md)
+- [`audit` vouched for the SAFE of a silent key that may have been forgotten too soon](bug-audit-accepts-a-key-forgotten-too-soon.md)
 - [`audit` called the recovery of a forgotten key forged](bug-audit-contradicts-a-forgotten-key.md)
 - [`audit` called the end of a region's alert forged](bug-audit-contradicts-ended-group.md)
 - [`audit` could be refused while the store lacked an edit](bug-audit-is-refused-while-the-store-is-behind.md)
 - [A backtest reported broken promises for a rule that is grouped by site](bug-backtest-accuses-a-rule-by-site.md)
+- [`backtest` called a rule SAFE that could see nothing](bug-backtest-blind-rule-is-safe.md)
+- [A backup from before a rollback passed for intact, and resolved a later incident](bug-backup-from-before-a-rollback.md)
 - [A resolution that was waiting in a backup ended a later incident](bug-backup-repeats-a-resolution.md)
 - [A resolution that was waiting in a backup closed a page while its rule was UNCERTAIN](bug-backup-resolves-while-uncertain.md)
 - [A mistake in one file of the credentials kept a revoked site in](bug-bad-file-blocks-revocation.md)
 - [A site never starts again after a bad sector](bug-bad-sector-stops-site.md)
 - [A site stamps a batch with a tick that had ended](bug-batch-stamped-early.md)
+- [A page resolved when its rule went blind while a site was missing](bug-blind-partial-page-resolves.md)
 - [A blind rule was SAFE for a moment when a site was retired](bug-blindness-leaves-with-its-site.md)
 - [A blind rule was SAFE as its records moved between regions](bug-blindness-moves-between-regions.md)
+- [A page resolved when the failing site stopped taking records](bug-blocked-site-resolves-page.md)
 - [Two edits in a row forget a silent key that had no room](bug-borrowed-table-forgets-a-silent-key.md)
 - [A burn rate paged nobody while part of its window was unknown](bug-burn-rate-is-mute-over-part-of-its-window.md)
 - [Calm keys were UNCERTAIN for a moment when a flooded rule stopped firing](bug-calm-key-is-doubted-as-its-rule-stops-firing.md)
 - [A calm fleet was asked for all its keys, and that deposed the leader](bug-calm-keys-are-all-asked-for.md)
 - [Keys that had only been pending stayed in the store for good](bug-calm-keys-stay-stored.md)
 - [The warning that a certificate would end resolved when it did](bug-certificate-alert-ends-too.md)
+- [The outside check missed a partial finding that was paged beside its open alert](bug-check-misses-a-joined-partial-finding.md)
 - [The simulator's checker failed runs that kept every promise](bug-checker-asks-too-much.md)
 - [The simulator's checker passed runs in which clients got a wrong answer](bug-checker-excuses-wrong-answers.md)
+- [The checker forbade a resolution for a new `by` that had since been undone](bug-checker-misses-a-new-by-that-was-undone.md)
 - [The checker expected a site that was down to recall a key which it had forgotten](bug-checker-recalls-a-forgotten-key.md)
 - [The checker expected a new rule to know a key that fell silent while its site was retired](bug-checker-recalls-a-key-of-a-retired-site.md)
 - [The checker expected a dip between two looks to end the doubt after late records](bug-checker-sees-a-dip-between-two-looks.md)
+- [The checker shortened a wait before the edit that shortened it](bug-checker-shortens-a-wait-before-its-edit.md)
 - [After large edits, nobody could lead](bug-claim-outgrows-etcd.md)
 - [A step back of a lone coordinator's clock set back its only site, which was then missing](bug-clock-step-at-a-start-sets-back-the-only-site.md)
 - [A clone's records are left out in silence once the real site restarts](bug-clone-forks-the-log.md)
@@ -158,9 +175,12 @@ One file for each: how it showed, its cause, the fix and its test. [What the fix
 - [Crowds on the calls that take no turns delayed statuses and pages](bug-crowds-that-take-no-turn.md)
 - [A keyed rule's cut lacks batches after an upgrade and three edits](bug-cut-lacks-batches-after-an-upgrade.md)
 - [A key's cut named batches that its value left out](bug-cut-names-uncounted-batches.md)
+- [A cut of no site outlasted the return of most sites](bug-cut-of-no-site-outlasts-a-return.md)
+- [After three edits, a keyed rule's cut left out batches that its value counted](bug-cut-omits-batches-after-edits.md)
 - [A partial finding waited for a site of which neither process was believed](bug-cut-waits-for-a-site-that-runs-twice.md)
 - [A store that was damaged among its notes aborted the coordinator with a panic](bug-damaged-notes-panic.md)
 - [The test of a store with damaged notes failed now and then](bug-damaged-notes-test-fails-by-chance.md)
+- [The dashboard's strip was once measured as green over an outage](bug-dashboard-first-frame-is-green.md)
 - [The dashboard painted a time with no coordinator green](bug-dashboard-paints-outage-safe.md)
 - [A rule grouped by a field such as `3ds` never reached Alertmanager](bug-digit-field-never-pages.md)
 - [A page for a drop in traffic resolved when the outage became total](bug-drop-to-nothing-resolves.md)
@@ -168,12 +188,15 @@ One file for each: how it showed, its cause, the fix and its test. [What the fix
 - [The checker asked for the page of an alert that an edit had ended before anyone could page](bug-edit-at-a-takeover-overtakes-a-page.md)
 - [A harmless edit throws away a day's sums](bug-edit-drops-long-window.md)
 - [An edit of `where` makes a silent customer SAFE](bug-edit-forgets-silent-key.md)
+- [An edit resolved a page while a site was missing](bug-edit-resolves-partial-page.md)
+- [Edits in a row kept a returning site missing](bug-edits-in-a-row-keep-a-returning-site-missing.md)
 - [Nothing paged while a script made one edit after another](bug-edits-in-a-row-stop-alerts.md)
 - [A site that returned on an empty disk delayed the finding of a rule that had been added](bug-empty-disk-delays-an-added-rules-finding.md)
 - [An empty file removed every rule](bug-empty-file-removes-every-rule.md)
 - [An alert with an empty label was never corrected in Alertmanager](bug-empty-label-hides-an-alert.md)
 - [A pause in one kind of log is taken for a renamed field](bug-ended-traffic-is-taken-for-a-renamed-field.md)
 - [Epochs went backward when everything had forgotten the term, and a clock was behind](bug-epoch-goes-back-on-a-slow-clock.md)
+- [A coordinator with credentials could talk to etcd in the clear](bug-etcd-in-clear-under-credentials.md)
 - [Each coordinator left one more watch open at each member of etcd every 10 s](bug-etcd-watches-pile-up.md)
 - [With a whole region missing, the evidence was 57 years old](bug-evidence-is-57-years-old.md)
 - [A site whose certificate has ended takes no records, and its rules stay SAFE](bug-expired-site-stays-safe.md)
@@ -215,10 +238,12 @@ One file for each: how it showed, its cause, the fix and its test. [What the fix
 - [Keyed rules that match nothing make another rule's storm late](bug-idle-rules-slow-a-storm.md)
 - [An incident that fell wholly inside a gap in the history was not paged](bug-incident-inside-a-gap-is-not-paged.md)
 - [After the store went back, an alert could recover before its `keep_firing_for` was over](bug-keep-firing-ends-early-after-a-rollback.md)
+- [`resolve_on_partial` skipped `keep_firing_for` when the failing site returned](bug-keep-firing-skipped-on-return.md)
 - [A key was UNCERTAIN in one region because another region did not watch it](bug-key-is-doubted-for-another-region.md)
 - [With `forget_after = "0s"`, a silent key fired for ever](bug-key-is-never-forgotten-after-0s.md)
 - [A key that the leader had let go was answered as UNCERTAIN long after its site was back](bug-key-that-was-let-go-stays-uncertain.md)
 - [A keyed rule was late when the leader had just been cut off from its sites](bug-keys-recovery-is-late-after-an-edit-and-a-stall.md)
+- [Labelling a site that was down resolved its ticket](bug-label-closes-missing-ticket.md)
 - [A large backlog of pages was thrown away at a failover](bug-large-backlog-is-thrown-away.md)
 - [What a site said of its sums was lost if the report came late](bug-late-report-loses-its-caveats.md)
 - [After a restore, a site that came back late could make an alert fire again](bug-late-witness-revives-a-judged-alert.md)
@@ -228,6 +253,9 @@ One file for each: how it showed, its cause, the fix and its test. [What the fix
 - [One false report keeps a site missing after it has been mended](bug-liar-locks-out-its-successor.md)
 - [One site holds every rule at 503, and is never named](bug-liar-never-missing.md)
 - [A site that never sends its large updates holds a rule at 503 again and again](bug-liar-returns-to-hold-the-rule-again.md)
+- [A log format that ended in `$server_name` cut a regular expression short](bug-log-format-cuts-regex-server-name.md)
+- [A log format's last variable took in the rest of the line](bug-log-format-last-variable-takes-the-rest.md)
+- [A log format with commas cut nginx's list of upstreams in two](bug-log-format-splits-upstream-list.md)
 - [A lone coordinator whose clock was a year ahead answered 503 until it heard a site](bug-lone-coordinator-a-year-ahead.md)
 - [A lone coordinator that heard no site answered 503, and its pages lapsed](bug-lone-coordinator-hears-no-site.md)
 - [A lone coordinator that started on a wrong clock was late with its first statuses](bug-lone-coordinator-on-a-wrong-clock-is-late.md)
@@ -238,21 +266,28 @@ One file for each: how it showed, its cause, the fix and its test. [What the fix
 - [To the pager, a long stop looked like a backup, and a backup of seconds ago like a restart](bug-long-stop-looks-like-a-backup.md)
 - [An edit resolved a page on a cut from before it fired](bug-longer-for-resolves-a-firing-host.md)
 - [A retry counts twice after a window is lengthened](bug-longer-window-counts-a-retry-twice.md)
+- [A longer window paged for every healthy key of a total that fires `below`](bug-longer-window-pages-keys.md)
 - [After the store lost one edit, no rule fired until an administrator acted](bug-lost-edit-doubts-every-rule.md)
+- [A region that was away for maintenance kept its rule from being FIRING](bug-maintenance-hides-rules-firing.md)
 - [While tens of thousands of one rule's keys change at once, no rule has a status](bug-mass-change-holds-up-other-rules.md)
 - [After a mass recovery, tens of thousands of pages stayed open](bug-mass-recovery-stays-open.md)
 - [A missing site closed a rule's ticket as over](bug-missing-site-closes-rules-ticket.md)
 - [While a site was missing, keys that were long gone piled up](bug-missing-site-keeps-dead-keys.md)
+- [The pager's model of Alertmanager accused an alert that truly fired](bug-model-of-alertmanager-miscounts-incidents.md)
 - [An everyday edit pages for every customer](bug-new-field-pages-everyone.md)
+- [On an empty store, the second leader called a firing alert SAFE and resolved its page](bug-new-store-second-leader-resolves.md)
 - [On an empty or old store, sites dropped their sums, and a forgotten site's page resolved](bug-new-store-wipes-rules.md)
+- [A group that an edit had ended stayed on show as SAFE](bug-old-group-stays-safe.md)
 - [Sites of an earlier release took old rules from a backup of their own term](bug-old-sites-lose-rules-in-their-own-term.md)
 - [An old store resolved a later incident in Alertmanager](bug-old-store-resolves-a-later-incident.md)
 - [One beat with an empty window let a blind rule be SAFE](bug-one-empty-beat-ends-blindness.md)
 - [Every customer is UNCERTAIN for two minutes after a short flood](bug-one-flood-doubts-for-two-minutes.md)
 - [One record makes a site drop the rest of its batch, and nothing counts it](bug-one-record-drops-a-batch.md)
 - [One site could page on-call with a reminder that it had made up](bug-one-site-forges-a-reminder.md)
+- [An OTLP backlog counted as new if its records had only an observed time](bug-otlp-backlog-counts-as-new.md)
 - [A grouped rule's own partial finding could be untrue for a moment](bug-own-finding-comes-before-its-keys.md)
 - [A keyed rule's own partial finding left out the keys that are not watched](bug-own-finding-leaves-out-unwatched-keys.md)
+- [For a formula over one test, a page counted the successes as failures](bug-page-counts-successes-as-failures.md)
 - [Other rules' pages were late if the leader was lost in a flood](bug-pages-are-late-in-a-flood.md)
 - [A long storm grew each member of etcd by 1 GiB an hour](bug-pages-note-fills-etcds-memory.md)
 - [After two failovers in a row, a partial finding paged before its `for` was over](bug-partial-finding-pages-early.md)
@@ -270,6 +305,7 @@ One file for each: how it showed, its cause, the fix and its test. [What the fix
 - [`/readyz` was 200 while every status got 503](bug-ready-without-the-store.md)
 - [An alert that a restored store had forgotten could still be SAFE](bug-recent-backup-calls-a-firing-alert-safe.md)
 - [After a takeover, a recovery reached Alertmanager a second later than it could](bug-recovery-waits-for-a-second-listing.md)
+- [A batch that was refused counted after the site's restart](bug-refused-batch-counts-after-restart.md)
 - [One page that a webhook refused held up all others for good](bug-refused-page-blocks-all.md)
 - [Short lists of unwatched keys took the room of a long one](bug-regions-lists-crowd-out-a-flood.md)
 - [A site whose disk hangs is not seen to run beside its clone](bug-relay-drops-the-sign-of-life.md)
@@ -279,7 +315,9 @@ One file for each: how it showed, its cause, the fix and its test. [What the fix
 - [A forgotten alert was SAFE if its sites had restarted, or the store had lost its rule too](bug-reminders-are-lost.md)
 - [Sites repeated their reminders until a narrow line was full, and leader after leader was replaced](bug-reminders-fill-the-line.md)
 - [A renamed field resolves pages and leaves rules SAFE](bug-renamed-field-is-safe.md)
+- [A repeat of an acknowledged batch was refused for its body](bug-repeat-is-refused-for-its-body.md)
 - [A repeated `rules apply` silently undid another's edit](bug-repeated-apply-undoes-edit.md)
+- [Orders that are sent again jam a narrow line, and healthy sites are then missing](bug-repeated-orders-jam-a-narrow-line.md)
 - [Several flooded rules make a report that the coordinator must refuse](bug-report-outgrows-its-link.md)
 - [Made-up keys filled the leader's memory with resolved alerts](bug-resolved-alerts-pile-up.md)
 - [A restart after a flood leaves every customer UNCERTAIN](bug-restart-after-flood-doubts-all.md)
@@ -290,6 +328,8 @@ One file for each: how it showed, its cause, the fix and its test. [What the fix
 - [A site's restart left a failing customer SAFE for up to a minute past its deadline](bug-restart-puts-off-a-slow-alert.md)
 - [A restart brings back a key that had been forgotten](bug-restart-revives-forgotten-key.md)
 - [A site that restarted while nobody led was called missing, and its rule was late](bug-restarted-site-is-missing-under-two-leaders.md)
+- [After a lost store was mended, a key that had fired was answered as SAFE](bug-restore-calls-firing-key-safe.md)
+- [The saved rules could not mend a store that had `by` in another order](bug-restore-reorders-by.md)
 - [After a restore of the store, an incident that was going on was SAFE, and its page resolved](bug-restore-resolves-a-firing-page.md)
 - [After etcd was restored, every finished incident paged again](bug-restored-store-replays-pages.md)
 - [The runbook's way to restore the fleet paged for healthy regions](bug-restoring-labels-pages.md)
@@ -300,14 +340,20 @@ One file for each: how it showed, its cause, the fix and its test. [What the fix
 - [A revoked coordinator is shown the new admin token, and a revoked etcd is trusted](bug-revoked-coordinator-gets-new-token.md)
 - [A coordinator trusts a member of etcd that has been revoked](bug-revoked-etcd-is-trusted.md)
 - [Rolling a coordinator back resolved the pages of every rule with `for`](bug-rollback-resolves-pages.md)
+- [A grouped rule's own FIRING can name a cut on which no key is across](bug-rule-fires-on-a-cut-with-no-key-across.md)
 - [A site that restarted while its answer was being fetched held up a keyed rule for 10 s](bug-rule-is-filling-after-an-edit-and-restarts.md)
 - [`rules test` gave its sites no name](bug-rules-test-has-no-site-name.md)
+- [`rules test` passed a rule that could see nothing](bug-rules-test-passes-blind-rule.md)
 - [`rules test` took a lull for a recovery](bug-rules-test-restarts-for.md)
+- [While a site is missing, the same keys fill every query, and the others wait](bug-same-keys-fill-every-query-while-a-site-is-missing.md)
 - [After a restore, the second leader called a forgotten alert SAFE](bug-second-leader-forgets-a-restore.md)
 - [A second leader could take a backup for a restart, and resolve a page during its incident](bug-second-leader-trusts-a-backup.md)
+- [A typo in `sites` resolved every page of a rule by region](bug-selector-typo-resolves-regions.md)
 - [Fleets that shared an Alertmanager hid each other's death](bug-shared-alertmanager-hides-dead-fleet.md)
 - [One site could end a term every second](bug-site-cuts-coordinators-apart.md)
 - [One site could take all of a standby's memory](bug-site-exhausts-standby-memory.md)
+- [The list of sites could lack one that had just been added](bug-sites-list-lacks-added-site.md)
+- [A slow Alertmanager never got more than a storm's first 500 groups](bug-slow-alertmanager-never-gets-past-500.md)
 - [A claim that took over 700 ms threw away the candidate's cut](bug-slow-claim-throws-away-a-cut.md)
 - [A slow disk under etcd stopped statuses](bug-slow-etcd-disk-stops-statuses.md)
 - [A page that a webhook answered within its 5 s could come twice](bug-slow-page-comes-twice.md)
@@ -318,8 +364,12 @@ One file for each: how it showed, its cause, the fix and its test. [What the fix
 - [Nobody led while a standby had started without the store](bug-standby-starts-without-the-store.md)
 - [A large storm had a healthy leader replaced](bug-storm-deposes-leader.md)
 - [During a growing storm, other alerts lapsed in Alertmanager](bug-storm-lets-other-alerts-lapse.md)
+- [A stream that resumed from an epoch ahead of the store looked live, and gave no change](bug-stream-from-ahead-is-silent.md)
 - [An event stream goes on after its token is withdrawn](bug-stream-outlives-its-token.md)
 - [Thousands of customers that fail together fire after the 3 s](bug-sudden-storm-is-late.md)
+- [Two servers with copies of one `--state` lost each other's lines](bug-tail-copied-state-loses-lines.md)
+- [`tail` exited for good on a batch that was too large for the site](bug-tail-dies-on-413.md)
+- [`tail` left out the first lines of a new log after a burst of retries](bug-tail-drops-burst-at-rotation.md)
 - [`tail` drops a rotated file that is compressed before its turn](bug-tail-drops-waiting-file.md)
 - [`tail` left out new lines of a log without times that had lost its end](bug-tail-ignores-the-order-of-lines.md)
 - [`tail` loses its place in a log that is damaged or edited](bug-tail-loses-its-place.md)
@@ -327,12 +377,16 @@ One file for each: how it showed, its cause, the fix and its test. [What the fix
 - [`tail` sends a log's first lines again if a copy has only those](bug-tail-resends-a-stump.md)
 - [`tail` sent an edited log with times again if a few of its lines were alike](bug-tail-resends-a-thinned-log.md)
 - [`tail` counts a whole log twice after a power loss, or after `sed -i`](bug-tail-resends-log.md)
+- [`tail` sent a trimmed log again if its last lines came in pairs](bug-tail-resends-trimmed-log-of-paired-probes.md)
 - [`tail` left out most of a new log that had the old one's banner and no times](bug-tail-skips-a-new-log-with-a-banner.md)
 - [`tail` left out new lines after a log with a header was emptied or rotated](bug-tail-skips-new-lines-after-a-rotation.md)
 - [`tail` left out the first lines of a new log that began as the old one had](bug-tail-skips-the-first-lines-of-a-new-log.md)
+- [`tail` left out a line after each `copytruncate` of a log that is not appended to](bug-tail-sparse-copytruncate.md)
+- [`tail` stalled at each rotation of a large gzip log](bug-tail-stalls-at-gzip-rotation.md)
 - [`tail` sends nothing more once a part of a gzip log is cut short](bug-tail-stops-at-cut-gzip.md)
 - [`tail` takes new lines for ones that it has sent](bug-tail-takes-new-lines-for-old.md)
 - [After a takeover, a key that has just recovered fires again on an older cut](bug-takeover-pages-on-an-older-cut.md)
+- [A site that was away at a takeover restarted the wait of `uncertain_for`](bug-takeover-restarts-uncertain-for.md)
 - [Leaders that replaced each other on a full line started every wait again](bug-takeovers-on-a-full-line-restart-waits.md)
 - [A forgotten `https://` sends the admin token in the clear](bug-token-sent-in-clear.md)
 - [After a restore, two sites that came back late could page for an alert that was over](bug-two-late-witnesses-revive-a-judged-alert.md)
