@@ -5,12 +5,18 @@ use std::sync::{Arc, Mutex, PoisonError};
 
 use safezone_notify::Counts;
 use safezone_protocol::store::{AlertState, Commit, Stored};
-use safezone_protocol::{AlertId, Change, Decision, Group, Reason, RuleView, SiteId, Status, Tick, View};
+use safezone_protocol::timing::{CUT_DEADLINE_MS, PATIENCE_MS, READ_LEASE_MS};
+use safezone_protocol::{
+    AlertId, Change, Decision, Epoch, Group, Reason, RuleView, SiteId, Status, Tick, View,
+};
 use safezone_rules::Rule;
 
 use crate::json::{GroupCounts, RuleStatus, State};
 use crate::render;
 use crate::store::{History, LocalCopy, Published, Statuses, ended_rules};
+
+/// How long after a term's first change its first cuts have been stored, although a site does not answer.
+const FIRST_CUTS_MS: u64 = CUT_DEADLINE_MS + PATIENCE_MS;
 
 /// A rule that has a status in the leader's term.
 pub struct ServedRule<'a> {
@@ -92,7 +98,8 @@ impl<'a> Leased<'a> {
     }
 
     /// The changes that are in force. None while the groups of a rule that the lease leaves out are being stored: that
-    /// rule's own change comes after theirs, so its stored status may be seconds out of date.
+    /// rule's own change comes after theirs, so its stored status may be seconds out of date. None also while a new
+    /// leader [awaits its first cuts](Self::awaits_first_cuts).
     pub(crate) fn in_force(&self) -> Option<Vec<Arc<Published>>> {
         let LocalCopy { statuses, history, .. } = self.copy;
         let is_of_this_term = |last: &&Arc<Published>| last.stamp.term == self.view.term;
@@ -104,7 +111,24 @@ impl<'a> Leased<'a> {
         self.view.rules.iter().for_each(|live| _ = changing.remove(&live.name));
         let is_outdated =
             changing.iter().any(|rule| statuses.of_rule(rule).filter(is_of_this_term).is_some());
-        (!is_outdated).then(|| statuses.all().filter(is_of_this_term).cloned().collect())
+        (!is_outdated && !self.awaits_first_cuts())
+            .then(|| statuses.all().filter(is_of_this_term).cloned().collect())
+    }
+
+    /// Whether a new leader has yet to give some rule a status, and may only be waiting for a slow site. A rule's own
+    /// status comes after those of its groups. One that takes longer, as in a flood, must not hold up the others' events.
+    /// See `a_fresh_stream_waits_for_a_new_leaders_first_cuts_and_no_longer`.
+    fn awaits_first_cuts(&self) -> bool {
+        let LocalCopy { stored, statuses, history, .. } = self.copy;
+        let has_status =
+            |rule: &Rule| statuses.of_rule(&rule.name).is_some_and(|last| covered(last, self.view).is_some());
+        let start = Epoch::start_of(self.view.term);
+        // Both times are by the leader's clock.
+        let is_recent = |first: &Arc<Published>| {
+            self.view.until_unix_ms < first.change.at_unix_ms + FIRST_CUTS_MS + READ_LEASE_MS
+        };
+        let is_new = stored.epoch <= start || history.change(Epoch(start.0 + 1)).is_some_and(is_recent);
+        is_new && !stored.rules.set.rules().iter().all(has_status)
     }
 
     fn contents(&self) -> Contents<'a> {

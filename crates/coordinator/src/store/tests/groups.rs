@@ -3,6 +3,7 @@
 use std::time::Instant;
 
 use safezone_protocol::store::{AlertState, Maintenance, Track, Wait};
+use safezone_protocol::timing::{CUT_DEADLINE_MS, READ_LEASE_MS};
 use safezone_protocol::{
     AlertId, BlindSpot, Caveat, Group, Mode, Mover, Reason, RegionMover, RuleView, View,
 };
@@ -107,6 +108,45 @@ async fn a_fresh_stream_does_not_begin_with_the_old_safe_of_a_rule_whose_groups_
     // A rule that has no status in this term yet holds up no stream.
     assert!(author.claims(5, 6).await && author.commits(turn(6, 0, 0..3, true)).await);
     assert_eq!(beginning(&author, &["b"]), Some(3));
+}
+
+/// How many statuses a fresh stream begins with, so long after the term's first change.
+fn beginning_after(author: &Author, ms: u64) -> Option<usize> {
+    let copy = author.store.copy();
+    let view = View { until_unix_ms: ms + READ_LEASE_MS, ..view_of(&copy.stored, &["a", "b"]) };
+    Leased { view: &view, copy: &copy }.in_force().map(|statuses| statuses.len())
+}
+
+/// Three groups of the rule `a` fire, and a new leader has claimed its term.
+async fn after_a_takeover(directory: &std::path::Path) -> Author {
+    let mut author = open(directory, AMPLE).await;
+    assert!(author.claims(0, 5).await && author.commits(turn(5, 0, 0..3, true)).await);
+    assert!(author.commits(commit(5, &[("a", 4), ("b", 5)])).await && author.claims(5, 6).await);
+    author
+}
+
+#[tokio::test]
+async fn a_fresh_stream_waits_for_a_new_leaders_first_cuts_and_no_longer() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut author = after_a_takeover(directory.path()).await;
+    assert_eq!(beginning_after(&author, 0), None);
+    assert!(author.commits(commit(6, &[("b", 1)])).await);
+    assert_eq!(beginning_after(&author, CUT_DEADLINE_MS), None);
+    assert!(beginning_after(&author, 2_000).is_some(), "one rule holds up the other's events");
+    assert!(author.commits(turn(6, 1, 0..3, true)).await);
+    assert_eq!(beginning_after(&author, 100), None);
+    assert!(author.commits(commit(6, &[("a", 5)])).await);
+    assert_eq!(beginning_after(&author, 100), Some(5));
+}
+
+/// See journal/bug-fresh-stream-omits-firing-groups.md.
+#[tokio::test]
+#[should_panic(expected = "it leaves out groups that fire")]
+async fn a_fresh_stream_has_the_groups_of_a_rule_that_a_new_leader_is_slow_to_judge() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut author = after_a_takeover(directory.path()).await;
+    assert!(author.commits(commit(6, &[("b", 1)])).await);
+    assert!(beginning_after(&author, 2_000).unwrap() >= 4, "it leaves out groups that fire");
 }
 
 #[tokio::test]
