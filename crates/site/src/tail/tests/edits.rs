@@ -622,3 +622,14 @@ fn a_log_in_which_every_line_was_rewritten_is_not_sent_again() {
     bench.rewrite(100, 1);
     bench.assert_counts(&mut follower, 0..100);
 }
+
+/// A known issue: `a_log_that_is_put_back_from_its_rotated_name_is_not_sent_again` has the very same files, and must not
+/// send those lines. See journal/bug-tail-drops-repeated-round-at-rotation.md.
+#[test]
+#[should_panic(expected = "the retries were left out")]
+fn a_rotation_loses_no_line_of_a_round_of_requests_that_is_tried_again() {
+    let (mut bench, _) = Bench::having_sent(numbered(0..800));
+    bench.rename("log", "log.1");
+    bench.write("log", numbered(790..800) + &numbered(800..900));
+    assert_eq!(bench.count(&mut bench.start()), 910, "the retries were left out");
+}
