@@ -9,10 +9,13 @@ A rule with a limit of 150 fired at 200.
 
 **The cause.** The site answered 503 although it had not been able to cut the batch off its log. The next start found an intact frame, and nothing that said that it had been refused.
 
-**The fix.** No site can make a refusal durable on a disk that takes no writes, so it no longer claims one. If a batch was written whole and the cut did not become durable, the site closes the connection with no answer,
+**The fix.** No site can make a refusal durable on a disk that takes no writes, so it no longer claims one. If a batch was written whole and could not be cut off, the site closes the connection with no answer,
 which has always meant that the batch may have been logged. A batch that was cut off, was written only in part, or came later and was never written, is refused as before. All of them count toward `input_blocked`.
 
 **The cost.** The shippers of that one write see a closed connection in place of a reason; the site's log and `/readyz` have the reason, and its metrics count a 503. A retry without a key can still count twice, as after any lost answer.
 A proxy in front of the site turns the closed connection into its own 502.
+
+**What failed, and what is left.** A first version also gave no answer when the cut was made and only its `fsync` failed. `while_a_failed_batch_cannot_be_removed_its_tick_is_not_sealed` requires a 503 there, and it still gets one.
+No restart of the process finds such a batch. A power loss before the cut is synced might, if the failing disk kept the batch and not the cut. That has not been shown.
 
 **The tests.** `a_batch_that_cannot_be_cut_off_the_log_is_not_said_to_be_refused` fails without the fix. `a_withheld_answer_closes_the_connection_without_a_byte` covers the HTTP server's part.

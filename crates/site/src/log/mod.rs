@@ -149,9 +149,13 @@ impl Log {
         Ok(self.spoiled.take().is_some())
     }
 
-    /// Whether a restart could find the group whose write failed.
+    /// Whether a restart could find the group whose write failed. It does not if only the sync of the cut has failed.
     pub fn may_hold_failed_group(&self) -> bool {
-        self.is_spoiled_by_whole_group
+        let is_cut = |segment: &Segment| match std::fs::metadata(&segment.path) {
+            Ok(metadata) => metadata.len() <= segment.bytes,
+            Err(error) => error.kind() == io::ErrorKind::NotFound,
+        };
+        self.is_spoiled_by_whole_group && !self.spoiled.as_ref().is_some_and(is_cut)
     }
 
     /// Removes the segments up to a batch. The caller has saved that they were meant to go.
