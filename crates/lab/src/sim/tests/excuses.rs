@@ -221,8 +221,8 @@ fn a_dip_that_falls_on_a_look_ends_the_doubt_after_a_blind_spell() {
 fn a_page_resolves_for_a_new_by_only_if_its_rule_has_had_one() {
     let name = "new-by-resolves-after-it-is-undone";
     let resolution = |record: &Record| {
-        let pages = record.pages.iter().flatten();
-        pages.filter(|page| page.rule == "origin-concentration").last().unwrap().clone()
+        let mut pages = record.pages.iter().flatten();
+        pages.rfind(|page| page.rule == "origin-concentration").unwrap().clone()
     };
     let mut resolved = None;
     let verdict = falsified(name, |record| resolved = Some(resolution(record)));
