@@ -5,7 +5,7 @@
 
 use safezone_protocol::Decision;
 use safezone_rules::Rule;
-use safezone_zones::{Limit, Statistic};
+use safezone_zones::{Condition, Limit, Statistic};
 
 use crate::Counts;
 use crate::counts::passes_are_failures;
@@ -57,8 +57,9 @@ impl<'a> Blame<'a> {
         let is_total =
             matches!(&rule.condition.statistic, Statistic::Totals { divisors, .. } if divisors.is_empty());
         let is_above = matches!(rule.condition.limit, Limit::Above(_));
+        let are_failures_telling = if is_total { is_above } else { range(rule, counts.records).is_some() };
         let measure = match counts.failures {
-            Some(failures) if (is_above || !is_total) && range(rule, counts.records).is_some() => {
+            Some(failures) if are_failures_telling => {
                 Measure::Failures { failures: failures as f64, records: counts.records as f64 }
             }
             _ if is_total => {
@@ -85,8 +86,11 @@ impl<'a> Blame<'a> {
         match self.measure {
             Measure::Failures { failures, records } => {
                 let own_records = suspect.records as f64;
-                let Some((best, worst)) = range(self.rule, suspect.records) else { return false };
-                let own_failures = (own - best) / (worst - best) * own_records;
+                let own_failures = match range(self.rule, suspect.records) {
+                    Some((best, worst)) => Some((own - best) / (worst - best) * own_records),
+                    None => search_failures(self.rule, own, suspect.records),
+                };
+                let Some(own_failures) = own_failures else { return false };
                 let samples = [(own_failures, own_records), (failures - own_failures, records - own_records)];
                 let [own, rest] = samples.map(|(failures, records)| failures / records);
                 let surprise: f64 = samples.into_iter().map(|it| surprise(it, failures / records)).sum();
@@ -108,7 +112,7 @@ impl<'a> Blame<'a> {
 /// Of a rule that counts a test: its value if none of these `records` fails, and if all do. None unless each failure moves
 /// it equally far, so that a value tells how many there are.
 fn range(rule: &Rule, records: u64) -> Option<(f64, f64)> {
-    let (condition, records) = (&rule.condition, i128::from(records).max(1));
+    let (condition, records) = (at_any_size(rule), i128::from(records).max(1));
     let (none, all) = if matches!(condition.statistic, Statistic::Mean { .. }) {
         (0.0, 1.0)
     } else {
@@ -118,6 +122,29 @@ fn range(rule: &Rule, records: u64) -> Option<(f64, f64)> {
         (((some - none) / (all - none) - share).abs() <= ROUNDING).then_some((none, all))?
     };
     Some(if passes_are_failures(rule, records)? { (none, all) } else { (all, none) })
+}
+
+/// Of a rule whose value moves one way with its failures: how many of these `records` must fail to give this `value`.
+fn search_failures(rule: &Rule, value: f64, records: u64) -> Option<f64> {
+    let (condition, records) = (at_any_size(rule), i128::from(records));
+    let are_passes = passes_are_failures(rule, records)?;
+    let sign = if matches!(condition.limit, Limit::Above(_)) { 1.0 } else { -1.0 };
+    let (mut least, mut most) = (0, records);
+    while least < most {
+        let failures = least.midpoint(most);
+        let found = condition.estimate(&[records, if are_passes { failures } else { records - failures }]);
+        if found.is_some_and(|found| sign * (found - value) >= -ROUNDING * value.abs()) {
+            most = failures;
+        } else {
+            least = failures + 1;
+        }
+    }
+    Some(least as f64)
+}
+
+/// `min_records` is for all sites together. One site has a value of its own with fewer.
+fn at_any_size(rule: &Rule) -> Condition {
+    Condition { min_records: 0, ..rule.condition.clone() }
 }
 
 fn exceeds(one: f64, other: f64) -> bool {

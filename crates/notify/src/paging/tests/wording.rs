@@ -3,6 +3,7 @@
 use proptest::prelude::Rng;
 use proptest::test_runner::{RngAlgorithm, TestRng};
 use safezone_protocol::{Mover, RegionMover};
+use safezone_zones::Condition;
 
 use super::*;
 
@@ -129,7 +130,7 @@ fn evidence_of_formula(value: &str, limit: &str, sites: [[i128; 2]; 3]) -> Evide
     let mover = |(site, own): (_, [i128; 2])| Mover {
         site: SiteId(site),
         moved_by: value - condition.estimate(&[sums[0] - own[0], sums[1] - own[1]]).unwrap(),
-        own_value: condition.estimate(&own),
+        own_value: Condition { min_records: 0, ..condition.clone() }.estimate(&own),
         rest_value: None,
         records: own[0].try_into().unwrap(),
     };
@@ -149,6 +150,11 @@ fn a_formula_over_one_test_counts_and_blames_the_records_that_take_it_toward_its
         ("sum(status >= 500) / count()", "above = 0.05"),
         ("sum(status >= 500)", "above = 100"),
         ("rate(status >= 500)", "above = 0.1"),
+        ("sum(status >= 500) / count()", "above = 0.05\nmin_records = 2000"),
+        ("sum(status >= 500)", "above = 100\nmin_records = 2000"),
+        ("rate(status >= 500)", "above = 0.1\nmin_records = 2000"),
+        ("count() / sum(status < 500)", "above = 1.05"),
+        ("sum(status >= 500) / (count() - sum(status >= 500))", "above = 0.05"),
     ] {
         let site = |records, errors| [records, if value.contains('<') { records - errors } else { errors }];
         let told = |sites| {
