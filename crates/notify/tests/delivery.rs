@@ -35,6 +35,8 @@ const START_BYTES: usize = 100_000;
 
 #[derive(Default)]
 struct Store {
+    /// With 0, its changes are of a term before any coordinator's first.
+    epochs_after: u64,
     term: AtomicU64,
     down: AtomicBool,
     /// Whether it refuses to record deliveries.
@@ -73,7 +75,8 @@ impl Store {
         let cut = Arc::new(Cut { tick: Tick(7), fleet_version: 1, ..Cut::default() });
         let decision = Decision { value: Some(9.0), across, cut, ..Decision::default() };
         let status = if across { Status::Firing(decision) } else { Status::Safe(decision) };
-        let (epoch, at_unix_ms) = (Epoch(changes.len() as u64 + 1), safezone_net::now().unix_ms);
+        let (epoch, at_unix_ms) =
+            (Epoch(self.epochs_after + changes.len() as u64 + 1), safezone_net::now().unix_ms);
         changes.push(Arc::new(Change {
             epoch,
             rule: rule.into(),
@@ -981,10 +984,10 @@ async fn every_group_reaches_alertmanager_over_a_line_that_is_too_narrow_for_a_f
     every_group_reaches_alertmanager(|count| count < 300, |count| count < 300).await;
 }
 
-/// It may have stopped before it notified anyone. Its log then says that the alert fires, and the next incident is dropped as a repeat.
-#[tokio::test]
-async fn recent_resolutions_are_sent_once_more_after_alertmanager_has_restarted_and_behind_what_fires() {
-    let (store, started) = (Arc::new(Store::default()), Arc::new(Mutex::new(LONG_AGO)));
+/// Key 0 has resolved in this `term`, and key 1 fires. Gives the requests with key 0 after Alertmanager has restarted.
+async fn resent_after_a_restart_of_alertmanager(term: Term) -> Vec<String> {
+    let store = Arc::new(Store { epochs_after: Epoch::start_of(term).0, ..Store::default() });
+    let started = Arc::new(Mutex::new(LONG_AGO));
     let since = started.clone();
     let answer = async move |uri: axum::http::Uri| {
         let since = *since.lock().unwrap();
@@ -1009,5 +1012,17 @@ async fn recent_resolutions_are_sent_once_more_after_alertmanager_has_restarted_
     };
     assert_eq!(keys_in_next_requests().await, ["10"]);
     *started.lock().unwrap() = "2100-01-01T00:00:00.000Z";
-    assert_eq!(keys_in_next_requests().await, ["10"], "after the restart");
+    keys_in_next_requests().await
+}
+
+/// It may have stopped before it notified anyone. Its log then says that the alert fires, and the next incident is dropped as a repeat.
+#[tokio::test]
+async fn recent_resolutions_are_sent_once_more_after_alertmanager_has_restarted_and_behind_what_fires() {
+    assert_eq!(resent_after_a_restart_of_alertmanager(Term(1)).await, ["10"]);
+}
+
+/// It may be a backup's, and on-call may have been paged for a later incident since.
+#[tokio::test]
+async fn a_resolution_from_before_a_cold_start_is_not_sent_again_after_alertmanager_has_restarted() {
+    assert_eq!(resent_after_a_restart_of_alertmanager(Term(0)).await, [""; 0]);
 }

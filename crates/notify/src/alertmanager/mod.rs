@@ -224,7 +224,9 @@ impl<S: Source> Informer<'_, S> {
                     Some(listing) = listings.recv() => listing,
                 };
                 self.note_resolved_earlier(&mut sent);
-                let mut is_wrong = lost_before.is_some_and(|time| sent.take_back_before(time, &held));
+                let trusted_from = paging.borrow().trusted_from();
+                let mut is_wrong =
+                    lost_before.is_some_and(|time| sent.take_back_before(time, &held, trusted_from));
                 let mut held = held.into_iter();
                 forgotten.clear();
                 while held.len() > 0 {

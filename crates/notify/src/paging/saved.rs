@@ -193,6 +193,7 @@ impl PagingState {
         }
         let since = Epoch::start_of(takeover.term);
         paging.inherited = Inherited::since(since);
+        paging.trusted_from = Epoch::start_of(takeover.first_term.max(takeover.mended_in));
         let is_inherited = |page: &Page| is_cold && page.alert.evidence.epoch < since;
         let stored_bookmark = receivers.values().map(|(progress, _)| progress.bookmark()).max();
         let is_backup = is_backup(stored_bookmark.unwrap_or_default(), takeover.bookmarks);
