@@ -7,8 +7,10 @@ As the window drained, the page resolved, although every request still failed.
 
 **The cause.** Blindness kept only a whole finding from resolving a page. A partial one that was back over the same sites passed for a turn.
 
-**The fix.** While its rule is blind, a partial finding that has fired is not found to be back. [The fix for edits](bug-edit-resolves-partial-page.md) has the details.
+**It is still open.** A fix was made and undone. While its rule was blind, a partial finding that had fired was not found to be back.
+But one late site makes a rule blind for as long as it is late. An incident at other sites then never ended, and [the next one paged nobody](bug-blocked-site-swallows-next-page.md).
+A page that never comes is worse than one that resolves early while the missing site has a ticket.
 
-**The cost.** An incident that does end while its rule is blind keeps its page until the rule can see again, as it always has with no site missing.
+With no site missing, a blind rule keeps its page open, as it always has. A second incident in that time does not page again either.
 
-**The test.** `a_finding_does_not_turn_while_its_rule_is_blind` fails without the fix.
+**The test.** `a_finding_does_not_turn_while_its_rule_is_blind` is marked as expected to fail.

@@ -7,10 +7,10 @@ That took `resolve_on_partial`, or else another site that was missing.
 
 **The cause.** A site with `input_blocked` stays in the cut, with the same log. So the finding was back over the same sites and passed for a turn, although that site had taken the failures with it.
 
-**The fix.** While a site takes no records, a partial finding that has fired is not found to be back, unless it has been across with none of that site's records in the window.
-So a disk that stays full does not keep later incidents at other sites from ending. [The fix for edits](bug-edit-resolves-partial-page.md) has the details.
+**It is still open.** A fix was made and undone. While a site took no records, a partial finding that had fired was not found to be back, unless it had been across with none of that site's records in the window.
+That also held open an incident that had really ended at other sites, for as long as the site stayed blocked, and so [the next one paged nobody](bug-blocked-site-swallows-next-page.md).
+A page that never comes is worse than one that resolves early while the status is UNCERTAIN and names the site.
 
-**The cost.** If an incident at other sites ends while the blocked site still has records in the window, its page stays open until that site takes records again.
-A site counts as blocked only after a lease of refusals, so with a window shorter than that the failures can still be gone before anyone knows why.
+**What a fix needs.** The leader must know whether the blocked site was the one that failed, and the totals that it judges do not say. Or else a page must be able to stay open and still notify again at the next crossing.
 
-**The test.** `a_finding_does_not_turn_because_a_site_takes_no_records` fails without the fix.
+**The test.** `a_finding_does_not_turn_because_a_site_takes_no_records` is marked as expected to fail.

@@ -7,7 +7,7 @@ The page resolved 0.4 s later with "count() = 20, not above 500", although the e
 
 **The cause.** The records from before the edit lack the field, so they counted as none and the value was back. That was a finding over the very same sites as the one that had paged,
 and its reason was still `missing_sites`, which hides `lacks_field`. So it passed for a [turn](../docs/reference/pages.md#one-incident-one-page).
-[Blindness](bug-blind-partial-page-resolves.md) and [a site that takes no records](bug-blocked-site-resolves-page.md) did the same, and one fix covers all three.
+[Blindness](bug-blind-partial-page-resolves.md) and [a site that takes no records](bug-blocked-site-resolves-page.md) do the same. This fix covered them at first, but those parts [lost pages](bug-blocked-site-swallows-next-page.md) and were undone.
 
 **The fix.** While a partial finding fires, a cut that is back is no finding if it may be back only because the failures are no longer seen (`Watch::may_only_seem_back`).
 The status is then UNCERTAIN with no `partial`, which ends no page and counts toward no `keep_firing_for`. Once the failures could be seen again, a cut that is back is a turn as before.

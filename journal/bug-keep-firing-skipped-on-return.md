@@ -9,7 +9,8 @@ The site returned a second after its value had come back, and the rule was SAFE 
 also one that had stopped only because the failing site was gone.
 
 **The fix.** The leader already notes over which sites a partial finding must turn back, in the stored `paged_over`, while only that finding has paged.
-It now does so for an alert that fires under those two options too, and skips the wait only after a turn.
+It now does so for an alert that fires with `keep_firing_for` too, and skips the wait only after a turn.
+At first it did so only with `resolve_on_partial` as well, which [could page falsely](bug-turn-then-return-pages-falsely.md).
 
 **The cost.** Such an alert's state is stored once or twice more when a site goes missing. No format has changed.
 

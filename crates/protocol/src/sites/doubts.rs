@@ -1,6 +1,6 @@
 //! What stands in the way of SAFE or FIRING for a set of sites.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use crate::lineage::FleetLoss;
 use crate::message::RuleIndex;
@@ -17,8 +17,6 @@ pub(crate) struct Doubts {
     pub ahead: Option<SiteId>,
     /// What such edits may have changed of the fleet. A rule that this touches is not FIRING either.
     pub fleet_loss: FleetLoss,
-    /// The sites that are present and take no records.
-    pub blocked: BTreeSet<SiteId>,
     pub(super) duplicate: Option<SiteId>,
     /// The latest loss of input.
     pub(super) loss: Option<(Tick, SiteId)>,
@@ -61,7 +59,6 @@ impl Doubts {
 
     /// Keeps one caveat for each rule. `Filling` hides the others, because it makes even a partial finding useless.
     pub(super) fn add_caveat(&mut self, site: SiteId, rule: RuleIndex, caveat: &Caveat) {
-        self.blocked.extend((*caveat == Caveat::InputBlocked).then_some(site));
         if *caveat == Caveat::TooManyGroups {
             self.crowded.entry(rule).or_insert(site);
         } else if *caveat == Caveat::Filling || !self.caveats.contains_key(&rule) {
