@@ -25,6 +25,6 @@ Found by a tester of the operator's tools. `010f926` has it too.
 - The checker gets each change's reason. The replay's own test, that no UNCERTAIN comes before an outage, skips the five reasons that blame the records. The checker still judges those against the records.
 - A cut may leave out a site that was never down if the reason is `too_many_groups` or `key_too_long`. In a replay of logs with a keyed rule, the value of such a partial finding is not judged, as under random loss.
   And while there are too many keys, any of them may be the one that a site has no room for, since the replay does not keep which site had which.
-- A rule need not be SAFE while a site's window says that it has records which it cannot count. Here the checker relies on the site's code, since a replay's ledger has no record of late lines or absent fields. A rule must still fire then.
+- A rule need not be SAFE while a site's window says that it has records which it cannot count. Here the checker relies on the site's code, since a replay's ledger has no record of late lines or absent fields. A rule must still fire then. This excuse was too wide at first, and [has been narrowed](bug-backtest-checker-excuses-too-much.md).
 
 **The tests.** `a_doubt_that_the_records_give_cause_for_is_no_broken_promise`. `a_doubt_that_blames_healthy_records_is_a_broken_promise` shows that such a reason alone excuses nothing.

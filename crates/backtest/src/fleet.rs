@@ -78,8 +78,8 @@ impl Fleet {
         for (tick, (total, own)) in source.ticks.clone().zip(inputs.0) {
             truth.push(source.trace, Tick(tick), &total, &own);
         }
-        for nth in 0..block.first().map_or(0, Vec::len) {
-            block.iter().for_each(|sealed| truth.note_uncounted(&sealed[nth]));
+        for (site, sealed) in block.iter().enumerate() {
+            sealed.iter().for_each(|sealed| truth.note_uncounted(site, sealed));
         }
         Ok(())
     }

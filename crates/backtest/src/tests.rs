@@ -1,6 +1,7 @@
 use std::io::Cursor;
 use std::time::Duration;
 
+use safezone_coordinator::json::ReasonCode;
 use safezone_zones::Limit;
 
 use super::trace::{ArrayRule, Logs, Npy, Statistic, Step};
@@ -223,4 +224,55 @@ fn a_doubt_that_blames_healthy_records_is_a_broken_promise() {
         let doubt = Change { status: State::Uncertain, reason_code: Some(reason), ..safe.clone() };
         assert_ne!(outcome.broken_promises(&[doubt]), [""; 0], "{reason:?}");
     }
+}
+
+/// Which of some false doubts about a whole rule the checker lets pass. Each of two sites has a line a second for a minute,
+/// with the given field. Also gives what the product said last.
+fn excused_doubts(rule: &str, fields: [&str; 2]) -> (State, Vec<ReasonCode>) {
+    use ReasonCode::{LateRecords, MissingSites, NoKeys, OutOfDomain, TooManyGroups};
+    let config = format!(
+        "window = '5s'\n[fields]\nhost = {{ type = 'string' }}\n\
+         [[rule]]\nname = 'r'\nvalue = 'count()'\nabove = 100\n{rule}"
+    );
+    let folder = tempfile::tempdir().unwrap();
+    let paths = [0, 1].map(|site| {
+        let (path, field) = (folder.path().join(site.to_string()), fields[site]);
+        let line = |second| format!("{{\"time\": {}, \"{field}\": \"shop\"}}\n", 1_800_000_000 + second);
+        std::fs::write(&path, (0..60).map(line).collect::<String>()).unwrap();
+        path
+    });
+    let rules = Arc::new(RuleSet::parse(&config).unwrap());
+    let mut logs = Logs::open(rules, &paths, &Default::default()).unwrap();
+    let mut outcome = replay(&mut logs, &options(&[Protocol::default()]), |_| {}).unwrap();
+    assert_eq!(outcome.reports[0].broken_promises, [""; 0]);
+    let own: Vec<_> = outcome.reports[0].changes.iter().filter(|it| it.group.is_empty()).cloned().collect();
+    let (last, earlier) = own.split_last().unwrap();
+    let mut excused = vec![OutOfDomain, TooManyGroups, NoKeys, LateRecords, MissingSites];
+    excused.retain(|reason| {
+        [None, Some(false)].into_iter().any(|across| {
+            let doubt =
+                Change { status: State::Uncertain, reason_code: Some(*reason), across, ..last.clone() };
+            outcome.broken_promises(&[earlier, &[doubt]].concat()).is_empty()
+        })
+    });
+    (last.status, excused)
+}
+
+#[test]
+fn a_site_without_keys_excuses_no_doubt_while_another_has_some() {
+    for fields in [["host", "host"], ["host", "other"]] {
+        assert_eq!(excused_doubts("by = ['host']", fields), (State::Safe, vec![]), "{fields:?}");
+    }
+}
+
+#[test]
+fn records_without_keys_excuse_no_other_reason() {
+    assert_eq!(excused_doubts("by = ['host']", ["other"; 2]), (State::Uncertain, vec![ReasonCode::NoKeys]));
+}
+
+#[test]
+fn records_without_keys_excuse_doubt_only_where_their_site_counts() {
+    let selecting = excused_doubts("by = ['host']\nsites = \"name == 'site-0'\"", ["host", "other"]);
+    assert_eq!(selecting, (State::Safe, vec![]));
+    assert_eq!(excused_doubts("by = ['site.name', 'host']", ["host", "other"]).0, State::Uncertain);
 }

@@ -91,13 +91,21 @@ impl Truth {
     }
 
     /// Takes what a site could not count at one tick. Ticks come in order.
-    pub fn note_uncounted(&mut self, sealed: &SealedTick) {
+    pub fn note_uncounted(&mut self, site: usize, sealed: &SealedTick) {
         let (tick, uncounted) = (sealed.tick.0, &sealed.uncounted);
         for (index, rule) in sealed.rules.rules().iter().enumerate() {
-            let lacks_fields =
-                uncounted.no_keys.iter().any(|(of, it)| *of == index && it.keyless_since.is_some());
-            if lacks_fields || uncounted.is_mostly_late {
-                let spells = self.record.uncounted.entry(rule.name.clone()).or_default();
+            let no_keys = uncounted.no_keys.iter().find(|(of, _)| *of == index).map(|(_, it)| it);
+            if no_keys.is_none() && !uncounted.is_mostly_late {
+                continue;
+            }
+            let said = self.record.uncounted.entry(rule.name.clone()).or_default().entry(site).or_default();
+            let all = [
+                (&mut said.late, uncounted.is_mostly_late),
+                (&mut said.empty, no_keys.is_some()),
+                (&mut said.keyless, no_keys.is_some_and(|it| it.keyless_since.is_some())),
+                (&mut said.renamed, no_keys.is_some_and(|it| it.is_renamed)),
+            ];
+            for (spells, _) in all.into_iter().filter(|(_, is_so)| *is_so) {
                 match spells.last_mut().filter(|last| tick <= last.end) {
                     Some(last) => last.end = tick + 1,
                     None => spells.push(tick..tick + 1),

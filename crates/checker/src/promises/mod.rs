@@ -40,7 +40,8 @@ pub use self::leases::SLACK_MS;
 pub use self::lookups::Ask;
 pub use self::loss::LossRate;
 pub use self::record::{
-    Applied, Channel, FaultKind, FaultSpan, Maintenance, Oversized, Page, Question, Record, Relabel, Sighting,
+    Applied, Channel, FaultKind, FaultSpan, Maintenance, Oversized, Page, Question, Record, Relabel,
+    Sighting, Uncounted,
 };
 pub use self::verdict::{Broken, Counts, Excuse, Promise, Severity, Verdict};
 

@@ -55,14 +55,27 @@ pub struct Record {
     /// Whether the kernel had other advice than the shipped policy's. Lateness is then never wrong, however long it lasts.
     #[serde(default)]
     pub has_bad_advice: bool,
-    /// By rule, the ticks at which a site said that it had records which it could not count for it. Only a replay of logs
-    /// gives these, since its ledger has no record of late lines or of absent fields. The rule need not be SAFE then.
+    /// By rule and then by site, when it said that it could not count records. Only a replay of logs gives these, since
+    /// its ledger has no record of late lines or of absent fields.
     #[serde(default)]
-    pub uncounted: BTreeMap<String, Vec<std::ops::Range<u64>>>,
+    pub uncounted: BTreeMap<String, BTreeMap<usize, Uncounted>>,
     /// Whether the ledger cannot say which site had which key, as in a replay of logs. While there are too many keys, any
     /// of them may then be new to a site whose table is full.
     #[serde(default)]
     pub lacks_keys_by_site: bool,
+}
+
+/// The ticks at which one site said each of these things about one rule, in order.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Uncounted {
+    /// It had turned most of its records away as late.
+    pub late: Vec<std::ops::Range<u64>>,
+    /// It had no record with the rule's fields, perhaps because it had none at all.
+    pub empty: Vec<std::ops::Range<u64>>,
+    /// It had records, and all lacked those fields.
+    pub keyless: Vec<std::ops::Range<u64>>,
+    /// Its records had a new name in place of one of them.
+    pub renamed: Vec<std::ops::Range<u64>>,
 }
 
 impl Record {
