@@ -1,6 +1,6 @@
 # A restart of Alertmanager just after a resolution swallowed it, and the next page too
 
-**Fixed, for a restart within 15 minutes.** `010f926` has it too.
+**Open** in part. It is fixed for a restart within 15 minutes, under a leader that was there for the resolution. `010f926` has it too.
 
 Found by a tester of the clients and connectors, with a real Alertmanager.
 

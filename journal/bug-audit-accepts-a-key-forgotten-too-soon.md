@@ -1,6 +1,6 @@
 # `audit` vouched for the SAFE of a silent key that may have been forgotten too soon
 
-**Fixed.**
+**Fixed.** That `audit` now gives no verdict on such a key is [an open bug](bug-audit-cannot-judge-a-forgotten-key.md).
 
 Found by a reviewer of [an earlier fix](bug-audit-contradicts-a-forgotten-key.md), by reading.
 

@@ -1,5 +1,7 @@
 # A page resolved when its rule went blind while a site was missing
 
+**Fixed.**
+
 Found by a tester of the core, on real processes. `010f926` has it too.
 
 **How it showed.** One site was dead, so the incident's page was a partial finding. The other sites' records then came too late to count, or their key was renamed.

@@ -1,5 +1,7 @@
 # A page resolved when the failing site stopped taking records
 
+**Fixed.**
+
 Found by a tester of the core, on real processes. `010f926` has it too.
 
 **How it showed.** Only one site failed, and it began to refuse every batch, as it does on a full disk. When its failures had left the window, the page resolved.

@@ -1,6 +1,6 @@
 # After three edits, a keyed rule's cut left out batches that its value counted
 
-**Fixed** for SAFE and FIRING. **Open** for a partial finding.
+**Open** for a partial finding. It is fixed for SAFE and FIRING.
 
 Found by a tester of the core, in a random run of edits on real processes. The same case does not show it on `010f926`.
 

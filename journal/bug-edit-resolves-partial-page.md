@@ -1,5 +1,7 @@
 # An edit resolved a page while a site was missing
 
+**Fixed.**
+
 Found by a tester of the core, on real processes. `010f926` has it too.
 
 **How it showed.** One site was dead, so the page for `count() where status >= 500` was a partial finding. An edit made the rule read a new field.

@@ -1,6 +1,6 @@
 # A fresh event stream left out groups that fire, just after a takeover
 
-**Fixed for a slow or missing site. Open for a rule that a new leader takes longer to judge.** Whether `010f926` has it is not known: the tester's script needs a header that it does not send.
+**Open** for a rule that a new leader is slow to judge. It is fixed for a slow or missing site. Whether `010f926` has it is not known: the tester's script needs a header that it does not send.
 
 Found by a tester who checked a record of clients' requests against the promises.
 

@@ -1,5 +1,7 @@
 # `resolve_on_partial` skipped `keep_firing_for` when the failing site returned
 
+**Fixed.**
+
 Found by a tester of the core, on real processes. `010f926` has it too.
 
 **How it showed.** A rule had `resolve_on_partial` and `keep_firing_for = "15s"`. The only site that failed was away for 24 s, and the page rightly stayed open.

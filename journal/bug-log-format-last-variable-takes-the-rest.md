@@ -1,6 +1,6 @@
 # A log format's last variable took in the rest of the line
 
-**Fixed.**
+**Open** for a header, `$uri` or a name of your own. It is fixed for nginx's numbers and single words.
 
 Found by a tester of the clients and connectors, on real processes. `010f926` has it too.
 

@@ -1,6 +1,6 @@
 # A log format with commas cut nginx's list of upstreams in two
 
-**Fixed**, except for a format that has nginx's own separator after the list.
+**Open** for a format that has nginx's own separator after the list. It is fixed for the others.
 
 Found by a tester of the clients and connectors, on real processes. `010f926` has it too.
 

@@ -2,6 +2,8 @@
 
 **Open.** No fix is possible. It is what [bookmarks](bug-long-stop-looks-like-a-backup.md) leave.
 
+Found by a person or a test that was not recorded. It was written down with the bookmarks, in `1359ed5f`.
+
 **How it shows.** A resolution waits for a webhook, and every coordinator stops for over 10 s. When they start, three sites or half of all have no link to the leader, or none has a bookmark, as after an upgrade.
 The resolution then waits until its alert is SAFE, and is dropped if the alert fires first. The webhook hears two firings, and holds the alert open, which is right.
 With no bookmark to be had, a backup that is under 10 s old also passes for a restart. And if the sites' disks are put back with the store, a backup of any age passes for intact, and its resolution is repeated.

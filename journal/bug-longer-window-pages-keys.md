@@ -1,5 +1,7 @@
 # A longer window paged for every healthy key of a total that fires `below`
 
+**Fixed.**
+
 Found by a tester of the core, on real processes. One run of the same case did not show it at `010f926`.
 
 **How it showed.** A rule had `rate()` by customer with `below = 90`, and traffic was a steady 100 a second. Its window was lengthened from `1m` to `10m`.

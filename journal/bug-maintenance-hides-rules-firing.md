@@ -1,5 +1,7 @@
 # A region that was away for maintenance kept its rule from being FIRING
 
+**Fixed.**
+
 Found by a tester of the core, on real processes. `010f926` has it too.
 
 **How it showed.** A rule had `by = ["site.name"]`. One site was stopped for maintenance, and another failed. That group fired and paged, but the rule's own status stayed UNCERTAIN,

@@ -1,6 +1,6 @@
 # An OTLP backlog counted as new if its records had only an observed time
 
-**Fixed.**
+**Open** only for a body with `NaN`, which was found with it. The backlog itself is fixed.
 
 Found by a tester of the clients and connectors, on real processes. `010f926` has it too.
 

@@ -1,6 +1,6 @@
 # A batch that was refused counted after the site's restart
 
-**Fixed.** `010f926` has it too.
+**Fixed.** `010f926` has it too. A case that is only suspected is left, and has no test.
 
 Found by a tester who checked a record of clients' requests against the promises.
 

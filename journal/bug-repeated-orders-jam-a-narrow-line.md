@@ -11,8 +11,9 @@ Healthy sites are called missing, and answers are 3 to 9 s late in the shrunk pl
 With the old bound all 24 timings pass. Switching off either of that commit's other two repeats leaves 8 failing.
 
 **The fix.** The leader already measures the most bytes that its line has carried within 250 ms. It now repeats no more than four times that, and never less than 48 KiB or more than 2 MiB.
-A narrow line thus gets about the old bound. A leader that has just fetched many names over a fast line still repeats the orders that carry them.
+A narrow line thus gets about the old bound.
 
 **The cost.** A leader that has yet to see its line carry much repeats less. If its direct links die just then, its larger orders wait 1.4 s, as they did before `d8a325cc`.
+This entry first said that fetching many names over a fast line proves enough. That was untrue: [the first storm after calm is late](bug-small-storm-is-late-on-dead-links.md) on any line.
 
 **The test.** The plan `repeated-orders-jam-a-narrow-line` now passes under all 24 timings, and so does the seed itself. `many_keys_fire_in_time_although_the_leader_is_cut_off_as_it_fetches_their_names` still passes.

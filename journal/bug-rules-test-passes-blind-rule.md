@@ -1,6 +1,6 @@
 # `rules test` passed a rule that could see nothing
 
-**Fixed.**
+**Open** for a field that is renamed or dropped in the course of a case. It is fixed for a rule with no sites or no keys.
 
 Found by a tester of the operator's tools, on real processes. `010f926` has it too.
 

@@ -16,4 +16,5 @@ A region that has no site even then is resolved as before.
 On real processes, the pages also stayed open through a restart of the coordinator, and resolved when the value was back.
 
 **What it cost.** If a rule's only region is retired while it fires, its page stays open until the rule is removed, as that of a rule without regions does.
+If its only firing site loses its label, recovers, fails again and gets the label back, the old page goes on and on-call gets no new notification. That too is so for a rule without regions.
 Each edit and each new leader announces those groups as UNCERTAIN again while the rule has no site.

@@ -1,6 +1,6 @@
 # Two servers with copies of one `--state` lost each other's lines
 
-**Fixed.** Commit 010f926 has it too.
+**Fixed.** Commit 010f926 has it too. A case that is only suspected is left, and has no test.
 
 Found by a tester of the clients and connectors, on real processes.
 

@@ -1,6 +1,6 @@
 # `tail` exited for good on a batch that was too large for the site
 
-**Fixed.** Commit 010f926 has it too.
+**Open** only for a kill amid a batch's parts, with lines then deleted. `tail` no longer exits, as it does at 010f926.
 
 Found by a tester of the clients and connectors, on real processes.
 

@@ -1,6 +1,6 @@
 # `tail` sent a trimmed log again if its last lines came in pairs
 
-**Fixed.** It came with [the fix for a burst of retries](bug-tail-drops-burst-at-rotation.md), and was in no release. `010f926` sends such a log again too, for an older reason.
+**Open** for a log whose last lines are mostly repeats, which is older. The rest is fixed: it came with [the fix for a burst of retries](bug-tail-drops-burst-at-rotation.md), and was in no release. `010f926` sends such a log again too, for an older reason.
 
 Found by a tester who tried to break the fix for the burst of retries, on real processes.
 

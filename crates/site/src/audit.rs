@@ -305,6 +305,26 @@ mod tests {
         assert_eq!(verdict("site.name", 0), Verdict::Mismatch, "only keys are forgotten");
     }
 
+    /// See journal/bug-audit-cannot-judge-a-forgotten-key.md.
+    #[test]
+    #[should_panic(expected = "a true change and a false one get the same verdict")]
+    fn the_safe_of_a_silent_key_is_confirmed_or_contradicted() {
+        let config = "fields.customer.type = 'string'\n\
+                      [[rule]]\nname = 'r'\nvalue = 'count()'\nby = ['customer']\nbelow = 5\n";
+        let (log, first, last) = (String::from("9f"), Some(3), Some(7));
+        let claim = Claim {
+            question: Question { config: config.into(), rule: "r".into(), key: vec!["c".into()], tick: 100 },
+            value: Some(0.0),
+            is_of_group: true,
+            across: false,
+            witnesses: vec![Witness { site: "a".into(), url: None, log: log.clone(), first, last }],
+        };
+        // A site says this whether it last saw the key just before the window or a week ago.
+        let said = Testimony { log, first, last, sums: vec!["0".into()], caveat: None };
+        let verdict = claim.weigh(vec![Ok(said)]).unwrap().verdict;
+        assert_ne!(verdict, Verdict::Unverifiable, "a true change and a false one get the same verdict");
+    }
+
     #[test]
     fn a_log_that_is_gone_proves_nothing() {
         assert_eq!(verdict(3.0, |said| said.log = "new".into()), Verdict::Unverifiable);
