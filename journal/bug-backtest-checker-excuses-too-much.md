@@ -17,3 +17,6 @@ Only a replay of logs fills in these spells, so the simulator is judged as befor
 **What it cost.** A replay keeps its spells by site.
 
 **The tests.** `a_site_without_keys_excuses_no_doubt_while_another_has_some`, `records_without_keys_excuse_no_other_reason` and `records_without_keys_excuse_doubt_only_where_their_site_counts` fail without the fix.
+
+**What failed.** A first version looked only at the doubts that began within a spell, and so accused one that an earlier spell had begun. One of 400 random pairs of logs showed that, and `a_doubt_that_passes_from_one_sites_blind_spell_to_anothers_is_no_broken_promise` now does.
+With that mended, none of 1,200 such pairs, with keyless, renamed, late and silent spells, drew a complaint.

@@ -276,3 +276,18 @@ fn records_without_keys_excuse_doubt_only_where_their_site_counts() {
     assert_eq!(selecting, (State::Safe, vec![]));
     assert_eq!(excused_doubts("by = ['site.name', 'host']", ["host", "other"]).0, State::Uncertain);
 }
+
+#[test]
+fn a_doubt_that_passes_from_one_sites_blind_spell_to_anothers_is_no_broken_promise() {
+    let report = replay_log("value = 'mean(status >= 500)'\nby = ['site.name', 'host']", |time, nth| {
+        let (site, second) = (nth % 2, nth / 5);
+        let is_keyless = if site == 0 { (5..50).contains(&second) } else { (35..70).contains(&second) };
+        let time = time - 20 * u32::from(site == 0 && second >= 65 && nth % 10 > 0);
+        format!(
+            "\"time\": {time}, \"status\": 200, \"{}\": \"shop\"",
+            if is_keyless { "other" } else { "host" }
+        )
+    });
+    assert!(statuses(&report).contains(&State::Uncertain));
+    assert_eq!(report.broken_promises, [""; 0], "{:?}", report.changes);
+}
