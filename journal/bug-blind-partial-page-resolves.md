@@ -1,6 +1,6 @@
 # A page resolved when its rule went blind while a site was missing
 
-**Fixed.**
+**Open.** A fix was built, and undone because it lost pages.
 
 Found by a tester of the core, on real processes. `010f926` has it too.
 

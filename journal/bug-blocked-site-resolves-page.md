@@ -1,6 +1,6 @@
 # A page resolved when the failing site stopped taking records
 
-**Fixed.**
+**Open.** A fix was built, and undone because it lost pages.
 
 Found by a tester of the core, on real processes. `010f926` has it too.
 
