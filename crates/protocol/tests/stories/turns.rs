@@ -155,3 +155,29 @@ fn a_turn_that_began_under_an_earlier_release_counts() {
         });
     }
 }
+
+/// The earlier release stores no note of the partial finding, and the failure ends before this one has cut it.
+/// A known issue: see journal/bug-upgrade-gap-pages-falsely.md.
+#[test]
+#[should_panic(expected = "the site's return pages")]
+fn a_turn_counts_although_the_incident_ended_during_an_upgrade() {
+    for config in configs(BOTH_OPTIONS) {
+        let mut stage = Stage::with_config(1, &config);
+        set_across(&mut stage, true);
+        stage.run_to(10.0);
+        stage.cut_off.insert((2, 0));
+        stage.run_to(25.0);
+        let mut stored = stage.back_up();
+        Arc::make_mut(&mut stored.alerts).values_mut().for_each(|state| state.paged_over = None);
+        set_across(&mut stage, false);
+        stage.restore(stored);
+        stage.run_to(60.0);
+        assert!(has_turned(&stage), "{config}");
+        stage.changes.clear();
+        stage.cut_off.clear();
+        stage.redial(2);
+        let story = stage.run_to(80.0);
+        let fires = stage.changes.iter().any(|change| matches!(change.status, Status::Firing(_)));
+        assert!(!fires, "the site's return pages, under {config}: {story}");
+    }
+}
