@@ -8,7 +8,7 @@ The same happened with one site missing and another late, and after a restart of
 **The cause.** The fix withheld a partial finding that was back while a site was blocked or the rule was blind, since the failures might only be unseen. Either can last for ever.
 So the first incident never turned, and the pager took the second for more of the same.
 
-**The fix.** Those two parts are undone. [The part for edits](bug-edit-resolves-partial-page.md) stays, because its hold ends by itself once the window is known.
+**The fix.** Those two parts are undone. [The part for edits](bug-edit-resolves-partial-page.md) stayed at first, and was [undone too](bug-takeover-swallows-next-page.md).
 
 **What was considered.** The pager could keep the page open, and page anew at a crossing that follows a withheld stretch. But it cannot tell such a stretch from any other status with no `partial`,
 so it would page twice for ordinary incidents. And if the open page is itself a partial finding, sending it again notifies nobody. This was not built.

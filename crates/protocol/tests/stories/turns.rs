@@ -44,13 +44,17 @@ fn assert_no_turn_until_mended(prepare: fn(&mut Stage), hide: fn(&mut Stage, &st
     }
 }
 
+/// A known issue: see journal/bug-edit-resolves-partial-page.md.
 #[test]
+#[should_panic(expected = "it turns while the failures are hidden")]
 fn a_finding_does_not_turn_because_the_older_part_of_its_window_is_no_longer_known() {
     assert_no_turn_until_mended(|_| {}, |stage, _| stage.caveat = Some(Caveat::LacksField("x".into())));
     assert_no_turn_until_mended(|_| {}, |stage, _| stage.caveat = Some(Caveat::ShortLog));
 }
 
+/// A known issue: see journal/bug-edit-resolves-partial-page.md.
 #[test]
+#[should_panic(expected = "it turns while the failures are hidden")]
 fn a_finding_does_not_turn_on_a_second_edit_that_makes_less_of_its_window_known() {
     assert_no_turn_until_mended(
         |stage| stage.caveat = Some(Caveat::ShortLog),
@@ -114,6 +118,21 @@ fn an_incident_can_end_although_input_stays_blocked_or_late() {
         stage.run_to(35.0);
         set_across(&mut stage, false);
         let story = stage.run_to(60.0);
+        assert!(has_turned(&stage), "the incident never ends, under {config}: {story}");
+    }
+}
+
+/// With no turn, the next incident would page nobody. See journal/bug-takeover-swallows-next-page.md.
+#[test]
+fn an_incident_can_end_across_a_takeover_while_its_rule_lacks_a_field() {
+    for config in configs("keep_firing_for = '12s'") {
+        let mut stage =
+            with_a_partial_page(&config, |stage| stage.caveat = Some(Caveat::LacksField("x".into())));
+        set_across(&mut stage, false);
+        stage.run_to(35.0);
+        let stored = stage.back_up();
+        stage.restore(stored);
+        let story = stage.run_to(70.0);
         assert!(has_turned(&stage), "the incident never ends, under {config}: {story}");
     }
 }
