@@ -14,6 +14,7 @@ A site's own failures are read from its value between those ends, if the formula
 
 **Two bugs of the fix.** A tester who tried to break it found that a site with fewer records than the rule's `min_records` was never blamed, and nor was any site for a formula over totals that is not linear, such as `count() / sum(status < 500)`.
 A site's ends now ignore `min_records`. For such a formula that fires `above`, a site's failures are found by bisection. The first test below has both cases.
+A third has [its own file](bug-curved-formula-blames-wrongly.md).
 
 **What it cost.** A few evaluations of the formula for each page, and for each group when a storm is ranked. A plain mean needs none.
 

@@ -57,9 +57,8 @@ impl<'a> Blame<'a> {
         let is_total =
             matches!(&rule.condition.statistic, Statistic::Totals { divisors, .. } if divisors.is_empty());
         let is_above = matches!(rule.condition.limit, Limit::Above(_));
-        let are_failures_telling = if is_total { is_above } else { range(rule, counts.records).is_some() };
         let measure = match counts.failures {
-            Some(failures) if are_failures_telling => {
+            Some(failures) if is_above || !is_total => {
                 Measure::Failures { failures: failures as f64, records: counts.records as f64 }
             }
             _ if is_total => {
@@ -83,6 +82,10 @@ impl<'a> Blame<'a> {
         let rest = suspect.rest_value.unwrap_or(self.value - suspect.moved_by);
         let is_above = matches!(self.rule.condition.limit, Limit::Above(_));
         let is_worse = |own, rest| if is_above { exceeds(own, rest) } else { exceeds(rest, own) };
+        let is_value_worse = |records| {
+            let is_telling = suspect.records >= RECORDS_MIN || !self.rule.condition.limit.is_across(rest);
+            (suspect.records as f64) < records && is_telling && is_worse(own, rest)
+        };
         match self.measure {
             Measure::Failures { failures, records } => {
                 let own_records = suspect.records as f64;
@@ -90,16 +93,13 @@ impl<'a> Blame<'a> {
                     Some((best, worst)) => Some((own - best) / (worst - best) * own_records),
                     None => search_failures(self.rule, own, suspect.records),
                 };
-                let Some(own_failures) = own_failures else { return false };
+                let Some(own_failures) = own_failures else { return is_value_worse(records) };
                 let samples = [(own_failures, own_records), (failures - own_failures, records - own_records)];
                 let [own, rest] = samples.map(|(failures, records)| failures / records);
                 let surprise: f64 = samples.into_iter().map(|it| surprise(it, failures / records)).sum();
                 exceeds(own, rest) && surprise > (ODDS * self.sites as f64).ln()
             }
-            Measure::Value(records) => {
-                let is_telling = suspect.records >= RECORDS_MIN || !self.rule.condition.limit.is_across(rest);
-                suspect.records < records && is_telling && is_worse(own, rest)
-            }
+            Measure::Value(records) => is_value_worse(records as f64),
             Measure::All => own == self.value,
             Measure::Growth(before) => {
                 let own_before = own - suspect.moved_by;
@@ -125,21 +125,23 @@ fn range(rule: &Rule, records: u64) -> Option<(f64, f64)> {
 }
 
 /// Of a rule whose value moves one way with its failures: how many of these `records` must fail to give this `value`.
+/// None if the formula is flat there, so that more would give it too.
 fn search_failures(rule: &Rule, value: f64, records: u64) -> Option<f64> {
     let (condition, records) = (at_any_size(rule), i128::from(records));
     let are_passes = passes_are_failures(rule, records)?;
     let sign = if matches!(condition.limit, Limit::Above(_)) { 1.0 } else { -1.0 };
+    let value_at =
+        |failures| condition.estimate(&[records, if are_passes { failures } else { records - failures }]);
     let (mut least, mut most) = (0, records);
     while least < most {
         let failures = least.midpoint(most);
-        let found = condition.estimate(&[records, if are_passes { failures } else { records - failures }]);
-        if found.is_some_and(|found| sign * (found - value) >= -ROUNDING * value.abs()) {
+        if value_at(failures).is_some_and(|found| sign * (found - value) >= -ROUNDING * value.abs()) {
             most = failures;
         } else {
             least = failures + 1;
         }
     }
-    Some(least as f64)
+    (least == records || value_at(least + 1) != value_at(least)).then_some(least as f64)
 }
 
 /// `min_records` is for all sites together. One site has a value of its own with fewer.

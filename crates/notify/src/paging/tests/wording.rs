@@ -179,6 +179,27 @@ fn a_formula_that_is_not_linear_has_failures_only_if_they_all_move_it_one_way() 
 }
 
 #[test]
+fn a_curved_formula_blames_a_site_for_its_share_of_failures_and_not_for_its_size_or_by_chance() {
+    let at_one = [[1000, 500], [1000, 0], [1000, 0]];
+    for (value, limit, sites, blame) in [
+        ("mean(status < 500)^2", "below = 0.97", [[1000, 920], [1000, 1000], [1000, 1000]], "at s0"),
+        ("sum(status >= 500)^2 / count()", "above = 0.5", [[3000, 300], [500, 50], [500, 50]], "everywhere"),
+        (
+            "abs(mean(status >= 500) - 0.01)",
+            "above = 0.015",
+            [[30, 6], [1000, 100], [1000, 100]],
+            "everywhere",
+        ),
+        ("(sum(status >= 500) + 1) / (count() + 2)", "above = 0.02", at_one, "at s0"),
+        ("min(sum(status >= 500), 100)", "above = 50", at_one, "at s0"),
+        ("min(mean(status >= 500), 0.1)", "above = 0.05", at_one, "at s0"),
+        ("min(mean(status >= 500), 0.1)", "above = 0.05", [[1000, 500]; 3], "everywhere"),
+    ] {
+        assert_eq!(evidence_of_formula(value, limit, sites).blame.unwrap(), blame, "{value}");
+    }
+}
+
+#[test]
 fn a_total_blames_the_site_that_fell_further_than_the_rest_and_not_the_busiest() {
     let story = story_of("value = 'count()'\nbelow = 900", 2);
     let blame = |own: u32, rest: u32| {
