@@ -17,7 +17,9 @@ A new leader does that for those from before Alertmanager's start. The alerts th
 **A bug of the fix.** A tester who tried to break it restored a backup and restarted Alertmanager, with the failing site away. The backup's resolution was sent again, and on-call was told that a later incident was over.
 A leader now sends again only what has resolved since its own process joined, and since the store last went backward. `a_resolution_from_before_a_cold_start_is_not_sent_again_after_alertmanager_has_restarted` fails without that.
 
-**What is left.** The leader remembers a resolution for 15 minutes, and a new leader for one. So a longer outage of Alertmanager still loses it, as does an incident that begins again before Alertmanager is back,
+Another bug of the fix has [its own file](bug-restart-resolves-group-that-fires.md). For that, the resolutions now wait some seconds.
+
+**What is left.** The leader remembers a resolution for 15 minutes, and a new leader for one. So a longer outage of Alertmanager still loses it, as does an incident that begins again before Alertmanager has been back for about 5 s,
 or a restart of the coordinator that then leads, since it cannot tell its store from a backup.
 
 **The test.** `recent_resolutions_are_sent_once_more_after_alertmanager_has_restarted_and_behind_what_fires`.

@@ -985,6 +985,7 @@ async fn every_group_reaches_alertmanager_over_a_line_that_is_too_narrow_for_a_f
 }
 
 /// Key 0 has resolved in this `term`, and key 1 fires. Gives the requests with key 0 after Alertmanager has restarted.
+/// None may come in the first seconds, while Alertmanager may lack what fires in other rules and fleets.
 async fn resent_after_a_restart_of_alertmanager(term: Term) -> Vec<String> {
     let store = Arc::new(Store { epochs_after: Epoch::start_of(term).0, ..Store::default() });
     let started = Arc::new(Mutex::new(LONG_AGO));
@@ -1000,19 +1001,21 @@ async fn resent_after_a_restart_of_alertmanager(term: Term) -> Vec<String> {
     let mut alertmanager = Receiver::also_serving(get(answer)).await;
     [(0, true), (1, true), (0, false)].into_iter().for_each(|(key, is)| store.commit("keyed", Some(key), is));
     store.elect(&NotifyArgs { fleet_name: Some("ours".into()), ..paging_at(&alertmanager.url) });
-    let mut keys_in_next_requests = async || {
-        let mut keys = Vec::new();
-        for _ in 0..5 {
+    let mut keys_in_next_requests = async |requests: usize, hold: Duration| {
+        let (mut keys, began) = (Vec::new(), std::time::Instant::now());
+        for _ in 0..requests {
             let alerts = alertmanager.next().await;
             let alerts = alerts.as_array().unwrap().iter();
-            keys.push(String::from_iter(alerts.filter_map(|alert| alert["labels"]["key"].as_str())));
+            let sent = String::from_iter(alerts.filter_map(|alert| alert["labels"]["key"].as_str()));
+            assert!(!sent.contains('0') || began.elapsed() >= hold, "its group may be notified as resolved");
+            keys.push(sent);
         }
         keys.retain(|keys| keys.contains('0'));
         keys
     };
-    assert_eq!(keys_in_next_requests().await, ["10"]);
+    assert_eq!(keys_in_next_requests(5, Duration::ZERO).await, ["10"]);
     *started.lock().unwrap() = "2100-01-01T00:00:00.000Z";
-    keys_in_next_requests().await
+    keys_in_next_requests(10, Duration::from_secs(2)).await
 }
 
 /// It may have stopped before it notified anyone. Its log then says that the alert fires, and the next incident is dropped as a repeat.

@@ -21,7 +21,7 @@ use serde_json::{Value, json};
 use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
-use self::restarts::Restarts;
+use self::restarts::{Hold, Restarts};
 pub(crate) use self::sent::Sent;
 use crate::destination::Destination;
 use crate::evidence::short;
@@ -197,6 +197,7 @@ impl<S: Source> Informer<'_, S> {
         let session = self.session;
         let (mut paging, mut forgotten) = (session.paging.subscribe(), Vec::<Held>::new());
         let (mut storms, mut resend, mut is_in_backlog) = (Storms::default(), Instant::now(), false);
+        let mut hold = Hold::default();
         loop {
             // Ranking reads every alert. Doing that for each request of a flood would be quadratic.
             let is_ranked = is_in_backlog && Instant::now() < resend && !paging.has_changed().unwrap_or(true);
@@ -214,9 +215,12 @@ impl<S: Source> Informer<'_, S> {
             over.retain(|held| held.alert_in(&paging.borrow()).is_none());
             if !self.tell(&mut sent, alerts, &over, &storms).await {
                 resend = Instant::now() + RETRY;
+                hold.note_failure();
             } else if has_more_news || !forgotten.is_empty() {
                 is_in_backlog = true;
                 continue;
+            } else {
+                hold.note_all_sent();
             }
             loop {
                 let (asked, held, lost_before) = tokio::select! {
@@ -225,8 +229,8 @@ impl<S: Source> Informer<'_, S> {
                 };
                 self.note_resolved_earlier(&mut sent);
                 let trusted_from = paging.borrow().trusted_from();
-                let mut is_wrong =
-                    lost_before.is_some_and(|time| sent.take_back_before(time, &held, trusted_from));
+                let mut is_wrong = (hold.step(lost_before))
+                    .is_some_and(|(time, are_due)| sent.take_back_before(time, &held, trusted_from, are_due));
                 let mut held = held.into_iter();
                 forgotten.clear();
                 while held.len() > 0 {
@@ -325,6 +329,8 @@ impl<S: Source> Informer<'_, S> {
             Err(outcome) => {
                 if outcome == Outcome::TimedOut {
                     sent.note_timeout(Instant::now(), &alerts);
+                } else {
+                    sent.note_outage();
                 }
                 self.to.set_backlog((0, alerts.len()));
                 return false;

@@ -4,10 +4,44 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use safezone_net::now;
 use serde_json::Value;
+use tokio::time::Instant;
 
 use super::{Held, TIMEOUT, WATCHDOG};
 use crate::destination::Destination;
 use crate::labels::FLEET;
+
+/// Time for other fleets, which repeat their alerts every second, to tell a restarted Alertmanager what fires.
+const HOLD: Duration = Duration::from_secs(3);
+
+/// Keeps the resolutions that a restart may have lost until Alertmanager knows again what fires. A group that got a
+/// resolution first would be notified as resolved, although another of its alerts goes on.
+#[derive(Default)]
+pub(super) struct Hold {
+    lost_before: Option<SystemTime>,
+    /// When Alertmanager had first been sent all the news, since it last restarted or failed to take a request.
+    all_sent: Option<Instant>,
+}
+
+impl Hold {
+    pub fn note_all_sent(&mut self) {
+        self.all_sent.get_or_insert_with(Instant::now);
+    }
+
+    pub fn note_failure(&mut self) {
+        self.all_sent = None;
+    }
+
+    /// Takes what [`Restarts::notice`] said of a listing. Gives that time as the hold begins, with false, and as it ends,
+    /// with true.
+    pub fn step(&mut self, lost_before: Option<SystemTime>) -> Option<(SystemTime, bool)> {
+        if let Some(time) = lost_before {
+            *self = Self { lost_before, all_sent: None };
+            return Some((time, false));
+        }
+        let is_over = self.all_sent.is_some_and(|at| at.elapsed() >= HOLD);
+        self.lost_before.take_if(|_| is_over).map(|time| (time, true))
+    }
+}
 
 #[derive(Default)]
 pub(super) struct Restarts {
