@@ -39,3 +39,14 @@ fn a_site_does_not_owe_an_update_that_it_says_it_does_not_have() {
     let story = stage.run(10_000);
     assert!(!story.contains("probe") && !stage.was_uncertain_since(5.0), "{story}");
 }
+
+/// A replica serves under a lease only once the store has the lease's epoch. See journal/bug-no-rules-no-lease.md.
+#[test]
+#[should_panic(expected = "the store never reaches the lease's epoch")]
+fn a_new_leader_with_no_rules_has_a_lease_that_can_be_served() {
+    let mut stage = Stage::with_config(1, "fields = { status.type = 'number' }");
+    stage.run(20_000);
+    let stored = stage.back_up().epoch;
+    let (coordinator, now) = stage.first();
+    assert!(stored >= coordinator.view(now).unwrap().epoch, "the store never reaches the lease's epoch");
+}
