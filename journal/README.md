@@ -84,18 +84,25 @@ One file for each: how it showed, its cause, the fix and its test. [What the fix
 
 ### Open
 
+- [A restart of Alertmanager just after a resolution swallowed it, and the next page too](bug-alertmanager-restart-swallows-next-page.md)
+- [`audit` can neither confirm nor contradict the SAFE of a forgotten key](bug-audit-cannot-judge-a-forgotten-key.md)
+- [A page resolved when its rule went blind while a site was missing](bug-blind-partial-page-resolves.md)
+- [A page resolved when the failing site stopped taking records](bug-blocked-site-resolves-page.md)
 - [A clone keeps a site on an old disk from getting its new log id, which prolongs the doubt](bug-clone-delays-a-new-log-id.md)
 - [After a cold start in a flood, a watched key that crosses is UNCERTAIN until it fires](bug-cold-start-in-a-flood-doubts-watched-keys.md)
 - [After every coordinator restarts with a long history, the first answers can be late](bug-cold-start-with-a-long-history-is-late.md)
+- [After three edits, a keyed rule's cut left out batches that its value counted](bug-cut-omits-batches-after-edits.md)
 - [Under `resolve_on_partial`, the dashboard shows CALM while a page is open](bug-dashboard-calm-with-open-page.md)
 - [After a clone was believed, its site can be doubted for longer than is promised](bug-doubt-after-a-duplicate-lasts-too-long.md)
 - [A dropped field can look just like errors that have ended](bug-dropped-field-looks-like-ended-errors.md)
+- [An edit resolves a page while a site is missing](bug-edit-resolves-partial-page.md)
 - [Quick edits of labels during a flood make a watched key UNCERTAIN for a moment](bug-edits-in-a-flood-doubt-a-watched-key.md)
 - [Edits in a row keep a new leader from serving a rule whose keys need many queries](bug-edits-in-a-row-keep-a-new-leader-from-serving.md)
 - [A window that is shortened to finer steps is UNCERTAIN for its new length](bug-finer-steps-are-in-doubt.md)
 - [A large flood puts every calm customer in doubt while it lasts](bug-flood-at-several-sites-doubts-all.md)
 - [An alert that a restored store has forgotten can be SAFE if the sites do not remember it](bug-forgotten-alert-that-no-site-remembers-is-safe.md)
 - [Four fresh seeds are late, and are not traced](bug-four-untraced-late-seeds.md)
+- [A fresh event stream left out groups that fire, just after a takeover](bug-fresh-stream-omits-firing-groups.md)
 - [A jammed site holds up a lone coordinator that starts on a wrong clock](bug-jammed-site-holds-up-the-clock.md)
 - [A recovered key's epoch goes back once its recovery has left the history](bug-key-epoch-goes-back.md)
 - [A key can be late just after another rule is edited](bug-key-is-late-after-an-edit.md)
@@ -103,36 +110,45 @@ One file for each: how it showed, its cause, the fix and its test. [What the fix
 - [Single keys are late after a failover under packet loss](bug-keys-are-late-after-a-failover-under-loss.md)
 - [A change is late if the leader loses a store that is slow](bug-leader-loses-a-slow-store.md)
 - [A leader whose `POST` alone fails at a webhook is replaced late](bug-leader-whose-posts-fail-is-replaced-late.md)
+- [A log format's last variable took in the rest of the line](bug-log-format-last-variable-takes-the-rest.md)
+- [A log format with commas cut nginx's list of upstreams in two](bug-log-format-splits-upstream-list.md)
 - [A list of unwatched keys that takes over half a report puts every calm key in doubt](bug-long-list-of-unwatched-keys-does-not-fit-a-report.md)
 - [After a long outage of the coordinators, a value that crossed meanwhile is UNCERTAIN, and not pending](bug-long-outage-doubts-a-new-wait.md)
 - [With too many sites away, a long stop still looks like a backup](bug-long-stop-without-sites-looks-like-a-backup.md)
 - [A rule whose keys change by tens of thousands at once is late, and has no status meanwhile](bug-mass-change-is-slow-to-store.md)
 - [A site on an empty disk pages for a total that fires `below`](bug-new-disk-pages-a-total-that-fires-below.md)
 - [A new leader gives up keys that fire, if they do not fit into one query](bug-new-leader-gives-up-keys-that-fire.md)
+- [With no rules, a new leader is never ready](bug-no-rules-no-lease.md)
 - [Sites of an earlier release follow a store that has lost edits](bug-old-sites-follow-an-old-store.md)
 - [Going from one coordinator to three during an incident leaves its page open at a webhook](bug-one-to-three-strands-webhook-page.md)
+- [An OTLP backlog counted as new if its records had only an observed time](bug-otlp-backlog-counts-as-new.md)
 - [A partial finding can be a few tenths of a second late after sites return, or after a takeover](bug-partial-finding-is-late-after-a-return.md)
 - [A short restart of one site pages for a total that fires `below`](bug-restart-pages-a-total-that-fires-below.md)
 - [A finding can be late if the majority returns with a coordinator that cannot read the store](bug-restart-without-the-store-delays-the-majority.md)
 - [A site that turns half of its records away can make its rules UNCERTAIN when it restarts](bug-restarted-site-is-mostly-late-at-one-half.md)
 - [After a restore, Alertmanager is told that a long-finished incident fires](bug-restore-pages-alertmanager-for-old-incident.md)
 - [A backup from during an incident makes the finished alert fire again](bug-restore-revives-finished-alert.md)
+- [`rules test` passed a rule that could see nothing](bug-rules-test-passes-blind-rule.md)
 - [A lone coordinator that starts on a slow clock sets back sites that have restarted](bug-slow-coordinator-sets-back-restarted-sites.md)
 - [A webhook that takes over a second no longer gets one page at a time](bug-slow-webhook-gets-several-requests.md)
+- [The first storm after calm is late if the leader's direct links die](bug-small-storm-is-late-on-dead-links.md)
 - [On a narrow line, statuses are late after a takeover or a site's return](bug-state-outgrows-the-line.md)
 - [A storm that meets a failover is late](bug-storm-across-a-failover-is-late.md)
 - [A storm that begins at a takeover is in doubt until it fires, although its keys fit](bug-storm-at-a-takeover-overfills-a-query.md)
 - [One bad record opens a ticket](bug-stray-record-opens-a-ticket.md)
+- [`tail` exited for good on a batch that was too large for the site](bug-tail-dies-on-413.md)
+- [`tail` leaves out a round of requests that is tried again across a rotation](bug-tail-drops-repeated-round-at-rotation.md)
 - [`tail` leaves out new lines of a damaged log that it cannot tell from old ones](bug-tail-leaves-out-lines-that-are-alike.md)
 - [`tail` sends a log again if an edit has left nothing of its lines](bug-tail-resends-a-rewritten-log.md)
+- [`tail` sent a trimmed log again if its last lines came in pairs](bug-tail-resends-trimmed-log-of-paired-probes.md)
 - [A client gets a stored change late](bug-three-rare-late-seeds.md)
 - [Tickets appear twice in Alertmanager after a rollback](bug-tickets-appear-twice-after-a-rollback.md)
 - [Two dead links keep a restarted site missing](bug-two-dead-links-keep-a-restarted-site-missing.md)
 - [After a flood and two quick edits, a rule is UNCERTAIN for too long](bug-two-edits-prolong-the-doubt-after-a-flood.md)
+- [A healthy site's return pages if the incident ended while the leader was upgraded](bug-upgrade-gap-pages-falsely.md)
 
 ### Fixed
 
-- [A restart of Alertmanager just after a resolution swallowed it, and the next page too](bug-alertmanager-restart-swallows-next-page.md)
 - [After Alertmanager had stalled, a finished alert stayed firing there and hid the next incident](bug-alertmanager-stall-stops-corrections.md)
 - [A customer's page resolved when the last of its requests began to fail](bug-all-failing-customer-is-safe.md)
 - [An Arrow decimal matched no category, and made a key of its own](bug-arrow-decimal-is-other.md)
@@ -142,16 +158,16 @@ One file for each: how it showed, its cause, the fix and its test. [What the fix
 - [`audit` could be refused while the store lacked an edit](bug-audit-is-refused-while-the-store-is-behind.md)
 - [A backtest reported broken promises for a rule that is grouped by site](bug-backtest-accuses-a-rule-by-site.md)
 - [`backtest` called a rule SAFE that could see nothing](bug-backtest-blind-rule-is-safe.md)
+- [One site without keys excused any doubt in `backtest`'s checker](bug-backtest-checker-excuses-too-much.md)
 - [A backup from before a rollback passed for intact, and resolved a later incident](bug-backup-from-before-a-rollback.md)
 - [A resolution that was waiting in a backup ended a later incident](bug-backup-repeats-a-resolution.md)
 - [A resolution that was waiting in a backup closed a page while its rule was UNCERTAIN](bug-backup-resolves-while-uncertain.md)
 - [A mistake in one file of the credentials kept a revoked site in](bug-bad-file-blocks-revocation.md)
 - [A site never starts again after a bad sector](bug-bad-sector-stops-site.md)
 - [A site stamps a batch with a tick that had ended](bug-batch-stamped-early.md)
-- [A page resolved when its rule went blind while a site was missing](bug-blind-partial-page-resolves.md)
 - [A blind rule was SAFE for a moment when a site was retired](bug-blindness-leaves-with-its-site.md)
 - [A blind rule was SAFE as its records moved between regions](bug-blindness-moves-between-regions.md)
-- [A page resolved when the failing site stopped taking records](bug-blocked-site-resolves-page.md)
+- [While one site took no records, a second incident paged nobody](bug-blocked-site-swallows-next-page.md)
 - [Two edits in a row forget a silent key that had no room](bug-borrowed-table-forgets-a-silent-key.md)
 - [A burn rate paged nobody while part of its window was unknown](bug-burn-rate-is-mute-over-part-of-its-window.md)
 - [Calm keys were UNCERTAIN for a moment when a flooded rule stopped firing](bug-calm-key-is-doubted-as-its-rule-stops-firing.md)
@@ -173,10 +189,10 @@ One file for each: how it showed, its cause, the fix and its test. [What the fix
 - [A token that was commented out stayed good](bug-commented-out-token-stays-good.md)
 - [A commoner name passes for a rename, and made-up names hide one](bug-commoner-name-passes-for-a-rename.md)
 - [Crowds on the calls that take no turns delayed statuses and pages](bug-crowds-that-take-no-turn.md)
+- [A formula that is not linear blamed the wrong sites](bug-curved-formula-blames-wrongly.md)
 - [A keyed rule's cut lacks batches after an upgrade and three edits](bug-cut-lacks-batches-after-an-upgrade.md)
 - [A key's cut named batches that its value left out](bug-cut-names-uncounted-batches.md)
 - [A cut of no site outlasted the return of most sites](bug-cut-of-no-site-outlasts-a-return.md)
-- [After three edits, a keyed rule's cut left out batches that its value counted](bug-cut-omits-batches-after-edits.md)
 - [A partial finding waited for a site of which neither process was believed](bug-cut-waits-for-a-site-that-runs-twice.md)
 - [A store that was damaged among its notes aborted the coordinator with a panic](bug-damaged-notes-panic.md)
 - [The test of a store with damaged notes failed now and then](bug-damaged-notes-test-fails-by-chance.md)
@@ -188,7 +204,6 @@ One file for each: how it showed, its cause, the fix and its test. [What the fix
 - [The checker asked for the page of an alert that an edit had ended before anyone could page](bug-edit-at-a-takeover-overtakes-a-page.md)
 - [A harmless edit throws away a day's sums](bug-edit-drops-long-window.md)
 - [An edit of `where` makes a silent customer SAFE](bug-edit-forgets-silent-key.md)
-- [An edit resolved a page while a site was missing](bug-edit-resolves-partial-page.md)
 - [Edits in a row kept a returning site missing](bug-edits-in-a-row-keep-a-returning-site-missing.md)
 - [Nothing paged while a script made one edit after another](bug-edits-in-a-row-stop-alerts.md)
 - [A site that returned on an empty disk delayed the finding of a rule that had been added](bug-empty-disk-delays-an-added-rules-finding.md)
@@ -254,8 +269,6 @@ One file for each: how it showed, its cause, the fix and its test. [What the fix
 - [One site holds every rule at 503, and is never named](bug-liar-never-missing.md)
 - [A site that never sends its large updates holds a rule at 503 again and again](bug-liar-returns-to-hold-the-rule-again.md)
 - [A log format that ended in `$server_name` cut a regular expression short](bug-log-format-cuts-regex-server-name.md)
-- [A log format's last variable took in the rest of the line](bug-log-format-last-variable-takes-the-rest.md)
-- [A log format with commas cut nginx's list of upstreams in two](bug-log-format-splits-upstream-list.md)
 - [A lone coordinator whose clock was a year ahead answered 503 until it heard a site](bug-lone-coordinator-a-year-ahead.md)
 - [A lone coordinator that heard no site answered 503, and its pages lapsed](bug-lone-coordinator-hears-no-site.md)
 - [A lone coordinator that started on a wrong clock was late with its first statuses](bug-lone-coordinator-on-a-wrong-clock-is-late.md)
@@ -275,6 +288,7 @@ One file for each: how it showed, its cause, the fix and its test. [What the fix
 - [While a site was missing, keys that were long gone piled up](bug-missing-site-keeps-dead-keys.md)
 - [The pager's model of Alertmanager accused an alert that truly fired](bug-model-of-alertmanager-miscounts-incidents.md)
 - [An everyday edit pages for every customer](bug-new-field-pages-everyone.md)
+- [A new keyed rule that fires `below` paged for every customer](bug-new-keyed-rule-pages-all.md)
 - [On an empty store, the second leader called a firing alert SAFE and resolved its page](bug-new-store-second-leader-resolves.md)
 - [On an empty or old store, sites dropped their sums, and a forgotten site's page resolved](bug-new-store-wipes-rules.md)
 - [A group that an edit had ended stayed on show as SAFE](bug-old-group-stays-safe.md)
@@ -284,7 +298,6 @@ One file for each: how it showed, its cause, the fix and its test. [What the fix
 - [Every customer is UNCERTAIN for two minutes after a short flood](bug-one-flood-doubts-for-two-minutes.md)
 - [One record makes a site drop the rest of its batch, and nothing counts it](bug-one-record-drops-a-batch.md)
 - [One site could page on-call with a reminder that it had made up](bug-one-site-forges-a-reminder.md)
-- [An OTLP backlog counted as new if its records had only an observed time](bug-otlp-backlog-counts-as-new.md)
 - [A grouped rule's own partial finding could be untrue for a moment](bug-own-finding-comes-before-its-keys.md)
 - [A keyed rule's own partial finding left out the keys that are not watched](bug-own-finding-leaves-out-unwatched-keys.md)
 - [For a formula over one test, a page counted the successes as failures](bug-page-counts-successes-as-failures.md)
@@ -326,6 +339,7 @@ One file for each: how it showed, its cause, the fix and its test. [What the fix
 - [A customer that is down turns SAFE after a restart that follows an edit](bug-restart-forgets-silent-key.md)
 - [`status --check` passed for a site with no input, after its restart](bug-restart-passes-for-input.md)
 - [A site's restart left a failing customer SAFE for up to a minute past its deadline](bug-restart-puts-off-a-slow-alert.md)
+- [A restart of Alertmanager resolved a group whose incident went on](bug-restart-resolves-group-that-fires.md)
 - [A restart brings back a key that had been forgotten](bug-restart-revives-forgotten-key.md)
 - [A site that restarted while nobody led was called missing, and its rule was late](bug-restarted-site-is-missing-under-two-leaders.md)
 - [After a lost store was mended, a key that had fired was answered as SAFE](bug-restore-calls-firing-key-safe.md)
@@ -343,7 +357,6 @@ One file for each: how it showed, its cause, the fix and its test. [What the fix
 - [A grouped rule's own FIRING can name a cut on which no key is across](bug-rule-fires-on-a-cut-with-no-key-across.md)
 - [A site that restarted while its answer was being fetched held up a keyed rule for 10 s](bug-rule-is-filling-after-an-edit-and-restarts.md)
 - [`rules test` gave its sites no name](bug-rules-test-has-no-site-name.md)
-- [`rules test` passed a rule that could see nothing](bug-rules-test-passes-blind-rule.md)
 - [`rules test` took a lull for a recovery](bug-rules-test-restarts-for.md)
 - [While a site is missing, the same keys fill every query, and the others wait](bug-same-keys-fill-every-query-while-a-site-is-missing.md)
 - [After a restore, the second leader called a forgotten alert SAFE](bug-second-leader-forgets-a-restore.md)
@@ -368,7 +381,6 @@ One file for each: how it showed, its cause, the fix and its test. [What the fix
 - [An event stream goes on after its token is withdrawn](bug-stream-outlives-its-token.md)
 - [Thousands of customers that fail together fire after the 3 s](bug-sudden-storm-is-late.md)
 - [Two servers with copies of one `--state` lost each other's lines](bug-tail-copied-state-loses-lines.md)
-- [`tail` exited for good on a batch that was too large for the site](bug-tail-dies-on-413.md)
 - [`tail` left out the first lines of a new log after a burst of retries](bug-tail-drops-burst-at-rotation.md)
 - [`tail` drops a rotated file that is compressed before its turn](bug-tail-drops-waiting-file.md)
 - [`tail` left out new lines of a log without times that had lost its end](bug-tail-ignores-the-order-of-lines.md)
@@ -377,7 +389,6 @@ One file for each: how it showed, its cause, the fix and its test. [What the fix
 - [`tail` sends a log's first lines again if a copy has only those](bug-tail-resends-a-stump.md)
 - [`tail` sent an edited log with times again if a few of its lines were alike](bug-tail-resends-a-thinned-log.md)
 - [`tail` counts a whole log twice after a power loss, or after `sed -i`](bug-tail-resends-log.md)
-- [`tail` sent a trimmed log again if its last lines came in pairs](bug-tail-resends-trimmed-log-of-paired-probes.md)
 - [`tail` left out most of a new log that had the old one's banner and no times](bug-tail-skips-a-new-log-with-a-banner.md)
 - [`tail` left out new lines after a log with a header was emptied or rotated](bug-tail-skips-new-lines-after-a-rotation.md)
 - [`tail` left out the first lines of a new log that began as the old one had](bug-tail-skips-the-first-lines-of-a-new-log.md)
@@ -387,8 +398,10 @@ One file for each: how it showed, its cause, the fix and its test. [What the fix
 - [`tail` takes new lines for ones that it has sent](bug-tail-takes-new-lines-for-old.md)
 - [After a takeover, a key that has just recovered fires again on an older cut](bug-takeover-pages-on-an-older-cut.md)
 - [A site that was away at a takeover restarted the wait of `uncertain_for`](bug-takeover-restarts-uncertain-for.md)
+- [After a takeover, a rule that lacked a field did not page for its next incident](bug-takeover-swallows-next-page.md)
 - [Leaders that replaced each other on a full line started every wait again](bug-takeovers-on-a-full-line-restart-waits.md)
 - [A forgotten `https://` sends the admin token in the clear](bug-token-sent-in-clear.md)
+- [A healthy site's return paged after a turn had resolved the page](bug-turn-then-return-pages-falsely.md)
 - [After a restore, two sites that came back late could page for an alert that was over](bug-two-late-witnesses-revive-a-judged-alert.md)
 - [The input of a process that was not believed could be left out with no doubt](bug-unbelieved-input-after-a-dated-loss.md)
 - [A group that was asked for by a value that no key can have was SAFE](bug-undeclared-value-is-safe.md)
