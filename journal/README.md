@@ -81,6 +81,7 @@ Older entries use the names that the code had then:
 
 One file for each: how it showed, its cause, the fix and its test. [What the fixes cost in all](cost-of-the-fixes.md) has the traffic before and after. They were checked
 [from outside](outside-check-of-every-promise.md) and by [sweeps](sweeps-after-the-fixes.md) under [a stricter checker](review-of-the-stricter-checker.md). A few [tests failed by chance](tests-that-failed-by-chance.md).
+[Testers](testers.md) then attacked the programs, and each fix that came of that.
 
 ### Open
 
@@ -98,6 +99,7 @@ One file for each: how it showed, its cause, the fix and its test. [What the fix
 - [An edit resolves a page while a site is missing](bug-edit-resolves-partial-page.md)
 - [Quick edits of labels during a flood make a watched key UNCERTAIN for a moment](bug-edits-in-a-flood-doubt-a-watched-key.md)
 - [Edits in a row keep a new leader from serving a rule whose keys need many queries](bug-edits-in-a-row-keep-a-new-leader-from-serving.md)
+- [A run of edits of labels keeps a narrow line full, and a keyed rule UNCERTAIN](bug-edits-keep-a-narrow-line-full.md)
 - [A window that is shortened to finer steps is UNCERTAIN for its new length](bug-finer-steps-are-in-doubt.md)
 - [A large flood puts every calm customer in doubt while it lasts](bug-flood-at-several-sites-doubts-all.md)
 - [An alert that a restored store has forgotten can be SAFE if the sites do not remember it](bug-forgotten-alert-that-no-site-remembers-is-safe.md)

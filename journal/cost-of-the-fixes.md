@@ -35,3 +35,17 @@ For a while `customers-calm` took 306 bytes under loss, which [was a bug](bug-ca
 Its budget runs out now and then, and all 64 rules push for about 50 s. Three minutes of the scenario under seeds 1 to 3 cost 484, 1,302 and 1,153 bytes at `010f926`, and 636, 1,040 and 776 at `928f132`.
 
 `customers-3s` did not finish in the four minutes that it was given, at either commit. The other rows were not run.
+
+## At 800 sites
+
+These are of seed 601, beside the worst of four or five seeds at `728ce6e`. The first three rows are from `8b6323e1`, and the last two, which take up to two hours of processor time, from `1551cbac`. No run broke a promise.
+
+| Row | Messages | Bytes | With 1% loss, 70 ms apart: messages | Bytes | Late answers |
+|---|--:|--:|--:|--:|--:|
+| `calm` | 0.116 → 0.116 | 16 | 0.129 | 18 | 0 |
+| `waves` | 0.26 → 0.246 | 49 | 0.372 | 74 | 0 |
+| a hover | 0.69 → 0.677 | 119 | not run | | |
+| `customers-3s` | 0.728 → 0.726 | 186 → 179 | 3.651 | 994 | 30 |
+| `customers` | 0.152 → **0.183** | 59 → 60 | 0.341 | 111 | 3 |
+
+So `customers` misses its target of 0.17 messages at 800 sites too. Both rows for customers miss the target of a twentieth of push's bytes, as they did before.

@@ -52,3 +52,5 @@ None failed. In the second run, on a busy machine:
 
 What they do not reach: inputs over 4 KiB, a site's recovery across several segments and its other files, and what the
 state machines do with a message that decodes but makes no sense.
+
+At `1551cbac`, each of the ten targets ran for two minutes with no failure. The readers of Arrow, OTLP and log formats have had small changes since.
