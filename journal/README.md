@@ -126,6 +126,7 @@ One file for each: how it showed, its cause, the fix and its test. [What the fix
 - [An OTLP backlog counted as new if its records had only an observed time](bug-otlp-backlog-counts-as-new.md)
 - [A partial finding can be a few tenths of a second late after sites return, or after a takeover](bug-partial-finding-is-late-after-a-return.md)
 - [A short restart of one site pages for a total that fires `below`](bug-restart-pages-a-total-that-fires-below.md)
+- [A restart of Alertmanager can resolve a group in which a slower fleet still fires](bug-restart-resolves-slower-fleets-group.md)
 - [A finding can be late if the majority returns with a coordinator that cannot read the store](bug-restart-without-the-store-delays-the-majority.md)
 - [A site that turns half of its records away can make its rules UNCERTAIN when it restarts](bug-restarted-site-is-mostly-late-at-one-half.md)
 - [After a restore, Alertmanager is told that a long-finished incident fires](bug-restore-pages-alertmanager-for-old-incident.md)

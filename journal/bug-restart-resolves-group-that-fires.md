@@ -16,7 +16,7 @@ If it was only unreachable for a moment, they are not sent again. `a_resolution_
 **What it cost.** A lost resolution comes 3 to 4 s later, and a storm is sent twice. An incident that begins during the wait replaces its resolution, so Alertmanager takes it for the last one going on, as it did before either fix.
 On-call's last word is then "firing", which is true, but there is no new page.
 
-**What is left.** Fleets do not know of each other. If another fleet with alerts in the same group needs over 3 s to repeat them, as in a storm of thousands, the group could still be notified as resolved. That has not been tried.
+**What is left.** Fleets do not know of each other. If another fleet with alerts in the same group needs over 3 s to repeat them, as in a storm of thousands, the group could still be notified as resolved. That is [an open bug](bug-restart-resolves-slower-fleets-group.md).
 A route whose `group_by` has a label that differs between the fleets prevents it.
 
 **The test.** `recent_resolutions_are_sent_once_more_after_alertmanager_has_restarted_and_behind_what_fires` now refuses a resolution in the first 2 s, and reads ten requests after the restart where it read five.

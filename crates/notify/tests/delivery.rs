@@ -986,7 +986,7 @@ async fn every_group_reaches_alertmanager_over_a_line_that_is_too_narrow_for_a_f
 
 /// Key 0 has resolved in this `term`, and key 1 fires. Gives the requests with key 0 after Alertmanager has restarted.
 /// None may come in the first seconds, while Alertmanager may lack what fires in other rules and fleets.
-async fn resent_after_a_restart_of_alertmanager(term: Term) -> Vec<String> {
+async fn resent_after_a_restart_of_alertmanager(term: Term, hold_s: u64) -> Vec<String> {
     let store = Arc::new(Store { epochs_after: Epoch::start_of(term).0, ..Store::default() });
     let started = Arc::new(Mutex::new(LONG_AGO));
     let since = started.clone();
@@ -1015,17 +1015,25 @@ async fn resent_after_a_restart_of_alertmanager(term: Term) -> Vec<String> {
     };
     assert_eq!(keys_in_next_requests(5, Duration::ZERO).await, ["10"]);
     *started.lock().unwrap() = "2100-01-01T00:00:00.000Z";
-    keys_in_next_requests(10, Duration::from_secs(2)).await
+    keys_in_next_requests(10, Duration::from_secs(hold_s)).await
 }
 
 /// It may have stopped before it notified anyone. Its log then says that the alert fires, and the next incident is dropped as a repeat.
 #[tokio::test]
 async fn recent_resolutions_are_sent_once_more_after_alertmanager_has_restarted_and_behind_what_fires() {
-    assert_eq!(resent_after_a_restart_of_alertmanager(Term(1)).await, ["10"]);
+    assert_eq!(resent_after_a_restart_of_alertmanager(Term(1), 2).await, ["10"]);
+}
+
+/// Another sender with alerts in the same group may take a minute to repeat them, as Prometheus does.
+/// A known issue: see journal/bug-restart-resolves-slower-fleets-group.md.
+#[tokio::test]
+#[should_panic(expected = "its group may be notified as resolved")]
+async fn a_repeated_resolution_does_not_overtake_the_alerts_of_a_slower_sender() {
+    resent_after_a_restart_of_alertmanager(Term(1), 60).await;
 }
 
 /// It may be a backup's, and on-call may have been paged for a later incident since.
 #[tokio::test]
 async fn a_resolution_from_before_a_cold_start_is_not_sent_again_after_alertmanager_has_restarted() {
-    assert_eq!(resent_after_a_restart_of_alertmanager(Term(0)).await, [""; 0]);
+    assert_eq!(resent_after_a_restart_of_alertmanager(Term(0), 2).await, [""; 0]);
 }
