@@ -105,6 +105,7 @@ One file for each: how it showed, its cause, the fix and its test. [What the fix
 - [An alert that a restored store has forgotten can be SAFE if the sites do not remember it](bug-forgotten-alert-that-no-site-remembers-is-safe.md)
 - [Four fresh seeds are late, and are not traced](bug-four-untraced-late-seeds.md)
 - [A fresh event stream left out groups that fire, just after a takeover](bug-fresh-stream-omits-firing-groups.md)
+- [A formula that rises and falls with its failures can blame a site by chance](bug-humped-formula-blames-by-chance.md)
 - [A jammed site holds up a lone coordinator that starts on a wrong clock](bug-jammed-site-holds-up-the-clock.md)
 - [A recovered key's epoch goes back once its recovery has left the history](bug-key-epoch-goes-back.md)
 - [A key can be late just after another rule is edited](bug-key-is-late-after-an-edit.md)

@@ -199,6 +199,15 @@ fn a_curved_formula_blames_a_site_for_its_share_of_failures_and_not_for_its_size
     }
 }
 
+/// A known issue: see journal/bug-humped-formula-blames-by-chance.md.
+#[test]
+#[should_panic(expected = "a site is blamed by chance")]
+fn a_formula_that_rises_and_falls_with_its_failures_blames_no_site_by_chance() {
+    let value = "mean(status >= 500) * (1 - mean(status >= 500))";
+    let evidence = evidence_of_formula(value, "above = 0.05", [[30, 6], [1000, 100], [1000, 100]]);
+    assert_eq!(evidence.blame.unwrap(), "everywhere", "a site is blamed by chance");
+}
+
 #[test]
 fn a_total_blames_the_site_that_fell_further_than_the_rest_and_not_the_busiest() {
     let story = story_of("value = 'count()'\nbelow = 900", 2);
