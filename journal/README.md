@@ -89,9 +89,11 @@ One file for each: how it showed, its cause, the fix and its test. [What the fix
 - [`audit` can neither confirm nor contradict the SAFE of a forgotten key](bug-audit-cannot-judge-a-forgotten-key.md)
 - [A page resolved when its rule went blind while a site was missing](bug-blind-partial-page-resolves.md)
 - [A page resolved when the failing site stopped taking records](bug-blocked-site-resolves-page.md)
+- [A clone that ran just after a link was reset leaves its rules in doubt](bug-brief-clone-is-doubted-for-a-window.md)
 - [A clone keeps a site on an old disk from getting its new log id, which prolongs the doubt](bug-clone-delays-a-new-log-id.md)
 - [After a cold start in a flood, a watched key that crosses is UNCERTAIN until it fires](bug-cold-start-in-a-flood-doubts-watched-keys.md)
 - [After every coordinator restarts with a long history, the first answers can be late](bug-cold-start-with-a-long-history-is-late.md)
+- [A keyed rule is UNCERTAIN for a moment when the leader loses its direct links as a site is added](bug-crowd-is-doubted-on-dead-links.md)
 - [After three edits, a keyed rule's cut left out batches that its value counted](bug-cut-omits-batches-after-edits.md)
 - [Under `resolve_on_partial`, the dashboard shows CALM while a page is open](bug-dashboard-calm-with-open-page.md)
 - [After a clone was believed, its site can be doubted for longer than is promised](bug-doubt-after-a-duplicate-lasts-too-long.md)

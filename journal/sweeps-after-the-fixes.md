@@ -64,3 +64,22 @@ and [978000389](bug-slow-coordinator-sets-back-restarted-sites.md), which is ope
 
 Most of the late seeds of the last three rows have not been shrunk, so they may hold causes that have no file. Those of the last row are 950150770, 950150897, 950154240, 950155687, 950169021, 950169829, 950170696 and 950178721.
 `--policy none` and `--policy random` ran 2,000 seeds each, and `--crowded` 200, at `c576ea75` and with no failure.
+
+Seven of those late seeds have since been shrunk, and not traced. Five are needless doubt of a key or a keyed rule, and two are partial findings that were up to 0.7 s late.
+
+## After the testers' fixes
+
+These are under the shipped policy, and none crashed. Only the last row is from after the last change to `protocol`. The other policies and `--large` were not run.
+
+| Commit | Seeds | Count | Wrong | Only late |
+|---|---|--:|--:|--:|
+| `6ffdd712` | 950186000..950258000 | 72,000 | 4 | 18 |
+| `4716fd12` to `8f27b89c` | 950258000..950296000 | 38,000 | 1 | 12 |
+| `da4692e5` | 950400000..950428000 | 28,000 | 1 | 2 |
+
+Of the first four wrong seeds, 950198362 and 950226596 were the checker's mistakes, 950188895 is mended, and 950197218 is open. The later two are open too: [950273740](bug-edits-keep-a-narrow-line-full.md)
+and [950420239](bug-brief-clone-is-doubted-for-a-window.md). Each of the three that are open is an UNCERTAIN that lasts too long.
+
+Every seed that failed does so at `1551cbac` too, but for [950424199](bug-crowd-is-doubted-on-dead-links.md). That one and 950188644, which is mended, are the only late ones that were shrunk.
+
+`scripts/plant-bugs.py` caught all 24 of its bugs at `1551cbac`.

@@ -12,4 +12,4 @@ eight runs of 40 s did not fail. The product did not change.
 **`damaged_bytes_are_an_error_or_a_message_that_can_be_relayed`** found a real fault in the new ages of keys: damaged bytes decoded to an update that did not survive a relay. The decoder was mended.
 
 **`a_small_fleet_meets_the_traffic_targets…`** was stopped by the test runner after ten minutes, in a run on twelve busy cores. It is deterministic, and had not hung: in a release build its runs take 871 s of processor time at `1551cbac`,
-and 905 s at `8f27b89c`. The runner now gives it 25 minutes. Its targets and its workload are the same.
+and 905 s at `8f27b89c`. The runner now starts it first, and gives it 25 minutes. Its targets and its workload are the same.
