@@ -90,6 +90,7 @@ One file for each: how it showed, its cause, the fix and its test. [What the fix
 - [A page resolved when its rule went blind while a site was missing](bug-blind-partial-page-resolves.md)
 - [A page resolved when the failing site stopped taking records](bug-blocked-site-resolves-page.md)
 - [A clone that ran just after a link was reset leaves its rules in doubt](bug-brief-clone-is-doubted-for-a-window.md)
+- [The outside check takes the end of a joined alert for the end of the next incident](bug-check-confuses-a-joined-alert-with-the-next.md)
 - [A clone keeps a site on an old disk from getting its new log id, which prolongs the doubt](bug-clone-delays-a-new-log-id.md)
 - [After a cold start in a flood, a watched key that crosses is UNCERTAIN until it fires](bug-cold-start-in-a-flood-doubts-watched-keys.md)
 - [After every coordinator restarts with a long history, the first answers can be late](bug-cold-start-with-a-long-history-is-late.md)
@@ -98,6 +99,7 @@ One file for each: how it showed, its cause, the fix and its test. [What the fix
 - [Under `resolve_on_partial`, the dashboard shows CALM while a page is open](bug-dashboard-calm-with-open-page.md)
 - [After a clone was believed, its site can be doubted for longer than is promised](bug-doubt-after-a-duplicate-lasts-too-long.md)
 - [A dropped field can look just like errors that have ended](bug-dropped-field-looks-like-ended-errors.md)
+- [An edit of a setting put thousands of firing keys in doubt for a moment](bug-edit-of-a-setting-doubts-firing-keys.md)
 - [An edit resolves a page while a site is missing](bug-edit-resolves-partial-page.md)
 - [Quick edits of labels during a flood make a watched key UNCERTAIN for a moment](bug-edits-in-a-flood-doubt-a-watched-key.md)
 - [Edits in a row keep a new leader from serving a rule whose keys need many queries](bug-edits-in-a-row-keep-a-new-leader-from-serving.md)
@@ -113,6 +115,7 @@ One file for each: how it showed, its cause, the fix and its test. [What the fix
 - [A key can be late just after another rule is edited](bug-key-is-late-after-an-edit.md)
 - [A key that finds room stays UNCERTAIN for longer than the guarantees allow](bug-key-that-found-room-waits-out-its-for.md)
 - [Single keys are late after a failover under packet loss](bug-keys-are-late-after-a-failover-under-loss.md)
+- [On saturated cores with a slow disk, alerts and pages are late](bug-late-on-saturated-cores.md)
 - [A change is late if the leader loses a store that is slow](bug-leader-loses-a-slow-store.md)
 - [A leader whose `POST` alone fails at a webhook is replaced late](bug-leader-whose-posts-fail-is-replaced-late.md)
 - [A log format's last variable took in the rest of the line](bug-log-format-last-variable-takes-the-rest.md)

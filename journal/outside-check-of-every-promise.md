@@ -5,7 +5,38 @@ that misbehave, which `checks/` barely tried. So someone who wrote none of the p
 [`operations.py`](../checks/README.md#edits-restarts-and-the-runbooks-procedures), and ran the old and the new checks before and after the fixes.
 
 The list has the 83 promises that were gathered at 010f926, word for word, and 13 more (N1 to N13) from a second reading of the brief and the documents.
-Every run had four or six cores of a busy machine. All are listed here, and none was repeated to make it pass. Someone else, who also wrote none of the product, made the runs from 74d5caf on and reviewed the new judges.
+Most runs had four or six cores of a busy machine. All are listed here, and none was repeated to make it pass. Someone else, who also wrote none of the product, made the runs from 74d5caf on and reviewed the new judges.
+
+## At da4692e5, after the last fixes
+
+An eighth person, who wrote none of the product, ran all 40 trials of `promises.py` and `operations.py` and eight runs of the other checks, once each and at their default lengths: 228 million records, and 6.5 million checks in the 40.
+**Six of the 48 failed.** Five were late or in needless doubt, and one failed by its judge's mistake. None of the 48 found a lost record, a lost page, an untrue cut or an epoch out of order. Nothing was run again, and no judge was changed.
+
+All but `long-window-edits` shared 31 cores for six minutes, and shared them with CI for the first three. The cores were mostly over 90% busy for two minutes, the host took away up to 23% of their time, and syncs took up to 0.56 s.
+So lateness may be starvation, but each failure counts.
+
+| Command | Seed | Result |
+|---|---|---|
+| `promises.py --trial options-failovers` | 7012 | **Late across failovers** (B1, D1, D2, D5, W1, N1): 8 of 5,080 checks of the plain rules, the worst after 3,369 ms, and 1,488 of 336,743 checks of each alert's deadline, some by 1.5 s. It is [open](bug-late-on-saturated-cores.md). That trial was late at 1551cbac too |
+| `promises.py --trial options-stragglers` | 7013 | **Late** (D1, D2, P1): 57 of 251,547 checks of alerts, with a recovery after 4,036 ms; two of partial findings, the first after 3,217 ms; and eight pages at the webhook, all of which came within 4.7 s. It is [open](bug-late-on-saturated-cores.md) |
+| `promises.py --trial maintenance` | 7018 | **One of 3,910 checks of pages failed** (P1). Alertmanager had been told in 90 ms, and [the judge confused two alerts](bug-check-confuses-a-joined-alert-with-the-next.md) |
+| `promises.py`, the other 17 trials | 7000 to 7019 | Held |
+| The mutations, on those records | | All 72 were caught |
+| `operations.py --trial floods` | 7026 | **The webhook fell behind the flood** (P1, P3, W5): 25 of 238 checks, all of the flooded rule, by up to 14.3 s. Every one of those pages came. It is [open](bug-late-on-saturated-cores.md) |
+| `operations.py --older` 010f926, the other 19 trials | 7020 to 7039 | Held, both upgrades and the rollback too. In all 20 records, every falsehood that applied was caught |
+| `storm.py` | | **Late across kills of the leader** (B1, D1, P1, O1), which is [open](bug-storm-across-a-failover-is-late.md). The first late customer fired after 3,381 ms. 6,000 of 6,075 checks of Alertmanager failed, one after 11.5 s, and no replica answered for a customer for 6.8 and 4.7 s. **An edit of a setting also put all 6,025 firing keys in doubt** (D3, R1), which is [new](bug-edit-of-a-setting-doubts-firing-keys.md). Together those failed 7,025 of 30,100 checks of the stream |
+| `silent_flood.py --rule silent` | | **No status for 4.6 s** (O1), as is expected of it. It is [open](bug-mass-change-is-slow-to-store.md) |
+| `groups.py` | 7040 | Held |
+| `firing_flood.py`, `flood_failovers.py`, `silent_flood.py`, `cold_start.py`, `slow_store.py` | | Held. Their worst times were 1.8, 2.5, 0.3, 2.2 and 1.0 s |
+
+`odd_input.py` ran afterward, on a core of its own. **All four of its cases failed**, as is expected of them, and all four controls held.
+
+| Case | Result |
+|---|---|
+| `last-variable` | 100 misses left their rule SAFE (I5, D4). It is [open](bug-log-format-last-variable-takes-the-rest.md) |
+| `split-batch` | The site took 950 of 1,000 lines (I5). It is [open](bug-tail-dies-on-413.md) |
+| `otlp-nan` | The site accepted 100 errors, and their rule was SAFE (I1, D4). It is [open](bug-otlp-backlog-counts-as-new.md) |
+| `rules-test` | `rules test` said SAFE where the fleet said UNCERTAIN (O5). It is [open](bug-rules-test-passes-blind-rule.md) |
 
 ## At 1551cbac
 
@@ -355,5 +386,6 @@ At `c576ea75`, `operations.py` ran its 19 usual trials with seed 5300, with the 
 
 ## What has not been run
 
-Each row names its commit. The whole check last ran at its default length at 1551cbac. Later fixes have not been through it.
+Each row names its commit. The whole check last ran at its default length at da4692e5, after the last fixes, but not on an idle machine.
+`fleet_failovers.py` was not run at that commit. Nor were the checks by hand, or the two checkers that were not kept.
 [The checks' README](../checks/README.md#what-is-promised-and-not-checked-here) lists what no trial reaches, such as `tail` and hostile sites.
