@@ -10,6 +10,7 @@ export PATH="$PWD/target/venv/bin:$PATH:/usr/sbin"
 cargo fmt --all --check
 scripts/check-links.py
 scripts/plant-bugs.py --check
+python3 checks/test_judges.py
 cargo deny --locked check --hide-inclusion-graph licenses bans sources
 cargo clippy --workspace --all-targets --locked -- -D warnings
 # The fuzz targets are a workspace of their own, which takes its versions from ours.

@@ -202,18 +202,34 @@ def the_wait_of_a_key_shows_as_pending(record, truth):
 
 
 def identity(labels):
+    """A receiver keeps an alert that joined a partial finding's page apart from one that did not, by the label `paged_as`."""
     group = {name: labels.get(name.replace(".", "_")) for name in ("customer", "site.region")}
-    return labels["alertname"], labels.get("rule"), tuple((name, value) for name, value in group.items() if value)
+    return labels["alertname"], labels.get("rule"), tuple((name, value) for name, value in group.items() if value), labels.get("paged_as")
 
 
 def told(record):
-    """For each receiver and alert, the times at which it was told, and whether that it fires."""
+    """For each receiver and alert, the times at which it was told, whether that it fires, and with which `paged_as`."""
     words = defaultdict(list)
-    for page in record["page"]:
-        words["the webhook", *identity(page["page"]["alert"]["labels"])].append((page["at"], page["page"]["state"] == "firing"))
-    for turn in record["alertmanager_turn"]:
-        words["Alertmanager", *identity(turn["labels"])].append((turn["at"], turn["fires"]))
+    pages = [("the webhook", page["page"]["alert"]["labels"], page["at"], page["page"]["state"] == "firing") for page in record["page"]]
+    turns = [("Alertmanager", turn["labels"], turn["at"], turn["fires"]) for turn in record["alertmanager_turn"]]
+    for receiver, labels, at, fires in pages + turns:
+        *alert, paged_as = identity(labels)
+        words[receiver, *alert].append((at, fires, paged_as))
     return words
+
+
+def left_open(words, deadline):
+    """Since when each of an alert's sets of labels is open, and whether the set that fired last is among them.
+
+    Only that set stands for the present incident. One that an earlier incident left open does not.
+    """
+    opened, latest = {}, None
+    for at, fires, paged_as in words[: bisect.bisect(words, (deadline,))]:
+        if fires:
+            opened[paged_as], latest = at, paged_as
+        else:
+            opened.pop(paged_as, None)
+    return list(opened.values()), latest in opened
 
 
 def open_partial_alerts(alert, cuts):
@@ -295,10 +311,10 @@ def each_group_and_partial_finding_is_paged(record, truth):
             lost_at = max((loss["back"] for loss in truth.store_losses(0, deadline)), default=0)
             for names, due in owed_pages(alert, event, partial_is_open[status["epoch"]], lost_at):
                 for receiver in ["Alertmanager"] + ([] if truth.webhook_is_held_up(start, deadline) else ["the webhook"]):
-                    said = [words[receiver, name, alert.name, alert.group] for name in names]
-                    opened = [at for each in said for at, fires in each[: bisect.bisect(each, (deadline,))][-1:] if fires]
+                    said = [left_open(words[receiver, name, alert.name, alert.group], deadline) for name in names]
+                    opened = [at for times, _ in said for at in times]
                     # Alertmanager can be asked what it holds. A webhook cannot, so it may keep a page that the store has forgotten.
-                    holds = bool(opened) if due else all(receiver == "the webhook" and at < lost_at for at in opened)
+                    holds = any(is_open for _, is_open in said) if due else all(receiver == "the webhook" and at < lost_at for at in opened)
                     yield verdict(start, holds, f"{receiver} was not told that {' or '.join(names)} {'fires' if due else 'is over'} for {alert}: {status}")
 
 
@@ -329,7 +345,7 @@ def no_page_of_a_group_is_lost_or_made_up(record, truth):
     for page in record["page"]:
         said = page["page"]["alert"]
         if said["kind"] == "crossing" and said["labels"]["rule"] in truth.option_rules:
-            pages[identity(said["labels"])[1:]].append(page)
+            pages[identity(said["labels"])[1:3]].append(page)
     for alert in truth.option_alerts:
         own = pages.pop((alert.name, alert.group), [])
         sides = {event["status"]["epoch"]: side_paged_at(alert, event["status"], truth) for event in alert.events}
