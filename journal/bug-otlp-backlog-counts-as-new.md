@@ -1,6 +1,6 @@
 # An OTLP backlog counted as new if its records had only an observed time
 
-**Open** only for a body with `NaN`, which was found with it. The backlog itself is fixed.
+**Fixed**, and so is a body with `NaN`, which was found with it.
 
 Found by a tester of the clients and connectors, on real processes. `010f926` has it too.
 
@@ -10,10 +10,22 @@ Found by a tester of the clients and connectors, on real processes. `010f926` ha
 Two smaller mistakes lay beside it. A `null` for the time field in the body erased the record's own timestamp. And a body of JSON that began with a space was taken for plain text, and so had no fields.
 
 **The fix.** A record that has no time once its body and attributes have been read gets its own timestamp, or else the observed one. Space before a body's `{` is skipped.
-A body that is not valid JSON, such as one with `NaN`, is still a line of text with no fields, since a log message may begin with a brace.
 
 **The tests.** `an_otlp_record_with_no_other_time_is_as_old_as_when_it_was_observed` and `an_otlp_body_of_json_may_begin_with_a_space`, which fail without the fix. No real collector was run.
 
 **What it cost.** Where ages are checked, a record with no time is walked twice more. That was not measured. A collector's clock must now be right to within `max_age`, as a server's must.
 
-**What is left.** A body with `NaN` is accepted, where the same line of NDJSON is rejected. That is a [known issue](../README.md#known-issues), and `checks/odd_input.py NEW_FOLDER otlp-nan` shows it: 100 errors are accepted, and their rule is SAFE.
+## A body with `NaN` was accepted without its fields
+
+**How it showed.** In `checks/odd_input.py NEW_FOLDER otlp-nan`, 100 errors were accepted and their rule was SAFE. The same lines of NDJSON are rejected, which opens a ticket.
+
+**The cause.** Any body that was not valid JSON was a line of text, since a log message may begin with a brace. That also hid a bad escape, and a line that was cut short.
+
+**The fix.** A record is rejected if its body begins with `{` and a quote, is not valid JSON, and has in quotes the name of a declared field that the record lacks.
+Rejecting every such body would lose records that count rightly today, because a collector or a logger has put their fields into the attributes too.
+
+**What it cost.** If the attributes have some of the fields that a broken body names and lack another, the record is now rejected, where it used to count for the rules over the former.
+A body that is cut short before it names any field is still taken, as a record without them.
+
+**The tests.** `an_otlp_body_of_broken_json_is_rejected_and_not_taken_without_its_fields` fails without the fix.
+`an_otlp_record_counts_if_its_body_is_text_or_its_attributes_have_what_its_broken_json_names` has the records that must go on counting.

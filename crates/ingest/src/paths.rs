@@ -48,6 +48,12 @@ impl Paths {
         &self.places[0]
     }
 
+    /// The columns that take the value at `place`, or one inside it. Its keys lead to every depth.
+    pub fn slots_within<'a>(&'a self, place: &'a Place) -> impl Iterator<Item = usize> {
+        let inside = place.keys.iter().flat_map(|&(_, number)| &self.places[number].slots);
+        place.slots.iter().chain(inside).copied()
+    }
+
     /// Where `key` leads from an object at `from`, if anywhere that matters.
     #[inline]
     pub fn follow(&self, from: &Place, key: &[u8]) -> Option<&Place> {

@@ -42,7 +42,12 @@ impl<'a> Row<'a> {
 
     /// Whether a time is wanted, and the record has none so far.
     pub fn lacks_time(&self) -> bool {
-        self.decoder.time_slot().is_some_and(|slot| self.cells[slot] == ABSENT)
+        self.decoder.time_slot().is_some_and(|slot| self.lacks(slot))
+    }
+
+    /// Whether this column has no value so far.
+    pub fn lacks(&self, slot: usize) -> bool {
+        self.cells[slot] == ABSENT
     }
 
     /// Gives a value to each field whose path is `place`.

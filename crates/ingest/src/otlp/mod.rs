@@ -103,7 +103,8 @@ fn log_record<'a, S: Syntax>(log: &[u8], inherited: &Row<'a>) -> Result<Row<'a>,
             Ok(())
         })?;
     }
-    S::each(log, BODY, |value| body::<S>(value, &mut row))?;
+    let mut broken = None;
+    S::each(log, BODY, |value| body::<S>(value, &mut row, &mut broken))?;
     entries::<S>(log, LOG_ATTRIBUTES, paths.root(), &mut row)?;
     // A `null` in the body may have erased the record's own time. And a collector that reads a file without parsing
     // its times gives only the time at which it read the line.
@@ -112,7 +113,25 @@ fn log_record<'a, S: Syntax>(log: &[u8], inherited: &Row<'a>) -> Result<Row<'a>,
             set_time::<S>(log, member, &mut row)?;
         }
     }
-    Ok(row)
+    // The record would count without the fields of its body, and nobody would be told. But a collector may have put those
+    // into the attributes too. See `an_otlp_body_of_broken_json_is_rejected_and_not_taken_without_its_fields`.
+    match broken {
+        Some(BrokenJson { text, reason }) if names_a_missing_field(&text, &row) => Err(malformed(reason)),
+        _ => Ok(row),
+    }
+}
+
+/// A body that begins as a JSON object with a key does, and cannot be read as one.
+struct BrokenJson {
+    text: Vec<u8>,
+    reason: String,
+}
+
+/// Whether `text` has, in quotes, the name of a field that `row` lacks, or of an object on the way to one.
+fn names_a_missing_field(text: &[u8], row: &Row) -> bool {
+    let paths = &row.decoder.paths;
+    let mut places = text.split(|&byte| byte == b'"').filter_map(|name| paths.follow(paths.root(), name));
+    places.any(|place| paths.slots_within(place).any(|slot| row.lacks(slot)))
 }
 
 fn set_time<S: Syntax>(log: &[u8], member: Member, row: &mut Row) -> Walk {
@@ -128,14 +147,24 @@ fn set_time<S: Syntax>(log: &[u8], member: Member, row: &mut Row) -> Walk {
 }
 
 /// A body has fields if it is a map, or a line of JSON that a collector passed on unparsed.
-fn body<S: Syntax>(value: &[u8], row: &mut Row) -> Walk {
+fn body<S: Syntax>(value: &[u8], row: &mut Row, broken: &mut Option<BrokenJson>) -> Walk {
     S::visit(value, &[STRING, MAP], |member, item| match (member, item) {
         (MAP, Item::Bytes(map)) => entries::<S>(&map, MAP_ENTRIES, row.decoder.paths.root(), row),
         (STRING, Item::Bytes(mut text)) if text.trim_ascii_start().starts_with(b"{") => {
             crate::json::mend_surrogates(&mut text);
             let mut with_body = row.clone();
-            if crate::json::read_record(&text, &mut with_body).is_ok() {
-                *row = with_body;
+            match crate::json::read_record(&text, &mut with_body) {
+                Ok(()) => *row = with_body,
+                Err(error) if text.trim_ascii_start()[1..].trim_ascii_start().starts_with(b"\"") => {
+                    let reason = format!(
+                        "the body is not valid JSON: {} at column {}",
+                        error.error_type,
+                        error.index + 1
+                    );
+                    *broken = Some(BrokenJson { text: text.into_owned(), reason });
+                }
+                // A message may begin with a brace.
+                Err(_) => {}
             }
             Ok(())
         }

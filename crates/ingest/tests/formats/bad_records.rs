@@ -71,3 +71,26 @@ fn a_broken_array_that_is_labelled_ndjson_is_refused_and_not_taken_for_one_bad_r
     let outcome = decoder(Limits::default()).decode(Format::Ndjson, Encoding::Identity, &array(b":"));
     assert_eq!(outcome.unwrap_err().http_status(), 400);
 }
+
+#[test]
+fn an_otlp_body_of_broken_json_is_rejected_and_not_taken_without_its_fields() {
+    for line in [
+        r#"{"size": 2, "ratio": NaN}"#,
+        r#" { "ratio": -Infinity, "size": 2}"#,
+        r#"{"agent": "\x22", "http": {"latency_s": 1}}"#,
+        r#"{"size": 2, "agent": "cut sh"#,
+    ] {
+        assert_eq!(sizes(Format::Ndjson, line.as_bytes()), (vec![], 1), "{line}");
+        let log = format!(r#"{{"body": {{"stringValue": {line:?}}}}}"#);
+        assert_eq!(sizes(Format::OtlpJson, &otlp(log.as_bytes())), (vec![1, 3], 1), "{line}");
+    }
+}
+
+#[test]
+fn an_otlp_record_counts_if_its_body_is_text_or_its_attributes_have_what_its_broken_json_names() {
+    for line in [r#"{"size": 2, "ratio": NaN}"#, r#"{"ratio": NaN}"#, r#"{worker 7} no "origin": retrying"#] {
+        let attributes = r#"[{"key": "size", "value": {"intValue": 2}}]"#;
+        let log = format!(r#"{{"body": {{"stringValue": {line:?}}}, "attributes": {attributes}}}"#);
+        assert_eq!(sizes(Format::OtlpJson, &otlp(log.as_bytes())), (vec![1, 2, 3], 0), "{line}");
+    }
+}
