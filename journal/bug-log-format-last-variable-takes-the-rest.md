@@ -16,4 +16,9 @@ A line that fitted its format still does.
 
 **What it cost.** The list has to be kept by hand. Any other last variable still runs to the end of the line, since nothing shows whether a space is its own. The guide says to quote it.
 
-**What is left.** The guide says that a line may go on after its format has ended, which is untrue after such a variable. That is a [known issue](../README.md#known-issues), and `checks/odd_input.py NEW_FOLDER last-variable` shows it: 100 misses leave their rule SAFE.
+**What is left.** After any other last variable, a further field becomes part of its value. That is a [known issue](../README.md#known-issues), and `checks/odd_input.py NEW_FOLDER last-variable` shows it: 100 misses leave their rule SAFE.
+`a_last_variable_that_is_a_header_does_not_take_in_the_rest_of_the_line` shows it too, and is expected to fail.
+
+**Why the line cannot decide it.** Under `$status $http_x_cache`, nginx writes `200 MISS 0.120` both for a header of `MISS` with a new field after it and for a header of `MISS 0.120`.
+Real values have spaces, as `Miss from cloudfront` and every browser's name do, so cutting at one would spoil logs that are read rightly today. `tail` does not have the rules, and so cannot ask which values a category declares.
+Refusing a format that ends in such a variable would stop each `tail` that has one at its upgrade.

@@ -1,6 +1,6 @@
 # A log format with commas cut nginx's list of upstreams in two
 
-**Open** for a format that has nginx's own separator after the list. It is fixed for the others.
+**Open** for a format that has nginx's own separator after the list, and then nothing that shows where the list ends. It is fixed for the others.
 
 Found by a tester of the clients and connectors, on real processes. `010f926` has it too.
 
@@ -14,6 +14,19 @@ Found by a tester of the clients and connectors, on real processes. `010f926` ha
 
 **What it cost.** If a bare comma follows an `$upstream_…` variable and the next value begins with a space, that value is now taken for part of the list. nginx strips such spaces from headers.
 
-**What is left.** If the variable's end begins with a whole separator, a line can have two readings. Under `$upstream_status, $status, $http_user_agent`, the line `502, 200, 200, x` has either one upstream or two,
-since a client chooses its own name. The first separator is taken for the end, as before. Refusing such formats would stop a `tail` that works wherever nginx has one upstream, and guessing from the shapes of the values was not tried.
-`a_list_of_upstreams_is_read_although_its_own_separator_follows_it` shows it, and is expected to fail.
+## A list that is followed by its own separator
+
+**How it showed.** Under `$upstream_response_time, $status, $uri`, the line `0.003, 0.120, 502, /` had the status `0.120`. The first separator was always taken for the list's end.
+
+**The fix.** nginx writes one item for each upstream into every list of a request. So such a line is read as that of one upstream, then of two, and so on up to 32. The first reading is taken in which
+each status has three digits, each time has a decimal point, each length is a whole number, and no address is a number. If there is none, the line is read as before.
+A line whose old reading nginx can have written keeps it, so a client cannot shift the fields with text of its own after them.
+
+**What it cost.** Under such a format each line is split at least twice, and up to 33 times if no reading fits. That was not measured. Other formats are split once, as before.
+
+**The tests.** `a_list_of_upstreams_is_read_although_its_own_separator_follows_it`, which used to be expected to fail, and `the_numbers_after_a_list_of_upstreams_show_how_long_it_is` fail without the fix.
+`a_client_cannot_make_a_list_of_upstreams_longer` has the lines that must keep their reading.
+
+**What is left.** Under `$upstream_status, $status, $http_user_agent`, the line `502, 502, 200, x` has either two upstreams, or one and a client that calls itself `200, x`. No reader can tell, and preferring the
+longer list would let any client choose its status. Refusing such formats would stop a `tail` that works wherever nginx has one upstream.
+`a_list_of_upstreams_is_read_although_only_its_like_and_free_text_follow_it` shows it, and is expected to fail.

@@ -3,10 +3,12 @@
 //! Each variable of the format becomes a key of the same name. The rest of the way is then that of any JSON, so a
 //! line adds the same to every sum as the record that nginx would have logged with `escape=json`.
 
+mod shape;
 mod template;
 
 use std::str::FromStr;
 
+use self::shape::Shape;
 pub use self::template::LogFormatError;
 
 /// nginx's variables that are a number or a word, or a list or a time made of those. Any other may hold spaces.
@@ -16,6 +18,9 @@ const WORDS: &str = "body_bytes_sent bytes_sent connection connection_requests c
     ssl_cipher ssl_protocol ssl_server_name ssl_session_reused status time_iso8601 time_local upstream_addr \
     upstream_bytes_received upstream_bytes_sent upstream_cache_status upstream_connect_time upstream_header_time \
     upstream_response_length upstream_response_time upstream_status";
+
+/// How many upstreams a request is taken to have tried at most, where nothing shows the end of their list.
+const MAX_UPSTREAMS: usize = 32;
 
 /// How a log's lines are laid out: `combined`, `common`, or an nginx `log_format`.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -44,6 +49,7 @@ struct Variable {
     /// Whether it is one of [`WORDS`].
     is_word: bool,
     kind: Kind,
+    shape: Shape,
 }
 
 /// The variables that need more than to be read up to their end.
@@ -90,11 +96,8 @@ impl LogFormat {
     }
 
     fn convert(&self, line: &[u8], out: &mut Vec<u8>) -> Option<()> {
-        let mut rest = line.strip_prefix(&*self.prefix)?;
         out.push(b'{');
-        for (index, variable) in self.variables.iter().enumerate() {
-            let value = rest.split_off(..variable.length_in(rest, self.escape)?)?;
-            rest = &rest[variable.end.len()..];
+        self.split(line, self.retries_in(line), |index, variable, value| {
             let value = if variable.kind == Kind::BodyBytes && value == b"-" { b"0" } else { value };
             self.write_member(&variable.name, value, out);
             if self.time == Some(index) {
@@ -103,9 +106,41 @@ impl LogFormat {
             if variable.kind == Kind::Request {
                 self.write_request_parts(value, out);
             }
-        }
+            Some(())
+        })?;
         out.pop_if(|last| *last == b',');
         out.push(b'}');
+        Some(())
+    }
+
+    /// How many upstreams the request tried after the first, if the format ends a list of them with the list's own separator.
+    /// It is the lowest number with which nginx can have written the line, so text that a client has chosen cannot raise it.
+    /// See `the_numbers_after_a_list_of_upstreams_show_how_long_it_is`.
+    fn retries_in(&self, line: &[u8]) -> usize {
+        if !self.variables.iter().any(Variable::is_open_list) {
+            return 0;
+        }
+        let fits = |_, variable: &Variable, value: &[u8]| variable.shape.fits(value).then_some(());
+        (0..MAX_UPSTREAMS).find(|&retries| self.split(line, retries, fits).is_some()).unwrap_or(0)
+    }
+
+    /// Shows `visit` each variable with its index and its value. None if the line does not fit, or `visit` says so.
+    fn split(
+        &self,
+        line: &[u8],
+        retries: usize,
+        mut visit: impl FnMut(usize, &Variable, &[u8]) -> Option<()>,
+    ) -> Option<()> {
+        let mut rest = line.strip_prefix(&*self.prefix)?;
+        for (index, variable) in self.variables.iter().enumerate() {
+            let mut last_item = rest;
+            if retries > 0 && variable.is_open_list() {
+                last_item = (0..retries).try_fold(rest, |items, _| Some(shape::split_list(items)?.1))?;
+            }
+            let length = rest.len() - last_item.len() + variable.length_in(last_item, self.escape)?;
+            visit(index, variable, rest.split_off(..length)?)?;
+            rest = &rest[variable.end.len()..];
+        }
         // Many a log has a few more fields than the format that it is known by.
         let ends_in_variable = self.variables.last().is_some_and(|last| last.end.is_empty());
         (ends_in_variable || matches!(rest, [] | [b' ', ..])).then_some(())
@@ -168,7 +203,12 @@ impl Variable {
             _ => Kind::Plain,
         };
         let is_word = WORDS.split(' ').any(|word| word == name);
-        Self { name, end: end.to_vec(), is_word, kind }
+        Self { shape: Shape::of(&name), name, end: end.to_vec(), is_word, kind }
+    }
+
+    /// Whether it is a list whose end cannot be told from its own separator.
+    fn is_open_list(&self) -> bool {
+        self.shape.is_list && shape::after_separator(&self.end).is_some()
     }
 
     /// The length of this variable's value at the start of `text`, if its end is there.

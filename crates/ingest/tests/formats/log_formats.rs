@@ -64,10 +64,65 @@ fn a_list_of_upstreams_is_not_cut_where_its_own_separator_looks_like_its_end() {
 }
 
 #[test]
-#[should_panic(expected = "the fields after the list are shifted")]
 fn a_list_of_upstreams_is_read_although_its_own_separator_follows_it() {
     let record = read("$upstream_response_time, $status, $uri", "0.003, 0.120, 502, /").unwrap();
     assert_eq!(record["status"], "502", "the fields after the list are shifted");
+}
+
+#[test]
+fn the_numbers_after_a_list_of_upstreams_show_how_long_it_is() {
+    let lists = [
+        ["a:80", "502", "0.003"],
+        ["a:80, b:80", "502, 200", "0.003, 0.120"],
+        ["a:80, b:80 : unix:/c, pool", "502, - : 504, 502", "0.003, - : 0.120, 0.000"],
+    ];
+    let orders: [&[&str]; 4] = [
+        &["upstream_addr", "upstream_status", "upstream_cache_status", "upstream_response_time", "status"],
+        &["upstream_status", "status", "request_time", "uri"],
+        &["uri", "upstream_response_time", "request_time", "status", "upstream_addr"],
+        &["upstream_addr", "status", "uri"],
+    ];
+    for (end, [addresses, statuses, times]) in
+        [", ", " : "].into_iter().flat_map(|end| lists.map(|it| (end, it)))
+    {
+        let all = json!({
+            "upstream_addr": addresses, "upstream_status": statuses, "upstream_response_time": times,
+            "upstream_cache_status": "MISS", "status": "502", "request_time": "0.125", "uri": "/",
+        });
+        for names in orders {
+            let format = Vec::from_iter(names.iter().map(|name| format!("${name}"))).join(end);
+            let line = Vec::from_iter(names.iter().map(|&name| all[name].as_str().unwrap())).join(end);
+            let record = read(&format, &line).unwrap();
+            assert!(names.iter().all(|&name| record[name] == all[name]), "{format} read {line} as {record}");
+        }
+    }
+}
+
+#[test]
+fn a_client_cannot_make_a_list_of_upstreams_longer() {
+    let format = "$upstream_status, $status, $http_user_agent";
+    assert_eq!(read(format, "502, 502, 200, x").unwrap()["status"], "502");
+    // A line that has no good reading keeps its first.
+    assert_eq!(
+        read("$upstream_response_time, $status, $uri", "0.003, none, 200, /").unwrap()["status"],
+        "none"
+    );
+}
+
+/// A known issue: the same line is that of one upstream and a client that calls itself `200, x`.
+#[test]
+#[should_panic(expected = "the fields after the list are shifted")]
+fn a_list_of_upstreams_is_read_although_only_its_like_and_free_text_follow_it() {
+    let record = read("$upstream_status, $status, $http_user_agent", "502, 502, 200, x").unwrap();
+    assert_eq!(record["status"], "200", "the fields after the list are shifted");
+}
+
+/// A known issue: the same line is that of a header with a space, which must be kept whole.
+#[test]
+#[should_panic(expected = "the header took in the next field")]
+fn a_last_variable_that_is_a_header_does_not_take_in_the_rest_of_the_line() {
+    let record = read("$status $http_x_cache", "200 MISS 0.120").unwrap();
+    assert_eq!(record["http_x_cache"], "MISS", "the header took in the next field");
 }
 
 #[test]
