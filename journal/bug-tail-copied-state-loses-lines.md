@@ -1,6 +1,6 @@
 # Two servers with copies of one `--state` lost each other's lines
 
-**Fixed.** Commit 010f926 has it too. A case that is only suspected is left, and has no test.
+**Open** only for a machine that is cloned with its memory. It is fixed for a copy of the disk. Commit 010f926 has both.
 
 Found by a tester of the clients and connectors, on real processes.
 
@@ -18,3 +18,10 @@ Found by a tester of the clients and connectors, on real processes.
 **The test.** `two_servers_that_were_cloned_with_the_state_share_only_the_batch_that_was_in_flight` fails without the fix.
 
 **What is left.** A machine that is cloned with its memory has the same run of `tail` twice, and so the same name. The [guide](../docs/guides/ingest.md#a-site-that-is-20-servers) says to restart it.
+`two_servers_that_were_cloned_with_their_memory_send_their_own_lines_under_their_own_keys` shows it, and is expected to fail. It copies the follower's memory within one process; no machine was cloned.
+
+Three cures were weighed, and none is safe:
+
+- A new name for each batch takes up to ten of the site's keys a second for each `tail`. Under a window of a day, five servers would use up `--max-keys`.
+- A new name whenever a first attempt is answered as a repeat counts a batch twice behind a proxy that retries.
+- Numbers that rise by a random step would give the clone that is behind a 409, and so a new name. But the one that is ahead can overtake a batch whose answer was lost, which then counts twice, and two steps can be equal.

@@ -15,6 +15,9 @@ and a rule with a limit of 25 errors stayed SAFE through 30. There was no warnin
 **Why the files cannot decide it.** `mv log log.1; tail -n 15 log.1 > log` leaves the same bytes under the same names, and there the lines must not be sent. The two tests have the very same files.
 Reading the lines' times would narrow the doubt to a copy that is made within their second, where it would still trade lost lines for doubled ones. That was not tried: the code that follows files knows no format.
 
+Nor do the files' times of birth and change tell them apart. In both cases the old file is renamed, and the new one is then made and written to: the two tests make the same system calls in the same order.
+A server need not write to the old file after a rotation, and one that is not told to reopen does write to it after a trim.
+
 **What to do meanwhile.** Log `$msec` or `$request_id`, so that a retry is another line.
 
 **The test.** `a_rotation_loses_no_line_of_a_round_of_requests_that_is_tried_again` is expected to fail.

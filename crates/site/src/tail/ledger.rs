@@ -47,6 +47,19 @@ impl Ledger {
         if length >= FILE_LINES * HASH_BYTES { fs::rename(&self.newer, &self.older) } else { Ok(()) }
     }
 
+    /// If `lines` are its last `count` with some deleted, they with an empty line for each of those.
+    pub fn pad(&self, lines: &[u8], count: usize) -> Option<Vec<u8>> {
+        let lines = lines.split_inclusive(|&byte| byte == b'\n');
+        if lines.clone().count() >= count {
+            return None;
+        }
+        let (hashes, mut lines, mut padded) = (self.hashes(), lines.peekable(), Vec::new());
+        for &hash in &hashes[hashes.len().checked_sub(count)?..] {
+            padded.extend_from_slice(lines.next_if(|line| trail::hash(line) == hash).unwrap_or(b"\n"));
+        }
+        lines.next().is_none().then_some(padded)
+    }
+
     /// Its lines, if they go on into `trail`, and new ones would not pass for them. They do not go on if an older release
     /// sent the trail.
     pub fn reaching(&self, trail: &Trail) -> Option<Known> {

@@ -69,7 +69,7 @@ pub async fn run(args: &TailArgs) -> anyhow::Result<()> {
             sleep(POLL).await;
             continue;
         };
-        let records = to_json(&args.log_format, &batch.lines, &mut flaws);
+        let records = to_json(&args.log_format, &follower.in_first_places(&batch), &mut flaws);
         let delivery = deliver(&client, &batch, records.into(), &mut max_bytes);
         match stop.run_until_cancelled(delivery).await.transpose()? {
             Some(Delivery::Done(answers)) => {

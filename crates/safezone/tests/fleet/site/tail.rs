@@ -176,6 +176,24 @@ async fn a_batch_counts_once_whatever_size_the_site_takes() {
     }
 }
 
+#[tokio::test]
+async fn a_batch_that_is_sent_in_parts_counts_once_although_some_of_its_lines_are_deleted() {
+    let lines = Vec::from_iter((0..1000).map(|nth| format!("{{\"x\": 1, \"nth\": {nth}}}\n")));
+    // The site has the first half, so only those that are deleted from the second are never counted.
+    for (deleted, count) in [(200..300, 1000), (700..800, 900), (450..1000, 500)] {
+        let (cluster, state) = killed_in_a_batch("16KiB", &lines.concat()).await;
+        let stream = serde_json::from_str::<serde_json::Value>(&state).unwrap()["stream"].as_u64().unwrap();
+        for (part, body) in [("", String::new()), ("-1", lines[..500].concat())] {
+            let request =
+                post(&cluster, "/v1/records").header("idempotency-key", format!("tail-{stream:x}{part}"));
+            answer(request.header("batch-number", 1).body(body)).await;
+        }
+        let left = lines[..deleted.start].concat() + &lines[deleted.end..].concat();
+        fs::write(cluster.dir().join("access.log"), left).unwrap();
+        assert_eq!(window_after_line(&cluster, 10_000).await, [count + 1, count + 10_000], "{deleted:?}");
+    }
+}
+
 async fn await_metric(cluster: &Cluster, line: &str) {
     let is_there = async || {
         let metrics = cluster.http().get(format!("{}/metrics", cluster.url(SITE))).send().await.ok()?;

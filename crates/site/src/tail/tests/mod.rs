@@ -114,6 +114,56 @@ fn two_servers_that_were_cloned_with_the_state_share_only_the_batch_that_was_in_
     assert_ne!(keys[0], keys[1], "the site would take the second batch for a repeat of the first");
 }
 
+/// A known issue: see journal/bug-tail-copied-state-loses-lines.md.
+#[test]
+#[should_panic(expected = "the site would take the clone's batch for a repeat")]
+fn two_servers_that_were_cloned_with_their_memory_send_their_own_lines_under_their_own_keys() {
+    let (bench, mut original) = Bench::having_sent("a\n");
+    original.save().unwrap();
+    bench.copy("log", "cloned-log");
+    bench.copy("state", "cloned-state");
+    bench.write("log", "b\n");
+    bench.write("cloned-log", "c\n");
+    let mut clone =
+        original.cloned_with_memory(&bench.path("cloned-log"), &bench.path("cloned-state")).unwrap();
+    let [first, second] = [&mut original, &mut clone].map(|follower| follower.next().unwrap().unwrap());
+    assert_eq!([&first.lines, &second.lines], [b"b\n", b"c\n"]);
+    let keys = [first, second].map(|batch| (batch.stream, batch.number));
+    assert_ne!(keys[0], keys[1], "the site would take the clone's batch for a repeat");
+}
+
+#[test]
+fn the_lines_of_a_batch_in_flight_keep_their_places_through_two_deletions_and_restarts() {
+    let (mut bench, mut follower) = Bench::having_sent(numbered(0..100));
+    bench.write("log", numbered(100..200));
+    bench.send_one(&mut follower);
+    for deleted in [120..130, 120..150] {
+        let (before, after) = (numbered(100..deleted.start), numbered(deleted.end..200));
+        fs::write(bench.path("log"), numbered(0..100) + &before + &after + &numbered(200..210)).unwrap();
+        let mut follower = bench.start();
+        let batch = follower.next().unwrap().unwrap();
+        assert_eq!(
+            *follower.in_first_places(&batch),
+            *(before + &"\n".repeat(deleted.len()) + &after).as_bytes()
+        );
+    }
+}
+
+/// A known issue: see journal/bug-tail-dies-on-413.md.
+#[test]
+#[should_panic(expected = "the halves have shifted")]
+fn the_lines_of_a_batch_in_flight_keep_their_places_although_an_edit_deletes_some_and_rewrites_another() {
+    let (mut bench, mut follower) = Bench::having_sent(numbered(0..100));
+    bench.write("log", numbered(100..200));
+    bench.send_one(&mut follower);
+    fs::write(bench.path("log"), numbered(0..120) + "rewritten\n" + &numbered(131..200)).unwrap();
+    let mut follower = bench.start();
+    let batch = follower.next().unwrap().unwrap();
+    assert!(batch.chosen_earlier.is_some() && batch.lines.ends_with(numbered(131..200).as_bytes()));
+    let lines = follower.in_first_places(&batch);
+    assert_eq!(memchr::memchr_iter(b'\n', &lines).count(), 100, "the halves have shifted");
+}
+
 #[test]
 fn copytruncate_loses_no_line_of_a_server_that_writes_on_at_its_old_offset() {
     for is_running in [false, true] {
