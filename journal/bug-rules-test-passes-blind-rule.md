@@ -1,6 +1,6 @@
 # `rules test` passed a rule that could see nothing
 
-**Open** for a field that is renamed or dropped in the course of a case. It is fixed for a rule with no sites or no keys.
+**Fixed**, first for a rule with no sites or no keys, and then for a field that is renamed or dropped in the course of a case.
 
 Found by a tester of the operator's tools, on real processes. `010f926` has it too.
 
@@ -14,6 +14,17 @@ So a case such as "an outage in eu fires" passed for a rule that would never pag
 **The tests.** `a_rule_that_has_no_sites_is_uncertain` and `a_rule_is_uncertain_while_its_window_holds_only_records_without_a_key`, which fail without the fix.
 
 **What it cost.** A case that left out a rule's sites to show them silent now fails, until it names one in an input with `times = 0`. The failure says so.
-The cases still do not follow a field that is renamed or dropped after records have had it, which each site infers from its own traffic.
 
-**What is left.** After a rename the cases say SAFE where a fleet says UNCERTAIN. That is a [known issue](../README.md#known-issues), and `checks/odd_input.py NEW_FOLDER rules-test` shows it.
+## A field that was renamed or dropped
+
+**How it showed.** In `checks/odd_input.py NEW_FOLDER rules-test`, `status` becomes `code` after 3 s. The fleet said UNCERTAIN, and the same records in a case gave SAFE.
+
+**The cause.** Each site infers from its own traffic that a field has gone, and the cases did not.
+
+**The fix.** Each site of a case now has the code with which a real one does that, and it is given the records of each tick as one batch. As in a fleet, a rename at any site makes the rule UNCERTAIN,
+and a dropped field does if no other site has it. The site's own behaviour is unchanged.
+
+**What it cost.** A case in which most records have a field, and later ones leave it out for brevity, now finds UNCERTAIN, as a fleet would. The failure says why, and naming the field in each record mends it.
+A case also takes a step for each tick with input, which was not measured.
+
+**The tests.** `a_rule_is_uncertain_once_its_field_is_renamed_or_dropped` fails without the fix. `a_rule_is_safe_once_a_field_that_only_errors_have_has_ended` has a case that must stay SAFE.

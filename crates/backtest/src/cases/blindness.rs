@@ -2,41 +2,78 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use safezone_rules::{GroupBy, Rule};
+use safezone_protocol::{NoKeys, Tick};
+use safezone_rules::{GroupBy, Rule, RuleSet};
+use safezone_site::window::Presence;
 
 use super::input::{Arrivals, GroupValues};
 
-pub(super) struct Blindness<'a> {
-    rule: &'a Rule,
-    /// Each set of the rule's sites, by its values of the site labels in `by`.
-    scopes: BTreeMap<Vec<String>, Scope>,
+type Labels = BTreeMap<String, String>;
+
+/// What each site's own code makes of the fields that come and go, at each tick that a case asks about.
+pub(super) struct Fields<'a> {
+    rules: &'a RuleSet,
+    sites: BTreeMap<&'a Labels, BTreeMap<u64, Presence>>,
 }
 
-/// The ticks at which a set of sites takes records with a key, and records that lack only that.
+pub(super) struct Blindness<'a> {
+    rule: &'a Rule,
+    fields: &'a Fields<'a>,
+    /// Each set of the rule's sites, by its values of the site labels in `by`.
+    scopes: BTreeMap<Vec<String>, BTreeMap<&'a Labels, Keys>>,
+}
+
+/// The ticks at which a site takes records with a key, and records that lack only that.
 #[derive(Default)]
-struct Scope {
+struct Keys {
     keyed: BTreeSet<u64>,
     keyless: BTreeSet<u64>,
 }
 
+impl<'a> Fields<'a> {
+    pub fn new(rules: &'a RuleSet, all: &'a [Arrivals], asked: &BTreeSet<u64>) -> Self {
+        let mut inputs = BTreeMap::<_, Vec<_>>::new();
+        for arrivals in all {
+            let panes = arrivals.ticks().iter().map(|&tick| (tick, &arrivals.fields));
+            inputs.entry(arrivals.site()).or_default().extend(panes);
+        }
+        let mut sites = BTreeMap::<_, BTreeMap<_, _>>::new();
+        for (site, mut panes) in inputs {
+            panes.sort_by_key(|(tick, _)| *tick);
+            // The records of one tick are one batch, so that the order of the inputs does not matter.
+            let mut batches = panes.chunk_by(|a, b| a.0 == b.0).peekable();
+            let mut presence = Presence::default();
+            for &now in asked {
+                while let Some([(tick, first), others @ ..]) = batches.next_if(|batch| batch[0].0 <= now) {
+                    let mut pane = (*first).clone();
+                    others.iter().for_each(|(_, other)| pane.add(other));
+                    presence.push(Tick(*tick), rules, &pane);
+                }
+                sites.entry(site).or_default().insert(now, presence.clone());
+            }
+        }
+        Self { rules, sites }
+    }
+}
+
 impl<'a> Blindness<'a> {
     /// The fleet is the sites that the inputs name, or one site with no labels if there are no inputs.
-    pub fn new(rule: &'a Rule, all: &[Arrivals]) -> Self {
-        let mut scopes = BTreeMap::<_, Scope>::new();
+    pub fn new(rule: &'a Rule, all: &'a [Arrivals], fields: &'a Fields) -> Self {
+        let mut scopes = BTreeMap::<_, BTreeMap<_, Keys>>::new();
         if all.is_empty() {
             let site = BTreeMap::from([("name".into(), "site-0".into())]);
-            scopes.extend(scope_of(rule, &site).map(|labels| (labels, Scope::default())));
+            scopes.extend(scope_of(rule, &site).map(|labels| (labels, BTreeMap::new())));
         }
         for arrivals in all {
             let Some(labels) = scope_of(rule, arrivals.site()) else { continue };
-            let scope = scopes.entry(labels).or_default();
+            let keys = scopes.entry(labels).or_default().entry(arrivals.site()).or_default();
             match arrivals.has_key(rule) {
-                Some(true) => scope.keyed.extend(arrivals.ticks()),
-                Some(false) => scope.keyless.extend(arrivals.ticks()),
+                Some(true) => keys.keyed.extend(arrivals.ticks()),
+                Some(false) => keys.keyless.extend(arrivals.ticks()),
                 None => {}
             }
         }
-        Self { rule, scopes }
+        Self { rule, fields, scopes }
     }
 
     /// Why the rule has no sites, if it has none.
@@ -55,16 +92,34 @@ impl<'a> Blindness<'a> {
                 of_sites.map(|(value, _)| value).eq(labels)
             })
         };
+        let mut scopes = self.scopes.iter().filter(|(labels, _)| is_of_group(labels));
+        scopes.find_map(|(_, sites)| {
+            let said = Vec::from_iter(sites.iter().map(|(site, keys)| self.said_by(site, keys, now)));
+            if said.iter().flatten().any(|it| it.is_renamed) {
+                return Some("a field that it reads has been renamed");
+            }
+            // One site that has the fields is enough.
+            let is_blind = said.iter().all(Option::is_some)
+                && said.iter().flatten().any(|it| it.keyless_since.is_some());
+            is_blind.then_some("no record has the fields in `by`, or a field that it reads has gone")
+        })
+    }
+
+    /// What a site would report. Since when it has been so does not matter here.
+    fn said_by(&self, site: &Labels, keys: &Keys, now: u64) -> Option<NoKeys> {
         let first = self.rule.span_at(now).start;
         let holds = |ticks: &BTreeSet<u64>| ticks.range(first..).next().is_some_and(|tick| *tick <= now);
-        let is_blind = |scope: &Scope| holds(&scope.keyless) && !holds(&scope.keyed);
-        let found = self.scopes.iter().any(|(labels, scope)| is_of_group(labels) && is_blind(scope));
-        found.then_some("no record has the fields in `by`")
+        let of_table = (self.rule.is_keyed() && !holds(&keys.keyed)).then(|| NoKeys {
+            since: Tick(now),
+            keyless_since: holds(&keys.keyless).then_some(Tick(now)),
+            is_renamed: false,
+        });
+        self.fields.sites[site][&now].no_keys(self.fields.rules, self.rule, of_table, Tick(now))
     }
 }
 
 /// `None` if the rule does not select the site, or the site lacks a label that the rule is grouped by.
-fn scope_of(rule: &Rule, site: &BTreeMap<String, String>) -> Option<Vec<String>> {
+fn scope_of(rule: &Rule, site: &Labels) -> Option<Vec<String>> {
     if rule.sites.as_ref().is_some_and(|sites| !sites.matches(site)) {
         return None;
     }

@@ -46,6 +46,10 @@ struct Found {
 }
 
 impl Expectation {
+    pub fn tick(&self) -> anyhow::Result<u64> {
+        tick(&self.at)
+    }
+
     /// How the rule falls short of it, if it does.
     pub fn failure(
         &self,
@@ -53,7 +57,7 @@ impl Expectation {
         alerts: &BTreeMap<GroupValues, History>,
         blindness: &Blindness,
     ) -> anyhow::Result<Option<String>> {
-        let now = tick(&self.at)?;
+        let now = self.tick()?;
         let found = if rule.is_grouped() && self.group.is_none() {
             ensure!(self.value.is_none(), "`{}` has a value for each group: add `group`", rule.name);
             Found::of_all_groups(alerts.iter().map(|(group, history)| (group, history.state_at(now))))

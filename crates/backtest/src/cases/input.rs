@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use anyhow::{bail, ensure};
 use safezone_ingest::{Decoder, Encoding, Format};
 use safezone_rules::{Batch, GroupBy, GroupKey, Rule, RuleSet};
+use safezone_site::window::Pane;
 use serde::Deserialize;
 
 use super::history::Inputs;
@@ -36,6 +37,8 @@ pub(super) struct Arrivals<'a> {
     ticks: Vec<u64>,
     batch: Batch,
     pane: Vec<i128>,
+    /// Which fields and undeclared names the records of one arrival have.
+    pub fields: Pane,
 }
 
 /// Every site has a name, which is a label too. Those that a case leaves unnamed are `site-0`, `site-1` and so on.
@@ -57,7 +60,10 @@ impl Input {
         }
         let mut pane = vec![0; rules.pane_keys().len()];
         rules.accumulate(&decoded.batch, &mut pane);
-        Ok(Arrivals { input: self, ticks: self.ticks()?, batch: decoded.batch, pane })
+        let fields = Pane::of(rules, &decoded.batch)
+            .with_names(decoded.names)
+            .fields_of_copies(self.times.unwrap_or(1));
+        Ok(Arrivals { input: self, ticks: self.ticks()?, batch: decoded.batch, pane, fields })
     }
 
     fn ticks(&self) -> anyhow::Result<Vec<u64>> {

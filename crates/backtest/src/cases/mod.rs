@@ -18,7 +18,7 @@ use safezone_protocol::TICK_MS;
 use safezone_rules::RuleSet;
 use serde::{Deserialize, Serialize};
 
-use self::blindness::Blindness;
+use self::blindness::{Blindness, Fields};
 use self::expectation::Expectation;
 use self::history::History;
 use self::input::Input;
@@ -77,13 +77,15 @@ impl Case {
         ensure!(!self.expect.is_empty(), "it expects nothing, so it cannot fail");
         let arrivals = self.input.iter().map(|input| input.decode(rules, decoder));
         let arrivals = arrivals.collect::<anyhow::Result<Vec<_>>>()?;
+        let ticks = self.expect.iter().map(Expectation::tick).collect::<anyhow::Result<_>>()?;
+        let fields = Fields::new(rules, &arrivals, &ticks);
         let mut failures = Vec::new();
         for expectation in &self.expect {
             let rule = rules.rules().iter().find(|rule| rule.name == expectation.rule);
             let rule = rule.with_context(|| format!("there is no rule `{}`", expectation.rule))?;
             let groups = input::by_group(rule, &arrivals)?.into_iter();
             let alerts = groups.map(|(group, inputs)| (group, History::new(rule, inputs))).collect();
-            failures.extend(expectation.failure(rule, &alerts, &Blindness::new(rule, &arrivals))?);
+            failures.extend(expectation.failure(rule, &alerts, &Blindness::new(rule, &arrivals, &fields))?);
         }
         Ok(Outcome { name: self.name.clone(), failures })
     }

@@ -109,3 +109,37 @@ fn a_rule_is_uncertain_while_its_window_holds_only_records_without_a_key() {
         { at = '39s', rule = 'regional', status = 'SAFE' }";
     assert_eq!(failures(input, expect).unwrap(), [""; 0]);
 }
+
+#[test]
+fn a_rule_is_uncertain_once_its_field_is_renamed_or_dropped() {
+    // What follows `x` in the records, whether another site still has it, and the status then.
+    for (later, others, status) in [
+        ("{ y = 0 }", 0, "UNCERTAIN"),
+        ("{ y = 0 }", 50, "UNCERTAIN"),
+        ("{}", 0, "UNCERTAIN"),
+        ("{}", 50, "SAFE"),
+        ("{ x = 0, y = 0 }", 0, "SAFE"),
+    ] {
+        let input = format!(
+            "{{ every = '500ms', until = '3s', times = 50, site.region = 'eu', record.x = 0 }},
+            {{ at = '3s', every = '500ms', until = '6s', times = 50, site.region = 'eu', record = {later} }},
+            {{ at = '8s', times = 50, site.region = 'eu', record.x = 0 }},
+            {{ every = '500ms', until = '9s', times = {others}, site = {{ region = 'eu', name = 'b' }}, record.x = 0 }},
+            {{ every = '500ms', until = '9s', times = 50, site.region = 'us', record.x = 0 }}"
+        );
+        let expect = format!(
+            "{{ at = '7s', rule = 'regions', status = '{status}' }},
+            {{ at = '7s', rule = 'regions', group = {{ 'site.region' = 'us' }}, status = 'SAFE' }},
+            {{ at = '2s', rule = 'regions', status = 'SAFE' }}, {{ at = '8s', rule = 'regions', status = 'SAFE' }}"
+        );
+        assert_eq!(failures(&input, &expect).unwrap(), [""; 0], "{later} beside {others}");
+    }
+}
+
+#[test]
+fn a_rule_is_safe_once_a_field_that_only_errors_have_has_ended() {
+    let input = "{ every = '1s', until = '1m', times = 100, site.region = 'eu', record.path = '/' },
+        { at = '5s', every = '1s', until = '15s', times = 10, site.region = 'eu', record = { path = '/', x = 1 } }";
+    let expect = "{ at = '14s', rule = 'regions', status = 'FIRING' }, { at = '30s', rule = 'regions', status = 'SAFE' }";
+    assert_eq!(failures(input, expect).unwrap(), [""; 0]);
+}

@@ -42,6 +42,18 @@ impl Pane {
         Some(Self::sum(rules, batch, max_bytes)).filter(|pane| pane.keyed_bytes() <= max_bytes)
     }
 
+    /// So many copies of its records with no sums, which is all that [`Presence`](super::Presence) reads.
+    #[must_use]
+    pub fn fields_of_copies(&self, copies: u32) -> Self {
+        let times = |records: u64| records.saturating_mul(copies.into());
+        let names =
+            self.names.counts().map(|counts| counts.iter().map(|(&name, &n)| (name, times(n))).collect());
+        let mut pane = Self::default().with_names(names.unwrap_or_default());
+        pane.offered.accepted = times(self.offered.accepted);
+        pane.with_field = self.with_field.iter().copied().map(times).collect();
+        pane
+    }
+
     /// Notes that so many more records came with the batch, and were turned away as late.
     #[must_use]
     pub fn with_late(mut self, records: u32) -> Self {

@@ -29,7 +29,7 @@ const STEADY_TICKS: u64 = 86_400_000 / TICK_MS;
 
 /// What is known of each declared field, by name.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(super) struct Presence {
+pub struct Presence {
     histories: BTreeMap<String, History>,
     successors: BTreeMap<String, Successors>,
     seen: Seen,
