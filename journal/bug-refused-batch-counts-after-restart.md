@@ -1,6 +1,6 @@
 # A batch that was refused counted after the site's restart
 
-**Fixed.** `010f926` has it too. A case that is only suspected is left, and has no test.
+**Open** only for a power loss on a disk whose `fsync` fails. It is fixed for a restart. `010f926` has both.
 
 Found by a tester who checked a record of clients' requests against the promises.
 
@@ -16,6 +16,8 @@ which has always meant that the batch may have been logged. A batch that was cut
 A proxy in front of the site turns the closed connection into its own 502.
 
 **What failed, and what is left.** A first version also gave no answer when the cut was made and only its `fsync` failed. `while_a_failed_batch_cannot_be_removed_its_tick_is_not_sealed` requires a 503 there, and it still gets one.
-No restart of the process finds such a batch. A power loss before the cut is synced might, if the failing disk kept the batch and not the cut. That has not been shown.
+No restart of the process finds such a batch. A power loss before the cut is synced can, if the failing disk kept the batch and not the cut.
+`a_refused_batch_does_not_count_after_a_power_loss_that_undoes_its_cut` shows that, and is expected to fail. It stands in for the power loss by putting back the log's files as they were before the cut.
+Nothing can be made durable on such a disk, so the only cure is that first version, in which every shipper of a write whose syncs fail gets a closed connection in place of a reason. A shipper with a key never counts twice either way.
 
 **The tests.** `a_batch_that_cannot_be_cut_off_the_log_is_not_said_to_be_refused` fails without the fix. `a_withheld_answer_closes_the_connection_without_a_byte` covers the HTTP server's part.

@@ -1,6 +1,7 @@
 //! A disk that stalls, fails or is full, and a clock that is set back.
 #![cfg(target_os = "linux")]
 
+use std::collections::BTreeMap;
 use std::fs;
 use std::process::Command;
 
@@ -78,6 +79,33 @@ async fn while_a_failed_batch_cannot_be_removed_its_tick_is_not_sealed() {
     assert_eq!(window(&cluster).await, [1, 1]);
     answer(record(&cluster, 10)).await;
     assert_eq!(window(&cluster).await, [2, 11]);
+}
+
+/// A known issue: see journal/bug-refused-batch-counts-after-restart.md.
+#[tokio::test]
+#[should_panic(expected = "the refused batch counts")]
+async fn a_refused_batch_does_not_count_after_a_power_loss_that_undoes_its_cut() {
+    let mut cluster = faulty().await;
+    let log = cluster[SITE].entry.data.join("log");
+    let segments = || {
+        let paths = fs::read_dir(&log).unwrap().map(|entry| entry.unwrap().path());
+        BTreeMap::from_iter(paths.map(|path| (path.clone(), fs::read(path).unwrap())))
+    };
+    begin(&cluster, "fail");
+    begin(&cluster, "stall");
+    let bytes = || segments().values().map(Vec::len).sum::<usize>();
+    let (before, sent) = (bytes(), tokio::spawn(record(&cluster, 10).send()));
+    // The batch has been written, and its fsync hangs. A failing disk may keep all of that, and no later change.
+    wait_until("the batch is written", PATIENCE, async || (bytes() > before).then_some(())).await.unwrap();
+    let on_disk = segments();
+    end(&cluster, "stall");
+    let is_refused = sent.await.unwrap().is_ok_and(|it| it.status() == StatusCode::SERVICE_UNAVAILABLE);
+    cluster[SITE].kill();
+    on_disk.iter().for_each(|(path, bytes)| fs::write(path, bytes).unwrap());
+    end(&cluster, "fail");
+    cluster.restart(SITE).await.unwrap();
+    let counted = window(&cluster).await;
+    assert!(!is_refused || counted == [1, 1], "the refused batch counts: {counted:?}");
 }
 
 #[tokio::test]
