@@ -133,7 +133,10 @@ impl Lineage {
             self.confirm(lost.since.min(tick), []);
         }
         for dropped in self.editions.drain(..self.editions.len().saturating_sub(EDITIONS_MAX)) {
-            self.known_before = self.known_before.max(tick.min(dropped.since + 1));
+            // That would cover the lost edits too, which are older than those that were made while the store is behind.
+            if self.lost.is_none() {
+                self.known_before = self.known_before.max(tick.min(dropped.since + 1));
+            }
         }
     }
 
@@ -186,6 +189,18 @@ mod tests {
         assert_eq!(lineage.editions.len(), EDITIONS_MAX);
         assert!((0..1_000).all(|nth| !lineage.lacks(edition(nth / 3, nth))));
         assert!(lineage.lacks(edition(400, 5)));
+    }
+
+    #[test]
+    fn no_number_of_edits_confirms_a_store_that_is_behind() {
+        let mut lineage = of([(0, 1)]);
+        lineage.note_lost(SiteId(0), edition(20, 3));
+        (100..1_000).for_each(|nth| lineage.note_edit(edition(nth, nth)));
+        assert!(lineage.lacks(edition(20, 3)) && lineage.lacks(edition(10, 2)));
+        assert_eq!(lineage.editions.len(), EDITIONS_MAX);
+        lineage.note_edit(edition(1_000, 3));
+        assert_eq!(lineage.lost, None);
+        assert!(!lineage.lacks(edition(10, 2)) && (100..1_000).all(|nth| !lineage.lacks(edition(nth, nth))));
     }
 
     #[test]
