@@ -138,11 +138,14 @@ fn is_absent(error: &ClientError) -> bool {
     matches!(error, ClientError::Unreachable { source, .. } if source.is_connect())
 }
 
-/// Whether asking again may help.
+/// Whether asking again may help. A 502 or a 504 is what a proxy says for a replica that is dead or paused.
 pub fn is_passing(error: &ClientError) -> bool {
     match error {
         ClientError::Unreachable { .. } => true,
-        ClientError::Refused { status, .. } => *status == StatusCode::SERVICE_UNAVAILABLE,
+        ClientError::Refused { status, .. } => matches!(
+            *status,
+            StatusCode::BAD_GATEWAY | StatusCode::SERVICE_UNAVAILABLE | StatusCode::GATEWAY_TIMEOUT
+        ),
     }
 }
 
@@ -297,5 +300,25 @@ mod tests {
         let mut events = client.events(Some(1));
         let (event, _links) = tokio::join!(events.next(), replicas);
         assert_eq!(event.unwrap(), Event::HistoryGone);
+    }
+
+    /// The URL of a server that answers every request with this status, and the body `7`.
+    async fn answering(status: StatusCode) -> String {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let url = format!("http://{}", listener.local_addr().unwrap());
+        let server = axum::Router::new().fallback(async move || (status, "7"));
+        tokio::spawn(axum::serve(listener, server).into_future());
+        url
+    }
+
+    #[tokio::test]
+    async fn a_proxy_whose_replica_is_dead_is_passed_over() {
+        for status in [StatusCode::BAD_GATEWAY, StatusCode::GATEWAY_TIMEOUT] {
+            let dead = answering(status).await;
+            let before = |next: String| Client::new(&ClientArgs::plain(format!("{dead},{next}"))).unwrap();
+            assert_eq!(before(answering(StatusCode::OK).await).get::<u8>("/").await.unwrap(), 7);
+            let client = before(answering(StatusCode::GONE).await);
+            assert_eq!(client.events(Some(1)).next().await.unwrap(), Event::HistoryGone);
+        }
     }
 }
