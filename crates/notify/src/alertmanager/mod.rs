@@ -58,6 +58,9 @@ const LISTING_REST: u32 = 10;
 /// which earns no rest: requests may have been lost or taken out of order in it, and only the next listing shows that.
 const LISTING_ONE_MAX: Duration = Duration::from_micros(200);
 
+/// How far Alertmanager's clock may be behind ours, for an alert that the store has forgotten to resolve there.
+const CLOCK_BEHIND_MS: u64 = 1000;
+
 const WATCHDOG: &str = "SafezoneWatchdog";
 
 /// Far shorter than an alert's lifetime, so that on-call hears of our death before it can look like a recovery.
@@ -95,6 +98,19 @@ impl Held {
         let soon = UNIX_EPOCH + Duration::from_millis(now_ms + ALERT_LIFETIME_MS / 2);
         humantime::parse_rfc3339(&self.ends_at).is_ok_and(|end| end < soon)
             && paging.may_go_on(&self.labels, is_linked, stored)
+    }
+
+    /// The end that it is sent with. Alertmanager ignores an earlier end that its own clock has yet to reach, and refuses
+    /// one from before the start.
+    fn end_ms(&self, now_ms: u64) -> u64 {
+        if self.goes_on {
+            return now_ms + ALERT_LIFETIME_MS;
+        }
+        let start = humantime::parse_rfc3339(&self.starts_at).unwrap_or(UNIX_EPOCH);
+        let start_ns = start.duration_since(UNIX_EPOCH).unwrap_or_default().as_nanos();
+        now_ms
+            .saturating_sub(CLOCK_BEHIND_MS)
+            .max(u64::try_from(start_ns.div_ceil(1_000_000)).unwrap_or(now_ms))
     }
 
     /// Its labels as the paging state would have them.
@@ -428,14 +444,14 @@ pub(crate) fn body(
             "labels": held.labels,
             "annotations": held.annotations,
             "startsAt": held.starts_at,
-            "endsAt": timestamp(if held.goes_on { now_ms + ALERT_LIFETIME_MS } else { now_ms }),
+            "endsAt": timestamp(held.end_ms(now_ms)),
             "generatorURL": held.generator_url,
         })
     };
     alerts.chain(forgotten.iter().map(restated)).chain([watchdog]).collect()
 }
 
-/// Labels are identity, so all that changes while an alert fires goes here. A rule may word its own summary.
+/// Labels are identity, so all that changes while an alert fires goes here. A rule's own annotations take the place of ours.
 fn annotations(alert: &Alert, storms: &Storms, links: &Links) -> BTreeMap<String, String> {
     let evidence = &alert.evidence;
     let counts = evidence.counts.as_ref();
@@ -463,8 +479,8 @@ fn annotations(alert: &Alert, storms: &Storms, links: &Links) -> BTreeMap<String
         ("excluded_sites", list(&evidence.excluded_sites, String::clone)),
     ];
     let mut annotations = BTreeMap::from([("summary".to_owned(), evidence.summary.clone())]);
-    annotations.extend(alert.annotations.clone());
     annotations.extend(facts.into_iter().filter_map(|(name, fact)| Some((name.to_owned(), fact?))));
+    annotations.extend(alert.annotations.clone());
     annotations
 }
 
@@ -489,6 +505,29 @@ fn timestamp(unix_ms: u64) -> String {
 mod tests {
     use super::*;
     use crate::{Evidence, Kind};
+
+    fn links() -> Links {
+        Links { coordinators: vec!["http://c1".into()], alertmanager: None }
+    }
+
+    #[test]
+    fn a_rules_own_annotation_is_not_replaced_by_a_fact_of_the_same_name() {
+        let alert = Alert {
+            annotations: [("dashboard".into(), "http://grafana".into())].into(),
+            ..Alert::new(Kind::Crossing, Labels::new(), 0, Evidence::default())
+        };
+        assert_eq!(annotations(&alert, &Storms::default(), &links())["dashboard"], "http://grafana");
+    }
+
+    #[test]
+    fn a_forgotten_alert_has_ended_by_a_clock_that_is_behind_but_not_before_it_began() {
+        for (start_ms, end_ms) in [(1_000, 59_000), (59_900, 59_900)] {
+            let held =
+                serde_json::from_value(json!({"labels": {}, "startsAt": timestamp(start_ms)})).unwrap();
+            let body = body(&[], &[held], &Storms::default(), &links(), "ours", 60_000);
+            assert_eq!(body[0]["endsAt"], timestamp(end_ms));
+        }
+    }
 
     /// An earlier release sends the stored labels as they are.
     #[test]
