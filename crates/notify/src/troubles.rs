@@ -5,7 +5,7 @@
 use std::collections::{BTreeMap, HashMap, HashSet};
 
 use safezone_protocol::store::{Member, Stored};
-use safezone_protocol::{Caveat, Group, InputHealth, Reason, RuleView, SiteId, SiteView, TICK_MS};
+use safezone_protocol::{Caveat, Group, InputHealth, LogId, Reason, RuleView, SiteId, SiteView, TICK_MS};
 use safezone_rules::Rule;
 
 use crate::labels::{self, Labels};
@@ -59,6 +59,8 @@ pub(crate) struct Inspector {
     inputs: HashMap<SiteId, InputHealth>,
     /// Each site's count of late records when its input was last seen to be flowing.
     late_while_flowing: HashMap<SiteId, u64>,
+    /// Where each site's log ended when its input was last seen to be stopped.
+    stopped_at: HashMap<SiteId, (Option<LogId>, u64)>,
 }
 
 impl Inspector {
@@ -69,6 +71,7 @@ impl Inspector {
             input_stopped_after_ms: ms(args.input_stopped_after),
             inputs: HashMap::new(),
             late_while_flowing: HashMap::new(),
+            stopped_at: HashMap::new(),
         }
     }
 
@@ -117,21 +120,24 @@ impl Inspector {
             let found = self.inspect_site(view, member, report_gap_ms);
             of_sites.extend(found.into_iter().map(|(kind, summary)| (view.site, kind, summary)));
         }
-        for (site, kind, summary) in of_sites {
+        // These come first, so that what is known replaces them.
+        let unseen = health
+            .sites
+            .iter()
+            .flat_map(|view| self.unseen(view).iter().map(|kind| (view.site, *kind, None)));
+        let seen = of_sites.into_iter().map(|(site, kind, summary)| (site, kind, Some(summary)));
+        for (site, kind, summary) in unseen.chain(seen) {
             let is_watched = |member: &&Member| !member.retired && member.maintenance_at(now_ms).is_none();
             let Some(member) = stored.fleet.sites.get(site.index()).filter(is_watched) else { continue };
-            let alert = Alert::new(
-                kind,
-                labels::of_site(kind, member),
-                now_ms,
-                Evidence { summary, ..Evidence::default() },
-            );
             let delay_ms = match kind {
+                _ if summary.is_none() => HIDDEN,
                 // Every site that runs the lost rules is missing, and none is at fault. Tickets that are open stay so.
                 Kind::SiteMissing if stored.lineage.lost.is_some() => HIDDEN,
                 Kind::SiteMissing => self.site_missing_after_ms,
                 _ => 0,
             };
+            let evidence = Evidence { summary: summary.unwrap_or_default(), ..Evidence::default() };
+            let alert = Alert::new(kind, labels::of_site(kind, member), now_ms, evidence);
             troubles.push(Trouble { alert, delay_ms, is_passing: false });
         }
         troubles.extend(health.too_far_apart.clone().map(|summary| {
@@ -143,6 +149,18 @@ impl Inspector {
             }
         }));
         troubles.into_iter().map(|trouble| (trouble.alert.labels.clone(), trouble)).collect()
+    }
+
+    /// The troubles of which it cannot be told whether a site still has them.
+    fn unseen(&self, view: &SiteView) -> &'static [Kind] {
+        if !view.present {
+            &[Kind::SiteFaulty, Kind::InputStopped]
+        } else if self.stopped_at.get(&view.site) == Some(&(view.log, view.position)) {
+            // A restart can forget for how long the site has been idle, but it has logged no batch since.
+            &[Kind::InputStopped]
+        } else {
+            &[]
+        }
     }
 
     fn inspect_site(
@@ -169,6 +187,9 @@ impl Inspector {
             ));
         } else {
             found.push((Kind::InputStopped, format!("{name} is running, but no records are reaching it")));
+        }
+        if !found.is_empty() {
+            self.stopped_at.insert(view.site, (view.log, view.position));
         }
         let before = self.inputs.insert(view.site, input).unwrap_or(input);
         let (rejected, late) = (rise(before.rejected, input.rejected), rise(before.late, input.late));

@@ -185,6 +185,42 @@ fn labelling_a_missing_site_neither_restarts_its_wait_nor_closes_its_ticket() {
 }
 
 #[test]
+fn a_site_that_goes_missing_keeps_its_other_tickets_until_it_is_seen_to_be_well() {
+    let mut story = Story::new("");
+    let troubled = |story: &mut Story, is_so: bool| {
+        story.oslo.is_mostly_late = is_so;
+        story.oslo.input = Some(InputHealth { idle_ticks: 300 * u64::from(is_so), ..InputHealth::default() });
+    };
+    troubled(&mut story, true);
+    story.expect(0, "", &["+SafezoneInputStopped oslo", "+SafezoneSiteFaulty oslo"]);
+    troubled(&mut story, false);
+    story.oslo.present = false;
+    [1, 5].into_iter().for_each(|at_s| story.expect(at_s, "", &[]));
+    story.expect(6, "", &["+SafezoneSiteMissing oslo"]);
+    story = story.successor(7);
+    [7, 60].into_iter().for_each(|at_s| story.expect(at_s, "", &[]));
+    story.oslo.present = true;
+    story.expect(
+        63,
+        "",
+        &["-SafezoneInputStopped oslo", "-SafezoneSiteFaulty oslo", "-SafezoneSiteMissing oslo"],
+    );
+    troubled(&mut story, true);
+    story.expect(64, "", &["+SafezoneInputStopped oslo", "+SafezoneSiteFaulty oslo"]);
+}
+
+#[test]
+fn a_restart_that_forgets_how_long_input_has_been_stopped_does_not_close_its_ticket() {
+    let mut story = Story::new("");
+    story.oslo.input = Some(InputHealth { idle_ticks: 300, ..InputHealth::default() });
+    story.expect(0, "", &["+SafezoneInputStopped oslo"]);
+    story.oslo.input = Some(InputHealth::default());
+    [1, 10].into_iter().for_each(|at_s| story.expect(at_s, "", &[]));
+    story.oslo.position += 1;
+    story.expect(13, "", &["-SafezoneInputStopped oslo"]);
+}
+
+#[test]
 fn an_edit_of_a_rules_labels_does_not_close_its_ticket() {
     let mut story = Story::new("");
     story.reason = Some(Reason::Undefined(Undefined::TooFewRecords));

@@ -454,6 +454,7 @@ fn input_that_stops_or_is_turned_away_is_an_alert_but_a_stray_bad_record_is_not(
     let mut story = Story::new("");
     let mut report = |at_s, rejected, idle_ticks, pages| {
         story.oslo.input = Some(InputHealth { rejected, idle_ticks, ..InputHealth::default() });
+        story.oslo.position += u64::from(idle_ticks == 0);
         story.expect(at_s, "", pages);
     };
     report(0, 9000, 0, &[]);
