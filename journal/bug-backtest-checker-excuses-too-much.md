@@ -12,7 +12,7 @@ Found by a tester who tried to break that fix, with forged changes.
 It excuses `no_keys` if one has a renamed field, or if none has a record with the fields and one has records without. A spell excuses nothing if all of the rule's doubts in it name other reasons and no site was out of reach.
 Only a replay of logs fills in these spells, so the simulator is judged as before.
 
-**What it does not catch.** Within a true spell in which the rule does give the right reason, a doubt with a wrong reason passes too, as it does in the simulator.
+**What it does not catch.** Within a true spell in which the rule does give the right reason, a doubt with a wrong reason passes too, as it does in the simulator. That held [across regions](bug-backtest-checker-mixes-regions.md) too at first.
 
 **What it cost.** A replay keeps its spells by site.
 

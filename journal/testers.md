@@ -34,7 +34,7 @@ Each was read by someone who did not write it.
 |---|---|
 | `1a846af3`, `9624bdb5`, `19f5ac93`, `a7e9a294` | At least as strict. `a7e9a294` has not been seen to catch its bug; a story does that |
 | `9d7b9f46`, `4428f9be`, `753889fc` | The old checker asked for more than is promised. The new one is no wider than the cause, and a falsified record still fails |
-| `77ca0655` | The old checker was wrong, but the new one excused too much. `fcdb9b9f` and `d49f438f` narrowed it, and were read in turn. A doubt with the right reason in one region still excuses a spell in another. Only replays of logs are judged so |
+| `77ca0655` | The old checker was wrong, but the new one excused too much. `fcdb9b9f` and `d49f438f` narrowed it, and were read in turn. A doubt with the right reason in one region still excused a spell in another, until [a later fix](bug-backtest-checker-mixes-regions.md) |
 
 ## Leads that nobody followed
 

@@ -147,6 +147,10 @@ fn a_rule_for_each_site_is_judged_by_that_sites_own_records() {
 
 /// Replays a rule on 90 s of logs, with five lines a second that go to two sites in turn. `fields` makes a line from its time and its number.
 fn replay_log(rule: &str, fields: impl Fn(u32, u32) -> String) -> Report {
+    outcome_of_log(rule, fields).reports.remove(0)
+}
+
+fn outcome_of_log(rule: &str, fields: impl Fn(u32, u32) -> String) -> Outcome {
     let config = format!(
         "window = '10s'\ntime_field = 'time'\nmax_age = '5s'\n[fields]\nstatus = {{ type = 'number' }}\n\
          host = {{ type = 'string' }}\n[[rule]]\nname = 'r'\nabove = 0.5\n{rule}"
@@ -160,7 +164,7 @@ fn replay_log(rule: &str, fields: impl Fn(u32, u32) -> String) -> Report {
     });
     let rules = Arc::new(RuleSet::parse(&config).unwrap());
     let mut logs = Logs::open(rules, &paths, &Default::default()).unwrap();
-    replay(&mut logs, &options(&[Protocol::default()]), |_| {}).unwrap().reports.remove(0)
+    replay(&mut logs, &options(&[Protocol::default()]), |_| {}).unwrap()
 }
 
 /// A log with no keys, one whose field goes, and one whose lines become late.
@@ -290,4 +294,26 @@ fn a_doubt_that_passes_from_one_sites_blind_spell_to_anothers_is_no_broken_promi
     });
     assert!(statuses(&report).contains(&State::Uncertain));
     assert_eq!(report.broken_promises, [""; 0], "{:?}", report.changes);
+}
+
+#[test]
+fn a_doubt_with_the_right_reason_in_one_region_excuses_none_in_another() {
+    // Each site is a region, and most lines of both become late.
+    let mut outcome = outcome_of_log("value = 'sum(status >= 500)'\nby = ['site.name']", |time, nth| {
+        let is_late = nth > 150 && nth % 5 > 0;
+        format!("\"time\": {}, \"status\": 200", time - 20 * u32::from(is_late))
+    });
+    let changes = outcome.reports[0].changes.clone();
+    assert_eq!(outcome.broken_promises(&changes), [""; 0]);
+    // With no region, it is the rule's own status that is falsified.
+    for region in [Some("site-0"), Some("site-1"), None] {
+        for reason in [ReasonCode::NoKeys, ReasonCode::OutOfDomain, ReasonCode::TooManyGroups] {
+            let mut forged = changes.clone();
+            let own = forged.iter_mut().filter(|it| it.group.values().map(String::as_str).eq(region));
+            for doubt in own.filter(|it| it.reason_code == Some(ReasonCode::LateRecords)) {
+                doubt.reason_code = Some(reason);
+            }
+            assert_ne!(outcome.broken_promises(&forged), [""; 0], "{region:?}, {reason:?}: {forged:?}");
+        }
+    }
 }
