@@ -12,5 +12,5 @@ So [the earlier fix for a new field](bug-new-field-pages-everyone.md) did not re
 
 **The fix.** A site whose window lacks records for such a rule now says `filling`, on which no leader pages. The cost is that fix's.
 
-**The test.** `a_total_by_key_is_filling_while_its_longer_window_reaches_beyond_the_log` covers that fix, and this route to it has no test of its own.
+**The test.** `a_new_total_by_key_that_reads_a_new_field_is_never_paged_on_before_its_window_is_full` makes that edit at a site, beside a rule of `1h` and beside one of `5s`. It fails without the fix.
 The tester's case was run again on real processes at `8b6323e1`, beside a rule of `1h` and beside one of `5s`. Neither paged.
