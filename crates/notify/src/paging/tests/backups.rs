@@ -169,6 +169,18 @@ fn one_site_that_makes_up_a_bookmark_costs_no_resolution_at_a_restart() {
 }
 
 #[test]
+#[should_panic(expected = "the end of the first incident was never paged")]
+fn one_site_that_makes_up_a_bookmark_costs_no_resolution_after_a_long_stop() {
+    let mut world = with_a_resolution_waiting("plain");
+    (world.has_sites, world.lie) = (true, Some(Bookmark { term: Term(99), at_unix_ms: 0 }));
+    world.now_ms += 60_000;
+    world.start_cold(world.store.clone(), false);
+    world.turn("plain", 0..1);
+    world.settle();
+    assert_eq!(world.heard_of("plain"), [false, true], "the end of the first incident was never paged");
+}
+
+#[test]
 fn a_resolution_that_was_dropped_does_not_pass_for_delivered_under_the_next_leader() {
     let mut world = World::new(Bounds { pages: 4, ..Bounds::default() });
     world.turn("keyed", 0..1);
