@@ -1,5 +1,7 @@
 # While one site took no records, a second incident paged nobody
 
+**Fixed.**
+
 Found by a tester who tried to break the fix for [a page that resolved when the failing site stopped taking records](bug-blocked-site-resolves-page.md). That fix caused it, and no release has it.
 
 **How it showed.** One site failed for a few seconds, and a healthy one then began to refuse every batch. Five windows later the first site failed again, and none of five rules paged.

@@ -18,4 +18,5 @@ From reading, each record also makes every replica copy the states of all alerts
 **What is left to try.** Sharing the states between copies would make records quicker. Giving a rule's older keys their turn first would put real keys before made-up ones, but the rule's own change must still follow those of its keys.
 A lower `max_groups` on such a rule bounds how many keys can change at once.
 
-**The test.** `python3 checks/silent_flood.py NEW_FOLDER --rule silent`, which is expected to fail on a few cores, and runs only on request.
+**The tests.** `a_rule_whose_changes_take_many_commits_fires_in_time` is expected to fail. It shows the queue, with fewer keys and a slower store.
+Real processes show it with `python3 checks/silent_flood.py NEW_FOLDER --rule silent`, which is expected to fail on a few cores, and runs only on request.

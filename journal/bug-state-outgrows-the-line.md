@@ -59,4 +59,4 @@ Compressing every part that this makes an eighth shorter, and not only those tha
 and the other three with random names failed under the same timings as before. It was not kept, since it costs the leader time in every storm. What is left is to name a key once for all rules and sites, which is a new protocol.
 
 **No fix mended `flooded-leader-rarely-doubts-too-long`.** It already passed at `2495329b`, the first build that was tried after it was saved, so only the simulator's dice had moved. Some 460 other timings have passed since,
-which says little of a failure that came once in 300, so it keeps its mark. On a line of 900 kbit/s in place of 1,192 the same plan is 0.4 s late under one timing in six. That is the known failure `flooded-leader-on-a-narrower-line`.
+which says little of a failure that came once in 300, so it keeps its mark. At `e27d5a00` it failed again under timing 48, which is now its own: the line is full for 1.8 s, and a key fires 175 ms late. On a line of 900 kbit/s in place of 1,192 the same plan is 0.4 s late under one timing in six. That is the known failure `flooded-leader-on-a-narrower-line`.

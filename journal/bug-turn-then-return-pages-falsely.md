@@ -1,5 +1,7 @@
 # A healthy site's return paged after a turn had resolved the page
 
+**Fixed.**
+
 Found by a tester who tried to break the fix for [a skipped `keep_firing_for`](bug-keep-firing-skipped-on-return.md). That fix caused it, and no release has it.
 
 **How it showed.** An incident ended while a healthy site was missing. During the partial finding's `keep_firing_for`, an edit added `resolve_on_partial`, or the leader was upgraded from `010f926`.

@@ -71,3 +71,19 @@ fn a_rule_whose_changes_take_two_commits_has_a_status_throughout() {
     }
     assert_eq!(stage.stored_alerts(), 100);
 }
+
+/// See journal/bug-mass-change-is-slow-to-store.md.
+#[test]
+#[should_panic(expected = "2500 keys are late")]
+fn a_rule_whose_changes_take_many_commits_fires_in_time() {
+    for customers in [100, 2_500] {
+        let mut stage = settled(customers);
+        set_errors(&mut stage, customers, 100);
+        stage.run(3_000);
+        let is_in_time =
+            served_through(&mut stage, "by-customer").is_some() && stage.stored_alerts() == customers;
+        stage.run(6_000);
+        assert_eq!(stage.stored_alerts(), customers, "it is worse than late");
+        assert!(is_in_time, "{customers} keys are late");
+    }
+}
