@@ -1,16 +1,26 @@
-# Going from one coordinator to three during an incident leaves its page open at a webhook
+# Going from one coordinator to three during an incident left its page open at a webhook
 
-**Open.** `010f926` has it too.
+**Fixed** for an incident that goes on until the sites are back. **Open** for one that ends sooner. `010f926` has it too.
 
 Found by a tester of the operator's tools, on real processes.
 
 **How it showed.** The runbook's steps were followed while a rule fired. The incident paged again as `SafezonePartialFinding`. At SAFE that resolved, and so did the rule's alert with `paged_as`, but not the page that the webhook held from before.
-Alertmanager is paged twice too, but its listing lets the leader resolve the first alert. A restore from a backup that lacks the incident does the same, if a site is missing at first.
+Alertmanager is paged twice too, but its listing lets the leader resolve the first alert. A restore from a backup that lacks the incident did the same, if a site was missing at first.
 
 **The cause.** The new store does not know what was paged. The sites return one by one, so the first finding is partial, and the rule's own alert then has a label that the first page lacked.
 
-**Why it is not fixed.** A remedy was weighed, and none was built. The leader could also resolve the plain labels whenever the past is unknown. But the pager is told that only after a lost edit, and this needs none.
-What it can see, a cold start or empty notes, is also true of every restart of a lone coordinator and of every new fleet, whose webhooks would get resolutions of pages that never fired.
-The sites' reminders do name the alerts that fired. A fix would store that an alert was recalled from them, for the pager to read. That is a change to the protocol and to what the store holds.
+**The fix.** After a cold start, the pager notes which rules have not yet been judged over all their sites. A partial finding that begins an incident of such a rule may be the rest of one that has paged already.
+When SAFE resolves that finding, webhooks also get the resolution of the rule's own alert, without `paged_as`. They do not if the value is still across and only waits out a `for`.
+Nothing is held back, no page that fires is changed, and Alertmanager is sent nothing new. The resolution waits in the outbox like any other, so one from a backup is withheld in the same way.
 
-**The test.** `a_page_that_a_new_store_knows_only_as_a_partial_finding_resolves_at_the_webhook`, which is expected to fail.
+**What it cost.** The pager cannot tell a new store from a restart on the old one, or from a new fleet. In those cases too, a partial finding that pages before its rule is first certain ends with one more page: the resolution of an alert that never fired.
+The pager's notes have two more fields, `unjudged` and `may_have_paged`. They are left out when empty, an earlier release skips them, and no receiver sees them.
+
+**What is left.** The first page stays open if the incident ends before the last site is back, so that its partial finding turns back or never fires. The pager then holds nothing to resolve at SAFE.
+It may not resolve that page at the turn, since the missing site may be the one that fails. And to remember every such group until SAFE would take unbounded room in a fleet where some site is always away.
+The same goes for a rule that the new store gets only from a later edit, for a key that the leader lets go of with no SAFE of its own, and for a key in one region if another region's keys fire before it is back.
+
+**The tests.** `a_page_that_a_new_store_knows_only_as_a_partial_finding_resolves_at_the_webhook` fails without the fix. Its second leader now begins with a cold start, as a real one does.
+`a_page_from_before_a_cold_start_resolves_only_at_safe_and_the_next_incidents_page_as_usual` has two failovers and two further incidents.
+`a_page_that_a_new_store_lacks_resolves_although_its_incident_ends_before_the_last_site_is_back` is expected to fail, and shows what is left.
+One test of floods waited until a note had a rule's name anywhere in it, which `unjudged` now satisfies too soon. It waits for that rule's alert instead.

@@ -101,6 +101,10 @@ pub struct Alert {
     /// have been told that, so it is not sent there. No page has this.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub(crate) may_have_ended: bool,
+    /// Whether this partial finding may be of an incident that paged as the rule's own alert before a cold start, on a
+    /// store that has since been replaced. No request has this.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub(crate) may_have_paged: bool,
 }
 
 impl Alert {
@@ -135,6 +139,7 @@ impl Alert {
             evidence,
             fleet: None,
             may_have_ended: false,
+            may_have_paged: false,
         }
     }
 
@@ -155,7 +160,15 @@ impl Alert {
     /// This alert with the words and evidence of a newer one. It keeps its labels, or receivers would take it for another.
     pub(crate) fn continued_as(&self, newer: Self) -> Self {
         let (labels, fleet) = (self.labels.clone(), self.fleet.clone());
-        Self { labels, fleet, starts_at_unix_ms: self.starts_at_unix_ms, ..newer }
+        let Self { starts_at_unix_ms, may_have_paged, .. } = *self;
+        Self { labels, fleet, starts_at_unix_ms, may_have_paged, ..newer }
+    }
+
+    /// The rule's own alert, as it would be had it paged in place of this partial finding.
+    pub(crate) fn as_crossing(&self) -> Self {
+        let mut own = Self { kind: Kind::Crossing, may_have_paged: false, ..self.clone() };
+        own.labels.insert("alertname".into(), self.rule().into());
+        own
     }
 
     /// Gives it `kind`, if it is a ticket about undelivered pages.

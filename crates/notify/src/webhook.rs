@@ -24,7 +24,7 @@ use crate::paging::Outcome;
 use crate::patience::{Patience, TIMEOUT};
 use crate::session::Session;
 use crate::storm::{self, Storms};
-use crate::{Page, Source};
+use crate::{Alert, Page, Source};
 
 /// How often it looks whether a page is due to be tried again, and the pause between rules while requests do not get through.
 const RETRY_STEP: Duration = Duration::from_millis(20);
@@ -135,7 +135,8 @@ impl Webhook {
         session: &Session<'_, impl Source>,
     ) -> (Page, Outcome) {
         let links = session.links();
-        let id = fingerprint(&json!(page.alert).to_string());
+        let alert = json!(Alert { may_have_paged: false, ..Alert::clone(&page.alert) });
+        let id = fingerprint(&alert.to_string());
         let body = json!({
             "id": id,
             "state": if page.alert.ends_at_unix_ms.is_some() { "resolved" } else { "firing" },
@@ -145,7 +146,7 @@ impl Webhook {
             "mirrors": links.mirrors(&page.alert),
             "silence": links.silence(&page.alert),
             "storm": storm.as_deref(),
-            "alert": page.alert,
+            "alert": alert,
         });
         let (body, unix_s) = (body.to_string(), now().unix_ms / 1000);
         let header = |text: &str| HeaderValue::from_str(text).expect("base64 is fit for a header");

@@ -458,7 +458,7 @@ async fn a_flood_is_not_ranked_anew_for_each_request_and_another_rules_alert_sti
         }
         if is_first.swap(false, SeqCst) {
             shared.commit("slow", None, true);
-            let has_it = |saved: &Vec<u8>| String::from_utf8_lossy(saved).contains("slow");
+            let has_it = |saved: &Vec<u8>| String::from_utf8_lossy(saved).contains(r#""rule":"slow""#);
             while !shared.saved.lock().unwrap().values().any(has_it) {
                 tokio::time::sleep(Duration::from_millis(10)).await;
             }

@@ -120,8 +120,20 @@ impl Book {
         self.file(page, !self.is_replaying);
     }
 
+    /// Resolves an alert that only a webhook may hold open. Alertmanager is corrected by what it lists.
+    pub fn resolve_at_webhooks(&mut self, alert: &Alert, now_ms: u64, evidence: Evidence) {
+        let page = self.page(&Arc::new(alert.resolved(now_ms, evidence)));
+        self.log.push(alert.rule(), page.number, Entry::Page(page.clone()));
+        self.post(&page, !self.is_replaying);
+    }
+
     /// Records a page's alert, and puts the page in each outbox.
     pub fn file(&mut self, page: Page, may_shed: bool) {
+        self.post(&page, may_shed);
+        self.record(page.alert);
+    }
+
+    fn post(&mut self, page: &Page, may_shed: bool) {
         let bounds = may_shed.then_some(&self.bounds);
         for outbox in self.outboxes.values_mut() {
             if outbox.push(page.clone(), bounds) {
@@ -134,7 +146,6 @@ impl Book {
                 }
             }
         }
-        self.record(page.alert);
     }
 
     /// Adds to the log a change that makes no page.

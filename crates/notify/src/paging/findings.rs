@@ -45,6 +45,10 @@ pub(super) struct Findings {
     pub after_gap: Option<Arc<Change>>,
     /// Whether the last leader had yet to search after a gap.
     pub inherits_gap: bool,
+    /// The rules that have not been certain since a cold start, which was at this epoch. Their pages from before it may be
+    /// open at a webhook and in no store.
+    pub unjudged: BTreeSet<String>,
+    pub unjudged_since: Epoch,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -85,6 +89,7 @@ impl Findings {
         self.uncertain_groups.append(&mut other.uncertain_groups);
         self.partials.append(&mut other.partials);
         self.taken_through.extend(other.taken_through);
+        self.unjudged.append(&mut other.unjudged);
         // Their alerts have yet to follow any edit since.
         self.rules = other.rules;
         self.intake.resume();
@@ -147,6 +152,9 @@ impl Findings {
                     has_grouped_rule_changed |= rule.is_grouped();
                     self.last_changes.insert(change.rule.clone(), change.clone());
                 }
+                if self.unjudged.contains(&rule.name) && self.is_certain(&rule.name) {
+                    self.unjudged.remove(&rule.name);
+                }
             }
         }
         book.advance_to(read);
@@ -169,6 +177,13 @@ impl Findings {
         has_new_rules || read > before || !were_behind.is_empty()
     }
 
+    /// Whether a rule and its groups of site labels have been judged over all their sites since the cold start.
+    fn is_certain(&self, rule: &str) -> bool {
+        let last = self.last_changes.get(rule).filter(|last| last.epoch >= self.unjudged_since);
+        last.is_some_and(|last| !matches!(last.status, Status::Uncertain { .. }))
+            && self.uncertain_groups.range(AlertId::of_rule(rule)..).next().is_none_or(|id| id.rule != rule)
+    }
+
     fn take(&mut self, book: &mut Book, change: &Change, rule: &Rule, evidence: Evidence) {
         // A cut whose sites are all away on maintenance is no finding.
         let has_sites = |found: &&Decision| {
@@ -185,8 +200,13 @@ impl Findings {
             && found.value.is_some_and(|value| rule.recovery().limit.is_across(value));
         let next = match &change.status {
             Status::Safe(_) => {
-                let open = book.open(&subject).into_iter().flatten();
-                open.for_each(|alert| book.resolve(&alert, change.at_unix_ms, evidence.clone()));
+                for alert in book.open(&subject).into_iter().flatten() {
+                    book.resolve(&alert, change.at_unix_ms, evidence.clone());
+                    // See `a_page_that_a_new_store_knows_only_as_a_partial_finding_resolves_at_the_webhook`.
+                    if alert.may_have_paged && !is_beyond {
+                        book.resolve_at_webhooks(&alert.as_crossing(), change.at_unix_ms, evidence.clone());
+                    }
+                }
                 None
             }
             Status::Uncertain { reason, .. } if !found.across => {
@@ -256,7 +276,8 @@ impl Findings {
             own.labels.extend(partial.map(|partial| (PAGED_AS.into(), partial.labels["alertname"].clone())));
             book.fire(own);
         } else if partial.is_none() && (crossing.is_none() || is_new) {
-            book.fire(alert(Kind::PartialFinding));
+            let may_have_paged = crossing.is_none() && self.unjudged.contains(&rule.name);
+            book.fire(Alert { may_have_paged, ..alert(Kind::PartialFinding) });
         }
     }
 
@@ -326,6 +347,7 @@ impl Findings {
         let indexes: HashMap<_, _> = set.rules().iter().map(|rule| rule.name.clone()).zip(0..).collect();
         self.last_changes.retain(|name, _| indexes.contains_key(name));
         self.uncertain_groups.retain(|id| indexes.contains_key(&id.rule));
+        self.unjudged.retain(|name| indexes.contains_key(name));
         self.rules = Some((set.clone(), indexes));
         for alert in book.firing().filter(|alert| alert.kind.is_finding()).cloned().collect::<Vec<_>>() {
             let name = &alert.labels["rule"];

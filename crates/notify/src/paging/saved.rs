@@ -47,6 +47,9 @@ pub(crate) struct Saved {
     waits: Vec<(Labels, u64)>,
     partials: Vec<(Subject, Partial)>,
     doubted_before: Epoch,
+    /// The rules that have not been certain since a cold start.
+    #[serde(skip_serializing_if = "BTreeSet::is_empty")]
+    unjudged: BTreeSet<String>,
 }
 
 impl Saved {
@@ -90,6 +93,7 @@ impl Saved {
             outboxes: self.outboxes.iter().map(outbox).collect(),
             waits: self.waits.clone(),
             partials: self.partials.iter().filter(|(subject, _)| rules(subject.rule())).cloned().collect(),
+            unjudged: self.unjudged.iter().filter(|rule| rules(rule)).cloned().collect(),
             ..*self
         }
     }
@@ -182,6 +186,11 @@ impl PagingState {
         if is_old || takeover.after_outage {
             paging.doubt_before(Epoch::start_of(takeover.term));
         }
+        if is_cold {
+            let names = news.stored.rules.set.rules().iter().map(|rule| &rule.name);
+            paging.findings.unjudged = names.filter(|name| rules(name)).cloned().collect();
+            paging.findings.unjudged_since = Epoch::start_of(takeover.first_term);
+        }
         // The history that is replayed on an old note has incidents that were paged long ago. Only the last page of each
         // alert is still true, and the receiver may hold any of them open.
         paging.book.is_replaying = is_old;
@@ -236,7 +245,17 @@ impl PagingState {
         let saved = saved.of(&rules);
         let (outline, has_gap) = (saved.outline(), saved.has_gap);
         let Saved {
-            lineage, epoch, ahead, alerts, last_page, outboxes, waits, partials, doubted_before, ..
+            lineage,
+            epoch,
+            ahead,
+            alerts,
+            last_page,
+            outboxes,
+            waits,
+            partials,
+            doubted_before,
+            unjudged,
+            ..
         } = saved.with_undelivered_as(Kind::PagesUndelivered);
         if lineage == 0 || recent.lineage != lineage {
             recent = Recent::default();
@@ -245,6 +264,7 @@ impl PagingState {
         let Self { book, findings, inherited_waits, .. } = &mut paging;
         findings.taken_through = ahead.into_iter().filter(|(rule, _)| rules(rule)).collect();
         findings.inherits_gap = has_gap;
+        findings.unjudged = unjudged;
         findings.partials = partials.into_iter().collect();
         findings.doubted_before = doubted_before.max(recent.doubted_before);
         inherited_waits.extend(if recent.last_page > last_page { recent.waits.clone() } else { waits });
@@ -302,6 +322,7 @@ impl PagingState {
             waits: self.waits(),
             partials: self.findings.partials.clone().into_iter().collect(),
             doubted_before: self.findings.doubted_before,
+            unjudged: self.findings.unjudged.clone(),
         }
         .with_undelivered_as(Kind::TooFarApart);
         let sizes = self.book.alerts.counts().chain(self.book.outboxes.values().flat_map(Outbox::sizes));

@@ -231,17 +231,77 @@ fn an_edit_of_a_rules_labels_does_not_close_its_ticket() {
     story.expect(2, "", &["-SafezoneUncertain"]);
 }
 
-/// See journal/bug-one-to-three-strands-webhook-page.md.
-#[test]
-#[should_panic(expected = "the first page is never resolved")]
-fn a_page_that_a_new_store_knows_only_as_a_partial_finding_resolves_at_the_webhook() {
+/// Every coordinator has started afresh, on a store that has paged nobody.
+fn after_a_cold_start(rule_tail: &str) -> Story {
+    let mut story = Story::new(rule_tail);
+    let takeover = Takeover { term: Term(1), first_term: Term(1), after_outage: true, ..Takeover::default() };
+    let notes = Notes { receivers: [(RECEIVER.into(), Default::default())].into(), ..Notes::default() };
+    let (news, explain) = (story.news.clone(), |_: &Reason, _: &[SiteId]| String::new());
+    story.paging = PagingState::take_over_uncrowded(notes, takeover, Bounds::default(), news, explain).0;
+    story.news.stored.epoch = Epoch::start_of(Term(1));
+    story
+}
+
+/// Whether a webhook holds any page open, if it was paged for `firing` and then for these statuses on a new store.
+fn is_left_open(statuses: &[&str]) -> bool {
     let mut open = BTreeMap::new();
-    for statuses in [&["firing"][..], &["partly-across", "firing", "safe"]] {
-        let mut story = Story::new("");
+    for (mut story, statuses) in [(Story::new(""), &["firing"][..]), (after_a_cold_start(""), statuses)] {
         (0..).zip(statuses).for_each(|(at_s, status_name)| story.store(at_s, status_name));
         story.catch_up(3);
         let pages = story.waiting(RECEIVER).into_iter();
         open.extend(pages.map(|page| (page.alert.labels.clone(), page.alert.is_firing())));
     }
-    assert!(!open.values().any(|is_open| *is_open), "the first page is never resolved");
+    open.values().any(|is_open| *is_open)
+}
+
+#[test]
+fn a_page_that_a_new_store_knows_only_as_a_partial_finding_resolves_at_the_webhook() {
+    assert!(!is_left_open(&["partly-across", "firing", "safe"]), "the first page is never resolved");
+    assert!(!is_left_open(&["partly-across", "safe"]), "the first page is never resolved");
+}
+
+/// A known issue: see journal/bug-one-to-three-strands-webhook-page.md.
+#[test]
+#[should_panic(expected = "the first page is never resolved")]
+fn a_page_that_a_new_store_lacks_resolves_although_its_incident_ends_before_the_last_site_is_back() {
+    assert!(!is_left_open(&["partly-across", "partly-safe", "safe"]), "the first page is never resolved");
+}
+
+#[test]
+fn a_page_from_before_a_cold_start_resolves_only_at_safe_and_the_next_incidents_page_as_usual() {
+    let mut story = after_a_cold_start("");
+    story.expect(0, "uncertain", &[]);
+    story = story.successor(1);
+    story.expect(1, "partly-across", &[PARTIAL_FIRES]);
+    story.expect(2, "safe-at-fewer-sites", &[]);
+    story = story.successor(3);
+    story.expect(3, "firing", &["+narrow"]);
+    story.expect(4, "safe", &["-narrow", PARTIAL_RESOLVES, "-narrow"]);
+    assert_eq!(story.paging.snapshot(|_| true).alerts.len(), 2, "Alertmanager is sent a third alert");
+    story.expect(5, "firing", &["+narrow"]);
+    story.expect(6, "safe", &["-narrow"]);
+    story.expect(7, "partly-across", &[PARTIAL_FIRES]);
+    story.expect(8, "safe", &[PARTIAL_RESOLVES]);
+}
+
+#[test]
+fn a_safe_that_only_waits_out_its_for_resolves_no_page_from_before_a_cold_start() {
+    let mut story = after_a_cold_start("for = '1m'");
+    story.expect(0, "partly-across", &[PARTIAL_FIRES]);
+    story.store_change(1, Group::default(), Status::Safe(Decision { across: false, ..decision(true) }));
+    story.expect(1, "", &[PARTIAL_RESOLVES]);
+}
+
+#[test]
+fn only_the_groups_that_page_before_their_rule_is_certain_resolve_a_page_from_before_a_cold_start() {
+    let mut story = after_a_cold_start("by = ['key']");
+    story.store_group(0, "a", "partly-across");
+    story.expect(0, "partly-across", &["+SafezonePartialFinding a"]);
+    story.store_group(1, "a", "firing");
+    story.expect(1, "firing", &["+narrow a"]);
+    story.store_group(2, "b", "partly-across");
+    story.expect(2, "partly-across", &["+SafezonePartialFinding b"]);
+    ["a", "b"].into_iter().for_each(|key| story.store_group(3, key, "safe"));
+    let pages = ["-narrow a", "-SafezonePartialFinding a", "-narrow a", "-SafezonePartialFinding b"];
+    story.expect(3, "safe", &pages);
 }
