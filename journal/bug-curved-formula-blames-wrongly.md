@@ -12,6 +12,6 @@ Found by a tester who tried to break the fix for that bug.
 
 **What it cost.** Some tens of evaluations of the formula for each site that a page names.
 
-**What is left.** On real processes, `(sum(status >= 500) + 1) / (count() + 2)` still said `everywhere` when one site had every error, as it did before either fix. It is across with no records at all, which may be why. That has not been traced.
+**What was left.** On real processes, `(sum(status >= 500) + 1) / (count() + 2)` still said `everywhere` when one site had every error. That had [a cause of its own](bug-value-that-fell-blames-everywhere.md).
 
 **The test.** `a_curved_formula_blames_a_site_for_its_share_of_failures_and_not_for_its_size_or_by_chance`.

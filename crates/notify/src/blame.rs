@@ -3,6 +3,8 @@
 //! Some site always moves a value most, if only because it is the busiest. Naming it for a failure that is the same
 //! everywhere sends on-call to the wrong place. journal/one-incident-one-page.md has the measurements.
 
+use std::cmp::Ordering;
+
 use safezone_protocol::Decision;
 use safezone_rules::Rule;
 use safezone_zones::{Condition, Limit, Statistic};
@@ -37,6 +39,8 @@ enum Measure {
     Failures { failures: f64, records: f64 },
     /// The value itself, which does not grow with the site. All sites together have this many records.
     Value(u64),
+    /// The same, of a formula that rises and falls as more records pass its test. This many do.
+    Passes { passes: f64, records: f64 },
     /// A total is larger at a larger site, so what counts is how it has changed from this earlier total.
     Growth(f64),
     /// With no earlier total to compare with, whether it has all of this one.
@@ -48,6 +52,8 @@ pub(crate) struct Blame<'a> {
     value: f64,
     sites: usize,
     measure: Measure,
+    /// The value at the cut from which the sites' moves are measured.
+    earlier_value: Option<f64>,
 }
 
 impl<'a> Blame<'a> {
@@ -57,23 +63,32 @@ impl<'a> Blame<'a> {
         let is_total =
             matches!(&rule.condition.statistic, Statistic::Totals { divisors, .. } if divisors.is_empty());
         let is_above = matches!(rule.condition.limit, Limit::Above(_));
+        let earlier = decision.earlier_sums.as_ref().filter(|sums| sums.len() == decision.sums.len());
+        let earlier_value = earlier.and_then(|earlier| rule.condition.estimate(earlier));
         let measure = match counts.failures {
             Some(failures) if is_above || !is_total => {
                 Measure::Failures { failures: failures as f64, records: counts.records as f64 }
             }
-            _ if is_total => {
-                let earlier = decision.earlier_sums.as_ref().filter(|sums| sums.len() == decision.sums.len());
-                match earlier.and_then(|earlier| rule.condition.estimate(earlier)) {
-                    Some(before) if before != 0.0 => Measure::Growth(before),
-                    _ if is_above && decision.movers.iter().any(|it| it.own_value == Some(value)) => {
-                        Measure::All
-                    }
-                    _ => return None,
-                }
+            _ if is_total => match earlier_value {
+                Some(before) if before != 0.0 => Measure::Growth(before),
+                _ if is_above && decision.movers.iter().any(|it| it.own_value == Some(value)) => Measure::All,
+                _ => return None,
+            },
+            _ if rule.counted_test().is_some() => {
+                Measure::Passes { passes: decision.sums[1] as f64, records: counts.records as f64 }
             }
             _ => Measure::Value(counts.records),
         };
-        Some(Self { rule, value, sites, measure })
+        Some(Self { rule, value, sites, measure, earlier_value })
+    }
+
+    /// The leader names the sites that moved the value the way that it went. Unless that was further across the limit,
+    /// the site that fails need not be among them, and a page must not conclude that it fails everywhere.
+    pub fn has_every_suspect(&self) -> bool {
+        let is_above = matches!(self.rule.condition.limit, Limit::Above(_));
+        let rounding = ROUNDING * self.value.abs();
+        self.earlier_value
+            .is_none_or(|it| if is_above { self.value - it } else { it - self.value } > rounding)
     }
 
     /// Whether it is clearly worse than the rest.
@@ -94,10 +109,16 @@ impl<'a> Blame<'a> {
                     None => search_failures(self.rule, own, suspect.records),
                 };
                 let Some(own_failures) = own_failures else { return is_value_worse(records) };
-                let samples = [(own_failures, own_records), (failures - own_failures, records - own_records)];
-                let [own, rest] = samples.map(|(failures, records)| failures / records);
-                let surprise: f64 = samples.into_iter().map(|it| surprise(it, failures / records)).sum();
-                exceeds(own, rest) && surprise > (ODDS * self.sites as f64).ln()
+                exceeds(own_failures / own_records, (failures - own_failures) / (records - own_records))
+                    && self.is_beyond_chance((own_failures, own_records), (failures, records))
+            }
+            Measure::Passes { passes, records } => {
+                let is_as_bad = |value: f64| {
+                    let excess = if is_above { value - own } else { own - value };
+                    excess >= -ROUNDING * own.abs()
+                };
+                is_value_worse(records)
+                    && !self.values_by_chance(suspect.records, (passes, records)).any(is_as_bad)
             }
             Measure::Value(records) => is_value_worse(records as f64),
             Measure::All => own == self.value,
@@ -107,6 +128,45 @@ impl<'a> Blame<'a> {
             }
         }
     }
+
+    /// Whether a sample's share of failures differs from that of the rest of `all` by more than chance would explain.
+    fn is_beyond_chance(&self, own: (f64, f64), all: (f64, f64)) -> bool {
+        let samples = [own, (all.0 - own.0, all.1 - own.1)];
+        let surprise: f64 = samples.into_iter().map(|it| surprise(it, all.0 / all.1)).sum();
+        surprise > (ODDS * self.sites as f64).ln()
+    }
+
+    /// Values that chance could give a site with these `records`, from the fewest passes that it explains to the most.
+    fn values_by_chance(&self, records: u64, all: (f64, f64)) -> impl Iterator<Item = f64> {
+        const STEPS: i128 = 8;
+        let (condition, records) = (at_any_size(self.rule), i128::from(records));
+        let side = |passes: i128| {
+            let own = (passes as f64, records as f64);
+            if self.is_beyond_chance(own, all) {
+                (own.0 / own.1).total_cmp(&(all.0 / all.1))
+            } else {
+                Ordering::Equal
+            }
+        };
+        let least = first_of(records + 1, |passes| side(passes).is_ge());
+        let most = first_of(records + 1, |passes| side(passes).is_gt()) - 1;
+        (0..=STEPS)
+            .filter_map(move |step| condition.estimate(&[records, least + (most - least) * step / STEPS]))
+    }
+}
+
+/// The first number from 0 on that `is_reached`, as all later ones are, or else `end`.
+fn first_of(end: i128, is_reached: impl Fn(i128) -> bool) -> i128 {
+    let (mut least, mut most) = (0, end);
+    while least < most {
+        let middle = least.midpoint(most);
+        if is_reached(middle) {
+            most = middle;
+        } else {
+            least = middle + 1;
+        }
+    }
+    least
 }
 
 /// Of a rule that counts a test: its value if none of these `records` fails, and if all do. None unless each failure moves
@@ -132,15 +192,9 @@ fn search_failures(rule: &Rule, value: f64, records: u64) -> Option<f64> {
     let sign = if matches!(condition.limit, Limit::Above(_)) { 1.0 } else { -1.0 };
     let value_at =
         |failures| condition.estimate(&[records, if are_passes { failures } else { records - failures }]);
-    let (mut least, mut most) = (0, records);
-    while least < most {
-        let failures = least.midpoint(most);
-        if value_at(failures).is_some_and(|found| sign * (found - value) >= -ROUNDING * value.abs()) {
-            most = failures;
-        } else {
-            least = failures + 1;
-        }
-    }
+    let least = first_of(records, |failures| {
+        value_at(failures).is_some_and(|found| sign * (found - value) >= -ROUNDING * value.abs())
+    });
     (least == records || value_at(least + 1) != value_at(least)).then_some(least as f64)
 }
 

@@ -128,6 +128,9 @@ impl Evidence {
         let others = if self.sites.len() > NAMED_SITES_MAX { " and others" } else { "" };
         self.sites.truncate(NAMED_SITES_MAX);
         self.movers = self.sites.iter().map(|site| site.name.clone()).collect();
+        if self.sites.is_empty() && self.regions.is_empty() && !blame.has_every_suspect() {
+            return;
+        }
         let regions: Vec<_> = self.regions.iter().map(|region| region.name.as_str()).collect();
         self.blame = Some(match (regions.join(", "), self.movers.join(", ")) {
             (regions, sites) if regions.is_empty() && sites.is_empty() => "everywhere".into(),

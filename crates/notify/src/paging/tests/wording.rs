@@ -199,13 +199,33 @@ fn a_curved_formula_blames_a_site_for_its_share_of_failures_and_not_for_its_size
     }
 }
 
-/// A known issue: see journal/bug-humped-formula-blames-by-chance.md.
 #[test]
-#[should_panic(expected = "a site is blamed by chance")]
 fn a_formula_that_rises_and_falls_with_its_failures_blames_no_site_by_chance() {
     let value = "mean(status >= 500) * (1 - mean(status >= 500))";
     let evidence = evidence_of_formula(value, "above = 0.05", [[30, 6], [1000, 100], [1000, 100]]);
     assert_eq!(evidence.blame.unwrap(), "everywhere", "a site is blamed by chance");
+    for (limit, sites, blame) in [
+        ("above = 0.05", [[1000, 400], [1000, 10], [1000, 10]], "at s0"),
+        ("above = 0.05", [[30, 15], [1000, 100], [1000, 100]], "at s0"),
+        ("above = 0.05", [[1000, 600], [1000, 990], [1000, 990]], "at s0"),
+        ("above = 0.05", [[30, 24], [1000, 900], [1000, 900]], "everywhere"),
+        ("below = 0.2", [[1000, 0], [1000, 300], [1000, 300]], "at s0"),
+        ("below = 0.2", [[30, 1], [1000, 100], [1000, 100]], "everywhere"),
+    ] {
+        assert_eq!(evidence_of_formula(value, limit, sites).blame.unwrap(), blame, "{sites:?}");
+    }
+}
+
+/// The leader names only the sites that moved the value the way that it went, and it went down from 1/2.
+#[test]
+fn a_page_does_not_say_everywhere_if_its_value_was_further_across_at_the_earlier_cut() {
+    let story = story_of("value = '(sum(status >= 500) + 1) / (count() + 2)'\nabove = 0.02", 3);
+    let blame = |earlier: [i128; 2]| {
+        let (value, sums, earlier_sums) = (Some(81.0 / 3002.0), vec![3000, 80], Some(earlier.into()));
+        let decision = Decision { value, sums, earlier_sums, compares_sites: true, ..decision(true) };
+        evidence_of(&story, decision).blame
+    };
+    assert_eq!([[0, 0], [3000, 80], [2920, 0]].map(blame), [None, None, Some("everywhere".into())]);
 }
 
 #[test]
