@@ -181,6 +181,18 @@ async fn revoking_covers_the_certificates_from_before_a_renewal() {
 }
 
 #[test]
+fn a_renewal_that_fails_lists_no_new_date_for_a_certificate_that_it_did_not_write() {
+    let mut pki = Pki::new();
+    let before = pki.0.holders()["west"].expires_unix_s;
+    std::fs::write(pki.0.node_dir("east").join("ingest.token"), "short").unwrap();
+    pki.0.renew(&["hub", "east", "west"].map(String::from), 3000).unwrap_err();
+    drop(pki.0);
+    let authority = Authority::open(pki.1.path()).unwrap();
+    assert!(authority.holders()["hub"].expires_unix_s > before);
+    assert_eq!(authority.holders()["west"].expires_unix_s, before);
+}
+
+#[test]
 fn another_authoritys_revocation_list_is_not_taken() {
     let (pki, other) = (Pki::new(), Pki::new());
     std::fs::copy(other.1.path().join("revoked.pem"), pki.0.node_dir("hub").join("revoked.pem")).unwrap();

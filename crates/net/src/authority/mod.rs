@@ -134,11 +134,20 @@ impl Authority {
         self.check_held(names)?;
         for (_, holder) in self.register.holders.iter_mut().filter(|(name, _)| names.contains(name)) {
             holder.serials.push(rand::random_range(1 << 62..1 << 63));
-            holder.expires_unix_s = crate::now().unix_ms / 1000 + u64::from(days) * 86_400;
         }
         // The record comes first: a certificate that is not in it could never be revoked.
         self.save()?;
-        names.iter().try_for_each(|name| self.write_node(name, days))
+        // A date comes after its certificate, or a renewal that failed would look done.
+        let expires_unix_s = crate::now().unix_ms / 1000 + u64::from(days) * 86_400;
+        let written = names.iter().try_for_each(|name| {
+            self.write_node(name, days)?;
+            self.register
+                .holders
+                .entry(name.clone())
+                .and_modify(|holder| holder.expires_unix_s = expires_unix_s);
+            Ok(())
+        });
+        written.and(self.save())
     }
 
     /// Revokes every certificate that these nodes were ever given. Their names can then be issued afresh.
@@ -182,8 +191,6 @@ impl Authority {
             for shared in [domain.ca, domain.revoked] {
                 write(&dir.join(shared), &read(&self.dir.join(shared))?)?;
             }
-            let subject = Subject { name, serial, hosts: hosts.clone(), uri: uri.clone(), days };
-            write(&dir.join(domain.node), &self.signer(domain)?.sign(subject)?)?;
         }
         if holder.kind == Kind::Site && !dir.join("ingest.token").exists() {
             write(&dir.join("ingest.token"), &new_token())?;
@@ -195,6 +202,11 @@ impl Authority {
                 hashes(&self.dir, Scope::Admin)?,
             ];
             write(&dir.join(files::TOKEN_HASHES), &hashes.concat())?;
+        }
+        // These come last, so that a token which is refused leaves the old certificates, whose date is the one listed.
+        for domain in domains(holder.kind) {
+            let subject = Subject { name, serial, hosts: hosts.clone(), uri: uri.clone(), days };
+            write(&dir.join(domain.node), &self.signer(domain)?.sign(subject)?)?;
         }
         Ok(())
     }
