@@ -24,7 +24,7 @@ impl Syntax for Json {
             let key = content(key)?;
             *rest = skip_space(value);
             // A repeated member is an array, and a null one is not there.
-            match wanted.iter().find(|member| *member.1.as_bytes() == *key) {
+            match wanted.iter().find(|member| is_name(&key, member.1.as_bytes())) {
                 Some(&member) if rest.starts_with(b"[") => {
                     *rest = each_element(rest, *b"[]", |rest| {
                         visit(member, Item::Bytes(content(take_value(rest)?)?))
@@ -39,6 +39,14 @@ impl Syntax for Json {
         })?;
         if after.is_empty() { Ok(()) } else { Err(malformed("there is more after the end of a message")) }
     }
+}
+
+/// Whether a key is this name in camel case, or the same in snake case, which protobuf's own JSON also allows.
+fn is_name(key: &[u8], name: &[u8]) -> bool {
+    let snake = name.iter().flat_map(|letter| {
+        letter.is_ascii_uppercase().then_some(b'_').into_iter().chain([letter.to_ascii_lowercase()])
+    });
+    key == name || (key.len() > name.len() && snake.eq(key.iter().copied()))
 }
 
 /// Has `take` take each element of the object or array that `text` starts with, and gives what follows that.

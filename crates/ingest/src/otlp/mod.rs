@@ -198,8 +198,11 @@ fn entries<S: Syntax>(message: &[u8], member: Member, object: &Place, row: &mut 
 fn any_value<S: Syntax>(value: &[u8], place: &Place, row: &mut Row) -> Walk {
     S::visit(value, &[STRING, BOOL, INT, DOUBLE, ARRAY, MAP, BYTES], |member, item| {
         row.set(place, |slot| match (member, &item) {
-            (DOUBLE, Item::Bytes(text)) if **text == *b"NaN" => slot.float(f64::NAN),
-            (STRING | BOOL | INT | DOUBLE, Item::Bytes(text)) => slot.text(text),
+            (DOUBLE, Item::Bytes(text)) => match str::from_utf8(text).map(str::parse::<f64>) {
+                Ok(Ok(value)) => slot.float(value),
+                _ => slot.text(text),
+            },
+            (STRING | BOOL | INT, Item::Bytes(text)) => slot.text(text),
             (BOOL, &Item::Varint(value)) => slot.boolean(value != 0),
             (INT, &Item::Varint(value)) => slot.integer(value.cast_signed()),
             (DOUBLE, &Item::Fixed64(bits)) => slot.float(f64::from_bits(bits)),

@@ -117,3 +117,15 @@ proptest! {
         prop_assert_eq!((records(&quick), flawed_lines(&quick)), (records(&general), flawed_lines(&general)));
     }
 }
+
+#[test]
+fn otlp_json_is_read_as_protobuf_would_be_however_it_spells_its_names_and_doubles() {
+    let camel = r#"{"resourceLogs": [{"scopeLogs": [{"logRecords": [{"attributes": [
+        {"key": "origin", "value": {"doubleValue": 503.0}}, {"key": "size", "value": {"doubleValue": "2e1"}}]}]}]}]}"#;
+    let snake = camel.replace("Logs", "_logs").replace("Records", "_records").replace("Value", "_value");
+    for body in [camel, &snake] {
+        let decoded =
+            decoder(Limits::default()).decode(Format::OtlpJson, Encoding::Identity, body.as_bytes());
+        assert_eq!(records(&decoded.unwrap()), [[ABSENT, 3, 20]], "{body}");
+    }
+}

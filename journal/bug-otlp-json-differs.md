@@ -1,0 +1,15 @@
+# OTLP in JSON lost or changed records that protobuf did not
+
+**Fixed.**
+
+Found by a tester of the clients and connectors, on real processes.
+
+**How it showed.** `"doubleValue": 503.0` fell into the category `other`, where protobuf gives `503`. A body with names such as `resource_logs` got 200, and none of its records counted. A rule was SAFE over nothing but errors.
+
+**The cause.** A double was read as the text in which it was spelt. Names were known only in camel case, and unknown members are stepped over.
+
+**The fix.** A double is read as a binary float, as in protobuf. Names in snake case are read too, as protobuf's own JSON allows.
+
+**What it cost.** A `doubleValue` with more digits than a double holds is now rounded to one. The time that the names take was not measured.
+
+**The test.** `otlp_json_is_read_as_protobuf_would_be_however_it_spells_its_names_and_doubles`.
