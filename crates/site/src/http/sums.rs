@@ -91,9 +91,7 @@ pub(super) async fn group_sums(
             ApiError::new(StatusCode::NOT_FOUND, "this site has sealed no groups for a rule of that name")
         })?;
     let fields = rule.by.iter().zip(&rule.by_names).filter(|(entry, _)| entry.field().is_some());
-    // Prometheus allows fewer characters in the name of a label than a field may have.
-    let labels: Vec<String> =
-        fields.map(|(_, name)| name.replace(|c: char| !c.is_ascii_alphanumeric(), "_")).collect();
+    let labels = label_names(fields.map(|(_, name)| name.as_str()));
     let sum_names: Vec<String> = sealed.sum_names.iter().map(|name| escape(name)).collect();
     let mut head = format!("safezone_group_tick{{rule=\"{name}\"}} {}\n", sealed.tick.0);
     if let Some(reason) = sealed.caveat.as_ref().map(Caveat::code) {
@@ -127,10 +125,35 @@ pub(super) async fn group_sums(
     ))
 }
 
+/// Prometheus allows fewer names than a field may have, and none twice. As in an alert, such a name gets `group_` in front.
+fn label_names<'a>(fields: impl IntoIterator<Item = &'a str>) -> Vec<String> {
+    let mut names = Vec::new();
+    for field in fields {
+        let mut name = field.replace(|letter: char| !letter.is_ascii_alphanumeric(), "_");
+        while ["rule", "sum", "__name__"].contains(&name.as_str())
+            || names.contains(&name)
+            || name.starts_with(|first: char| first.is_ascii_digit())
+        {
+            name.insert_str(0, "group_");
+        }
+        names.push(name);
+    }
+    names
+}
+
 fn escape(text: &str) -> String {
     text.replace('\\', r"\\").replace('"', r#"\""#).replace('\n', r"\n")
 }
 
 fn write_gauge_head(text: &mut String, name: &str, help: &str) -> fmt::Result {
     writeln!(text, "# HELP {name} {help}\n# TYPE {name} gauge")
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn a_groups_labels_are_valid_and_distinct_whatever_its_fields_are_called() {
+        let names = super::label_names(["host", "rule", "sum", "3ds", "a-b", "a_b"]);
+        assert_eq!(names, ["host", "group_rule", "group_sum", "group_3ds", "a_b", "group_a_b"]);
+    }
 }
