@@ -172,7 +172,10 @@ impl Api {
         let encoding = Encoding::of(text(&head.headers, CONTENT_ENCODING)).map_err(undecodable)?;
         let options = Query::<Options>::try_from_uri(&head.uri);
         let Options { key, check_age } = options.map_err(|error| ApiError::bad_request(error.body_text()))?.0;
-        let key = retries::key(&head.headers, key.map(|KeySource::Body| &*body.bytes))?;
+        let key = retries::key(
+            &head.headers,
+            key.map(|KeySource::Body| retries::undated(&body.bytes, encoding)).as_deref(),
+        )?;
         let first_attempt_age_ms = retries::first_attempt_age_ms(&head.headers)?;
         let upload =
             Upload { format, encoding, key, first_attempt_age_ms, check_age, body, room: Arc::new(room) };

@@ -1,8 +1,11 @@
 //! What a request says so that a retry of it counts once. docs/guides/ingest.md describes the headers.
 
+use std::borrow::Cow;
+use std::ops::Range;
 use std::str::FromStr;
 
 use axum::http::HeaderMap;
+use safezone_ingest::Encoding;
 use safezone_net::http::ApiError;
 
 use crate::keys::Key;
@@ -24,6 +27,16 @@ pub fn key(headers: &HeaderMap, fallback: Option<&[u8]>) -> Result<Option<Key>, 
         }
         (name, None) => Ok(name.or(fallback).map(Key::of)),
     }
+}
+
+/// What of a body makes its key. A shipper may compress each attempt anew, and gzip's header says when.
+pub fn undated(body: &[u8], encoding: Encoding) -> Cow<'_, [u8]> {
+    const TIME: Range<usize> = 4..8;
+    let mut body = Cow::Borrowed(body);
+    if encoding == Encoding::Gzip && body.get(TIME).is_some_and(|time| time != [0; 4]) {
+        body.to_mut()[TIME].fill(0);
+    }
+    body
 }
 
 pub fn first_attempt_age_ms(headers: &HeaderMap) -> Result<Option<u64>, ApiError> {

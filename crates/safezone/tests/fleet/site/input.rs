@@ -128,3 +128,17 @@ async fn a_refused_body_counts_as_a_usual_batch_of_rejected_records() {
     let shows_it = async || fleet_view().await.filter(|fleet| fleet["sites"][0]["input"]["rejected"] == 40);
     wait_until("the fleet view shows the refused body", PATIENCE, shows_it).await.unwrap();
 }
+
+#[tokio::test]
+async fn a_retry_that_is_keyed_by_its_body_counts_once_although_it_was_compressed_anew() {
+    let cluster = fleet(CONFIG, &[]).await;
+    let send = async |at_s: u32, line: &str| {
+        let mut gzip = flate2::GzBuilder::new().mtime(at_s).write(Vec::new(), flate2::Compression::default());
+        gzip.write_all(line.as_bytes()).unwrap();
+        let request = post(&cluster, "/v1/records?key=body").header("content-encoding", "gzip");
+        answer(request.body(gzip.finish().unwrap())).await.position
+    };
+    let first = send(1, r#"{"x": 1}"#).await;
+    assert_eq!(send(2, r#"{"x": 1}"#).await, first);
+    assert_eq!(send(1, r#"{"x": 2}"#).await, first + 1);
+}

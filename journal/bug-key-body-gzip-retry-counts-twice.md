@@ -1,0 +1,16 @@
+# Under `?key=body`, a retry that was compressed anew counted twice
+
+**Fixed.**
+
+Found by a tester of the clients and connectors, on real processes.
+
+**How it showed.** A shipper lost an answer, and sent the batch again. The site took 200 records for 100, and the rule paged falsely. OpenTelemetry's Python exporter 1.27.0 does that, since it compresses each attempt anew.
+
+**The cause.** The key was a hash of the compressed bytes, and a gzip header says in which second it was made.
+
+**The fix.** That time is left out of the hash. Hashing the inflated body was not chosen: it would change every key across an upgrade, and a repeat must get its first answer even if it cannot be inflated within the limits.
+
+**What it cost.** Two batches that differ only in that time now count once, as they always did without gzip. The guide already asks for a time or a request id in each record.
+A batch with such a time that is first sent before a site's upgrade or rollback, and again after it, counts twice. Bodies without a time in the header keep their keys.
+
+**The test.** `a_retry_that_is_keyed_by_its_body_counts_once_although_it_was_compressed_anew`.
