@@ -1,18 +1,25 @@
-# Under `resolve_on_partial`, the dashboard shows CALM while a page is open
+# Under `resolve_on_partial`, the dashboard showed CALM while a page was open
 
-**Open.** The page and the status are right. Only the look, and the field `unresolved` behind it, are wrong.
+**Fixed** for a rule without keys whose failing site is the first to go, and for any page that `keep_firing_for` has held or a partial finding has raised. **Open** for the rest.
+The page and the status are right. Only the look, and the field `unresolved` behind it, are wrong.
 
 Found by a tester of the clients and connectors, on real processes.
 
 **How it showed.** A rule with `resolve_on_partial` fired, and then the site that had the failures died. The page stayed open, as it should. The dashboard showed the rule as grey CALM, which promises that no page is open.
 
-**The cause.** `is_unresolved` in `crates/coordinator/src/served_rule.rs` is always false under that option. But such a page resolves only if its partial finding turns back over the same sites, and not when a site takes the failures with it.
+**The cause.** `is_unresolved` in `crates/coordinator/src/served_rule.rs` was always false under that option. But such a page resolves only if its partial finding turns back over the same sites, and not when a site takes the failures with it.
+The last change and the alert's stored state are often the same in both cases.
 
-**Why it is not fixed.** What a replica serves from, the last change and the alert's stored state, is the same in both cases: the alert fires over all its sites, and its partial finding does not. Three ways were worked through on the code, and none was built.
+**The fix.** Under the option, a page is listed as open in the two cases in which a replica can be sure of that.
 
-- Dropping the exception would say "its page stays open" of every page that the option has resolved, which is the option's ordinary case.
-- The pager tells the two apart by the sequence of changes. A replica could replay those, but its history is bounded, and lists of groups are served without it so that they hold up no commit.
-- `paged_over` in the stored state follows exactly this, but only for a page that a partial finding raised. Keeping it for an alert that fires is the likely fix.
-  It changes the kernel, and the meaning of a stored field that also decides when an alert fires, which is too much risk for a look.
+- The stored state has `paged_over`, which the kernel keeps until a turn.
+- No partial finding has been across since the alert was FIRING, so none can have turned. Each replica notes that as it takes in the changes, and forgets it if some are lacking.
 
-**The test.** `a_page_that_resolve_on_partial_has_left_open_is_listed_as_open`, which is expected to fail.
+**What it cost.** A replica holds the name of each such alert that has no key. One that has just started may leave out `unresolved` where another gives it.
+
+**What is left.** Without `paged_over`, the look is still CALM for a key, after the partial finding has been across (as when another site was missing first), and on a replica that started after the history lost the alert's FIRING.
+A replica keeps nothing of a key that is not across, since keys come from outside. And whether a finding came back over the same sites takes each cut's inputs, which a replica leaves packed.
+The kernel could keep `paged_over` for every alert that fires. But that field also decides when an alert fires, which is too much risk for a look.
+
+**The tests.** `a_page_that_resolve_on_partial_has_left_open_is_listed_as_open` fails without the fix. `a_page_that_resolve_on_partial_has_resolved_is_not_listed_as_open` and
+`a_replica_that_starts_after_a_sweep_does_not_take_a_turn_that_it_lacks_for_none` guard against the opposite mistake. `a_keys_page_that_resolve_on_partial_has_left_open_is_listed_as_open` is expected to fail.

@@ -273,12 +273,13 @@ impl<'a> ServedRule<'a> {
     }
 
     fn is_unresolved(&self, last: &Change, state: &AlertState) -> bool {
+        let has_not_turned = || state.paged_over.is_some() || self.copy.statuses.is_unturned(&last.alert());
         let pages_itself = last.group.is_empty() != self.rule.is_grouped();
         matches!(last.status, Status::Uncertain { .. })
             && !last.status.decision().is_some_and(|found| found.across)
             && has_paged(state)
             && pages_itself
-            && !self.rule.resolve_on_partial
+            && (!self.rule.resolve_on_partial || has_not_turned())
     }
 
     /// The groups that are UNCERTAIN because they have their records and no value.

@@ -102,7 +102,7 @@ pub struct RuleStatus {
     /// earliest among its groups. A wait is not a change, so this is null in events.
     pub pending_since_tick: Option<u64>,
     /// Whether its page is still open, although it is UNCERTAIN and the data at hand are not across. It is left out if
-    /// false, in events, for a grouped rule itself, and for a rule with `resolve_on_partial`.
+    /// false, in events, and for a grouped rule itself. With `resolve_on_partial`, it is left out unless that is sure.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub unresolved: bool,
     /// While UNCERTAIN, the finding over the data at hand.

@@ -29,7 +29,7 @@ pub struct Published {
     pub event: OnceLock<Bytes>,
     /// The record that holds it.
     pub stamp: Stamp,
-    previous: Epoch,
+    pub(super) previous: Epoch,
     inputs: Option<PackedInputs>,
     /// Its share of that record's size.
     pub(super) bytes: usize,

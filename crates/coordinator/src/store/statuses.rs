@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use safezone_protocol::{Change, Epoch, Group, Status};
+use safezone_protocol::{AlertId, Change, Epoch, Group, Status};
 
 use super::Published;
 
@@ -14,6 +14,10 @@ pub struct Statuses {
     rules: BTreeMap<String, Arc<BTreeMap<Group, Arc<Published>>>>,
     /// The versions of the last two changes of rules, and the rules that each removed or redefined.
     ended: [(u64, BTreeSet<String>); 2],
+    /// The alerts without a key that were FIRING, and have had no partial finding across since that could turn back.
+    unturned: BTreeSet<AlertId>,
+    /// The last change that was taken in.
+    epoch: Epoch,
 }
 
 impl Statuses {
@@ -39,11 +43,21 @@ impl Statuses {
     /// Those of one rule alone. This is cheap however many they are.
     pub fn only(&self, rule: &str) -> Self {
         let own = self.rules.get_key_value(rule).map(|(name, statuses)| (name.clone(), statuses.clone()));
-        Self { rules: own.into_iter().collect(), ..Self::default() }
+        let unturned = self.unturned.range(AlertId::of_rule(rule)..).take_while(|id| id.rule == rule);
+        Self { rules: own.into_iter().collect(), unturned: unturned.cloned().collect(), ..Self::default() }
+    }
+
+    /// Whether it is sure that `resolve_on_partial` has not resolved the page of an alert since it was last FIRING.
+    pub fn is_unturned(&self, id: &AlertId) -> bool {
+        self.unturned.contains(id)
     }
 
     pub fn update(&mut self, published: &Arc<Published>) {
         let change = &published.change;
+        // A replica that starts after a sweep lacks some changes, and a turn may be among them.
+        if std::mem::replace(&mut self.epoch, change.epoch) != published.previous {
+            self.unturned.clear();
+        }
         // One commit can hold both a new definition and the last changes under the old one. Those that were decided
         // while it was on its way come with the next commit, which may hold another edit.
         if self
@@ -59,11 +73,18 @@ impl Statuses {
         } else {
             statuses.remove(&change.group);
         }
+        match &change.status {
+            _ if !has_no_key(change) => {}
+            Status::Firing(_) => _ = self.unturned.insert(change.alert()),
+            Status::Uncertain { partial, .. } if !partial.as_ref().is_some_and(|found| found.across) => {}
+            Status::Uncertain { .. } | Status::Safe(_) => _ = self.unturned.remove(&change.alert()),
+        }
     }
 
     /// A status says nothing about a rule that has since been removed, or given another meaning.
     pub fn end(&mut self, version: u64, rules: BTreeSet<String>) {
         self.rules.retain(|name, _| !rules.contains(name));
+        self.unturned.retain(|id| !rules.contains(&id.rule));
         self.ended = [std::mem::take(&mut self.ended[1]), (version, rules)];
     }
 
@@ -76,10 +97,14 @@ impl Statuses {
     }
 }
 
+fn has_no_key(change: &Change) -> bool {
+    change.group.0.iter().all(|(name, _)| name.starts_with("site."))
+}
+
 /// Keys come from outside, so a group with a key is kept only while it is across or has no value. After that its status follows from
 /// its rule's. Groups of site labels alone are few, and each has a status of its own.
 fn stays_in_force(change: &Change) -> bool {
-    change.group.0.iter().all(|(name, _)| name.starts_with("site."))
+    has_no_key(change)
         || change.status.decision().is_some_and(|decision| decision.across)
         || change.status.is_out_of_domain()
 }

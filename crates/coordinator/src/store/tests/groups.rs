@@ -167,6 +167,36 @@ async fn a_group_that_recovered_does_not_fire_again_in_a_replica_that_starts_aft
 }
 
 #[tokio::test]
+async fn a_replica_that_starts_after_a_sweep_does_not_take_a_turn_that_it_lacks_for_none() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut author = open(directory.path(), Retention { changes: 10, ..AMPLE }).await;
+    let found = |across| Decision { across, cut: cut(4, 0), ..Decision::default() };
+    let partly = |across| Status::Uncertain {
+        reason: Reason::MissingSites,
+        missing: Vec::new(),
+        partial: Some(found(across)),
+    };
+    let of_b = |count, status| {
+        let mut commit = commit(5, &[("b", count)]);
+        commit.changes[0].status = status;
+        commit
+    };
+    let is_unturned = |author: &Author| author.store.copy().statuses.is_unturned(&AlertId::of_rule("b"));
+    // The status of `a` keeps the record alive in which `b` fired.
+    let mut first = commit(5, &[("a", 1), ("b", 2)]);
+    first.changes[1].status = Status::Firing(found(true));
+    assert!(author.claims(0, 5).await && author.commits(first).await);
+    assert!(author.commits(of_b(3, partly(false))).await && is_unturned(&author));
+    assert!(author.commits(of_b(4, partly(true))).await);
+    for count in 5..40 {
+        assert!(author.commits(of_b(count, partly(false))).await && !is_unturned(&author));
+    }
+    assert!(author.store.sweep().await > 0);
+    drop(author);
+    assert!(!is_unturned(&open(directory.path(), AMPLE).await));
+}
+
+#[tokio::test]
 async fn a_new_leader_gets_every_state_whenever_the_last_one_stopped() {
     let directory = tempfile::tempdir().unwrap();
     let retention = Retention { changes: 10, ..AMPLE };

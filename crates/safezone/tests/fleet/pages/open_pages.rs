@@ -48,20 +48,48 @@ async fn a_page_that_waits_for_a_site_is_listed_and_excusing_that_site_says_what
     Ok(())
 }
 
-/// A known issue: see journal/bug-dashboard-calm-with-open-page.md.
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "its page is open")]
-async fn a_page_that_resolve_on_partial_has_left_open_is_listed_as_open() {
-    let config = CONFIG.replace("by = ['customer']", "resolve_on_partial = true");
+/// Site 1 has the failures of a rule with `resolve_on_partial` and these further settings, and dies. It takes them with it,
+/// so the finding has not turned back over the same sites.
+async fn lose_the_failing_site(settings: &str, path: &str) {
+    let config = CONFIG.replace("by = ['customer']", &format!("resolve_on_partial = true{settings}"));
     let mut fleet = SmallFleet::start(Spec::new(BINARY, &config, 2), &[]).await.unwrap();
     fleet.send(0, requests("acme", 200, 100)).await.unwrap();
     fleet.send(1, requests("acme", 502, 100)).await.unwrap();
-    fleet.until("/v1/rules/errors", |rule| rule["status"] == "FIRING").await.unwrap();
+    fleet.until(path, |rule| rule["status"] == "FIRING").await.unwrap();
 
-    // It takes the failures with it, so the finding has not turned back over the same sites.
     fleet.cluster[Node::Site(1)].kill();
-    let rule = fleet.until("/v1/rules/errors", |rule| rule["partial"]["across"] == false).await.unwrap();
+    let rule = fleet.until(path, |rule| rule["partial"]["across"] == false).await.unwrap();
     assert_eq!(rule["unresolved"], true, "its page is open");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_page_that_resolve_on_partial_has_left_open_is_listed_as_open() {
+    lose_the_failing_site("", "/v1/rules/errors").await;
+    lose_the_failing_site(", keep_firing_for = '1s'", "/v1/rules/errors").await;
+}
+
+/// A known issue: see journal/bug-dashboard-calm-with-open-page.md.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "its page is open")]
+async fn a_keys_page_that_resolve_on_partial_has_left_open_is_listed_as_open() {
+    lose_the_failing_site(", by = ['customer']", "/v1/rules/errors/group?customer=acme").await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_page_that_resolve_on_partial_has_resolved_is_not_listed_as_open() -> Result<()> {
+    for settings in ["resolve_on_partial = true", "resolve_on_partial = true, keep_firing_for = '1s'"] {
+        let config = CONFIG.replace("by = ['customer']", settings);
+        let mut fleet = SmallFleet::start(Spec::new(BINARY, &config, 2), &[]).await?;
+        fleet.send(0, requests("acme", 502, 10)).await?;
+        fleet.until("/v1/rules/errors", |rule| rule["status"] == "FIRING").await?;
+        fleet.cluster[Node::Site(1)].kill();
+        fleet.until("/v1/rules/errors", |rule| rule["partial"]["across"] == true).await?;
+
+        fleet.send(0, requests("acme", 200, 1000)).await?;
+        let rule = fleet.until("/v1/rules/errors", |rule| rule["partial"]["across"] == false).await?;
+        assert!(rule["unresolved"].is_null(), "{rule}");
+    }
+    Ok(())
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
