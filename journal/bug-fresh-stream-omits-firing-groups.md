@@ -13,9 +13,10 @@ Two rules and one group were FIRING and were left out, in 91 of 200 openings.
 
 **The cost.** A client that opens a fresh stream in that time gets the other rules' events up to 1.75 s later, and as much more as it waits to ask again. Open streams, resumed streams, a rule's status and pages are not held up.
 
-**What is left.** After that time a rule that still has no status is left out as before, and follows as ordinary events. Three ways to close that were weighed against the code, and none was built.
+**What is left.** After that time a rule that still has no status is left out as before, and follows as ordinary events. Three ways to close that were weighed against the code, and the first was built.
 
-- Waiting without a limit lets one rule in a flood keep every new client from all the other rules' events.
+- Waiting without a limit lets one rule in a flood keep every new client from all the other rules' events. As built, it waited only for a rule that has a firing alert in the store.
+  No stream then left out a group that fires, but a flood is just such a rule, and the other rules' alerts would miss their 3 s for as long as it lasts. Two tests that one rule holds up no stream failed, and the change was undone.
 - Holding back only the comment does not help, since a later epoch ends the beginning too, and clients leave a stream that is silent for 0.8 s.
 - The last term's statuses may come from a backup, and would then show a finished incident as current.
 

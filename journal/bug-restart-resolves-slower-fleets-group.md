@@ -12,8 +12,12 @@ On-call is told "resolved", and is then paged again. It happened in 6 of 6 resta
 **What was tried.** The resolutions wait until 3 s after everything that fires has been sent, which mends it for senders that are up. A fleet cannot know who else has alerts in a group, or when they will be back.
 A longer wait is no cure either, since an incident that begins during the wait gets no new page.
 
+A wait for the other sender was then built. The leader remembered the alerts that Alertmanager had listed before the restart, and held its resolutions until those were back, or for two minutes.
+That mended this bug, and lost a page. A sender whose alert has ended meanwhile looks just like a slow one, so an incident that began 10 s after the restart reached Alertmanager with no resolution before it. The change was undone.
+
 **Why the fix stays.** The older bug lost the page of a whole incident. Here on-call is paged again as soon as the other sender is back.
 
 **Until then,** put a label that differs between the senders into the route's `group_by`.
 
-**The test.** `a_repeated_resolution_does_not_overtake_the_alerts_of_a_slower_sender` is expected to fail.
+**The test.** `a_repeated_resolution_does_not_overtake_the_alerts_of_a_slower_sender` is expected to fail. Its other sender is away for 65 s, and the resolution must come once it is back.
+`a_second_incident_follows_a_repeated_resolution_although_another_sender_never_returns` is the test that the wait failed, and any fix must pass both.

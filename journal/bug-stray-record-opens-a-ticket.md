@@ -14,4 +14,8 @@ Found by a tester who tried [variants of the fixed bugs](variants-of-the-fixed-b
 **What is left.** The estimate is still too low if every rule has a narrow `where`, or if the site is younger than every window. No status is wrong.
 The expected failure is `a_stray_late_record_is_no_trouble_although_every_rule_counts_only_errors`.
 
+**What failed.** The leader was made to overlook a single record between two reports. A quiet site that turned away every record, one at a time, then never got its ticket,
+as `a_quiet_site_that_turns_away_each_record_as_it_comes_is_an_alert` showed, and the change was undone. The two sites report the same counts, so no rule at the leader can tell them apart.
+A site's position in its log does not help, since it counts batches of any size.
+
 **What is left to try.** A site could report the count that it has accepted, as of the last record that it turned away. That changes the bytes of every report, and was not tried for lack of time.

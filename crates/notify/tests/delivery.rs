@@ -986,7 +986,7 @@ async fn every_group_reaches_alertmanager_over_a_line_that_is_too_narrow_for_a_f
 
 /// Key 0 has resolved in this `term`, and key 1 fires. Gives the requests with key 0 after Alertmanager has restarted.
 /// None may come in the first seconds, while Alertmanager may lack what fires in other rules and fleets.
-async fn resent_after_a_restart_of_alertmanager(term: Term, hold_s: u64) -> Vec<String> {
+async fn resent_after_a_restart_of_alertmanager(term: Term) -> Vec<String> {
     let store = Arc::new(Store { epochs_after: Epoch::start_of(term).0, ..Store::default() });
     let started = Arc::new(Mutex::new(LONG_AGO));
     let since = started.clone();
@@ -1015,13 +1015,51 @@ async fn resent_after_a_restart_of_alertmanager(term: Term, hold_s: u64) -> Vec<
     };
     assert_eq!(keys_in_next_requests(5, Duration::ZERO).await, ["10"]);
     *started.lock().unwrap() = "2100-01-01T00:00:00.000Z";
-    keys_in_next_requests(10, Duration::from_secs(hold_s)).await
+    keys_in_next_requests(10, Duration::from_secs(2)).await
 }
 
 /// It may have stopped before it notified anyone. Its log then says that the alert fires, and the next incident is dropped as a repeat.
 #[tokio::test]
 async fn recent_resolutions_are_sent_once_more_after_alertmanager_has_restarted_and_behind_what_fires() {
-    assert_eq!(resent_after_a_restart_of_alertmanager(Term(1), 2).await, ["10"]);
+    assert_eq!(resent_after_a_restart_of_alertmanager(Term(1)).await, ["10"]);
+}
+
+/// Key 0 has resolved, another sender's alert fires in the same group, and Alertmanager has just restarted. It lists that
+/// alert again once the flag is set.
+async fn restart_beside_another_sender() -> (Arc<Store>, Receiver, Arc<AtomicBool>) {
+    let store = Arc::new(Store { epochs_after: Epoch::start_of(Term(1)).0, ..Store::default() });
+    let (started, has_other) = (Arc::new(Mutex::new(LONG_AGO)), Arc::new(AtomicBool::new(true)));
+    let (since, lists_other) = (started.clone(), has_other.clone());
+    let answer = async move |uri: axum::http::Uri| {
+        let since = *since.lock().unwrap();
+        let watchdog = json!({"alertname": "SafezoneWatchdog", "safezone_fleet": "ours"});
+        let other = json!({"alertname": "keyed", "rule": "keyed", "key": "9", "fleet": "theirs"});
+        let listed = [watchdog].into_iter().chain(lists_other.load(SeqCst).then_some(other));
+        match uri.path() {
+            "/api/v2/status" => Json(json!({"uptime": since})),
+            _ => Json(listed.map(|labels| json!({"labels": labels, "startsAt": since})).collect()),
+        }
+    };
+    let mut alertmanager = Receiver::also_serving(get(answer)).await;
+    [true, false].into_iter().for_each(|is_firing| store.commit("keyed", Some(0), is_firing));
+    store.elect(&NotifyArgs { fleet_name: Some("ours".into()), ..paging_at(&alertmanager.url) });
+    assert_eq!(words_of_key_0(&mut alertmanager, 5).await, [false]);
+    *started.lock().unwrap() = "2100-01-01T00:00:00.000Z";
+    has_other.store(false, SeqCst);
+    (store, alertmanager, has_other)
+}
+
+/// For each of the next `requests` that has key 0, whether it fires. There is about one request a second.
+async fn words_of_key_0(alertmanager: &mut Receiver, requests: usize) -> Vec<bool> {
+    let mut words = Vec::new();
+    for _ in 0..requests {
+        let alerts = alertmanager.next().await;
+        let alerts = alerts.as_array().unwrap();
+        let watchdog = alerts.last().unwrap();
+        let of_key = alerts.iter().filter(|alert| alert["labels"]["key"] == "0");
+        words.extend(of_key.map(|alert| alert["endsAt"].as_str() > watchdog["endsAt"].as_str()));
+    }
+    words
 }
 
 /// Another sender with alerts in the same group may take a minute to repeat them, as Prometheus does.
@@ -1029,11 +1067,31 @@ async fn recent_resolutions_are_sent_once_more_after_alertmanager_has_restarted_
 #[tokio::test]
 #[should_panic(expected = "its group may be notified as resolved")]
 async fn a_repeated_resolution_does_not_overtake_the_alerts_of_a_slower_sender() {
-    resent_after_a_restart_of_alertmanager(Term(1), 60).await;
+    let (_store, mut alertmanager, has_other) = restart_beside_another_sender().await;
+    let restarted = Instant::now();
+    while restarted.elapsed() < Duration::from_secs(65) {
+        assert!(
+            words_of_key_0(&mut alertmanager, 1).await.is_empty(),
+            "its group may be notified as resolved"
+        );
+    }
+    has_other.store(true, SeqCst);
+    assert_eq!(words_of_key_0(&mut alertmanager, 10).await, [false], "the resolution is lost");
+}
+
+/// Without the resolution, Alertmanager would take the second incident for the first, of which on-call has been told.
+#[tokio::test]
+async fn a_second_incident_follows_a_repeated_resolution_although_another_sender_never_returns() {
+    let (store, mut alertmanager, _) = restart_beside_another_sender().await;
+    let mut words = words_of_key_0(&mut alertmanager, 10).await;
+    store.commit("keyed", Some(0), true);
+    words.extend(words_of_key_0(&mut alertmanager, 3).await);
+    words.dedup();
+    assert_eq!(words, [false, true], "the second incident pages nobody");
 }
 
 /// It may be a backup's, and on-call may have been paged for a later incident since.
 #[tokio::test]
 async fn a_resolution_from_before_a_cold_start_is_not_sent_again_after_alertmanager_has_restarted() {
-    assert_eq!(resent_after_a_restart_of_alertmanager(Term(0), 2).await, [""; 0]);
+    assert_eq!(resent_after_a_restart_of_alertmanager(Term(0)).await, [""; 0]);
 }

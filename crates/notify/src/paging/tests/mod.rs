@@ -473,6 +473,18 @@ fn a_stray_bad_record_is_no_alert_although_some_rule_has_a_long_window() {
     story.expect(10, "", &[]);
 }
 
+/// The leader cannot tell this from a stray record among many that no rule counts.
+#[test]
+fn a_quiet_site_that_turns_away_each_record_as_it_comes_is_an_alert() {
+    let mut story = Story::new("");
+    story.oslo.records_per_s = 0.0;
+    let mut report = |rejected| {
+        story.oslo.input = Some(InputHealth { rejected, ..InputHealth::default() });
+        story.at(10 * rejected, None)
+    };
+    assert_eq!(Vec::from_iter((0..30).flat_map(&mut report)), ["+SafezoneRecordsRejected oslo"]);
+}
+
 /// Alertmanager leaves such a label out, so its list would never match the alert.
 #[test]
 fn an_alert_has_no_label_with_an_empty_value() {
