@@ -1,6 +1,6 @@
 # With no rules, a new leader is never ready
 
-**Open.** `010f926` has it too. No answer is wrong, and nothing is lost.
+**Fixed.** `010f926` has it too. No answer is wrong, and nothing is lost.
 
 Found by a tester who tried to break another fix, on real processes.
 
@@ -10,6 +10,9 @@ Found by a tester who tried to break another fix, on real processes.
 **The cause.** The leader does grant a read lease. Its epoch is the start of the new term (`Commits::new`), and a replica serves under a lease only once the store has that epoch.
 The store's epoch is that of its last change. A new leader restates every rule, which as a rule closes the gap at once. With no rule there is no change, so the gap stays.
 
-**Why it is open.** No fix has been tried. It was found too late for a change to the protocol to be tested. A lease that covers no rule could name the stored epoch, but other code takes a lease's epoch to be of its term.
+**The fix.** While there is no rule and the term has had no change, the lease names epoch 0. It covers no status, and a replica still serves under it only once its copy of the store has the leader's term.
+A leader whose sites say that the store has lost an edit stays unready, as before. Its rules may be what was lost, and it must not pass for a healthy pager.
 
-**The test.** `a_new_leader_with_no_rules_has_a_lease_that_can_be_served` shows it, and is expected to fail.
+**The cost.** None. No format changes, and a standby of an earlier release serves under such a lease too.
+
+**The tests.** `a_new_leader_with_no_rules_has_a_lease_that_can_be_served`, and `a_leader_whose_store_has_lost_every_rule_has_no_lease_that_can_be_served` for the exception.

@@ -13,6 +13,7 @@ pub struct View {
     /// In which term.
     pub term: Term,
     /// The last committed change. A replica whose copy of the store is older cannot serve statuses.
+    /// It is 0 if there is no rule, and the term has had no change.
     pub epoch: Epoch,
     /// The read lease holds until this instant, which is never after a site's lease that it rests on.
     pub until_unix_ms: u64,

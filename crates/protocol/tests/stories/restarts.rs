@@ -42,11 +42,25 @@ fn a_site_does_not_owe_an_update_that_it_says_it_does_not_have() {
 
 /// A replica serves under a lease only once the store has the lease's epoch. See journal/bug-no-rules-no-lease.md.
 #[test]
-#[should_panic(expected = "the store never reaches the lease's epoch")]
 fn a_new_leader_with_no_rules_has_a_lease_that_can_be_served() {
     let mut stage = Stage::with_config(1, "fields = { status.type = 'number' }");
     stage.run(20_000);
     let stored = stage.back_up().epoch;
     let (coordinator, now) = stage.first();
     assert!(stored >= coordinator.view(now).unwrap().epoch, "the store never reaches the lease's epoch");
+}
+
+/// It must not pass for a healthy pager with nothing to watch.
+#[test]
+fn a_leader_whose_store_has_lost_every_rule_has_no_lease_that_can_be_served() {
+    let mut stage = Stage::with_config(1, "fields = { status.type = 'number' }");
+    stage.run(5_000);
+    let backup = stage.back_up();
+    stage.apply_rules(&crate::stage::config("10s", ""));
+    stage.run(5_000);
+    stage.restore(backup);
+    stage.run(5_000);
+    let stored = stage.back_up().epoch;
+    let (coordinator, now) = stage.first();
+    assert!(coordinator.view(now).is_none_or(|view| stored < view.epoch));
 }
