@@ -99,6 +99,7 @@ impl Coordinator {
         Arrival {
             links: self.links,
             uptime_ms: ms,
+            misses_relays: false,
             via,
             sent: Some(at(ms).tick() - 1),
             presumed_edition: None,
