@@ -1,11 +1,17 @@
 # A keyed rule is UNCERTAIN for a moment when the leader loses its direct links as a site is added
 
-**Open.** It is shrunk but not traced, and no fix has been tried.
+**Fixed.**
 
 Found by a sweep of the simulator.
 
 **How it shows.** In seed 950424199 the leader is cut off from all eight sites, which the standbys still reach, just as a site is added. A standby then restarts. A rule with hundreds of keys is UNCERTAIN with `missing_sites` for up to 0.5 s too long.
 
-**The likely cause.** The plan passes at `1551cbac` and fails from `6ffdd712` on. So it is probably a cost of [the bound on repeated orders](bug-repeated-orders-jam-a-narrow-line.md), which came between them and mended a delay of 12 s.
+**The cause.** The query with the keys' names was lost on the dead links. [The bound on repeated orders](bug-repeated-orders-jam-a-narrow-line.md) let only four sites have it again at once. The others could have it after 1.4 s, with their next probe.
+But while something large is under way, a site is probed only after 0.35 s of silence. These sites kept speaking, as one link came back and another timed out, so the query was repeated some 0.8 s later than it could have been.
 
-**The test.** The plan `crowd-is-doubted-when-the-leader-loses-its-direct-links` is marked as a known failure.
+**The fix.** A site is also probed when its large order is due to be repeated, if its answer is still awaited and it has announced no part of that rule.
+
+**The cost.** Such an order is repeated after 1.4 s, where it used to be at the site's next silence after that. It is still repeated at most once in 1.4 s.
+
+**The test.** The plan `crowd-is-doubted-when-the-leader-loses-its-direct-links`. It failed under 9 of 30 timings, and now under none.
+The fix also moves the dice of `flooded-leader-on-a-narrower-line`, which now fails under its fifth timing and not its first, so that plan is run under five.
