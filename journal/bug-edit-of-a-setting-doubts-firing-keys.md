@@ -1,6 +1,6 @@
 # An edit of a setting put thousands of firing keys in doubt for a moment
 
-**Open.** It was seen once, and has not been traced. No fix has been tried.
+**Partly fixed.** The case that was seen is fixed. A slower one is open.
 
 Found by the outside check in `checks/`.
 
@@ -8,6 +8,16 @@ Found by the outside check in `checks/`.
 All 12 sites had installed the edit within 0.7 s. About 1.9 s after the edit, every one of those keys became UNCERTAIN with `filling`, and then FIRING again. Both changes bear the same time, and reached the stream about half a second apart.
 No poll saw the doubt, and no page resolved. That breaks [promises D3 and R1](../checks/promises.md).
 
-**The cause** is not known. Neither of two records of that check at 1551cbac has it, so it may have come with a later fix, or only with the load. One more run at da4692e5, on cores of its own, did not have it.
+**The cause.** That edit shortens the beat, here from 1.5 s to 0.5 s, and the leader begins at the last tick of the new beat. Sites had kept their groups only at the old beats, so they answer for that tick with `filling`.
+The old statuses stand meanwhile, but only until 2.65 s after the last old beat. On the busy cores the sites' first updates took longer than that. The leader then judged that round and a whole one in the same step, and published each.
+It takes an edit that changes the beat, at some moments of the old one, and reports that are over a second late. A story with those has the same two changes at one instant, and no change of the rule's own status.
 
-**The test.** `python3 checks/storm.py NEW_FOLDER` makes that edit, and reports such a key as "FIRING when due". No test shows it every time.
+**The fix.** A round for which some site says `filling` is published together with the next, if that is at hand in the same step. Such a round starts and stops no alert, and whatever doubt is left at the end of the step is still published in it.
+
+**The cost.** None.
+
+**What is still open.** If the whole round is not at hand when the old statuses run out, the keys are UNCERTAIN until it is: for up to 0.7 s in the story, with large reports delayed by 1.3 s. To hold them longer would serve a status past its deadline.
+To begin at the last old beat would not do, since that need not be a tick of the new one, and the sites lack the ticks that follow it too.
+
+**The tests.** `firing_keys_are_not_doubted_for_a_round_without_sums_if_a_whole_one_is_at_hand` shows the fix.
+`firing_keys_are_not_doubted_while_the_first_whole_round_of_a_shorter_beat_is_on_its_way` shows the rest, and is expected to fail.

@@ -1,6 +1,6 @@
 # Edits in a row keep a new leader from serving a rule whose keys need many queries
 
-**Open.**
+**Partly fixed.** The seed passes. A rule that needs over 2.75 s to start still has the bug.
 
 Found by a sweep of the simulator.
 
@@ -10,10 +10,15 @@ The rule gets 503, and an open stream holds its old FIRING for 8 to 13 s after U
 **The cause.** A new leader serves a keyed rule once each key has been settled. Each edit starts the rule's monitor afresh, and waits for a monitor that is starting for at most 1.75 s.
 Here the keys need longer than that, so the monitor was started again every 1.75 s, and no start was finished until the edits had ended. With the real bounds a query has room for 32 million sums over all sites.
 
-**What was tried.** [One cause of the slow start](bug-same-keys-fill-every-query-while-a-site-is-missing.md) is fixed, which mends the shrunk plan and not the seed.
+**The fix.** If an edit has cut a start short, the next one waits up to 2.75 s. The first edit that meets a slow rule, which may be the one that mends it, waits no longer than before.
+The plan failed under 23 of its first 30 timings, and now under none of them.
+
+**The cost.** In a run of edits beside a slow rule, an edit can take a second longer. The API gives it 3 s, so with a slow store it is likelier to answer 503, with "not stored yet, but may be".
+
+**What else was tried.** [One cause of the slow start](bug-same-keys-fill-every-query-while-a-site-is-missing.md) is fixed, which mends the shrunk plan and not the seed.
 The rule's own UNCERTAIN was also stored as soon as the start was overdue. That mended one of eight timings, since no client is given a status until the rule is served. It was not kept.
 
-**What is left to try.** To serve the rule before its keys are restated would leave firing keys out of its list. To make edits wait longer would let one slow rule hold up the edit that mends it.
+**What is left to try.** To serve the rule before its keys are restated would leave firing keys out of its list. To make edits wait longer still would have the API time out on them.
 A monitor could take over the cuts of the one before it, if its sites are the same.
 
-**The test.** The plan `edits-in-a-row-keep-a-rule-from-being-served`, which is the whole seed, is marked as a known failure.
+**The test.** The plan `edits-in-a-row-keep-a-rule-from-being-served`, which is the whole seed, is marked as a known failure, under a timing at which it still fails.

@@ -13,4 +13,4 @@ It does the same at the start of its term.
 
 **The test.** `a_crossing_fires_in_time_while_edits_come_without_a_pause`.
 
-**The cost.** An edit that follows another waits for a round trip or two to the sites, and under 2 s at worst. One call to `POST /v1/sites` can change any number of sites.
+**The cost.** An edit that follows another waits for a round trip or two to the sites, and under 2 s at worst, or [under 3 s](bug-edits-in-a-row-keep-a-new-leader-from-serving.md) if that was not enough for the edit before it. One call to `POST /v1/sites` can change any number of sites.

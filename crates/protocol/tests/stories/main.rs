@@ -20,6 +20,7 @@ mod pages;
 mod regions;
 mod restarts;
 mod room;
+mod shorter_beat;
 mod stage;
 mod storms;
 mod tell;
