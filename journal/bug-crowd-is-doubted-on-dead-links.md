@@ -14,4 +14,6 @@ But while something large is under way, a site is probed only after 0.35 s of si
 **The cost.** Such an order is repeated after 1.4 s, where it used to be at the site's next silence after that. It is still repeated at most once in 1.4 s.
 
 **The test.** The plan `crowd-is-doubted-when-the-leader-loses-its-direct-links`. It failed under 9 of 30 timings, and now under none.
-The fix also moves the dice of `flooded-leader-on-a-narrower-line`, which now fails under its fifth timing and not its first, so that plan is run under five.
+
+**Other plans.** The dice of [the flooded leader](bug-state-outgrows-the-line.md) have moved, so two of its known failures pass under their one timing, although that bug is still open. On the narrower line 2 of 30 timings failed before, and 1 of 30 does now.
+In both builds one of those is some 50 ms late beyond a lease, which the checker calls wrong. That timing is saved as the known failure `flooded-leader-is-late-past-a-lease`.
