@@ -2,6 +2,7 @@
 
 #![allow(clippy::cast_possible_truncation, reason = "a test makes its own data")]
 
+mod categories;
 mod checkpoints;
 mod clocks;
 mod damage;

@@ -1,0 +1,89 @@
+//! An edit lists one more value of a category, which the older records have as "other".
+
+use safezone_protocol::Caveat;
+use safezone_zones::Finding;
+
+use super::Site;
+use super::rules::install;
+
+const STEADY: [&str; 3] = ["east", "west", "images"];
+const CONCENTRATIONS: [&str; 2] =
+    ["value = 'entropy(origin)'\nbelow = 1.2", "value = 'herfindahl(origin)'\nabove = 0.45"];
+
+fn config(values: &[&str], window: &str, rule: &str) -> String {
+    format!(
+        "window = '{window}'\n[fields]\nwho = {{ type = 'string' }}\n\
+         origin = {{ type = 'category', values = {values:?} }}\n[[rule]]\nname = 'r'\n{rule}\n"
+    )
+}
+
+impl Site {
+    fn take_origins(&mut self, origins: &[&str], times: usize) {
+        let record = |origin| format!("{{\"who\": \"a\", \"origin\": \"{origin}\"}}\n");
+        self.take(&origins.iter().map(record).collect::<String>().repeat(times));
+    }
+
+    /// One that has taken steady traffic under the rule `old`, and now runs `new` with "images" listed.
+    fn after_listing_images(window: &str, old: &str, new: &str) -> Self {
+        let mut site = Self::new(&config(&STEADY[..2], window, old));
+        site.take_origins(&STEADY, 100);
+        site.idle(if window == "1d" { 30 } else { 1 });
+        install(&mut site, &config(&STEADY, window, new));
+        site
+    }
+
+    /// Whether a leader would page for its sums, which are not whole.
+    fn is_across(&mut self) -> bool {
+        let (mut sums, caveat) = self.window();
+        assert_eq!(caveat, Some(Caveat::LacksField("origin".into())));
+        let rule = self.writer.rules.rules()[0].clone();
+        if rule.is_keyed() {
+            sums = self.seal_groups().groups[0].1.iter().next().unwrap().2.to_vec();
+        }
+        matches!(rule.condition.judge(&sums), Finding::Across(_))
+    }
+}
+
+/// The older sums come from the panes, from the log for a new rule and for a keyed one, and from an old table.
+fn each_way(check: impl Fn(Site, &str)) {
+    for rule in CONCENTRATIONS {
+        let keyed = &format!("{rule}\nby = ['who']");
+        let unrelated = "value = 'count()'\nabove = 1";
+        for (window, old, new) in
+            [("5m", rule, rule), ("5m", unrelated, rule), ("5m", keyed, keyed), ("1d", keyed, keyed)]
+        {
+            check(Site::after_listing_images(window, old, new), &format!("{window}: {old} to {new}"));
+        }
+    }
+}
+
+#[test]
+fn listing_one_more_value_does_not_make_steady_traffic_look_concentrated() {
+    each_way(|mut site, case| {
+        for _ in 0..3 {
+            assert!(!site.is_across(), "{case}");
+            site.restart();
+            assert!(!site.is_across(), "after a restart, {case}");
+            site.take_origins(&STEADY, 50);
+        }
+    });
+}
+
+#[test]
+fn a_flood_from_any_origin_is_across_just_after_one_more_value_was_listed() {
+    for origin in ["east", "images", "unlisted"] {
+        each_way(|mut site, case| {
+            site.take_origins(&[origin], 1000);
+            assert!(site.is_across(), "{origin}, {case}");
+        });
+    }
+}
+
+#[test]
+#[should_panic(expected = "steady traffic is across")]
+fn listing_one_more_value_does_not_make_steady_traffic_diverge() {
+    // Expected to fail: see journal/bug-new-category-value-pages.md.
+    let old = "value = 'kl_divergence(origin, {east: 1, west: 1, other: 1})'\nabove = 0.3";
+    let new = old.replace("other: 1", "images: 1, other: 0.01");
+    assert!(!Site::after_listing_images("5m", old, &new).is_across(), "steady traffic is across");
+}
