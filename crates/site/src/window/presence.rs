@@ -245,6 +245,13 @@ impl Presence {
         self.successors.retain(|name, _| is_declared(name));
     }
 
+    /// If a field has gone, the last tick at which records came that should have had it.
+    pub fn missed_through(&self, field: &str) -> Option<Tick> {
+        let history = self.history_of(field);
+        let takeover = self.successors.get(field).and_then(Successors::takeover);
+        history.gone_since.map(|_| history.last_lacked).max(takeover.map(|it| it.last))
+    }
+
     /// How many fields have gone. One that a name has replaced may count twice.
     pub fn gone_fields(&self) -> usize {
         let gone = self.histories.values().filter(|history| history.gone_since.is_some());

@@ -101,3 +101,41 @@ fn a_batch_that_was_summed_for_the_old_rules_is_sent_back() {
     site.writer.commit_all(vec![batch]);
     assert!(matches!(outcome.try_recv(), Ok(Err(Refusal::RulesChanged))));
 }
+
+/// Two rules, of which only the first reads `x`, at a site whose records have had `x` and then `name`.
+fn after_a_new_path(name: &str, by: &str) -> Site {
+    let with_path = |path| {
+        let fields = format!("x = {{ type = 'number', path = '{path}' }}\ny = {{ type = 'number' }}");
+        config(&fields, "sum(x)") + by + "\n[[rule]]\nname = 'unrelated'\nvalue = 'sum(y)'\nabove = 1\n"
+    };
+    let mut site = Site::new(&with_path("x"));
+    for name in ["x", name] {
+        for _ in 0..5 {
+            site.take(&format!("{{\"{name}\": 1, \"y\": 1}}\n").repeat(40));
+            site.pass(1000);
+            site.try_seal();
+        }
+    }
+    install(&mut site, &with_path("code"));
+    site.take("{\"code\": 1, \"y\": 1}");
+    site
+}
+
+#[test]
+fn a_new_path_for_a_field_that_has_gone_leaves_its_rules_incomplete_for_a_window() {
+    for by in ["", "by = ['y']"] {
+        let mut site = after_a_new_path("code", by);
+        for minutes in [0, 0, 4] {
+            site.idle(minutes);
+            assert_eq!(site.try_seal().unwrap().caveats, [(0, lacks("x").unwrap())], "{by}");
+            site.restart();
+        }
+        site.idle(1);
+        assert_eq!(site.window().1, None);
+    }
+}
+
+#[test]
+fn a_new_path_for_a_field_that_still_comes_keeps_its_history() {
+    assert_eq!(after_a_new_path("x", "").window(), (vec![401, 401, 401, 401], None));
+}
