@@ -11,6 +11,7 @@ mod keys;
 mod long_windows;
 mod random;
 mod rules;
+mod seed;
 mod silent_keys;
 mod uncounted;
 

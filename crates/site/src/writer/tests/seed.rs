@@ -1,0 +1,35 @@
+//! When `--config` counts. [`Site::restart`] is given another than these sites began with.
+
+use safezone_protocol::Term;
+
+use super::{MEAN_OF_X, Requests, Site};
+
+fn first_rules() -> String {
+    MEAN_OF_X.replace("'number'", "'number', path = 'first'")
+}
+
+#[test]
+fn a_site_that_has_had_a_leader_keeps_its_first_rules_whatever_config_then_says() {
+    let mut site = Site::new(&first_rules());
+    site.writer.keep_state(&Requests { term: Some(Term(1)), ..Requests::default() });
+    site.restart();
+    assert_eq!(site.writer.shared.rules().source(), first_rules());
+}
+
+#[test]
+fn a_site_whose_earlier_release_saved_no_rules_goes_by_those_of_its_log() {
+    let mut site = Site::new(&first_rules());
+    site.writer.state.save(|state| state.term = Term(1)).unwrap();
+    site.take_x(1);
+    site.restart();
+    assert_eq!(site.writer.shared.rules().source(), first_rules());
+    assert_eq!(std::fs::read_to_string(site.dir.path().join("rules.toml")).unwrap(), first_rules());
+}
+
+#[test]
+fn a_site_that_has_never_had_a_leader_goes_by_config() {
+    let mut site = Site::new(&first_rules());
+    site.take_x(1);
+    site.restart();
+    assert_eq!(site.writer.shared.rules().source(), MEAN_OF_X);
+}
