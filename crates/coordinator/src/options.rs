@@ -147,13 +147,17 @@ impl Options {
         if self.peers.is_empty() { vec![alone] } else { self.peers.clone() }
     }
 
-    /// What stands in for an empty store.
-    pub(crate) fn seed(&self) -> anyhow::Result<Stored> {
+    /// The rules of `--config`.
+    pub(crate) fn first_rules(&self) -> anyhow::Result<RuleSet> {
         let path = self.config.display();
         let source = std::fs::read_to_string(&self.config).with_context(|| format!("cannot read {path}"))?;
-        let set = RuleSet::parse(&source).map_err(|mistakes| {
+        RuleSet::parse(&source).map_err(|mistakes| {
             anyhow!("{path} cannot be used\n{}", mistakes.render(&path.to_string(), false))
-        })?;
+        })
+    }
+
+    /// What stands in for an empty store.
+    pub(crate) fn seed(&self, set: RuleSet) -> anyhow::Result<Stored> {
         let numbered = (0..self.sites.unwrap_or(0)).map(|index| format!("site-{index}"));
         let add = numbered.chain(self.site_names.iter().cloned()).collect();
         let fleet =

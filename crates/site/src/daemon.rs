@@ -20,7 +20,8 @@ use tokio::runtime::Builder;
 use tokio_util::sync::CancellationToken;
 
 use crate::metrics::Metrics;
-use crate::writer::{Retention, STATE_FILE, Writer};
+use crate::state::StateFile;
+use crate::writer::{Retention, STATE_FILE, Writer, own_rules};
 use crate::{bookmark, clock, files, http, reminder, uplink};
 
 /// The flags of `safezone site`.
@@ -165,7 +166,22 @@ fn spawn<'scope, T: Send + 'scope>(
 }
 
 impl SiteArgs {
+    /// Those of `--config`. A mistake there stops only a site that has no rules of its own.
     fn rules(&self) -> anyhow::Result<RuleSet> {
+        self.configured_rules().or_else(|error| {
+            let state = StateFile::open(&self.data.join(STATE_FILE)).ok();
+            let Some(own) = state.and_then(|state| own_rules(&self.data, state.get()).ok()?) else {
+                return Err(error);
+            };
+            tracing::warn!(
+                error = format!("{error:#}"),
+                "--config cannot be used; this site's own rules run"
+            );
+            Ok(own)
+        })
+    }
+
+    fn configured_rules(&self) -> anyhow::Result<RuleSet> {
         let path = self.config.display();
         let source = std::fs::read_to_string(&self.config).with_context(|| format!("cannot read {path}"))?;
         RuleSet::parse(&source).with_context(|| format!("cannot use {path}"))

@@ -175,3 +175,31 @@ async fn a_calm_leader_restores_an_emptied_store_within_3_s() {
         }
     }
 }
+
+#[tokio::test]
+async fn a_mistake_in_config_stops_only_a_node_that_has_no_other_rules() {
+    let traffic = lasting_crossings(1);
+    for spec in [lone(&traffic), on_etcd(lone(&traffic))] {
+        let mut cluster = Cluster::start(spec).await.unwrap();
+        let (nodes, config) = ([Node::Coordinator(0), Node::Site(0)], cluster.dir().join("safezone.toml"));
+        let saved = cluster[Node::Site(0)].entry.data.join("rules.toml");
+        wait_until("the site has saved its rules", PATIENCE, async || saved.exists().then_some(()))
+            .await
+            .unwrap();
+        let stored = cluster.get(nodes[0], "/v1/config").await.unwrap()["source"].clone();
+
+        std::fs::write(config, "windwo = '1m'").unwrap();
+        for node in nodes {
+            cluster.restart(node).await.unwrap();
+        }
+        cluster.ready().await.unwrap();
+        assert_eq!(cluster.get(nodes[0], "/v1/config").await.unwrap()["source"], stored);
+
+        let has_own_store = cluster.nodes(Role::Etcd).is_empty();
+        for node in nodes.into_iter().filter(|node| has_own_store || *node == Node::Site(0)) {
+            cluster.wipe(node).unwrap();
+            assert!(cluster.restart(node).await.is_err());
+            assert!(cluster[node].log_tail().contains("windwo"), "{}", cluster[node].log_tail());
+        }
+    }
+}

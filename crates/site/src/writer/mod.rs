@@ -13,7 +13,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-pub use maintenance::{Retention, STATE_FILE};
+pub use maintenance::{Retention, STATE_FILE, own_rules};
 use safezone_ingest::Names;
 use safezone_protocol::message::Reminder;
 use safezone_rules::RuleSet;
