@@ -6,7 +6,7 @@ use axum::Json;
 use axum::extract::{FromRequest, Request, State};
 use axum::http::StatusCode;
 use safezone_net::http::ApiError;
-use safezone_protocol::{Span, Tick};
+use safezone_protocol::{Caveat, Span, Tick};
 use safezone_rules::{GroupKey, RuleSet};
 
 use super::Api;
@@ -67,6 +67,7 @@ fn testify(api: &Api, question: &Question) -> Result<Testimony, ApiError> {
     let catalog = lock(&api.shared.catalog).clone();
     let (mut sums, mut window) = (vec![0i128; rule.windows.len()], None::<Span>);
     let ticks = Tick(rule.span_at(tick.0).start)..tick + 1;
+    let hole = catalog.has_hole_in(&ticks).then_some(Caveat::LostInput);
     let gaps = reread(&catalog, &rules, ticks, |logged, span, pane| {
         window.get_or_insert(span).last = span.last;
         for ((sum, more), lookback) in
@@ -83,7 +84,7 @@ fn testify(api: &Api, question: &Question) -> Result<Testimony, ApiError> {
         first: window.map(|span| span.first),
         last: window.map(|span| span.last),
         sums: sums.iter().map(i128::to_string).collect(),
-        caveat: gaps.of(&rules, rule).within(rule, tick).cloned(),
+        caveat: gaps.of(&rules, rule).within(rule, tick).cloned().or(hole),
     })
 }
 

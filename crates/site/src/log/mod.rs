@@ -12,6 +12,7 @@ mod translate;
 use std::collections::VecDeque;
 use std::fs::File;
 use std::io::{self, Write};
+use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex};
 
@@ -57,6 +58,15 @@ pub struct Catalog {
 impl Catalog {
     pub fn bytes(&self) -> u64 {
         self.segments.iter().map(|segment| segment.bytes).sum()
+    }
+
+    /// Whether batches are missing between two segments, and may have been of these ticks.
+    pub fn has_hole_in(&self, ticks: &Range<Tick>) -> bool {
+        let mut before = self.removed.unwrap_or_default();
+        self.segments.iter().filter(|segment| segment.bytes > 0).any(|Segment { first, last, .. }| {
+            let before = std::mem::replace(&mut before, *last);
+            first.position > before.position + 1 && before.tick < ticks.end && first.tick >= ticks.start
+        })
     }
 
     /// The last batch of the segments that should go: those that end before `keep_from`, and, while the log is

@@ -77,3 +77,35 @@ async fn an_alert_matches_the_logs_after_its_rule_has_changed_unless_a_log_is_da
     let (code, report) = audit(&cluster, &of_mean);
     assert_eq!((code, &report["problems"][0]["site"]), (3, &"site-1".into()), "{report}");
 }
+
+#[tokio::test]
+async fn a_true_alert_is_not_contradicted_by_a_site_that_has_lost_its_segment_since_it_left_the_window() {
+    let config = CONFIG.to_owned() + "window = '1s'\n";
+    let mut cluster = Cluster::start(Spec::new(BINARY, &config, 1)).await.unwrap();
+    let log = cluster[SITE].entry.data.join("log");
+    let segments = || fs::read_dir(&log).unwrap().map(|entry| entry.unwrap().path());
+    let send =
+        |cluster: &Cluster, x: u32| answer(post(cluster, "/v1/records").body(format!("{{\"x\": {x}}}")));
+    let probe = async || {
+        send(&cluster, 40).await;
+        cluster.get(COORDINATOR, "/v1/rules/r").await.filter(|status| status["status"] == "FIRING")
+    };
+    let epoch = wait_until("it fires", PATIENCE, probe).await.unwrap()["epoch"].take();
+    assert_eq!(audit(&cluster, &epoch).0, 0);
+
+    // A restart begins a new segment, which the records after it then fill for longer than the window.
+    let old: Vec<_> = segments().collect();
+    cluster.restart(SITE).await.unwrap();
+    let first = send(&cluster, 1).await.tick;
+    let has_left = async || (send(&cluster, 1).await.tick > first + 50).then_some(());
+    wait_until("the alert's records have left the window", PATIENCE, has_left).await.unwrap();
+    cluster[SITE].kill();
+    old.iter().for_each(|segment| fs::remove_file(segment).unwrap());
+    cluster.restart(SITE).await.unwrap();
+    let testifies = async || {
+        let (code, report) = audit(&cluster, &epoch);
+        assert_ne!(code, 1, "{report}");
+        report.to_string().contains("damaged").then_some(code)
+    };
+    assert_eq!(wait_until("the site says what it has lost", PATIENCE, testifies).await.unwrap(), 3);
+}
