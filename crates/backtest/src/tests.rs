@@ -317,3 +317,17 @@ fn a_doubt_with_the_right_reason_in_one_region_excuses_none_in_another() {
         }
     }
 }
+
+#[test]
+fn no_rival_forgets_in_a_lull_that_a_rule_fires() {
+    let config = "window = '5s'\n[fields]\nx = { type = 'number' }\n\
+                  [[rule]]\nname = 'r'\nvalue = 'mean(x)'\nabove = 0.5\nfor = '20s'";
+    let file = tempfile::NamedTempFile::new().unwrap();
+    let line = |second: u32| format!("{{\"time\": {second}, \"x\": {}}}\n", u8::from(second > 20));
+    std::fs::write(&file, (0..32).chain(50..100).chain(130..200).map(line).collect::<String>()).unwrap();
+    let rules = Arc::new(RuleSet::parse(config).unwrap());
+    let mut logs = Logs::open(rules, &[file.path().into()], &Default::default()).unwrap();
+    for report in replay(&mut logs, &options(&Protocol::ALL), |_| {}).unwrap().reports {
+        assert_eq!(report.broken_promises, [""; 0], "{:?}", report.changes);
+    }
+}

@@ -103,7 +103,7 @@ pub(super) fn by_group(rule: &Rule, all: &[Arrivals]) -> anyhow::Result<BTreeMap
         let Some(group) = arrivals.group(rule, &key) else { continue };
         let inputs = groups.entry(group).or_default();
         let times = i128::from(arrivals.input.times.unwrap_or(1));
-        for &tick in &arrivals.ticks {
+        for &tick in arrivals.ticks() {
             let totals = inputs.entry(tick).or_insert_with(|| vec![0; sums.len()]);
             totals.iter_mut().zip(&sums).for_each(|(total, sum)| *total += times * sum);
         }

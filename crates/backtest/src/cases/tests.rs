@@ -83,6 +83,12 @@ fn a_group_with_errors_and_no_successes_is_uncertain_and_casts_no_doubt_on_anoth
 }
 
 #[test]
+fn a_record_that_never_comes_makes_no_key() {
+    let input = "{ every = '1s', until = '1m', record.customer = 'a' }, { times = 0, record.customer = 'b' }";
+    assert_eq!(failures(input, "{ at = '30s', rule = 'silent', status = 'SAFE' }").unwrap(), [""; 0]);
+}
+
+#[test]
 fn a_rule_that_has_no_sites_is_uncertain() {
     let expect = "{ rule = 'eu-outage', status = 'UNCERTAIN' }, { rule = 'regions', status = 'UNCERTAIN' },
         { rule = 'regional', status = 'UNCERTAIN' }, { rule = 'each-site', status = 'SAFE' }";

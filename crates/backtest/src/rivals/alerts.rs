@@ -68,7 +68,8 @@ impl Alerts {
     /// Takes the sums of a rule that is not keyed.
     pub fn judge(&mut self, cut: Cut, sums: &[i128]) -> Option<Change> {
         let (value, across) = self.find(self.own, sums);
-        self.own.observe(&self.rule, cut.0, across);
+        // With no value, it goes on firing.
+        self.own.observe(&self.rule, cut.0, across || (self.own.is_firing && value.is_none()));
         let gist = self.own.tell(value.map(|_| self.own.is_firing), cut.1.is_empty(), false)?;
         Some(self.change(None, gist, value.map(|_| cut), value))
     }

@@ -1,5 +1,6 @@
 //! One site's recorded log, line by line, as JSON with a time.
 
+use std::collections::VecDeque;
 use std::fs::File;
 use std::io::{BufRead, BufReader, Split};
 use std::path::{Path, PathBuf};
@@ -15,6 +16,9 @@ use serde_json::Value;
 const BATCH_BYTES: usize = 1 << 20;
 /// Servers with several workers, and times in whole seconds, put lines this far out of order all the time.
 const USUAL_DISORDER_TICKS: u64 = 20;
+/// A line is taken to be from a wrong clock if it jumps ahead by this much, and most of the next few do not follow it.
+const AHEAD_TICKS: u64 = 100;
+const LINES_COMPARED: usize = 32;
 const GZIP_MAGIC: [u8; 2] = [0x1f, 0x8b];
 
 /// How recorded logs are laid out.
@@ -35,6 +39,8 @@ pub(super) struct LogFile {
     lines: Split<Box<dyn BufRead + Send + Sync>>,
     /// A line that was read before its tick came.
     early: Option<(Tick, Vec<u8>)>,
+    /// The lines that follow that one, with their own times.
+    coming: VecDeque<(Tick, Vec<u8>)>,
     /// The latest time so far.
     newest: Tick,
     /// The tick in which the last batch counts.
@@ -49,6 +55,7 @@ struct Flaws {
     late: usize,
     unreadable: usize,
     out_of_order: usize,
+    ahead: usize,
     worst_disorder_ticks: u64,
 }
 
@@ -69,6 +76,7 @@ impl LogFile {
             layout,
             lines,
             early: None,
+            coming: VecDeque::new(),
             newest: Tick(0),
             batch_tick: Tick(0),
             flaws: Flaws::default(),
@@ -116,7 +124,7 @@ impl LogFile {
 
     /// One sentence for each way in which the replay differs from what the file says.
     pub fn warnings(&self) -> impl Iterator<Item = String> {
-        let Flaws { skipped, late, unreadable, out_of_order, worst_disorder_ticks } = self.flaws;
+        let Flaws { skipped, late, unreadable, out_of_order, ahead, worst_disorder_ticks } = self.flaws;
         let disorder = format!(
             "lines were out of order, by up to {} s, and counted later than their time; sort the file by time",
             (worst_disorder_ticks * TICK_MS).div_ceil(1000)
@@ -124,6 +132,7 @@ impl LogFile {
         let counts = [
             (skipped, "lines were malformed or had no time".to_owned()),
             (out_of_order, disorder),
+            (ahead, "lines were dated well ahead of those after them, and counted with those".to_owned()),
             (late, "lines were further out of order than max_age, and did not count".to_owned()),
             (unreadable, "fields could not be read, and were taken as absent".to_owned()),
         ];
@@ -139,7 +148,28 @@ impl LogFile {
         if let Some(early) = self.early.take() {
             return Ok(Some(early));
         }
-        while let Some(line) = self.lines.next() {
+        self.read_ahead()?;
+        let Some((mut tick, json)) = self.coming.pop_front() else { return Ok(None) };
+        // To wait for a line from a wrong clock would make all that follow it late.
+        if tick > self.newest + AHEAD_TICKS {
+            let goes_on = |next: &Tick| *next + AHEAD_TICKS < tick && *next + AHEAD_TICKS >= self.newest;
+            let older = self.coming.iter().map(|(next, _)| *next).filter(goes_on);
+            if older.clone().count() > (self.coming.len() / 2).max(1) {
+                self.flaws.ahead += 1;
+                tick = older.min().unwrap_or(tick).max(self.newest);
+            }
+        }
+        self.newest = self.newest.max(tick);
+        let disorder_ticks = self.newest.0 - tick.0;
+        self.flaws.out_of_order += usize::from(disorder_ticks > USUAL_DISORDER_TICKS);
+        self.flaws.worst_disorder_ticks = self.flaws.worst_disorder_ticks.max(disorder_ticks);
+        Ok(Some((tick, json)))
+    }
+
+    fn read_ahead(&mut self) -> Result<()> {
+        while self.coming.len() < LINES_COMPARED
+            && let Some(line) = self.lines.next()
+        {
             let (line, mut json) =
                 (line.with_context(|| format!("cannot read {}", self.path.display()))?, Vec::new());
             self.layout.log_format.write_json(&line, &mut json);
@@ -147,13 +177,9 @@ impl LogFile {
                 self.flaws.skipped += usize::from(!line.trim_ascii().is_empty());
                 continue;
             };
-            self.newest = self.newest.max(tick);
-            let disorder_ticks = self.newest.0 - tick.0;
-            self.flaws.out_of_order += usize::from(disorder_ticks > USUAL_DISORDER_TICKS);
-            self.flaws.worst_disorder_ticks = self.flaws.worst_disorder_ticks.max(disorder_ticks);
-            return Ok(Some((tick, json)));
+            self.coming.push_back((tick, json));
         }
-        Ok(None)
+        Ok(())
     }
 }
 
@@ -180,6 +206,17 @@ mod tests {
     use safezone_ingest::{Decoder, Encoding, Format, Limits};
 
     use super::*;
+
+    #[test]
+    fn a_line_from_the_future_holds_back_no_other_although_one_after_a_pause_waits_for_its_time() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        let seconds = [3600, 1, 2, 3600, 3, 4, 5, 900, 6, 901, 902];
+        std::fs::write(&file, seconds.map(|second| format!("{{\"time\": {second}}}\n")).concat()).unwrap();
+        let mut log = LogFile::open(file.path(), &Layout::default()).unwrap();
+        let lines = log.lines_through(Tick::at(899_000)).unwrap().unwrap_or_default();
+        assert_eq!(lines.lines().count(), 7);
+        assert!(log.warnings().any(|warning| warning.contains("2 lines were dated well ahead")));
+    }
 
     #[test]
     fn a_compressed_combined_log_is_read_and_its_disorder_is_reported() {

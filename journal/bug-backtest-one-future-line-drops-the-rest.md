@@ -1,0 +1,16 @@
+# One line from the future made `backtest` leave out the rest of a log
+
+**Fixed.**
+
+Found by a tester of the operator's tools, on real processes.
+
+**How it showed.** One line of a log was dated an hour ahead. `backtest --records` left out every later line for that hour, and said SAFE over a minute of errors. Its warning blamed the sound lines. A site counts them all.
+
+**The cause.** A log is held back until the time of its next line. All that followed was then later than `max_age`.
+
+**The fix.** A line that jumps over 10 s ahead counts with those after it, if most of the next 31, and two at least, go on from where the log was. A warning says how many there were.
+A first attempt looked only at the lines that follow. It took the few sound lines of a log that was mostly late for the wrong ones.
+
+**What it cost.** A log does not say when its lines were written, so this is a guess. Where most lines are from a clock that is ahead, the rest are still late.
+
+**The test.** `a_line_from_the_future_holds_back_no_other_although_one_after_a_pause_waits_for_its_time`.
