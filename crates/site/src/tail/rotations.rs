@@ -1,14 +1,25 @@
 //! The files that lie beside a log under the names that rotation gives.
 
 use std::cmp::Reverse;
+use std::collections::BTreeMap;
 use std::ffi::OsStr;
-use std::path::Path;
-use std::time::SystemTime;
-use std::{fs, io};
+use std::os::unix::fs::DirEntryExt;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, SystemTime};
+use std::{fs, io, iter, thread};
 
 use super::cursor::FirstLine;
 use super::source::Source;
 use crate::files;
+
+/// A directory whose rotations are renamed during each listing is listed so many times, with this pause between.
+const MAX_LISTINGS: usize = 50;
+const LISTING_PAUSE: Duration = Duration::from_millis(5);
+/// As many links in a row as Linux follows.
+const MAX_LINKS: usize = 40;
+
+/// The inode of each name.
+type Names = BTreeMap<PathBuf, u64>;
 
 pub struct Rotation {
     pub source: Source,
@@ -20,19 +31,59 @@ pub struct Rotation {
 /// The rotations that were modified at `since` or later. Of several copies of one file the fullest comes first:
 /// plain before compressed, since the compressed one may be half written, and then the longest.
 pub fn list(log: &Path, since: SystemTime) -> io::Result<Vec<Rotation>> {
-    let mut found = Vec::new();
+    list_by(|| names(log), since)
+}
+
+/// A file that is renamed after its name was read would be missed, and taken to be gone. So the names are read again
+/// afterwards. See `a_listing_has_every_file_although_a_rotation_shifts_them_meanwhile`.
+pub fn list_by(
+    mut read_names: impl FnMut() -> io::Result<Names>,
+    since: SystemTime,
+) -> io::Result<Vec<Rotation>> {
+    for _ in 1..MAX_LISTINGS {
+        let names = read_names()?;
+        let found = open(&names, since)?;
+        if read_names()? == names {
+            return Ok(found);
+        }
+        thread::sleep(LISTING_PAUSE);
+    }
+    open(&read_names()?, since)
+}
+
+/// If the log is a link, it may be the link that is rotated, or the file that it leads to, which may be missing just now.
+/// See `the_rotations_of_a_linked_log_are_found_beside_its_target`.
+pub fn names(log: &Path) -> io::Result<Names> {
+    let mut names = names_beside(log)?;
+    let target = |link: &Path| Some(files::parent(link).join(fs::read_link(link).ok()?));
+    for path in iter::successors(target(log), |link| target(link)).take(MAX_LINKS) {
+        // A directory that is gone, or that this user may not list, must not stop the log itself from being sent.
+        names.extend(names_beside(&path).unwrap_or_default());
+    }
+    Ok(names)
+}
+
+fn names_beside(log: &Path) -> io::Result<Names> {
+    let mut names = Names::new();
     for entry in fs::read_dir(files::parent(log))? {
         let entry = entry?;
-        if !is_rotation(&entry.file_name(), log) {
-            continue;
+        if is_rotation(&entry.file_name(), log) {
+            names.insert(entry.path(), entry.ino());
         }
+    }
+    Ok(names)
+}
+
+fn open(names: &Names, since: SystemTime) -> io::Result<Vec<Rotation>> {
+    let mut found = Vec::new();
+    for path in names.keys() {
         // One that has just been renamed, or that this user may not read, must not stop the log itself from being sent.
-        let Ok(metadata) = fs::metadata(entry.path()) else { continue };
+        let Ok(metadata) = fs::metadata(path) else { continue };
         let modified = metadata.modified()?;
         if !metadata.is_file() || modified < since {
             continue;
         }
-        let source = match Source::open(&entry.path()) {
+        let source = match Source::open(path) {
             Err(error) if error.kind() == io::ErrorKind::PermissionDenied => None,
             opened => opened?,
         };

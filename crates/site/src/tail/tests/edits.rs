@@ -8,7 +8,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::{Bench, numbered};
 
 impl Bench {
-    fn count(&mut self, follower: &mut super::Follower) -> usize {
+    pub fn count(&mut self, follower: &mut super::Follower) -> usize {
         self.drain(follower).split(' ').count()
     }
 
@@ -548,7 +548,7 @@ fn a_round_of_probes_that_all_fail_is_no_masked_log() {
 }
 
 /// Requests as nginx logs them. Those before `masked_until` have lost their addresses.
-fn requests(numbers: std::ops::Range<u32>, masked_until: u32) -> String {
+pub fn requests(numbers: std::ops::Range<u32>, masked_until: u32) -> String {
     let line = |number: u32| {
         let address = if number < masked_until { "x".into() } else { format!("10.0.{}.7", number % 251) };
         format!(

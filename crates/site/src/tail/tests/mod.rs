@@ -1,5 +1,6 @@
 //! Following a log through every way of rotating it.
 
+mod beside;
 mod edits;
 mod random;
 

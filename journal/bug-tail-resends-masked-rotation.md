@@ -1,0 +1,20 @@
+# `tail` sent a rotated file again once it had been masked
+
+**Fixed** for masking. Other edits of a rotated file's first line are open.
+
+Found by a tester of the clients and connectors, on real processes. `010f926` has it too.
+
+**How it showed.** A rotation's script masked the addresses in `access.log.1` with `sed -i`, before the new log had a line. `tail` sent that whole file again with no warning. The site took 300 records for 200 lines, and a rule fired falsely.
+
+**The cause.** The masked copy has a new inode, a new time and an unknown first line, so it passed for a file that had been the log while `tail` was not looking. Only a file that replaced the log itself was tested for being a masked copy.
+
+**The fix.** Such a file is first compared, by [the same test](bug-tail-resends-a-masked-log.md), with each followed file that has been deleted and has no copy among the recent rotations. If it is that file masked, it is followed from where the old lines end, with a warning.
+Any lines that had yet to be sent go from the deleted file, which is still open. Until they have gone, the saved state does not pass the copy, so that a restart finds them in it.
+
+**The tests.** `a_rotated_file_that_is_masked_is_not_sent_again`, `a_restart_before_the_rest_of_a_masked_rotation_has_been_sent_loses_none_of_it` and `a_log_that_was_masked_and_written_to_and_rotated_unseen_is_sent_from_its_new_lines` fail without the fix.
+`a_file_that_was_the_log_unseen_is_sent_whole_although_the_one_before_it_is_deleted` shows that new lines are not taken for masked ones.
+
+**What it cost.** Both files are read through once, and nothing is sent meanwhile. The state has the same form.
+
+**What is open.** The file is still sent again if the edit changes its first line and is not known for masking: it deletes that line, or changes under a quarter of the lines, or the file has fewer than 16. `a_rotated_file_that_loses_its_first_line_is_not_sent_again` shows it, and is expected to fail.
+The search by which `tail` finds its place in a trimmed log would cover some of that. It was not tried here, since it is known to [leave out new lines that repeat the old ones](bug-tail-drops-repeated-round-at-rotation.md), and these files would lose lines that count today.
