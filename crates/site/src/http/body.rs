@@ -83,6 +83,11 @@ impl Room {
         self.max_body_bytes
     }
 
+    /// What a request can get if it is alone. One that needs more would be told to try again for ever.
+    pub fn most_for_one(&self) -> usize {
+        2 * self.max_body_bytes + REQUEST_BYTES
+    }
+
     /// More room for a body that has been read.
     pub async fn take(&self, bytes: usize) -> Result<OwnedSemaphorePermit, Unread> {
         self.take_for(Instant::now(), bytes).await

@@ -228,10 +228,11 @@ impl Api {
         let (accepted, columns) = (count(batch.records), columns::pack(&batch));
         drop(batch);
         // A compressed body can be smaller than its columns and sums.
-        let more_room = self
-            .room
-            .take((columns.len() + pane.keyed_bytes()).saturating_sub(upload.body.bytes.len()))
-            .await;
+        let (bytes, limit) = (columns.len() + pane.keyed_bytes(), self.room.most_for_one());
+        if bytes > limit {
+            return Err(undecodable(DecodeError::TooLarge { limit, unit: "bytes once it is read" }));
+        }
+        let more_room = self.room.take(bytes.saturating_sub(upload.body.bytes.len())).await;
         let more_room = more_room.map_err(|unread| self.unread(unread))?;
 
         let (reply, outcome) = oneshot::channel();

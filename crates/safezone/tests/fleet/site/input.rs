@@ -142,3 +142,17 @@ async fn a_retry_that_is_keyed_by_its_body_counts_once_although_it_was_compresse
     assert_eq!(send(2, r#"{"x": 1}"#).await, first);
     assert_eq!(send(1, r#"{"x": 2}"#).await, first + 1);
 }
+
+#[tokio::test]
+async fn a_batch_whose_columns_could_never_fit_is_too_large_and_not_to_be_tried_again() {
+    let config = CONFIG.replace("[fields]", "[fields]\ny = { type = 'number' }");
+    let cluster = fleet(&config, &["--max-body-size", "64KiB"]).await;
+    // Each record inherits its resource's numbers, which take eight bytes each in the log.
+    let resource = |nth: i64| {
+        let attributes =
+            ["x", "y"].map(|key| json!({"key": key, "value": {"intValue": nth % 2 * (1 << 60)}}));
+        json!({"resource": {"attributes": attributes}, "scopeLogs": [{"logRecords": vec![json!({}); 400]}]})
+    };
+    let body = json!({"resourceLogs": Vec::from_iter((0..40).map(resource))});
+    refusal(post(&cluster, "/v1/logs").json(&body), StatusCode::PAYLOAD_TOO_LARGE, "once it is read").await;
+}
