@@ -151,8 +151,8 @@ async fn a_batch_whose_columns_could_never_fit_is_too_large_and_not_to_be_tried_
     let resource = |nth: i64| {
         let attributes =
             ["x", "y"].map(|key| json!({"key": key, "value": {"intValue": nth % 2 * (1 << 60)}}));
-        json!({"resource": {"attributes": attributes}, "scopeLogs": [{"logRecords": vec![json!({}); 400]}]})
+        json!({"resource": {"attributes": attributes}, "scopeLogs": [{"logRecords": vec![json!({}); 90]}]})
     };
-    let body = json!({"resourceLogs": Vec::from_iter((0..40).map(resource))});
+    let body = json!({"resourceLogs": Vec::from_iter((0..140).map(resource))});
     refusal(post(&cluster, "/v1/logs").json(&body), StatusCode::PAYLOAD_TOO_LARGE, "once it is read").await;
 }
