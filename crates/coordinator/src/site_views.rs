@@ -1,11 +1,11 @@
 //! The leader's view of each site, copied out of the protocol once a second for pages and metrics, and what follows from
 //! one copy to the next about a site's input.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 use std::time::Duration;
 
-use safezone_protocol::{SiteId, SiteView, TICK_MS, Term};
+use safezone_protocol::{Reason, SiteId, SiteView, TICK_MS, Term};
 use tokio::sync::watch;
 use tokio::time::Instant;
 
@@ -31,6 +31,7 @@ pub struct SiteViews {
 struct Snapshot {
     term: Term,
     sites: Arc<[SiteView]>,
+    blind_rules: BTreeMap<String, Reason>,
 }
 
 struct Lateness {
@@ -47,6 +48,11 @@ impl SiteViews {
     /// The latest views, if this coordinator leads that term.
     pub fn of_term(&self, term: Term) -> Option<Arc<[SiteView]>> {
         self.latest.borrow().as_ref().filter(|latest| latest.term == term).map(|latest| latest.sites.clone())
+    }
+
+    /// The rules that those sites have shown to be blind.
+    pub fn blind_rules(&self, term: Term) -> Option<BTreeMap<String, Reason>> {
+        self.latest.borrow().as_ref().filter(|it| it.term == term).map(|it| it.blind_rules.clone())
     }
 
     /// A site whose records are all late accepts none, but its input has not stopped.
@@ -66,7 +72,11 @@ impl SiteViews {
     pub async fn keep_fresh(self, driver: Handle, store: Store) {
         loop {
             let snapshot = driver.call(|machine, now| {
-                Some(Snapshot { term: machine.view(now)?.term, sites: machine.sites(now).ok()?.into() })
+                Some(Snapshot {
+                    term: machine.view(now)?.term,
+                    sites: machine.sites(now).ok()?.into(),
+                    blind_rules: machine.blind_rules().ok()?,
+                })
             });
             let snapshot = snapshot.await.flatten();
             let rules = store.stored().rules.set;

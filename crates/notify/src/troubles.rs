@@ -103,8 +103,12 @@ impl Inspector {
                 }
             };
             of_sites.extend(faulty_site.map(|site| (site, Kind::SiteFaulty, explain(reason, &[]))));
-            // A site's trouble hides the rule's own. That one's ticket stays open, or each outage would close and reopen it.
-            troubles.push(Trouble { delay_ms: HIDDEN, ..of_rule(now_ms, rule, reason, "") });
+            troubles.push(match health.blind_rules.get(name) {
+                Some(blind) => of_rule(now_ms, rule, blind, &explain(blind, &[])),
+                // A site's trouble hides any other of the rule's own. That one's ticket stays open, or each outage would
+                // close and reopen it.
+                None => Trouble { delay_ms: HIDDEN, ..of_rule(now_ms, rule, reason, "") },
+            });
         }
         // A rule is left out of the view while its many changes are being stored, and has not been seen to be certain.
         // See `a_rule_that_has_no_status_for_a_while_keeps_its_ticket`.

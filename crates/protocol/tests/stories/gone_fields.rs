@@ -1,6 +1,6 @@
 //! A field that has gone resolves no page.
 
-use safezone_protocol::{NoKeys, Status, Tick};
+use safezone_protocol::{NoKeys, Reason, SiteId, Status, Tick};
 
 use crate::stage::{CALM, SKEWED, Stage, config};
 
@@ -94,4 +94,45 @@ fn a_drained_site_that_logs_only_its_health_checks_makes_no_rule_blind() {
     stage.uncounted[1].no_keys.clear();
     stage.run(30_000);
     assert!(matches!(stage.last_change.as_ref().unwrap().status, Status::Safe(..)));
+}
+
+/// The second site is missing from 30 s on. The others' records have lacked the rule's field since `seconds`.
+fn beside_a_missing_site(seconds: f64, is_renamed: bool) -> Stage {
+    let (mut stage, since) = (Stage::with_config(1, &config("3s", "")), Stage::tick_ending(seconds));
+    let lose_field = |stage: &mut Stage| {
+        for (_, site) in stage.uncounted.iter_mut().enumerate().filter(|(site, _)| *site != 1) {
+            site.no_keys = vec![(0, NoKeys { since, keyless_since: Some(since), is_renamed })];
+        }
+    };
+    stage.run_to(seconds.min(29.0));
+    if seconds < 30.0 {
+        lose_field(&mut stage);
+    }
+    stage.run_to(30.0);
+    stage.stop(1);
+    stage.run_to(seconds.max(31.0));
+    lose_field(&mut stage);
+    stage.run_to(60.0);
+    stage
+}
+
+#[test]
+fn the_pager_learns_that_a_rule_is_blind_beside_a_missing_site_unless_that_took_the_field_with_it() {
+    for (seconds, is_renamed, is_blind) in
+        [(40.0, true, true), (40.0, false, true), (10.0, true, true), (10.0, false, false)]
+    {
+        let blind = beside_a_missing_site(seconds, is_renamed).first().0.blind_rules().unwrap();
+        let expected = Vec::from_iter(is_blind.then_some(Reason::NoKeys(SiteId(0))));
+        assert_eq!(Vec::from_iter(blind.into_values()), expected, "since {seconds}, renamed: {is_renamed}");
+    }
+}
+
+/// See journal/bug-missing-site-hides-blind-rule.md.
+#[test]
+#[should_panic(expected = "the dashboard calls it CALM")]
+fn the_replicas_learn_that_a_rule_is_blind_beside_a_missing_site() {
+    let mut stage = beside_a_missing_site(40.0, true);
+    let (leader, now) = stage.first();
+    let reason = leader.view(now).unwrap().rules[0].reason.clone();
+    assert_ne!(reason, Some(Reason::MissingSites), "the dashboard calls it CALM");
 }

@@ -72,6 +72,7 @@ struct Story {
     /// How the leader sees the one site, and why it finds the rules UNCERTAIN.
     oslo: SiteView,
     reason: Option<Reason>,
+    blind_rules: BTreeMap<String, Reason>,
     /// Whether the view has the rules.
     has_statuses: bool,
     too_far_apart: Option<String>,
@@ -106,6 +107,7 @@ impl Story {
             inspector: Inspector::new(&args),
             oslo,
             reason: None,
+            blind_rules: BTreeMap::new(),
             has_statuses: true,
             too_far_apart: None,
         }
@@ -188,6 +190,7 @@ impl Story {
         let health = Health {
             view: Arc::new(view),
             sites: [self.oslo.clone()].into(),
+            blind_rules: self.blind_rules.clone(),
             too_far_apart: self.too_far_apart.clone(),
         };
         let troubles = self.inspector.inspect(now_s * 1000, &self.news.stored, &health, explain);
@@ -435,6 +438,28 @@ fn applying_a_rule_pages_only_if_its_window_is_slow_to_fill() {
         story.expect(at_s, "", &[]);
     }
     story.expect(30, "", &["+SafezoneUncertain"]);
+}
+
+#[test]
+fn a_rule_that_goes_blind_gets_its_ticket_although_a_sites_trouble_hides_the_reason() {
+    for (hiding, blind) in [
+        (Reason::MissingSites, Reason::NoKeys(SiteId(0))),
+        (
+            Reason::Incomplete(SiteId(1), Caveat::LostInput),
+            Reason::Incomplete(SiteId(0), Caveat::TooManyGroups),
+        ),
+    ] {
+        let mut story = Story::new("by = ['key']");
+        story.reason = Some(hiding);
+        story.expect(0, "", &[]);
+        story.expect(60, "", &[]);
+        story.blind_rules.insert("narrow".into(), blind.clone());
+        story.expect(61, "", &["+SafezoneUncertain"]);
+        story.reason = Some(blind);
+        story.expect(62, "", &[]);
+        story.reason = None;
+        story.expect(63, "", &["-SafezoneUncertain"]);
+    }
 }
 
 #[test]

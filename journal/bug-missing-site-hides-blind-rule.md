@@ -1,0 +1,22 @@
+# A missing site kept a blind rule from getting its ticket
+
+**Fixed** for the ticket. **Open** for the status's reason and the dashboard.
+
+Found by a tester of the clients and connectors, on real processes.
+
+**How it showed.** One site of four was down. At the others every request failed, while one rule's key was renamed and another's was too long. Neither rule had a ticket.
+Both said only that a site was missing, and the dashboard showed them as CALM.
+
+**The cause.** A rule gives one reason, and a site's trouble outranks `no_keys` and `too_many_groups`. The pager went by that reason, and a missing site rightly opens no ticket for each of its rules.
+
+**The fix.** With its view of the sites, the leader gives its pager the rules that the sites which are present have shown to be blind. Such a rule gets `SafezoneUncertain` whatever hides the reason.
+It counts if a site says that a field is renamed, or that it does not watch some keys. Records without a key count only if they began after the last site left, since otherwise the missing site may just have been the one with the keys.
+No status, message or stored record has changed, and no page is held back.
+
+**The cost.** Such a ticket opens up to a second later than it would otherwise, and stays open until the site is back, excused or retired, as any hidden ticket does.
+
+**What is left.** The replicas serve the rule's one reason, so the API says `missing_sites` and the dashboard CALM. To tell them takes a new field between coordinators.
+A missing site also still hides the ticket for too few records, for records without a key that began before it left, and for keys that only the leader gave up. Its absence can cause each of those.
+
+**The tests.** `a_rule_that_goes_blind_gets_its_ticket_although_a_sites_trouble_hides_the_reason` fails without the fix, and `the_pager_learns_that_a_rule_is_blind_beside_a_missing_site_unless_that_took_the_field_with_it` covers the leader's side.
+`the_replicas_learn_that_a_rule_is_blind_beside_a_missing_site` is expected to fail.
