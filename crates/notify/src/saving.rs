@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use futures::future::join_all;
+use reqwest::Url;
 use safezone_net::now;
 use safezone_protocol::message::Bookmark;
 use serde::Serialize;
@@ -10,6 +11,7 @@ use serde::de::DeserializeOwned;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
+use crate::addresses::Address;
 use crate::paging::{Notes, Saved};
 use crate::session::Session;
 use crate::{STEP, Source};
@@ -25,7 +27,7 @@ fn names_of(receiver: &str) -> [String; 2] {
 }
 
 /// Reads all that the last leader left, but only the head of the checkpoint if that `may_do`.
-pub(crate) async fn load(source: &impl Source, receivers: impl Iterator<Item = &str>, may_do: bool) -> Notes {
+pub(crate) async fn load(source: &impl Source, webhooks: &[Url], may_do: bool) -> Notes {
     let checkpoint = async {
         if may_do {
             let Some(start) = source.load_start(CHECKPOINT).await else { return Saved::default() };
@@ -39,10 +41,15 @@ pub(crate) async fn load(source: &impl Source, receivers: impl Iterator<Item = &
         let [progress, number] = names_of(&receiver);
         (receiver, tokio::join!(read(source, &progress), read(source, &number)))
     };
-    let receivers: Vec<_> = receivers.map(str::to_owned).collect();
-    let receivers = join_all(receivers.into_iter().map(of_receiver));
-    let (checkpoint, recent, receivers) = tokio::join!(checkpoint, read(source, RECENT), receivers);
-    Notes { checkpoint, recent, receivers: receivers.into_iter().collect() }
+    let progress = |addresses: &[Address]| {
+        join_all(Vec::from_iter(addresses.iter().map(|it| of_receiver(it.receiver.clone()))))
+    };
+    // Nearly always an outbox is named for its webhook's URL, and all the notes can be read at once.
+    let expected = Address::all(webhooks, &[]);
+    let (checkpoint, recent, receivers) = tokio::join!(checkpoint, read(source, RECENT), progress(&expected));
+    let addresses = Address::all(webhooks, checkpoint.addresses());
+    let receivers = if addresses == expected { receivers } else { progress(&addresses).await };
+    Notes { checkpoint, recent, receivers: receivers.into_iter().collect(), addresses }
 }
 
 pub(crate) async fn load_checkpoint(source: &impl Source) -> Saved {

@@ -60,8 +60,9 @@ impl Secret {
     }
 }
 
+#[derive(Clone)]
 pub(crate) struct Webhook {
-    /// Names its outbox in the paging state.
+    /// Names its outbox in the paging state, unless it has [inherited](crate::addresses) another.
     pub receiver: String,
     pub destination: Destination,
     pub secret: Option<Secret>,

@@ -306,6 +306,42 @@ async fn a_new_leader_delivers_in_order_what_the_old_one_could_not() {
 }
 
 #[tokio::test]
+async fn a_webhook_keeps_the_pages_that_wait_for_it_when_its_password_or_token_is_corrected() {
+    for (old, new) in [("u:old@HOST/", "u:new@HOST/"), ("HOST/?token=old", "HOST/?token=new")] {
+        let (store, mut webhook) = (Arc::new(Store::default()), Receiver::start().await);
+        let host = webhook.url.authority().to_owned();
+        let args = |url: &str| NotifyArgs {
+            webhook: vec![format!("http://{}", url.replace("HOST", &host)).parse().unwrap()],
+            ..NotifyArgs::default()
+        };
+        store.commit("slow", None, true);
+        store.commit("keyed", Some(0), true);
+        store.elect(&args(old));
+        // The resolution leaves only once the delivery of its alert's first page is in the store.
+        webhook.next().await;
+        webhook.next().await;
+        webhook.broken.store(true, SeqCst);
+        store.commit("slow", None, false);
+        webhook.next().await;
+        // The second leader goes on from the outbox that the first has inherited.
+        for _ in 0..2 {
+            store.elect(&args(new));
+            let leader = format!("http://leader-{}/", store.term.load(SeqCst));
+            let mut pages = Vec::new();
+            let lacks = |pages: &[Value], rule: &str, state: &str| {
+                !pages.iter().any(|page| page["alert"]["labels"]["rule"] == rule && page["state"] == state)
+            };
+            while lacks(&pages, "slow", "resolved") || lacks(&pages, "keyed", "firing") {
+                assert!(pages.len() < 20, "a page was dropped");
+                let page = timeout(10 * PATIENCE, webhook.bodies.recv()).await.unwrap();
+                pages.extend(page.filter(|page| page["url"].as_str().unwrap().starts_with(&leader)));
+            }
+            assert!(lacks(&pages, "slow", "firing"), "a page that was delivered came again");
+        }
+    }
+}
+
+#[tokio::test]
 async fn only_the_last_page_can_come_twice() {
     let (store, mut webhook) = (Arc::new(Store::default()), Receiver::start().await);
     let args = NotifyArgs { webhook: vec![webhook.url.clone()], ..NotifyArgs::default() };

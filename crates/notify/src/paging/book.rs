@@ -187,15 +187,31 @@ impl Book {
     pub fn set_receivers<'a>(&mut self, receivers: impl IntoIterator<Item = &'a str>) {
         let mut known = std::mem::take(&mut self.outboxes);
         for receiver in receivers {
-            let outbox = known.remove(receiver).unwrap_or_else(|| {
-                let (mut outbox, mut firing) =
-                    (Outbox::default(), self.firing().cloned().collect::<Vec<_>>());
-                firing.sort_by_key(|alert| Reverse(alert.damage()));
-                firing.iter().for_each(|alert| _ = outbox.push(self.page(alert), None));
-                outbox
-            });
-            self.outboxes.entry(receiver.to_owned()).or_insert(outbox);
+            if let Some(outbox) = known.remove(receiver) {
+                self.outboxes.insert(receiver.to_owned(), outbox);
+            } else if !self.outboxes.contains_key(receiver) {
+                self.outboxes.insert(receiver.to_owned(), Outbox::default());
+                self.repeat_firing(receiver);
+            }
         }
+        for pages in known.values().map(|outbox| outbox.counts().0).filter(|pages| *pages > 0) {
+            tracing::warn!(
+                pages,
+                "pages were dropped that waited for a webhook which no --webhook names now"
+            );
+        }
+    }
+
+    /// Gives a receiver a page of each alert that fires, worst first, unless it has one waiting.
+    pub fn repeat_firing(&mut self, receiver: &str) {
+        let Some(mut outbox) = self.outboxes.remove(receiver) else { return };
+        let waiting = outbox.pages();
+        let last: HashMap<_, _> = waiting.iter().map(|it| (&it.alert.labels, it.alert.is_firing())).collect();
+        let mut firing =
+            Vec::from_iter(self.firing().filter(|it| last.get(&it.labels) != Some(&true)).cloned());
+        firing.sort_by_key(|alert| Reverse(alert.damage()));
+        firing.iter().for_each(|alert| _ = outbox.push(self.page(alert), None));
+        self.outboxes.insert(receiver.to_owned(), outbox);
     }
 
     fn page(&mut self, alert: &Arc<Alert>) -> Page {

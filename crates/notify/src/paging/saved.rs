@@ -13,6 +13,7 @@ use super::inherited::{Inherited, is_backup, may_be_outdated};
 use super::log::{Checkpoint, Entry, Log, Recent};
 use super::outbox::{Outbox, Page, Progress, SavedOutbox};
 use super::{Bounds, PagingState};
+use crate::addresses::Address;
 use crate::alert::Subject;
 use crate::labels::Labels;
 use crate::{Alert, Kind, News};
@@ -44,6 +45,8 @@ pub(crate) struct Saved {
     /// The last number that a page or an entry of the log was given.
     last_page: u64,
     outboxes: BTreeMap<String, SavedOutbox>,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    addresses: Vec<Address>,
     waits: Vec<(Labels, u64)>,
     partials: Vec<(Subject, Partial)>,
     doubted_before: Epoch,
@@ -61,6 +64,10 @@ impl Saved {
 
     pub fn epoch(&self) -> Epoch {
         self.epoch
+    }
+
+    pub fn addresses(&self) -> &[Address] {
+        &self.addresses
     }
 
     fn written_in(&self) -> Term {
@@ -91,6 +98,7 @@ impl Saved {
             ahead: self.ahead.clone(),
             alerts: self.alerts.iter().filter(|alert| rules(alert.rule())).cloned().collect(),
             outboxes: self.outboxes.iter().map(outbox).collect(),
+            addresses: self.addresses.clone(),
             waits: self.waits.clone(),
             partials: self.partials.iter().filter(|(subject, _)| rules(subject.rule())).cloned().collect(),
             unjudged: self.unjudged.iter().filter(|rule| rules(rule)).cloned().collect(),
@@ -120,6 +128,8 @@ pub(crate) struct Notes {
     pub recent: Recent,
     /// For each of this leader's receivers, its progress, and the number of its last page as earlier releases record it.
     pub receivers: BTreeMap<String, (Progress, u64)>,
+    /// Those receivers' addresses, in the order of the flags.
+    pub addresses: Vec<Address>,
 }
 
 /// What a new leader knows of how its term began.
@@ -142,7 +152,7 @@ pub(crate) struct Takeover {
 impl Notes {
     /// Whether they may be a backup's, and a resolution may be waiting in them or among the `news` after an epoch.
     pub fn are_in_doubt(&self, first_term: Term, news: impl FnOnce(Epoch) -> News) -> bool {
-        let Self { checkpoint, recent, receivers } = self;
+        let Self { checkpoint, recent, receivers, .. } = self;
         let is_waiting = |(receiver, SavedOutbox { pages }): (&String, &SavedOutbox)| {
             let is_delivered = |page| receivers.get(receiver).is_none_or(|(it, _)| it.has_passed(page));
             pages.iter().any(|page| !page.alert.is_firing() && !is_delivered(page))
@@ -166,7 +176,7 @@ impl PagingState {
         rules: impl Fn(&str) -> bool,
         explain: impl Fn(&Reason, &[SiteId]) -> String,
     ) -> Self {
-        let Notes { checkpoint, mut recent, receivers } = notes;
+        let Notes { checkpoint, mut recent, receivers, addresses } = notes;
         // A write that was given up may land late and put an earlier note back. The other notes are then ahead of it.
         let (lineage, mut last_page) = (checkpoint.lineage, checkpoint.last_page);
         let written_in = checkpoint.written_in();
@@ -176,7 +186,8 @@ impl PagingState {
             last_page = last_page.max(recent.last_page);
         }
         is_old |= receivers.values().any(|(it, _)| it.lineage == lineage && it.last_page() > last_page);
-        let has_same_receivers = checkpoint.outboxes.keys().eq(receivers.keys());
+        let changed = Vec::from_iter(addresses.iter().filter(|it| it.has_changed(&checkpoint.addresses)));
+        let has_same_receivers = checkpoint.outboxes.keys().eq(receivers.keys()) && changed.is_empty();
         recent.rules.retain(|rule, _| rules(rule));
         let mut paging = Self::restore(checkpoint, recent, &receivers, bounds, &rules);
         paging.resolved_earlier = vec![paging.alerts().filter(|alert| !alert.is_firing()).cloned().collect()];
@@ -220,7 +231,10 @@ impl PagingState {
         }
         // Some alerts have a later page already, which must not leave before the withheld ones.
         paging.release_withheld(|_, _| false);
+        // With another query it may be another receiver, which has heard of nothing.
+        changed.into_iter().for_each(|address| paging.book.repeat_firing(&address.receiver));
         paging.set_receivers(receivers.keys().map(String::as_str));
+        paging.addresses = addresses;
         paging
     }
 
@@ -319,6 +333,7 @@ impl PagingState {
             alerts: self.alerts().filter(is_recent).cloned().collect(),
             last_page: self.book.last_page,
             outboxes: self.book.outboxes.iter().map(outbox).collect(),
+            addresses: self.addresses.clone(),
             waits: self.waits(),
             partials: self.findings.partials.clone().into_iter().collect(),
             doubted_before: self.findings.doubted_before,

@@ -246,7 +246,7 @@ impl World {
         let receivers = [(RECEIVER.into(), (read(store, "progress"), read(store, "number")))].into();
         let checkpoint = store.get("pages").map_or_else(Saved::default, |it| Saved::from_start(it).unwrap());
         let news = self.news(checkpoint.epoch());
-        let notes = Notes { checkpoint, recent: read(store, "recent"), receivers };
+        let notes = Notes { checkpoint, recent: read(store, "recent"), receivers, addresses: Vec::new() };
         let are_asked =
             self.has_sites && notes.are_in_doubt(self.takeover.first_term, |after| self.news(after));
         let seconded = self.bookmark.filter(|_| are_asked);
