@@ -2,7 +2,7 @@
 //!
 //! One missing site makes every rule UNCERTAIN. It is still one trouble, of that site, and none of any rule.
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet, VecDeque};
 
 use safezone_protocol::store::{Member, Stored};
 use safezone_protocol::{Caveat, Group, InputHealth, LogId, Reason, RuleView, SiteId, SiteView, TICK_MS};
@@ -51,12 +51,49 @@ impl Kind {
     }
 }
 
+/// The records that a site has turned away within some time.
+#[derive(Clone, Copy)]
+struct Rise {
+    rejected: u64,
+    late: u64,
+    span_ms: u64,
+}
+
+impl Rise {
+    fn is_large(&self, view: &SiteView) -> bool {
+        let turned_away = self.rejected.saturating_add(self.late) as f64;
+        let accepted = view.records_per_s * self.span_ms as f64 / 1000.0;
+        turned_away > REJECTED_SHARE_MIN * (turned_away + accepted)
+    }
+}
+
+/// A site's latest rises, oldest first, and when each was seen. A site that reports often has many small ones.
+#[derive(Default)]
+struct Rises(VecDeque<(u64, Rise)>);
+
+impl Rises {
+    /// Takes in a rise, whose span is the longest gap between reports, and adds up those that were seen within that gap.
+    fn add(&mut self, now_ms: u64, rise: Rise) -> Rise {
+        let gap_ms = rise.span_ms;
+        let since_last_ms = self.0.back().map_or(gap_ms, |(at_ms, _)| now_ms.saturating_sub(*at_ms));
+        self.0.retain(|(at_ms, _)| now_ms.abs_diff(*at_ms) < gap_ms);
+        self.0.push_back((now_ms, Rise { span_ms: since_last_ms.min(gap_ms), ..rise }));
+        let sum = |of: fn(&Rise) -> u64| self.0.iter().map(|(_, it)| of(it)).fold(0, u64::saturating_add);
+        Rise {
+            rejected: sum(|it| it.rejected),
+            late: sum(|it| it.late),
+            span_ms: sum(|it| it.span_ms).max(gap_ms),
+        }
+    }
+}
+
 /// Finds the troubles in the leader's views.
 pub(crate) struct Inspector {
     site_missing_after_ms: u64,
     input_stopped_after_ms: u64,
     /// Each site's counts when they were last looked at.
     inputs: HashMap<SiteId, InputHealth>,
+    rises: HashMap<SiteId, Rises>,
     /// Each site's count of late records when its input was last seen to be flowing.
     late_while_flowing: HashMap<SiteId, u64>,
     /// Where each site's log ended when its input was last seen to be stopped.
@@ -70,6 +107,7 @@ impl Inspector {
             site_missing_after_ms: ms(args.site_missing_after),
             input_stopped_after_ms: ms(args.input_stopped_after),
             inputs: HashMap::new(),
+            rises: HashMap::new(),
             late_while_flowing: HashMap::new(),
             stopped_at: HashMap::new(),
         }
@@ -121,7 +159,7 @@ impl Inspector {
             let Some(member) = stored.fleet.sites.get(view.site.index()) else { continue };
             let fault = view.duplicate.then_some(Reason::DuplicateSite(view.site)).or(view.input_fault());
             of_sites.extend(fault.map(|reason| (view.site, Kind::SiteFaulty, explain(&reason, &[]))));
-            let found = self.inspect_site(view, member, report_gap_ms);
+            let found = self.inspect_site(now_ms, view, member, report_gap_ms);
             of_sites.extend(found.into_iter().map(|(kind, summary)| (view.site, kind, summary)));
         }
         // These come first, so that what is known replaces them.
@@ -169,6 +207,7 @@ impl Inspector {
 
     fn inspect_site(
         &mut self,
+        now_ms: u64,
         view: &SiteView,
         Member { name, .. }: &Member,
         report_gap_ms: u64,
@@ -197,9 +236,12 @@ impl Inspector {
         }
         let before = self.inputs.insert(view.site, input).unwrap_or(input);
         let (rejected, late) = (rise(before.rejected, input.rejected), rise(before.late, input.late));
-        let turned_away = rejected.saturating_add(late) as f64;
-        let accepted = view.records_per_s * report_gap_ms as f64 / 1000.0;
-        if turned_away > REJECTED_SHARE_MIN * (turned_away + accepted) {
+        if (rejected, late) == (0, 0) {
+            return found;
+        }
+        let last = Rise { rejected, late, span_ms: report_gap_ms };
+        let together = self.rises.entry(view.site).or_default().add(now_ms, last);
+        if let Some(Rise { rejected, late, .. }) = [together, last].iter().find(|it| it.is_large(view)) {
             let summary = format!(
                 "{name} is turning records away: lately {rejected} as malformed, and {late} as too old"
             );

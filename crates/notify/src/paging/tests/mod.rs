@@ -491,6 +491,33 @@ fn input_that_stops_or_is_turned_away_is_an_alert_but_a_stray_bad_record_is_not(
 }
 
 #[test]
+fn the_share_of_rejected_records_that_opens_a_ticket_does_not_depend_on_how_often_a_site_reports() {
+    for every_s in [1, 2, 3, 6, 9, 10] {
+        // The site takes 10,000 records a second.
+        for (per_s, tickets) in [(9, 0), (12, 1)] {
+            let mut story = Story::new("");
+            let report = |at_s| {
+                story.oslo.input = Some(InputHealth { rejected: per_s * at_s, ..InputHealth::default() });
+                story.at(at_s, None)
+            };
+            let pages = (0..60).step_by(every_s).flat_map(report);
+            assert_eq!(pages.count(), tickets, "{per_s} a second, reported every {every_s} s");
+        }
+    }
+}
+
+/// See journal/bug-takeover-swallows-rejected-ticket.md.
+#[test]
+#[should_panic(expected = "nobody is told")]
+fn records_that_are_turned_away_just_before_a_takeover_open_a_ticket() {
+    let mut story = Story::new("");
+    story.expect(0, "", &[]);
+    story = story.successor(1);
+    story.oslo.input = Some(InputHealth { late: 30_000, ..InputHealth::default() });
+    assert_eq!(story.at(2, None), ["+SafezoneRecordsRejected oslo"], "nobody is told");
+}
+
+#[test]
 fn a_stray_bad_record_is_no_alert_although_some_rule_has_a_long_window() {
     let mut story = Story::new("[[rule]]\nname = 'budget'\nvalue = 'count()'\nabove = 1\nwindow = '30d'");
     story.expect(0, "", &[]);
