@@ -11,7 +11,7 @@ use safezone_protocol::{
 };
 use safezone_rules::Rule;
 
-use crate::json::{GroupCounts, RuleStatus, State};
+use crate::json::{GroupCounts, RuleStatus, State, Subject};
 use crate::render;
 use crate::store::{History, LocalCopy, Published, Statuses, ended_rules};
 
@@ -98,7 +98,7 @@ impl<'a> Leased<'a> {
     }
 
     /// The changes that are in force. None while the groups of a rule that the lease leaves out are being stored: that
-    /// rule's own change comes after theirs, so its stored status may be seconds out of date. None also while a new
+    /// rule's own change comes after theirs, so its stored status may be seconds out of date. None also while the
     /// leader [awaits its first cuts](Self::awaits_first_cuts).
     pub(crate) fn in_force(&self) -> Option<Vec<Arc<Published>>> {
         let LocalCopy { statuses, history, .. } = self.copy;
@@ -115,7 +115,7 @@ impl<'a> Leased<'a> {
             .then(|| statuses.all().filter(is_of_this_term).cloned().collect())
     }
 
-    /// Whether a new leader has yet to give some rule a status, and may only be waiting for a slow site. A rule's own
+    /// Whether some rule has no status just after a takeover or an edit, and may only be waiting for a slow site. A rule's own
     /// status comes after those of its groups. One that takes longer, as in a flood, must not hold up the others' events.
     /// See `a_fresh_stream_waits_for_a_new_leaders_first_cuts_and_no_longer`.
     fn awaits_first_cuts(&self) -> bool {
@@ -124,11 +124,15 @@ impl<'a> Leased<'a> {
             |rule: &Rule| statuses.of_rule(&rule.name).is_some_and(|last| covered(last, self.view).is_some());
         let start = Epoch::start_of(self.view.term);
         // Both times are by the leader's clock.
-        let is_recent = |first: &Arc<Published>| {
-            self.view.until_unix_ms < first.change.at_unix_ms + FIRST_CUTS_MS + READ_LEASE_MS
-        };
-        let is_new = stored.epoch <= start || history.change(Epoch(start.0 + 1)).is_some_and(is_recent);
-        is_new && !stored.rules.set.rules().iter().all(has_status)
+        let is_recent = |at_ms: u64| self.view.until_unix_ms < at_ms + FIRST_CUTS_MS + READ_LEASE_MS;
+        let first = history.change(Epoch(start.0 + 1));
+        let is_new = stored.epoch <= start || first.is_some_and(|it| is_recent(it.change.at_unix_ms));
+        // An edit's commit ends the statuses of the rules that it redefines, and their next come with a later commit.
+        // See `a_fresh_stream_waits_for_the_status_of_a_rule_that_has_just_been_edited_and_no_longer`.
+        let edit = self.copy.edits().into_iter().find(|edit| edit.subject == Subject::Rules);
+        let is_edited =
+            edit.is_some_and(|it| it.at_unix_ms <= self.view.until_unix_ms && is_recent(it.at_unix_ms));
+        (is_new || is_edited) && !stored.rules.set.rules().iter().all(has_status)
     }
 
     fn contents(&self) -> Contents<'a> {

@@ -139,6 +139,30 @@ async fn a_fresh_stream_waits_for_a_new_leaders_first_cuts_and_no_longer() {
     assert_eq!(beginning_after(&author, 100), Some(5));
 }
 
+#[tokio::test]
+async fn a_fresh_stream_waits_for_the_status_of_a_rule_that_has_just_been_edited_and_no_longer() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut author = open(directory.path(), AMPLE).await;
+    assert!(author.claims(0, 5).await && author.commits(turn(5, 0, 0..3, true)).await);
+    assert!(author.commits(commit(5, &[("a", 4), ("b", 5)])).await);
+    author.store.announce(crate::json::Edit {
+        subject: crate::json::Subject::Rules,
+        version: 2,
+        at_unix_ms: 60_000,
+        author: crate::json::Author { token: None, user: None },
+        summary: String::new(),
+        sites: Vec::new(),
+        call: Default::default(),
+    });
+    assert!(author.commits(Commit { rules: Some(rules(2)), ..commit(5, &[]) }).await);
+    assert_eq!(beginning_after(&author, 60_100), None);
+    assert_eq!(beginning_after(&author, 62_000), Some(1), "one rule holds up the other's events");
+    let mut next = commit(5, &[("a", 6)]);
+    next.changes[0].rules_version = 2;
+    assert!(author.commits(next).await);
+    assert_eq!(beginning_after(&author, 60_200), Some(2));
+}
+
 /// See journal/bug-fresh-stream-omits-firing-groups.md.
 #[tokio::test]
 #[should_panic(expected = "it leaves out groups that fire")]
