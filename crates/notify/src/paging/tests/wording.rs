@@ -246,6 +246,31 @@ fn a_total_blames_the_site_that_fell_further_than_the_rest_and_not_the_busiest()
     assert_eq!([blame(400, 100), blame(400, 200)].map(Option::unwrap), ["everywhere", "at s0"]);
 }
 
+#[test]
+fn a_total_does_not_blame_a_site_that_is_like_the_rest_for_having_been_quiet_long_ago() {
+    let story = story_of("value = 'count()'\nabove = 900", 2);
+    let blame = |own: u32, rest: u32, age: u64| {
+        let (own_value, rest_value) = (Some(own.into()), Some(rest.into()));
+        let movers =
+            vec![Mover { moved_by: f64::from(own) - 10.0, own_value, rest_value, ..Mover::default() }];
+        let (value, sums) = (Some((own + rest).into()), vec![(own + rest).into()]);
+        let (earlier_sums, moved_since) = (Some(vec![400]), Some(Tick(0)));
+        let mut found = Decision {
+            value,
+            sums,
+            earlier_sums,
+            moved_since,
+            movers,
+            compares_sites: true,
+            ..decision(true)
+        };
+        Arc::make_mut(&mut found.cut).tick = Tick(age);
+        evidence_of(&story, found).blame
+    };
+    assert_eq!(blame(500, 500, 864_000), None);
+    assert_eq!([blame(500, 500, 10), blame(900, 400, 864_000)].map(Option::unwrap), ["at s0"; 2]);
+}
+
 /// With `--nocapture`, it prints the table in journal/one-incident-one-page.md.
 #[test]
 fn chance_seldom_gets_a_site_blamed_and_a_site_that_fails_alone_mostly_is() {
