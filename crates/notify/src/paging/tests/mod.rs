@@ -247,6 +247,18 @@ fn a_status_has_its_waits_applied_so_a_page_does_not_wait_again() {
     story.expect(1, "safe", &["-narrow"]);
 }
 
+/// See journal/bug-return-pages-inside-recover-at.md.
+#[test]
+#[should_panic(expected = "nothing has crossed again")]
+fn a_healthy_sites_return_pages_nobody_while_only_recover_at_holds_the_alert() {
+    let mut story = Story::new("recover_at = 0.8");
+    story.expect(0, "firing", &["+narrow"]);
+    story.expect(1, "partly-across", &[]);
+    story.expect(2, "partly-safe", &[]);
+    story.store_change(3, Group::default(), Status::Firing(Decision { value: Some(0.7), ..decision(true) }));
+    assert!(story.at(3, None).is_empty(), "nothing has crossed again");
+}
+
 #[test]
 fn each_group_pages_with_its_labels_and_its_rule_does_not() {
     let mut story = Story::new("by = ['key']");
