@@ -2,7 +2,7 @@
 
 **Fixed** for the ticket. **Open** for the status's reason and the dashboard.
 
-Found by a tester of the clients and connectors, on real processes.
+Found by a tester of the clients and connectors, on real processes. `010f926` has it too.
 
 **How it showed.** One site of four was down. At the others every request failed, while one rule's key was renamed and another's was too long. Neither rule had a ticket.
 Both said only that a site was missing, and the dashboard showed them as CALM.

@@ -2,7 +2,7 @@
 
 **Fixed.**
 
-Found by a tester of the clients and connectors, on real processes.
+Found by a tester of the clients and connectors, on real processes. `010f926` has it too.
 
 **How it showed.** A site steadily turned away 0.25% of its records, and `SafezoneRecordsRejected`, which promises 0.1%, never opened. One of its rules had no safe zone, so it reported every 1.5 s.
 

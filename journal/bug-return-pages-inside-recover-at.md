@@ -2,7 +2,7 @@
 
 **Open.**
 
-Found by a tester of the core, on real processes.
+Found by a tester of the core, on real processes. `010f926` has it too.
 
 **How it shows.** A rule had `above = 50` and `recover_at = 20`. It fired, a healthy site went missing, and the partial finding turned back. When that site returned, the whole value was 20.8, so the rule was FIRING still.
 On-call got a `SafezonePartialFinding` that said "no longer above 50", although nothing had crossed again.

@@ -2,7 +2,7 @@
 
 **Fixed.**
 
-Found by a tester of the clients and connectors, on real processes.
+Found by a tester of the clients and connectors, on real processes. `010f926` has it too.
 
 **How it showed.** A rule's `severity` was edited during an incident. **Silence** then made a silence that did not match the open page, and a group that was silenced was said not to be.
 

@@ -2,7 +2,7 @@
 
 **Open.**
 
-Found by a tester of the clients and connectors, on real processes.
+Found by a tester of the clients and connectors, on real processes. `010f926` has it too.
 
 **How it shows.** A site turned away 2,000 late records, and the leader was restarted before the site's next report. `SafezoneRecordsRejected` never opened, and the site's input showed as `flowing`.
 The same holds while no coordinator runs. The site's own counts are right, and a site that goes on turning records away gets its ticket at its next report.

@@ -2,7 +2,7 @@
 
 **Fixed.**
 
-Found by a tester of the clients and connectors, on real processes.
+Found by a tester of the clients and connectors, on real processes. `010f926` has it too.
 
 **How it showed.** Four sites had the same traffic for seven windows, and then surged alike. The page said "at site-3", which had been quiet at the last takeover.
 

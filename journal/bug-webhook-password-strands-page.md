@@ -2,7 +2,7 @@
 
 **Fixed.**
 
-Found by a tester of the clients and connectors, on real processes.
+Found by a tester of the clients and connectors, on real processes. `010f926` has it too.
 
 **How it showed.** A receiver's password was changed during an incident, so its pages got 401. The new password was put into `--webhook`, and the coordinators were restarted in turn.
 The resolution never came, and neither did the pages of a second incident that had ended meanwhile.
