@@ -81,18 +81,10 @@ impl Meanings {
         )
     }
 
-    /// The name of the category, if the only sums are a count for each of its values.
-    pub fn counted_category(&self) -> Option<&str> {
-        let [TallyMeaning { category: Some((name, _)), .. }] = &self.tallies[..] else { return None };
-        Some(name)
-    }
-
     /// `None` unless the `older` rules have all these sums between them. Each comes with the places of its own sums.
-    /// An [unsure](Derivation::unsure) count is left out, unless it `keeps_other`.
     pub fn derive<'a, Place: Fn(usize) -> usize>(
         &self,
         older: impl Iterator<Item = (&'a Self, Place)> + Clone,
-        keeps_other: bool,
     ) -> Option<Derivation> {
         let mut derivation = Derivation::default();
         for new in &self.tallies {
@@ -105,9 +97,6 @@ impl Meanings {
                     (Some((name, old_values)), Some((_, values))) => {
                         if bin == old_values.len() && !is_subset(values, old_values) {
                             derivation.unsure = Some((source, name.clone()));
-                            derivation
-                                .parts
-                                .extend(keeps_other.then_some((new.first + values.len(), source)));
                         } else {
                             let listed = values.iter().position(|value| Some(value) == old_values.get(bin));
                             derivation.parts.push((new.first + listed.unwrap_or(values.len()), source));

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use anyhow::Context;
 use safezone_protocol::{Caveat, Span, Tick};
-use safezone_rules::{Batch, Field, FieldKind, Rule, RuleSet};
+use safezone_rules::{Batch, RuleSet};
 
 use super::format::{BatchGroup, Contents};
 use super::translate::Translation;
@@ -101,34 +101,12 @@ impl<Sink: FnMut(Tick, Span, &Pane)> Reader<'_, Sink> {
         for batch in &group.batches {
             let fields = self.logged_rules.fields();
             columns::unpack(batch.columns, batch.accepted as usize, fields, &mut self.logged)?;
-            let mut lacking = Vec::new();
-            translation.apply(&self.logged, &mut self.translated, |field| lacking.push(field));
-            let mut sums = Pane::of(self.rules, &self.translated);
-            for field in lacking {
+            translation.apply(&self.logged, &mut self.translated, |field| {
                 self.gaps.note(Caveat::LacksField(self.rules.fields()[field].name.clone()), group.tick);
-                self.keep_other(field, translation, &mut sums);
-            }
-            pane.add(&sums);
+            });
+            pane.add(&Pane::of(self.rules, &self.translated));
         }
         Some(())
-    }
-
-    /// Sums the batch again for the rules that [keep this field's "other"](Rule::keeps_other_of), unless they share their
-    /// sums with one that does not.
-    fn keep_other(&self, field: usize, translation: &Translation, sums: &mut Pane) {
-        let Field { name, kind: FieldKind::Category { values }, .. } = &self.rules.fields()[field] else {
-            return;
-        };
-        let rules = self.rules.rules();
-        let keeps = |rule: &Rule| rule.keeps_other_of() == Some(name);
-        let is_wanted = |rule: &Rule| {
-            keeps(rule) && rules.iter().all(|other| keeps(other) || other.sum_keys() != rule.sum_keys())
-        };
-        if rules.iter().any(is_wanted)
-            && let Some(kept) = translation.keeping_other(field, values.len(), &self.logged, &self.translated)
-        {
-            sums.replace_sums(self.rules, Pane::of(self.rules, &kept), is_wanted);
-        }
     }
 
     fn note_damage(&mut self, segment: &Segment, through: Tick) {

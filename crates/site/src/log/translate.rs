@@ -61,19 +61,6 @@ impl Translation {
             }
         }
     }
-
-    /// What [`Self::apply`] made of `old`, but with "other" where it left a category absent because its list has grown.
-    /// `None` if that field was not a category before.
-    pub fn keeping_other(&self, field: usize, other: usize, old: &Batch, new: &Batch) -> Option<Batch> {
-        let (index, Conversion::Reindex(_)) = self.columns[field].as_ref()? else { return None };
-        let (mut kept, other) = (new.clone(), i64::try_from(other).ok()?);
-        for (value, logged) in kept.columns[field].iter_mut().zip(&old.columns[*index]) {
-            if *value == Batch::ABSENT && *logged != Batch::ABSENT {
-                *value = other;
-            }
-        }
-        Some(kept)
-    }
 }
 
 impl Conversion {

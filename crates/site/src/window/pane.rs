@@ -87,20 +87,6 @@ impl Pane {
         }
     }
 
-    /// Takes some rules' sums from `other`. Both panes are [of](Self::of) a batch for `rules`.
-    pub(crate) fn replace_sums(&mut self, rules: &RuleSet, other: Self, is_wanted: impl Fn(&Rule) -> bool) {
-        for &index in rules.rules().iter().filter(|rule| is_wanted(rule)).flat_map(|rule| &rule.pane_indexes)
-        {
-            self.sums[index] = other.sums[index];
-        }
-        let keyed = rules.rules().iter().filter(|rule| rule.is_keyed());
-        for ((rule, rows), others) in keyed.zip(&mut self.keyed).zip(other.keyed) {
-            if is_wanted(rule) {
-                *rows = others;
-            }
-        }
-    }
-
     /// The sums of the only rule of the set that it was made for: those of one group, if the rule is keyed.
     pub(crate) fn sums_of(&self, rule: &Rule, group: Option<&GroupKey>) -> Vec<i128> {
         let Some(group) = group else {
