@@ -8,8 +8,11 @@ Found by a tester of the clients and connectors, on real processes.
 
 **The cause.** A double was read as the text in which it was spelt. Names were known only in camel case, and unknown members are stepped over.
 
-**The fix.** A double is read as a binary float, as in protobuf. Names in snake case are read too, as protobuf's own JSON allows.
+**The fix.** If a category does not list a double as it is spelt, it is read as a binary float, as in protobuf. Names in snake case are read too, as protobuf's own JSON allows.
 
-**What it cost.** A `doubleValue` with more digits than a double holds is now rounded to one. The time that the names take was not measured.
+**What was tried first.** Every double was read as a float. A tester of that fix showed that `1.0` then no longer matched the category `1.0`, so a rule that had worked was silently SAFE.
+For the same reason a string field still gets the spelling, as it does from NDJSON.
 
-**The test.** `otlp_json_is_read_as_protobuf_would_be_however_it_spells_its_names_and_doubles`.
+**What it cost.** The time that the names take was not measured.
+
+**The tests.** `otlp_json_is_read_as_protobuf_would_be_however_it_spells_its_names_and_doubles` and `a_double_in_otlp_json_matches_a_category_that_is_spelt_as_it_is`.

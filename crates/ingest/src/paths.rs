@@ -17,6 +17,10 @@ impl Place {
     pub fn leads_further(&self) -> bool {
         !self.keys.is_empty()
     }
+
+    pub fn next_keys(&self) -> impl Iterator<Item = &[u8]> {
+        self.keys.iter().map(|(key, _)| &**key)
+    }
 }
 
 /// Every declared path. `a.b` is found both in `{"a": {"b": 1}}` and in `{"a.b": 1}`.
@@ -46,12 +50,6 @@ impl Paths {
     /// The record itself.
     pub fn root(&self) -> &Place {
         &self.places[0]
-    }
-
-    /// The columns that take the value at `place`, or one inside it. Its keys lead to every depth.
-    pub fn slots_within<'a>(&'a self, place: &'a Place) -> impl Iterator<Item = usize> {
-        let inside = place.keys.iter().flat_map(|&(_, number)| &self.places[number].slots);
-        place.slots.iter().chain(inside).copied()
     }
 
     /// Where `key` leads from an object at `from`, if anywhere that matters.

@@ -120,6 +120,15 @@ impl Converter<'_> {
         }
     }
 
+    /// A float that a sender has printed. A category that does not list that spelling may list the shortest.
+    pub fn spelt_float(self, text: &[u8]) -> Cell {
+        let is_unlisted = matches!(self.kind, Kind::Category { indexes, .. } if !indexes.contains_key(text));
+        match str::from_utf8(text).ok().filter(|_| is_unlisted).map(str::parse::<f64>) {
+            Some(Ok(value)) => self.float(value),
+            _ => self.text(text),
+        }
+    }
+
     pub fn boolean(self, value: bool) -> Cell {
         self.text(if value { b"true" } else { b"false" })
     }

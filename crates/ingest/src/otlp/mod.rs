@@ -7,6 +7,7 @@ mod json;
 mod protobuf;
 
 use std::borrow::Cow;
+use std::collections::BTreeSet;
 
 pub(crate) use self::json::Json;
 pub(crate) use self::protobuf::Protobuf;
@@ -127,11 +128,24 @@ struct BrokenJson {
     reason: String,
 }
 
-/// Whether `text` has, in quotes, the name of a field that `row` lacks, or of an object on the way to one.
+/// Whether `text` has keys that lead to a field which `row` lacks. Its nesting cannot be trusted, so they may be anywhere.
 fn names_a_missing_field(text: &[u8], row: &Row) -> bool {
-    let paths = &row.decoder.paths;
-    let mut places = text.split(|&byte| byte == b'"').filter_map(|name| paths.follow(paths.root(), name));
-    places.any(|place| paths.slots_within(place).any(|slot| row.lacks(slot)))
+    fn leads_to_one(from: &Place, keys: &BTreeSet<&[u8]>, row: &Row) -> bool {
+        let mut places = from
+            .next_keys()
+            .filter(|key| keys.contains(key))
+            .filter_map(|key| row.decoder.paths.follow(from, key));
+        places.any(|place| place.slots.iter().any(|slot| row.lacks(*slot)) || leads_to_one(place, keys, row))
+    }
+    let has_value = |after: &[u8]| {
+        after
+            .trim_ascii_start()
+            .strip_prefix(b":")
+            .is_some_and(|value| !value.trim_ascii_start().starts_with(b"null"))
+    };
+    let pieces = text.split(|&byte| byte == b'"');
+    let keys = pieces.clone().zip(pieces.skip(1)).filter_map(|(key, after)| has_value(after).then_some(key));
+    leads_to_one(row.decoder.paths.root(), &keys.collect(), row)
 }
 
 fn set_time<S: Syntax>(log: &[u8], member: Member, row: &mut Row) -> Walk {
@@ -198,10 +212,8 @@ fn entries<S: Syntax>(message: &[u8], member: Member, object: &Place, row: &mut 
 fn any_value<S: Syntax>(value: &[u8], place: &Place, row: &mut Row) -> Walk {
     S::visit(value, &[STRING, BOOL, INT, DOUBLE, ARRAY, MAP, BYTES], |member, item| {
         row.set(place, |slot| match (member, &item) {
-            (DOUBLE, Item::Bytes(text)) => match str::from_utf8(text).map(str::parse::<f64>) {
-                Ok(Ok(value)) => slot.float(value),
-                _ => slot.text(text),
-            },
+            (DOUBLE, Item::Bytes(text)) if **text == *b"NaN" => slot.float(f64::NAN),
+            (DOUBLE, Item::Bytes(text)) => slot.spelt_float(text),
             (STRING | BOOL | INT, Item::Bytes(text)) => slot.text(text),
             (BOOL, &Item::Varint(value)) => slot.boolean(value != 0),
             (INT, &Item::Varint(value)) => slot.integer(value.cast_signed()),

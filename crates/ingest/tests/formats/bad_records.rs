@@ -88,7 +88,14 @@ fn an_otlp_body_of_broken_json_is_rejected_and_not_taken_without_its_fields() {
 
 #[test]
 fn an_otlp_record_counts_if_its_body_is_text_or_its_attributes_have_what_its_broken_json_names() {
-    for line in [r#"{"size": 2, "ratio": NaN}"#, r#"{"ratio": NaN}"#, r#"{worker 7} no "origin": retrying"#] {
+    for line in [
+        r#"{"size": 2, "ratio": NaN}"#,
+        r#"{"ratio": NaN}"#,
+        r#"{worker 7} no "origin": retrying"#,
+        r#"{"level": "origin", "trace": "cut sh"#,
+        r#"{"origin": null, "ratio": NaN}"#,
+        r#"{"http": {"code": NaN}}"#,
+    ] {
         let attributes = r#"[{"key": "size", "value": {"intValue": 2}}]"#;
         let log = format!(r#"{{"body": {{"stringValue": {line:?}}}, "attributes": {attributes}}}"#);
         assert_eq!(sizes(Format::OtlpJson, &otlp(log.as_bytes())), (vec![1, 2, 3], 0), "{line}");

@@ -1,7 +1,8 @@
 //! JSON as shippers and web servers write it.
 
 use proptest::prelude::*;
-use safezone_ingest::{DecodeError, Decoded, Encoding, Format, Limits};
+use safezone_ingest::{DecodeError, Decoded, Decoder, Encoding, Format, Limits};
+use safezone_rules::RuleSet;
 
 use crate::{ABSENT, OTHER, decoder, records};
 
@@ -128,4 +129,13 @@ fn otlp_json_is_read_as_protobuf_would_be_however_it_spells_its_names_and_double
             decoder(Limits::default()).decode(Format::OtlpJson, Encoding::Identity, body.as_bytes());
         assert_eq!(records(&decoded.unwrap()), [[ABSENT, 3, 20]], "{body}");
     }
+}
+
+#[test]
+fn a_double_in_otlp_json_matches_a_category_that_is_spelt_as_it_is() {
+    let rules = "fields.tls = { type = 'category', values = ['1', '1.0'] }";
+    let decoder = Decoder::new(&RuleSet::parse(rules).unwrap(), Limits::default());
+    let body = br#"{"resourceLogs": [{"scopeLogs": [{"logRecords": [{"attributes": [
+        {"key": "tls", "value": {"doubleValue": 1.0}}]}]}]}]}"#;
+    assert_eq!(decoder.decode(Format::OtlpJson, Encoding::Identity, body).unwrap().batch.columns, [[1]]);
 }
