@@ -154,7 +154,9 @@ impl LogFile {
         if tick > self.newest + AHEAD_TICKS {
             let goes_on = |next: &Tick| *next + AHEAD_TICKS < tick && *next + AHEAD_TICKS >= self.newest;
             let older = self.coming.iter().map(|(next, _)| *next).filter(goes_on);
-            if older.clone().count() > (self.coming.len() / 2).max(1) {
+            // Before the first line the log was nowhere, so late lines would seem to go on from there.
+            let others_max = if self.newest == Tick(0) { 0 } else { self.coming.len().saturating_sub(1) / 2 };
+            if older.clone().count() >= (self.coming.len() - others_max).max(2) {
                 self.flaws.ahead += 1;
                 tick = older.min().unwrap_or(tick).max(self.newest);
             }
@@ -210,12 +212,21 @@ mod tests {
     #[test]
     fn a_line_from_the_future_holds_back_no_other_although_one_after_a_pause_waits_for_its_time() {
         let file = tempfile::NamedTempFile::new().unwrap();
-        let seconds = [3600, 1, 2, 3600, 3, 4, 5, 900, 6, 901, 902];
+        let seconds = [7200, 1, 2, 3600, 3, 4, 5, 900, 6, 901, 902];
         std::fs::write(&file, seconds.map(|second| format!("{{\"time\": {second}}}\n")).concat()).unwrap();
         let mut log = LogFile::open(file.path(), &Layout::default()).unwrap();
         let lines = log.lines_through(Tick::at(899_000)).unwrap().unwrap_or_default();
         assert_eq!(lines.lines().count(), 7);
         assert!(log.warnings().any(|warning| warning.contains("2 lines were dated well ahead")));
+    }
+
+    #[test]
+    fn a_first_line_is_not_from_the_future_because_most_of_the_next_are_late() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        let seconds = [3600, 1, 2, 3, 3601];
+        std::fs::write(&file, seconds.map(|second| format!("{{\"time\": {second}}}\n")).concat()).unwrap();
+        let span = LogFile::open(file.path(), &Layout::default()).unwrap().span().unwrap();
+        assert_eq!(span, Some((Tick::at(3_600_000), Tick::at(3_601_000))));
     }
 
     #[test]
