@@ -1,5 +1,6 @@
 //! From a request to a durable batch.
 
+use std::borrow::Cow;
 use std::sync::Arc;
 
 use axum::Json;
@@ -172,10 +173,16 @@ impl Api {
         let encoding = Encoding::of(text(&head.headers, CONTENT_ENCODING)).map_err(undecodable)?;
         let options = Query::<Options>::try_from_uri(&head.uri);
         let Options { key, check_age } = options.map_err(|error| ApiError::bad_request(error.body_text()))?.0;
-        let key = retries::key(
-            &head.headers,
-            key.map(|KeySource::Body| retries::undated(&body.bytes, encoding)).as_deref(),
-        )?;
+        let hashed = key.map(|KeySource::Body| retries::undated(&body.bytes, encoding));
+        let key = retries::key(&head.headers, hashed.as_deref())?;
+        // An earlier release hashed the body as it came, and may have taken this batch just before an upgrade.
+        if hashed.is_some_and(|hashed| matches!(hashed, Cow::Owned(_)))
+            && let Some(earlier) =
+                retries::key(&head.headers, Some(&body.bytes))?.filter(|it| Some(*it) != key)
+            && let Some(answer) = self.first_answer(earlier).await
+        {
+            return Ok((format, answer));
+        }
         let first_attempt_age_ms = retries::first_attempt_age_ms(&head.headers)?;
         let upload =
             Upload { format, encoding, key, first_attempt_age_ms, check_age, body, room: Arc::new(room) };
@@ -197,13 +204,17 @@ impl Api {
     /// A repeat gets the first answer whatever its body. Refusing it would tell the shipper that nothing was taken.
     async fn first_answer_or(&self, error: ApiError, key: Option<Key>) -> Result<Answer, ApiError> {
         let Some(key) = key.filter(|_| is_for_good(&error)) else { return Err(error) };
+        self.first_answer(key).await.ok_or(error)
+    }
+
+    async fn first_answer(&self, key: Key) -> Option<Answer> {
         let (reply, first) = oneshot::channel();
         self.shared.inbox.ask(|requests| {
             // Those of clients that have hung up would pile up while the disk hangs.
             requests.inquiries.retain(|inquiry| !inquiry.reply.is_closed());
             requests.inquiries.push(Inquiry { key, reply });
         });
-        first.await.map(|(log, receipt)| Answer::new(log, receipt, Vec::new())).map_err(|_| error)
+        first.await.map(|(log, receipt)| Answer::new(log, receipt, Vec::new())).ok()
     }
 
     /// Does all the work on a batch that needs no lock, and hands it to the writer.

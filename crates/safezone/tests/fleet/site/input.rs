@@ -144,6 +144,18 @@ async fn a_retry_that_is_keyed_by_its_body_counts_once_although_it_was_compresse
 }
 
 #[tokio::test]
+async fn a_retry_counts_once_although_an_earlier_release_had_the_gzip_headers_time_in_its_key() {
+    let cluster = fleet(CONFIG, &[]).await;
+    let mut gzip = flate2::GzBuilder::new().mtime(1).write(Vec::new(), flate2::Compression::default());
+    gzip.write_all(br#"{"x": 1}"#).unwrap();
+    let body = gzip.finish().unwrap();
+    let request = || post(&cluster, "/v1/records?key=body").body(body.clone());
+    // Taken as plain text, these bytes get the key that an earlier release gave them.
+    let first = answer(request()).await.position;
+    assert_eq!(answer(request().header("content-encoding", "gzip")).await.position, first);
+}
+
+#[tokio::test]
 async fn a_batch_whose_columns_could_never_fit_is_too_large_and_not_to_be_tried_again() {
     let config = CONFIG.replace("[fields]", "[fields]\ny = { type = 'number' }");
     let cluster = fleet(&config, &["--max-body-size", "64KiB"]).await;
