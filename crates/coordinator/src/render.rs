@@ -156,7 +156,7 @@ pub fn code(reason: &Reason) -> ReasonCode {
         Reason::DuplicateSite(_) => ReasonCode::DuplicateSite,
         Reason::Incomplete(_, Caveat::Filling) => ReasonCode::Filling,
         Reason::Incomplete(_, Caveat::LacksField(_)) => ReasonCode::LacksField,
-        Reason::Incomplete(_, Caveat::ShortLog) => ReasonCode::ShortLog,
+        Reason::Incomplete(_, Caveat::ShortLog | Caveat::LacksKeys) => ReasonCode::ShortLog,
         Reason::Incomplete(_, Caveat::LostInput) => ReasonCode::LostInput,
         Reason::Incomplete(_, Caveat::InputBlocked) => ReasonCode::InputBlocked,
         Reason::Incomplete(_, Caveat::TooManyGroups) => ReasonCode::TooManyGroups,
@@ -185,7 +185,7 @@ pub(crate) fn explain(reason: &Reason, missing: &[SiteId], fleet: &Fleet) -> Str
         Reason::Incomplete(site, Caveat::LacksField(field)) => {
             format!("the older part of {}'s log lacks the field {field}", name(site))
         }
-        Reason::Incomplete(site, Caveat::ShortLog) => {
+        Reason::Incomplete(site, Caveat::ShortLog | Caveat::LacksKeys) => {
             format!("the rule reaches back further than {}'s log", name(site))
         }
         Reason::Incomplete(site, Caveat::LostInput) => {

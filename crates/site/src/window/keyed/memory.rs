@@ -4,10 +4,12 @@
 //! cannot bring that key back. An edited rule therefore takes the keys over from its old table. If the edit changes
 //! which records count, only the log can say which of those keys the new rule would have seen.
 
+use std::sync::Arc;
+
 use safezone_protocol::Tick;
 use safezone_rules::{GroupKey, Rule};
 
-use super::{Entry, Tables};
+use super::{Entry, PANE_TICKS, Tables};
 
 impl Entry {
     /// Whether a key that it remembers or has turned away could be silent for the edited `rule`, which must then ask the log.
@@ -49,6 +51,30 @@ impl Entry {
             let known = self.sought.entry(translate(key).unwrap_or_else(|| key.clone())).or_default();
             *known = last.max(*known);
         }
+        let before = match translation.is_some_and(|keys| keys.can_split()) {
+            true => Some(old_rule),
+            false => old.split.as_ref().map(|split| &split.0),
+        };
+        self.split = before.map(|before| Arc::new((before.clone(), rule.clone())));
+    }
+
+    /// Stops seeking an old "other" once a key that was part of it has had a record, as it would if "other" itself had.
+    /// True if that was the last key sought. See `listing_the_value_that_was_other_leaves_no_doubt_once_it_has_a_record`.
+    fn forget_split_keys(&mut self, now: Tick) -> bool {
+        self.split.take_if(|_| self.sought.is_empty());
+        let Some(back) = self.split.as_ref().and_then(|split| split.0.translate_keys_of(&split.1)) else {
+            return false;
+        };
+        for (key, last) in self.table.last_records(now) {
+            if let Ok(former) = back.apply(key)
+                && former != *key
+                && self.sought.get(&former).is_some_and(|sought| *sought <= last)
+            {
+                self.sought.remove(&former);
+            }
+        }
+        self.forget_found_keys(now);
+        self.sought.is_empty()
     }
 
     /// A fill has looked for its keys in the log before `until`. The log cannot speak for the ticks up to `gap`.
@@ -109,6 +135,12 @@ impl Tables {
                 entry.table.remember_keys_of(&waiting.table, now, |key| Some(key.clone()));
             }
         }
+    }
+
+    /// See [`Entry::forget_split_keys`]. That walks every key, so it is done only where groups can be read.
+    pub fn forget_split_keys(&mut self, tick: Tick) -> bool {
+        let is_due = tick.0.is_multiple_of(PANE_TICKS);
+        is_due && self.entries.iter_mut().fold(false, |ended, entry| entry.forget_split_keys(tick) | ended)
     }
 
     /// Records that no table has seen the batches up to `through`, since they were removed from the log.
