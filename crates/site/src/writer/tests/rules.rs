@@ -2,6 +2,7 @@ use std::sync::Arc;
 
 use safezone_protocol::Caveat;
 use safezone_rules::RuleSet;
+use safezone_zones::Finding;
 
 use super::{MEAN_OF_X, MINUTE_MS, Requests, Site};
 use crate::inbox::Refusal;
@@ -69,6 +70,42 @@ fn decimals_can_be_dropped_where_rounding_twice_is_rounding_once() {
     assert_eq!(after_change(&keeping(1), &["2.56", "-7.44"], &keeping(0)), (vec![2, -4], None));
     assert_eq!(after_change(&keeping(1), &["2.54"], &keeping(0)).1, lacks("x"));
     assert_eq!(after_change(&keeping(1), &["2.5"], &keeping(2)).1, lacks("x"));
+}
+
+/// Whether a leader would page for the mean of steady 0.1s and then of `burst` records of 1, around an edit of decimals and limit.
+fn burst_is_across(limit: &str, burst: usize) -> bool {
+    let keeping = |decimals| config(&format!("x = {{ type = 'number', decimals = {decimals} }}"), "mean(x)");
+    let mut site = Site::new(&keeping(2));
+    site.take(&"{\"x\": 0.1}\n".repeat(100));
+    install(&mut site, &keeping(3).replace("0.5", limit));
+    site.take(&"{\"x\": 1}\n".repeat(burst));
+    let (sums, caveat) = site.window();
+    assert_eq!(caveat, lacks("x"));
+    matches!(site.writer.rules.rules()[0].condition.judge(&sums), Finding::Across(_))
+}
+
+#[test]
+fn an_edit_of_decimals_does_not_shrink_the_window_to_a_burst() {
+    assert!(!burst_is_across("0.5", 10));
+    assert!(burst_is_across("0.5", 100), "a true incident is still found");
+    let keeping = |decimals| config(&format!("x = {{ type = 'number', decimals = {decimals} }}"), "mean(x)");
+    assert_eq!(after_change(&keeping(1), &["2.5", "-1"], &keeping(3)), (vec![2, 1500], lacks("x")));
+    assert_eq!(after_change(&keeping(1), &["2.5", "1.2"], &keeping(0)), (vec![2, 3], lacks("x")));
+}
+
+#[test]
+fn rough_numbers_do_not_count_for_a_limit_that_may_lie_within_their_error() {
+    let old = config("x = { type = 'number' }", "mean(x)");
+    let new =
+        config("x = { type = 'number', decimals = 3 }", "mean(x)").replace("above = 0.5", "below = 0.1");
+    assert_eq!(after_change(&old, &["0.3"], &new), (vec![0, 0], lacks("x")));
+}
+
+#[test]
+#[should_panic(expected = "the burst is across")]
+fn an_edit_of_both_decimals_and_limit_does_not_shrink_the_window_to_a_burst() {
+    // Expected to fail: see journal/bug-more-decimals-page-falsely.md.
+    assert!(!burst_is_across("0.6", 10), "the burst is across");
 }
 
 #[test]
