@@ -43,7 +43,6 @@ These come from reading or from a single sight, and none is known to be a bug.
 - OTLP JSON with names in snake case may get 200 and count nothing.
 - `watch` may exit on a proxy's 502, and is silent for a misspelt rule.
 - `input_blocked` may hide `lacks_field`, and so page for a total that fires `below`.
-- Changing a field from a category to a string may start a pending wait again.
 - A `certs renew` that fails may still advance the dates in `certs list`, and a `certs revoke` that fails halfway may be undone by the next.
 - Coordinators with different lists of webhooks may lose resolutions.
 - A site that still runs its `--config` has no `rules.toml`, where the runbook says to fetch it.

@@ -239,6 +239,44 @@ fn a_wait_survives_an_edit_of_a_categorys_other_values_and_an_upgrade() {
 }
 
 #[test]
+fn a_wait_survives_when_a_category_becomes_a_string_or_a_string_a_category() {
+    use safezone_protocol::store::{AlertState, Track, Wait};
+
+    const CATEGORY: &str = "type = 'category', values = ['east', 'west']";
+    const STRING: &str = "type = 'string'";
+    let rule = |kind: &str, body: &str| {
+        let source = format!(
+            "[fields]\nx.type = 'number'\norigin = {{ {kind} }}\n[[rule]]\nname = 'r'\nabove = 0.5\n{body}"
+        );
+        safezone_rules::RuleSet::parse(&source).unwrap().rules()[0].clone()
+    };
+    let wait = Some(Wait { since: Default::default(), seen: Default::default() });
+    for (body, survives) in [
+        ("value = 'mean(x)'\nby = ['origin']", true),
+        ("value = 'mean(x)'\nwhere = 'origin == \"east\"'", true),
+        ("value = 'mean(origin != \"west\")'", true),
+        // This one counts other records afterwards.
+        ("value = 'mean(origin == \"other\")'", false),
+    ] {
+        for (from, to, firing) in [
+            (CATEGORY, STRING, false),
+            (CATEGORY, STRING, true),
+            (STRING, CATEGORY, false),
+            (STRING, CATEGORY, true),
+        ] {
+            let state = AlertState {
+                whole: Track { firing, wait },
+                ..AlertState::default().under(&rule(from, body))
+            };
+            assert_eq!(state.under(&rule(to, body)).whole.wait.is_some(), survives, "{body}, to {to}");
+            assert_eq!(state.under(&rule(to, &format!("{body}\nwindow = '7s'"))).whole.wait, None);
+        }
+        // An earlier release knows what is stored.
+        assert_eq!(rule(STRING, body).wait_fingerprints, rule(STRING, body).former_wait_fingerprints);
+    }
+}
+
+#[test]
 fn a_wait_to_recover_does_not_go_on_over_ticks_that_the_store_has_forgotten() {
     let mut stage = Stage::with_config(1, &config("10s", "keep_firing_for = '12s'"));
     stage.windows[1] = SKEWED;

@@ -115,6 +115,7 @@ impl<'a> Rules<'a> {
             fingerprint: 0,
             wait_fingerprints: [0; 2],
             former_wait_fingerprints: [0; 2],
+            retyped_wait_fingerprints: None,
             sums_fingerprint: 0,
             name,
             value: entry.value.get_ref().clone(),
@@ -148,12 +149,26 @@ impl<'a> Rules<'a> {
         }
         rule.former_wait_fingerprints = wait_fingerprints(&rule, rule.sum_keys());
         let is_category = |&field: &usize| matches!(self.fields[field].kind, FieldKind::Category { .. });
-        rule.wait_fingerprints = match rule.fields.iter().any(is_category) {
-            true => wait_fingerprints(&rule, &[rule.recipe.meanings.digest()]),
-            false => rule.former_wait_fingerprints,
+        let by_meaning = wait_fingerprints(&rule, &[rule.recipe.meanings.digest()]);
+        (rule.wait_fingerprints, rule.retyped_wait_fingerprints) = match rule.fields.iter().any(is_category) {
+            true => (by_meaning, self.wait_fingerprints_over_strings(entry, &rule)),
+            false => (rule.former_wait_fingerprints, Some(by_meaning)),
         };
         (rule.fingerprint, rule.sums_fingerprint) = (fingerprint(&rule), sums_fingerprint(&rule));
         Ok(rule)
+    }
+
+    /// Those that a rule would have if every category were a string, provided that it would then mean the same.
+    fn wait_fingerprints_over_strings(&self, entry: &RuleEntry, rule: &Rule) -> Option<[u32; 2]> {
+        let as_string = |field: &Field| match field.kind {
+            FieldKind::Category { .. } => Field { kind: FieldKind::String, ..field.clone() },
+            _ => field.clone(),
+        };
+        let fields: Vec<Field> = self.fields.iter().map(as_string).collect();
+        let twin = Rules::new(self.source, &fields, self.default_window_ticks);
+        let recipe = twin.compile(entry, &rule.by, Window::new(rule.window_ticks, 0)).ok()?.recipe;
+        (recipe.meanings.digest() == rule.recipe.meanings.digest())
+            .then(|| wait_fingerprints(rule, &recipe.keys))
     }
 
     fn check_annotations(&self, entry: &RuleEntry, rule: &Rule) -> Result<(), Mistake> {
