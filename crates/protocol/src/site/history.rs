@@ -129,6 +129,13 @@ impl History {
 pub(super) fn groups(sealed: &SealedTick, index: RuleIndex, rule: &Rule) -> Option<Snapshot> {
     let found = find(sealed, index, rule)?;
     let (_, table) = sealed.groups.iter().find(|(index, _)| *index == found)?;
+    // A table does not say for how long a key has been silent, so under a shorter `forget_after` any such key may be forgotten.
+    // See `a_table_with_a_silent_key_is_no_use_once_forget_after_is_shorter`.
+    if rule.key_limits.forget_after_ticks < sealed.rules.rules()[found].key_limits.forget_after_ticks
+        && table.iter().any(|(.., sums)| sums.iter().all(|sum| *sum == 0))
+    {
+        return None;
+    }
     let caveats = || sealed.caveats.iter().filter(|(index, _)| *index == found).map(|(_, caveat)| caveat);
     let mut window = Window {
         span: sealed.spans[found],

@@ -60,6 +60,8 @@ struct Rig {
     sealed: Tick,
     tables_sealed: Vec<Tick>,
     caveat: Option<Caveat>,
+    /// Whether the window is empty instead, and the customer only remembered.
+    is_silent: bool,
 }
 
 impl Rig {
@@ -77,8 +79,14 @@ impl Rig {
             term,
             rules: rules.clone(),
         };
-        let mut rig =
-            Self { site: Site::new(boot), rules, sealed: START - 1, tables_sealed: Vec::new(), caveat: None };
+        let mut rig = Self {
+            site: Site::new(boot),
+            rules,
+            sealed: START - 1,
+            tables_sealed: Vec::new(),
+            caveat: None,
+            is_silent: false,
+        };
         rig.site.handle_link(rig.now(), CoordinatorId(1), true);
         rig
     }
@@ -91,10 +99,14 @@ impl Rig {
         while self.sealed < last {
             self.sealed = self.sealed + 1;
             let (tick, rule) = (self.sealed, &self.rules.rules()[0]);
-            let sums = vec![tick.0.into(), 0];
+            let mut sums = vec![if self.is_silent { 0 } else { tick.0.into() }, 0];
+            sums.truncate(rule.windows.len());
             let mut groups = Vec::new();
             if rule.is_keyed() && self.site.wants_groups(rule, tick) {
-                groups.push((0, Arc::new(GroupSums::from_rows(2, [(GroupKey::new(["acme"]), &sums)]))));
+                groups.push((
+                    0,
+                    Arc::new(GroupSums::from_rows(sums.len(), [(GroupKey::new(["acme"]), &sums)])),
+                ));
                 self.tables_sealed.push(tick);
             }
             let sealed = SealedTick {
@@ -183,6 +195,19 @@ fn past_ticks_are_no_use_to_a_rule_whose_sums_have_changed() {
     assert_eq!(answer_after_edit(KEYED, "above", "max_groups = 5\nabove"), no_use);
     // A table that was kept for `above` lacks the silent keys, which are the ones that fire `below`.
     assert_eq!(answer_after_edit(&KEYED.replace("mean", "sum"), "above", "below"), no_use);
+}
+
+#[test]
+fn a_table_with_a_silent_key_is_no_use_once_forget_after_is_shorter() {
+    let rule = "value = 'count()'\nbelow = 1\nfor = '1m'\nby = ['customer']\nforget_after = '1h'";
+    for (is_silent, forget_after, answer) in
+        [(true, "1s", Err(Caveat::Filling)), (true, "2h", Ok(0)), (false, "1s", Ok(START.0.into()))]
+    {
+        let mut rig = Rig { is_silent, ..Rig::new(rule) };
+        rig.seal_through(START + 200);
+        rig.ask(&rule.replace("1h", forget_after), START);
+        assert_eq!(rig.answer(START), Some(answer), "{forget_after}");
+    }
 }
 
 #[test]
