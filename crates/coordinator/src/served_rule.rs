@@ -7,7 +7,7 @@ use safezone_notify::Counts;
 use safezone_protocol::store::{AlertState, Commit, Stored};
 use safezone_protocol::timing::{CUT_DEADLINE_MS, PATIENCE_MS, READ_LEASE_MS};
 use safezone_protocol::{
-    AlertId, Change, Decision, Epoch, Group, Reason, RuleView, SiteId, Status, Tick, View,
+    AlertId, Caveat, Change, Decision, Epoch, Group, Reason, RuleView, SiteId, Status, Tick, View,
 };
 use safezone_rules::Rule;
 
@@ -355,7 +355,8 @@ impl<'a> ServedRule<'a> {
             Status::Uncertain { reason, missing, partial } => {
                 // The rule's finding says nothing of a key that is not watched.
                 // See `a_key_that_had_no_room_is_not_answered_as_not_across`.
-                let partial = partial.filter(|_| !self.may_be_unwatched(group));
+                let partial = partial
+                    .filter(|found| !self.may_be_unwatched(group) && !self.may_be_withheld(&reason, found));
                 Status::Uncertain { reason, missing, partial: partial.map(calm) }
             }
         };
@@ -389,6 +390,22 @@ impl<'a> ServedRule<'a> {
             both.is_some_and(|(unwatched, key)| unwatched.keys.contains(key.as_bytes()))
         };
         self.is_spared_by_flood(group).map_or_else(is_listed, |is_spared| !is_spared)
+    }
+
+    /// Whether a key with no change of its own may be across on the part of its window that is known, given its rule's
+    /// finding. The leader withholds such a total, and does not say which keys have one. A rule's finding that has no side
+    /// shows that some do, unless a flood explains it. One that is across does not show whether any does.
+    /// See `a_key_whose_total_may_be_withheld_is_not_answered_as_not_across`.
+    fn may_be_withheld(&self, reason: &Reason, found: &Decision) -> bool {
+        let is_total = !self.rule.condition.statistic.is_per_record();
+        let lacks_older_part =
+            matches!(reason, Reason::Incomplete(_, Caveat::LacksField(_) | Caveat::ShortLog));
+        is_total
+            && if found.has_side() {
+                found.across && lacks_older_part
+            } else {
+                lacks_older_part || self.live.unwatched.is_none()
+            }
     }
 
     /// Whether the rule is UNCERTAIN only for other regions than this group's.

@@ -145,7 +145,7 @@ pub struct Decision {
 /// Why a keyed rule's finding does not follow from sums alone.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Unseen {
-    /// It is the rule's own, and some keys were not watched. Any of those may be across, so it claims nothing for the rule.
+    /// It is the rule's own, and some groups were not watched, or their totals were withheld. Any of those may be across, so it claims nothing for the rule.
     /// Its cut is there for the calm keys, whose SAFE must name one.
     UnwatchedKeys,
     /// No site remembers its key. So that is not across, even if a key with no records would be.

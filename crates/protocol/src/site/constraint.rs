@@ -77,9 +77,16 @@ impl Constraint {
     /// States new floors in a report that is going out anyway, if these are unlikely to last until the next one.
     pub fn renew(&mut self, context: Context<'_>, judged: &SealedTick, next_report: Tick) {
         let outlives = next_report.since(self.base.tick) > context.schedule.heartbeat_ticks;
+        // A total that is far from its limit never wears its floors out, and the estimate that people see would keep these
+        // sums for good. See `the_estimate_of_a_total_is_at_most_a_lease_old_and_costs_no_message`.
+        let is_stale = || {
+            outlives
+                && !context.rule.condition.statistic.is_per_record()
+                && context.sample(judged).sums != self.base.sums
+        };
         if judged.tick > self.base.tick
             && judged.tick == self.checked
-            && self.shaper.is_worn(self.rooms(context, judged), outlives)
+            && (self.shaper.is_worn(self.rooms(context, judged), outlives) || is_stale())
         {
             self.restate(context, judged, Cause::Routine);
         }

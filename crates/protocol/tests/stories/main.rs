@@ -4,6 +4,7 @@
 #![allow(clippy::cast_possible_truncation, clippy::unwrap_used, reason = "a test makes its own data")]
 
 mod edits_in_a_row;
+mod estimates;
 mod floods;
 mod floors;
 mod gone_fields;
@@ -11,6 +12,7 @@ mod groups;
 mod hand_overs;
 mod hostile;
 mod keyed_waits;
+mod listed_values;
 mod lookups;
 mod lost_store;
 mod mass_changes;

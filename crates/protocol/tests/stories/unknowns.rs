@@ -1,6 +1,6 @@
 //! What is not known is not zero, and not back. It resolves no page, raises none, and counts toward no wait.
 
-use safezone_protocol::{Caveat, LogId, Status};
+use safezone_protocol::{Caveat, KeySet, LogId, Status};
 
 use crate::groups::{ERRORS, FAILING, settled};
 use crate::stage::{CALM, SKEWED, Stage, config};
@@ -313,4 +313,88 @@ fn a_healthy_key_is_safe_although_its_formula_has_no_value() {
         assert_eq!(changes(&stage.run(15_000)), ["SAFE"], "with {rule}");
         assert_eq!((stage.answer_for("acme"), stage.stored_alerts()), (Some("SAFE"), 0));
     }
+}
+
+/// Acme is the only customer, and has five times the successes that it must have, all at site 0.
+fn with_a_healthy_total() -> Stage {
+    let mut stage = Stage::keyed(1, "value = 'sum(status < 500)'\nbelow = 1000\n");
+    stage.customers.iter_mut().for_each(|customers| customers.clear());
+    stage.set(0, "acme", [5_000, 5_000]);
+    stage.run(15_000);
+    // The stage begins with a past in which nobody had a success.
+    stage.changes.retain(|change| matches!(change.status, Status::Safe(_)));
+    assert_eq!((stage.answer_for("acme"), stage.has_paged()), (Some("SAFE"), false));
+    stage
+}
+
+#[test]
+fn a_rule_is_not_said_to_be_back_while_the_total_of_a_key_is_withheld() {
+    let mut stage = with_a_healthy_total();
+    let has_side = |stage: &Stage| {
+        let own = stage.changes.iter().rfind(|it| it.group.is_empty()).unwrap();
+        own.status.decision().is_some_and(|found| found.has_side())
+    };
+    stage.caveat = Some(Caveat::LacksField("status".into()));
+    stage.run(15_000);
+    assert!(stage.was_uncertain_since(15.0) && has_side(&stage), "nothing is withheld yet");
+    stage.set(0, "acme", [10, 10]);
+    stage.run(3_000);
+    let told = stage.changes.len();
+    stage.run(15_000);
+    assert!(!has_side(&stage) && !stage.has_paged(), "it is said to be back");
+    assert_eq!(stage.changes.len(), told);
+    stage.caveat = None;
+    stage.run(3_000);
+    assert!(has_side(&stage) && stage.answer_for("acme") == Some("FIRING"));
+}
+
+#[test]
+fn a_group_whose_total_is_withheld_gives_the_reason_that_holds_now() {
+    let rule = |limit| {
+        format!(
+            "fields.x.type = 'number'\n[[rule]]\nname = 'r'\nvalue = 'sum(x)'\nby = ['site.name']\nbelow = {limit}"
+        )
+    };
+    let mut stage = Stage::with_config(1, &rule(100));
+    stage.windows = [[1_000, 1_000]; 3];
+    stage.run(5_000);
+    let of_site_1 = |story: String| {
+        let own = |change: &String| Some(change.strip_prefix("{site.name=\"site-1\"} ")?.to_owned());
+        Vec::from_iter(changes(&story).iter().filter_map(own))
+    };
+    let lacks_field = "UNCERTAIN (Incomplete(SiteId(1), LacksField(\"x\")))";
+    stage.caveat = Some(Caveat::LacksField("x".into()));
+    stage.run(3_000);
+    stage.apply_rules(&rule(5_000));
+    assert_eq!(of_site_1(stage.run(15_000))[1..], [lacks_field]);
+    stage.cut_off.insert((1, 0));
+    assert_eq!(of_site_1(stage.run(15_000)), ["UNCERTAIN (MissingSites)"]);
+    stage.cut_off.clear();
+    assert_eq!(of_site_1(stage.run(15_000)), [lacks_field]);
+    assert!(!stage.has_paged());
+    stage.caveat = None;
+    assert_eq!(of_site_1(stage.run(3_000)), ["FIRING"]);
+}
+
+/// Whether acme pages once site 2 has no room for it, and its window at site 0 has run empty.
+fn pages_for_silence_beside_a_full_site() -> bool {
+    let mut stage = with_a_healthy_total();
+    (stage.crowded, stage.turned_away) = (Some(2), KeySet::of([KeySet::hash(b"acme")]));
+    stage.run(3_000);
+    stage.set(0, "acme", [0, 0]);
+    stage.run(15_000);
+    stage.has_paged()
+}
+
+/// A known issue: see journal/bug-flood-pages-a-healthy-key.md. Acme's traffic has moved to the full site.
+#[test]
+#[should_panic(expected = "a healthy key pages")]
+fn a_key_whose_traffic_moves_to_a_full_site_is_not_paged_for_silence() {
+    assert!(!pages_for_silence_beside_a_full_site(), "a healthy key pages");
+}
+
+/// The full site turned one of acme's records away, and then acme fell silent. The leader hears just what it does above.
+#[test]
+fn a_key_that_a_full_site_once_turned_away_is_paged_for_silence() {
+    assert!(pages_for_silence_beside_a_full_site());
 }

@@ -73,3 +73,27 @@ async fn the_keys_of_a_safe_rule_keep_its_epoch_and_its_cut() {
     change_another_rule(&mut author, 7..31).await;
     assert_eq!(answer(&author, 1), (State::Safe, epoch(5, 6), CUT));
 }
+
+#[tokio::test]
+async fn a_key_whose_total_may_be_withheld_is_not_answered_as_not_across() {
+    use safezone_protocol::{Caveat, Reason, Unseen};
+    let directory = tempfile::tempdir().unwrap();
+    let mut author = after_a_recovery(directory.path(), AMPLE).await;
+    let lacks_field = Reason::Incomplete(SiteId(0), Caveat::LacksField("bytes".into()));
+    let no_side = Some(Unseen::UnwatchedKeys);
+    let cases = [
+        (lacks_field.clone(), false, None, true),
+        (lacks_field.clone(), false, no_side, false),
+        (lacks_field, true, None, false),
+        (Reason::MissingSites, false, no_side, false),
+        (Reason::MissingSites, true, None, true),
+    ];
+    for (count, (reason, across, unseen, has_finding)) in (5..).zip(cases) {
+        let partial = Some(Decision { across, unseen, cut: cut(4, 0), ..Decision::default() });
+        let mut commit = of_rule(count, false);
+        commit.changes[0].rules_version = 2;
+        commit.changes[0].status = Status::Uncertain { reason, missing: Vec::new(), partial };
+        assert!(author.commits(commit).await);
+        assert_eq!(answer(&author, 7), (State::Uncertain, epoch(5, count), CUT.filter(|_| has_finding)));
+    }
+}

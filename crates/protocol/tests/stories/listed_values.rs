@@ -1,0 +1,49 @@
+//! An edit lists the value of a category in `by` that has been failing as "other".
+
+use safezone_protocol::Caveat;
+
+use crate::groups::{ERRORS, FAILING, HEALTHY};
+use crate::stage::Stage;
+
+fn rules(values: &str) -> String {
+    let fields = format!("status.type = 'number'\ncustomer = {{ type = 'category', values = [{values}] }}");
+    format!("[fields]\n{fields}\n[[rule]]\nname = 'errors'\nby = ['customer']\n{ERRORS}for = '8s'")
+}
+
+/// "Other" fires. Two seconds after the edit, all failures in the window are cove's.
+fn after_listing(values: &str) -> Stage {
+    let mut stage = Stage::with_config(1, &rules("'acme', 'bolt'"));
+    stage.set(0, "other", FAILING);
+    stage.run(25_000);
+    assert_eq!(stage.answer_for("other"), Some("FIRING"));
+    stage.apply_rules(&rules(values));
+    stage.caveat = Some(Caveat::LacksField("customer".into()));
+    stage.set(0, "cove", FAILING);
+    stage.run(2_000);
+    stage.caveat = None;
+    stage.set(0, "other", HEALTHY);
+    stage.run(3_000);
+    stage
+}
+
+#[test]
+fn a_value_that_was_failing_as_other_is_not_safe_once_it_is_listed() {
+    let mut stage = after_listing("'acme', 'bolt', 'cove'");
+    assert_eq!(stage.answer_for("cove"), Some("UNCERTAIN"));
+    stage.run(6_000);
+    assert_eq!((stage.answer_for("cove"), stage.answer_for("bolt")), (Some("FIRING"), Some("SAFE")));
+    // The next incident is pending, and then fires, like any other.
+    stage.set(0, "acme", FAILING);
+    stage.run(4_000);
+    assert_eq!(stage.answer_for("acme"), Some("SAFE"));
+    stage.run(7_000);
+    assert_eq!(stage.answer_for("acme"), Some("FIRING"));
+}
+
+/// A known issue: see journal/bug-edit-of-a-by-field-resolves-page.md.
+#[test]
+#[should_panic(expected = "no alert fires")]
+fn a_page_stays_open_when_the_value_that_is_failing_as_other_is_listed() {
+    let stage = after_listing("'acme', 'bolt', 'cove'");
+    assert!(["other", "cove"].iter().any(|key| stage.answer_for(key) == Some("FIRING")), "no alert fires");
+}

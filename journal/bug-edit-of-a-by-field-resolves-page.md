@@ -1,0 +1,20 @@
+# Listing the value that fails as "other" resolves its page
+
+**The false SAFE is fixed. The gap between the two pages is open.** `010f926` has both.
+
+Found by a tester of the core, on real processes.
+
+**How it showed.** A rule by `origin`, with a window of 5 s and `for = "20s"`, fired for "other". An edit listed "images", the value that was failing. A window later the page resolved, and the rule was SAFE for all of `for` while every request to images failed.
+
+**Cause.** The leader carries alerts through an edit by their keys. "Other" drains and recovers. "Images" is a key with no past, so it was SAFE and pending.
+
+**Fix.** If some key fires when an edit changes what the keys mean, the rule's past counts as unknown, as it does after a restore. That is so if a value of a field in `by` is listed or no longer listed, or its `decimals` change.
+A key that is then found across is UNCERTAIN with `unknown_past` until it fires or is back. Nothing is held back, and every page comes when it did before.
+
+**Cost.** A key that truly crosses within a window of such an edit is UNCERTAIN too, where it was pending. The doubt is stored with the key's first finding, so a takeover in the moment before that loses it.
+
+**What is still open.** The page for "other" resolves once its window has drained, and the new key pages only after its `for`. If that is longer than the window, no page is open in between.
+The leader cannot tell which new key has the old one's records. To let each new key that is across fire at once would page early for one that has only just crossed.
+To keep "other" firing would hold back a true resolution, and [fixes of that kind](testers.md#what-the-fixes-broke) have lost pages. Neither was built.
+
+**Tests.** `a_value_that_was_failing_as_other_is_not_safe_once_it_is_listed` fails without the fix, and also shows that the next incident pages as usual. `a_page_stays_open_when_the_value_that_is_failing_as_other_is_listed` is expected to fail.
