@@ -1,6 +1,6 @@
-# A lone coordinator's pages linked to `0.0.0.0`
+# A lone coordinator's pages link to `0.0.0.0`
 
-**Fixed.**
+**Open.** A fix was built, and undone because it could resolve a page during its incident. No status is wrong.
 
 Found by a tester of the clients and connectors, on real processes.
 
@@ -8,8 +8,9 @@ Found by a tester of the clients and connectors, on real processes.
 
 **The cause.** Without peers, a coordinator knows only the address on which it listens.
 
-**The fix.** If that is every address, links have the machine's name. The fleet's name in Alertmanager does not change. `--external-url` is still needed if on-call cannot reach that name, as with a container.
+**What was tried.** In `65d48ada`, such links had the machine's name.
 
-**What it cost.** A leader whose store has lost an alert knows it in Alertmanager by its link. It no longer knows those that were sent before this upgrade, or under another name of the machine.
+**Why it was undone.** A leader whose store has lost an alert knows it in Alertmanager by its link. A tester who tried to break the fix lost the store and brought the coordinator back under another name, as a new container has.
+Nobody repeated the open page any more, so it would have lapsed after 15 minutes. `--external-url` gives links that work, and has no such flaw.
 
-**The test.** `a_link_has_the_machines_name_in_place_of_every_address`.
+**The test.** `a_lone_coordinator_that_listens_on_every_address_links_to_one_that_can_be_reached` is expected to fail.
