@@ -1,6 +1,6 @@
 # Mending a renamed field resolves the page
 
-**Fixed.**
+**Open** only if the edit comes before the rename, and a site restarts in between. The rest is fixed.
 
 Found by a tester of the core, on real processes. `010f926` does not notice the rename at all, so the case does not get this far there.
 
@@ -10,11 +10,20 @@ Within a second the rule was SAFE at 6 errors a second and its page resolved, al
 **Cause.** The records between the rename and the edit were logged without the field. The first record after the edit had it again, which ended the blindness, while most of the window was still that hole.
 
 **Fix.** When an edit changes the `path` of a field that has gone, the site notes `lacks_field` through the last tick that lacked it (`Window::note_new_paths`), for the rules that read that field.
-It is then as if the field had been declared anew: the page stays open, and a mean, or a total with `above`, still pages. A new `path` for a field that has not gone changes nothing.
+It is then as if the field had been declared anew: the page stays open, and the rule still pages.
 
-**Cost.** Those rules are UNCERTAIN for up to a window after the edit, and a total with `below` does not page meanwhile. The checkpoint's format is the same, but an earlier release that reads it within that window says `lacks_field` for every rule.
+A tester who tried to break that found three more cases, which are mended too.
 
-**What it leaves.** If the shipper is mended instead of the file, the field comes back and the rule is judged at once on the records that have it, as [the reference](../docs/reference/rules.md#a-field-that-has-gone) says.
+- `lacks_field` kept a total with `below` from paging, so a real outage was a window late. Such a total is now left out: records without the field cannot hide that it is low.
+- If the edit came first and the rename later, the hole was between the two. A site now remembers a new `path`, and notes the hole when the field comes back.
+- With a short `--audit-retention`, a restart forgot the hole. It now calls for a checkpoint.
+
+**Cost.** Those rules are UNCERTAIN for up to a window after the edit. A long hole can page for a total with `below`, as it did before. The checkpoint's format is the same, but an earlier release that reads it within that window says `lacks_field` for every rule.
+
+**What it leaves.** A `path` that still waits for its rename is kept in memory alone, since the checkpoint's format has no room for it. A site that restarts from a checkpoint meanwhile has the old bug.
+If the shipper is mended instead of the file, the field comes back and the rule is judged at once on the records that have it, as [the reference](../docs/reference/rules.md#a-field-that-has-gone) says.
 A rename that [no site can notice](bug-dropped-field-looks-like-ended-errors.md) is not noticed at the edit either.
 
 **Tests.** `a_new_path_for_a_field_that_has_gone_leaves_its_rules_incomplete_for_a_window` fails without the fix. `a_new_path_for_a_field_that_still_comes_keeps_its_history` is its control.
+The three later cases have `a_new_path_withholds_no_total_that_fires_below`, `a_new_path_that_comes_before_its_rename_leaves_its_rules_incomplete_too` and `the_hole_before_a_new_path_needs_a_checkpoint_for_as_long_as_it_is_in_a_window`.
+`a_new_path_that_comes_before_its_rename_is_remembered_through_a_restart` is expected to fail.

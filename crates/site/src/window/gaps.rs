@@ -39,8 +39,12 @@ impl Gaps {
 
     /// The last tick of which whole records are missing, and not just a field.
     pub fn last_missing(&self) -> Option<Tick> {
-        let missing = self.0.iter().filter(|(caveat, _)| !matches!(caveat, Caveat::LacksField(_)));
-        missing.map(|(_, through)| *through).max()
+        self.of_whole_records().last_tick()
+    }
+
+    /// Those that are not about just a field.
+    pub fn of_whole_records(&self) -> Self {
+        Self(self.0.iter().filter(|(caveat, _)| !matches!(caveat, Caveat::LacksField(_))).cloned().collect())
     }
 
     /// Those that concern a rule of `set`.

@@ -176,3 +176,52 @@ fn a_new_path_for_a_field_that_has_gone_leaves_its_rules_incomplete_for_a_window
 fn a_new_path_for_a_field_that_still_comes_keeps_its_history() {
     assert_eq!(after_a_new_path("x", "").window(), (vec![401, 401, 401, 401], None));
 }
+
+#[test]
+fn a_new_path_withholds_no_total_that_fires_below() {
+    let mut site = after_a_new_path("code", "[[rule]]\nname = 'outage'\nvalue = 'sum(x)'\nbelow = 1");
+    assert_eq!(site.try_seal().unwrap().caveats, [(0, lacks("x").unwrap())]);
+}
+
+/// The caveat once the records have followed a `path` that was edited before them.
+fn after_an_early_path(restarts: bool) -> Option<Caveat> {
+    let with_path = |path| config(&format!("x = {{ type = 'number', path = '{path}' }}"), "sum(x)");
+    let mut site = Site::new(&with_path("x"));
+    let send = |site: &mut Site, name| {
+        for _ in 0..15 {
+            site.take(&format!("{{\"{name}\": 1}}\n").repeat(40));
+            site.pass(1000);
+            site.try_seal();
+        }
+    };
+    send(&mut site, "x");
+    install(&mut site, &with_path("code"));
+    send(&mut site, "x");
+    if restarts {
+        site.idle(2);
+        site.restart();
+    }
+    send(&mut site, "code");
+    site.window().1
+}
+
+#[test]
+fn a_new_path_that_comes_before_its_rename_leaves_its_rules_incomplete_too() {
+    assert_eq!(after_an_early_path(false), lacks("x"));
+}
+
+/// A known issue: see journal/bug-mending-a-rename-resolves-the-page.md.
+#[test]
+#[should_panic(expected = "the hole passes for no failures")]
+fn a_new_path_that_comes_before_its_rename_is_remembered_through_a_restart() {
+    assert_eq!(after_an_early_path(true), lacks("x"), "the hole passes for no failures");
+}
+
+#[test]
+fn the_hole_before_a_new_path_needs_a_checkpoint_for_as_long_as_it_is_in_a_window() {
+    let mut site = after_a_new_path("code", "");
+    for (minutes, is_needed) in [(1, true), (5, false)] {
+        site.idle(minutes);
+        assert_eq!(lock(&site.writer.shared.core).sequencer.window().must_remember_fields(), is_needed);
+    }
+}
