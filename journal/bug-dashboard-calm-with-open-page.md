@@ -16,6 +16,8 @@ The last change and the alert's stored state are often the same in both cases.
 - No partial finding has been across since the alert was FIRING, so none can have turned. Each replica notes that as it takes in the changes, and forgets it if some are lacking.
 
 **What it cost.** A replica holds the name of each such alert that has no key. One that has just started may leave out `unresolved` where another gives it.
+A tester of the fix found the opposite mistake in one case. A finding turns back, the site returns within `keep_firing_for`, another site goes, and an edit then adds the option. That resolves the page, which is still listed as open.
+The fix stays, since CALM over an open page is the commoner and the worse of the two. `a_page_that_an_edit_has_resolved_is_not_listed_as_open` is expected to fail.
 
 **What is left.** Without `paged_over`, the look is still CALM for a key, after the partial finding has been across (as when another site was missing first), and on a replica that started after the history lost the alert's FIRING.
 A replica keeps nothing of a key that is not across, since keys come from outside. And whether a finding came back over the same sites takes each cut's inputs, which a replica leaves packed.

@@ -1,6 +1,6 @@
 # Going from one coordinator to three during an incident left its page open at a webhook
 
-**Fixed** for an incident that goes on until the sites are back. **Open** for one that ends sooner. `010f926` has it too.
+**Open** for an incident that ends while a site is away. It is fixed for one that ends with all of them there. `010f926` has it too.
 
 Found by a tester of the operator's tools, on real processes.
 
@@ -14,9 +14,11 @@ When SAFE resolves that finding, webhooks also get the resolution of the rule's 
 Nothing is held back, no page that fires is changed, and Alertmanager is sent nothing new. The resolution waits in the outbox like any other, so one from a backup is withheld in the same way.
 
 **What it cost.** The pager cannot tell a new store from a restart on the old one, or from a new fleet. In those cases too, a partial finding that pages before its rule is first certain ends with one more page: the resolution of an alert that never fired.
+A tester of the fix showed that a receiver which answers that with 404 got none of the alert's later pages, since they waited behind it. That one page is now given up at a 400, 404, 409, 410 or 422,
+as `a_receiver_that_refuses_the_resolution_of_an_alert_that_it_never_had_is_paged_for_the_next_incident` shows.
 The pager's notes have two more fields, `unjudged` and `may_have_paged`. They are left out when empty, an earlier release skips them, and no receiver sees them.
 
-**What is left.** The first page stays open if the incident ends before the last site is back, so that its partial finding turns back or never fires. The pager then holds nothing to resolve at SAFE.
+**What is left.** The first page stays open if the incident ends while a site is away, so that its partial finding turns back or never fires. The pager then holds nothing to resolve at SAFE.
 It may not resolve that page at the turn, since the missing site may be the one that fails. And to remember every such group until SAFE would take unbounded room in a fleet where some site is always away.
 The same goes for a rule that the new store gets only from a later edit, for a key that the leader lets go of with no SAFE of its own, and for a key in one region if another region's keys fire before it is back.
 

@@ -102,7 +102,7 @@ pub struct Alert {
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub(crate) may_have_ended: bool,
     /// Whether this partial finding may be of an incident that paged as the rule's own alert before a cold start, on a
-    /// store that has since been replaced. No request has this.
+    /// store that has since been replaced. On the rule's own alert, it marks a resolution that may be needless. No request has this.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub(crate) may_have_paged: bool,
 }
@@ -166,7 +166,7 @@ impl Alert {
 
     /// The rule's own alert, as it would be had it paged in place of this partial finding.
     pub(crate) fn as_crossing(&self) -> Self {
-        let mut own = Self { kind: Kind::Crossing, may_have_paged: false, ..self.clone() };
+        let mut own = Self { kind: Kind::Crossing, ..self.clone() };
         own.labels.insert("alertname".into(), self.rule().into());
         own
     }

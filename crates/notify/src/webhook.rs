@@ -24,7 +24,7 @@ use crate::paging::Outcome;
 use crate::patience::{Patience, TIMEOUT};
 use crate::session::Session;
 use crate::storm::{self, Storms};
-use crate::{Alert, Page, Source};
+use crate::{Alert, Page, PagingState, Source};
 
 /// How often it looks whether a page is due to be tried again, and the pause between rules while requests do not get through.
 const RETRY_STEP: Duration = Duration::from_millis(20);
@@ -99,7 +99,10 @@ impl Webhook {
                     Some(ended) = requests.next() => ended,
                     _ = timeout(RETRY_STEP, saves.changed()) => continue,
                 };
-                session.quietly(|paging| paging.settle(&self.receiver, now().steady_ms, &page, outcome));
+                let settle = |paging: &mut PagingState| {
+                    Some(paging.settle(&self.receiver, now().steady_ms, &page, outcome))
+                };
+                let outcome = session.quietly(settle).unwrap_or(outcome);
                 if outcome == Outcome::Taken || recorded.elapsed() >= RECORD_FAILURES_EVERY {
                     recorded = Instant::now();
                     progressed.notify_one();

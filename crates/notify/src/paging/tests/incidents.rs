@@ -267,6 +267,14 @@ fn a_page_that_a_new_store_lacks_resolves_although_its_incident_ends_before_the_
     assert!(!is_left_open(&["partly-across", "partly-safe", "safe"]), "the first page is never resolved");
 }
 
+/// The same known issue.
+#[test]
+#[should_panic(expected = "the first page is never resolved")]
+fn a_page_that_a_new_store_lacks_resolves_although_a_site_is_away_again_when_its_incident_ends() {
+    let statuses = ["partly-across", "firing", "partly-across", "partly-safe", "safe"];
+    assert!(!is_left_open(&statuses), "the first page is never resolved");
+}
+
 #[test]
 fn a_page_from_before_a_cold_start_resolves_only_at_safe_and_the_next_incidents_page_as_usual() {
     let mut story = after_a_cold_start("");
@@ -282,6 +290,26 @@ fn a_page_from_before_a_cold_start_resolves_only_at_safe_and_the_next_incidents_
     story.expect(6, "safe", &["-narrow"]);
     story.expect(7, "partly-across", &[PARTIAL_FIRES]);
     story.expect(8, "safe", &[PARTIAL_RESOLVES]);
+}
+
+#[test]
+fn a_receiver_that_refuses_the_resolution_of_an_alert_that_it_never_had_is_paged_for_the_next_incident() {
+    let mut story = after_a_cold_start("");
+    (0..).zip(["partly-across", "safe", "firing"]).for_each(|(at_s, name)| story.store(at_s, name));
+    story.catch_up(3);
+    let checkpoint = story.paging.save(3000, Term(1)).outline();
+    story.paging.checkpoint_saved(checkpoint);
+    let mut held = BTreeMap::new();
+    for now_ms in (0..100).map(|nth| nth * 1000) {
+        let Some(page) = story.paging.next_page(RECEIVER, now_ms) else { continue };
+        let was_open = held.insert(page.alert.labels.clone(), page.alert.is_firing()) == Some(true);
+        let outcome = if was_open || page.alert.is_firing() { Outcome::Taken } else { Outcome::Refused(404) };
+        if story.paging.settle(RECEIVER, now_ms, &page, outcome) == Outcome::Taken {
+            let progress = story.paging.progress(RECEIVER, Bookmark::default());
+            story.paging.progress_saved(RECEIVER, progress.deliveries, progress.bookmark());
+        }
+    }
+    assert!(held.values().any(|is_open| *is_open) && story.waiting(RECEIVER).is_empty());
 }
 
 #[test]

@@ -92,6 +92,31 @@ async fn a_page_that_resolve_on_partial_has_resolved_is_not_listed_as_open() -> 
     Ok(())
 }
 
+/// A known issue: see journal/bug-dashboard-calm-with-open-page.md.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "its page has resolved")]
+async fn a_page_that_an_edit_has_resolved_is_not_listed_as_open() {
+    const RULE: &str = "/v1/rules/errors";
+    let config = CONFIG.replace("by = ['customer']", "keep_firing_for = '8s'");
+    let mut fleet = SmallFleet::start(Spec::new(BINARY, &config, 3), &[]).await.unwrap();
+    fleet.send(0, requests("acme", 502, 10)).await.unwrap();
+    fleet.until(RULE, |rule| rule["status"] == "FIRING").await.unwrap();
+    fleet.cluster[Node::Site(2)].kill();
+    fleet.until(RULE, |rule| rule["partial"]["across"] == true).await.unwrap();
+    fleet.send(0, requests("acme", 200, 1000)).await.unwrap();
+    fleet.until(RULE, |rule| rule["partial"]["across"] == false).await.unwrap();
+    fleet.cluster.restart(Node::Site(2)).await.unwrap();
+    fleet.until(RULE, |rule| rule["status"] == "FIRING").await.unwrap();
+    fleet.cluster[Node::Site(1)].kill();
+    fleet.until(RULE, |rule| rule["partial"]["across"] == false).await.unwrap();
+
+    let file = fleet.cluster.dir().join("edited.toml");
+    std::fs::write(&file, config.replace("above", "resolve_on_partial = true, above")).unwrap();
+    warnings(&fleet, &["rules", "apply", file.to_str().unwrap()]).unwrap();
+    let rule = fleet.until(RULE, |rule| rule["partial"]["across"] == false).await.unwrap();
+    assert!(rule["unresolved"].is_null(), "its page has resolved");
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_storm_names_the_customer_that_is_worst_now_and_that_notifies_nobody() -> Result<()> {
     let fleet = SmallFleet::start(Spec::new(BINARY, CONFIG, 1), &[]).await?;
