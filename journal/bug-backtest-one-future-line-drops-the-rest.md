@@ -1,6 +1,6 @@
 # One line from the future made `backtest` leave out the rest of a log
 
-**Fixed.**
+**Open** for a log's first line, and for a run of such lines. It is fixed for single ones further on.
 
 Found by a tester of the operator's tools, on real processes.
 
@@ -10,8 +10,8 @@ Found by a tester of the operator's tools, on real processes.
 
 **The fix.** A line that jumps over 10 s ahead counts with those after it, if most of the next 31, and two at least, go on from where the log was. A warning says how many there were.
 A first attempt looked only at the lines that follow. It took the few sound lines of a log that was mostly late for the wrong ones.
-A tester of the fix showed the same for a log's first line, which is now moved only if all of the next are older.
+Two testers of the fix showed the same for a log's first line, which is now never moved. Such a file is the very same as one that begins with a line from the future.
 
 **What it cost.** A log does not say when its lines were written, so this is a guess. Where most lines are from a clock that is ahead, or over 16 in a row are, the rest are still late. The warning counts them.
 
-**The test.** `a_line_from_the_future_holds_back_no_other_although_one_after_a_pause_waits_for_its_time`.
+**The tests.** `a_line_from_the_future_holds_back_no_other_although_one_after_a_pause_waits_for_its_time` and `a_first_line_is_not_from_the_future_because_the_next_are_late`. `a_first_line_from_the_future_holds_back_no_other` is expected to fail.

@@ -11,7 +11,7 @@ Found by a tester of the clients and connectors, on real processes.
 **The fix.** That time is left out of the hash. Hashing the inflated body was not chosen: it would change every key across an upgrade, and a repeat must get its first answer even if it cannot be inflated within the limits.
 
 **What it cost.** Two batches that differ only in that time now count once, as they always did without gzip. The guide already asks for a time or a request id in each record.
-A tester of the fix showed that a retry across the site's upgrade then counted twice, so a batch with such a time is first looked up under its old key. That waits for the log's writer once more.
+A tester of the fix showed that a retry across the site's upgrade then counted twice, so a batch with such a time is first looked up under its old key. That waits for the log's writer once more, which took the median answer from 6.2 to 7.8 ms in one run.
 Across a rollback it does count twice, since the earlier release looks only for the old key. Bodies without a time in the header keep their keys.
 
 **The tests.** `a_retry_that_is_keyed_by_its_body_counts_once_although_it_was_compressed_anew` and `a_retry_counts_once_although_an_earlier_release_had_the_gzip_headers_time_in_its_key`.

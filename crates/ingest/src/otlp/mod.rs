@@ -137,14 +137,18 @@ fn names_a_missing_field(text: &[u8], row: &Row) -> bool {
             .filter_map(|key| row.decoder.paths.follow(from, key));
         places.any(|place| place.slots.iter().any(|slot| row.lacks(*slot)) || leads_to_one(place, keys, row))
     }
-    let has_value = |after: &[u8]| {
-        after
-            .trim_ascii_start()
-            .strip_prefix(b":")
-            .is_some_and(|value| !value.trim_ascii_start().starts_with(b"null"))
+    // These values would give no field in a sound body either.
+    let has_value = |after: &[u8], quoted: Option<&[u8]>| match after.trim_ascii().strip_prefix(b":") {
+        Some(b"") => !matches!(quoted, Some(b"" | b"-")),
+        Some(value) => {
+            !["null", "NaN"].iter().any(|none| value.trim_ascii_start().starts_with(none.as_bytes()))
+        }
+        None => false,
     };
     let pieces = text.split(|&byte| byte == b'"');
-    let keys = pieces.clone().zip(pieces.skip(1)).filter_map(|(key, after)| has_value(after).then_some(key));
+    let quoted = pieces.clone().skip(2).map(Some).chain([None]);
+    let keys = (pieces.clone().zip(pieces.skip(1)).zip(quoted))
+        .filter_map(|((key, after), quoted)| has_value(after, quoted).then_some(key));
     leads_to_one(row.decoder.paths.root(), &keys.collect(), row)
 }
 

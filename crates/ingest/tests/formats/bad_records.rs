@@ -94,6 +94,8 @@ fn an_otlp_record_counts_if_its_body_is_text_or_its_attributes_have_what_its_bro
         r#"{worker 7} no "origin": retrying"#,
         r#"{"level": "origin", "trace": "cut sh"#,
         r#"{"origin": null, "ratio": NaN}"#,
+        r#"{"origin": "", "http": {"latency_s": "-"}, "trace": "cut sh"#,
+        r#"{"http.latency_s": NaN}"#,
         r#"{"http": {"code": NaN}}"#,
     ] {
         let attributes = r#"[{"key": "size", "value": {"intValue": 2}}]"#;
