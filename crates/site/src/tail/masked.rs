@@ -48,6 +48,10 @@ pub struct Wording {
 }
 
 impl Wording {
+    pub fn of_all(source: &mut Source) -> io::Result<Self> {
+        Self::first(source, usize::MAX, SAVED_LINES)
+    }
+
     fn first(source: &mut Source, limit: usize, kept: usize) -> io::Result<Self> {
         let mut read = Self::default();
         source.scan(0, |_, lines| {
@@ -86,6 +90,31 @@ impl Wording {
             return Ok(None);
         }
         Ok(Some(Self::first(new, self.count.saturating_sub(newest), 0)?.end..after.end))
+    }
+
+    /// Itself, if its lines end at this offset.
+    pub fn ending_at(&self, end: u64) -> Option<&Self> {
+        Some(self).filter(|_| self.end == end)
+    }
+
+    /// Where the first line within `bytes` begins that is no rewriting of one of the `newest` of these lines, or else where
+    /// `bytes` end. Such a line has none of the words that tell those from the rest, and has a number of its own.
+    pub fn first_new_line(&self, newest: usize, source: &mut Source, bytes: Range<u64>) -> io::Result<u64> {
+        let old = self.last.iter().rev().take(newest);
+        if newest > self.last.len()
+            || bytes.end - bytes.start > BATCH_BYTES
+            || old.clone().any(Words::is_empty)
+        {
+            return Ok(bytes.end);
+        }
+        let (common, old) = (self.common_words(), Words::from_iter(old.flatten().copied()));
+        let text = source.read(bytes.start, bytes.end - bytes.start)?;
+        let may_be_old = |line: &&[u8]| {
+            let own = &words(line) - &common;
+            !own.is_disjoint(&old) || own.iter().all(|word| word % 2 == 0)
+        };
+        let old_lines = text.split_inclusive(|&byte| byte == b'\n').take_while(may_be_old);
+        Ok(bytes.start + old_lines.map(|line| line.len() as u64).sum::<u64>())
     }
 
     fn is_masked_in(&self, after: &Self) -> bool {

@@ -7,6 +7,7 @@ use std::ops::{ControlFlow, Range};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::masked::Wording;
 use super::source::Source;
 
 const MAX_LINES: usize = 1024;
@@ -59,14 +60,20 @@ impl Trail {
     }
 
     /// Where the last of these lines ends that the file has after `start`. Some may be missing from it, or rewritten.
-    pub fn find(&self, source: &mut Source, start: u64) -> io::Result<Option<u64>> {
+    /// `wording` is that of the last of them, if it is known.
+    pub fn find(
+        &self,
+        source: &mut Source,
+        start: u64,
+        wording: Option<&Wording>,
+    ) -> io::Result<Option<u64>> {
         let mut places: HashMap<u32, Vec<usize>> = HashMap::new();
         self.0.iter().enumerate().for_each(|(place, &hash)| places.entry(hash).or_default().push(place));
         // The place after the last line that was in the trail, how many have been in it, and how many since have not.
         let (mut next, mut hits, mut misses) = (0, 0, 0);
         let (mut found, mut is_rewritten, mut is_first) = (None, false, true);
         let (enough, mut beginning) = (TELLING_LINES.min(self.0.len()), None);
-        let mut is_unbroken = true;
+        let (mut is_unbroken, mut is_thinned, mut known_end) = (true, false, start);
         each_line(source, start, |hash, end| {
             // The first lines may be only a banner, after which a line that happens to be known shows nothing.
             if found.is_some() && hits < enough && misses > 2 {
@@ -83,7 +90,8 @@ impl Trail {
                 is_unbroken &= is_first || in_step.is_some() && misses == 0;
                 let is_chance = found.is_some() && !is_unbroken && hits + 1 < enough.min(self.0.len() / 2);
                 is_rewritten |= in_step.is_some() && misses > 0 && !is_chance;
-                (next, hits, misses) = (place + 1, hits + 1, 0);
+                is_thinned |= hits > 0 && place > next + misses;
+                (next, hits, misses, known_end) = (place + 1, hits + 1, 0, end);
                 if hits >= enough || is_first && place == 0 || found.is_some() && !is_chance {
                     found = Some(end);
                 }
@@ -95,6 +103,11 @@ impl Trail {
             is_first = false;
             found.is_none() || misses <= MAX_LINES
         })?;
+        // The lines after the last known one have been taken for rewritten ones. But an edit that deletes lines may have
+        // deleted those, and these are then new. See `no_new_line_is_left_out_after_an_edit_has_masked_lines_and_deleted_the_last`.
+        if let (Some(end), Some(wording)) = (found.filter(|end| is_thinned && *end > known_end), wording) {
+            return wording.first_new_line(self.0.len() - next, source, known_end..end).map(Some);
+        }
         Ok(found.or(beginning))
     }
 

@@ -633,3 +633,38 @@ fn a_rotation_loses_no_line_of_a_round_of_requests_that_is_tried_again() {
     bench.write("log", numbered(790..800) + &numbered(800..900));
     assert_eq!(bench.count(&mut bench.start()), 910, "the retries were left out");
 }
+
+/// Of 300 lines that were sent, an edit deletes every 7th and masks every 5th. The last is then `last`, and 20 new ones
+/// follow. Gives how many lines count in all.
+fn count_after_thinning_and_masking(line: impl Fn(u32) -> String, last: &str, is_running: bool) -> usize {
+    let (mut bench, running) = Bench::having_sent(String::from_iter((0..300).map(&line)));
+    let edit =
+        |number: u32| line(number).replace("user", if number.is_multiple_of(5) { "XX" } else { "user" });
+    bench.write("copy", String::from_iter((0..299).filter(|number| number % 7 > 0).map(edit)) + last);
+    bench.rename("copy", "log");
+    bench.write("log", String::from_iter((300..320).map(line)));
+    bench.count(&mut if is_running { running } else { bench.start() })
+}
+
+#[test]
+fn no_new_line_is_left_out_after_an_edit_has_masked_lines_and_deleted_the_last() {
+    for is_running in [false, true] {
+        let count = count_after_thinning_and_masking(|number| format!("user/{number}\n"), "", is_running);
+        assert_eq!(count, 320);
+    }
+}
+
+#[test]
+fn a_last_line_that_was_rewritten_is_not_sent_again_although_the_edit_also_deleted_lines() {
+    for last in ["XX/299\n", "u4711/299\n", "redacted\n"] {
+        assert_eq!(count_after_thinning_and_masking(|number| format!("user/{number}\n"), last, false), 320);
+    }
+}
+
+/// A known issue: see journal/bug-tail-takes-new-line-for-a-masked-one.md.
+#[test]
+#[should_panic(expected = "a new line is left out")]
+fn a_new_line_that_shares_a_word_with_the_deleted_last_line_is_not_left_out() {
+    let line = |number: u32| format!("user/{number}/client{}\n", number.div_ceil(2));
+    assert_eq!(count_after_thinning_and_masking(line, "", false), 320, "a new line is left out");
+}
