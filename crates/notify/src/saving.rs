@@ -134,7 +134,7 @@ impl<S: Source> Session<'_, S> {
     }
 
     /// Tries until the value is saved. If the term is over, the session is about to be dropped.
-    async fn save(&self, name: &str, value: impl Serialize + Send + 'static) {
+    pub async fn save(&self, name: &str, value: impl Serialize + Send + 'static) {
         let (source, term, name) = (self.source.clone(), self.term, name.to_owned());
         // A large note takes many requests. On this task, each would wait for a flood to be taken in or ranked.
         // The set ends its task when the session is dropped.

@@ -1131,3 +1131,35 @@ async fn a_second_incident_follows_a_repeated_resolution_although_another_sender
 async fn a_resolution_from_before_a_cold_start_is_not_sent_again_after_alertmanager_has_restarted() {
     assert_eq!(resent_after_a_restart_of_alertmanager(Term(0)).await, [""; 0]);
 }
+
+/// Alertmanager has started since key 0 resolved, and the leader is replaced after so many `requests`. Gives what each
+/// leader says of key 0, whose second incident begins under the second leader.
+async fn words_around_a_takeover_after_a_restart(requests: usize) -> [Vec<bool>; 2] {
+    let store = Arc::new(Store { epochs_after: Epoch::start_of(Term(1)).0, ..Store::default() });
+    let answer = async |uri: axum::http::Uri| match uri.path() {
+        "/api/v2/status" => Json(json!({"uptime": "2100-01-01T00:00:00.000Z"})),
+        _ => Json(json!([])),
+    };
+    let mut alertmanager = Receiver::also_serving(get(answer)).await;
+    [true, false].into_iter().for_each(|is_firing| store.commit("keyed", Some(0), is_firing));
+    let args = paging_at(&alertmanager.url);
+    store.elect(&args);
+    store.start(Term(2), &args);
+    let first = words_of_key_0(&mut alertmanager, requests).await;
+    store.term.store(2, SeqCst);
+    let mut second = words_of_key_0(&mut alertmanager, 10).await;
+    store.commit("keyed", Some(0), true);
+    second.extend(words_of_key_0(&mut alertmanager, 3).await);
+    second.dedup();
+    [first, second]
+}
+
+#[tokio::test]
+async fn a_new_leader_does_not_repeat_the_resolutions_that_the_last_has_repeated() {
+    assert_eq!(words_around_a_takeover_after_a_restart(12).await, [vec![false, false], vec![true]]);
+}
+
+#[tokio::test]
+async fn a_new_leader_repeats_the_resolutions_that_the_last_had_no_time_to() {
+    assert_eq!(words_around_a_takeover_after_a_restart(2).await, [vec![false], vec![false, true]]);
+}

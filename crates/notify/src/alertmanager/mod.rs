@@ -9,7 +9,7 @@ mod sent;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::time::{Duration, SystemTime, UNIX_EPOCH};
+use std::time::{Duration, UNIX_EPOCH};
 
 use reqwest::Url;
 use reqwest::header::HeaderMap;
@@ -21,14 +21,14 @@ use serde_json::{Value, json};
 use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
-use self::restarts::{Hold, Restarts};
+use self::restarts::{Hold, Repeated, Restart, Restarts};
 pub(crate) use self::sent::Sent;
 use crate::destination::Destination;
 use crate::evidence::short;
 use crate::labels::{FLEET, Labels};
 use crate::links::Links;
 use crate::paging::{ALERT_LIFETIME_MS, Outcome};
-use crate::saving::off_the_runtime;
+use crate::saving::{off_the_runtime, read};
 use crate::session::Session;
 use crate::storm::Storms;
 use crate::{Alert, CategoryShare, OwnValue, PagingState, Source};
@@ -159,8 +159,8 @@ pub(crate) enum Mismatch {
     Forgotten(Held),
 }
 
-/// All that it lists, when they were asked for, and the time before which a restart may have lost resolutions.
-type Listing = (Instant, Vec<Held>, Option<SystemTime>);
+/// All that it lists, when they were asked for, and a restart that may have lost resolutions.
+type Listing = (Instant, Vec<Held>, Option<Restart>);
 
 /// Where the Alertmanager at `base` takes alerts and lists them.
 pub(crate) fn alerts_url(base: &Url) -> Url {
@@ -176,7 +176,18 @@ pub(crate) async fn keep_informed(to: &Destination, session: &Session<'_, impl S
     let mut informer = Informer { to, session, began, parts: 0, last_refusal: None, uncrowded_due: began };
     let mut sent = Sent::default();
     informer.note_resolved_earlier(&mut sent);
-    tokio::join!(keep_listing(to, session, sender), informer.keep_sending(sent, listings));
+    let (repeated, mut unsaved) = watch::channel(None);
+    let keep_saving = async {
+        while unsaved.changed().await.is_ok() {
+            let note = *unsaved.borrow_and_update();
+            session.save(&Repeated::note_name(to), note).await;
+        }
+    };
+    tokio::join!(
+        keep_listing(to, session, sender),
+        informer.keep_sending(sent, listings, repeated),
+        keep_saving
+    );
 }
 
 async fn keep_listing(to: &Destination, session: &Session<'_, impl Source>, listings: mpsc::Sender<Listing>) {
@@ -187,8 +198,17 @@ async fn keep_listing(to: &Destination, session: &Session<'_, impl Source>, list
             let held: Vec<Held> =
                 off_the_runtime(move || serde_json::from_slice(&answer).unwrap_or_default()).await;
             listed = held.len();
-            let lost_before = restarts.notice(to, &held, &session.fleet).await;
-            slot.send((asked, held, lost_before));
+            let mut restart = restarts.notice(to, &held, &session.fleet).await;
+            if restart.is_some_and(|it| it.lost_before == it.started) {
+                // See `a_new_leader_does_not_repeat_the_resolutions_that_the_last_has_repeated`.
+                let name = Repeated::note_name(to);
+                let note = timeout(RETRY, read::<Option<Repeated>>(&**session.source, &name)).await;
+                let trusted_from = session.paging.borrow().trusted_from();
+                restart.take_if(|it| {
+                    note.is_ok_and(|note| note.is_some_and(|note| note.covers(*it, trusted_from)))
+                });
+            }
+            slot.send((asked, held, restart));
         }
         // A flood's list may be too long ever to arrive, so the leader's own alerts count too.
         let alerts = u32::try_from(listed.max(session.paging.borrow().alert_count())).unwrap_or(u32::MAX);
@@ -209,11 +229,16 @@ struct Informer<'a, S> {
 }
 
 impl<S: Source> Informer<'_, S> {
-    async fn keep_sending(mut self, mut sent: Sent, mut listings: mpsc::Receiver<Listing>) {
+    async fn keep_sending(
+        mut self,
+        mut sent: Sent,
+        mut listings: mpsc::Receiver<Listing>,
+        repeated: watch::Sender<Option<Repeated>>,
+    ) {
         let session = self.session;
         let (mut paging, mut forgotten) = (session.paging.subscribe(), Vec::<Held>::new());
         let (mut storms, mut resend, mut is_in_backlog) = (Storms::default(), Instant::now(), false);
-        let mut hold = Hold::default();
+        let (mut hold, mut repeating) = (Hold::default(), None);
         loop {
             // Ranking reads every alert. Doing that for each request of a flood would be quadratic.
             let is_ranked = is_in_backlog && Instant::now() < resend && !paging.has_changed().unwrap_or(true);
@@ -237,16 +262,23 @@ impl<S: Source> Informer<'_, S> {
                 continue;
             } else {
                 hold.note_all_sent();
+                if let Some(note) = repeating.take_if(|_| sent.has_repeated_all()) {
+                    repeated.send_replace(Some(note));
+                }
             }
             loop {
-                let (asked, held, lost_before) = tokio::select! {
+                let (asked, held, restart) = tokio::select! {
                     _ = timeout_at(resend, paging.changed()) => break,
                     Some(listing) = listings.recv() => listing,
                 };
                 self.note_resolved_earlier(&mut sent);
                 let trusted_from = paging.borrow().trusted_from();
-                let mut is_wrong = (hold.step(lost_before))
-                    .is_some_and(|(time, are_due)| sent.take_back_before(time, &held, trusted_from, are_due));
+                let mut is_wrong =
+                    hold.step(restart).is_some_and(|(Restart { started, lost_before }, are_due)| {
+                        let are_any_lost = sent.take_back_before(lost_before, &held, trusted_from, are_due);
+                        repeating = (are_due && are_any_lost).then_some(Repeated { started, trusted_from });
+                        are_any_lost
+                    });
                 let mut held = held.into_iter();
                 forgotten.clear();
                 while held.len() > 0 {

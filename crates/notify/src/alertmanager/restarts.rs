@@ -3,6 +3,8 @@
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use safezone_net::now;
+use safezone_protocol::Epoch;
+use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use tokio::time::Instant;
 
@@ -13,11 +15,38 @@ use crate::labels::FLEET;
 /// Time for other fleets, which repeat their alerts every second, to tell a restarted Alertmanager what fires.
 const HOLD: Duration = Duration::from_secs(3);
 
+/// A start of Alertmanager that is news to this leader.
+#[derive(Clone, Copy)]
+pub(super) struct Restart {
+    pub started: SystemTime,
+    /// The time before which resolutions may be lost.
+    pub lost_before: SystemTime,
+}
+
+/// The note by which a leader tells the next that Alertmanager has taken the resolutions that a restart may have lost.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) struct Repeated {
+    pub started: SystemTime,
+    /// It left out the resolutions from before this.
+    pub trusted_from: Epoch,
+}
+
+impl Repeated {
+    pub fn note_name(to: &Destination) -> String {
+        format!("repeated/{}", crate::webhook::fingerprint(&to.name))
+    }
+
+    /// Whether a leader that trusts the resolutions from this epoch on has none to add.
+    pub fn covers(self, restart: Restart, trusted_from: Epoch) -> bool {
+        self.started == restart.started && self.trusted_from <= trusted_from
+    }
+}
+
 /// Keeps the resolutions that a restart may have lost until Alertmanager knows again what fires. A group that got a
 /// resolution first would be notified as resolved, although another of its alerts goes on.
 #[derive(Default)]
 pub(super) struct Hold {
-    lost_before: Option<SystemTime>,
+    restart: Option<Restart>,
     /// When Alertmanager had first been sent all the news, since it last restarted or failed to take a request.
     all_sent: Option<Instant>,
 }
@@ -31,15 +60,15 @@ impl Hold {
         self.all_sent = None;
     }
 
-    /// Takes what [`Restarts::notice`] said of a listing. Gives that time as the hold begins, with false, and as it ends,
+    /// Takes what [`Restarts::notice`] said of a listing. Gives that restart as the hold begins, with false, and as it ends,
     /// with true.
-    pub fn step(&mut self, lost_before: Option<SystemTime>) -> Option<(SystemTime, bool)> {
-        if let Some(time) = lost_before {
-            *self = Self { lost_before, all_sent: None };
-            return Some((time, false));
+    pub fn step(&mut self, restart: Option<Restart>) -> Option<(Restart, bool)> {
+        if let Some(new) = restart {
+            *self = Self { restart, all_sent: None };
+            return Some((new, false));
         }
         let is_over = self.all_sent.is_some_and(|at| at.elapsed() >= HOLD);
-        self.lost_before.take_if(|_| is_over).map(|time| (time, true))
+        self.restart.take_if(|_| is_over).map(|restart| (restart, true))
     }
 }
 
@@ -50,9 +79,9 @@ pub(super) struct Restarts {
 }
 
 impl Restarts {
-    /// If it has restarted, the time before which resolutions may be lost. It is asked only when the watchdog has a new
+    /// Its start, if it has restarted or this is the first listing. It is asked only when the watchdog has a new
     /// start in its `listing`, since it keeps the first for as long as it holds that alert.
-    pub async fn notice(&mut self, to: &Destination, listing: &[Held], fleet: &str) -> Option<SystemTime> {
+    pub async fn notice(&mut self, to: &Destination, listing: &[Held], fleet: &str) -> Option<Restart> {
         let has = |held: &Held, name: &str, value: &str| held.labels.get(name).is_some_and(|it| it == value);
         let watchdog =
             listing.iter().find(|held| has(held, "alertname", WATCHDOG) && has(held, FLEET, fleet));
@@ -61,10 +90,11 @@ impl Restarts {
             return None;
         }
         let started = start_of(to).await?;
-        match self.known.replace((started, watchdog)) {
+        let lost_before = match self.known.replace((started, watchdog)) {
             Some((known, _)) => (known != started).then(|| UNIX_EPOCH + Duration::from_millis(now().unix_ms)),
             None => Some(started),
-        }
+        };
+        Some(Restart { started, lost_before: lost_before? })
     }
 }
 
