@@ -1,6 +1,6 @@
 # After an edit of labels, the dashboard's silence missed the open page
 
-**Fixed.**
+**Open.** A fix was tried and undone.
 
 Found by a tester of the clients and connectors, on real processes. `010f926` has it too.
 
@@ -8,10 +8,14 @@ Found by a tester of the clients and connectors, on real processes. `010f926` ha
 
 **The cause.** An open alert keeps its old labels, and the matchers were made from the running rule's.
 
-**The fix.** The coordinator asks Alertmanager for the group's alerts, and takes the labels of the one whose `epoch` annotation is a change of that group in its own store. No other fleet's alert has such an epoch.
-A label that the rule has gained since is matched as absent. Matching on `rule` and the group alone would have silenced other fleets that share the Alertmanager.
+**What was tried.** The coordinator asked Alertmanager for the group's alerts, and took the labels of one whose `epoch` annotation was a change of that group in its own store.
+Matching on `rule` and the group alone would have silenced other fleets that share the Alertmanager.
 
-**The cost.** Alertmanager gets two questions in place of one. The running rule's labels still stand if it does not answer, if that change has left the store or the rule has an annotation `epoch` of its own,
-or if the old labels would match another fleet's alert too. The page's own `silence` link always has the page's labels.
+**Why it was undone.** A tester who tried to break it showed two cases that had been right before.
 
-**The test.** `a_silence_has_the_labels_that_the_open_page_has_kept_and_matches_no_other_fleets` fails without the fix.
+- The silence had the old labels, so the group's next incident paged inside it.
+- A group can have two open alerts: its own with the old labels, which waits for a missing site, and a partial finding with the new ones. For 3 of 8 groups the silence missed the page that had just been sent, and the API said `silenced: true`.
+
+**What is left to try.** A matcher such as `severity=~"page|critical"` for each label that differs would cover both the open page and the next. Meanwhile the page's own `silence` link always has the page's labels.
+
+**The test.** `a_silence_matches_the_labels_that_the_open_page_has_kept` is expected to fail.

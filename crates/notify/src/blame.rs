@@ -5,7 +5,7 @@
 
 use std::cmp::Ordering;
 
-use safezone_protocol::{Decision, Mover};
+use safezone_protocol::Decision;
 use safezone_rules::Rule;
 use safezone_zones::{Condition, Limit, Statistic};
 
@@ -23,9 +23,6 @@ const RECORDS_MIN: u64 = 30;
 
 /// Two values that differ by no more than this part of their range are the same.
 const ROUNDING: f64 = 1e-6;
-
-/// A cut that is no more than this many windows old shows how the sites were before the incident.
-const RECENT_WINDOWS: u64 = 2;
 
 /// One site or region, beside all the others.
 #[derive(Clone, Copy)]
@@ -82,25 +79,7 @@ impl<'a> Blame<'a> {
             }
             _ => Measure::Value(counts.records),
         };
-        let blame = Self { rule, value, sites, measure, earlier_value };
-        (!blame.rests_on_old_growth(decision)).then_some(blame)
-    }
-
-    /// Whether a site would be blamed for how it has changed since a cut of long ago, although it is now no worse than
-    /// the average of the rest. It may only have been quiet then, and nothing tells how the sites have changed lately.
-    fn rests_on_old_growth(&self, decision: &Decision) -> bool {
-        let age = decision.moved_since.map_or(0, |tick| decision.cut.tick.since(tick));
-        let is_above = matches!(self.rule.condition.limit, Limit::Above(_));
-        let others = decision.cut.inputs.len().saturating_sub(1).max(1) as f64;
-        let is_doubtful = |&Mover { moved_by, own_value, rest_value, records, .. }: &Mover| {
-            let own = own_value.unwrap_or_default();
-            let average = (self.value - own) / others;
-            let stands_out = if is_above { exceeds(own, average) } else { exceeds(average, own) };
-            !stands_out && self.falls_on(Suspect { moved_by, own_value, rest_value, records })
-        };
-        matches!(self.measure, Measure::Growth(_))
-            && age > RECENT_WINDOWS * self.rule.reach_ticks()
-            && decision.movers.iter().any(is_doubtful)
+        Some(Self { rule, value, sites, measure, earlier_value })
     }
 
     /// The leader names the sites that moved the value the way that it went. Unless that was further across the limit,

@@ -600,6 +600,21 @@ fn an_alert_keeps_its_labels_through_an_edit_and_resolves_if_its_rule_is_removed
     story.expect(4, "", &["-narrow"]);
 }
 
+/// See journal/bug-silence-misses-page-after-label-edit.md.
+#[test]
+#[should_panic(expected = "the silence misses the open page")]
+fn a_silence_matches_the_labels_that_the_open_page_has_kept() {
+    let mut story = Story::new("labels = { team = 'old' }");
+    story.expect(0, "firing", &["+narrow"]);
+    story.news.stored.rules.set = rules("labels = { team = 'new' }");
+    story.expect(1, "firing", &[]);
+    assert_eq!(story.first_alert().labels["team"], "old");
+    let args = NotifyArgs { alertmanager: vec!["http://am".parse().unwrap()], ..NotifyArgs::default() };
+    let rule = &story.news.stored.rules.set.rules()[0];
+    let form = crate::Silences::new(&args).form_url(rule, &Group::default()).unwrap();
+    assert!(form.contains("old") || !form.contains("team"), "the silence misses the open page: {form}");
+}
+
 #[test]
 fn a_new_receiver_is_told_what_fires_and_not_the_history() {
     let mut story = Story::new("");
