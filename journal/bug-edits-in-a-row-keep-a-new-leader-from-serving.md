@@ -1,6 +1,6 @@
 # Edits in a row keep a new leader from serving a rule whose keys need many queries
 
-**Partly fixed.** The seed passes. A rule that needs over 2.75 s to start still has the bug.
+**Open** for a rule that needs over 2.75 s to start. The seed passes.
 
 Found by a sweep of the simulator.
 
@@ -14,6 +14,7 @@ Here the keys need longer than that, so the monitor was started again every 1.75
 The plan failed under 23 of its first 30 timings, and now under none of them.
 
 **The cost.** In a run of edits beside a slow rule, an edit can take a second longer. The API gives it 3 s, so with a slow store it is likelier to answer 503, with "not stored yet, but may be".
+A tester of the fix saw that for about every third edit of a run, with a store 300 ms away, and with two scripts that edited at once on a fast store. The command line's retry always succeeded.
 
 **What else was tried.** [One cause of the slow start](bug-same-keys-fill-every-query-while-a-site-is-missing.md) is fixed, which mends the shrunk plan and not the seed.
 The rule's own UNCERTAIN was also stored as soon as the start was overdue. That mended one of eight timings, since no client is given a status until the rule is served. It was not kept.
@@ -21,4 +22,4 @@ The rule's own UNCERTAIN was also stored as soon as the start was overdue. That 
 **What is left to try.** To serve the rule before its keys are restated would leave firing keys out of its list. To make edits wait longer still would have the API time out on them.
 A monitor could take over the cuts of the one before it, if its sites are the same.
 
-**The test.** The plan `edits-in-a-row-keep-a-rule-from-being-served`, which is the whole seed, is marked as a known failure, under a timing at which it still fails.
+**The tests.** The plan `edits-in-a-row-let-a-slow-rule-start` is the seed under its first three timings, and fails without the fix. The plan `edits-in-a-row-keep-a-rule-from-being-served`, which is the whole seed, is marked as a known failure, under a timing at which it still fails.
