@@ -15,6 +15,7 @@ use tokio::time::sleep;
 use crate::driver::Handle;
 use crate::group_values::{Line, Reading};
 use crate::json::State;
+use crate::render;
 use crate::replica::Replica;
 use crate::served_rule::{Leased, ServedRule};
 
@@ -102,8 +103,14 @@ async fn sample(replica: &Replica, rule: &Rule) {
     views.retain(|view| {
         replica.group_values.read(rule, &view.id.group, |line| is_known(view, line)) != Some(true)
     });
+    let fleet = replica.store.stored().fleet.clone();
+    // The served status lags the leader's sums by a commit, so it cannot vouch for them.
+    let own_doubt = |view: &GroupView| {
+        (!view.is_whole).then(|| view.lacking.iter().map(|site| render::name(*site, &fleet)).collect())
+    };
     let doubts = replica.read_local(|leased| {
-        leased.rule(rule).map(|served| views.iter().map(|view| doubt_of(&served, view)).collect::<Vec<_>>())
+        let served = leased.rule(rule)?;
+        Some(Vec::from_iter(views.iter().map(|view| own_doubt(view).or_else(|| doubt_of(&served, view)))))
     });
     let read = |(view, doubt): (GroupView, Option<Vec<String>>)| {
         let whole = Reading::new(rule, view.tick, &view.sums);

@@ -123,3 +123,28 @@ fn a_lookup_changes_nothing_else_that_is_said() {
     let (lookups, rest): (Vec<_>, Vec<_>) = watched.lines().partition(|line| line.ends_with("look up"));
     assert_eq!((lookups.len(), rest), (3, alone.lines().collect()));
 }
+
+/// A replica's view lags the leader's memory, so it cannot say whether these sums are whole.
+#[test]
+fn the_sums_that_the_leader_holds_say_themselves_which_sites_they_lack() {
+    let mut stage = calm(1, "");
+    stage.set(0, "bolt", [1_000, 900]);
+    stage.run(5_000);
+    let mut seen = Vec::new();
+    for is_away in [true, false] {
+        if is_away {
+            stage.cut_off.insert((2, 0));
+        } else {
+            stage.cut_off.clear();
+            stage.redial(2);
+        }
+        for _ in 0..4_000 {
+            stage.run(10);
+            let is_news = |it: &GroupView| it.sums[0] < 3_000 || it.is_whole;
+            let groups = held(&mut stage).into_iter().filter(is_news);
+            seen.extend(groups.map(|it| (it.sums[0], it.is_whole, it.lacking)));
+        }
+    }
+    seen.dedup();
+    assert_eq!(seen, [(3_000, true, vec![]), (2_000, false, vec![SiteId(2)]), (3_000, true, vec![])]);
+}
