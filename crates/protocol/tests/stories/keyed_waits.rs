@@ -179,3 +179,21 @@ fn a_key_that_crossed_at_the_end_of_a_run_of_leaders_is_pending() {
 fn a_key_that_crossed_within_a_run_of_leaders_is_pending() {
     assert_ne!(answer_after_a_run_of_leaders(8), Some("UNCERTAIN"), "it is not pending");
 }
+
+/// acme's wait ends on a cut between two beats, which is of acme alone. bolt has crossed since the beat before.
+/// A known issue: see journal/bug-rule-is-safe-on-a-cut-with-a-key-across.md.
+#[test]
+#[should_panic(expected = "bolt is across on the rule's SAFE cut")]
+fn a_keyed_rule_is_not_safe_on_a_cut_between_beats_on_which_another_key_is_across() {
+    let mut stage = settled(1, &format!("{ERRORS}keep_firing_for = '2s'"));
+    let mut story = String::new();
+    for (seconds, key, sums) in [(16.3, "acme", FAILING), (19.3, "acme", HEALTHY), (21.25, "bolt", FAILING)] {
+        story += &stage.run_to(seconds);
+        stage.set(1, key, sums);
+    }
+    story += &stage.run_to(25.0);
+    assert_eq!([stage.answer_for("acme"), stage.answer_for("bolt")], [Some("SAFE"), Some("FIRING")]);
+    let own = stage.changes.iter().filter(|it| it.group.0.is_empty()).filter_map(|it| it.status.decision());
+    let last_safe = own.filter(|it| !it.across).map(|it| it.cut.tick).max();
+    assert!(last_safe < Some(Stage::tick_ending(21.3)), "bolt is across on the rule's SAFE cut: {story}");
+}
