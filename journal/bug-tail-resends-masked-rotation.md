@@ -1,6 +1,6 @@
 # `tail` sent a rotated file again once it had been masked
 
-**Fixed** for masking. Other edits of a rotated file's first line are open.
+**Fixed** for a mask that has no digit but 0. Other edits of a rotated file's first line are open.
 
 Found by a tester of the clients and connectors, on real processes. `010f926` has it too.
 
@@ -18,3 +18,7 @@ Any lines that had yet to be sent go from the deleted file, which is still open.
 
 **What is open.** The file is still sent again if the edit changes its first line and is not known for masking: it deletes that line, or changes under a quarter of the lines, or the file has fewer than 16. `a_rotated_file_that_loses_its_first_line_is_not_sent_again` shows it, and is expected to fail.
 The search by which `tail` finds its place in a trimmed log would cover some of that. It was not tried here, since it is known to [leave out new lines that repeat the old ones](bug-tail-drops-repeated-round-at-rotation.md), and these files would lose lines that count today.
+
+It is also sent again, with no warning, if the mask has a digit from 1 to 9, as `127.0.0.1` has. The comparison refuses such a word, since a new time or status in a round of probes looks the same, and those lines must count.
+A tester who tried to break the fix showed that with a log given by a symbolic link: the site took 300 records for 200 lines. [The link used to hide its rotations](bug-tail-symlink-loses-rotated-lines.md), and so these edits too.
+`a_linked_logs_rotation_that_is_masked_with_a_number_is_not_sent_again` is expected to fail.

@@ -13,3 +13,5 @@ Found by a tester of the clients and connectors, on real processes. `010f926` ha
 **The test.** `the_rotations_of_a_linked_log_are_found_beside_its_target`, which fails without the fix. `a_link_that_is_moved_on_to_each_new_file_loses_and_doubles_nothing` covers the other way of rotating a link.
 
 **What it cost.** One more directory is listed for each link. A link no longer hides [another log that is named like a rotation](bug-tail-sends-sibling-log.md) of its target. If the link itself is pointed elsewhere while `tail` is down, the old target is still found only if it is named like a rotation.
+
+A link also no longer hides [the edits for which a rotated file is sent again](bug-tail-resends-masked-rotation.md), such as a mask of `127.0.0.1`. That is new for a linked log. The fix was kept, since it ends a loss of lines at ordinary rotations.

@@ -50,6 +50,24 @@ fn a_restart_before_the_rest_of_a_masked_rotation_has_been_sent_loses_none_of_it
 }
 
 #[test]
+fn a_rotated_file_that_was_written_on_to_and_is_masked_during_a_stop_is_not_sent_again() {
+    for is_acknowledged in [true, false] {
+        let (mut bench, mut follower) = Bench::having_sent(requests(0..95, 0));
+        bench.rename("log", "log.1");
+        bench.write("log", "");
+        bench.write("log.1", requests(95..100, 0));
+        if is_acknowledged {
+            bench.drain(&mut follower);
+        } else {
+            follower.next().unwrap();
+        }
+        rewrite(&bench, "log.1", requests(0..105, 105));
+        bench.write("log", requests(105..200, 0));
+        assert_eq!(bench.count(&mut bench.start()), 200);
+    }
+}
+
+#[test]
 fn a_log_that_was_masked_and_written_to_and_rotated_unseen_is_sent_from_its_new_lines() {
     let (mut bench, mut follower) = Bench::having_sent(requests(0..100, 0));
     rewrite(&bench, "log", requests(0..150, 100));
@@ -75,6 +93,22 @@ fn a_rotated_file_that_loses_its_first_line_is_not_sent_again() {
     bench.rename("log", "log.1");
     bench.write("log", "");
     rewrite(&bench, "log.1", requests(1..100, 0));
+    assert_eq!(bench.count(&mut follower), 100, "the rotated file was sent again");
+}
+
+/// A known issue: see journal/bug-tail-resends-masked-rotation.md.
+#[test]
+#[should_panic(expected = "the rotated file was sent again")]
+fn a_linked_logs_rotation_that_is_masked_with_a_number_is_not_sent_again() {
+    let mut bench = Bench::new();
+    fs::create_dir(bench.path("pod")).unwrap();
+    symlink("pod/0.log", bench.path("log")).unwrap();
+    let mut follower = bench.start();
+    bench.write("pod/0.log", requests(0..100, 0));
+    assert_eq!(bench.count(&mut follower), 100);
+    bench.rename("pod/0.log", "pod/0.log.1");
+    bench.write("pod/0.log", "");
+    rewrite(&bench, "pod/0.log.1", requests(0..100, 100).replace("x,", "127.0.0.1,"));
     assert_eq!(bench.count(&mut follower), 100, "the rotated file was sent again");
 }
 
