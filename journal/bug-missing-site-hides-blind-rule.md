@@ -10,10 +10,11 @@ Both said only that a site was missing, and the dashboard showed them as CALM.
 **The cause.** A rule gives one reason, and a site's trouble outranks `no_keys` and `too_many_groups`. The pager went by that reason, and a missing site rightly opens no ticket for each of its rules.
 
 **The fix.** With its view of the sites, the leader gives its pager the rules that the sites which are present have shown to be blind. Such a rule gets `SafezoneUncertain` whatever hides the reason.
-It counts if a site says that a field is renamed, or that it does not watch some keys. Records without a key count only if they began after the last site left, since otherwise the missing site may just have been the one with the keys.
+It counts if a site says that a field is renamed, or that it does not watch some keys. Records without a key count only if they began, or the last key left its window, after the last site left, since otherwise the missing site may just have been the one with the keys.
 No status, message or stored record has changed, and no page is held back.
 
 **The cost.** Such a ticket opens up to a second later than it would otherwise, and stays open until the site is back, excused or retired, as any hidden ticket does.
+It can also open needlessly, [after two short spells](bug-blips-add-up-to-uncertain-for.md) or [for a site that seldom has a key](bug-missing-site-with-the-keys-opens-rule-ticket.md). Both are open.
 
 **What is left.** The replicas serve the rule's one reason, so the API says `missing_sites` and the dashboard CALM. To tell them takes a new field between coordinators.
 A missing site also still hides the ticket for too few records, for records without a key that began before it left, and for keys that only the leader gave up. Its absence can cause each of those.

@@ -19,3 +19,12 @@ as `a_quiet_site_that_turns_away_each_record_as_it_comes_is_an_alert` showed, an
 A site's position in its log does not help, since it counts batches of any size.
 
 **What is left to try.** A site could report the count that it has accepted, as of the last record that it turned away. That changes the bytes of every report, and was not tried for lack of time.
+
+## A steady few open it too
+
+Found by a tester who tried to break the fix for [a site that reports often](bug-rejected-ticket-needs-more.md), on real processes.
+
+A site turned away 0.05% of its records and got the ticket, because its rules counted only a quarter of its traffic. The cause is the same low estimate. For a site that reports often, the error which that fix removed used to offset it.
+The sum of the rejected records is now right, so the fix was kept. A window that is not yet full opened the same ticket before it.
+
+`a_few_rejected_records_open_no_ticket_although_the_rules_count_only_a_quarter_of_the_rest` is expected to fail.

@@ -1,6 +1,6 @@
 # Correcting a webhook's password dropped the pages that waited for it
 
-**Fixed.**
+**Fixed**, but **open** for a rollback after such a change.
 
 Found by a tester of the clients and connectors, on real processes. `010f926` has it too.
 
@@ -18,3 +18,15 @@ If a new query does mean another receiver, that gets the pages which waited for 
 A new path or host is still a new receiver. So is a new password if an earlier release wrote the last checkpoint, and a rollback drops what waits in an inherited outbox.
 
 **The tests.** `a_webhook_keeps_the_pages_that_wait_for_it_when_its_password_or_token_is_corrected` fails without the fix. `a_webhook_inherits_only_the_outbox_of_one_that_is_gone_from_the_same_place` covers several webhooks.
+
+## A later rollback drops the pages that wait
+
+Found by a tester who tried to break this fix, on real processes. It came with the fix.
+
+A token was changed in calm. Later a resolution waited for the receiver during a rollback to `010f926`, and never came, so the receiver held a finished incident open.
+The outbox keeps the first URL's digest for ever, and an earlier release looks for that of the present URL.
+
+An outbox could take its URL's own name back while it is empty. That was not built: the notes of what was delivered go by the same name and are written apart from the checkpoint, so a takeover in between could lose or repeat pages with no rollback at all.
+The fix was kept, since without it pages are dropped whenever a wrong password is corrected, which is just when they wait.
+
+`a_rollback_keeps_the_pages_that_wait_for_a_webhook_whose_token_was_once_changed` is expected to fail.

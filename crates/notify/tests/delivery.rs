@@ -341,6 +341,46 @@ async fn a_webhook_keeps_the_pages_that_wait_for_it_when_its_password_or_token_i
     }
 }
 
+/// See journal/bug-webhook-password-strands-page.md.
+#[tokio::test]
+#[should_panic(expected = "the resolution was dropped")]
+async fn a_rollback_keeps_the_pages_that_wait_for_a_webhook_whose_token_was_once_changed() {
+    let (store, mut webhook) = (Arc::new(Store::default()), Receiver::start().await);
+    let [old, new] = ["?token=old", "?token=new"]
+        .map(|query| NotifyArgs { webhook: vec![webhook.url.join(query).unwrap()], ..NotifyArgs::default() });
+    let checkpoint_with = async |field: &str, value: u64| {
+        let read = || serde_json::from_slice::<Value>(store.saved.lock().unwrap().get("pages")?).ok();
+        for _ in 0..3000 {
+            if let Some(checkpoint) = read().filter(|it| it[field] == value) {
+                return checkpoint;
+            }
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+        panic!("no checkpoint has the {field} {value}");
+    };
+    for (term, args) in [(1, &old), (2, &new)] {
+        store.elect(args);
+        checkpoint_with("term", term).await;
+    }
+    store.flip();
+    webhook.next().await;
+    webhook.broken.store(true, SeqCst);
+    store.flip();
+    let mut checkpoint = checkpoint_with("epoch", 2).await;
+    // An earlier release skips this field.
+    checkpoint.as_object_mut().unwrap().remove("addresses");
+    store.saved.lock().unwrap().insert("pages".into(), serde_json::to_vec(&checkpoint).unwrap());
+    store.elect(&new);
+    checkpoint_with("term", 3).await;
+    loop {
+        let page =
+            timeout(PATIENCE, webhook.bodies.recv()).await.expect("the resolution was dropped").unwrap();
+        if page["state"] == "resolved" && page["url"].as_str().unwrap().starts_with("http://leader-3/") {
+            break;
+        }
+    }
+}
+
 #[tokio::test]
 async fn only_the_last_page_can_come_twice() {
     let (store, mut webhook) = (Arc::new(Store::default()), Receiver::start().await);

@@ -127,6 +127,27 @@ fn the_pager_learns_that_a_rule_is_blind_beside_a_missing_site_unless_that_took_
     }
 }
 
+/// See journal/bug-missing-site-with-the-keys-opens-rule-ticket.md.
+#[test]
+#[should_panic(expected = "a healthy site is accused")]
+fn a_site_that_seldom_has_a_key_is_not_accused_while_the_one_with_the_keys_is_missing() {
+    let mut stage = Stage::with_config(1, &config("3s", ""));
+    let keyless_since = Some(Stage::tick_ending(10.0));
+    let without_keys_from =
+        |seconds| vec![(0, NoKeys { since: Stage::tick_ending(seconds), keyless_since, is_renamed: false })];
+    stage.run_to(10.0);
+    for site in stage.uncounted.iter_mut().skip(2) {
+        site.no_keys = without_keys_from(10.0);
+    }
+    stage.run_to(30.0);
+    stage.stop(1);
+    // The first site has had health checks all along, and now its one key leaves the window.
+    stage.run_to(40.0);
+    stage.uncounted[0].no_keys = without_keys_from(40.0);
+    stage.run_to(60.0);
+    assert!(stage.first().0.blind_rules().unwrap().is_empty(), "a healthy site is accused");
+}
+
 /// See journal/bug-missing-site-hides-blind-rule.md.
 #[test]
 #[should_panic(expected = "the dashboard calls it CALM")]

@@ -474,6 +474,21 @@ fn a_rule_that_goes_blind_gets_its_ticket_although_a_sites_trouble_hides_the_rea
     }
 }
 
+/// See journal/bug-blips-add-up-to-uncertain-for.md.
+#[test]
+#[should_panic(expected = "two short spells opened a ticket")]
+fn short_spells_of_blindness_beside_a_missing_site_do_not_add_up_to_uncertain_for() {
+    let mut story = Story::new("by = ['key']\nuncertain_for = '20s'");
+    story.reason = Some(Reason::MissingSites);
+    for at_s in 0..30 {
+        let blind = ("narrow".into(), Reason::Incomplete(SiteId(0), Caveat::TooManyGroups));
+        story.blind_rules = BTreeMap::from_iter((at_s % 25 < 3).then_some(blind));
+        let pages = story.at(at_s, None);
+        assert!(at_s >= 25 || pages.is_empty());
+        assert!(pages.is_empty(), "two short spells opened a ticket");
+    }
+}
+
 #[test]
 fn coordinators_that_stay_too_far_apart_raise_one_ticket() {
     let mut story = Story::new("");
@@ -515,6 +530,19 @@ fn the_share_of_rejected_records_that_opens_a_ticket_does_not_depend_on_how_ofte
             let pages = (0..60).step_by(every_s).flat_map(report);
             assert_eq!(pages.count(), tickets, "{per_s} a second, reported every {every_s} s");
         }
+    }
+}
+
+/// See journal/bug-stray-record-opens-a-ticket.md.
+#[test]
+#[should_panic(expected = "0.05% opened a ticket")]
+fn a_few_rejected_records_open_no_ticket_although_the_rules_count_only_a_quarter_of_the_rest() {
+    let mut story = Story::new("");
+    // The site takes 10,000 records a second, but the leader knows only what its busiest rule counts.
+    story.oslo.records_per_s = 10_000.0 / 4.0;
+    for at_s in 0..60 {
+        story.oslo.input = Some(InputHealth { rejected: 5 * at_s, ..InputHealth::default() });
+        assert!(story.at(at_s, None).is_empty(), "0.05% opened a ticket");
     }
 }
 
