@@ -14,7 +14,7 @@ When SAFE resolves that finding, webhooks also get the resolution of the rule's 
 Nothing is held back, no page that fires is changed, and Alertmanager is sent nothing new. The resolution waits in the outbox like any other, so one from a backup is withheld in the same way.
 
 **What it cost.** The pager cannot tell a new store from a restart on the old one, or from a new fleet. In those cases too, a partial finding that pages before its rule is first certain ends with one more page: the resolution of an alert that never fired.
-A tester of the fix showed that a receiver which answers that with 404 got none of the alert's later pages, since they waited behind it. That one page is now given up at a 400, 404, 409, 410 or 422,
+A tester of the fix showed that a receiver which answers that with 404 got none of the alert's later pages, since they waited behind it. A second showed the same for 500. That one page is now given up once it is refused, even if the receiver did hold the alert,
 as `a_receiver_that_refuses_the_resolution_of_an_alert_that_it_never_had_is_paged_for_the_next_incident` shows.
 The pager's notes have two more fields, `unjudged` and `may_have_paged`. They are left out when empty, an earlier release skips them, and no receiver sees them.
 
