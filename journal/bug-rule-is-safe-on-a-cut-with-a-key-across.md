@@ -1,6 +1,6 @@
 # A keyed rule's own SAFE can name a cut on which a key is across
 
-**Open.** It is an untrue cut, against [promise C1](../checks/promises.md), and mirrors [an earlier bug](bug-rule-fires-on-a-cut-with-no-key-across.md).
+**Open.** `010f926` has it too. It is an untrue cut, against [promise C1](../checks/promises.md), and mirrors [an earlier bug](bug-rule-fires-on-a-cut-with-no-key-across.md).
 
 Found by a tester who checked a record of clients' requests against the promises.
 

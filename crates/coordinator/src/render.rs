@@ -63,7 +63,19 @@ pub fn status(last: &Change, live: &RuleView, view: &View, fleet: &Fleet) -> jso
         // The rule's reason may be about another region than this group's.
         let is_own = status.reason_code == Some(code(why))
             && why.site().is_some_and(|site| is_in_group(site, &last.group, fleet));
-        if last.group.is_empty() || is_own || (*why == Reason::MissingSites && !missing.is_empty()) {
+        // A calm key has its rule's last change, and the end of a fill is none if the window still lacks its older part.
+        let is_filled = match (&last.status, why) {
+            (
+                Status::Uncertain { reason: Reason::Incomplete(filled, Caveat::Filling), .. },
+                Reason::Incomplete(site, Caveat::LacksField(_) | Caveat::ShortLog | Caveat::LacksKeys),
+            ) => is_in_group(*site, &last.group, fleet) || !is_in_group(*filled, &last.group, fleet),
+            _ => false,
+        };
+        if last.group.is_empty()
+            || is_own
+            || is_filled
+            || (*why == Reason::MissingSites && !missing.is_empty())
+        {
             status.reason = Some(explain(why, &missing, fleet));
             status.reason_code = Some(code(why));
         }

@@ -382,3 +382,36 @@ async fn a_group_that_nothing_watches_any_more_does_not_stay_safe() {
     assert!(author.commits(Commit { changes, ..commit(5, &[]) }).await);
     assert_eq!(in_force(&author).0, [AlertId { rule: "a".into(), group: region("eu") }]);
 }
+
+/// The reason of a calm key in a region that site 0 is in or not, if its rule's last change had the `stored` one.
+async fn reason_of_a_calm_key(stored: Reason, live: Reason, is_own_region: bool) -> String {
+    let mut fleet = (*specimen().fleet.unwrap()).clone();
+    fleet.sites[0].labels.insert("region".into(), "eu".into());
+    let region = ("site.region".into(), if is_own_region { "eu" } else { "us" }.into());
+    let last = Change {
+        group: Group([customer(1).group.0, vec![region]].concat()),
+        status: Status::Uncertain { reason: stored, missing: Vec::new(), partial: None },
+        ..change("a", epoch(5, 1), cut(3, 0))
+    };
+    let folder = tempfile::tempdir().unwrap();
+    let author = open(folder.path(), AMPLE).await;
+    let view = View { epoch: last.epoch, ..view_of(&author.store.copy().stored, &["a"]) };
+    let live = RuleView { reason: Some(live), ..view.rules[0].clone() };
+    serde_json::json!(crate::render::status(&last, &live, &view, &fleet).reason_code).as_str().unwrap().into()
+}
+
+#[tokio::test]
+async fn a_calm_key_is_not_said_to_be_filling_once_its_rule_has_only_a_short_log() {
+    for is_own_region in [true, false] {
+        let [stored, live] = [Caveat::Filling, Caveat::ShortLog].map(|it| Reason::Incomplete(SiteId(0), it));
+        assert_eq!(reason_of_a_calm_key(stored, live, is_own_region).await, "short_log");
+    }
+}
+
+/// A known issue: see journal/bug-calm-key-keeps-a-stale-reason.md.
+#[tokio::test]
+#[should_panic(expected = "it has another region's reason")]
+async fn a_calm_key_in_a_region_that_has_all_its_sites_does_not_say_that_some_are_missing() {
+    let reason = reason_of_a_calm_key(Reason::MissingSites, Reason::MissingSites, false).await;
+    assert_ne!(reason, "missing_sites", "it has another region's reason");
+}
