@@ -78,10 +78,6 @@ impl<'a> Older<'a> {
         let mut entry = Entry { fill_until: None, ..kept.clone() };
         entry.forget_old_doubts(now);
         entry.table.reshape(shape.clone(), now);
-        // See `a_renamed_rule_knows_only_the_keys_in_its_first_window`.
-        if own().next().is_none() {
-            entry.table.forget_silent_keys(now);
-        }
         Some(entry)
     }
 
@@ -97,7 +93,6 @@ impl<'a> Older<'a> {
         });
         let (_, old_rule, old) = ranked.min_by_key(|(rank, ..)| *rank)?;
         let mut own = sharers.iter().filter_map(|rule| self.own(rule));
-        let is_new = own.clone().next().is_none();
         let names_dropped_keys =
             old.turned_away_through.is_none() && own.all(|(_, own)| std::ptr::eq(own, old));
         let (old_table, old_gaps, first_position) =
@@ -105,10 +100,7 @@ impl<'a> Older<'a> {
         let (old_rule, rule, shape) = (old_rule.clone(), rule.clone(), shape.clone());
         Some(LazyPast::new(move || {
             let conversion = old_table.plan_conversion(&old_rule, &rule, &shape, now);
-            let (mut table, mut gaps) = conversion.expect("it was planned from just these").carry_out(now);
-            if is_new {
-                table.forget_silent_keys(now);
-            }
+            let (table, mut gaps) = conversion.expect("it was planned from just these").carry_out(now);
             gaps.merge(old_gaps);
             Past { table, gaps, first_position, names_dropped_keys }
         }))

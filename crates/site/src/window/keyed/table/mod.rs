@@ -158,14 +158,6 @@ impl Table {
         self.shape = shape;
     }
 
-    /// Forgets the keys whose records have all left the window by `tick`.
-    pub fn forget_silent_keys(&mut self, tick: Tick) {
-        let last = tick + self.shape.limits.forget_after_ticks;
-        for stay in self.stays.iter_mut().filter(|stay| stay.until <= last) {
-            stay.until = stay.until.min(tick);
-        }
-    }
-
     /// Whether a key stays in the table for a time after its last record has left the window.
     pub fn keeps_silent_keys(&self) -> bool {
         self.shape.limits.forget_after_ticks > 0
