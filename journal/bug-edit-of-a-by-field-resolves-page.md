@@ -1,6 +1,6 @@
 # Listing the value that fails as "other" resolves its page
 
-**The false SAFE is fixed. The gap between the two pages is open.** `010f926` has both.
+**Open** for the gap between the two pages. The false SAFE is fixed. `010f926` has both.
 
 Found by a tester of the core, on real processes.
 
@@ -8,7 +8,7 @@ Found by a tester of the core, on real processes.
 
 **Cause.** The leader carries alerts through an edit by their keys. "Other" drains and recovers. "Images" is a key with no past, so it was SAFE and pending.
 
-**Fix.** If some key fires when an edit changes what the keys mean, the rule's past counts as unknown, as it does after a restore. That is so if a value of a field in `by` is listed or no longer listed, or its `decimals` change.
+**Fix.** If some key fires or is pending when an edit changes what the keys mean, the rule's past counts as unknown, as it does after a restore. That is so if a value of a field in `by` is listed or no longer listed, or its `decimals` change.
 A key that is then found across is UNCERTAIN with `unknown_past` until it fires or is back. Nothing is held back, and every page comes when it did before.
 
 **Cost.** A key that truly crosses within a window of such an edit is UNCERTAIN too, where it was pending. The doubt is stored with the key's first finding, so a takeover in the moment before that loses it.
@@ -17,4 +17,4 @@ A key that is then found across is UNCERTAIN with `unknown_past` until it fires 
 The leader cannot tell which new key has the old one's records. To let each new key that is across fire at once would page early for one that has only just crossed.
 To keep "other" firing would hold back a true resolution, and [fixes of that kind](testers.md#what-the-fixes-broke) have lost pages. Neither was built.
 
-**Tests.** `a_value_that_was_failing_as_other_is_not_safe_once_it_is_listed` fails without the fix, and also shows that the next incident pages as usual. `a_page_stays_open_when_the_value_that_is_failing_as_other_is_listed` is expected to fail.
+**Tests.** `a_value_that_was_failing_as_other_is_not_safe_once_it_is_listed` fails without the fix, and also shows that the next incident pages as usual. `a_value_that_was_pending_as_other_is_not_safe_once_it_is_listed` is the case that a tester of the fix added. `a_page_stays_open_when_the_value_that_is_failing_as_other_is_listed` is expected to fail.

@@ -40,6 +40,22 @@ fn a_value_that_was_failing_as_other_is_not_safe_once_it_is_listed() {
     assert_eq!(stage.answer_for("acme"), Some("FIRING"));
 }
 
+#[test]
+fn a_value_that_was_pending_as_other_is_not_safe_once_it_is_listed() {
+    let mut stage = Stage::with_config(1, &rules("'acme', 'bolt'"));
+    stage.run(15_000);
+    stage.set(0, "other", FAILING);
+    stage.run(6_000);
+    assert_eq!(stage.answer_for("other"), Some("SAFE"));
+    stage.apply_rules(&rules("'acme', 'bolt', 'cove'"));
+    stage.set(0, "cove", FAILING);
+    stage.set(0, "other", HEALTHY);
+    stage.run(5_000);
+    assert_eq!(stage.answer_for("cove"), Some("UNCERTAIN"));
+    stage.run(6_000);
+    assert_eq!(stage.answer_for("cove"), Some("FIRING"));
+}
+
 /// A known issue: see journal/bug-edit-of-a-by-field-resolves-page.md.
 #[test]
 #[should_panic(expected = "no alert fires")]
