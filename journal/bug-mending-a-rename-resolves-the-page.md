@@ -1,6 +1,6 @@
 # Mending a renamed field resolves the page
 
-**Open** only if the edit comes before the rename, and a site restarts in between. The rest is fixed.
+**Open** for a total that compares windows or falls as failures come, and if a site restarts between an early edit and the rename. The rest is fixed.
 
 Found by a tester of the core, on real processes. `010f926` does not notice the rename at all, so the case does not get this far there.
 
@@ -12,9 +12,10 @@ Within a second the rule was SAFE at 6 errors a second and its page resolved, al
 **Fix.** When an edit changes the `path` of a field that has gone, the site notes `lacks_field` through the last tick that lacked it (`Window::note_new_paths`), for the rules that read that field.
 It is then as if the field had been declared anew: the page stays open, and the rule still pages.
 
-A tester who tried to break that found three more cases, which are mended too.
+Two testers who tried to break that found more cases.
 
-- `lacks_field` kept a total with `below` from paging, so a real outage was a window late. Such a total is now left out: records without the field cannot hide that it is low.
+- `lacks_field` kept a total with `below` from paging, so a real outage was a window late. So it did for a surge against an earlier window. The hole is now noted only for rules that page all the same:
+  statistics of each record, and totals over one window that more records push above their limit. The others are judged at once, as before the fix.
 - If the edit came first and the rename later, the hole was between the two. A site now remembers a new `path`, and notes the hole when the field comes back.
 - With a short `--audit-retention`, a restart forgot the hole. It now calls for a checkpoint.
 
@@ -25,5 +26,5 @@ If the shipper is mended instead of the file, the field comes back and the rule 
 A rename that [no site can notice](bug-dropped-field-looks-like-ended-errors.md) is not noticed at the edit either.
 
 **Tests.** `a_new_path_for_a_field_that_has_gone_leaves_its_rules_incomplete_for_a_window` fails without the fix. `a_new_path_for_a_field_that_still_comes_keeps_its_history` is its control.
-The three later cases have `a_new_path_withholds_no_total_that_fires_below`, `a_new_path_that_comes_before_its_rename_leaves_its_rules_incomplete_too` and `the_hole_before_a_new_path_needs_a_checkpoint_for_as_long_as_it_is_in_a_window`.
-`a_new_path_that_comes_before_its_rename_is_remembered_through_a_restart` is expected to fail.
+The three later cases have `a_new_path_keeps_no_rule_from_paging`, `a_new_path_that_comes_before_its_rename_leaves_its_rules_incomplete_too` and `the_hole_before_a_new_path_needs_a_checkpoint_for_as_long_as_it_is_in_a_window`.
+`a_new_path_that_comes_before_its_rename_is_remembered_through_a_restart` and `a_new_path_leaves_a_budget_that_is_used_up_incomplete` are expected to fail.

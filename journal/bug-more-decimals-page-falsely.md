@@ -1,6 +1,6 @@
 # Keeping one more decimal place paged for a short burst
 
-**Fixed if the field's rules are unchanged. Open if the same edit changes one or adds one.**
+**Open** if the same edit changes or adds a rule on the field, or if a rule compares old numbers with new. The rest is fixed.
 
 Found by a tester who checked a record of clients' requests against the promises. `010f926` has it too.
 
@@ -12,10 +12,11 @@ Found by a tester who checked a record of clients' requests against the promises
 The edit then does not move the value. A tie, where decimals are dropped, is rounded to even in the same case. The status is still UNCERTAIN with `lacks_field`, and no finding is held back.
 
 **Cost.** For one window the older numbers are off by up to half of their old last place. An incident that only the new places can show may page up to a window later, and a variance can be raised by the square of that error.
+A tester of the fix showed that this pages on steady traffic, for a `stddev` or a comparison with an earlier window whose limit lies within the old rounding. That did not page before. The fix stays, since a burst is far likelier.
 
 **What is still open.** For a new rule or limit the numbers are left out as before. Counting them would bring other false pages: a field with no decimals has logged 0.3 as 0, which is across a new `below = 0.1`.
 Rules share sums, so one such rule decides for all that read the field. A full fix pages only if the value is across for every possible error, which the leader cannot tell from the sums.
 The same short window, under a cut that names all its batches, follows the declaration of a new field. Withholding those findings would lose true pages, as [earlier fixes did](testers.md#what-the-fixes-broke).
 
 **Tests.** `an_edit_of_decimals_does_not_shrink_the_window_to_a_burst` fails without the fix, and shows that a true incident is still found.
-`an_edit_of_both_decimals_and_limit_does_not_shrink_the_window_to_a_burst` is expected to fail.
+`an_edit_of_both_decimals_and_limit_does_not_shrink_the_window_to_a_burst` and `an_edit_of_decimals_gives_steady_numbers_no_spread` are expected to fail.

@@ -109,6 +109,23 @@ fn an_edit_of_both_decimals_and_limit_does_not_shrink_the_window_to_a_burst() {
 }
 
 #[test]
+#[should_panic(expected = "steady numbers are across")]
+fn an_edit_of_decimals_gives_steady_numbers_no_spread() {
+    // Expected to fail: see journal/bug-more-decimals-page-falsely.md.
+    let keeping = |decimals| {
+        config(&format!("x = {{ type = 'number', decimals = {decimals} }}"), "stddev(x)")
+            .replace("0.5", "0.15")
+    };
+    let mut site = Site::new(&keeping(0));
+    site.take("{\"x\": 1.4}");
+    install(&mut site, &keeping(1));
+    site.take("{\"x\": 1.4}");
+    let sums = site.window().0;
+    let finding = site.writer.rules.rules()[0].condition.judge(&sums);
+    assert!(!matches!(finding, Finding::Across(_)), "steady numbers are across");
+}
+
+#[test]
 fn a_logged_number_too_large_for_a_new_rule_is_absent_for_it_as_a_new_one_would_be() {
     let variance = config("x = { type = 'number' }", "variance(x)");
     assert_eq!(after_change(MEAN_OF_X, &["1e18", "3"], &variance), (vec![1, 3, 9], None));
@@ -178,9 +195,19 @@ fn a_new_path_for_a_field_that_still_comes_keeps_its_history() {
 }
 
 #[test]
-fn a_new_path_withholds_no_total_that_fires_below() {
-    let mut site = after_a_new_path("code", "[[rule]]\nname = 'outage'\nvalue = 'sum(x)'\nbelow = 1");
-    assert_eq!(site.try_seal().unwrap().caveats, [(0, lacks("x").unwrap())]);
+fn a_new_path_keeps_no_rule_from_paging() {
+    for rule in ["'sum(x)'\nbelow = 1", "'sum(x) - sum(x) offset 1m'\nabove = 1", "'9 - sum(x)'\nabove = 1"] {
+        let mut site = after_a_new_path("code", &format!("[[rule]]\nname = 'withheld'\nvalue = {rule}"));
+        assert_eq!(site.try_seal().unwrap().caveats, [(0, lacks("x").unwrap())], "{rule}");
+    }
+}
+
+/// A known issue: see journal/bug-mending-a-rename-resolves-the-page.md.
+#[test]
+#[should_panic(expected = "the hole passes for no failures")]
+fn a_new_path_leaves_a_budget_that_is_used_up_incomplete() {
+    let mut site = after_a_new_path("code", "[[rule]]\nname = 'budget'\nvalue = '300 - sum(x)'\nbelow = 1");
+    assert_eq!(site.try_seal().unwrap().caveats.len(), 2, "the hole passes for no failures");
 }
 
 /// The caveat once the records have followed a `path` that was edited before them.
