@@ -21,8 +21,8 @@ Two smaller mistakes lay beside it. A `null` for the time field in the body eras
 
 **The cause.** Any body that was not valid JSON was a line of text, since a log message may begin with a brace. That also hid a bad escape, and a line that was cut short.
 
-**The fix.** A record is rejected if its body begins with `{` and a quote, is not valid JSON, and has the keys of a declared field that the record lacks, with a value that is not `null`, `NaN`, `""` or `"-"`.
-At first any text in quotes would do. A tester of that fix showed that `"level":"error"` then passed for the field `error`, and errors that had counted were rejected. A second tester showed the same for nginx's `"-"`.
+**The fix.** A record is rejected if its body begins with `{` and a quote, is not valid JSON, and has the keys of a declared field that the record lacks, with a value that is not `null`, `NaN`, infinite, empty or a text that ends in a dash.
+At first any text in quotes would do. A tester of that fix showed that `"level":"error"` then passed for the field `error`, and errors that had counted were rejected. Two more testers showed the same for nginx's `"-"` and `"-, -"`.
 Rejecting every such body would lose records that count rightly today, because a collector or a logger has put their fields into the attributes too.
 
 **What it cost.** If the attributes have some of the fields that a broken body names and lack another, the record is now rejected, where it used to count for the rules over the former. A key of that name at another depth counts as naming it.

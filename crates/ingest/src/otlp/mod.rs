@@ -139,10 +139,10 @@ fn names_a_missing_field(text: &[u8], row: &Row) -> bool {
     }
     // These values would give no field in a sound body either.
     let has_value = |after: &[u8], quoted: Option<&[u8]>| match after.trim_ascii().strip_prefix(b":") {
-        Some(b"") => !matches!(quoted, Some(b"" | b"-")),
-        Some(value) => {
-            !["null", "NaN"].iter().any(|none| value.trim_ascii_start().starts_with(none.as_bytes()))
-        }
+        Some(b"") => quoted.is_none_or(|text| !text.is_empty() && !text.ends_with(b"-")),
+        Some(value) => !["null", "NaN", "Infinity", "-Infinity"]
+            .iter()
+            .any(|none| value.trim_ascii_start().starts_with(none.as_bytes())),
         None => false,
     };
     let pieces = text.split(|&byte| byte == b'"');

@@ -96,6 +96,8 @@ fn an_otlp_record_counts_if_its_body_is_text_or_its_attributes_have_what_its_bro
         r#"{"origin": null, "ratio": NaN}"#,
         r#"{"origin": "", "http": {"latency_s": "-"}, "trace": "cut sh"#,
         r#"{"http.latency_s": NaN}"#,
+        r#"{"http.latency_s": Infinity}"#,
+        r#"{"http.latency_s": "0.1, -", "trace": "cut sh"#,
         r#"{"http": {"code": NaN}}"#,
     ] {
         let attributes = r#"[{"key": "size", "value": {"intValue": 2}}]"#;
