@@ -11,7 +11,7 @@ Found by a tester of the core, on real processes.
 **Fix.** If some key fires or is pending when an edit changes what the keys mean, the rule's past counts as unknown, as it does after a restore. That is so if a value of a field in `by` is listed or no longer listed, or its `decimals` change.
 A key that is then found across is UNCERTAIN with `unknown_past` until it fires or is back. Nothing is held back, and every page comes when it did before.
 
-**Cost.** A key that truly crosses within a window of such an edit is UNCERTAIN too, where it was pending. The doubt is stored with the key's first finding, so a takeover in the moment before that loses it.
+**Cost.** A key that truly crosses within a window of such an edit is UNCERTAIN too, where it was pending. Calm keys say `unknown_past` for up to a heartbeat. The doubt is stored with the key's first finding, so a takeover in the moment before that loses it.
 
 **What is still open.** The page for "other" resolves once its window has drained, and the new key pages only after its `for`. If that is longer than the window, no page is open in between.
 The leader cannot tell which new key has the old one's records. To let each new key that is across fire at once would page early for one that has only just crossed.

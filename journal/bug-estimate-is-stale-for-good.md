@@ -11,7 +11,8 @@ The documents say that an estimate is up to a lease old. Statuses and pages were
 
 **Fix.** If the sums of a total have changed, the site states its floors afresh in the heartbeat that it sends anyway, as it always has for a sloping floor. Where a floor lies has no bearing on safety.
 
-**Cost.** No more messages, but each heartbeat now carries the sums and a floor of each total without keys whose sums have changed. The figures in [performance](../docs/performance.md) were not measured again.
+**Cost.** No more messages, but each heartbeat now carries the sums and a floor of each total without keys whose sums have changed. On four calm sites, a tester measured 0.111 messages a second before and after. A heartbeat grew from 7 bytes to 15 with one total, 182 with 20 and 1,719 with 200.
+With IP's headers and both ways, that is from 12 bytes a second to 13, 32 and 214. Near the limit nothing changed. The leader's load with 800 sites and many totals was not measured, and nor were the figures in [performance](../docs/performance.md).
 
 **What is still open.** A mean that goes from 1% to 0 under a limit of 50% keeps its old estimate. The error is bounded by the distance to the limit, and its age is not.
 The same fix would put every bin of every quantile and entropy into each heartbeat of a calm site, and change the traffic that nearly all measurements rest on, so it was not extended to them.

@@ -67,7 +67,7 @@ pub fn status(last: &Change, live: &RuleView, view: &View, fleet: &Fleet) -> jso
         let is_filled = match (&last.status, why) {
             (
                 Status::Uncertain { reason: Reason::Incomplete(filled, Caveat::Filling), .. },
-                Reason::Incomplete(site, Caveat::LacksField(_) | Caveat::ShortLog | Caveat::LacksKeys),
+                Reason::Incomplete(site, Caveat::LacksField(_) | Caveat::ShortLog),
             ) => is_in_group(*site, &last.group, fleet) || !is_in_group(*filled, &last.group, fleet),
             _ => false,
         };
@@ -168,7 +168,7 @@ pub fn code(reason: &Reason) -> ReasonCode {
         Reason::DuplicateSite(_) => ReasonCode::DuplicateSite,
         Reason::Incomplete(_, Caveat::Filling) => ReasonCode::Filling,
         Reason::Incomplete(_, Caveat::LacksField(_)) => ReasonCode::LacksField,
-        Reason::Incomplete(_, Caveat::ShortLog | Caveat::LacksKeys) => ReasonCode::ShortLog,
+        Reason::Incomplete(_, Caveat::ShortLog) => ReasonCode::ShortLog,
         Reason::Incomplete(_, Caveat::LostInput) => ReasonCode::LostInput,
         Reason::Incomplete(_, Caveat::InputBlocked) => ReasonCode::InputBlocked,
         Reason::Incomplete(_, Caveat::TooManyGroups) => ReasonCode::TooManyGroups,
@@ -197,7 +197,7 @@ pub(crate) fn explain(reason: &Reason, missing: &[SiteId], fleet: &Fleet) -> Str
         Reason::Incomplete(site, Caveat::LacksField(field)) => {
             format!("the older part of {}'s log lacks the field {field}", name(site))
         }
-        Reason::Incomplete(site, Caveat::ShortLog | Caveat::LacksKeys) => {
+        Reason::Incomplete(site, Caveat::ShortLog) => {
             format!("the rule reaches back further than {}'s log", name(site))
         }
         Reason::Incomplete(site, Caveat::LostInput) => {

@@ -33,9 +33,6 @@ pub enum Caveat {
     /// Some of a keyed rule's records were dropped, as their keys were too many or too long. The groups in its table
     /// are still exact. A group that is too long, or that it has [turned away](GroupSums::turned_away), is unknown, not empty.
     TooManyGroups,
-    /// The sums are whole, but a silent key that the rule should remember may be missing. It is said of a window of over
-    /// 10 minutes, where [`Self::ShortLog`] keeps a total from paging. Clients see it as that one.
-    LacksKeys,
 }
 
 impl Caveat {
@@ -44,7 +41,7 @@ impl Caveat {
         match self {
             Self::Filling => "filling",
             Self::LacksField(_) => "lacks_field",
-            Self::ShortLog | Self::LacksKeys => "short_log",
+            Self::ShortLog => "short_log",
             Self::LostInput => "lost_input",
             Self::InputBlocked => "input_blocked",
             Self::TooManyGroups => "too_many_groups",

@@ -184,19 +184,6 @@ fn pages_over_part_of_its_window(value: &str, limit: &str, sums: [i128; 2]) -> b
 }
 
 #[test]
-fn a_silent_key_pages_over_a_long_window_if_only_other_silent_keys_are_in_doubt() {
-    for (caveat, must_page) in [(Caveat::LacksKeys, true), (Caveat::ShortLog, false)] {
-        let mut stage = Stage::keyed(1, "value = 'count() + sum(status)'\nbelow = 1\nwindow = '11m'");
-        stage.caveat = Some(caveat.clone());
-        stage.run(20_000);
-        assert!(!stage.has_paged());
-        (0..3).for_each(|site| stage.set(site, "acme", [0, 0]));
-        stage.run(20_000);
-        assert_eq!(stage.has_paged(), must_page, "{caveat:?}");
-    }
-}
-
-#[test]
 fn a_share_that_is_written_with_totals_pages_over_part_of_its_window() {
     assert!(pages_over_part_of_its_window("sum(x) / count()", "below = 0.9", [100, 10]));
     assert!(pages_over_part_of_its_window("sum(x) / count()", "below = 0.9", [100, 0]));

@@ -14,7 +14,7 @@ use safezone_protocol::message::{
 };
 use safezone_protocol::timing::Distance;
 use safezone_protocol::wire::{Codec, Message, Version};
-use safezone_protocol::{Caveat, Reason, SiteId, Tick};
+use safezone_protocol::{Reason, SiteId, Tick};
 use safezone_zones::Side;
 
 use self::examples::pushed;
@@ -99,16 +99,6 @@ fn an_older_link_leaves_out_what_a_site_cannot_count_and_the_reasons_that_it_doe
             through(&examples::heartbeat_with(reason)),
             examples::heartbeat_with(Reason::Unrecognized)
         );
-    }
-}
-
-#[test]
-fn an_older_link_says_short_log_for_a_doubt_about_silent_keys() {
-    let report = |caveat| Report { caveats: vec![(0, caveat)], ..pushed(0, Vec::new()) };
-    for (version, caveat) in [(Version::V5, Caveat::ShortLog), (Version::V6, Caveat::LacksKeys)] {
-        let mut bytes = Vec::new();
-        Codec::new(version).encode(&report(Caveat::LacksKeys), &mut bytes);
-        assert_eq!(Codec::<Report>::new(version).decode(&bytes).unwrap(), report(caveat));
     }
 }
 
