@@ -1,6 +1,6 @@
 # Under `resolve_on_partial`, the dashboard showed CALM while a page was open
 
-**Fixed** for a rule without keys whose failing site is the first to go, and for any page that `keep_firing_for` has held or a partial finding has raised. **Open** for the rest.
+**Open** in part. It is fixed for a rule without keys whose failing site is the first to go, and for any page that `keep_firing_for` has held or a partial finding has raised.
 The page and the status are right. Only the look, and the field `unresolved` behind it, are wrong.
 
 Found by a tester of the clients and connectors, on real processes.

@@ -1,6 +1,6 @@
 # An edit of a setting put thousands of firing keys in doubt for a moment
 
-**Partly fixed.** The case that was seen is fixed. A slower one is open.
+**Open** for reports that are slower still. The case that was seen is fixed.
 
 Found by the outside check in `checks/`.
 

@@ -1,6 +1,6 @@
 # A run of edits of labels keeps a narrow line full, and a keyed rule UNCERTAIN
 
-**Partly fixed.** `1551cbac` has it too.
+**Open** if the names take longer to send than an edit waits. The seed is nearly mended. `1551cbac` has it too.
 
 Found by a sweep of the simulator.
 
@@ -15,4 +15,14 @@ The edits queue behind each other, so those of 7 s took 35 s to make. It is the 
 **What is still open.** The shrunk plan still fails under some of its timings. It passed under all five when edits waited 3.5 s, but the API gives an edit only 3 s, so that was not kept.
 The cure is for a monitor to take over the streams of the one before it, which is a large change.
 
-**The test.** The plan `edits-of-labels-keep-a-narrow-line-full` is marked as a known failure.
+## Rules without keys are in doubt too
+
+Found by a tester who tried to break that fix, on real processes. `e27d5a00`, from before the fix, has it too.
+
+Four sites had 500 failing keys with names of 200 bytes, and shared a line of 800 kbit/s. During a run of edits of labels they went missing for every rule. A rule without keys crossed, and was not FIRING for 13 to over 20 s.
+Its partial finding was across after 1.4 to 5.6 s, and pages were not recorded. With no edits it fired within 1 s. That breaks the promise that an edit of other rules excuses nothing.
+
+The cause is probably the same, and was not traced. No fix was tried for this case.
+
+**The tests.** The plans `edits-of-labels-keep-a-narrow-line-full` and `edits-on-a-narrow-line-make-a-plain-rule-uncertain` are marked as known failures.
+The second has the tester's keys on a line of 420 kbit/s, where a calm rule without keys is UNCERTAIN for missing sites for 7 s. It failed under each of three timings, and under none of them without its edits.

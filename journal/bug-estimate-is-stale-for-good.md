@@ -1,6 +1,6 @@
 # The estimate could be stale without bound
 
-**Fixed for totals. Open for means, quantiles and other statistics of each record.** `010f926` has it too.
+**Open** for means, quantiles and other statistics of each record. It is fixed for totals. `010f926` has it too.
 
 Found by a tester of the clients and connectors, on real processes.
 

@@ -1,6 +1,6 @@
 # Under `?key=body`, a retry that was compressed anew counted twice
 
-**Fixed.**
+**Open** for a retry across a rollback, which came with the fix. The case that was found is fixed.
 
 Found by a tester of the clients and connectors, on real processes.
 
@@ -15,3 +15,4 @@ A tester of the fix showed that a retry across the site's upgrade then counted t
 Across a rollback it does count twice, since the earlier release looks only for the old key. Bodies without a time in the header keep their keys.
 
 **The tests.** `a_retry_that_is_keyed_by_its_body_counts_once_although_it_was_compressed_anew` and `a_retry_counts_once_although_an_earlier_release_had_the_gzip_headers_time_in_its_key`.
+`an_earlier_release_would_know_the_retry_of_a_gzipped_batch_that_is_keyed_by_its_body` is expected to fail. It looks the batch up as an earlier release does, and runs none.

@@ -21,7 +21,8 @@ Two testers who tried to break that found more cases.
 
 **Cost.** Those rules are UNCERTAIN for up to a window after the edit. A long hole can page for a total with `below`, as it did before. The checkpoint's format is the same, but an earlier release that reads it within that window says `lacks_field` for every rule.
 
-**What it leaves.** A `path` that still waits for its rename is kept in memory alone, since the checkpoint's format has no room for it. A site that restarts from a checkpoint meanwhile has the old bug.
+**What it leaves.** The second tester showed that `100 - rate(status >= 500)` with `below` is SAFE again after the edit, and that its page resolves. The first fix had mended that, and lost it when it was narrowed.
+A `path` that still waits for its rename is kept in memory alone, since the checkpoint's format has no room for it. A site that restarts from a checkpoint meanwhile has the old bug.
 If the shipper is mended instead of the file, the field comes back and the rule is judged at once on the records that have it, as [the reference](../docs/reference/rules.md#a-field-that-has-gone) says.
 A rename that [no site can notice](bug-dropped-field-looks-like-ended-errors.md) is not noticed at the edit either.
 

@@ -1,6 +1,6 @@
 # A missing site kept a blind rule from getting its ticket
 
-**Fixed** for the ticket. **Open** for the status's reason and the dashboard.
+**Open** for the status's reason and the dashboard. It is fixed for the ticket, with the exceptions below.
 
 Found by a tester of the clients and connectors, on real processes. `010f926` has it too.
 

@@ -12,11 +12,12 @@ That is a skewed sample and not a shorter window. The leader [withholds only tot
 
 **What was tried.** In `f0942051`, `entropy` with `below` and `herfindahl` with `above` went on counting those records as "other", so that the edit did not move their values.
 
-**Why it was undone.** A tester who tried to break it found two regressions, on real processes.
+**Why it was undone.** A tester who tried to break it found three regressions, on real processes.
 
 - Listing the origin that is flooding split its records between "other" and its own count, which adds up to a bit of entropy. A flood at 0.11 bits was not under a limit of 0.8 for two thirds of a window.
   Its page resolved, or under a `for` did not come.
 - A rule that was added with a longer list paged at once on even traffic, since all the older "other" records counted as one value.
+- A keyed `entropy` with `above` paged falsely, since it shared its table with a rule that had `below`, and so got the split sums.
 
 **What is left to try.** Page only if the value is across however the unknown records are shared out, and turn back only if it is back however they are. The leader needs their number for that, which changes the wire format.
 To withhold these findings would lose true pages for a window, as [earlier fixes did](testers.md#what-the-fixes-broke).

@@ -19,10 +19,11 @@ as `a_receiver_that_refuses_the_resolution_of_an_alert_that_it_never_had_is_page
 The pager's notes have two more fields, `unjudged` and `may_have_paged`. They are left out when empty, an earlier release skips them, and no receiver sees them.
 
 **What is left.** The first page stays open if the incident ends while a site is away, so that its partial finding turns back or never fires. The pager then holds nothing to resolve at SAFE.
+A tester who tried to break the fix showed that on real processes for an incident that went on until all sites were back, and ended while one was away again.
 It may not resolve that page at the turn, since the missing site may be the one that fails. And to remember every such group until SAFE would take unbounded room in a fleet where some site is always away.
 The same goes for a rule that the new store gets only from a later edit, for a key that the leader lets go of with no SAFE of its own, and for a key in one region if another region's keys fire before it is back.
 
 **The tests.** `a_page_that_a_new_store_knows_only_as_a_partial_finding_resolves_at_the_webhook` fails without the fix. Its second leader now begins with a cold start, as a real one does.
 `a_page_from_before_a_cold_start_resolves_only_at_safe_and_the_next_incidents_page_as_usual` has two failovers and two further incidents.
-`a_page_that_a_new_store_lacks_resolves_although_its_incident_ends_before_the_last_site_is_back` is expected to fail, and shows what is left.
+`a_page_that_a_new_store_lacks_resolves_although_its_incident_ends_before_the_last_site_is_back` and `a_page_that_a_new_store_lacks_resolves_although_a_site_is_away_again_when_its_incident_ends` are expected to fail, and show what is left.
 One test of floods waited until a note had a rule's name anywhere in it, which `unjudged` now satisfies too soon. It waits for that rule's alert instead.

@@ -1,6 +1,6 @@
 # `tail` sent a rotated file again once it had been masked
 
-**Fixed** for a mask that has no digit but 0. Other edits of a rotated file's first line are open.
+**Open** for other edits of a rotated file's first line. It is fixed for a mask that has no digit but 0.
 
 Found by a tester of the clients and connectors, on real processes. `010f926` has it too.
 

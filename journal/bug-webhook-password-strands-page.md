@@ -1,6 +1,6 @@
 # Correcting a webhook's password dropped the pages that waited for it
 
-**Fixed**, but **open** for a rollback after such a change.
+**Open** for a rollback after such a change. The case that was found is fixed.
 
 Found by a tester of the clients and connectors, on real processes. `010f926` has it too.
 

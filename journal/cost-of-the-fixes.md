@@ -49,3 +49,21 @@ These are of seed 601, beside the worst of four or five seeds at `728ce6e`. The 
 | `customers` | 0.152 → **0.183** | 59 → 60 | 0.341 | 111 | 3 |
 
 So `customers` misses its target of 0.17 messages at 800 sites too. Both rows for customers miss the target of a twentieth of push's bytes, as they did before.
+
+## After `e27d5a00`
+
+The tables above were not measured again. These are the costs of the later fixes that an operator may notice.
+
+| Fix | Cost |
+|---|---|
+| [A total's estimate](bug-estimate-is-stale-for-good.md) | No more messages. A calm site's 12 bytes a second became 13 with one total, 32 with 20 and 214 with 200 |
+| [A retry that is compressed anew](bug-key-body-gzip-retry-counts-twice.md) | Under `?key=body`, the median answer to a gzipped batch with a time in its header went from 6.2 to 7.8 ms. A retry across a rollback counts twice |
+| [A slow rule amid edits](bug-edits-in-a-row-keep-a-new-leader-from-serving.md) | An edit of a run can wait a second longer, and about every third got 503 with a store 300 ms away |
+| [A brief clone](bug-brief-clone-is-doubted-for-a-window.md) | While pings between coordinators are lost, a restarted site can be believed 0.35 s later |
+| [A fresh stream after an edit](bug-fresh-stream-after-edit-omits-rule.md) | It can begin a commit later, or get 503, for up to 1.75 s |
+| [A mended `path`](bug-mending-a-rename-resolves-the-page.md), and [a listed value](bug-edit-of-a-by-field-resolves-page.md) | Rules or keys are UNCERTAIN after those edits, where they were SAFE |
+| [A page that a new store lacks](bug-one-to-three-strands-webhook-page.md) | After a cold start, a webhook can get one needless resolution for an incident |
+| [A webhook's new password](bug-webhook-password-strands-page.md) | One more read of the store at each takeover. A later rollback drops the pages that wait |
+| [Repeated resolutions](bug-takeovers-repeat-resolution.md) | One more note in the store for each Alertmanager that has restarted |
+
+No wire version is new. [The changelog](../CHANGELOG.md#changed) lists the new fields in the store and in `tail`'s state.

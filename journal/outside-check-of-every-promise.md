@@ -7,7 +7,35 @@ that misbehave, which `checks/` barely tried. So someone who wrote none of the p
 The list has the 83 promises that were gathered at 010f926, word for word, and 13 more (N1 to N13) from a second reading of the brief and the documents.
 Most runs had four or six cores of a busy machine. All are listed here, and none was repeated to make it pass. Someone else, who also wrote none of the product, made the runs from 74d5caf on and reviewed the new judges.
 
-## At da4692e5, after the last fixes
+## At e27d5a00
+
+A ninth person, who wrote none of the product, ran all 40 trials of `promises.py` and `operations.py` and eight runs of the other checks, and wrote a recorder and an exact oracle of their own.
+Their six cores were full for much of the time. No judge in `checks/` was changed. The mutations of `promises.py`, and `fleet_failovers.py`, were not run.
+
+| Run | Seed | Result |
+|---|---|---|
+| The 40 trials, `groups.py`, `storm.py` and six more | 8000 to 8047 | 47 of 48 held. `silent_flood.py --rule silent` had **no status for 5.3 s** (W5, O1), as is expected of it. It is [open](bug-mass-change-is-slow-to-store.md) |
+| Their own recorder, with four sites and 200 to 2,500 records a second | 8100 to 8122 | **Six new bugs**, which are below. Seed 8108 failed in its set-up |
+| The reproductions of the bugs that were known at 010f926 | | 84 passed. One of those first failed in its set-up, on full cores, where the coordinator did not start again in time, and passed when it was run again. Three were not run: two of a lying site, and one of a rollback |
+| 55 reproductions by [the first testers](testers.md) | | 42 passed. **13 still showed bugs that were known to be open** (B3, E1, L4, T1, R2, P2, P6, I5, O1, O2, N9) |
+| By hand: five administrators who made 1,079 edits through failovers, the replacement of a member of etcd, and the encodings | 8200 | Held |
+
+The recorder had 23 formulas, and made random edits of rules, fields and the fleet during kills, pauses, cuts, cold starts, power losses, full, old, wiped and damaged disks, steps of clocks and 2% loss.
+It used wire versions 3 to 6, sites of 010f926, a webhook that refused, and a real Alertmanager. Two runs lasted 32 minutes, with windows of over 10 minutes.
+It is not part of the project. Its judge was mended along the way, allows 0.5 s of slack and was not tested with mutations, and only a sample of its other complaints was read. Those were its own mistakes, or [leads](testers.md#leads-that-nobody-followed).
+
+| Bug | Promises | Now |
+|---|---|---|
+| [One more decimal place paged for a short burst](bug-more-decimals-page-falsely.md) | B5, C1, D4, P1, P9 | Open in part |
+| [A rule's SAFE named a cut on which a key was across](bug-rule-is-safe-on-a-cut-with-a-key-across.md) | B5, C1, D4, W1 | Open |
+| [A SAFE named another region's cut](bug-safe-names-another-regions-cut.md) | B5, C1, W1 | Open |
+| [A healthy key was paged beside a full site](bug-flood-pages-a-healthy-key.md) | D4, W4, P1 | Open |
+| [A fresh stream left out a rule that had just been edited](bug-fresh-stream-after-edit-omits-rule.md) | E3 | Fixed |
+| [A calm key kept a reason that was over](bug-calm-key-keeps-a-stale-reason.md) | W1, R1, R4 | Open in part |
+
+No run lost an acknowledged record or a page, but for the reproductions of open bugs. None reached B6, W6, N4 to N6, N8 or N13.
+
+## At da4692e5
 
 An eighth person, who wrote none of the product, ran all 40 trials of `promises.py` and `operations.py` and eight runs of the other checks, once each and at their default lengths: 228 million records, and 6.5 million checks in the 40.
 **Six of the 48 failed.** Five were late or in needless doubt, and one failed by its judge's mistake. None of the 48 found a lost record, a lost page, an untrue cut or an epoch out of order. Nothing was run again, and no judge was changed.
@@ -386,6 +414,6 @@ At `c576ea75`, `operations.py` ran its 19 usual trials with seed 5300, with the 
 
 ## What has not been run
 
-Each row names its commit. The whole check last ran at its default length at da4692e5, after the last fixes, but not on an idle machine.
-`fleet_failovers.py` was not run at that commit. Nor were the checks by hand, or the two checkers that were not kept.
+Each row names its commit. The whole check ran at its default length at da4692e5 and at e27d5a00, but not on an idle machine.
+`fleet_failovers.py` was not run at either. Nor were most of the checks by hand, or the two checkers of 1551cbac that were not kept.
 [The checks' README](../checks/README.md#what-is-promised-and-not-checked-here) lists what no trial reaches, such as `tail` and hostile sites.
