@@ -2,8 +2,9 @@
 
 use std::sync::Arc;
 
-use safezone_protocol::{Caveat, NoKeys, Span, Status, Tick};
+use safezone_protocol::{Caveat, KeySet, NoKeys, Span, Status, Tick};
 
+use crate::groups::{ERRORS, FAILING, HEALTHY};
 use crate::pages::{configs, set_across};
 use crate::stage::Stage;
 use crate::tell::assert_first;
@@ -82,6 +83,23 @@ fn a_finding_does_not_turn_while_its_rule_is_blind() {
 fn a_finding_does_not_turn_because_a_site_takes_no_records() {
     assert_no_turn_until_mended(|_| {}, |stage, _| stage.caveat = Some(Caveat::InputBlocked));
     assert_no_turn_until_mended(|stage| stage.caveat = Some(Caveat::InputBlocked), |_, _| {});
+}
+
+/// A known issue: see journal/bug-full-site-resolves-page.md. Acme's failures move to site 2, which has no room for it.
+#[test]
+#[should_panic(expected = "it turns while the failures are hidden")]
+fn a_finding_does_not_turn_when_the_failures_move_to_a_full_site() {
+    let mut stage = Stage::keyed(1, &format!("{ERRORS}resolve_on_partial = true"));
+    stage.customers.iter_mut().for_each(|customers| customers.clear());
+    stage.set(0, "acme", FAILING);
+    stage.run(15_000);
+    assert_eq!(stage.answer_for("acme"), Some("FIRING"));
+    (stage.crowded, stage.turned_away) = (Some(2), KeySet::of([KeySet::hash(b"acme")]));
+    stage.run(15_000);
+    assert_eq!((stage.answer_for("acme"), has_turned(&stage)), (Some("UNCERTAIN"), false));
+    stage.set(0, "acme", HEALTHY);
+    let story = stage.run(15_000);
+    assert!(!has_turned(&stage), "it turns while the failures are hidden: {story}");
 }
 
 /// A new rule may lack a field for days, and a disk may stay full as long. Incidents must still end meanwhile.

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use safezone_coordinator::json::{Config, Sites};
+use safezone_coordinator::json::{Config, Edit, Sites};
 use safezone_lab::cluster::{Cluster, Node, Role, Spec, wait_until};
 
 use crate::harness::{BINARY, client, on_etcd};
@@ -44,4 +44,19 @@ async fn an_edit_that_is_repeated_to_the_next_leader_or_is_of_an_old_version_und
     assert_eq!(client.get::<Config>("/v1/config").await.unwrap(), Config { version: 3, source: rules(3) });
     assert_eq!(client.get::<Sites>("/v1/sites").await.unwrap().sites[0].labels["region"], "us");
     assert_eq!(client.replace(3, &rules(4)).await.unwrap().version, 4);
+}
+
+/// A known issue: see journal/bug-no-op-edit-undoes-another.md.
+#[tokio::test]
+#[should_panic(expected = "the repeat has undone Bob's edit")]
+async fn the_repeat_of_an_edit_that_changed_nothing_undoes_no_other() {
+    let cluster = Cluster::start(on_etcd(Spec::new(BINARY, rules(1), 1))).await.unwrap();
+    for (name, region) in [("earlier", "eu"), ("alice", "eu"), ("bob", "us"), ("alice", "eu")] {
+        let label = format!(r#"{{"label": {{"site-0": {{"region": "{region}"}}}}}}"#);
+        edit(&cluster, "/v1/sites", name, &label).await;
+    }
+    let edits: Vec<Edit> = client(&cluster.urls(Role::Coordinator)).get("/v1/edits").await.unwrap();
+    let labellings = edits.iter().filter(|edit| edit.summary.contains("region")).count();
+    assert!(labellings >= 2, "{edits:?}");
+    assert_eq!(labellings, 2, "the repeat has undone Bob's edit");
 }

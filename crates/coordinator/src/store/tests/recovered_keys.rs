@@ -97,3 +97,23 @@ async fn a_key_whose_total_may_be_withheld_is_not_answered_as_not_across() {
         assert_eq!(answer(&author, 7), (State::Uncertain, epoch(5, count), CUT.filter(|_| has_finding)));
     }
 }
+
+/// A known issue: see journal/bug-unwatched-key-keeps-its-epoch.md.
+#[tokio::test]
+#[should_panic(expected = "one epoch has two statuses")]
+async fn a_key_that_becomes_unwatched_changes_its_epoch_with_its_status() {
+    use safezone_protocol::{Caveat, Reason};
+    let directory = tempfile::tempdir().unwrap();
+    let author = after_a_recovery(directory.path(), AMPLE).await;
+    let (status, before, _) = answer(&author, 7);
+    assert_eq!(status, State::Safe);
+
+    // The rule goes on firing, so the leader commits nothing, and only its read lease tells of the flood.
+    let copy = author.store.copy();
+    let mut view = view_of(&copy.stored, &["a"]);
+    view.rules[0].reason = Some(Reason::Incomplete(SiteId(0), Caveat::TooManyGroups));
+    let served = Leased { view: &view, copy: &copy }.rule(&copy.stored.rules.set.rules()[0]).unwrap();
+    let after = served.look_up(&customer(7).group).unwrap();
+    assert_eq!(after.status, State::Uncertain);
+    assert!(Epoch(after.epoch) > before, "one epoch has two statuses");
+}
