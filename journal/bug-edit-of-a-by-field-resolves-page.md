@@ -12,6 +12,7 @@ Found by a tester of the core, on real processes.
 A key that is then found across is UNCERTAIN with `unknown_past` until it fires or is back. Nothing is held back, and every page comes when it did before.
 
 **Cost.** A key that truly crosses within a window of such an edit is UNCERTAIN too, where it was pending. Calm keys say `unknown_past` for up to a heartbeat. The doubt is stored with the key's first finding, so a takeover in the moment before that loses it.
+The leader does not ask whether the key that waits is one that the edit splits. So an edit while any key is pending opens `SafezoneUncertain` for 5 to 6 s, as a tester of the fix showed. `listing_a_value_casts_no_doubt_if_only_a_listed_one_is_pending` is expected to fail.
 
 **What is still open.** The page for "other" resolves once its window has drained, and the new key pages only after its `for`. If that is longer than the window, no page is open in between.
 The leader cannot tell which new key has the old one's records. To let each new key that is across fire at once would page early for one that has only just crossed.

@@ -12,7 +12,8 @@ and the warning said only that `tail` was going on after the lines that were sen
 **The fix.** If the edit has deleted lines too, those unknown lines are compared with the words of the old ones, which the state already has for the last 32.
 A line is new, as are all after it, if it has none of the words that told those old lines from the rest, and has a number of its own.
 
-**What it cost.** If an edit both deletes lines, and replaces all that is peculiar to the last line with a pseudonym that has digits, that line now counts twice. A running `tail` reads the old log once more when an edited copy replaces it.
+**What it cost.** If an edit both deletes lines, and replaces all that is peculiar to the last line with a pseudonym that has digits, that line now counts twice. A tester of the fix showed that this holds for a whole burst of alike lines there, up to 32:
+the site took 240 records for 220 lines. The fix stays, since of 49 random edits it saved lines in 19 and doubled some in 2. `a_burst_at_the_end_is_not_sent_again_after_an_edit_has_masked_it_with_digits_and_deleted_lines` is expected to fail. A running `tail` reads the old log once more when an edited copy replaces it.
 
 **What is left.** A new line that shares such a word with a deleted last line, such as its client's address or its second, is still left out. So is one that has no number of its own, or that follows an edit which left none of the last 32 lines as it was.
 Such a line can be the old one rewritten, and sending it would count that twice.

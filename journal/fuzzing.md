@@ -54,3 +54,5 @@ What they do not reach: inputs over 4 KiB, a site's recovery across several segm
 state machines do with a message that decodes but makes no sense.
 
 At `1551cbac`, each of the ten targets ran for two minutes with no failure. The readers of Arrow, OTLP and log formats have had small changes since.
+
+At `b7264784`, after the changes to OTLP and to `--log-format`, all ten targets ran for 120 s each and found nothing.

@@ -83,3 +83,19 @@ and [950420239](bug-brief-clone-is-doubted-for-a-window.md). Each of the three t
 Every seed that failed does so at `1551cbac` too, but for [950424199](bug-crowd-is-doubted-on-dead-links.md). That one and 950188644, which is mended, are the only late ones that were shrunk.
 
 `scripts/plant-bugs.py` caught all 24 of its bugs at `1551cbac`.
+
+## After the second testers' fixes
+
+None crashed. Only the last three rows are from after the last change to `protocol`. Their seeds are runs of 1,000 from 960066000 to 960111000. `--large` was not run.
+
+| Commit | Policy | Count | Wrong | Only late |
+|---|---|--:|--:|--:|
+| `e27d5a00` | `random` | 26,000 | 0 | 0 |
+| `e27d5a00` | `none` | 16,000 | 0 | 0 |
+| `37f7a5c9` and `443d97b0` | shipped | 22,000 | 0 | 4 |
+| `b7264784` | shipped | 28,000 | 0 | 3 |
+| `b7264784` | `none` | 9,000 | 0 | 0 |
+| `b7264784` | `random` | 8,000 | 0 | 0 |
+
+Under `none` and `random`, lateness is no failure. The last three late seeds fail at `e27d5a00` too, and are saved: [a wait that starts again](bug-edit-near-the-end-of-a-wait-restarts-it.md), and [two beside a hostile site](bug-two-more-late-seeds.md).
+The earlier four fail there too. They are needless doubt of at most 26 ms, and have not been shrunk: 960048242, 960048693, 960056706 and 960058562.

@@ -1,6 +1,6 @@
 //! An edit lists the value of a category in `by` that has been failing as "other".
 
-use safezone_protocol::Caveat;
+use safezone_protocol::{Caveat, Reason, Status};
 
 use crate::groups::{ERRORS, FAILING, HEALTHY};
 use crate::stage::Stage;
@@ -62,4 +62,19 @@ fn a_value_that_was_pending_as_other_is_not_safe_once_it_is_listed() {
 fn a_page_stays_open_when_the_value_that_is_failing_as_other_is_listed() {
     let stage = after_listing("'acme', 'bolt', 'cove'");
     assert!(["other", "cove"].iter().any(|key| stage.answer_for(key) == Some("FIRING")), "no alert fires");
+}
+
+/// The same known issue.
+#[test]
+#[should_panic(expected = "a pending key is in doubt")]
+fn listing_a_value_casts_no_doubt_if_only_a_listed_one_is_pending() {
+    let rules = |values| rules(values).replace("8s", "40s");
+    let mut stage = Stage::with_config(1, &rules("'acme', 'bolt'"));
+    stage.run(15_000);
+    stage.set(0, "acme", FAILING);
+    stage.run(20_000);
+    stage.apply_rules(&rules("'acme', 'bolt', 'cove'"));
+    stage.run(4_000);
+    let is_doubt = |status: &Status| matches!(status, Status::Uncertain { reason: Reason::UnknownPast, .. });
+    assert!(!stage.changes.iter().any(|change| is_doubt(&change.status)), "a pending key is in doubt");
 }

@@ -668,3 +668,19 @@ fn a_new_line_that_shares_a_word_with_the_deleted_last_line_is_not_left_out() {
     let line = |number: u32| format!("user/{number}/client{}\n", number.div_ceil(2));
     assert_eq!(count_after_thinning_and_masking(line, "", false), 320, "a new line is left out");
 }
+
+/// The same known issue.
+#[test]
+#[should_panic(expected = "the burst counts twice")]
+fn a_burst_at_the_end_is_not_sent_again_after_an_edit_has_masked_it_with_digits_and_deleted_lines() {
+    let line = |number: u32| match number {
+        ..180 => format!("10.0.1.{number},GET,/page/{number},200\n"),
+        _ => "10.9.9.9,GET,/login,500\n".to_owned(),
+    };
+    let (mut bench, _) = Bench::having_sent(String::from_iter((0..200).map(line)));
+    let kept = (0..200).filter(|number| *number >= 180 || number % 7 != 3);
+    bench.write("copy", String::from_iter(kept.map(line)).replace("10.9.9.9", "127.0.0.1"));
+    bench.rename("copy", "log");
+    let mut follower = bench.start();
+    assert_eq!(bench.count(&mut follower), 200, "the burst counts twice");
+}
