@@ -100,6 +100,7 @@ A name such as `bad_sector_stops_site`, given as a bug's reproduction or with ho
 - [Under `resolve_on_partial`, the dashboard showed CALM while a page was open](bug-dashboard-calm-with-open-page.md)
 - [After a clone was believed, its site can be doubted for longer than is promised](bug-doubt-after-a-duplicate-lasts-too-long.md)
 - [A dropped field can look just like errors that have ended](bug-dropped-field-looks-like-ended-errors.md)
+- [An edit in the last seconds of a key's wait can start that wait again](bug-edit-near-the-end-of-a-wait-restarts-it.md)
 - [Listing the value that fails as "other" resolves its page](bug-edit-of-a-by-field-resolves-page.md)
 - [An edit of a setting put thousands of firing keys in doubt for a moment](bug-edit-of-a-setting-doubts-firing-keys.md)
 - [An edit resolves a page while a site is missing](bug-edit-resolves-partial-page.md)
@@ -113,6 +114,7 @@ A name such as `bad_sector_stops_site`, given as a bug's reproduction or with ho
 - [An alert that a restored store has forgotten can be SAFE if the sites do not remember it](bug-forgotten-alert-that-no-site-remembers-is-safe.md)
 - [Four fresh seeds are late, and are not traced](bug-four-untraced-late-seeds.md)
 - [A fresh event stream left out groups that fire, just after a takeover](bug-fresh-stream-omits-firing-groups.md)
+- [A key's page resolves when its failures move to a full site](bug-full-site-resolves-page.md)
 - [A jammed site holds up a lone coordinator that starts on a wrong clock](bug-jammed-site-holds-up-the-clock.md)
 - [Under `?key=body`, a retry that was compressed anew counted twice](bug-key-body-gzip-retry-counts-twice.md)
 - [A recovered key's epoch goes back once its recovery has left the history](bug-key-epoch-goes-back.md)
@@ -137,6 +139,7 @@ A name such as `bad_sector_stops_site`, given as a bug's reproduction or with ho
 - [Listing one more value of a category pages on steady traffic](bug-new-category-value-pages.md)
 - [A site on an empty disk pages for a total that fires `below`](bug-new-disk-pages-a-total-that-fires-below.md)
 - [A new leader gives up keys that fire, if they do not fit into one query](bug-new-leader-gives-up-keys-that-fire.md)
+- [The repeat of an edit that changed nothing undoes another's edit](bug-no-op-edit-undoes-another.md)
 - [Sites of an earlier release follow a store that has lost edits](bug-old-sites-follow-an-old-store.md)
 - [Going from one coordinator to three during an incident left its page open at a webhook](bug-one-to-three-strands-webhook-page.md)
 - [A partial finding can be a few tenths of a second late after sites return, or after a takeover](bug-partial-finding-is-late-after-a-return.md)
@@ -174,6 +177,8 @@ A name such as `bad_sector_stops_site`, given as a bug's reproduction or with ho
 - [A total blamed a site that was just like the rest](bug-total-blames-by-stale-cut.md)
 - [Two dead links keep a restarted site missing](bug-two-dead-links-keep-a-restarted-site-missing.md)
 - [After a flood and two quick edits, a rule is UNCERTAIN for too long](bug-two-edits-prolong-the-doubt-after-a-flood.md)
+- [Two more seeds are late when the leader is lost beside a hostile site](bug-two-more-late-seeds.md)
+- [A key that becomes unwatched has two statuses under one epoch](bug-unwatched-key-keeps-its-epoch.md)
 - [A healthy site's return pages if the incident ended while the leader was upgraded](bug-upgrade-gap-pages-falsely.md)
 - [Correcting a webhook's password dropped the pages that waited for it](bug-webhook-password-strands-page.md)
 - [A total that was withheld was answered as not across](bug-withheld-total-is-called-not-across.md)

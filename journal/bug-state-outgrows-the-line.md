@@ -60,3 +60,6 @@ and the other three with random names failed under the same timings as before. I
 
 **No fix mended `flooded-leader-rarely-doubts-too-long`.** It already passed at `2495329b`, the first build that was tried after it was saved, so only the simulator's dice had moved. Some 460 other timings have passed since,
 which says little of a failure that came once in 300, so it keeps its mark. At `e27d5a00` it failed again under timing 48, which is now its own: the line is full for 1.8 s, and a key fires 175 ms late. On a line of 900 kbit/s in place of 1,192 the same plan is 0.4 s late under one timing in six. That is the known failure `flooded-leader-on-a-narrower-line`.
+
+At `b7264784` the dice had moved again, and both passed. The first also passed under 298 other timings, so it now shows nothing. The narrower line failed under three of 130: it was 54 and 326 ms late, and once 0.9 s late beyond a lease,
+which the checker calls wrong. It is saved with the second of those. `flooded-leader-is-late-past-a-lease` shows the wrong answer.

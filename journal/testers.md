@@ -86,16 +86,15 @@ A tester who wrote none of them read each.
 
 ## Leads that nobody followed
 
-These come from reading or from a single sight, and none is known to be a bug.
+These come from reading or from a single sight, and none is known to be a bug. Three others were followed, and are open bugs: [a full site resolves a page](bug-full-site-resolves-page.md),
+[an unwatched key keeps its epoch](bug-unwatched-key-keeps-its-epoch.md), and [a repeated edit undoes another](bug-no-op-edit-undoes-another.md).
 
 **Statuses and edits**
 
 - `input_blocked` may hide `lacks_field`, and so page for a total that fires `below`.
-- A key that becomes unwatched goes from SAFE to UNCERTAIN under one epoch, with no event. Once it has room again, its SAFE can name a cut on which it was across.
-- `resolve_on_partial` once resolved a page on a finding that left out a site which was present, but had no room for the key.
+- Once an unwatched key has room again, its SAFE may name a cut on which it was across.
 - Changing the `path` of a field in `by` once paged for every old key. Raising `max_age` after late records once resolved a page during its incident.
 - After an edit of a category, a rule with five keys said `too_many_groups`. Under `lacks_field`, means over a handful of records page and resolve by chance.
-- A repeated edit of the fleet that had changed nothing may undo someone else's edit.
 - A site that speaks every 0.35 s may be sent repeats of [a large order](bug-crowd-is-doubted-on-dead-links.md) that takes over 1.4 s to arrive.
 - Nobody has measured the leader's load with 800 sites and hundreds of totals, now that [heartbeats carry their sums](bug-estimate-is-stale-for-good.md).
 
