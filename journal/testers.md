@@ -49,7 +49,7 @@ Four new testers attacked the same parts in the same way, for about an hour.
 
 One of the nine was [a wider trigger of a known bug](bug-lost-label-strands-webhook-page.md), so 47 were new. That is more than the first four found, and many came from edits of fields and rules, tickets and `tail`.
 
-Ten more testers then tried to break the fixes, and compared them with `e27d5a00`. They made 36 finds, of which 28 had been caused by a fix and 8 were older or had been left by one. Six fixes were undone, and their bugs are open.
+Ten more testers then tried to break the fixes, and compared them with `e27d5a00`. They made 38 finds, of which 30 had been caused by a fix and 8 were older or had been left by one. Six fixes were undone, and their bugs are open.
 
 | The fix that was undone | What it broke |
 |---|---|
@@ -64,7 +64,8 @@ Most of the other regressions were mended. These stay, since the older bug was w
 
 - [A retry across a rollback counts twice](bug-key-body-gzip-retry-counts-twice.md) under `?key=body`, and [a rollback drops waiting pages](bug-webhook-password-strands-page.md) once a webhook's password has been changed.
 - [An edit of `decimals` can page](bug-more-decimals-page-falsely.md) for a limit within the old rounding.
-- `tail` [sends a linked log's rotation again](bug-tail-resends-masked-rotation.md) after some edits.
+- `tail` [sends a linked log's rotation again](bug-tail-resends-masked-rotation.md) after some edits, and [a burst at a log's end](bug-tail-takes-new-line-for-a-masked-one.md) after one that masks and deletes.
+- [Listing a value while a key is pending](bug-edit-of-a-by-field-resolves-page.md) puts its rule in needless doubt.
 - Three needless tickets: for [two short spells of blindness](bug-blips-add-up-to-uncertain-for.md), for [a site that seldom has a key](bug-missing-site-with-the-keys-opens-rule-ticket.md) and for [a few rejected records](bug-stray-record-opens-a-ticket.md).
 - [A resolved page can be listed as open](bug-dashboard-calm-with-open-page.md).
 
