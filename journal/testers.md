@@ -49,7 +49,7 @@ Four new testers attacked the same parts in the same way, for about an hour.
 
 One of the nine was [a wider trigger of a known bug](bug-lost-label-strands-webhook-page.md), so 47 were new. That is more than the first four found, and many came from edits of fields and rules, tickets and `tail`.
 
-Ten more testers then tried to break the fixes, and compared them with `e27d5a00`. They made 38 finds, of which 30 had been caused by a fix and 8 were older or had been left by one. Six fixes were undone, and their bugs are open.
+Nine more testers then tried to break the fixes, and compared them with `e27d5a00`. They made 38 finds, of which 30 had been caused by a fix and 8 were older or had been left by one. Six fixes were undone, and their bugs are open.
 
 | The fix that was undone | What it broke |
 |---|---|
@@ -89,12 +89,13 @@ A tester who wrote none of them read each.
 
 These come from reading or from a single sight, and none is known to be a bug. Three others were followed, and are open bugs: [a full site resolves a page](bug-full-site-resolves-page.md),
 [an unwatched key keeps its epoch](bug-unwatched-key-keeps-its-epoch.md), and [a repeated edit undoes another](bug-no-op-edit-undoes-another.md).
+Three more repeated, and are as the documents have them. A new `path` for a field in `by` pages for every old silent key. A total's page can resolve when late records end. A `certs revoke` that has failed halfway is undone by the next,
+so it must be run again.
 
 **Statuses and edits**
 
 - `input_blocked` may hide `lacks_field`, and so page for a total that fires `below`.
 - Once an unwatched key has room again, its SAFE may name a cut on which it was across.
-- Changing the `path` of a field in `by` once paged for every old key. Raising `max_age` after late records once resolved a page during its incident.
 - After an edit of a category, a rule with five keys said `too_many_groups`. Under `lacks_field`, means over a handful of records page and resolve by chance.
 - A site that speaks every 0.35 s may be sent repeats of [a large order](bug-crowd-is-doubted-on-dead-links.md) that takes over 1.4 s to arrive.
 - Nobody has measured the leader's load with 800 sites and hundreds of totals, now that [heartbeats carry their sums](bug-estimate-is-stale-for-good.md).
@@ -103,7 +104,6 @@ These come from reading or from a single sight, and none is known to be a bug. T
 
 - Coordinators with different lists of webhooks may lose resolutions. Two identical `--webhook` URLs that are changed to distinct ones may share one outbox.
 - Switching all receivers off and on once replayed finished incidents, and sent one page twice.
-- An empty label of a site may defeat corrections in Alertmanager.
 - Once, `SafezoneSiteMissing` came 5 s late across a takeover. It could not be reproduced.
 - Once, a site that had been late and returned on a new disk got no new ticket for its lost input, since [the old one was still open](bug-ticket-over-when-site-goes-missing.md).
 
@@ -114,5 +114,5 @@ These come from reading or from a single sight, and none is known to be a bug. T
 - A rule's `/exact` and its chart leave out missing sites without saying so. The dashboard ignores a site's `fault`.
 - `watch` is silent for a rule that is misspelt or removed.
 - One backtest was UNCERTAIN with `too_many_groups` for 615 ms, without cause.
-- A `certs revoke` that fails halfway may be undone by the next. The runbook's steps for revoking a coordinator leave out the member of etcd beside it, and the webhooks' secret.
+- The runbook's steps for revoking a coordinator leave out the member of etcd beside it, and the webhooks' secret.
 - This release and the last both call themselves 0.1.0, so the runbook's check of the version cannot tell them apart.
