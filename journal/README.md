@@ -154,6 +154,7 @@ A name such as `bad_sector_stops_site`, given as a bug's reproduction or with ho
 - [Under `recover_at`, a healthy site's return can page a second time](bug-return-pages-inside-recover-at.md)
 - [A keyed rule's own SAFE can name a cut on which a key is across](bug-rule-is-safe-on-a-cut-with-a-key-across.md)
 - [A SAFE can name the cut of another region](bug-safe-names-another-regions-cut.md)
+- [Alertmanager never hears of an incident that ends before it is sent](bug-short-incident-misses-alertmanager.md)
 - [After an edit of labels, the dashboard's silence missed the open page](bug-silence-misses-page-after-label-edit.md)
 - [A lone coordinator that starts on a slow clock sets back sites that have restarted](bug-slow-coordinator-sets-back-restarted-sites.md)
 - [A webhook that takes over a second no longer gets one page at a time](bug-slow-webhook-gets-several-requests.md)

@@ -19,5 +19,7 @@ It takes an edit that changes the beat, at some moments of the old one, and repo
 **What is still open.** If the whole round is not at hand when the old statuses run out, the keys are UNCERTAIN until it is: for up to 0.7 s in the story, with large reports delayed by 1.3 s. To hold them longer would serve a status past its deadline.
 To begin at the last old beat would not do, since that need not be a tick of the new one, and the sites lack the ticks that follow it too.
 
+Once, in `checks/groups.py --seed 9040` at b7264784, a calm key said `filling` in two answers, half a second after another rule's `max_groups` was edited. That is not traced, and was not in the same seed's run at e27d5a00.
+
 **The tests.** `firing_keys_are_not_doubted_for_a_round_without_sums_if_a_whole_one_is_at_hand` shows the fix.
 `firing_keys_are_not_doubted_while_the_first_whole_round_of_a_shorter_beat_is_on_its_way` shows the rest, and is expected to fail.

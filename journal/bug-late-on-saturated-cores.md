@@ -16,4 +16,5 @@ To tell load from a new bug, two of the checks were run once more on cores of th
 904 of 6,075 changes at da4692e5, the first by 0.14 s, and 250 at 1551cbac, the first by 0.01 s. That is [a known issue](bug-storm-across-a-failover-is-late.md), and one run of each cannot say whether it has grown.
 
 **The test.** Those three commands showed it. They depend on the machine's load, and no test shows it every time. All three held at `e27d5a00`, with other seeds, on cores that were often full.
+At `b7264784` the first two were late again, and in `groups.py --seed 9040` a webhook fell 194 s behind. [That run's account](outside-check-of-every-promise.md#at-b7264784-after-the-last-fixes) has the figures.
 CI has no test of it: the nodes of a story or a plan take no time to compute, and with no traced cause there is nothing smaller to test.

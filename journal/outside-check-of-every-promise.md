@@ -7,6 +7,59 @@ that misbehave, which `checks/` barely tried. So someone who wrote none of the p
 The list has the 83 promises that were gathered at 010f926, word for word, and 13 more (N1 to N13) from a second reading of the brief and the documents.
 Most runs had four or six cores of a busy machine. All are listed here, and none was repeated to make it pass. Someone else, who also wrote none of the product, made the runs from 74d5caf on and reviewed the new judges.
 
+## At b7264784, after the last fixes
+
+Someone who wrote none of the product ran all 40 trials of `promises.py` and `operations.py` and eight runs of the other checks, once each and at their default lengths: 249 million records and 7.1 million checks in the 40.
+**Five of the 48 failed.** Four were only late. In `groups.py`, **Alertmanager never heard that one incident of 8 s had fired**, and the webhook fell over three minutes behind.
+None of the 48 found a lost record, an untrue cut or an epoch out of order. No judge, limit or seed was changed.
+
+They shared 25 cores, which were over 90% busy for nearly six minutes, and syncs took up to 0.23 s. So lateness may be starvation, but each failure counts.
+
+| Command | Seed | Result |
+|---|---|---|
+| `promises.py --trial options-failovers` | 9012 | **Late near failovers** (B1, D1, D2, N1): 2 of 324,965 checks of each alert's deadline, by 94 and 237 ms. It is [open](bug-late-on-saturated-cores.md) |
+| `promises.py --trial options-stragglers` | 9013 | **Partial findings were late** (D1, D2): 7 of 30,028 checks. The two that the judge lists were 458 and 30 ms late, each across the loss of a coordinator and a member of etcd. It is [open](bug-late-on-saturated-cores.md) |
+| `promises.py`, the other 18 trials | 9000 to 9019 | Held |
+| The mutations, on those records | | All 72 were caught |
+| `operations.py --older` 010f926, all 20 trials | 9020 to 9039 | Held, `floods`, both upgrades and the rollback too. Every falsehood that applied was caught |
+| `groups.py` | 9040 | **Five judges failed**, nearly all around a restart of every coordinator in a flood. They are below |
+| `storm.py` | | **Late at Alertmanager across a kill of the leader** (B1, P1): 155 of 6,075 checks, the first by under 1 ms. The stream was in time. It is [open](bug-storm-across-a-failover-is-late.md) |
+| `silent_flood.py --rule silent` | | **No status for 4.1 s** (O1), as is expected of it. It is [open](bug-mass-change-is-slow-to-store.md) |
+| `firing_flood.py`, `flood_failovers.py`, `silent_flood.py`, `cold_start.py`, `slow_store.py` | | Held. Their worst times were 2.2, 1.8, 0.1, 2.0 and 1.9 s |
+
+Then the reproductions of the bugs that were known at 010f926 ran once, without their controls, and with fc11f08 for the rollback. **All 87 passed.**
+
+### What broke in `groups.py`
+
+Five of that seed's nine rules fire on silence, so its floods made tens of thousands of pages. All three coordinators were killed after some 41,000 changes.
+
+- **No replica answered for 6.6 s after their return, and six changes were up to 3.4 s late** (O1, B1, D1, D2). It is [open](bug-cold-start-with-a-long-history-is-late.md).
+- **A watched key was UNCERTAIN with `too_many_groups`** in four answers just afterward (W4). It is [open](bug-cold-start-in-a-flood-doubts-watched-keys.md).
+- **Alertmanager got only the resolution of one incident** (P1, N2). The key fired on the stream 0.1 s before the kill, and was SAFE 8 s later, just as the new leader began to page. The webhook got both pages, some 160 s late.
+  Alertmanager is sent each alert's latest state, so an incident that ends before it has been sent notifies nobody. That cause comes from reading the code. It was no known issue, and [now is one](bug-short-incident-misses-alertmanager.md).
+- **Alertmanager was late in 15 more of 29,007 checks** (P1). Eleven were changes from just before the kill, which took up to 10.3 s. Four were resolutions among a flood's thousands: three took 3.0 to 3.2 s, and one 8.8 s, across a pause of the leader.
+  The known issues have the late cold start, but not resolutions that wait behind a flood.
+- **The webhook fell up to 194 s behind** (P1, P3, W5), for real keys of the flooded rules too, and up to 24 s for the other rules. It took 50 to 250 pages a second. [The known issue](bug-late-on-saturated-cores.md) had only 14 s.
+  That failed 7,416 of 55,294 checks. Each was a single repeat of an alert that was open at the cold start, which P4 allows, but it came after the 60 s that the judge allows for one.
+  What came was otherwise true and in order. But 25,644 pages had yet to come when the run ended, so the record cannot show that none of those was lost.
+
+To tell whether the latest fixes were to blame, that seed was run once more at e27d5a00 and once at b7264784, side by side on two cores each. The first result stands, and both of these failed too.
+
+| | e27d5a00 | b7264784 |
+|---|---|---|
+| Late changes on the stream | 3, one of them by 0.8 s long after the cold start | None |
+| No answer after the cold start | 5.2 s | Under 3 s |
+| Failed checks of the webhook | 7,120 | 7,095 |
+| Failed checks of Alertmanager | 8 | 7 |
+
+A third pair of runs, on three free cores each, failed too. Both builds delivered some 64,000 pages at the same pace, and failed 714 and 386 of the webhook's checks. No replica answered for 3.2 and 3.4 s.
+b7264784 also had one late resolution at Alertmanager, and [a moment of needless `filling`](bug-edit-of-a-setting-doubts-firing-keys.md).
+
+So the backlog, the late resolutions and the slow cold start are older than those fixes. Neither run was searched for an incident that Alertmanager missed, but the code that picks what it is sent has not changed in that respect since e27d5a00.
+The other four failures were all seen at da4692e5, and were no smaller there. One run cannot rule out that a later change to the leader's orders or rounds adds to a delay.
+
+`fleet_failovers.py`, `odd_input.py`, the reproduction of a storm that deposes the leader, and the checks by hand were not run.
+
 ## At e27d5a00
 
 A ninth person, who wrote none of the product, ran all 40 trials of `promises.py` and `operations.py` and eight runs of the other checks, and wrote a recorder and an exact oracle of their own.
@@ -414,6 +467,6 @@ At `c576ea75`, `operations.py` ran its 19 usual trials with seed 5300, with the 
 
 ## What has not been run
 
-Each row names its commit. The whole check ran at its default length at da4692e5 and at e27d5a00, but not on an idle machine.
-`fleet_failovers.py` was not run at either. Nor were most of the checks by hand, or the two checkers of 1551cbac that were not kept.
+Each row names its commit. The whole check ran at its default length at da4692e5, e27d5a00 and b7264784, but not on an idle machine.
+`fleet_failovers.py` was not run at any of them. Nor were most of the checks by hand, or the two checkers of 1551cbac that were not kept.
 [The checks' README](../checks/README.md#what-is-promised-and-not-checked-here) lists what no trial reaches, such as `tail` and hostile sites.

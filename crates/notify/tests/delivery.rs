@@ -1194,6 +1194,23 @@ async fn words_around_a_takeover_after_a_restart(requests: usize) -> [Vec<bool>;
     [first, second]
 }
 
+/// A known issue: see journal/bug-short-incident-misses-alertmanager.md.
+#[tokio::test]
+#[should_panic(expected = "Alertmanager never hears that it fired")]
+async fn an_incident_that_ends_before_a_new_leader_pages_still_fires_at_alertmanager() {
+    let store = Arc::new(Store { epochs_after: Epoch::start_of(Term(1)).0, ..Store::default() });
+    let mut alertmanager = Receiver::start().await;
+    let args = paging_at(&alertmanager.url);
+    store.elect(&args);
+    store.start(Term(2), &args);
+    alertmanager.next().await;
+    // Neither leader runs until this task next waits.
+    [true, false].into_iter().for_each(|is_firing| store.commit("keyed", Some(0), is_firing));
+    store.term.store(2, SeqCst);
+    let words = words_of_key_0(&mut alertmanager, 4).await;
+    assert!(words.contains(&true), "Alertmanager never hears that it fired: {words:?}");
+}
+
 #[tokio::test]
 async fn a_new_leader_does_not_repeat_the_resolutions_that_the_last_has_repeated() {
     assert_eq!(words_around_a_takeover_after_a_restart(12).await, [vec![false, false], vec![true]]);
