@@ -58,7 +58,9 @@ b7264784 also had one late resolution at Alertmanager, and [a moment of needless
 So the backlog, the late resolutions and the slow cold start are older than those fixes. Neither run was searched for an incident that Alertmanager missed, but the code that picks what it is sent has not changed in that respect since e27d5a00.
 The other four failures were all seen at da4692e5, and were no smaller there. One run cannot rule out that a later change to the leader's orders or rounds adds to a delay.
 
-`fleet_failovers.py`, `odd_input.py`, the reproduction of a storm that deposes the leader, and the checks by hand were not run.
+`fleet_failovers.py --loss 1 --apart 70 --customers 10000 --rate 1000` ran afterward, once, with the machine to itself. None of 906 cuts was wrong, but **2 of 20 failovers were late**, both while the run had saturated the cores.
+A plain alert was 1.4 s late after the leader was cut off, and 1.9 s late after it was killed with a member of etcd. The run before it had none, and one run cannot say whether a later fix is to blame.
+Its other forms, `odd_input.py`, the reproduction of a storm that deposes the leader, and the checks by hand were not run.
 
 ## At e27d5a00
 
@@ -468,5 +470,5 @@ At `c576ea75`, `operations.py` ran its 19 usual trials with seed 5300, with the 
 ## What has not been run
 
 Each row names its commit. The whole check ran at its default length at da4692e5, e27d5a00 and b7264784, but not on an idle machine.
-`fleet_failovers.py` was not run at any of them. Nor were most of the checks by hand, or the two checkers of 1551cbac that were not kept.
+`fleet_failovers.py` ran only at the last, and in one form. Nor were most of the checks by hand, or the two checkers of 1551cbac that were not kept.
 [The checks' README](../checks/README.md#what-is-promised-and-not-checked-here) lists what no trial reaches, such as `tail` and hostile sites.
