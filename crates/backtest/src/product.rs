@@ -262,7 +262,7 @@ impl ProductHub {
                 across: decision.map(|decision| decision.across),
                 left_out,
                 reason_code: match &change.status {
-                    Status::Uncertain { reason, .. } => Some(safezone_coordinator::render::code(reason)),
+                    Status::Uncertain { reason, .. } => Some(safezone_store::render::code(reason)),
                     Status::Safe(_) | Status::Firing(_) => None,
                 },
                 group: change.group.0.into_iter().collect(),

@@ -10,14 +10,13 @@ use safezone_protocol::lookup::{Outcome, Subject};
 use safezone_protocol::message::lookup::MAX_TICKS;
 use safezone_protocol::{Group, GroupView, TICK_MS};
 use safezone_rules::Rule;
+use safezone_store::{Leased, ServedRule, render};
 use tokio::time::sleep;
 
 use crate::driver::Handle;
 use crate::group_values::{Line, Reading};
 use crate::json::State;
-use crate::render;
 use crate::replica::Replica;
-use crate::served_rule::{Leased, ServedRule};
 
 const SAMPLE_EVERY: Duration = Duration::from_secs(1);
 

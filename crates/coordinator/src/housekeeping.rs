@@ -5,8 +5,8 @@ use std::time::Duration;
 use safezone_notify::Source;
 use safezone_protocol::Epoch;
 use safezone_protocol::store::Stored;
+use safezone_store::render;
 
-use crate::render;
 use crate::replica::Replica;
 
 const SWEEP_EVERY: Duration = Duration::from_secs(30);

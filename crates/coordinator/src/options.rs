@@ -14,11 +14,11 @@ use safezone_protocol::CoordinatorId;
 use safezone_protocol::store::{Fleet, Rules, Stored};
 use safezone_protocol::timing::{MAX_ELECTION_TIMEOUT_MS, MAX_ROUND_TRIP_MS, MAX_SKEW_MS};
 use safezone_rules::RuleSet;
+use safezone_store::{Retention, UNPAGED_MAX};
 
 use crate::json::FleetChange;
 use crate::links::Peer;
 use crate::membership;
-use crate::store::{Retention, UNPAGED_MAX};
 
 /// How to run a coordinator.
 #[derive(Clone, Debug, clap::Args)]

@@ -9,6 +9,7 @@ use std::time::Duration;
 use safezone_net::http::ApiError;
 use safezone_net::now;
 use safezone_protocol::CoordinatorId;
+use safezone_store::{Leased, StreamGrace};
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout_at};
 
@@ -18,10 +19,8 @@ use crate::group_values::GroupValues;
 use crate::links::{Linked, Peer};
 use crate::outages::Outages;
 use crate::refused_sites::RefusedSites;
-use crate::served_rule::Leased;
 use crate::site_views::SiteViews;
 use crate::store::Store;
-use crate::stream_grace::StreamGrace;
 
 /// How long a request waits for a read lease, before it gets a 503.
 const PATIENCE: Duration = Duration::from_millis(250);
@@ -221,7 +220,8 @@ mod tests {
     use safezone_rules::RuleSet;
 
     use super::*;
-    use crate::store::{Etcd, Retention};
+    use crate::store::Etcd;
+    use safezone_store::Retention;
 
     #[tokio::test(start_paused = true)]
     async fn a_replica_waits_for_a_store_that_is_slow_time_after_time() {

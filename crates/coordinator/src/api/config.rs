@@ -13,6 +13,7 @@ use safezone_rules::{Difference, Rule, RuleSet};
 use serde::Deserialize;
 use utoipa::IntoParams;
 
+use super::edits::Caller;
 use super::{Answer, Api, Shared, edits};
 use crate::json::{Applied, Author, Config, Subject};
 use crate::unmatched;
@@ -69,7 +70,7 @@ pub struct ApplyQuery {
 pub async fn apply(
     State(api): Shared,
     Query(query): Query<ApplyQuery>,
-    author: Author,
+    Caller(author): Caller,
     headers: HeaderMap,
     source: String,
 ) -> Answer<Applied> {

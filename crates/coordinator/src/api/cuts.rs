@@ -9,10 +9,11 @@ use safezone_net::http::ApiError;
 use safezone_notify::category_shares;
 use safezone_protocol::{Change, Epoch};
 use safezone_rules::RuleSet;
+use safezone_store::render;
 
 use super::{Answer, Shared};
+use crate::json;
 use crate::store::Store;
-use crate::{json, render};
 
 /// The inputs that a change, or its partial finding, was computed from.
 #[utoipa::path(get, path = "/v1/cuts/{epoch}", params(("epoch" = u64, Path)), responses(

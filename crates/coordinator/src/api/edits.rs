@@ -35,16 +35,19 @@ pub async fn list(State(api): Shared) -> Answer<Vec<Edit>> {
     Ok(Json(api.replica.store.copy().edits().into_iter().cloned().collect()))
 }
 
-impl FromRequestParts<Arc<Api>> for Author {
+/// Who has sent a request.
+pub struct Caller(pub Author);
+
+impl FromRequestParts<Arc<Api>> for Caller {
     type Rejection = Infallible;
 
     async fn from_request_parts(request: &mut Parts, api: &Arc<Api>) -> Result<Self, Infallible> {
         let user = api.user_header.as_ref().and_then(|name| request.headers.get(name));
-        Ok(Self {
+        Ok(Self(Author {
             token: request.extensions.get::<TokenName>().map(|name| name.0.clone()),
             user: user
                 .map(|user| String::from_utf8_lossy(user.as_bytes()).chars().take(USER_CHARS_MAX).collect()),
-        })
+        }))
     }
 }
 

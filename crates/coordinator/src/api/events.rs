@@ -15,14 +15,13 @@ use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use safezone_net::http::{ApiError, Kept, Unread};
 use safezone_protocol::Epoch;
+use safezone_store::{Gone, Leased, LocalCopy, Published, render};
 use serde::Deserialize;
 use tokio::sync::watch;
 use utoipa::IntoParams;
 
 use super::{Api, Shared};
-use crate::served_rule::Leased;
-use crate::store::{Gone, LocalCopy, Published};
-use crate::{json, render};
+use crate::json;
 
 /// A comment this often lets a client tell a quiet replica from a lost one.
 const HEARTBEAT: Duration = Duration::from_millis(500);

@@ -11,7 +11,7 @@ use tokio::time::{Instant, timeout_at};
 use super::{Answer, Shared, rules};
 use crate::charts::FRESH_TICKS;
 use crate::driver::LastStep;
-use crate::{json, render};
+use crate::json;
 
 /// All viewers of all rules together get at most one cut in this time.
 const ASK_EVERY: Duration = Duration::from_secs(10);
@@ -56,7 +56,7 @@ pub async fn ask(State(api): Shared, Path(name): Path<String>) -> Answer<json::E
         let _ = timeout_at(ask.at + CUT_PATIENCE, last_step.wait_for(is_fresh)).await;
     }
     let last_step = last_step.borrow();
-    Ok(Json(json::Exact { exact: latest(&last_step, &name).map(render::point), fresh: is_fresh(&last_step) }))
+    Ok(Json(json::Exact { exact: latest(&last_step, &name).map(Into::into), fresh: is_fresh(&last_step) }))
 }
 
 fn latest(last_step: &LastStep, rule: &str) -> Option<Point> {

@@ -9,13 +9,13 @@ use safezone_net::now;
 use safezone_protocol::store::{Fleet, Stored};
 use safezone_protocol::{Change, Mode, TICK_MS, Tick};
 use safezone_rules::Rule;
+use safezone_store::{Leased, ServedRule, render};
 use safezone_zones::Limit;
 use serde::Deserialize;
 use utoipa::IntoParams;
 
 use super::{Answer, Api, Shared};
-use crate::served_rule::{Leased, ServedRule};
-use crate::{json, render};
+use crate::json;
 
 const HISTORY_DEFAULT: usize = 100;
 const HISTORY_MAX: usize = 1000;
@@ -196,7 +196,7 @@ fn describe(rule: &Rule, fleet: &Fleet, served: Option<&ServedRule>) -> json::Ru
             Mode::Zone => json::Mode::Zone,
             Mode::Pushing => json::Mode::Pushing,
         }),
-        exact: live.and_then(|live| live.exact).map(render::point),
+        exact: live.and_then(|live| live.exact).map(Into::into),
         estimate: live.and_then(|live| live.estimate),
     }
 }

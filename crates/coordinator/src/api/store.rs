@@ -6,6 +6,7 @@ use axum::extract::State;
 use safezone_net::http::ApiError;
 use safezone_protocol::store::Stored;
 
+use super::edits::Caller;
 use super::{Answer, Api, Shared};
 use crate::json::{Author, Confirmed};
 
@@ -15,7 +16,7 @@ use crate::json::{Author, Confirmed};
     (status = 200, body = Confirmed),
     (status = 503, description = "The outcome is unknown; make the call again"),
 ))]
-pub async fn confirm(State(api): Shared, author: Author) -> Answer<Confirmed> {
+pub async fn confirm(State(api): Shared, Caller(author): Caller) -> Answer<Confirmed> {
     api.administer(|api, stored| replace_lost_edits(api, stored, author)).await
 }
 

@@ -6,7 +6,6 @@ use safezone_protocol::{RuleView, TICK_MS, Tick};
 
 use super::FRESH_TICKS;
 use crate::json::{Point, Series};
-use crate::render;
 
 pub const MINUTE: u64 = 60_000 / TICK_MS;
 pub const HOUR: u64 = 60 * MINUTE;
@@ -26,7 +25,7 @@ impl Line {
         if let Some(point) = live.exact
             && exact.last().is_none_or(|last| point.tick.0 > last.tick)
         {
-            exact.push(render::point(point));
+            exact.push(point.into());
         }
         if let Some(value) = live.estimate.filter(|value| value.is_finite())
             && exact.last().is_none_or(|last| now.0 > last.tick + FRESH_TICKS)

@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use safezone_net::now;
 use safezone_protocol::{TICK_MS, Term, Tick};
+use safezone_store::Leased;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -18,7 +19,6 @@ use self::line::{DAY, Line, MINUTE};
 use self::saved::{HOURS, MINUTES};
 use crate::json::Series;
 use crate::replica::Replica;
-use crate::served_rule::Leased;
 use crate::store::Store;
 
 /// An exact value this recent is as good as a new one, and better than any estimate.

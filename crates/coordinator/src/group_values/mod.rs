@@ -10,12 +10,12 @@ use safezone_protocol::lookup::{KeyCount, Outcome, Subject};
 use safezone_protocol::store::Stored;
 use safezone_protocol::{Group, GroupView, Tick};
 use safezone_rules::Rule;
+use safezone_store::render;
 use tokio::sync::watch;
 use tokio::time::Instant;
 
 use self::budget::Budget;
 pub use self::line::{Line, Reading};
-use crate::render;
 
 /// The points of all lines together, which take 24 bytes each. In a storm every line gets shorter.
 const POINTS_MAX: usize = 1_000_000;

@@ -13,15 +13,6 @@ pub struct Leader {
     pub term: u64,
 }
 
-/// One version of the configuration.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-pub struct Config {
-    /// Rises with each change.
-    pub version: u64,
-    /// The file's text.
-    pub source: String,
-}
-
 /// The outcome of `PUT /v1/config`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Applied {
@@ -48,43 +39,4 @@ pub struct Confirmed {
     pub fleet_version: u64,
     /// How many members it has.
     pub sites: usize,
-}
-
-/// One change of the rules or of the fleet.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-pub struct Edit {
-    /// Which of the two.
-    pub subject: Subject,
-    /// The version that it made.
-    pub version: u64,
-    /// When the leader took it.
-    pub at_unix_ms: u64,
-    /// Who made it.
-    pub author: Author,
-    /// What it did, for people.
-    pub summary: String,
-    /// The sites that it named.
-    pub sites: Vec<String>,
-    /// A digest of the call that made it, if that had an `Idempotency-Key`. Clients are not shown it.
-    #[serde(skip)]
-    pub call: Option<u64>,
-}
-
-/// What an [`Edit`] changed.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
-#[serde(rename_all = "snake_case")]
-pub enum Subject {
-    /// The configuration.
-    Rules,
-    /// The members, their labels or their maintenance.
-    Fleet,
-}
-
-/// Who made a change, as far as the coordinator can tell.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-pub struct Author {
-    /// The name of the token that was shown. Null if the coordinator asks for none.
-    pub token: Option<String>,
-    /// The user that the holder of that token named in the `--user-header`.
-    pub user: Option<String>,
 }

@@ -3,18 +3,15 @@
 mod admin;
 mod coverage;
 mod fleet;
-mod status;
 mod trend;
 
-pub use admin::{Applied, Author, Config, Confirmed, Edit, Leader, Subject};
+pub use admin::{Applied, Confirmed, Leader};
 pub use coverage::{Coverage, GroupReading, GroupSeries, GroupValue, Keys, RuleCoverage};
 pub use fleet::{
     FleetChange, FleetVersion, Input, InputState, Leave, Maintenance, RefusedSite, Site, SiteDetail, Sites,
 };
-pub use status::{Category, Cut, CutSite, Groups, Mover, Partial, ReasonCode, Region, RuleStatus, State};
-pub use trend::{
-    Exact, GroupCounts, LinkTraffic, Mode, Outage, Point, Rule, Rules, Series, Sparkline, Traffic,
-};
+pub use safezone_store::json::*;
+pub use trend::{Exact, LinkTraffic, Mode, Outage, Point, Rule, Rules, Series, Sparkline, Traffic};
 
 /// The header of a fresh stream of events, with the epoch at which the statuses that it begins with are current.
 pub const CURRENT_THROUGH: &str = "safezone-current-through";

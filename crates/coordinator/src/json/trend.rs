@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use super::RuleStatus;
+use super::{GroupCounts, RuleStatus};
 
 /// The running rules.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -77,23 +77,6 @@ pub struct Rule {
     pub estimate: Option<f64>,
     /// How its groups stand, if it has a `by`.
     pub groups: Option<GroupCounts>,
-}
-
-/// How many of a rule's groups need attention.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-pub struct GroupCounts {
-    /// Those that are FIRING.
-    pub firing: usize,
-    /// Those that are UNCERTAIN, with a partial finding that is across.
-    pub partial: usize,
-    /// Those that are waiting out `for`.
-    pub pending: usize,
-    /// Those that are not across on the data at hand, and whose page stays open until they are SAFE.
-    #[serde(default)]
-    pub unresolved: usize,
-    /// Those that are UNCERTAIN because they are out of their formula's domain, as with errors and no successes.
-    #[serde(default)]
-    pub out_of_domain: usize,
 }
 
 /// How a rule is being watched.
@@ -171,4 +154,10 @@ pub struct LinkTraffic {
     pub messages: u64,
     /// Their bytes as framed, without TLS and TCP/IP.
     pub bytes: u64,
+}
+
+impl From<safezone_protocol::Point> for Point {
+    fn from(point: safezone_protocol::Point) -> Self {
+        Self { tick: point.tick.0, value: point.value }
+    }
 }

@@ -17,11 +17,11 @@ use safezone_net::now;
 use safezone_protocol::store::Member;
 use safezone_protocol::timing::{Distance, Schedule};
 use safezone_protocol::{Now, SiteView, TICK_MS, Tick};
+use safezone_store::{Leased, ServedRule};
 
 use crate::charts::FRESH_TICKS;
 use crate::json::State;
 use crate::replica::Replica;
-use crate::served_rule::{Leased, ServedRule};
 
 /// The most groups of one rule that get a series.
 const GROUP_SERIES_MAX: usize = 1_000;

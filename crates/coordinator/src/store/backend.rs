@@ -4,8 +4,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use safezone_protocol::Term;
-
-use super::record::{Packed, Stamp};
+use safezone_store::record::{Packed, Stamp};
 
 /// The database will never take this write, as it is too large or the database is full. The reason has been logged.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

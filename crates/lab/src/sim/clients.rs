@@ -5,9 +5,9 @@ use std::sync::Arc;
 
 use rand::Rng;
 use safezone_coordinator::json::{self, RuleStatus};
-use safezone_coordinator::{ServedRule, render};
 use safezone_protocol::{Change, Epoch};
 use safezone_simnet::Node;
+use safezone_store::{ServedRule, render};
 
 use super::store::State;
 use super::visits::Visit;

@@ -50,7 +50,7 @@ pub struct Process {
     pub copy: Arc<State>,
     /// The leader's read lease at the last step.
     pub view: Option<Arc<View>>,
-    pub stream_grace: safezone_coordinator::StreamGrace,
+    pub stream_grace: safezone_store::StreamGrace,
     /// The last of the store's elections that it has noticed, and when it did on the steady clock.
     election: (u64, u64),
     /// When it last looked whether the store has gone backward.

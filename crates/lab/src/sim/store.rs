@@ -3,10 +3,10 @@
 use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
-use safezone_coordinator::HeldChanges;
 use safezone_protocol::store::{Commit, Fleet, Rules, Stored};
 use safezone_protocol::{Change, CoordinatorId, Term};
 use safezone_simnet::Node;
+use safezone_store::HeldChanges;
 
 use super::agenda::Detail;
 use super::replica::ReplicaTimer;
@@ -153,7 +153,7 @@ impl Outside<'_> {
         }
         for change in next.history.iter().filter(|change| change.epoch > head.stored.epoch) {
             self.reached.see_change(change, &next.stored);
-            let status = safezone_coordinator::render::change(change, fleet);
+            let status = safezone_store::render::change(change, fleet);
             let start_ms = self.agenda.start_ms;
             let finding = change.status.decision().map_or(String::new(), |decision| {
                 let seconds = (decision.cut.tick.end_ms() as f64 - start_ms as f64) / 1000.0;

@@ -7,13 +7,13 @@ use std::time::Duration;
 
 use anyhow::Context;
 use bytes::Bytes;
+use safezone_store::record::Packed;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::Keys;
 use super::grpc::Member;
 use super::messages::RangeRequest;
-use crate::store::copy::SharedCopy;
-use crate::store::record::Packed;
+use crate::store::shared_copy::SharedCopy;
 
 /// How long to trust a silent watch before looking anyway.
 const LOOK_EVERY: Duration = Duration::from_secs(1);

@@ -11,14 +11,14 @@ use std::time::Duration;
 use anyhow::Context;
 use async_trait::async_trait;
 use safezone_protocol::Term;
+use safezone_store::record::{Packed, Stamp};
 use tokio::time::Instant;
 
 use self::grpc::{Failure, Member};
 use self::hedge::{GAP, Members, SLOW_GAP};
 use self::messages::{Compare, Is, RangeRequest, RangeResponse, RequestOp, TxnRequest};
 use super::backend::{Backend, Head, Rejected};
-use super::copy::SharedCopy;
-use super::record::{Packed, Stamp};
+use super::shared_copy::SharedCopy;
 
 /// Under etcd's default limit of 128.
 const OPERATIONS_PER_TXN: usize = 100;

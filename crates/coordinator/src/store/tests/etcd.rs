@@ -245,8 +245,8 @@ async fn a_note_that_is_too_large_for_one_request_is_stored() {
 
 #[test]
 fn edits_are_refused_before_a_claim_outgrows_etcd() {
-    use crate::store::compose::check_room;
     use crate::store::etcd::REQUEST_BYTES_MAX;
+    use safezone_store::check_room;
 
     let text = |of: (usize, usize)| (0..4).map(|part| format!("{:016x}", noise((of, part)))).collect();
     let mut stored = Stored { marks: marks(1600), ..seed(1600) };
@@ -270,8 +270,8 @@ fn edits_are_refused_before_a_claim_outgrows_etcd() {
 
 #[test]
 fn sites_are_refused_before_the_marks_of_retired_ones_outgrow_etcd() {
-    use crate::store::compose::check_room;
     use crate::store::etcd::REQUEST_BYTES_MAX;
+    use safezone_store::check_room;
 
     let mut stored = seed(0);
     for sites in (8_000..=96_000).step_by(8_000) {

@@ -7,10 +7,10 @@ use safezone_protocol::timing::{CUT_DEADLINE_MS, READ_LEASE_MS};
 use safezone_protocol::{
     AlertId, BlindSpot, Caveat, Group, Mode, Mover, Reason, RegionMover, RuleView, View,
 };
+use safezone_store::Leased;
 
 use super::embedded::open;
 use super::*;
-use crate::served_rule::Leased;
 
 pub fn customer(number: u64) -> AlertId {
     AlertId { rule: "a".into(), group: Group(vec![("customer".into(), format!("customer-{number}"))]) }
@@ -357,7 +357,7 @@ fn the_comparison_of_sites_is_stored() {
 
 #[test]
 fn a_field_that_a_newer_release_added_is_skipped() {
-    use crate::store::record::{compress, decompress};
+    use safezone_store::record::{compress, decompress};
 
     let packed = record(Stamp::default(), &specimen());
     let field_99 = [0x98, 0x06, 0x01];
@@ -397,7 +397,10 @@ async fn reason_of_a_calm_key(stored: Reason, live: Reason, is_own_region: bool)
     let author = open(folder.path(), AMPLE).await;
     let view = View { epoch: last.epoch, ..view_of(&author.store.copy().stored, &["a"]) };
     let live = RuleView { reason: Some(live), ..view.rules[0].clone() };
-    serde_json::json!(crate::render::status(&last, &live, &view, &fleet).reason_code).as_str().unwrap().into()
+    serde_json::json!(safezone_store::render::status(&last, &live, &view, &fleet).reason_code)
+        .as_str()
+        .unwrap()
+        .into()
 }
 
 #[tokio::test]

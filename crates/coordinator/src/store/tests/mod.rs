@@ -16,10 +16,10 @@ use safezone_protocol::{
     Change, CoordinatorId, Cut, Decision, Epoch, Inputs, LogId, SiteId, Span, Status, Term, Tick,
 };
 use safezone_rules::RuleSet;
+use safezone_store::record::{Packed, Stamp};
+use safezone_store::{Base, CommitPlan, Gone, Retention};
 
-use super::compose::{Base, CommitPlan};
-use super::record::{Packed, Stamp};
-use super::{Gone, Retention, Store, Writer};
+use super::{Store, Writer};
 
 const AMPLE: Retention = Retention { changes: 10_000, bytes: 1 << 30, unpaged: None };
 

@@ -2,11 +2,12 @@
 
 use std::path::Path;
 
+use safezone_store::Leased;
+
 use super::embedded::open;
 use super::groups::{customer, turn, view_of};
 use super::*;
 use crate::json::State;
-use crate::served_rule::Leased;
 
 const SHORT: Retention = Retention { changes: 10, ..AMPLE };
 const CUT: Option<u64> = Some(17_990_000_000);

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use safezone_protocol::{AlertId, Change, Epoch, Group, Status};
 
-use super::Published;
+use crate::Published;
 
 /// The last change of each rule, and of each group that has more to say than its rule does.
 #[derive(Clone, Debug, Default)]
@@ -26,6 +26,7 @@ impl Statuses {
         self.of_group(rule, &Group::default())
     }
 
+    /// A group's last change, if it is in force.
     pub fn of_group(&self, rule: &str, group: &Group) -> Option<&Arc<Published>> {
         self.rules.get(rule)?.get(group)
     }
@@ -36,6 +37,7 @@ impl Statuses {
         all.filter(|last| !last.change.group.is_empty())
     }
 
+    /// Those of all rules and groups.
     pub fn all(&self) -> impl Iterator<Item = &Arc<Published>> {
         self.rules.values().flat_map(|statuses| statuses.values())
     }
@@ -52,6 +54,7 @@ impl Statuses {
         self.unturned.contains(id)
     }
 
+    /// Takes in the next change.
     pub fn update(&mut self, published: &Arc<Published>) {
         let change = &published.change;
         // A replica that starts after a sweep lacks some changes, and a turn may be among them.
@@ -89,7 +92,7 @@ impl Statuses {
     }
 
     /// Drops the changes that a checkpoint does not list: whatever replaced them may have been deleted.
-    pub(super) fn keep_only(&mut self, in_force: &BTreeSet<Epoch>) {
+    pub(crate) fn keep_only(&mut self, in_force: &BTreeSet<Epoch>) {
         self.rules.retain(|_, statuses| {
             Arc::make_mut(statuses).retain(|_, last| in_force.contains(&last.change.epoch));
             !statuses.is_empty()

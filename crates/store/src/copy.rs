@@ -1,20 +1,19 @@
 //! A replica's copy of the store. It only ever moves forward, whatever the store does.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::sync::{Arc, Mutex, PoisonError};
+use std::sync::Arc;
 
 use anyhow::Context;
 use safezone_protocol::store::{Rules, Stored};
 use safezone_protocol::{Epoch, Term};
 use safezone_rules::RuleSet;
-use tokio::sync::watch;
 
-use super::checkpoints::Checkpoints;
-use super::history::{History, Published, Retention};
-use super::record::{CheckpointPart, Packed, Record, Stamp};
-use super::statuses::Statuses;
+use crate::checkpoints::Checkpoints;
+use crate::history::{History, Published, Retention};
 use crate::json::{Config, Edit, Subject};
+use crate::record::{CheckpointPart, Packed, Record, Stamp};
 use crate::served_rule::FirstWaits;
+use crate::statuses::Statuses;
 
 /// How many edits of the rules are kept, and how many of the fleet.
 const EDITS_MAX: usize = 1000;
@@ -22,25 +21,70 @@ const EDITS_MAX: usize = 1000;
 /// For how many terms a copy remembers its last record.
 const REMEMBERED_TERMS: usize = 64;
 
-/// More than the members of etcd that a copy follows.
-const REMEMBERED_RECORDS: usize = 8;
-
-/// The copy, for its readers and for those who feed it.
-#[derive(Clone)]
-pub struct SharedCopy {
-    pub whole: watch::Sender<LocalCopy>,
-    /// Apart from the whole, so that the protocol never waits for its lock.
-    pub stored: watch::Sender<Stored>,
-    /// The records that were last taken in. Each comes from every member of etcd, and unpacking it once is enough.
-    last_taken: Arc<Mutex<Vec<Packed>>>,
+/// Records that are ready to be taken in. Unpacking and compiling can take long, and need no lock on a copy.
+pub struct Unpacked {
+    records: Vec<Record>,
+    /// The last rules among them. No others will ever run.
+    rules: Option<Rules>,
 }
 
-impl SharedCopy {
-    /// The copy of an empty store.
+impl Unpacked {
+    /// Reads all of these records, or fails. Rules that equal the `running` ones are not compiled again.
+    pub fn new<'a>(
+        packed: impl IntoIterator<Item = &'a Packed>,
+        running: &Arc<RuleSet>,
+    ) -> anyhow::Result<Self> {
+        let records: Vec<_> = packed.into_iter().map(Packed::unpack).collect::<Result<_, _>>()?;
+        let config = records.iter().rev().find_map(|record| record.config.as_ref());
+        let rules = config.map(|config| compile(config, running)).transpose()?;
+        Ok(Self { records, rules })
+    }
+}
+
+fn compile(config: &Config, running: &Arc<RuleSet>) -> anyhow::Result<Rules> {
+    if running.source() == config.source {
+        return Ok(Rules { version: config.version, set: running.clone() });
+    }
+    let set = RuleSet::parse(&config.source).with_context(|| {
+        format!("this release cannot read stored configuration {}; upgrade it", config.version)
+    })?;
+    Ok(Rules { version: config.version, set: Arc::new(set) })
+}
+
+/// What the records add up to.
+#[derive(Debug)]
+pub struct LocalCopy {
+    /// The last record.
+    pub stamp: Stamp,
+    /// What the protocol goes by.
+    pub stored: Stored,
+    /// The last term that was claimed from a store that lacked a record or a term.
+    pub mended_in: Term,
+    /// The changes that are in force.
+    pub statuses: Statuses,
+    /// The recent changes.
+    pub history: History,
+    pub(crate) first_waits: FirstWaits,
+    /// By version: the running configuration and those that retained changes name, each with its record.
+    configs: BTreeMap<u64, (Stamp, Config)>,
+    /// Oldest first, each with its record.
+    edits: BTreeMap<Subject, VecDeque<(Stamp, Edit)>>,
+    checkpoints: Checkpoints,
+    /// Its last record of each recent term.
+    term_ends: BTreeMap<Term, Stamp>,
+    fleet_record: Stamp,
+    lineage_record: Stamp,
+    marks_record: Stamp,
+    /// How much history it keeps.
+    pub retention: Retention,
+}
+
+impl LocalCopy {
+    /// The copy of an empty store, for which `seed` stands in.
     pub fn new(seed: Stored, retention: Retention) -> Self {
-        let whole = LocalCopy {
+        Self {
             stamp: Stamp::default(),
-            stored: seed.clone(),
+            stored: seed,
             mended_in: Term::default(),
             statuses: Statuses::default(),
             history: History::default(),
@@ -53,88 +97,20 @@ impl SharedCopy {
             lineage_record: Stamp::default(),
             marks_record: Stamp::default(),
             retention,
-        };
-        Self {
-            whole: watch::Sender::new(whole),
-            stored: watch::Sender::new(seed),
-            last_taken: Arc::default(),
         }
     }
 
-    /// What `stored` comes to with these records, which leave this copy as it is.
-    pub fn preview(&self, stored: Stored, records: Vec<Packed>) -> anyhow::Result<Stored> {
-        let scratch = Self::new(stored, self.whole.borrow().retention);
-        scratch.take_in(records)?;
-        Ok(scratch.stored.borrow().clone())
-    }
-
-    pub fn stamp(&self) -> Stamp {
-        self.whole.borrow().stamp
-    }
-
-    /// Takes in all of the store's records from the copy's last up to the store's head, or fails and takes none.
-    pub fn take_in(&self, mut packed: Vec<Packed>) -> anyhow::Result<()> {
-        let mut last_taken = self.last_taken.lock().unwrap_or_else(PoisonError::into_inner);
-        let fresh = packed.iter().filter(|record| last_taken.iter().all(|taken| taken.0 != record.0));
-        let mut records: Vec<_> = fresh.map(Packed::unpack).collect::<Result<_, _>>()?;
-        // Compiling can take long, so it is done before the copy is locked. Only the last rules will ever run.
-        let config = records.iter().rev().find_map(|record| record.config.as_ref());
-        let rules = config.map(|config| self.compile(config)).transpose()?;
-        self.whole.send_if_modified(|copy| {
-            records.retain(|record| record.stamp > copy.stamp);
-            if records.is_empty() {
-                return false;
-            }
-            if let Some(rules) = rules.filter(|_| records.iter().any(|record| record.config.is_some())) {
-                copy.stored.rules = rules;
-            }
-            records.into_iter().for_each(|record| copy.apply(record));
-            self.stored.send_replace(copy.stored.clone());
-            true
-        });
-        if let Some(newest) = packed.pop() {
-            last_taken.insert(0, newest);
-            last_taken.truncate(REMEMBERED_RECORDS);
+    /// Takes in all of the store's records from the copy's last up to the store's head. Says whether any was new.
+    pub fn take_in(&mut self, Unpacked { mut records, rules }: Unpacked) -> bool {
+        records.retain(|record| record.stamp > self.stamp);
+        if let Some(rules) = rules.filter(|_| records.iter().any(|record| record.config.is_some())) {
+            self.stored.rules = rules;
         }
-        Ok(())
+        let is_news = !records.is_empty();
+        records.into_iter().for_each(|record| self.apply(record));
+        is_news
     }
 
-    fn compile(&self, config: &Config) -> anyhow::Result<Rules> {
-        let running = self.stored.borrow().rules.set.clone();
-        if running.source() == config.source {
-            return Ok(Rules { version: config.version, set: running });
-        }
-        let set = RuleSet::parse(&config.source).with_context(|| {
-            format!("this release cannot read stored configuration {}; upgrade it", config.version)
-        })?;
-        Ok(Rules { version: config.version, set: Arc::new(set) })
-    }
-}
-
-/// What the records add up to.
-#[derive(Debug)]
-pub struct LocalCopy {
-    /// The last record.
-    pub stamp: Stamp,
-    pub stored: Stored,
-    pub(super) mended_in: Term,
-    pub statuses: Statuses,
-    pub history: History,
-    pub first_waits: FirstWaits,
-    /// By version: the running configuration and those that retained changes name, each with its record.
-    configs: BTreeMap<u64, (Stamp, Config)>,
-    /// Oldest first, each with its record.
-    edits: BTreeMap<Subject, VecDeque<(Stamp, Edit)>>,
-    checkpoints: Checkpoints,
-    /// Its last record of each recent term.
-    term_ends: BTreeMap<Term, Stamp>,
-    fleet_record: Stamp,
-    lineage_record: Stamp,
-    marks_record: Stamp,
-    retention: Retention,
-}
-
-impl LocalCopy {
     /// The change with this epoch, if it is recent or still in force.
     pub fn change(&self, epoch: Epoch) -> Option<&Arc<Published>> {
         self.history.change(epoch).or_else(|| self.statuses.all().find(|last| last.change.epoch == epoch))
@@ -160,6 +136,7 @@ impl LocalCopy {
         changes
     }
 
+    /// A version of the configuration, if it runs or a retained change names it.
     pub fn config(&self, version: u64) -> Option<&Config> {
         self.configs.get(&version).map(|(_, config)| config)
     }
@@ -172,7 +149,7 @@ impl LocalCopy {
     }
 
     /// The records from which a replica that starts would get this same copy.
-    pub(super) fn needed_records(&self) -> BTreeSet<Stamp> {
+    pub fn needed_records(&self) -> BTreeSet<Stamp> {
         let mut needed =
             BTreeSet::from([self.stamp, self.fleet_record, self.lineage_record, self.marks_record]);
         needed.extend(self.retained().map(|published| published.stamp));
@@ -183,12 +160,12 @@ impl LocalCopy {
     }
 
     /// Its last record of the term of `head`, or of the term before that. It has taken in none between that and `head`.
-    pub(super) fn last_toward(&self, head: Stamp) -> Option<Stamp> {
+    pub fn last_toward(&self, head: Stamp) -> Option<Stamp> {
         self.term_ends.range(..=head.term).next_back().map(|(_, stamp)| *stamp)
     }
 
     /// The part of a checkpoint that the next record of `term` should carry, if any.
-    pub(super) fn next_checkpoint_part(&self, term: Term) -> Option<CheckpointPart> {
+    pub fn next_checkpoint_part(&self, term: Term) -> Option<CheckpointPart> {
         let in_force = || {
             let of_this_term = self.statuses.all().filter(|last| last.stamp.term == term);
             of_this_term.map(|last| last.change.epoch).collect()

@@ -3,7 +3,6 @@
 use std::collections::{BTreeSet, HashMap};
 use std::sync::{Arc, Mutex, PoisonError};
 
-use safezone_notify::Counts;
 use safezone_protocol::store::{AlertState, Commit, Stored};
 use safezone_protocol::timing::{CUT_DEADLINE_MS, PATIENCE_MS, READ_LEASE_MS};
 use safezone_protocol::{
@@ -11,9 +10,10 @@ use safezone_protocol::{
 };
 use safezone_rules::Rule;
 
+use crate::compose::ended_rules;
 use crate::json::{GroupCounts, RuleStatus, State, Subject};
 use crate::render;
-use crate::store::{History, LocalCopy, Published, Statuses, ended_rules};
+use crate::{History, LocalCopy, Published, Statuses};
 
 /// How long after a term's first change its first cuts have been stored, although a site does not answer.
 const FIRST_CUTS_MS: u64 = CUT_DEADLINE_MS + PATIENCE_MS;
@@ -66,7 +66,7 @@ impl<'a> Contents<'a> {
 /// A [`ServedRule`] that needs no lock on the copy of the store, and has no history.
 ///
 /// Listing 100,000 groups takes so long that the leader's commits would stall behind that lock.
-pub(crate) struct DetachedRule {
+pub struct DetachedRule {
     name: String,
     view: View,
     stored: Stored,
@@ -74,6 +74,7 @@ pub(crate) struct DetachedRule {
 }
 
 impl DetachedRule {
+    /// The rule, as it was when it was detached.
     pub fn served(&self) -> ServedRule<'_> {
         let mut rules = self.changes.rules(&self.stored, &self.view);
         rules.find(|served| served.rule.name == self.name).expect("it was served from these same parts")
@@ -82,7 +83,9 @@ impl DetachedRule {
 
 /// A copy of the store, and the read lease that covers it.
 pub struct Leased<'a> {
+    /// The read lease.
     pub view: &'a View,
+    /// The copy.
     pub copy: &'a LocalCopy,
 }
 
@@ -100,7 +103,7 @@ impl<'a> Leased<'a> {
     /// The changes that are in force. None while the groups of a rule that the lease leaves out are being stored: that
     /// rule's own change comes after theirs, so its stored status may be seconds out of date. None also while the
     /// leader [awaits its first cuts](Self::awaits_first_cuts).
-    pub(crate) fn in_force(&self) -> Option<Vec<Arc<Published>>> {
+    pub fn in_force(&self) -> Option<Vec<Arc<Published>>> {
         let LocalCopy { statuses, history, .. } = self.copy;
         let is_of_this_term = |last: &&Arc<Published>| last.stamp.term == self.view.term;
         let newest = history.newest_first().next().map(|last| last.stamp);
@@ -182,7 +185,8 @@ fn has_paged(state: &AlertState) -> bool {
 }
 
 impl<'a> ServedRule<'a> {
-    pub(crate) fn detach(&self) -> DetachedRule {
+    /// Takes along what it needs of the copy. This is cheap however many groups it has.
+    pub fn detach(&self) -> DetachedRule {
         let name = self.rule.name.clone();
         let changes = HeldChanges { statuses: self.copy.statuses.only(&name), history: History::default() };
         DetachedRule { name, view: self.view.clone(), stored: self.copy.stored.clone(), changes }
@@ -246,11 +250,6 @@ impl<'a> ServedRule<'a> {
         across.map(|last| &last.group).collect()
     }
 
-    /// What a group is ranked by in a storm, as of its last change.
-    pub fn damage(&self, group: &Group) -> u64 {
-        self.last_of(group).map_or(0, |last| Counts::damage_of(self.rule, last))
-    }
-
     /// The groups that are waiting out `for`, over all their sites or over those at hand.
     pub fn groups_pending(&self) -> BTreeSet<&'a Group> {
         let is_pending = |group, state: &AlertState| {
@@ -311,7 +310,8 @@ impl<'a> ServedRule<'a> {
         counts
     }
 
-    fn last_of(&self, group: &Group) -> Option<&'a Change> {
+    /// A group's own change, if one is in force.
+    pub fn last_of(&self, group: &Group) -> Option<&'a Change> {
         covered(self.copy.statuses.of_group(&self.rule.name, group)?, self.view)
     }
 

@@ -14,6 +14,7 @@ impl PackedInputs {
         Ok(Self(postcard::to_stdvec(&Columns::of(rows))?.into()))
     }
 
+    /// Each site's inputs.
     pub fn unpack(&self) -> anyhow::Result<Vec<Inputs>> {
         Ok(postcard::from_bytes::<Columns>(&self.0).context("a stored cut is damaged")?.rows())
     }

@@ -9,9 +9,11 @@ use safezone_protocol::{CoordinatorId, Term};
 /// Names a record, and orders it. No two records get the same stamp. The default stands for an empty store.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Stamp {
+    /// The author's term.
     pub term: Term,
     /// Rises with each record that the author tries to write.
     pub number: u64,
+    /// Who wrote it.
     pub author: CoordinatorId,
     /// Random for each process. Two may try for the same term, and by mistake even under the same name.
     pub incarnation: u64,

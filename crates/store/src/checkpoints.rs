@@ -11,7 +11,7 @@ use std::sync::Arc;
 use safezone_protocol::store::{AlertState, Stored};
 use safezone_protocol::{AlertId, Epoch, Term};
 
-use super::record::{CheckpointPart, Record, Stamp};
+use crate::record::{CheckpointPart, Record, Stamp};
 
 /// About how large one part may be before compression.
 const PART_BYTES: usize = 128 << 10;

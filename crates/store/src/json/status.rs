@@ -125,6 +125,23 @@ pub struct Groups {
     pub total: usize,
 }
 
+/// How many of a rule's groups need attention.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct GroupCounts {
+    /// Those that are FIRING.
+    pub firing: usize,
+    /// Those that are UNCERTAIN, with a partial finding that is across.
+    pub partial: usize,
+    /// Those that are waiting out `for`.
+    pub pending: usize,
+    /// Those that are not across on the data at hand, and whose page stays open until they are SAFE.
+    #[serde(default)]
+    pub unresolved: usize,
+    /// Those that are UNCERTAIN because they are out of their formula's domain, as with errors and no successes.
+    #[serde(default)]
+    pub out_of_domain: usize,
+}
+
 /// A finding that leaves some input out.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Partial {

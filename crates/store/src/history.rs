@@ -6,8 +6,8 @@ use std::sync::{Arc, OnceLock};
 use bytes::Bytes;
 use safezone_protocol::{Change, Epoch, Inputs, Term};
 
-use super::record::{PackedInputs, Record, Stamp};
-use super::unpaged::Unpaged;
+use crate::record::{PackedInputs, Record, Stamp};
+use crate::unpaged::Unpaged;
 
 /// How much history to keep. What is still in force is kept whatever its age.
 #[derive(Clone, Copy, Debug)]
@@ -29,10 +29,10 @@ pub struct Published {
     pub event: OnceLock<Bytes>,
     /// The record that holds it.
     pub stamp: Stamp,
-    pub(super) previous: Epoch,
+    pub(crate) previous: Epoch,
     inputs: Option<PackedInputs>,
     /// Its share of that record's size.
-    pub(super) bytes: usize,
+    pub(crate) bytes: usize,
 }
 
 impl Published {
@@ -54,6 +54,7 @@ impl Published {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Gone;
 
+/// The changes that clients can still read in order.
 #[derive(Clone, Debug, Default)]
 pub struct History {
     /// In the order of their epochs.
@@ -61,18 +62,22 @@ pub struct History {
     bytes: usize,
     /// The last epoch, whether or not its change is held.
     epoch: Epoch,
-    pub(super) unpaged: Unpaged,
+    /// The older changes that the pager has yet to save.
+    pub unpaged: Unpaged,
 }
 
 impl History {
+    /// The last epoch, whether or not its change is held.
     pub fn epoch(&self) -> Epoch {
         self.epoch
     }
 
+    /// The change with this epoch, if it is held.
     pub fn change(&self, epoch: Epoch) -> Option<&Arc<Published>> {
         self.changes.get(self.changes.binary_search_by_key(&epoch, |held| held.change.epoch).ok()?)
     }
 
+    /// All the changes that are held.
     pub fn newest_first(&self) -> impl Iterator<Item = &Arc<Published>> {
         self.changes.iter().rev()
     }
@@ -96,7 +101,7 @@ impl History {
     }
 
     /// Takes a record's changes, and gives them back as they are published. None of them takes the epoch back.
-    pub(super) fn push(&mut self, record: &mut Record) -> impl Iterator<Item = &Arc<Published>> {
+    pub(crate) fn push(&mut self, record: &mut Record) -> impl Iterator<Item = &Arc<Published>> {
         let (stamp, mut previous) = (record.stamp, record.previous);
         let bytes = record.bytes / record.changes.len().max(1);
         let held = self.changes.len();
@@ -136,7 +141,7 @@ impl History {
     }
 
     /// Forgets the oldest changes, but none after `spared`: no client has had the chance to read those.
-    pub(super) fn trim(&mut self, retention: Retention, spared: Epoch) {
+    pub(crate) fn trim(&mut self, retention: Retention, spared: Epoch) {
         while (self.changes.len() > retention.changes || self.bytes > retention.bytes)
             && let Some(oldest) = self.changes.pop_front_if(|oldest| oldest.change.epoch <= spared)
         {

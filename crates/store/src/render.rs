@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use safezone_protocol::store::{AlertState, Fleet};
 use safezone_protocol::{
-    Caveat, Change, Group, Inputs, Point, Reason, RegionMover, RuleView, SiteId, Status, Tick, View,
+    Caveat, Change, Group, Inputs, Reason, RegionMover, RuleView, SiteId, Status, Tick, View,
 };
 use safezone_zones::Undefined;
 
@@ -134,20 +134,18 @@ pub fn cut(change: &Change, inputs: &[Inputs], fleet: &Fleet) -> Option<json::Cu
     })
 }
 
-pub(crate) fn group(group: &Group) -> BTreeMap<String, String> {
+/// A group, by the names in its rule's `by`.
+pub fn group(group: &Group) -> BTreeMap<String, String> {
     group.0.iter().cloned().collect()
 }
 
-pub(crate) fn point(point: Point) -> json::Point {
-    json::Point { tick: point.tick.0, value: point.value }
-}
-
-pub(crate) fn name(site: SiteId, fleet: &Fleet) -> String {
+/// A site's name.
+pub fn name(site: SiteId, fleet: &Fleet) -> String {
     fleet.sites.get(site.0 as usize).map_or_else(|| format!("#{site}"), |member| member.name.clone())
 }
 
 /// Whether a site has the labels that a group names. A label that is not set counts as empty.
-pub(crate) fn is_in_group(site: SiteId, group: &Group, fleet: &Fleet) -> bool {
+pub fn is_in_group(site: SiteId, group: &Group, fleet: &Fleet) -> bool {
     let label = |name| fleet.sites.get(site.index())?.label(name);
     let mut wanted = group.0.iter().filter_map(|(name, value)| Some((name.strip_prefix("site.")?, value)));
     wanted.all(|(name, value)| label(name).unwrap_or("") == value)
@@ -186,7 +184,8 @@ pub fn code(reason: &Reason) -> ReasonCode {
     }
 }
 
-pub(crate) fn explain(reason: &Reason, missing: &[SiteId], fleet: &Fleet) -> String {
+/// A reason, for people.
+pub fn explain(reason: &Reason, missing: &[SiteId], fleet: &Fleet) -> String {
     let name = |site: &SiteId| name(*site, fleet);
     match reason {
         Reason::MissingSites => explain_missing(missing, fleet),

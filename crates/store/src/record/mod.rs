@@ -18,7 +18,7 @@ use prost::Message;
 use safezone_protocol::store::{AlertState, Fleet, HighWaterMark};
 use safezone_protocol::{AlertId, Change, Epoch, Lineage, SiteId, Term};
 
-pub use self::draft::Draft;
+pub(crate) use self::draft::Draft;
 pub use self::inputs::PackedInputs;
 pub use self::stamp::Stamp;
 use crate::json::{Config, Edit};
@@ -33,20 +33,27 @@ const UNPACKED_BYTES_MAX: usize = 256 << 20;
 /// What one transaction wrote.
 #[derive(Debug)]
 pub struct Record {
+    /// Its name.
     pub stamp: Stamp,
     /// The last epoch before this record. It shows a reader where history has a hole.
     pub previous: Epoch,
     /// The changes. Each one's cut has its inputs taken out, and left packed beside it.
     pub changes: Vec<(Change, Option<PackedInputs>)>,
+    /// Replaces the running rules.
     pub config: Option<Config>,
     /// The rules that `config` removes or gives another meaning.
     pub ended_rules: BTreeSet<String>,
+    /// Replaces the fleet.
     pub fleet: Option<Arc<Fleet>>,
+    /// Replaces the lineage.
     pub lineage: Option<Arc<Lineage>>,
     /// In a claim, the last term that was claimed from a store that had gone backward. Otherwise 0.
     pub mended_in: Term,
+    /// Replaces all high-water marks.
     pub marks: Option<Arc<BTreeMap<SiteId, HighWaterMark>>>,
+    /// Sets the states of alerts, in order. None removes a state.
     pub alerts: Vec<(AlertId, Option<AlertState>)>,
+    /// Its share of a checkpoint.
     pub checkpoint: Option<CheckpointPart>,
     /// Who changed the rules or the fleet.
     pub edit: Option<Edit>,
@@ -57,6 +64,7 @@ pub struct Record {
 /// One record's share of a checkpoint. It describes the store as it was just before that record.
 #[derive(Debug)]
 pub struct CheckpointPart {
+    /// Whether a checkpoint begins with it.
     pub is_first: bool,
     /// The next states, in the order of their ids.
     pub states: Vec<(AlertId, AlertState)>,
@@ -73,6 +81,7 @@ impl Packed {
         Ok(Self([&[FORMAT], &compress(&record.encode_to_vec())?[..]].concat().into()))
     }
 
+    /// Reads it, or says why this release cannot.
     pub fn unpack(&self) -> anyhow::Result<Record> {
         let compressed = match self.0.split_first() {
             Some((&FORMAT, compressed)) => compressed,
@@ -101,6 +110,7 @@ pub fn compress(plain: &[u8]) -> std::io::Result<Vec<u8>> {
     compressor.compress(plain)
 }
 
+/// Undoes [`compress`].
 pub fn decompress(compressed: &[u8]) -> std::io::Result<Vec<u8>> {
     let size = zstd::zstd_safe::get_frame_content_size(compressed).ok().flatten().unwrap_or(0);
     zstd::bulk::decompress(compressed, usize::try_from(size).unwrap_or(usize::MAX).min(UNPACKED_BYTES_MAX))

@@ -6,8 +6,8 @@ use safezone_protocol::store::{AlertState, Commit, Member, Stored};
 use safezone_protocol::{AlertId, SiteId, Term};
 use safezone_rules::RuleSet;
 
-use super::record::{CheckpointPart, Draft, Packed, Stamp};
 use crate::json::{Edit, Subject};
+use crate::record::{CheckpointPart, Draft, Packed, Stamp};
 
 /// A record takes no further change once it is this large before compression. etcd's default limit is 1.5 MiB.
 const FULL_BYTES: usize = 768 << 10;
@@ -32,6 +32,7 @@ pub struct CommitPlan<'a> {
 }
 
 impl<'a> CommitPlan<'a> {
+    /// The plan for a commit.
     pub fn new(commit: &'a Commit) -> Self {
         let mut last: HashMap<_, _> = HashMap::new();
         last.extend(commit.alerts.iter().map(|update| ((&update.0.rule, &update.0.group), update)));
@@ -48,7 +49,9 @@ impl<'a> CommitPlan<'a> {
 pub struct Base {
     /// The last record.
     pub head: Stamp,
+    /// The store as of that record.
     pub stored: Stored,
+    /// The part of a checkpoint that is due.
     pub checkpoint: Option<CheckpointPart>,
 }
 

@@ -8,13 +8,14 @@ use std::sync::Arc;
 
 use safezone_protocol::Epoch;
 
-use super::history::Published;
+use crate::history::Published;
 
 /// The most changes, and their size. It is enough for every key of the largest storm to fire and resolve twice over, while no page at all can be saved.
 pub const UNPAGED_MAX: (usize, usize) = (500_000, 256 << 20);
 
+/// Those changes, within bounds.
 #[derive(Clone, Debug, Default)]
-pub(super) struct Unpaged {
+pub struct Unpaged {
     /// No change up to this one is wanted.
     through: Epoch,
     /// By rule: the size of its changes, and those in order.
@@ -24,10 +25,12 @@ pub(super) struct Unpaged {
 }
 
 impl Unpaged {
+    /// The last epoch that the pager is known to have saved.
     pub fn through(&self) -> Epoch {
         self.through
     }
 
+    /// The changes, rule by rule.
     pub fn all(&self) -> impl Iterator<Item = &Arc<Published>> {
         self.rules.values().flat_map(|(_, changes)| changes)
     }

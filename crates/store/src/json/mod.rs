@@ -1,0 +1,9 @@
+//! The bodies of the HTTP API that come straight from the store.
+
+mod edit;
+mod status;
+
+pub use edit::{Author, Config, Edit, Subject};
+pub use status::{
+    Category, Cut, CutSite, GroupCounts, Groups, Mover, Partial, ReasonCode, Region, RuleStatus, State,
+};
