@@ -242,7 +242,7 @@ mod tests {
     proptest! {
         #[test]
         fn a_float_gives_what_its_text_would(digits in any::<i32>(), exponent in -9i32..12, decimals in 0u8..7) {
-            let field = Field { name: "x".into(), path: "x".into(), kind: FieldKind::Number { decimals } };
+            let field = Field { name: "x".into(), path: "x".into(), kind: FieldKind::Number { decimals }, presence: Default::default() };
             let (slot, texts) = (Slot::new(&field, i64::MAX), Texts::default());
             let slot = slot.converter(&texts);
             // The second is a tie in decimal, which a float only comes near.

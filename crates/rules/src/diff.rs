@@ -7,7 +7,7 @@ use safezone_zones::Limit;
 use serde::{Deserialize, Serialize};
 
 use crate::duration::{TICK_MS, in_words};
-use crate::{FieldKind, Rule, RuleSet};
+use crate::{FieldKind, Presence, Rule, RuleSet};
 
 /// A part of a configuration.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -91,6 +91,12 @@ impl RuleSet {
             FieldKind::String => vec![("type", "string".to_owned())],
         };
         settings.extend((field.path != field.name).then(|| ("path", field.path.clone())));
+        settings.extend(match &field.presence {
+            Presence::Required => None,
+            Presence::When(test) => Some(("required", test.clone())),
+            Presence::Optional => Some(("required", "false".to_owned())),
+            Presence::Default(default) => Some(("default", default.text.clone())),
+        });
         settings.into_iter().map(|(name, value)| (name.to_owned(), value)).collect()
     }
 }

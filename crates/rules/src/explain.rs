@@ -66,12 +66,17 @@ impl RuleSet {
     }
 
     fn counted_records(&self, rule: &Rule) -> String {
-        let names: Vec<&str> = rule.fields.iter().map(|&field| self.fields[field].name.as_str()).collect();
-        let mut text = if names.is_empty() {
-            "all records".into()
-        } else {
-            format!("records with {}", names.join(", "))
+        let name = |&field: &usize| self.fields[field].name.as_str();
+        let mut text = match Vec::from_iter(rule.needed_fields.iter().map(name)).join(", ") {
+            names if names.is_empty() => "all records".into(),
+            names => format!("records with {names}"),
         };
+        let is_spared =
+            |field: &&usize| !rule.needed_fields.contains(field) && self.fields[**field].default().is_none();
+        let spared: Vec<&str> = rule.fields.iter().filter(is_spared).map(name).collect();
+        if !spared.is_empty() {
+            text += &format!(" (even if one of {} is absent)", spared.join(", "));
+        }
         if let Some(filter) = &rule.filter {
             text += &format!(", where {filter}");
         }

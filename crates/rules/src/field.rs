@@ -11,6 +11,43 @@ pub struct Field {
     pub path: String,
     /// What it holds.
     pub kind: FieldKind,
+    /// Which records have it.
+    pub presence: Presence,
+}
+
+/// Which records have a field.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub enum Presence {
+    /// All of them.
+    #[default]
+    Required,
+    /// Those that pass this test, as it was written.
+    When(String),
+    /// Any record may lack it.
+    Optional,
+    /// This stands for it in a record that lacks it.
+    Default(DefaultValue),
+}
+
+/// A field's `default`.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct DefaultValue {
+    /// As a group's label would spell it.
+    pub text: String,
+    /// What a column holds for it. A string has none, since each batch numbers its texts anew.
+    pub cell: Option<i64>,
+}
+
+impl Field {
+    /// What stands for it in a record that lacks it, if anything.
+    pub fn default(&self) -> Option<&DefaultValue> {
+        if let Presence::Default(default) = &self.presence { Some(default) } else { None }
+    }
+
+    /// Whether some records must have it.
+    pub fn is_required(&self) -> bool {
+        matches!(self.presence, Presence::Required | Presence::When(_))
+    }
 }
 
 /// What a field holds.

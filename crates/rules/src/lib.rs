@@ -11,8 +11,10 @@ mod error;
 mod explain;
 mod field;
 mod file;
+mod former;
 mod group;
 mod pattern;
+mod re2;
 mod rule;
 mod selector;
 pub mod sums;
@@ -25,16 +27,19 @@ use std::sync::Arc;
 
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::compile::Dialect;
 pub use crate::decimal::{Decimal, NumberError};
 pub use crate::diff::{Difference, Edit, Subject};
 pub use crate::error::ConfigError;
 pub use crate::explain::Explanation;
-pub use crate::field::{Batch, Dictionary, Field, FieldKind};
+pub use crate::field::{Batch, DefaultValue, Dictionary, Field, FieldKind, Presence};
 pub use crate::file::{Freshness, MAX_COORDINATORS_APART_MS, with_coordinators_apart};
+pub use crate::former::Format2Layout;
 pub use crate::group::{GroupBy, GroupKey, KeyLimits, KeyRef};
 pub use crate::rule::Rule;
 pub use crate::selector::SiteSelector;
-use crate::sums::{MergedRecipe, Node, Tally};
+pub use crate::sums::Lacking;
+use crate::sums::{MergedRecipe, Node, Requirement, Tally};
 pub use crate::window::Window;
 
 /// A configuration file, checked and compiled.
@@ -46,6 +51,7 @@ pub struct RuleSet {
     coordinators_apart_ms: u64,
     freshness: Option<Freshness>,
     fields: Vec<Field>,
+    requirements: Arc<[Requirement]>,
     max_magnitudes: Vec<i64>,
     rules: Vec<Rule>,
     merged: MergedRecipe,
@@ -54,7 +60,7 @@ pub struct RuleSet {
 impl RuleSet {
     /// Checks and compiles a configuration file's text.
     pub fn parse(source: &str) -> Result<Self, ConfigError> {
-        file::parse(source).map_err(|mistakes| ConfigError::new(source, mistakes))
+        file::parse(source, Dialect::Current).map_err(|mistakes| ConfigError::new(source, mistakes))
     }
 
     /// The same rules, as they are to replace `running`: a `by` whose names have only changed places keeps its old order.
@@ -75,6 +81,7 @@ impl RuleSet {
         Self {
             coordinators_apart_ms: self.coordinators_apart_ms,
             freshness: self.freshness.clone(),
+            requirements: self.requirements.clone(),
             ..Self::new(self.source.clone(), self.lease_ms, self.fields.clone(), rules)
         }
     }
@@ -107,6 +114,7 @@ impl RuleSet {
             coordinators_apart_ms: file::DEFAULT_COORDINATORS_APART_MS,
             freshness: None,
             fields,
+            requirements: Arc::default(),
             max_magnitudes,
             rules,
             merged,
@@ -146,6 +154,11 @@ impl RuleSet {
     /// The declared fields, by name.
     pub fn fields(&self) -> &[Field] {
         &self.fields
+    }
+
+    /// For each field that is required, how many of a batch's records lack it although they should have it.
+    pub fn lacking(&self, batch: &Batch) -> Vec<Lacking> {
+        self.requirements.iter().map(|requirement| requirement.check(batch)).collect()
     }
 
     /// For each field, the largest magnitude that every rule can add up. A larger number is absent for some

@@ -7,10 +7,11 @@ use std::fmt;
 use regex::{Regex, RegexBuilder};
 
 use crate::error::Mistake;
+use crate::re2;
 use crate::syntax::{Ast, Comparison, Form, Operator};
 
 /// Bounds the memory of one regular expression, and with it the time for each byte of a text.
-const MAX_REGEX_BYTES: usize = 256 << 10;
+const MAX_REGEX_BYTES: usize = 2 << 20;
 
 /// What a text is tested for.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -33,6 +34,11 @@ impl Pattern {
         }
     }
 
+    /// Whether the empty text passes, or is the only one that does not.
+    pub(crate) fn is_about_emptiness(&self) -> bool {
+        self.matches("") || matches!(self, Self::Regex(regex) if regex.as_str() == ".+")
+    }
+
     /// The kind of test and its texts, which together say all that it means.
     pub(crate) fn parts(&self) -> (&'static str, Vec<&str>) {
         match self {
@@ -51,13 +57,14 @@ pub struct WholeRegex {
 }
 
 impl WholeRegex {
-    fn new(written: &str) -> Result<Self, regex::Error> {
+    pub(crate) fn new(written: &str) -> Result<Self, regex::Error> {
         let build = |text: &str| {
             RegexBuilder::new(text).dot_matches_new_line(true).size_limit(MAX_REGEX_BYTES).build()
         };
         // It must be valid by itself, or one such as `a)|(b` would slip out of the anchors.
-        build(written)?;
-        Ok(Self { written: written.to_owned(), anchored: build(&format!("^(?:{written})$"))? })
+        let translated = re2::translate(written);
+        build(&translated)?;
+        Ok(Self { written: written.to_owned(), anchored: build(&format!("^(?:{translated})$"))? })
     }
 
     /// As it was written, without the anchors.

@@ -1,5 +1,6 @@
 //! From records to sums.
 
+use std::borrow::Cow;
 use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -101,9 +102,22 @@ pub fn pane_of(rules: &RuleSet, batch: &Batch) -> Vec<i128> {
     pane
 }
 
+/// A batch with each field's default written where the field is absent.
+fn with_defaults<'a>(rules: &RuleSet, batch: &'a Batch) -> Cow<'a, Batch> {
+    let mut batch = Cow::Borrowed(batch);
+    for (index, field) in rules.fields().iter().enumerate() {
+        let Some(default) = field.default() else { continue };
+        let Batch { columns, dictionaries, .. } = batch.to_mut();
+        dictionaries.resize(columns.len(), Default::default());
+        let cell = default.cell.unwrap_or_else(|| dictionaries[index].push(&default.text));
+        columns[index].iter_mut().filter(|it| **it == Batch::ABSENT).for_each(|it| *it = cell);
+    }
+    batch
+}
+
 fn add_to_pane(rules: &RuleSet, batch: &Batch, pane: &mut [i128]) {
     let (nodes, tallies) = rules.definitions();
-    for_each_slice(nodes, batch, |_, values| {
+    for_each_slice(nodes, &with_defaults(rules, batch), |_, values| {
         for (tally, start) in tallies {
             count(*tally, values, pane, (0..values.records).map(|place| (place, *start)));
         }
@@ -148,6 +162,7 @@ impl KeyedRule {
 
     /// A batch's sums for each key. Adds to `keyless` the records that would count if they had a key.
     fn groups_of(&self, batch: &Batch, keyless: &mut i128) -> Vec<(Key, Vec<i128>)> {
+        let batch = &*with_defaults(&self.config, batch);
         let ((_, tallies), dims) = (self.rule().definition(), self.rule().windows.len());
         // Each key has a row of sums, and each record that counts is told where the row of its key begins.
         let (mut starts, mut sums, mut key) = (BTreeMap::<Vec<i64>, usize>::new(), Vec::new(), Vec::new());

@@ -1,7 +1,7 @@
 //! Per-record tests: a rule's `where`, and comparisons inside a statistic.
 
 use super::term::Scaled;
-use super::{Compiler, too_large};
+use super::{Compiler, Dialect, too_large};
 use crate::FieldKind;
 use crate::error::{Mistake, Span};
 use crate::pattern::TextTest;
@@ -27,9 +27,15 @@ impl<'a> Compiler<'a> {
     pub fn test(&mut self, ast: &Ast) -> Result<Test, Mistake> {
         match &ast.form {
             Form::Not(operand) => self.test(operand).map(|test| self.graph.not(test)),
-            Form::Binary(operator @ (Operator::And | Operator::Or), left, right) => {
+            Form::Binary(Operator::And, left, right) => {
                 let (a, b) = (self.test(left)?, self.test(right)?);
-                Ok(if *operator == Operator::And { self.graph.and(a, b) } else { self.graph.or(a, b) })
+                Ok(self.graph.and(a, b))
+            }
+            Form::Binary(Operator::Or, left, right) => {
+                // What the rule needs so far must not shape the test, or the same words would give two terms.
+                let (test, needs) = self.apart(|it| it.either(left, right))?;
+                self.needs.extend(needs);
+                Ok(test)
             }
             Form::Binary(Operator::Matches | Operator::NotMatches, ..) => self.text_test(ast),
             Form::Call(_) if ast.is_test() => self.text_test(ast),
@@ -50,18 +56,43 @@ impl<'a> Compiler<'a> {
         self.fields.iter().any(|field| field.name == name && field.kind == FieldKind::String)
     }
 
+    /// A side whose fields a record lacks does not hold.
+    fn either(&mut self, left: &Ast, right: &Ast) -> Result<Test, Mistake> {
+        let sides = [self.apart(|it| it.test(left))?, self.apart(|it| it.test(right))?];
+        self.need_any(&[&sides[0].1, &sides[1].1]);
+        let [a, b] = sides.map(|(test, needs)| {
+            let has_its_fields = self.has_the_rest(&needs);
+            self.graph.and(test, has_its_fields)
+        });
+        Ok(self.graph.or(a, b))
+    }
+
+    /// An empty text is absent. So to a test that is about the empty text, an absent field is empty.
     fn text_test(&mut self, ast: &Ast) -> Result<Test, Mistake> {
         let TextTest { subject, pattern, negated } = TextTest::of(ast)?;
-        let index = match subject.form {
-            Form::Name(name) if self.is_string(subject) => self.field(name, &subject.span)?,
-            _ => {
-                self.category(subject)?;
-                let help = r#"name a field that is declared with type = "string""#;
-                return Err(Mistake::new(&subject.span, "this test needs a string field", help));
-            }
-        };
-        let test = self.graph.matches(index, &self.fields[index], pattern);
+        let (index, needs) = self.apart(|it| it.string_field(subject))?;
+        if !pattern.is_about_emptiness() {
+            self.needs.extend(needs);
+        }
+        let passes_if_absent = pattern.matches("") && self.dialect == Dialect::Current;
+        let mut test = self.graph.matches(index, &self.fields[index], pattern);
+        if passes_if_absent {
+            let present = self.graph.present(index, &self.fields[index]);
+            let absent = self.graph.not(present);
+            test = self.graph.or(test, absent);
+        }
         Ok(if negated { self.graph.not(test) } else { test })
+    }
+
+    fn string_field(&mut self, ast: &Ast) -> Result<usize, Mistake> {
+        match ast.form {
+            Form::Name(name) if self.is_string(ast) => self.field(name, &ast.span),
+            _ => {
+                self.category(ast)?;
+                let help = r#"name a field that is declared with type = "string""#;
+                Err(Mistake::new(&ast.span, "this test needs a string field", help))
+            }
+        }
     }
 
     /// The category field that `ast` names, if it names one.

@@ -119,9 +119,11 @@ impl Formula<'_, '_> {
     /// The sum of the argument, or with none the number of records.
     fn total(&mut self, function: Function, call: &Call) -> Result<Expr, Mistake> {
         if call.arguments.is_empty() {
+            self.compiler.totals.entry(None).or_default();
             return Ok(self.leaves.count(self.window));
         }
-        let moment = self.compiler.moments(function, call)?.x;
+        let (moment, needs) = self.compiler.apart(|it| Ok(it.moments(function, call)?.x))?;
+        self.compiler.totals.insert(Some(moment.value.term), needs);
         self.leaves.total(moment, self.window, &call.name_span)
     }
 

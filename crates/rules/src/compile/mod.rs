@@ -5,6 +5,7 @@ mod filter;
 mod formula;
 mod function;
 mod leaves;
+mod needs;
 mod period;
 mod term;
 
@@ -12,9 +13,11 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use safezone_zones::Statistic;
 
+pub(crate) use self::needs::Dialect;
+use self::needs::{Need, Needs};
 use self::term::Scaled;
 use crate::error::{Mistake, Span};
-use crate::sums::{Graph, Headroom, Recipe, Tally, Term, Test};
+use crate::sums::{Graph, Headroom, Recipe, Requirement, Tally, Term, Test};
 use crate::syntax::Ast;
 use crate::{Field, FieldKind, Window};
 
@@ -26,6 +29,10 @@ pub(crate) struct Compiled {
     pub windows: Vec<Window>,
     /// The fields that it reads, each with the largest magnitude that it can add up exactly.
     pub max_magnitudes: BTreeMap<usize, i64>,
+    /// The fields that every record must have to count.
+    pub needed_fields: Vec<usize>,
+    /// The fields whose lack keeps it from being SAFE.
+    pub required_fields: Vec<usize>,
 }
 
 /// What a statistic reads, before it is known which records count.
@@ -59,14 +66,45 @@ pub(crate) struct Compiler<'a> {
     by: Vec<usize>,
     /// The fields that the rule has named so far.
     used: BTreeSet<usize>,
+    /// What a record must have to count for the part that is being compiled.
+    needs: Needs,
+    /// The same for each total of a formula, by its term. A count has none.
+    totals: BTreeMap<Option<Term>, Needs>,
+    dialect: Dialect,
 }
 
 impl<'a> Compiler<'a> {
-    pub fn new(fields: &'a [Field], by: Vec<usize>, window: Window) -> Self {
-        Self { graph: Graph::default(), fields, used: by.iter().copied().collect(), by, window }
+    pub fn new(fields: &'a [Field], by: Vec<usize>, window: Window, dialect: Dialect) -> Self {
+        let (used, needs) = by.iter().map(|&index| (index, Need::Field(index))).unzip();
+        let (graph, totals) = Default::default();
+        Self { graph, fields, window, by, used, needs, totals, dialect }
     }
 
-    /// Compiles `value` over the records that pass `filter` and have every field that the rule names.
+    /// The field at `index` is required of the records that pass `test`, or with none of all.
+    pub fn requirement(
+        fields: &'a [Field],
+        index: usize,
+        test: Option<&Ast>,
+    ) -> Result<Requirement, Mistake> {
+        let mut compiler = Self::new(fields, Vec::new(), Window::new(1, 0), Dialect::Current);
+        let mut applies = compiler.graph.always();
+        if let Some(ast) = test {
+            let (passes, needs) = compiler.apart(|it| it.test(ast))?;
+            if compiler.used.contains(&index) {
+                let help = "test another field, as in status >= 500";
+                return Err(Mistake::new(
+                    &ast.span,
+                    "a field cannot decide whether it is required itself",
+                    help,
+                ));
+            }
+            let has = compiler.has(&needs);
+            applies = compiler.graph.and(has, passes);
+        }
+        Ok(Requirement::new(compiler.graph, applies, index, &fields[index]))
+    }
+
+    /// Compiles `value` over the records that pass `filter` and have the fields that the rule [needs].
     pub fn value(mut self, value: &Ast, filter: Option<Test>) -> Result<Compiled, Mistake> {
         let own_window = self.window;
         let (span, (value, window)) = (&value.span, period::peel(value, own_window)?);
@@ -75,6 +113,8 @@ impl<'a> Compiler<'a> {
             Some(builtin) => builtin,
             None => self.formula(value)?,
         };
+        let totals = self.totals.clone();
+        self.need_any(&Vec::from_iter(totals.values()));
         let max_magnitudes = self.max_magnitudes(&reading, filter, span)?;
         let counted = self.counted(&max_magnitudes, filter);
         let (tallies, mut sum_names, windows): (_, _, Vec<_>) = match reading {
@@ -93,7 +133,13 @@ impl<'a> Compiler<'a> {
         other_fields.retain(|index, _| !self.by.contains(index));
         let counted_if_keyed = self.counted(&other_fields, filter);
         let recipe = Recipe::new(self.graph, counted, counted_if_keyed, tallies, self.fields, &self.by);
-        Ok(Compiled { statistic, recipe, sum_names, windows, max_magnitudes })
+        let is_needed = |index: &usize| {
+            self.needs.contains(&Need::Field(*index)) && self.fields[*index].default().is_none()
+        };
+        let is_required = |index: &usize| self.fields[*index].is_required();
+        let needed_fields = self.used.iter().copied().filter(is_needed).collect();
+        let required_fields = self.used.iter().copied().filter(is_required).collect();
+        Ok(Compiled { statistic, recipe, sum_names, windows, max_magnitudes, needed_fields, required_fields })
     }
 
     /// A sum's tally, name and window.
@@ -101,6 +147,9 @@ impl<'a> Compiler<'a> {
         match sum.of {
             None => (Tally::Count(counted), "count".to_owned(), sum.window),
             Some(Moment { value, name }) => {
+                let needs = self.totals.get(&Some(value.term)).cloned().unwrap_or_default();
+                let has_its_fields = self.has_the_rest(&needs);
+                let counted = self.graph.and(counted, has_its_fields);
                 (Tally::total(&mut self.graph, counted, value.term), format!("sum({name})"), sum.window)
             }
         }
@@ -110,18 +159,24 @@ impl<'a> Compiler<'a> {
     fn counted(&mut self, max_magnitudes: &BTreeMap<usize, i64>, filter: Option<Test>) -> Test {
         let mut counted = self.graph.always();
         for (&index, &max) in max_magnitudes {
-            let present = self.graph.present(index, &self.fields[index]);
-            counted = self.graph.and(counted, present);
+            if self.needs.contains(&Need::Field(index)) {
+                let present = self.graph.present(index, &self.fields[index]);
+                counted = self.graph.and(counted, present);
+            }
             if max < i64::MAX {
                 let value = self.graph.field(index, &self.fields[index]);
                 let fits = self.graph.within(value, -i128::from(max)..=max.into());
                 counted = self.graph.and(counted, fits);
             }
         }
-        filter.map_or(counted, |filter| self.graph.and(counted, filter))
+        let alternatives = self.needs.iter().filter_map(|need| match need {
+            Need::AnyOf(test) => Some(*test),
+            Need::Field(_) => None,
+        });
+        alternatives.chain(filter).fold(counted, |counted, test| self.graph.and(counted, test))
     }
 
-    /// Refuses a rule for which even a field of 1 would be too large.
+    /// Refuses a rule for which even a field of 1, or its default, would be too large.
     fn max_magnitudes(
         &self,
         reading: &Reading,
@@ -136,7 +191,10 @@ impl<'a> Compiler<'a> {
         };
         let headroom = Headroom::new(&self.graph, &summed, binned.into_iter().chain(filter.map(Test::id)));
         let one = |index: usize| match self.fields[index].kind {
-            FieldKind::Number { decimals } => 10u64.pow(decimals.into()),
+            FieldKind::Number { decimals } => {
+                let default = self.fields[index].default().and_then(|default| default.cell);
+                10u64.pow(decimals.into()).max(default.map_or(0, i64::unsigned_abs))
+            }
             FieldKind::Category { .. } | FieldKind::String => 1,
         };
         if !headroom.is_exact(one) {
@@ -151,6 +209,7 @@ impl<'a> Compiler<'a> {
         let index = names().position(|known| known == name);
         let index = index.ok_or_else(|| Mistake::unknown(span, "field", name, names()))?;
         self.used.insert(index);
+        self.needs.insert(Need::Field(index));
         Ok(index)
     }
 }

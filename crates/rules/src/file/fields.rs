@@ -3,11 +3,14 @@
 use std::collections::BTreeSet;
 
 use serde::Deserialize;
-use toml::Spanned;
+use toml::{Spanned, Value};
 
 use super::Text;
+use super::rules::within;
+use crate::compile::Compiler;
 use crate::error::Mistake;
-use crate::{Decimal, Field, FieldKind};
+use crate::sums::Requirement;
+use crate::{Decimal, DefaultValue, Field, FieldKind, Presence};
 
 const MAX_VALUES: usize = 4096;
 const MAX_PATH_KEYS: usize = 16;
@@ -19,6 +22,8 @@ pub(super) struct FieldEntry {
     path: Option<Text>,
     decimals: Option<Spanned<i64>>,
     values: Option<Spanned<Vec<Text>>>,
+    required: Option<Spanned<Value>>,
+    default: Option<Spanned<Value>>,
 }
 
 #[derive(Deserialize)]
@@ -38,6 +43,29 @@ pub(super) fn check_path(path: &Text) -> Result<(), Mistake> {
     Ok(())
 }
 
+fn default_value(written: &Spanned<Value>, kind: &FieldKind) -> Result<DefaultValue, Mistake> {
+    let mistake = |message: &str, help: &str| Mistake::new(&written.span(), message, help);
+    let text = match written.get_ref() {
+        Value::String(text) => text.clone(),
+        Value::Integer(number) => number.to_string(),
+        Value::Float(number) => number.to_string(),
+        Value::Boolean(truth) => truth.to_string(),
+        _ => return Err(mistake("a `default` is one number or text", r#"write one such as 0 or "none""#)),
+    };
+    match kind {
+        FieldKind::String => Ok(DefaultValue { text, cell: None }),
+        FieldKind::Number { decimals } => match Decimal::round(text.as_bytes(), *decimals) {
+            Ok(number) => Ok(DefaultValue { text: number.to_string(), cell: Some(number.units) }),
+            Err(_) => Err(mistake("this is not a number that the field can hold", "write one such as 0")),
+        },
+        FieldKind::Category { values } => {
+            let index = values.iter().position(|value| *value == text).unwrap_or(values.len());
+            let text = values.get(index).map_or(FieldKind::OTHER, String::as_str).to_owned();
+            Ok(DefaultValue { text, cell: i64::try_from(index).ok() })
+        }
+    }
+}
+
 impl FieldEntry {
     pub fn check(&self, name: &Text) -> Result<Field, Mistake> {
         let path = self.path.as_ref().unwrap_or(name);
@@ -47,7 +75,40 @@ impl FieldEntry {
             Type::Category => self.category(name)?,
             Type::String => self.string()?,
         };
-        Ok(Field { name: name.get_ref().clone(), path: path.get_ref().clone(), kind })
+        let presence = self.presence(&kind)?;
+        Ok(Field { name: name.get_ref().clone(), path: path.get_ref().clone(), kind, presence })
+    }
+
+    fn presence(&self, kind: &FieldKind) -> Result<Presence, Mistake> {
+        let span = self.required.as_ref().map(Spanned::span).unwrap_or_default();
+        match (&self.default, self.required.as_ref().map(Spanned::get_ref)) {
+            (Some(default), None | Some(Value::Boolean(false))) => {
+                default_value(default, kind).map(Presence::Default)
+            }
+            (Some(_), _) => Err(Mistake::new(
+                &span,
+                "a field with a `default` is never lacking",
+                "remove `required` or `default`",
+            )),
+            (None, None | Some(Value::Boolean(true))) => Ok(Presence::Required),
+            (None, Some(Value::Boolean(false))) => Ok(Presence::Optional),
+            (None, Some(Value::String(test))) => Ok(Presence::When(test.clone())),
+            (None, _) => Err(Mistake::new(
+                &span,
+                "`required` is true, false or a test",
+                r#"write one such as required = "status >= 500""#,
+            )),
+        }
+    }
+
+    /// Which records must have this field, which is at `index` among `fields` and is required.
+    pub fn requirement(&self, source: &str, fields: &[Field], index: usize) -> Result<Requirement, Mistake> {
+        let (Presence::When(test), Some(written)) = (&fields[index].presence, &self.required) else {
+            return Compiler::requirement(fields, index, None);
+        };
+        within(source, &Text::new(written.span(), test.clone()), |ast| {
+            Compiler::requirement(fields, index, Some(ast))
+        })
     }
 
     fn number(&self) -> Result<FieldKind, Mistake> {

@@ -71,6 +71,10 @@ fn one(text: &Text, fields: &[Field]) -> Result<GroupBy, Mistake> {
             Err(Mistake::new(&text.span(), "the label has no name", r#"write "site.region""#))
         }
         (Some(label), None) => Ok(GroupBy::SiteLabel(label.to_owned())),
+        (None, Some(index)) if fields[index].default().is_some_and(|default| default.text.is_empty()) => {
+            let message = format!("a group needs a name, and the `default` of `{name}` is empty");
+            Err(Mistake::new(&text.span(), message, r#"write one such as default = "none""#))
+        }
         (None, Some(index)) => Ok(GroupBy::Field(index)),
         (None, None) => {
             let mut mistake = Mistake::unknown(&text.span(), "field", name, names());

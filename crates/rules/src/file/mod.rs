@@ -14,6 +14,7 @@ use toml::Spanned;
 use self::fields::FieldEntry;
 pub use self::freshness::Freshness;
 use self::rules::{RuleEntry, Rules};
+use crate::compile::Dialect;
 use crate::error::Mistake;
 use crate::{RuleSet, duration};
 
@@ -50,7 +51,7 @@ struct File {
 }
 
 /// The set of the rules in a file, or the first mistake of each part that has one.
-pub(crate) fn parse(source: &str) -> Result<RuleSet, Vec<Mistake>> {
+pub(crate) fn parse(source: &str, dialect: Dialect) -> Result<RuleSet, Vec<Mistake>> {
     if source.len() > MAX_FILE_BYTES {
         let message = format!("the file is larger than {} KiB", MAX_FILE_BYTES >> 10);
         return Err(vec![Mistake::new(&(0..0), message, format!("every site gets a copy; {USE_BY}"))]);
@@ -61,6 +62,8 @@ pub(crate) fn parse(source: &str) -> Result<RuleSet, Vec<Mistake>> {
         return Err(vec![Mistake::new(&extra.name.span(), message, USE_BY)]);
     }
     let fields = all(file.fields.iter().map(|(name, entry)| entry.check(name)))?;
+    let required = file.fields.values().enumerate().filter(|(index, _)| fields[*index].is_required());
+    let requirements = all(required.map(|(index, entry)| entry.requirement(source, &fields, index)))?.into();
     let window_ticks =
         file.window.as_ref().map_or(Ok(DEFAULT_WINDOW_TICKS), window_ticks).map_err(|m| vec![m])?;
     let lease_ms = file.lease.as_ref().map_or(Ok(DEFAULT_LEASE_MS), lease_ms).map_err(|m| vec![m])?;
@@ -69,9 +72,14 @@ pub(crate) fn parse(source: &str) -> Result<RuleSet, Vec<Mistake>> {
         .map_err(|m| vec![m])?;
     let freshness = freshness::check(file.time_field.as_ref(), file.max_age.as_ref()).map_err(|m| vec![m])?;
 
-    let mut compiled = Rules::new(source, &fields, window_ticks);
+    let mut compiled = Rules::new(source, &fields, window_ticks, dialect);
     let rules = all(file.rule.iter().map(|entry| compiled.add(entry)))?;
-    Ok(RuleSet { coordinators_apart_ms, freshness, ..RuleSet::new(source.into(), lease_ms, fields, rules) })
+    Ok(RuleSet {
+        coordinators_apart_ms,
+        freshness,
+        requirements,
+        ..RuleSet::new(source.into(), lease_ms, fields, rules)
+    })
 }
 
 /// A file's text for coordinators that a test has placed this far apart. A file with a setting of its own keeps that.

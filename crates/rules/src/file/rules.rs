@@ -10,7 +10,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::groups::{MAX_GROUPS, MAX_KEY_BYTES, group_by};
 use super::{Text, duration_ms, limits, window_ticks};
-use crate::compile::{Compiled, Compiler};
+use crate::compile::{Compiled, Compiler, Dialect};
 use crate::duration::TICK_MS;
 use crate::error::Mistake;
 use crate::syntax::{self, Ast};
@@ -81,14 +81,23 @@ pub(super) struct Rules<'a> {
     source: &'a str,
     fields: &'a [Field],
     default_window_ticks: u64,
+    dialect: Dialect,
     names: BTreeSet<String>,
     sums: usize,
     keyed_rules: usize,
 }
 
 impl<'a> Rules<'a> {
-    pub fn new(source: &'a str, fields: &'a [Field], default_window_ticks: u64) -> Self {
-        Self { source, fields, default_window_ticks, names: BTreeSet::new(), sums: 0, keyed_rules: 0 }
+    pub fn new(source: &'a str, fields: &'a [Field], default_window_ticks: u64, dialect: Dialect) -> Self {
+        Self {
+            source,
+            fields,
+            default_window_ticks,
+            dialect,
+            names: BTreeSet::new(),
+            sums: 0,
+            keyed_rules: 0,
+        }
     }
 
     /// The rule, which has no place in a pane yet.
@@ -96,8 +105,15 @@ impl<'a> Rules<'a> {
         let name = self.claim(&entry.name)?;
         let by = group_by(&entry.by, self.fields)?;
         let window_ticks = entry.window.as_ref().map_or(Ok(self.default_window_ticks), window_ticks)?;
-        let Compiled { statistic, recipe, sum_names, windows, max_magnitudes } =
-            self.compile(entry, &by, Window::new(window_ticks, 0))?;
+        let Compiled {
+            statistic,
+            recipe,
+            sum_names,
+            windows,
+            max_magnitudes,
+            needed_fields,
+            required_fields,
+        } = self.compile(entry, &by, Window::new(window_ticks, 0))?;
         let limit = limits::limit(&entry.above, &entry.below, &statistic, &entry.name.span())?;
         let condition = Condition { limit, min_records: entry.min_records(&statistic)?, statistic };
         self.sums += sum_names.len();
@@ -133,6 +149,8 @@ impl<'a> Rules<'a> {
             range: 0..0,
             fields: max_magnitudes.keys().copied().collect(),
             max_magnitudes: max_magnitudes.into_values().collect(),
+            needed_fields,
+            required_fields,
             labels: label_set(&entry.labels)?,
             annotations: label_set(&entry.annotations)?,
             for_ms: delay_ms(&entry.r#for)?,
@@ -165,7 +183,7 @@ impl<'a> Rules<'a> {
             _ => field.clone(),
         };
         let fields: Vec<Field> = self.fields.iter().map(as_string).collect();
-        let twin = Rules::new(self.source, &fields, self.default_window_ticks);
+        let twin = Rules::new(self.source, &fields, self.default_window_ticks, self.dialect);
         let recipe = twin.compile(entry, &rule.by, Window::new(rule.window_ticks, 0)).ok()?.recipe;
         (recipe.meanings.digest() == rule.recipe.meanings.digest())
             .then(|| wait_fingerprints(rule, &recipe.keys))
@@ -197,7 +215,8 @@ impl<'a> Rules<'a> {
     }
 
     fn compile(&self, entry: &RuleEntry, by: &[GroupBy], window: Window) -> Result<Compiled, Mistake> {
-        let mut compiler = Compiler::new(self.fields, by.iter().filter_map(GroupBy::field).collect(), window);
+        let mut compiler =
+            Compiler::new(self.fields, by.iter().filter_map(GroupBy::field).collect(), window, self.dialect);
         let filter = entry
             .r#where
             .as_ref()
@@ -298,7 +317,7 @@ fn label_set(written: &BTreeMap<Text, Text>) -> Result<BTreeMap<String, String>,
 }
 
 /// Parses the expression in a TOML string and compiles it.
-fn within<T>(
+pub(super) fn within<T>(
     source: &str,
     text: &Text,
     compile: impl FnOnce(&Ast) -> Result<T, Mistake>,

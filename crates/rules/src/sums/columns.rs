@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
+use super::filled::Filled;
 use super::graph::{Arithmetic, Graph, Node, NodeId, Term, Test};
 use super::headroom::MAX_TERM;
 use super::mask::{CHUNK_RECORDS, Mask};
@@ -16,11 +17,11 @@ pub(super) trait Sink {
 
 impl Graph {
     /// Computes the nodes `steps` for every record, and hands each chunk's results to `sink`.
-    pub(super) fn evaluate(&self, steps: &[NodeId], batch: &Batch, sink: &mut impl Sink) {
+    pub(super) fn evaluate(&self, steps: &[NodeId], batch: &Filled, sink: &mut impl Sink) {
         let passing_texts = self.passing_texts(steps, batch);
         let (mut narrow, mut wide) = (Columns::<i64>::default(), Columns::<i128>::default());
-        for start in (0..batch.records).step_by(CHUNK_RECORDS) {
-            let records = start..batch.records.min(start + CHUNK_RECORDS);
+        for start in (0..batch.records()).step_by(CHUNK_RECORDS) {
+            let records = start..batch.records().min(start + CHUNK_RECORDS);
             let chunk = Chunk { batch, records: records.clone(), passing_texts: &passing_texts };
             let magnitudes = self.magnitudes(steps, |field| chunk.magnitude(field));
             if magnitudes.iter().all(|&magnitude| magnitude < i64::MAX as u128) {
@@ -33,10 +34,10 @@ impl Graph {
 
     /// For each test of a string, whether each text in its field's dictionary passes. So a regular
     /// expression runs once for each distinct text of a batch, rather than once for each record.
-    fn passing_texts(&self, steps: &[NodeId], batch: &Batch) -> BTreeMap<NodeId, Vec<bool>> {
+    fn passing_texts(&self, steps: &[NodeId], batch: &Filled) -> BTreeMap<NodeId, Vec<bool>> {
         let of_node = |&id: &NodeId| match &self.nodes[id] {
             Node::Matches(field, pattern) => {
-                Some((id, batch.dictionary(*field).iter().map(|text| pattern.matches(text)).collect()))
+                Some((id, batch.texts(*field).map(|text| pattern.matches(text)).collect()))
             }
             _ => None,
         };
@@ -45,14 +46,14 @@ impl Graph {
 }
 
 struct Chunk<'a> {
-    batch: &'a Batch,
+    batch: &'a Filled<'a>,
     records: Range<usize>,
     passing_texts: &'a BTreeMap<NodeId, Vec<bool>>,
 }
 
 impl Chunk<'_> {
     fn column(&self, field: usize) -> &[i64] {
-        &self.batch.columns[field][self.records.clone()]
+        &self.batch.column(field)[self.records.clone()]
     }
 
     /// At most twice a field's largest magnitude. OR is cheaper than a maximum, and ABSENT is the top bit alone.

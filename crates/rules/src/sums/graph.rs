@@ -5,8 +5,9 @@ use std::ops::RangeInclusive;
 
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::filled::{Defaults, Filled};
 use crate::pattern::Pattern;
-use crate::{Field, FieldKind};
+use crate::{Batch, Field, FieldKind};
 
 /// A node's place in its graph. It is above the places of the node's inputs.
 pub type NodeId = usize;
@@ -67,6 +68,8 @@ impl Arithmetic {
 }
 
 /// One thing that is computed for each record. The first five are terms, and the rest are tests.
+///
+/// A record that lacks a field with a default has that default.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Node {
     /// A field's value, or 0 where it is absent.
@@ -127,11 +130,24 @@ pub(crate) struct Graph {
     /// For each node, a hash of what it computes. Unlike its place, it does not depend on the other rules.
     keys: Vec<u64>,
     places: BTreeMap<Node, NodeId>,
+    defaults: Defaults,
 }
 
 impl Graph {
+    /// A batch as this graph's nodes read it.
+    pub(super) fn fill<'a>(&'a self, batch: &'a Batch) -> Filled<'a> {
+        Filled::new(batch, &self.defaults)
+    }
+
+    /// Notes that a node reads this field, and gives the field's key.
+    fn read(&mut self, index: usize, field: &Field) -> i128 {
+        self.defaults.extend(field.default().map(|default| (index, default.clone())));
+        field_key(field)
+    }
+
     pub fn field(&mut self, index: usize, field: &Field) -> Term {
-        Term(self.intern(Node::Field(index), "field", [field_key(field)]))
+        let key = self.read(index, field);
+        Term(self.intern(Node::Field(index), "field", [key]))
     }
 
     pub fn constant(&mut self, value: i128) -> Term {
@@ -165,7 +181,8 @@ impl Graph {
     }
 
     pub fn present(&mut self, index: usize, field: &Field) -> Test {
-        Test(self.intern(Node::Present(index), "present", [field_key(field)]))
+        let key = self.read(index, field);
+        Test(self.intern(Node::Present(index), "present", [key]))
     }
 
     pub fn within(&mut self, term: Term, range: RangeInclusive<i128>) -> Test {
@@ -175,7 +192,7 @@ impl Graph {
 
     pub fn matches(&mut self, index: usize, field: &Field, pattern: Pattern) -> Test {
         let (kind, texts) = pattern.parts();
-        let details: Vec<i128> = texts.into_iter().map(text_key).chain([field_key(field)]).collect();
+        let details: Vec<i128> = texts.into_iter().map(text_key).chain([self.read(index, field)]).collect();
         Test(self.intern(Node::Matches(index, pattern), kind, details))
     }
 
@@ -225,6 +242,7 @@ impl Graph {
 
     /// Adds the nodes `steps` of another graph, and returns the place here of each, by its place there.
     pub(super) fn import(&mut self, other: &Self, steps: &[NodeId]) -> Vec<NodeId> {
+        self.defaults.extend(other.defaults.clone());
         let mut places = vec![0; other.nodes.len()];
         for &id in steps {
             places[id] = self.insert(other.nodes[id].moved(&places), other.keys[id]);
@@ -261,10 +279,18 @@ pub(super) fn text_key(text: &str) -> i128 {
     xxh3_64(text.as_bytes()).into()
 }
 
+/// Stands for a field's name and its default.
+pub(super) fn name_key(field: &Field) -> i128 {
+    let name = text_key(&field.name);
+    field
+        .default()
+        .map_or(name, |default| key_of("default", [name, text_key(&default.text)].into_iter()).into())
+}
+
 /// Covers all that gives a column's integers their meaning.
 pub(super) fn field_key(field: &Field) -> i128 {
     let hash = |text: &String| text_key(text);
-    let name = std::iter::once(hash(&field.name));
+    let name = std::iter::once(name_key(field));
     i128::from(match &field.kind {
         FieldKind::Number { decimals } => key_of("number", name.chain([i128::from(*decimals)])),
         FieldKind::Category { values } => key_of("category", name.chain(values.iter().map(hash))),

@@ -5,6 +5,7 @@ use std::io::Write;
 use std::ops::Range;
 
 use super::columns::{Columns, Lane, Sink};
+use super::filled::Filled;
 use super::mask::CHUNK_RECORDS;
 use super::{Recipe, Tally};
 use crate::group::SEPARATOR;
@@ -15,6 +16,7 @@ const MAX_HELD_SUMS: usize = 1 << 16;
 
 impl Recipe {
     pub fn accumulate_groups(&self, batch: &Batch, visit: impl FnMut(KeyRef, &[i128])) -> bool {
+        let batch = &self.graph.fill(batch);
         let dims = self.tallies.iter().map(|tally| tally.sums()).sum();
         let mut table = Table {
             recipe: self,
@@ -35,7 +37,7 @@ impl Recipe {
 /// One row of sums for each key that has been met since the last flush.
 struct Table<'a, F> {
     recipe: &'a Recipe,
-    batch: &'a Batch,
+    batch: &'a Filled<'a>,
     dims: usize,
     rows: Rows,
     /// For each row, a record that has its key.
@@ -110,10 +112,10 @@ enum Rows {
 }
 
 impl Rows {
-    fn new(by: &[(usize, FieldKind)], batch: &Batch) -> Self {
+    fn new(by: &[(usize, FieldKind)], batch: &Filled) -> Self {
         let direct = |field: usize, values: usize| Self::Direct { field, rows: vec![None; values] };
         match *by {
-            [(field, FieldKind::String)] => direct(field, batch.dictionary(field).len()),
+            [(field, FieldKind::String)] => direct(field, batch.index_bound(field)),
             [(field, FieldKind::Category { ref values })] => direct(field, values.len() + 1),
             _ => Self::Tree(BTreeMap::new()),
         }
@@ -124,11 +126,11 @@ impl Rows {
         clippy::cast_sign_loss,
         reason = "the column holds indexes into its field's values"
     )]
-    fn entry(&mut self, by: &[(usize, FieldKind)], batch: &Batch, record: usize) -> &mut Option<usize> {
+    fn entry(&mut self, by: &[(usize, FieldKind)], batch: &Filled, record: usize) -> &mut Option<usize> {
         match self {
-            Self::Direct { field, rows } => &mut rows[batch.columns[*field][record] as usize],
+            Self::Direct { field, rows } => &mut rows[batch.column(*field)[record] as usize],
             Self::Tree(tree) => {
-                let value = |level: usize| batch.columns[by[level].0][record];
+                let value = |level: usize| batch.column(by[level].0)[record];
                 let mut node = 0;
                 for level in 0..by.len() - 1 {
                     let unused = tree.len() + 1;
@@ -144,22 +146,22 @@ impl Rows {
         clippy::cast_sign_loss,
         reason = "the column holds indexes into its field's values"
     )]
-    fn forget(&mut self, batch: &Batch, records: &[usize]) {
+    fn forget(&mut self, batch: &Filled, records: &[usize]) {
         match self {
             Self::Direct { field, rows } => {
-                records.iter().for_each(|&record| rows[batch.columns[*field][record] as usize] = None);
+                records.iter().for_each(|&record| rows[batch.column(*field)[record] as usize] = None);
             }
             Self::Tree(tree) => tree.clear(),
         }
     }
 }
 
-fn write_key(by: &[(usize, FieldKind)], batch: &Batch, record: usize, key: &mut Vec<u8>) {
+fn write_key(by: &[(usize, FieldKind)], batch: &Filled, record: usize, key: &mut Vec<u8>) {
     key.clear();
     for (field, kind) in by {
-        let value = batch.columns[*field][record];
+        let value = batch.column(*field)[record];
         match *kind {
-            FieldKind::String => key.extend(batch.dictionary(*field).get(value).unwrap_or_default().bytes()),
+            FieldKind::String => key.extend(batch.text(*field, value).bytes()),
             FieldKind::Category { ref values } => {
                 let known = usize::try_from(value).ok().and_then(|index| values.get(index));
                 key.extend(known.map_or(FieldKind::OTHER, String::as_str).bytes());

@@ -6,7 +6,7 @@
 
 use std::collections::BTreeSet;
 
-use super::graph::{Arithmetic, key_of, text_key};
+use super::graph::{Arithmetic, key_of, name_key, text_key};
 use super::{Graph, Node, NodeId, Tally, Test};
 use crate::pattern::Pattern;
 use crate::{Field, FieldKind, GroupKey};
@@ -171,7 +171,7 @@ fn is_subset(values: &[String], of: &[String]) -> bool {
 
 /// A category and a string of the same name hold the same texts.
 fn field_meaning(field: &Field) -> u64 {
-    let name = text_key(&field.name);
+    let name = name_key(field);
     match field.kind {
         FieldKind::Number { decimals } => key_of("number", [name, decimals.into()].into_iter()),
         FieldKind::Category { .. } | FieldKind::String => key_of("text", [name].into_iter()),

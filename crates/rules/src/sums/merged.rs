@@ -45,7 +45,7 @@ impl MergedRecipe {
     pub fn accumulate(&self, batch: &Batch, pane: &mut [i128]) {
         assert_eq!(pane.len(), self.keys.len(), "the pane belongs to another rule set");
         let mut sink = Pane { tallies: &self.tallies, bins: vec![0; pane.len()], sums: pane };
-        self.graph.evaluate(&self.steps, batch, &mut sink);
+        self.graph.evaluate(&self.steps, &self.graph.fill(batch), &mut sink);
         sink.sums.iter_mut().zip(sink.bins).for_each(|(sum, count)| *sum += i128::from(count));
     }
 }

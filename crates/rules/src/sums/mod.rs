@@ -4,6 +4,7 @@
 //! which computes every distinct sum once.
 
 mod columns;
+mod filled;
 mod graph;
 mod headroom;
 mod keyed;
@@ -11,6 +12,7 @@ mod mask;
 mod meaning;
 mod merged;
 mod recipe;
+mod requirement;
 
 pub(crate) use self::graph::Graph;
 use self::graph::key_of;
@@ -19,6 +21,8 @@ pub(crate) use self::headroom::Headroom;
 pub use self::meaning::{Derivation, KeyTranslation};
 pub(crate) use self::merged::MergedRecipe;
 pub(crate) use self::recipe::Recipe;
+pub use self::requirement::Lacking;
+pub(crate) use self::requirement::Requirement;
 pub use crate::pattern::{Pattern, WholeRegex};
 
 /// One walk over a batch, which yields one sum, or one for each bin.

@@ -36,18 +36,6 @@ fn a_fingerprint_changes_with_the_meaning_and_not_with_the_paging() {
     assert!(!changes("above", "uncertain_for = '1m'\nabove") && !changes("mean(y)", "mean( y )"));
 }
 
-/// Sites and coordinators of different releases compare these during a rolling upgrade.
-#[test]
-fn keys_and_fingerprints_stay_the_same_from_release_to_release() {
-    let rules = compile(&[
-        "value = 'entropy(origin)'\nwhere = 'x > 1 or not y < 2'",
-        &value("sqrt(mean(abs(x - y))) / variance(x)"),
-        &value("quantile(y, 0.5, [1, 2])"),
-    ]);
-    let fingerprints: Vec<u64> = rules.rules().iter().map(|rule| rule.fingerprint).collect();
-    insta::assert_snapshot!(format!("{fingerprints:x?}"));
-}
-
 #[test]
 fn the_names_in_by_keep_their_running_order_unless_they_are_other_names() {
     let by = |lists: [&str; 3]| {

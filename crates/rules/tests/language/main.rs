@@ -7,6 +7,7 @@
     reason = "a test makes its own data"
 )]
 
+mod absence;
 mod changes;
 mod groups;
 mod mistakes;

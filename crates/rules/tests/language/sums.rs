@@ -78,7 +78,7 @@ proptest! {
     #[test]
     fn sums_by_column_equal_sums_by_record(records in records(), nth in 0..TERMS.len(), floor in -40i64..40) {
         let (term, by_hand) = TERMS[nth];
-        let filter = format!("\nwhere = \"y >= {floor} / 10 and (x != 0 or origin == 'east')\"");
+        let filter = format!("\nwhere = \"y >= {floor} / 10 and not (x == 0 and origin != 'east')\"");
         let rules = compile(&[
             &(value(&format!("mean({term})")) + &filter),
             &(value("quantile(y, 0.5, [-1, 0.05, 2])") + &filter),

@@ -150,7 +150,7 @@ mod tests {
     }
 
     fn fields(kinds: [FieldKind; 2]) -> [Field; 2] {
-        kinds.map(|kind| Field { name: "x".into(), path: "x".into(), kind })
+        kinds.map(|kind| Field { name: "x".into(), path: "x".into(), kind, presence: Default::default() })
     }
 
     const NUMBER: FieldKind = FieldKind::Number { decimals: 0 };
