@@ -8,6 +8,7 @@ scripts/install-test-tools.sh
 export PATH="$PWD/target/venv/bin:$PATH:/usr/sbin"
 
 cargo fmt --all --check
+scripts/lint.sh
 scripts/check-links.py
 scripts/plant-bugs.py --check
 python3 checks/test_judges.py

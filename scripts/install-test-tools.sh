@@ -24,6 +24,7 @@ tools=(
     useradd:passwd
     dpkg-deb:dpkg
     python3:python3
+    npm:npm
 )
 
 as_root() {
@@ -50,6 +51,13 @@ if ! cmp -s scripts/requirements.txt target/venv/requirements.txt; then
     python3 -m venv target/venv
     target/venv/bin/pip install -q -r scripts/requirements.txt
     cp scripts/requirements.txt target/venv/
+fi
+
+if ! cmp -s scripts/lint/package.json target/eslint/installed.json; then
+    mkdir -p target/eslint
+    cp scripts/lint/package.json target/eslint/
+    npm install --silent --no-audit --no-fund --prefix target/eslint
+    cp scripts/lint/package.json target/eslint/installed.json
 fi
 
 # Without optimisation it builds in about a minute of processor time, and is still fast enough.
