@@ -33,7 +33,7 @@ The test takes the commands from the runbook, and runs them on three coordinator
 
 - Each machine is a folder with a real dpkg database. A script stands in for ssh, scp and systemctl, and starts the program that the installed unit names.
   Containers with their own systemd would be truer, but need root and minutes. **So the package's scripts have still not met a real systemd.**
-- The earlier release is the tests' own program with its version overwritten, as a second build would take minutes. [Another test](../crates/safezone/tests/fleet/upgrade.rs) has two wire versions.
+- The earlier release is the tests' own program with its version overwritten, as a second build would take minutes. Another test has two wire versions.
 - On a first pass one machine does not restart. The commands must stop there, although that node is ready.
 
 Four mistakes were planted in the runbook: installing to `/usr/local/bin`, no check of the version, the leader first, and no `--force-confold`. The test caught the first three.

@@ -8,7 +8,6 @@ use std::sync::Arc;
 use anyhow::{Context, anyhow, ensure};
 use humantime::Duration;
 use safezone_net::SecurityArgs;
-use safezone_net::link::WireArgs;
 use safezone_notify::NotifyArgs;
 use safezone_protocol::CoordinatorId;
 use safezone_protocol::store::{Fleet, Rules, Stored};
@@ -81,9 +80,6 @@ pub struct Options {
     #[command(flatten)]
     pub pages: NotifyArgs,
 
-    /// The wire format.
-    #[command(flatten)]
-    pub wire: WireArgs,
     /// Certificates and tokens.
     #[command(flatten)]
     pub security: SecurityArgs,

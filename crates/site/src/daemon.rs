@@ -13,7 +13,7 @@ use prometheus_client::registry::Registry;
 use safezone_ingest::Limits;
 use safezone_net::SecurityArgs;
 use safezone_net::http::Server;
-use safezone_net::link::{Dialer, Hello, Traffic, WireArgs};
+use safezone_net::link::{Dialer, Hello, Traffic};
 use safezone_protocol::TICK_MS;
 use safezone_rules::RuleSet;
 use tokio::runtime::Builder;
@@ -62,9 +62,6 @@ pub struct SiteArgs {
     pub threads: NonZero<usize>,
     #[command(flatten)]
     #[expect(missing_docs, reason = "clap would print it as the command's help")]
-    pub wire: WireArgs,
-    #[command(flatten)]
-    #[expect(missing_docs, reason = "clap would print it as the command's help")]
     pub security: SecurityArgs,
 }
 
@@ -84,10 +81,7 @@ pub fn run(args: &SiteArgs) -> anyhow::Result<()> {
     let _lock = files::lock(&args.data.join("lock")).with_context(cannot_open)?;
     let metrics = Metrics::register(&mut registry);
     let dialers = |url: &str| -> Vec<Dialer> {
-        let dialer = |address| {
-            Dialer::new(&security, address, Hello::site(&args.name, url), &traffic)
-                .up_to(args.wire.max_wire_version)
-        };
+        let dialer = |address| Dialer::new(&security, address, Hello::site(&args.name, url), &traffic);
         args.coordinators.iter().map(dialer).collect()
     };
     let (rules, state_file) = (args.rules()?, args.data.join(STATE_FILE));

@@ -5,7 +5,7 @@
 use miniz_oxide::deflate::compress_to_vec;
 use safezone_protocol::message::keyed::KeyedReport;
 use safezone_protocol::message::{FromSite, PeerMessage, Report, ToSite};
-use safezone_protocol::wire::{Codec, Message, Version};
+use safezone_protocol::wire::{Codec, Message};
 
 const MAX_PART_BYTES: usize = 4 << 20;
 
@@ -17,17 +17,15 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
         (frame, rest) = after.split_at(after.len().min(u16::from_le_bytes(*length).into()));
         frames.push(frame);
     }
-    for version in Version::ALL {
-        link::<ToSite>(version, &frames);
-        link::<PeerMessage>(version, &frames);
-        let reports = link::<FromSite>(version, &frames).into_iter().filter_map(|message| match message {
-            FromSite::Report(report) | FromSite::Clock(_, Some(report)) => Some(report),
-            _ => None,
-        });
-        for report in reports.chain(link::<Report>(version, &frames)) {
-            report.reminder.iter().for_each(|reminder| _ = reminder.fits());
-            report.keyed.iter().for_each(|(_, section)| part(section, frames[frames.len() - 1]));
-        }
+    link::<ToSite>(&frames);
+    link::<PeerMessage>(&frames);
+    let reports = link::<FromSite>(&frames).into_iter().filter_map(|message| match message {
+        FromSite::Report(report) | FromSite::Clock(_, Some(report)) => Some(report),
+        _ => None,
+    });
+    for report in reports.chain(link::<Report>(&frames)) {
+        report.reminder.iter().for_each(|reminder| _ = reminder.fits());
+        report.keyed.iter().for_each(|(_, section)| part(section, frames[frames.len() - 1]));
     }
     for frame in &frames {
         KeyedReport::from_bytes(frame, MAX_PART_BYTES);
@@ -35,8 +33,8 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
 });
 
 /// Whatever is decoded must also come unchanged through a second link, as it would when relayed.
-fn link<M: Message + std::fmt::Debug>(version: Version, frames: &[&[u8]]) -> Vec<M> {
-    let [mut first, mut sender, mut receiver] = [version, Version::default(), Version::default()].map(Codec::<M>::new);
+fn link<M: Message + std::fmt::Debug>(frames: &[&[u8]]) -> Vec<M> {
+    let [mut first, mut sender, mut receiver] = [(); 3].map(|()| Codec::<M>::default());
     let messages = Vec::from_iter(frames.iter().map_while(|frame| first.decode(frame).ok()));
     for message in &messages {
         let mut bytes = Vec::new();
@@ -50,7 +48,7 @@ fn link<M: Message + std::fmt::Debug>(version: Version, frames: &[&[u8]]) -> Vec
 /// A section must come back from a compressed part. Random bytes would seldom inflate, so that part is then damaged.
 fn part(section: &KeyedReport, damage: &[u8]) {
     let mut plain = Vec::new();
-    Codec::new(Version::V5).encode(section, &mut plain);
+    Codec::default().encode(section, &mut plain);
     let mut compressed = [&[0], &compress_to_vec(&plain, 1)[..]].concat();
     compressed.resize(compressed.len().max(plain.len().div_ceil(16)), 0);
     assert_eq!(KeyedReport::from_bytes(&compressed, MAX_PART_BYTES).map(|(it, _)| it).as_ref(), Some(section));

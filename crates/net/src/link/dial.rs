@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::time::{Duration, Instant};
 
-use safezone_protocol::wire::{Message, Version};
+use safezone_protocol::wire::Message;
 use tokio::net::TcpStream;
 use tokio::time::{sleep, timeout};
 
@@ -36,7 +36,6 @@ pub struct Dialer {
     address: String,
     hello: Hello,
     traffic: Traffic,
-    newest: Version,
     must_pause: bool,
 }
 
@@ -48,14 +47,8 @@ impl Dialer {
             address: address.into(),
             hello,
             traffic: traffic.clone(),
-            newest: Version::default(),
             must_pause: false,
         }
-    }
-
-    /// Speaks no wire version that is newer than this.
-    pub fn up_to(self, newest: Version) -> Self {
-        Self { newest, ..self }
     }
 
     /// Dials until a link is up. An attempt comes after a pause, unless it is the first or the last timed out.
@@ -100,8 +93,8 @@ impl Dialer {
             frames.writer.flow = self.traffic.sent.clone();
             frames.reader.flow = self.traffic.received.clone();
         }
-        frames.writer.write(&self.hello.encode(self.newest)).await?;
-        let version = read_answer(&frames.reader.read(MAX_GREETING_BYTES).await?, self.newest)?;
-        Ok(Link::new(frames, version, &self.traffic, certified, None))
+        frames.writer.write(&self.hello.encode()).await?;
+        read_answer(&frames.reader.read(MAX_GREETING_BYTES).await?)?;
+        Ok(Link::new(frames, &self.traffic, certified, None))
     }
 }

@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use futures::FutureExt;
-use safezone_protocol::wire::{Message, Version};
+use safezone_protocol::wire::Message;
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout};
@@ -28,7 +28,6 @@ pub struct Listener {
     port: Port,
     security: Security,
     traffic: Traffic,
-    newest: Version,
     greetings: JoinSet<Result<Incoming, (SocketAddr, LinkError)>>,
     quiet_until: Instant,
 }
@@ -38,24 +37,7 @@ impl Listener {
     pub fn bind(address: SocketAddr, security: &Security, traffic: &Traffic) -> anyhow::Result<Self> {
         let port = Port::bind(address, security, MAX_CONNECTIONS)?;
         let (security, traffic) = (security.clone(), traffic.clone());
-        Ok(Self {
-            port,
-            security,
-            traffic,
-            newest: Version::default(),
-            greetings: JoinSet::new(),
-            quiet_until: Instant::now(),
-        })
-    }
-
-    /// Speaks no wire version that is newer than this.
-    pub fn up_to(self, newest: Version) -> Self {
-        Self { newest, ..self }
-    }
-
-    /// The newest wire version that it speaks.
-    pub fn newest(&self) -> Version {
-        self.newest
+        Ok(Self { port, security, traffic, greetings: JoinSet::new(), quiet_until: Instant::now() })
     }
 
     /// The address that was bound.
@@ -78,10 +60,8 @@ impl Listener {
 
     fn start_greeting(&mut self, accepted: Accepted) {
         let remote = accepted.remote;
-        let greeting = timeout(
-            GREETING_TIMEOUT,
-            greet(accepted, self.security.clone(), self.traffic.clone(), self.newest),
-        );
+        let greeting =
+            timeout(GREETING_TIMEOUT, greet(accepted, self.security.clone(), self.traffic.clone()));
         self.greetings.spawn(async move { async { greeting.await? }.await.map_err(|error| (remote, error)) });
     }
 
@@ -93,29 +73,24 @@ impl Listener {
     }
 }
 
-async fn greet(
-    accepted: Accepted,
-    security: Security,
-    traffic: Traffic,
-    newest: Version,
-) -> Result<Incoming, LinkError> {
+async fn greet(accepted: Accepted, security: Security, traffic: Traffic) -> Result<Incoming, LinkError> {
     let Accepted { tcp, remote, permit } = accepted;
     socket::tune(&tcp, WRITE_PATIENCE)?;
     let hangup = Hangup::watch(&tcp)?;
     let (stream, certified) = security.accept_link(tcp).await?;
     let mut frames = Frames::new(stream);
     let greeting = frames.reader.read(MAX_GREETING_BYTES).await?;
-    let hello = Hello::decode(&greeting, newest).and_then(|(hello, version)| match &certified {
+    let hello = Hello::decode(&greeting).and_then(|hello| match &certified {
         Some(certified) if !certified.is(hello.role, &hello.name) => Err(LinkError::Refused(format!(
             "the certificate is not that of {} {:?}; check --name and --credentials",
             hello.role, hello.name
         ))),
-        _ => Ok((hello, version)),
+        _ => Ok(hello),
     });
     if let Err(LinkError::Refused(why)) = &hello {
         frames.writer.write(why.as_bytes()).await?;
     }
-    let (hello, version) = hello?;
+    let hello = hello?;
     // A coordinator that wakes from a pause finds the hellos of attempts that were given up long ago. Admitting one
     // would look like a second process with that site's name.
     if hangup.has_come() {
@@ -126,7 +101,7 @@ async fn greet(
         frames.reader.flow = traffic.received.clone();
         frames.writer.flow = traffic.sent.clone();
     }
-    Ok(Incoming { hello, remote, version, traffic, frames, certified, permit })
+    Ok(Incoming { hello, remote, traffic, frames, certified, permit })
 }
 
 /// A node that waits to be admitted or refused.
@@ -135,7 +110,6 @@ pub struct Incoming {
     pub hello: Hello,
     /// Where it calls from.
     pub remote: SocketAddr,
-    version: Version,
     traffic: Traffic,
     frames: Frames,
     certified: Option<Certified>,
@@ -148,8 +122,8 @@ impl Incoming {
         if let Some(why) = self.certified.as_mut().and_then(|certified| certified.revoked().now_or_never()) {
             return Err(LinkError::Revoked(why));
         }
-        self.frames.writer.write(&admission(self.version)).await?;
-        Ok(Link::new(self.frames, self.version, &self.traffic, self.certified, Some(self.permit)))
+        self.frames.writer.write(&admission()).await?;
+        Ok(Link::new(self.frames, &self.traffic, self.certified, Some(self.permit)))
     }
 
     /// Closes the connection, with a reason for the dialer's log.

@@ -15,7 +15,7 @@ use std::time::Duration;
 
 pub use connection::{Arrived, Link, Receiver, Sender};
 pub use dial::Dialer;
-pub use greeting::{Hello, Role, WireArgs};
+pub use greeting::{Hello, Role};
 pub use listen::{Incoming, Listener};
 use safezone_protocol::wire::WireError;
 pub use traffic::Traffic;

@@ -4,7 +4,7 @@ use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
-use safezone_protocol::wire::Version;
+use safezone_protocol::wire::VERSION;
 
 /// A node's link traffic: whole frames, greetings included, before TLS. Links between coordinators are left out.
 #[derive(Clone, Debug, Default)]
@@ -54,8 +54,8 @@ impl Traffic {
         traffic
     }
 
-    pub(super) fn open(&self, version: Version) -> OpenLink {
-        let links = self.links.get_or_create(&[("wire_version", version.number())]).clone();
+    pub(super) fn open(&self) -> OpenLink {
+        let links = self.links.get_or_create(&[("wire_version", VERSION)]).clone();
         links.inc();
         OpenLink(links)
     }

@@ -63,14 +63,6 @@ impl<'a> BitWriter<'a> {
         self.bits(number, width + excess.saturating_sub(1));
     }
 
-    pub fn leb128(&mut self, mut number: u128) {
-        while number >= 0x80 {
-            self.bits(number | 0x80, 8);
-            number >>= 7;
-        }
-        self.bits(number, 8);
-    }
-
     /// Skips to the next whole byte, for the caller to append to.
     pub fn align(&mut self) -> &mut Vec<u8> {
         self.free = 0;
@@ -119,17 +111,6 @@ impl<'a> BitReader<'a> {
             digits @ ..=u128::BITS => Ok(1 << (digits - 1) | self.bits(digits - 1)?),
             _ => Err(TOO_LARGE),
         }
-    }
-
-    pub fn leb128(&mut self) -> Result<u128, WireError> {
-        let mut number = 0;
-        for shift in (0..u128::BITS).step_by(7) {
-            number |= self.bits(7)? << shift;
-            if self.bits(1)? == 0 {
-                return Ok(number);
-            }
-        }
-        Err(TOO_LARGE)
     }
 
     /// Skips to the next whole byte, for the caller to take bytes from.

@@ -299,9 +299,3 @@ pub fn order_with_an_edition() -> ToSite {
         ..ask(0, Distance::Local)
     })
 }
-
-pub fn reminder() -> safezone_protocol::message::Reminder {
-    let group = safezone_protocol::Group(vec![("customer".into(), "acme".into())]);
-    let firing = vec![safezone_protocol::AlertId { rule: "errors".into(), group }];
-    safezone_protocol::message::Reminder { epoch: Epoch::start_of(TERM), firing }
-}

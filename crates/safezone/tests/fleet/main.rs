@@ -33,7 +33,6 @@ mod stores;
 mod stragglers;
 mod testbed;
 mod torn_reference;
-mod upgrade;
 mod viewers;
 mod without_the_store;
 mod wrong_sites;

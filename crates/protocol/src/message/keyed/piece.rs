@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use super::KeyedReport;
 use crate::message::RuleIndex;
-use crate::wire::{Codec, Version};
+use crate::wire::Codec;
 
 /// This many bytes of a rule take about one packet. A site may always send them unasked.
 pub(crate) const PACKET_BYTES: usize = 1_400;
@@ -73,11 +73,11 @@ pub struct Fetch {
 impl KeyedReport {
     pub(crate) fn to_bytes(&self) -> Vec<u8> {
         let mut bytes = Vec::new();
-        Codec::new(Version::V5).encode(self, &mut bytes);
+        Codec::default().encode(self, &mut bytes);
         bytes
     }
 
-    /// The same for a leader that speaks version 6. Names such as paths and hosts repeat much that their neighbours in the
+    /// The same, compressed if that pays. Names such as paths and hosts repeat much that their neighbours in the
     /// list do not start with. Compression that saves under half is not worth the leader's time.
     pub(crate) fn to_fewest_bytes(&self) -> Vec<u8> {
         let plain = self.to_bytes();
@@ -89,7 +89,7 @@ impl KeyedReport {
     /// Reads a part that has been fetched, and gives about how much memory it takes. `None` if the bytes are malformed, or
     /// grow to more than `max_bytes`.
     pub fn from_bytes(bytes: &[u8], max_bytes: usize) -> Option<(Self, usize)> {
-        let decode = |plain: &[u8]| Codec::new(Version::V5).decode_and_weigh(plain).ok();
+        let decode = |plain: &[u8]| Codec::default().decode_and_weigh(plain).ok();
         let [COMPRESSED, compressed @ ..] = bytes else { return decode(bytes) };
         decode(&inflate(compressed, max_bytes.min(MAX_GROWTH * bytes.len()))?)
     }

@@ -1,6 +1,5 @@
 //! A resolution that waits for a webhook while the whole fleet is stopped.
 
-use std::process::Command;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
@@ -73,35 +72,5 @@ async fn a_resolution_outlasts_a_long_stop_although_its_alert_fires_again_meanwh
     }
     hears(&requests, "it pages again", (true, true)).await?;
     assert_eq!(requests.lock().unwrap()[0], (false, true), "the end of the first incident was never paged");
-    Ok(())
-}
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_backup_from_before_a_rollback_resolves_no_later_incident() -> Result<()> {
-    let (mut cluster, requests, is_up) = stop_with_a_resolution_waiting().await?;
-    let coordinator = Node::Coordinator(0);
-    let data = cluster[coordinator].entry.data.clone();
-    let backup = data.with_extension("backup");
-    assert!(Command::new("cp").arg("-a").args([&data, &backup]).status()?.success());
-
-    // This version has no bookmarks, so the site sees what it would see of an earlier release.
-    cluster[coordinator].entry.argv.push("--max-wire-version=5".into());
-    requests.lock().unwrap().clear();
-    is_up.store(true, SeqCst);
-    cluster.restart(coordinator).await?;
-    hears(&requests, "the resolution is taken", (false, true)).await?;
-    requests.lock().unwrap().clear();
-    add(&cluster, 1).await?;
-    hears(&requests, "the later incident pages", (true, true)).await?;
-
-    cluster.wipe(coordinator)?;
-    std::fs::rename(&backup, &data)?;
-    cluster[coordinator].entry.argv.pop();
-    // If the site is slow to link, a younger backup passes for a restart.
-    tokio::time::sleep(Duration::from_millis(10_500)).await;
-    requests.lock().unwrap().clear();
-    cluster.restart(coordinator).await?;
-    hears(&requests, "the restored store pages", (true, true)).await?;
-    assert!(!requests.lock().unwrap().contains(&(false, true)), "the later incident was resolved");
     Ok(())
 }
