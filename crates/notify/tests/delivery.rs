@@ -78,6 +78,8 @@ impl Store {
         let (epoch, at_unix_ms) =
             (Epoch(self.epochs_after + changes.len() as u64 + 1), safezone_net::now().unix_ms);
         changes.push(Arc::new(Change {
+            incident: None,
+            holders: Vec::new(),
             epoch,
             rule: rule.into(),
             group: Group(key.map(|key| ("key".into(), key.to_string())).into_iter().collect()),

@@ -8,7 +8,7 @@ use safezone_rules::{GroupKey, Rule};
 use safezone_zones::Undefined;
 use serde::{Deserialize, Serialize};
 
-use crate::{Caveat, Epoch, LogId, SiteId, Span, Tick};
+use crate::{Caveat, Epoch, Incident, LogId, SiteId, Span, Tick};
 
 /// One group of a rule: the names in its `by`, as written there, each with its value. It is empty for the rule itself.
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -357,11 +357,36 @@ pub struct Change {
     pub at_unix_ms: u64,
     /// The new status.
     pub status: Status,
+    /// The alert's incident, if it has one or this change ends it. A grouped rule itself has none.
+    #[serde(default)]
+    pub incident: Option<Incident>,
+    /// The sites that a held incident waits for.
+    #[serde(default)]
+    pub holders: Vec<SiteId>,
+}
+
+/// What the kernel decides of a [`Change`].
+#[derive(Clone, Debug)]
+pub(crate) struct Verdict {
+    pub status: Status,
+    pub incident: Option<Incident>,
+    pub holders: Vec<SiteId>,
+}
+
+impl From<Status> for Verdict {
+    fn from(status: Status) -> Self {
+        Self { status, incident: None, holders: Vec::new() }
+    }
 }
 
 impl Change {
     /// The alert that changed.
     pub fn alert(&self) -> AlertId {
         AlertId { rule: self.rule.clone(), group: self.group.clone() }
+    }
+
+    /// Whether it leaves its alert with no incident, and with a finding that is back.
+    pub fn is_calm(&self) -> bool {
+        !self.incident.is_some_and(Incident::is_live) && self.status.decision().is_some_and(|it| !it.across)
     }
 }

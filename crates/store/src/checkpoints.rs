@@ -70,7 +70,7 @@ impl Checkpoints {
         {
             let labels = id.group.0.iter().map(|(name, value)| name.len() + value.len());
             bytes += STATE_BYTES + id.rule.len() + labels.sum::<usize>();
-            states.push((id.clone(), *state));
+            states.push((id.clone(), state.clone()));
         }
         Some(CheckpointPart {
             is_first: unfinished.is_none(),

@@ -95,7 +95,7 @@ impl Base {
                 draft.push_change(change)?;
             }
             if let Some((id, state)) = update.filter(is_news) {
-                draft.push_alert(id, *state);
+                draft.push_alert(id, state.as_ref());
             }
         }
         Ok((draft.pack()?, true))

@@ -85,7 +85,7 @@ impl Reminders {
         self.epoch = commit.changes.last().map_or(self.epoch, |change| change.epoch);
         self.is_outdated |= commit.rules.is_some() || commit.fleet.is_some();
         for (id, state) in &commit.alerts {
-            self.is_outdated |= if state.is_some_and(|state| state.whole.firing) {
+            self.is_outdated |= if state.as_ref().is_some_and(|state| state.whole.firing) {
                 !self.firing.contains(id) && self.firing.insert(id.clone())
             } else {
                 self.firing.remove(id)
@@ -292,7 +292,7 @@ impl Leader {
             witnesses.retain(|_, count| *count >= WITNESSES.min(members.len()));
             for id in Vec::from_iter(witnesses.into_keys().cloned()) {
                 recalled.values_mut().for_each(|ids| _ = ids.remove(&id));
-                let saved = self.saved.get(&id).copied().unwrap_or_default();
+                let saved = self.saved.get(&id).cloned().unwrap_or_default();
                 let state = AlertState {
                     whole: firing,
                     partial: firing,

@@ -60,11 +60,11 @@ impl Names {
         saved: &BTreeMap<AlertId, AlertState>,
     ) -> Vec<(Option<GroupKey>, Option<AlertState>)> {
         if !self.rule.is_keyed() {
-            return vec![(None, self.id_of(None).and_then(|id| saved.get(&id).copied()))];
+            return vec![(None, self.id_of(None).and_then(|id| saved.get(&id).cloned()))];
         }
         let of_rule =
             saved.range(AlertId::of_rule(&self.rule.name)..).take_while(|(id, _)| id.rule == self.rule.name);
         let own = of_rule.filter(|(id, _)| self.include(id));
-        own.map(|(id, state)| (id.group.split(&self.rule).0, Some(*state))).collect()
+        own.map(|(id, state)| (id.group.split(&self.rule).0, Some(state.clone()))).collect()
     }
 }

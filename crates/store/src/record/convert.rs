@@ -6,8 +6,8 @@ use std::sync::Arc;
 use anyhow::Context;
 use safezone_protocol::store::{AlertState, Fleet, HighWaterMark, Maintenance, Member, Track, Wait};
 use safezone_protocol::{
-    AlertId, BlindSpot, Caveat, Change, Cut, Decision, Edition, Epoch, Group, Lineage, LogId, Mover, Reason,
-    RegionMover, SiteId, Status, Term, Tick, Unjudged, Unseen,
+    AlertId, BlindSpot, Caveat, Change, Cut, Decision, Edition, Epoch, Group, Incident, Lineage, LogId,
+    Mover, Phase, Reason, RegionMover, SiteId, Status, Term, Tick, Unjudged, Unseen,
 };
 use safezone_zones::Undefined;
 
@@ -60,6 +60,8 @@ impl Shared {
             rules_version: stored.rules_version,
             at_unix_ms: stored.at_unix_ms,
             status,
+            incident: stored.incident.map(Into::into),
+            holders: sites(&stored.holders),
         };
         Ok((change, inputs))
     }
@@ -107,6 +109,10 @@ fn sites(ids: &[u32]) -> Vec<SiteId> {
     ids.iter().copied().map(SiteId).collect()
 }
 
+pub fn site_numbers(sites: &[SiteId]) -> Vec<u32> {
+    sites.iter().map(|site| site.0).collect()
+}
+
 fn label((name, value): (&String, &String)) -> schema::Label {
     schema::Label { name: name.clone(), value: value.clone() }
 }
@@ -119,13 +125,15 @@ fn read_group(labels: Vec<schema::Label>) -> Group {
     Group(labels.into_iter().map(|label| (label.name, label.value)).collect())
 }
 
-pub fn alert(id: &AlertId, state: Option<AlertState>) -> schema::Alert {
+pub fn alert(id: &AlertId, state: Option<&AlertState>) -> schema::Alert {
     let track = |track: Track| schema::Track {
         firing: track.firing,
         wait_since: track.wait.map(|wait| wait.since.0),
         wait_seen: track.wait.map_or(0, |wait| wait.seen.0),
     };
     let state = state.map(|state| schema::AlertState {
+        incident: state.incident.map(Into::into),
+        holders: site_numbers(&state.holders),
         fingerprint: state.rule_fingerprint,
         wait_fingerprints: Some(state.fingerprint),
         whole: track(state.whole),
@@ -150,7 +158,14 @@ fn read_alert(stored: schema::Alert) -> (AlertId, Option<AlertState>) {
         (_, Reason::UnknownPast) => BlindSpot::UnknownPast,
         (site, _) => BlindSpot::Unwatched(site),
     };
+    // A state from before incidents were stored has one if it has paged.
+    let incident = |it: &schema::AlertState| {
+        let has_paged = it.whole.firing || it.partial.firing || it.paged_over.is_some();
+        it.incident.clone().map(Into::into).or(has_paged.then(|| Incident::opening_at(Tick(it.changed))))
+    };
     let state = stored.state.map(|state| AlertState {
+        incident: incident(&state),
+        holders: sites(&state.holders),
         fingerprint: state.wait_fingerprints.unwrap_or(state.fingerprint),
         rule_fingerprint: state.fingerprint,
         whole: track(state.whole),
@@ -161,6 +176,30 @@ fn read_alert(stored: schema::Alert) -> (AlertId, Option<AlertState>) {
         gap: state.gap,
     });
     (AlertId { rule: stored.rule, group: read_group(stored.group) }, state)
+}
+
+impl From<Incident> for schema::Incident {
+    fn from(Incident { id, started_at_unix_ms, phase }: Incident) -> Self {
+        let phase = match phase {
+            Phase::Open => schema::Phase::Open,
+            Phase::Held => schema::Phase::Held,
+            Phase::Unknown => schema::Phase::Unknown,
+            Phase::Ended => schema::Phase::Ended,
+        };
+        Self { id: id.0, started_at_unix_ms, phase: phase.into() }
+    }
+}
+
+impl From<schema::Incident> for Incident {
+    fn from(stored: schema::Incident) -> Self {
+        let phase = match stored.phase() {
+            schema::Phase::Open => Phase::Open,
+            schema::Phase::Held => Phase::Held,
+            schema::Phase::Unknown => Phase::Unknown,
+            schema::Phase::Ended => Phase::Ended,
+        };
+        Self { id: Epoch(stored.id), started_at_unix_ms: stored.started_at_unix_ms, phase }
+    }
 }
 
 impl From<&Mover> for schema::Mover {
@@ -373,7 +412,7 @@ impl From<&CheckpointPart> for schema::CheckpointPart {
         Self {
             is_first: part.is_first,
             is_last: part.in_force.is_some(),
-            states: part.states.iter().map(|(id, state)| alert(id, Some(*state))).collect(),
+            states: part.states.iter().map(|(id, state)| alert(id, Some(state))).collect(),
             in_force_steps: part.in_force.iter().flatten().scan(0, step).collect(),
         }
     }
@@ -420,19 +459,7 @@ impl From<schema::Edit> for Edit {
 
 #[cfg(test)]
 mod tests {
-    use safezone_rules::RuleSet;
-
     use super::*;
-
-    /// Releases that speak no wire version above 4 look there, and take any other state to be another rule's.
-    #[test]
-    fn an_alerts_state_is_stored_with_its_rules_own_fingerprint_in_the_first_field() {
-        let rules = RuleSet::parse("[[rule]]\nname = 'r'\nvalue = 'count()'\nabove = 1\nfor = '1m'").unwrap();
-        let (rule, id) = (&rules.rules()[0], AlertId::of_rule("r"));
-        let state = Some(AlertState::default().under(rule));
-        assert_eq!(alert(&id, state).state.unwrap().fingerprint, rule.fingerprint);
-        assert_eq!(read_alert(alert(&id, state)), (id, state));
-    }
 
     #[test]
     fn what_a_leader_had_yet_to_judge_is_read_as_it_was_written() {

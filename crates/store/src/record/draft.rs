@@ -69,7 +69,7 @@ impl Draft {
         self.record.edit = Some(self.count(edit.into()));
     }
 
-    pub fn push_alert(&mut self, id: &AlertId, state: Option<AlertState>) {
+    pub fn push_alert(&mut self, id: &AlertId, state: Option<&AlertState>) {
         let alert = self.count(convert::alert(id, state));
         self.record.alerts.push(alert);
     }
@@ -85,9 +85,11 @@ impl Draft {
             decision: change.status.decision().map(|decision| self.decision(decision)).transpose()?,
             reason: None,
             missing_list: None,
+            incident: change.incident.map(Into::into),
+            holders: convert::site_numbers(&change.holders),
         };
         if let Status::Uncertain { reason, missing, .. } = &change.status {
-            let sites = missing.iter().map(|site| site.0).collect();
+            let sites = convert::site_numbers(missing);
             stored.reason = Some(reason.into());
             stored.missing_list = Some(self.site_lists.index_of(schema::SiteList { sites })?);
         }
@@ -126,7 +128,7 @@ impl Draft {
             tick: cut.tick.0,
             fleet_version: cut.fleet_version,
             inputs: PackedInputs::of(&cut.inputs)?.0,
-            excluded: cut.excluded.iter().map(|site| site.0).collect(),
+            excluded: convert::site_numbers(&cut.excluded),
         })?;
         self.cuts_by_address.insert(address, (index, cut.clone()));
         Ok(index)

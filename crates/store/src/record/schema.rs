@@ -123,6 +123,28 @@ pub struct Change {
     pub reason: Option<Reason>,
     #[prost(uint32, optional, tag = "9")]
     pub missing_list: Option<u32>,
+    #[prost(message, optional, tag = "20")]
+    pub incident: Option<Incident>,
+    #[prost(uint32, repeated, tag = "21")]
+    pub holders: Vec<u32>,
+}
+
+#[derive(Clone, PartialEq, Message)]
+pub struct Incident {
+    #[prost(uint64, tag = "1")]
+    pub id: u64,
+    #[prost(uint64, tag = "2")]
+    pub started_at_unix_ms: u64,
+    #[prost(enumeration = "Phase", tag = "3")]
+    pub phase: i32,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, prost::Enumeration)]
+pub enum Phase {
+    Open = 0,
+    Held = 1,
+    Unknown = 2,
+    Ended = 3,
 }
 
 #[derive(Clone, PartialEq, Message)]
@@ -296,6 +318,10 @@ pub struct AlertState {
     pub wait_fingerprints: Option<u64>,
     #[prost(uint64, tag = "8")]
     pub gap: u64,
+    #[prost(message, optional, tag = "9")]
+    pub incident: Option<Incident>,
+    #[prost(uint32, repeated, tag = "10")]
+    pub holders: Vec<u32>,
 }
 
 #[derive(Clone, PartialEq, Message)]

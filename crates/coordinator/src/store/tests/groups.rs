@@ -301,6 +301,8 @@ fn specimen() -> Commit {
     commit.changes[0].status = Status::Uncertain { reason, missing: vec![SiteId(0)], partial: Some(partial) };
     let waiting = Track { firing: false, wait: Some(Wait { since: Tick(5), seen: Tick(8) }) };
     let state = AlertState {
+        incident: Some(safezone_protocol::Incident::opening_at(Tick(0))),
+        holders: Vec::new(),
         fingerprint: 77,
         rule_fingerprint: 77,
         whole: Track { firing: true, wait: None },

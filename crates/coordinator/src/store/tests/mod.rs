@@ -83,6 +83,8 @@ fn marks(sites: u32) -> Arc<BTreeMap<SiteId, HighWaterMark>> {
 fn change(rule: &str, epoch: Epoch, cut: Arc<Cut>) -> Change {
     let decision = Decision { value: Some(0.5), across: false, cut, ..Decision::default() };
     Change {
+        incident: None,
+        holders: Vec::new(),
         epoch,
         rule: rule.into(),
         group: Default::default(),

@@ -134,8 +134,16 @@ impl Story {
 
     fn store_change(&mut self, at_s: u64, group: Group, status: Status) {
         let epoch = Epoch(self.news.stored.epoch.0 + self.news.changes.len() as u64 + 1);
-        let change =
-            Change { epoch, rule: "narrow".into(), group, rules_version: 1, at_unix_ms: at_s * 1000, status };
+        let change = Change {
+            incident: None,
+            holders: Vec::new(),
+            epoch,
+            rule: "narrow".into(),
+            group,
+            rules_version: 1,
+            at_unix_ms: at_s * 1000,
+            status,
+        };
         self.news.changes.push(Arc::new(change));
     }
 

@@ -43,7 +43,16 @@ fn evidence_of(story: &Story, decision: Decision) -> Evidence {
 
 fn evidence_with_reason(story: &Story, decision: Decision, reason: Option<String>) -> Evidence {
     let (rule, group, status) = ("narrow".into(), key("acme"), Status::Firing(decision));
-    let change = Change { epoch: Epoch(1), rule, group, rules_version: 1, at_unix_ms: 0, status };
+    let change = Change {
+        incident: None,
+        holders: Vec::new(),
+        epoch: Epoch(1),
+        rule,
+        group,
+        rules_version: 1,
+        at_unix_ms: 0,
+        status,
+    };
     Evidence::of(&change, &story.news.stored.rules.set.rules()[0], &story.news.stored.fleet, reason)
 }
 

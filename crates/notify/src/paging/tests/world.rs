@@ -122,6 +122,8 @@ impl World {
         self.now_ms += 1;
         self.stored.epoch = Epoch(self.stored.epoch.max(Epoch::start_of(self.takeover.term)).0 + 1);
         let change = Arc::new(Change {
+            incident: None,
+            holders: Vec::new(),
             epoch: self.stored.epoch,
             rule: id.rule.clone(),
             group: id.group.clone(),

@@ -35,6 +35,8 @@ fn change(reported: &Value) -> Arc<Change> {
     let value = reported["value"].as_f64().unwrap();
     let decision = Decision { value: Some(value), across, cut, ..Decision::default() };
     Arc::new(Change {
+        incident: None,
+        holders: Vec::new(),
         epoch: Epoch(reported["epoch"].as_u64().unwrap()),
         rule: reported["rule"].as_str().unwrap().into(),
         group: Default::default(),

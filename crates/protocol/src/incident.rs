@@ -1,0 +1,56 @@
+//! An incident, as it is stored and published. One incident is one page.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Epoch, Tick};
+
+/// One spell in which an alert fires, whichever sites come and go meanwhile.
+///
+/// Every change of its alert carries it, from the one that opens it to the one that ends it. It also ends when a change
+/// carries another in its place, or when the alert's state is removed or is stored without it, as when its rule is removed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Incident {
+    /// The epoch of the change that opened it. See [`Self::is_numbered`].
+    pub id: Epoch,
+    /// The end of the tick at whose cut it opened.
+    pub started_at_unix_ms: u64,
+    /// How it stands.
+    pub phase: Phase,
+}
+
+/// How an incident stands. Its page is open in every phase but the last.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Phase {
+    /// It is going on.
+    Open,
+    /// It is over as far as can be seen, and waits for sites that cannot be. A new failure elsewhere replaces it.
+    Held,
+    /// The store has gone backward, so it may have ended long ago. It must not page anew.
+    Unknown,
+    /// It is over. Only the change that ends it has this phase.
+    Ended,
+}
+
+impl Incident {
+    /// One that opens on the cut at `tick`.
+    pub fn opening_at(tick: Tick) -> Self {
+        Self { id: Epoch::default(), started_at_unix_ms: tick.end_ms(), phase: Phase::Open }
+    }
+
+    /// Whether it has its id. It gets that as its first change is sent to the store, so it has one in every stored change.
+    pub fn is_numbered(self) -> bool {
+        self.id != Epoch::default()
+    }
+
+    /// Whether its page is open.
+    pub fn is_live(self) -> bool {
+        self.phase != Phase::Ended
+    }
+
+    /// The same incident in another phase.
+    #[must_use]
+    pub fn in_phase(self, phase: Phase) -> Self {
+        Self { phase, ..self }
+    }
+}
