@@ -11,6 +11,7 @@ pub mod clock;
 pub mod coordinator;
 mod election;
 mod event;
+mod gaps;
 mod group_sums;
 mod ids;
 mod incident;
@@ -40,12 +41,13 @@ pub mod wire;
 pub use bookmarks::Bookmarks;
 pub use bounds::Bounds;
 pub use event::{Cause, CutTimes, Departure, Event};
+pub use gaps::{Caveat, Gap, GapKind, Gaps, Uncovered};
 pub use group_sums::{GroupSlots, GroupSums};
 pub use ids::{CoordinatorId, Epoch, LogId, Now, SiteId, TICK_MS, Term, Tick};
 pub use incident::{Incident, Phase};
 pub use key_set::KeySet;
 pub use lineage::{Edition, Lineage, Unjudged};
-pub use sealed::{Caveat, InputHealth, NoKeys, SealedTick, Span, Uncounted};
+pub use sealed::{InputHealth, NoKeys, RecentInput, SealedTick, Span, Uncounted};
 pub use status::{
     AlertId, BlindSpot, Change, Cut, Decision, Group, Inputs, Mover, Reason, RegionMover, Status, Unseen,
 };

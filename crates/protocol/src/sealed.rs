@@ -5,7 +5,7 @@ use std::sync::Arc;
 use safezone_rules::RuleSet;
 use serde::{Deserialize, Serialize};
 
-use crate::{GroupSums, LogId, Tick};
+use crate::{Caveat, Gaps, GroupSums, LogId, Tick};
 
 /// Batches `first` to `last` of a site's log, inclusive.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -14,39 +14,6 @@ pub struct Span {
     pub first: u64,
     /// The position of the newest batch.
     pub last: u64,
-}
-
-/// Why a site's sums for a rule do not cover all that it acknowledged in the window.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Caveat {
-    /// The rule is new, and its window is still being filled from the log.
-    Filling,
-    /// The rule reads a field that the older part of the log lacks.
-    LacksField(String),
-    /// The rule's window, or the time for which it remembers a silent key, reaches back further than the log.
-    ShortLog,
-    /// Acknowledged input was damaged or lost, and is in the window or may have held a key that is to be remembered.
-    LostInput,
-    /// The site has been unable to take input for a lease, so its window lacks what shippers are trying to send.
-    InputBlocked,
-    /// Some of a keyed rule's records were dropped, as their keys were too many or too long. The groups in its table
-    /// are still exact. A group that is too long, or that it has [turned away](GroupSums::turned_away), is unknown, not empty.
-    TooManyGroups,
-}
-
-impl Caveat {
-    /// Its name for programs, which is also the API's reason for an UNCERTAIN that it causes.
-    pub fn code(&self) -> &'static str {
-        match self {
-            Self::Filling => "filling",
-            Self::LacksField(_) => "lacks_field",
-            Self::ShortLog => "short_log",
-            Self::LostInput => "lost_input",
-            Self::InputBlocked => "input_blocked",
-            Self::TooManyGroups => "too_many_groups",
-        }
-    }
 }
 
 /// How a site's input is faring. These counts change no status: they are for the fleet view, and for alerts on the pipeline.
@@ -62,6 +29,26 @@ pub struct InputHealth {
     pub unreadable: u64,
     /// The ticks since a record was last accepted, or since the process started if none has been.
     pub idle_ticks: u64,
+    /// What this process has been sent in the last five minutes. Any leader can read it from one report.
+    pub recent: RecentInput,
+}
+
+/// What a site has accepted and turned away lately. See [`InputHealth`] for each count's meaning.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RecentInput {
+    /// Records that were accepted.
+    pub accepted: u64,
+    /// Records that were malformed.
+    pub rejected: u64,
+    /// Records that were too old.
+    pub late: u64,
+    /// Fields that could not be read.
+    pub unreadable: u64,
+}
+
+impl RecentInput {
+    /// The time that it covers.
+    pub const SPAN_MS: u64 = 300_000;
 }
 
 /// What reaches a site and is not counted. Unlike a [`Caveat`] it leaves the sums exact, so a rule still fires on them.
@@ -125,6 +112,8 @@ pub struct SealedTick {
     pub spans: Vec<Option<Span>>,
     /// The rules, by index, whose sums are incomplete. A rule may have [`Caveat::TooManyGroups`] after another.
     pub caveats: Vec<(usize, Caveat)>,
+    /// What the sums do not cover, for each rule that has gaps, by index and in order.
+    pub gaps: Vec<(usize, Gaps)>,
     /// What has reached the site and is not counted.
     pub uncounted: Uncounted,
     /// The log that holds the batches.

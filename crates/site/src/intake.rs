@@ -1,8 +1,13 @@
 //! Whether input is getting in. A site that is up and takes nothing must not look like a quiet one.
 
-use safezone_protocol::{Caveat, InputHealth, SealedTick, TICK_MS};
+use std::collections::VecDeque;
+
+use safezone_protocol::{Caveat, InputHealth, RecentInput, SealedTick, TICK_MS};
 
 use crate::metrics::Metrics;
+
+/// The counters are noted this often.
+const READING_MS: u64 = 1_000;
 
 /// Follows the site's counters and its refusals, and marks each sealed tick with what they show.
 #[derive(Debug, Default)]
@@ -20,6 +25,9 @@ pub struct Intake {
     /// For how long the site had been refusing them at the last sealed tick, if it still was.
     refused_ms: Option<u64>,
     blocked: bool,
+    /// The counters of [`RecentInput`] as they stood within its span, oldest first, and as they stood before that.
+    readings: VecDeque<(u64, [u64; 4])>,
+    old_counts: [u64; 4],
 }
 
 #[derive(Debug)]
@@ -121,7 +129,24 @@ impl Intake {
             late: metrics.records_late.get(),
             unreadable: metrics.fields_unreadable.get(),
             idle_ticks: self.idle_ticks,
+            recent: self.recent_input(now_ms, metrics),
         }
+    }
+
+    /// How far the counters have risen within [`RecentInput::SPAN_MS`].
+    fn recent_input(&mut self, now_ms: u64, metrics: &Metrics) -> RecentInput {
+        let Metrics { records_accepted, records_rejected, records_late, fields_unreadable, .. } = metrics;
+        let counts = [records_accepted, records_rejected, records_late, fields_unreadable].map(|it| it.get());
+        if self.readings.back().is_none_or(|(read_ms, _)| now_ms >= read_ms + READING_MS) {
+            self.readings.push_back((now_ms, counts));
+        }
+        while let Some((_, old)) = self.readings.pop_front_if(|(ms, _)| *ms + RecentInput::SPAN_MS <= now_ms)
+        {
+            self.old_counts = old;
+        }
+        let [accepted, rejected, late, unreadable] =
+            std::array::from_fn(|nth| counts[nth] - self.old_counts[nth]);
+        RecentInput { accepted, rejected, late, unreadable }
     }
 }
 
@@ -168,6 +193,18 @@ mod tests {
         intake.update(1000, &metrics, LEASE_MS);
         metrics.records_rejected.inc_by(7);
         let health = intake.update(6000, &metrics, LEASE_MS);
-        assert_eq!(health, InputHealth { rejected: 7, idle_ticks: 50, ..InputHealth::default() });
+        assert_eq!((health.rejected, health.idle_ticks), (7, 50));
+    }
+
+    #[test]
+    fn recent_input_is_that_of_the_last_five_minutes() {
+        let (mut intake, metrics) = (Intake::default(), Metrics::register(&mut Default::default()));
+        metrics.records_rejected.inc_by(7);
+        let recent = Vec::from_iter((0..=300).map(|second| {
+            metrics.records_accepted.inc_by(2);
+            intake.update(second * 1000, &metrics, LEASE_MS).recent
+        }));
+        assert_eq!(recent[299], RecentInput { accepted: 600, rejected: 7, ..RecentInput::default() });
+        assert_eq!(recent[300], RecentInput { accepted: 600, ..RecentInput::default() });
     }
 }

@@ -172,8 +172,8 @@ pub fn code(reason: &Reason) -> ReasonCode {
         Reason::Incomplete(_, Caveat::TooManyGroups) => ReasonCode::TooManyGroups,
         Reason::NoSites => ReasonCode::NoSites,
         Reason::Maintenance => ReasonCode::Maintenance,
-        Reason::LateRecords(_) => ReasonCode::LateRecords,
-        Reason::NoKeys(_) => ReasonCode::NoKeys,
+        Reason::LateRecords(_) | Reason::Incomplete(_, Caveat::LateRecords) => ReasonCode::LateRecords,
+        Reason::NoKeys(_) | Reason::Incomplete(_, Caveat::AbsentField(_)) => ReasonCode::NoKeys,
         Reason::KeyTooLong => ReasonCode::KeyTooLong,
         Reason::StoreBehind(_) => ReasonCode::StoreBehind,
         Reason::UnknownPast => ReasonCode::UnknownPast,
@@ -206,11 +206,18 @@ pub fn explain(reason: &Reason, missing: &[SiteId], fleet: &Fleet) -> String {
             format!("some groups are not watched at {}, as their keys are too many or too long", name(site))
         }
         Reason::Incomplete(site, Caveat::InputBlocked) => {
-            format!("{} has been unable to take records for a lease", name(site))
+            format!("{} has been unable to take records", name(site))
         }
         Reason::NoSites => "no site has the labels that its `sites` and `by` ask for".into(),
         Reason::Maintenance => "all of its sites are away for maintenance".into(),
-        Reason::LateRecords(site) => {
+        Reason::Incomplete(site, Caveat::AbsentField(field)) => {
+            format!(
+                "records at {} lack the field {field}, or have it in a form that cannot be read; \
+                 if that is as it should be, give the field a `default` or `required = false`",
+                name(site)
+            )
+        }
+        Reason::LateRecords(site) | Reason::Incomplete(site, Caveat::LateRecords) => {
             format!("{} has turned away most of its records in the last 10 s, as too old", name(site))
         }
         Reason::NoKeys(site) => {

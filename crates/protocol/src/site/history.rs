@@ -12,7 +12,7 @@ use crate::cadence::{Cadence, MISSED_TICKS};
 use crate::message::keyed::Window;
 use crate::message::{Ask, RuleIndex, Sample};
 use crate::timing::Schedule;
-use crate::{Caveat, GroupSums, SealedTick, Tick, Uncounted};
+use crate::{Caveat, Gaps, GroupSums, SealedTick, Tick, Uncounted};
 
 /// Covers a cut that is asked for a beat late and then waits out its deadline.
 const RECENT_TICKS: usize = 32;
@@ -113,7 +113,11 @@ impl History {
     pub fn groups_at(&self, tick: Tick, index: RuleIndex, rule: &Rule) -> Snapshot {
         self.at(tick).and_then(|sealed| groups(sealed, index, rule)).unwrap_or_else(|| Snapshot {
             tick,
-            window: Window { caveat: Some(Caveat::Filling), ..Window::default() },
+            window: Window {
+                caveat: Some(Caveat::Filling),
+                gaps: Gaps::up_to(Caveat::Filling, tick),
+                ..Window::default()
+            },
             table: Arc::default(),
         })
     }
@@ -139,6 +143,7 @@ pub(super) fn groups(sealed: &SealedTick, index: RuleIndex, rule: &Rule) -> Opti
     let caveats = || sealed.caveats.iter().filter(|(index, _)| *index == found).map(|(_, caveat)| caveat);
     let mut window = Window {
         span: sealed.spans[found],
+        gaps: Gaps::of_rule(&sealed.gaps, found).of_every_key(),
         caveat: caveats().find(|caveat| **caveat != Caveat::TooManyGroups).cloned(),
         ..Window::default()
     };
@@ -158,18 +163,42 @@ pub(super) fn groups(sealed: &SealedTick, index: RuleIndex, rule: &Rule) -> Opti
 pub(super) fn sample(sealed: &SealedTick, index: RuleIndex, rule: &Rule) -> Sample {
     let Some(found) = find(sealed, index, rule) else { return unknown(sealed.tick, index, rule) };
     let (span, sums) = (sealed.spans[found], sealed.sums[sealed.rules.rules()[found].range.clone()].to_vec());
-    Sample { rule: index, tick: sealed.tick, span, sums, caveat: caveat(sealed, index, rule), promise: None }
+    Sample {
+        rule: index,
+        tick: sealed.tick,
+        span,
+        sums,
+        caveat: caveat(sealed, index, rule),
+        gaps: gaps(sealed, index, rule),
+        promise: None,
+    }
 }
 
 fn unknown(tick: Tick, index: RuleIndex, rule: &Rule) -> Sample {
     let sums = vec![0; rule.range.len()];
-    Sample { rule: index, tick, span: None, sums, caveat: Some(Caveat::Filling), promise: None }
+    Sample {
+        rule: index,
+        tick,
+        span: None,
+        sums,
+        caveat: Some(Caveat::Filling),
+        gaps: Gaps::up_to(Caveat::Filling, tick),
+        promise: None,
+    }
 }
 
 /// Why a rule's sums at a sealed tick are incomplete, if they are.
 pub(super) fn caveat(sealed: &SealedTick, index: RuleIndex, rule: &Rule) -> Option<Caveat> {
     let Some(found) = find(sealed, index, rule) else { return Some(Caveat::Filling) };
     sealed.caveats.iter().find(|(index, _)| *index == found).map(|(_, caveat)| caveat.clone())
+}
+
+/// What a rule's sums at a sealed tick do not cover.
+pub(super) fn gaps(sealed: &SealedTick, index: RuleIndex, rule: &Rule) -> Gaps {
+    match find(sealed, index, rule) {
+        Some(found) => Gaps::of_rule(&sealed.gaps, found).clone(),
+        None => Gaps::up_to(Caveat::Filling, sealed.tick),
+    }
 }
 
 /// The rule's index in the set that the tick was sealed with: nearly always the same set.

@@ -30,7 +30,9 @@ use crate::message::{
 };
 use crate::timing::{Distance, Schedule};
 use crate::tuning::{ALARM_BURST, ALARM_TICKS};
-use crate::{Bounds, Caveat, CoordinatorId, Edition, Epoch, LogId, Now, SealedTick, Term, Tick, Uncounted};
+use crate::{
+    Bounds, Caveat, CoordinatorId, Edition, Epoch, Gaps, LogId, Now, SealedTick, Term, Tick, Uncounted,
+};
 
 /// Asks for ticks further ahead than this are from a coordinator whose clock is wrong, and are dropped.
 const MAX_ASK_AHEAD_TICKS: u64 = 50;
@@ -111,6 +113,7 @@ pub struct Site {
     /// The number of the last report.
     number: u64,
     reported_caveats: Vec<(RuleIndex, Caveat)>,
+    reported_gaps: Vec<(RuleIndex, Gaps)>,
     reported_uncounted: Uncounted,
     outputs: VecDeque<Output>,
 }
@@ -159,6 +162,7 @@ impl Site {
             last_alarm: Tick(0),
             number: 0,
             reported_caveats: Vec::new(),
+            reported_gaps: Vec::new(),
             reported_uncounted: Uncounted::default(),
             outputs: VecDeque::new(),
         }
@@ -305,6 +309,7 @@ impl Site {
         let news = self.plan.anchor(&self.history) | self.plan.check(&self.history)
             || (is_beat && self.caveats() != self.reported_caveats)
             || (is_beat && self.history.uncounted(&self.plan.rules).is_news(&self.reported_uncounted))
+            || (is_beat && !Gaps::are_alike(&self.gaps(), &self.reported_gaps))
             || self.has_become_whole()
             || self.raises_alarm(tick, beat);
         let keyed = self.keyed.urgency();
@@ -473,6 +478,7 @@ impl Site {
         report.keyed = self.keyed.take_reports(None, occasion == Occasion::Doubt, links.len());
         self.number += 1;
         self.reported_caveats.clone_from(&report.caveats);
+        self.reported_gaps.clone_from(&report.gaps);
         self.reported_uncounted.clone_from(&report.uncounted);
         report.standing = Some(Standing {
             number: self.number,
@@ -529,6 +535,7 @@ impl Site {
             position: latest.position,
             input: latest.input,
             caveats: self.caveats(),
+            gaps: self.gaps(),
             uncounted: self.history.uncounted(&self.plan.rules),
             samples,
             keyed: Vec::new(),
@@ -549,16 +556,26 @@ impl Site {
         self.reported_caveats.iter().filter(passes).any(|reported| !self.caveats().contains(reported))
     }
 
+    /// Whether ticks are sealed for a rule of the plan. One that a lost edit has redefined must not page on its old limit.
+    fn is_running(&self, rule: &Rule) -> bool {
+        self.running.digest() == self.plan.rules.digest()
+            || self.running.rules().iter().any(|running| running.fingerprint == rule.fingerprint)
+    }
+
+    fn gaps(&self) -> Vec<(RuleIndex, Gaps)> {
+        let Some(latest) = self.history.latest() else { return Vec::new() };
+        let of_rule = |(index, rule)| match self.is_running(rule) {
+            true => (index, history::gaps(latest, index, rule)),
+            false => (index, Gaps::up_to(Caveat::Filling, latest.tick)),
+        };
+        self.plan.rules.rules().iter().enumerate().map(of_rule).filter(|(_, gaps)| !gaps.is_empty()).collect()
+    }
+
     fn caveats(&self) -> Vec<(RuleIndex, Caveat)> {
         let Some(latest) = self.history.latest() else { return Vec::new() };
         let rules = self.plan.rules.rules().iter().enumerate();
-        // A rule that a lost edit has redefined must not page on its old limit.
-        let is_running = |rule: &Rule| {
-            self.running.digest() == self.plan.rules.digest()
-                || self.running.rules().iter().any(|running| running.fingerprint == rule.fingerprint)
-        };
         let caveat = |index, rule| {
-            if is_running(rule) { history::caveat(latest, index, rule) } else { Some(Caveat::Filling) }
+            if self.is_running(rule) { history::caveat(latest, index, rule) } else { Some(Caveat::Filling) }
         };
         rules.filter_map(|(index, rule)| Some((index, caveat(index, rule)?))).collect()
     }

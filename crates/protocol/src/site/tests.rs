@@ -117,6 +117,7 @@ impl Rig {
                 groups,
                 spans: vec![None],
                 caveats: Vec::from_iter(self.caveat.clone().map(|caveat| (0, caveat))),
+                gaps: Vec::from_iter(self.caveat.clone().map(|cause| (0, crate::Gaps::up_to(cause, tick)))),
                 log: LogId(7),
                 position: 0,
                 input: Default::default(),

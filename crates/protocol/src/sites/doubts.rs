@@ -2,9 +2,11 @@
 
 use std::collections::BTreeMap;
 
+use safezone_rules::Rule;
+
 use crate::lineage::FleetLoss;
 use crate::message::RuleIndex;
-use crate::{Caveat, Edition, Lineage, Reason, SiteId, Tick};
+use crate::{Caveat, Edition, Gaps, Lineage, Reason, SiteId, Tick};
 
 /// The doubts about one set of sites, gathered once for all the rules over that set.
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -22,6 +24,10 @@ pub(crate) struct Doubts {
     pub(super) loss: Option<(Tick, SiteId)>,
     pub(super) caveats: BTreeMap<RuleIndex, (SiteId, Caveat)>,
     crowded: BTreeMap<RuleIndex, SiteId>,
+    /// What the present sites have said that their sums do not cover, by rule and site.
+    gaps: BTreeMap<RuleIndex, BTreeMap<SiteId, Gaps>>,
+    /// The last tick of the input that each present site was found to have lost. It may not know that yet.
+    losses: Vec<(SiteId, Tick)>,
 }
 
 impl Doubts {
@@ -35,6 +41,33 @@ impl Doubts {
         let reason = duplicate.or(missing).or(lost).or_else(caveat)?;
         // A store that is behind may be the cause: a site says that it is filling a rule which it defines otherwise.
         Some(self.ahead.map_or(reason, Reason::StoreBehind))
+    }
+
+    /// The present sites whose sums for a rule have gaps at `tick`. Turned-away keys are left out: see [`Self::crowded_site`].
+    ///
+    /// A site reports at once when a cause begins or ends, but the extent of a gap at a cut is that in its sample.
+    #[allow(dead_code, reason = "the kernel is about to read it")]
+    pub fn gaps(&self, index: RuleIndex, rule: &Rule, tick: Tick) -> BTreeMap<SiteId, Gaps> {
+        let mut gaps = self.gaps.get(&index).cloned().unwrap_or_default();
+        for (site, through) in self.losses.iter().filter(|(_, through)| tick < *through + rule.reach_ticks())
+        {
+            gaps.entry(*site).or_default().note(Caveat::LostInput, *through);
+        }
+        gaps
+    }
+
+    pub(super) fn add_gaps(
+        &mut self,
+        site: SiteId,
+        reported: &[(RuleIndex, Gaps)],
+        lost_through: Option<Tick>,
+    ) {
+        self.losses.extend(lost_through.map(|tick| (site, tick)));
+        for (rule, gaps) in reported.iter().map(|(rule, gaps)| (*rule, gaps.of_every_key())) {
+            if !gaps.is_empty() {
+                self.gaps.entry(rule).or_default().insert(site, gaps);
+            }
+        }
     }
 
     pub(super) fn add_lost_edition(&mut self, site: SiteId, edition: Edition, lineage: &Lineage) {

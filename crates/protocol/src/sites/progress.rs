@@ -14,7 +14,7 @@ use crate::message::{LogRepair, Report, RuleIndex, ToSite};
 use crate::route::Route;
 use crate::store::HighWaterMark;
 use crate::timing::PATIENCE_MS;
-use crate::{Caveat, CoordinatorId, Edition, InputHealth, Lineage, Now, Term, Tick};
+use crate::{Caveat, CoordinatorId, Edition, Gaps, InputHealth, Lineage, Now, Term, Tick};
 
 /// An absent site that answers, but not in time, is asked again after this long. It has no way to tell that it is late.
 const RECHECK_MS: u64 = 800;
@@ -82,6 +82,8 @@ pub(super) struct SiteProgress {
     /// Its edition, if the store lacks that.
     pub lost_edition: Option<Edition>,
     pub caveats: Vec<(RuleIndex, Caveat)>,
+    /// What its sums did not cover when it last spoke, for each rule that has gaps.
+    pub gaps: Vec<(RuleIndex, Gaps)>,
     pub reported: Reported,
     pub input: Option<InputHealth>,
 }
@@ -89,6 +91,13 @@ pub(super) struct SiteProgress {
 impl SiteProgress {
     pub fn new(lease: Lease, mark: Option<HighWaterMark>) -> Self {
         Self { lease, identity: Identity::new(mark), log: LogIntegrity::new(mark), ..Self::default() }
+    }
+
+    /// Follows an edit, given the new index of each rule that it left alone. Such a rule keeps its statuses, and so its gaps.
+    pub fn renumber_gaps(&mut self, places: &[Option<RuleIndex>]) {
+        let renumbered = self.gaps.drain(..).filter_map(|(rule, gaps)| Some(((*places.get(rule)?)?, gaps)));
+        self.gaps = renumbered.collect();
+        self.gaps.sort_unstable_by_key(|(rule, _)| *rule);
     }
 
     /// What the next leader must know of its log and its processes.
@@ -109,8 +118,12 @@ impl SiteProgress {
         (self.lag_ms, self.was_late) = (Some(lag_ms), !timely);
         let same_rules = report.rules_digest == rules.digest();
         let standing = report.standing.as_ref().filter(|_| same_rules && expected.term == Some(report.term));
-        let last_rule =
-            report.caveats.last().map(|it| it.0).max(report.uncounted.no_keys.last().map(|it| it.0));
+        let last_rule = report
+            .caveats
+            .last()
+            .map(|it| it.0)
+            .max(report.uncounted.no_keys.last().map(|it| it.0))
+            .max(report.gaps.last().map(|it| it.0));
         let is_impossible = standing.is_some_and(|standing| standing.version > expected.newest_version)
             || (same_rules && last_rule >= Some(rules.rules().len()))
             || lag_ms < -MAX_LEAD_MS;
@@ -135,7 +148,9 @@ impl SiteProgress {
         // The sums in a late report still go into cuts, so what they leave uncounted must be known too.
         let mut is_news = false;
         if same_rules && (timely || report.through >= self.reported.through) {
-            is_news = self.reported.uncounted != report.uncounted;
+            is_news =
+                self.reported.uncounted != report.uncounted || !Gaps::are_alike(&self.gaps, &report.gaps);
+            self.gaps.clone_from(&report.gaps);
             self.reported = Reported { uncounted: report.uncounted.clone(), through: report.through };
         }
         // Only its caveats say which rules it defines otherwise, so they must be known before any of its sums are judged.

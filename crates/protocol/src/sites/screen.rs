@@ -53,6 +53,9 @@ impl Screen {
             && report.keyed.iter().all(|(_, section)| Self::is_well_formed_section(section, report.through))
             && report.samples.iter().flat_map(|it| &it.promise).all(|it| it.floors.len() <= MAX_FLOORS)
             && report.reminder.iter().all(Reminder::fits)
+            && report.gaps.is_sorted_by(|a, b| a.0 < b.0)
+            && report.gaps.iter().all(|(_, gaps)| gaps.fits())
+            && report.samples.iter().all(|sample| sample.gaps.fits())
             && report.caveats.is_sorted_by(|a, b| a.0 < b.0)
             && report.uncounted.no_keys.is_sorted_by(|a, b| a.0 < b.0)
             && report.caveats.iter().map(|(_, caveat)| caveat).chain(samples).all(is_short)
@@ -62,6 +65,7 @@ impl Screen {
     pub fn is_well_formed_section(section: &KeyedReport, through: Tick) -> bool {
         // An update's ticks count from the update before it, or from 0, so they never reach past the last sealed tick.
         section.updates.iter().all(|update| update.ticks <= through.0)
+            && section.windows().all(|window| window.gaps.fits())
             && section.windows().filter_map(|window| window.caveat.as_ref()).all(is_short)
     }
 

@@ -69,6 +69,7 @@ impl Coordinator {
         let (number, next_due) = (self.reports, at(ms + 9000).tick());
         Report {
             uncounted: Default::default(),
+            gaps: Vec::new(),
             process,
             term: TERM,
             rules_digest: self.stored.rules.set.digest(),

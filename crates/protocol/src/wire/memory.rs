@@ -30,6 +30,8 @@ pub enum Place {
     Session,
     NoKeysSince,
     KeylessSince,
+    GapFrom,
+    GapThrough,
     /// There is a series for each of the rule's sums, in the order in which they are sent.
     Sum,
 
@@ -48,6 +50,10 @@ pub enum Place {
     Late,
     Unreadable,
     Idle,
+    RecentAccepted,
+    RecentRejected,
+    RecentLate,
+    RecentUnreadable,
     Tick,
     SpanLast,
     Number,

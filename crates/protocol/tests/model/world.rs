@@ -217,6 +217,9 @@ impl World {
                 log: LogId(7),
                 position: 0,
                 input: Default::default(),
+                gaps: Vec::from_iter(
+                    is_crowded.then(|| (0, safezone_protocol::Gaps::up_to(Caveat::TooManyGroups, tick))),
+                ),
                 uncounted: Default::default(),
             };
             site.machine.handle_sealed(now, sealed);

@@ -11,8 +11,8 @@ use safezone_protocol::site::{self, Boot, Site};
 use safezone_protocol::store::{AlertState, Fleet, Reply, Request, Rules, Stored, Track};
 use safezone_protocol::wire::{Codec, Message};
 use safezone_protocol::{
-    AlertId, Bounds, Caveat, Change, CoordinatorId, Epoch, Group, GroupSums, KeySet, LogId, Now, Reason,
-    SealedTick, SiteId, Status, Term, Tick, Uncounted,
+    AlertId, Bounds, Caveat, Change, CoordinatorId, Epoch, Gap, GapKind, Gaps, Group, GroupSums, KeySet,
+    LogId, Now, Reason, SealedTick, SiteId, Status, Term, Tick, Uncounted,
 };
 use safezone_rules::{GroupKey, Rule, RuleSet};
 
@@ -100,6 +100,8 @@ pub struct Stage {
     pub span: Option<safezone_protocol::Span>,
     /// What each site says that it cannot count.
     pub uncounted: [Uncounted; 3],
+    /// What each site's sums for the first rule do not cover.
+    pub gaps: [Gaps; 3],
     /// With a keyed rule, each site's window instead: requests and errors for each customer.
     pub customers: [BTreeMap<String, [i128; 2]>; 3],
     /// The tick at which each site first had each customer.
@@ -208,6 +210,7 @@ impl Stage {
             caveat: None,
             span: None,
             uncounted: Default::default(),
+            gaps: Default::default(),
             customers: [(); 3].map(|()| ["acme", "bolt"].map(|name| (name.into(), [1_000, 0])).into()),
             arrivals: Default::default(),
             crowded: None,
@@ -484,6 +487,12 @@ impl Stage {
             let caveat = (self.crowded == Some(index)).then_some(Caveat::TooManyGroups);
             let caveat = self.filling.then_some(Caveat::Filling).or(caveat).or(self.caveat.clone());
             let spans = vec![self.span; rules.rules().len()];
+            let mut gaps = self.gaps[index].clone();
+            gaps.extend(caveat.clone().map(|cause| Gap {
+                is_growing: cause.kind() == GapKind::Refused,
+                ..Gap::up_to(cause, tick)
+            }));
+            let gaps = Vec::from_iter((!gaps.is_empty()).then_some((0, gaps)));
             let caveats = Vec::from_iter(caveat.map(|caveat| (0, caveat)));
             let rows = self.customers[index].iter().map(|(name, sums)| (GroupKey::new([name]), sums));
             let table = |(nth, rule): (usize, &Rule)| {
@@ -506,6 +515,7 @@ impl Stage {
                     sums,
                     spans,
                     caveats,
+                    gaps,
                     log: self.logs[index],
                     position: 0,
                     input: Default::default(),

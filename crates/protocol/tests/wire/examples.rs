@@ -35,9 +35,18 @@ pub fn pushed(nth: u64, sums: Vec<i128>) -> Report {
         log: LogId(0x9f2c_55aa_1234),
         position,
         uncounted: Default::default(),
-        input: InputHealth { rejected: 11, late: 22, unreadable: 33, idle_ticks: 0 },
+        gaps: Vec::new(),
+        input: InputHealth { rejected: 11, late: 22, unreadable: 33, ..InputHealth::default() },
         caveats: Vec::new(),
-        samples: vec![Sample { rule: 0, tick, span, sums, caveat: None, promise: None }],
+        samples: vec![Sample {
+            rule: 0,
+            tick,
+            span,
+            sums,
+            caveat: None,
+            gaps: Default::default(),
+            promise: None,
+        }],
         keyed: Vec::new(),
         standing: Some(Standing {
             number: nth + 1,
@@ -80,7 +89,11 @@ pub fn from_site() -> Vec<FromSite> {
     let sums = |nth: i128| vec![90_000_000 + 700 * nth * nth, -(1 << 80) - (nth << 30), 0];
     let mut troubled = pushed(6, sums(6));
     troubled.caveats = (1..).zip(caveats()).collect();
+    let refused = [Caveat::LateRecords, Caveat::AbsentField("status".into())];
+    let growing = |cause| Gap { cause, from: START - 40, through: START, is_growing: true };
+    troubled.gaps = vec![(1, refused.map(growing).into_iter().collect())];
     troubled.input.idle_ticks = 44;
+    troubled.input.recent = RecentInput { accepted: 9_000, rejected: 5, late: 6, unreadable: 7 };
     troubled.standing = troubled.standing.map(|standing| Standing { wants_ack: true, ..standing });
     let floors =
         goals().into_iter().zip([0.0, -0.5, 1e-3]).map(|(goal, slope)| Floor { goal, level: 123.456, slope });
@@ -93,6 +106,7 @@ pub fn from_site() -> Vec<FromSite> {
         span: None,
         sums: vec![i128::MIN, i128::MAX],
         caveat,
+        gaps: Gaps::up_to(Caveat::Filling, START),
         promise: None,
     });
 

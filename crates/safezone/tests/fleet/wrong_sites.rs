@@ -210,6 +210,7 @@ async fn flood(address: String, falsify: fn(&mut Report)) {
             let through = Tick::at(clock::unix_ms()) - 1;
             let mut report = Report {
                 uncounted: Default::default(),
+                gaps: Vec::new(),
                 process: Process {
                     incarnation: 1,
                     boot_tick: through - 100,

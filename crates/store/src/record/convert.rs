@@ -237,7 +237,12 @@ impl From<&Reason> for schema::Reason {
             Reason::Undefined(Undefined::OutOfDomain) => plain("out_of_domain"),
             Reason::NoSites => plain("no_sites"),
             Reason::Maintenance => plain("maintenance"),
-            Reason::LateRecords(site) => of_site("late_records", site),
+            Reason::LateRecords(site) | Reason::Incomplete(site, Caveat::LateRecords) => {
+                of_site("late_records", site)
+            }
+            Reason::Incomplete(site, Caveat::AbsentField(field)) => {
+                Self { field: field.clone(), ..of_site("absent_field", site) }
+            }
             Reason::NoKeys(site) => of_site("no_keys", site),
             Reason::KeyTooLong => plain("key_too_long"),
             Reason::StoreBehind(site) => of_site("store_behind", site),
@@ -255,6 +260,7 @@ impl From<schema::Reason> for Reason {
             "duplicate_site" => Self::DuplicateSite(site),
             "filling" => Self::Incomplete(site, Caveat::Filling),
             "lacks_field" => Self::Incomplete(site, Caveat::LacksField(stored.field)),
+            "absent_field" => Self::Incomplete(site, Caveat::AbsentField(stored.field)),
             "short_log" => Self::Incomplete(site, Caveat::ShortLog),
             "lost_input" => Self::Incomplete(site, Caveat::LostInput),
             "input_blocked" => Self::Incomplete(site, Caveat::InputBlocked),

@@ -19,7 +19,7 @@ pub use self::floor::KeyFloor;
 pub(crate) use self::packed::PACKED_BYTES;
 pub(crate) use self::piece::PACKET_BYTES;
 pub use self::piece::{Fetch, Part, Piece};
-use crate::{Caveat, KeySet, Span, Tick};
+use crate::{Caveat, Gaps, KeySet, Span, Tick};
 
 /// A site's number for a key in its stream. It is free again once the key has been dropped.
 pub type KeyNumber = u32;
@@ -259,6 +259,8 @@ pub struct Window {
     pub span: Option<Span>,
     /// Why the sums are incomplete. With [`Caveat::Filling`] the site has none, and states zeros.
     pub caveat: Option<Caveat>,
+    /// The ticks that the sums of no key cover.
+    pub gaps: Gaps,
     /// Whether it leaves some keys unwatched. If it gives the sums of one of those as zeros, they are unknown.
     pub crowded: bool,
     /// If it is crowded, those keys, apart from any that are too long. An older link leaves this out, which makes it all keys.
@@ -271,6 +273,13 @@ impl Window {
     pub(crate) fn may_lack(&self, key: &GroupKey, limits: KeyLimits) -> bool {
         self.crowded
             && (key.as_bytes().len() > limits.max_key_bytes || self.unwatched.contains(key.as_bytes()))
+    }
+
+    /// Whether it differs from another in no more than how far both have slid.
+    pub(crate) fn is_like(&self, other: &Self) -> bool {
+        self.caveat == other.caveat
+            && self.gaps.is_like(&other.gaps)
+            && (self.crowded, &self.unwatched) == (other.crowded, &other.unwatched)
     }
 
     /// Adds to the keys that it leaves unwatched.

@@ -257,7 +257,7 @@ mod tests {
             let _ = super::ascending::deserialize(&mut reader());
             let _ = super::Reader::new(&list, &mut 1_000_000).signed();
             let _ = super::names::deserialize(&mut reader());
-            let _ = Update::unpack(None, &list, &mut 1_000_000);
+            let _ = Update::unpack(Default::default(), &list, &mut 1_000_000);
         }
     }
 }

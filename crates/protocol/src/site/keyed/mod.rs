@@ -230,6 +230,7 @@ mod tests {
             position: 0,
             input: Default::default(),
             uncounted: Default::default(),
+            gaps: Vec::new(),
         };
         history.push(sealed, Schedule::set_by(&rules));
         // A leader that cannot fetch gives no allowance. It gets one rule with each report.

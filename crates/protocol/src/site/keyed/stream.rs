@@ -292,6 +292,7 @@ impl Stream {
         self.news_rate += NEWS_WEIGHT * (f32::from(update.has_news()) - self.news_rate);
         let is_same = self.updates.back().is_some_and(|(last, ..)| {
             (&last.window.caveat, last.version) == (&update.window.caveat, update.version)
+                && last.window.gaps.is_like(&update.window.gaps)
                 && last.size.max(SMALL_SIZE).abs_diff(update.size.max(SMALL_SIZE)) < SIZE_STEP
                 && unwatched.as_ref() == self.statements.unwatched()
         });

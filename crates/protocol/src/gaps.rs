@@ -1,0 +1,326 @@
+//! The ticks that a site's sums do not cover, and why.
+//!
+//! A gap is a stretch of ticks, so it stays the same while the window slides over it. Decisions read only its
+//! [kind](GapKind), its extent and whether it grows. Its cause is for people.
+
+use std::ops::Range;
+
+use safezone_rules::Window;
+use serde::{Deserialize, Serialize};
+
+use crate::Tick;
+
+/// The cause of a [`Gap`]. Checkpoints hold it by the place of its variant, so new ones go at the end.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Caveat {
+    /// The rule is new, and its window is still being filled from the log.
+    Filling,
+    /// The rule reads a field that the older part of the log lacks, or has in another form.
+    LacksField(String),
+    /// The rule's window reaches back further than the log.
+    ShortLog,
+    /// Acknowledged input was damaged or lost, and is in the window or may have held a key that is to be remembered.
+    LostInput,
+    /// The site was unable to take what shippers tried to send.
+    InputBlocked,
+    /// Some of a keyed rule's records were dropped, as their keys were too many or too long. The groups in its table
+    /// are still exact, so this concerns only the keys that it has [turned away](crate::GroupSums::turned_away).
+    TooManyGroups,
+    /// The site turned away most of its records as too old.
+    LateRecords,
+    /// Records steadily lacked this required field, or had it in a form that cannot be read.
+    AbsentField(String),
+}
+
+/// What a gap means for the sums.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum GapKind {
+    /// They lack input that was acknowledged, so no status can rest on them.
+    Unseen,
+    /// They are exact over all that counts, but there was input that never counted.
+    Refused,
+}
+
+impl Caveat {
+    /// Its name for programs, which is also the API's reason for an UNCERTAIN that it causes.
+    pub fn code(&self) -> &'static str {
+        match self {
+            Self::Filling => "filling",
+            Self::LacksField(_) => "lacks_field",
+            Self::ShortLog => "short_log",
+            Self::LostInput => "lost_input",
+            Self::InputBlocked => "input_blocked",
+            Self::TooManyGroups => "too_many_groups",
+            Self::LateRecords => "late_records",
+            Self::AbsentField(_) => "no_keys",
+        }
+    }
+
+    /// The kind of gap that it causes.
+    pub fn kind(&self) -> GapKind {
+        match self {
+            Self::Filling | Self::LacksField(_) | Self::ShortLog | Self::LostInput | Self::TooManyGroups => {
+                GapKind::Unseen
+            }
+            Self::InputBlocked | Self::LateRecords | Self::AbsentField(_) => GapKind::Refused,
+        }
+    }
+
+    /// The field that it is about. Then it concerns only the rules that read that field.
+    pub fn field(&self) -> Option<&str> {
+        match self {
+            Self::LacksField(name) | Self::AbsentField(name) => Some(name),
+            _ => None,
+        }
+    }
+}
+
+/// A stretch of ticks for which a site's sums lack some or all of the input.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Gap {
+    /// Why.
+    pub cause: Caveat,
+    /// Its first tick.
+    pub from: Tick,
+    /// Its last tick so far.
+    pub through: Tick,
+    /// Whether its cause still lasts, so that it also takes in the ticks to come. Only a refused gap grows.
+    pub is_growing: bool,
+}
+
+impl Gap {
+    /// A gap that begins at no known time, and has ended.
+    pub fn up_to(cause: Caveat, through: Tick) -> Self {
+        Self { cause, from: Tick(0), through, is_growing: false }
+    }
+
+    fn ticks(&self) -> Range<u64> {
+        self.from.0..if self.is_growing { u64::MAX } else { self.through.0.saturating_add(1) }
+    }
+
+    /// Widens it to cover another as well.
+    fn absorb(&mut self, other: &Self) {
+        (self.from, self.through) = (self.from.min(other.from), self.through.max(other.through));
+        self.is_growing |= other.is_growing;
+    }
+}
+
+/// The parts of one window, from 0 to 1, that sums do not cover. A tick with gaps of both kinds counts as unseen.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct Uncovered {
+    /// The part in unseen gaps.
+    pub unseen: f64,
+    /// The part in refused gaps alone.
+    pub refused: f64,
+}
+
+/// Some gaps, in the order of their causes and then of their ticks. Those with the same cause do not touch.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Gaps(pub(crate) Vec<Gap>);
+
+impl Gaps {
+    /// No gap.
+    pub const NONE: &Self = &Self(Vec::new());
+
+    /// Beyond this many stretches with one cause, the two that are closest become one.
+    const MAX_STRETCHES: usize = 4;
+
+    /// The most gaps that a message gives for one rule.
+    const MAX_SENT: usize = 16;
+
+    /// A field's name goes into the store and into pages.
+    const MAX_NAME_BYTES: usize = 256;
+
+    /// One gap, over every tick up to `through`.
+    pub fn up_to(cause: Caveat, through: Tick) -> Self {
+        Self(vec![Gap::up_to(cause, through)])
+    }
+
+    /// Adds a gap.
+    pub fn add(&mut self, mut gap: Gap) {
+        while let Some(place) = self.0.iter().position(|known| {
+            known.cause == gap.cause && known.from.0 <= gap.ticks().end && gap.from.0 <= known.ticks().end
+        }) {
+            gap.absorb(&self.0.remove(place));
+        }
+        let first = self.0.partition_point(|known| known.cause < gap.cause);
+        let alike = self.0[first..].partition_point(|known| known.cause == gap.cause);
+        self.0.insert(self.0.partition_point(|known| *known < gap), gap);
+        let closest = (first..first + alike).min_by_key(|&it| self.0[it + 1].from.since(self.0[it].through));
+        if let Some(place) = closest.filter(|_| alike >= Self::MAX_STRETCHES) {
+            let later = self.0.remove(place + 1);
+            self.0[place].absorb(&later);
+        }
+    }
+
+    /// Adds a gap over every tick up to `through`.
+    pub fn note(&mut self, cause: Caveat, through: Tick) {
+        self.add(Gap::up_to(cause, through));
+    }
+
+    /// Keeps those that pass a test.
+    pub fn retain(&mut self, keep: impl FnMut(&Gap) -> bool) {
+        self.0.retain(keep);
+    }
+
+    /// Those that concern every key of a rule, and not only the keys that a full table has turned away.
+    pub(crate) fn of_every_key(&self) -> Self {
+        Self(self.iter().filter(|gap| gap.cause != Caveat::TooManyGroups).cloned().collect())
+    }
+
+    /// Makes it short enough for a message. Every tick stays in a gap of its kind, and only causes are lost.
+    pub fn shorten(&mut self) {
+        for gap in self.0.split_off(self.0.len().min(Self::MAX_SENT - 1)) {
+            match self.0.last_mut().filter(|last| last.cause.kind() == gap.cause.kind()) {
+                Some(last) => last.absorb(&gap),
+                None => self.0.push(gap),
+            }
+        }
+    }
+
+    /// Whether it is within the bounds that an honest site keeps.
+    pub(crate) fn fits(&self) -> bool {
+        self.0.len() <= Self::MAX_SENT
+            && self.causes().filter_map(Caveat::field).all(|name| name.len() <= Self::MAX_NAME_BYTES)
+    }
+
+    /// Each gap.
+    pub fn iter(&self) -> impl Iterator<Item = &Gap> + Clone {
+        self.0.iter()
+    }
+
+    /// Whether the sums cover everything.
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// Whether acknowledged input is lacking, so that the status is UNCERTAIN.
+    pub fn has_unseen(&self) -> bool {
+        self.unseen().is_some()
+    }
+
+    /// Whether input is still being refused, so that the status is not SAFE.
+    pub fn is_growing(&self) -> bool {
+        self.iter().any(|gap| gap.is_growing)
+    }
+
+    /// Whether one has this cause.
+    pub fn has(&self, cause: &Caveat) -> bool {
+        self.causes().any(|known| known == cause)
+    }
+
+    /// Each cause, once.
+    pub fn causes(&self) -> impl Iterator<Item = &Caveat> {
+        self.outline().map(|(cause, _)| cause)
+    }
+
+    /// The unseen gap that ends last.
+    pub fn unseen(&self) -> Option<&Gap> {
+        self.0.iter().rev().filter(|gap| gap.cause.kind() == GapKind::Unseen).max_by_key(|gap| gap.through)
+    }
+
+    /// The one cause to show where there is room for no more, if any of them stands in the way of SAFE.
+    pub fn chief_cause(&self) -> Option<&Caveat> {
+        self.unseen().or_else(|| self.iter().find(|gap| gap.is_growing)).map(|gap| &gap.cause)
+    }
+
+    /// Whether the same causes have gaps in both, and the same ones grow. Any other difference is not urgent.
+    pub fn is_like(&self, other: &Self) -> bool {
+        self.outline().eq(other.outline())
+    }
+
+    fn outline(&self) -> impl Iterator<Item = (&Caveat, bool)> {
+        let by_cause = self.0.chunk_by(|a, b| a.cause == b.cause);
+        by_cause.map(|gaps| (&gaps[0].cause, gaps.iter().any(|gap| gap.is_growing)))
+    }
+
+    /// How much of one sum's window they take up at `tick`.
+    pub fn uncovered(&self, window: Window, tick: Tick) -> Uncovered {
+        let ticks = window.ticks_at(tick.0);
+        let part = |count: u64| count as f64 / (ticks.end - ticks.start).max(1) as f64;
+        let unseen = ticks_in(&ticks, self.iter().filter(|gap| gap.cause.kind() == GapKind::Unseen));
+        Uncovered { unseen: part(unseen), refused: part(ticks_in(&ticks, self.iter()) - unseen) }
+    }
+
+    /// Those of one rule, in a list that is in the order of the rules and leaves out those that have none.
+    pub fn of_rule(list: &[(usize, Self)], rule: usize) -> &Self {
+        list.binary_search_by_key(&rule, |(rule, _)| *rule).map_or(Self::NONE, |place| &list[place].1)
+    }
+
+    /// Whether two such lists are [alike](Self::is_like), rule by rule.
+    pub(crate) fn are_alike(ours: &[(usize, Self)], theirs: &[(usize, Self)]) -> bool {
+        ours.len() == theirs.len() && ours.iter().zip(theirs).all(|(a, b)| a.0 == b.0 && a.1.is_like(&b.1))
+    }
+}
+
+impl Extend<Gap> for Gaps {
+    fn extend<More: IntoIterator<Item = Gap>>(&mut self, more: More) {
+        more.into_iter().for_each(|gap| self.add(gap));
+    }
+}
+
+impl FromIterator<Gap> for Gaps {
+    fn from_iter<All: IntoIterator<Item = Gap>>(all: All) -> Self {
+        let mut gaps = Self::default();
+        gaps.extend(all);
+        gaps
+    }
+}
+
+/// How many of the ticks in `window` lie in any of `gaps`.
+fn ticks_in<'a>(window: &Range<u64>, gaps: impl Iterator<Item = &'a Gap>) -> u64 {
+    let mut stretches = Vec::from_iter(gaps.map(Gap::ticks));
+    stretches.sort_unstable_by_key(|ticks| ticks.start);
+    let (mut count, mut counted_until) = (0, window.start);
+    for ticks in stretches {
+        let end = ticks.end.min(window.end);
+        count += end.saturating_sub(ticks.start.max(counted_until));
+        counted_until = counted_until.max(end);
+    }
+    count
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn gap(cause: Caveat, from: u64, through: u64) -> Gap {
+        Gap { cause, from: Tick(from), through: Tick(through), is_growing: false }
+    }
+
+    #[test]
+    fn a_tick_in_gaps_of_both_kinds_counts_once_as_unseen() {
+        let gaps = Gaps::from_iter([gap(Caveat::LostInput, 0, 930), gap(Caveat::LateRecords, 921, 950)]);
+        let at = |tick| gaps.uncovered(Window::new(100, 0), Tick(tick));
+        assert_eq!(at(1000), Uncovered { unseen: 0.3, refused: 0.2 });
+        assert_eq!(at(1040), Uncovered { unseen: 0.0, refused: 0.1 });
+        assert_eq!(at(1050), Uncovered::default());
+    }
+
+    #[test]
+    fn a_gap_that_grows_takes_in_later_ticks_and_reaches_an_earlier_window_in_its_turn() {
+        let gaps = Gaps::from_iter([Gap { is_growing: true, ..gap(Caveat::InputBlocked, 1001, 1010) }]);
+        let refused = |offset| gaps.uncovered(Window::new(100, offset), Tick(1150)).refused;
+        assert_eq!([0, 100, 200].map(refused), [1.0, 0.5, 0.0]);
+    }
+
+    #[test]
+    fn the_closest_of_too_many_stretches_become_one() {
+        let late = |(from, through)| gap(Caveat::LateRecords, from, through);
+        let gaps =
+            Gaps::from_iter([(10, 19), (20, 29), (100, 109), (112, 119), (200, 209), (300, 309)].map(late));
+        assert_eq!(gaps.0, [(10, 29), (100, 119), (200, 209), (300, 309)].map(late));
+    }
+
+    #[test]
+    fn a_list_that_is_shortened_for_a_message_covers_as_much() {
+        let lacking = (0..40).map(|nth| gap(Caveat::LacksField(format!("f{nth}")), 0, 900 + nth));
+        let absent = (0..40).map(|nth| gap(Caveat::AbsentField(format!("f{nth}")), 950 + nth, 1000));
+        let mut gaps = Gaps::from_iter(lacking.chain(absent));
+        let before = gaps.uncovered(Window::new(100, 0), Tick(1000));
+        gaps.shorten();
+        assert!(gaps.fits());
+        assert_eq!(gaps.uncovered(Window::new(100, 0), Tick(1000)), before);
+    }
+}
