@@ -1,6 +1,6 @@
 # A batch that was refused counted after the site's restart
 
-**Open** only for a power loss on a disk whose `fsync` fails. It is fixed for a restart. `010f926` has both.
+**Fixed.** It showed after a restart, and after a power loss on a disk whose `fsync` fails. `010f926` has both.
 
 Found by a tester who checked a record of clients' requests against the promises.
 
@@ -15,9 +15,8 @@ which has always meant that the batch may have been logged. A batch that was cut
 **The cost.** The shippers of that one write see a closed connection in place of a reason; the site's log and `/readyz` have the reason, and its metrics count a 503. A retry without a key can still count twice, as after any lost answer.
 A proxy in front of the site turns the closed connection into its own 502.
 
-**What failed, and what is left.** A first version also gave no answer when the cut was made and only its `fsync` failed. `while_a_failed_batch_cannot_be_removed_its_tick_is_not_sealed` requires a 503 there, and it still gets one.
-No restart of the process finds such a batch. A power loss before the cut is synced can, if the failing disk kept the batch and not the cut.
-`a_refused_batch_does_not_count_after_a_power_loss_that_undoes_its_cut` shows that, and is expected to fail. It stands in for the power loss by putting back the log's files as they were before the cut.
-Nothing can be made durable on such a disk, so the only cure is that first version, in which every shipper of a write whose syncs fail gets a closed connection in place of a reason. A shipper with a key never counts twice either way.
+**What failed.** For a while the site still answered 503 if the cut was made and only its `fsync` failed, since no restart of the process finds such a batch. A power loss can, if the failing disk kept
+the batch and not the cut. A refusal is now given only once the cut is durable. `while_a_failed_batch_cannot_be_removed_its_tick_is_not_sealed` required the 503, and so required the bug. It now requires no answer
+for the batch that was written, and the 503 with its reason for the next.
 
-**The tests.** `a_batch_that_cannot_be_cut_off_the_log_is_not_said_to_be_refused` fails without the fix. `a_withheld_answer_closes_the_connection_without_a_byte` covers the HTTP server's part.
+**The tests.** `a_batch_that_cannot_be_cut_off_the_log_is_not_said_to_be_refused` fails without the fix, and so does `a_refused_batch_does_not_count_after_a_power_loss_that_undoes_its_cut`. `a_withheld_answer_closes_the_connection_without_a_byte` covers the HTTP server's part.

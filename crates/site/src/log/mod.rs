@@ -159,13 +159,9 @@ impl Log {
         Ok(self.spoiled.take().is_some())
     }
 
-    /// Whether a restart could find the group whose write failed. It does not if only the sync of the cut has failed.
+    /// Whether a start could find the group whose write failed. A cut that is not synced can be undone by a power loss.
     pub fn may_hold_failed_group(&self) -> bool {
-        let is_cut = |segment: &Segment| match std::fs::metadata(&segment.path) {
-            Ok(metadata) => metadata.len() <= segment.bytes,
-            Err(error) => error.kind() == io::ErrorKind::NotFound,
-        };
-        self.is_spoiled_by_whole_group && !self.spoiled.as_ref().is_some_and(is_cut)
+        self.is_spoiled_by_whole_group
     }
 
     /// Removes the segments up to a batch. The caller has saved that they were meant to go.

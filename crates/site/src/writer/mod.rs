@@ -151,7 +151,6 @@ impl Writer {
                 // If the repair fails too, the group stays in the sequencer, and holds up its tick's seal.
                 let error = self.repair().err().unwrap_or(error);
                 // A restart would then find the group, so its shippers must not be told that it does not count.
-                // See `a_batch_that_cannot_be_cut_off_the_log_is_not_said_to_be_refused`.
                 return self.refuse(batches, &error, self.log.may_hold_failed_group());
             }
         };

@@ -73,6 +73,8 @@ async fn a_batch_whose_fsync_failed_is_refused_and_gone_even_though_the_next_fsy
 async fn while_a_failed_batch_cannot_be_removed_its_tick_is_not_sealed() {
     let cluster = faulty().await;
     begin(&cluster, "fail");
+    // The first batch may be on the disk, so it gets no answer. The second is never written.
+    assert!(record(&cluster, 10).send().await.is_err_and(|error| !error.is_timeout()));
     refusal(record(&cluster, 10), StatusCode::SERVICE_UNAVAILABLE, "cannot write its log").await;
     until_seals_stop(&cluster).await;
     end(&cluster, "fail");
@@ -81,9 +83,7 @@ async fn while_a_failed_batch_cannot_be_removed_its_tick_is_not_sealed() {
     assert_eq!(window(&cluster).await, [2, 11]);
 }
 
-/// A known issue: see journal/bug-refused-batch-counts-after-restart.md.
 #[tokio::test]
-#[should_panic(expected = "the refused batch counts")]
 async fn a_refused_batch_does_not_count_after_a_power_loss_that_undoes_its_cut() {
     let mut cluster = faulty().await;
     let log = cluster[SITE].entry.data.join("log");
