@@ -218,7 +218,8 @@ impl World {
                 position: 0,
                 input: Default::default(),
                 gaps: Vec::from_iter(
-                    is_crowded.then(|| (0, safezone_protocol::Gaps::up_to(Caveat::TooManyGroups, tick))),
+                    is_crowded
+                        .then(|| (0, safezone_protocol::Gaps::up_to(Caveat::TooManyGroups, now.tick()))),
                 ),
                 uncounted: Default::default(),
             };
