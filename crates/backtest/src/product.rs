@@ -14,10 +14,14 @@ use safezone_protocol::wire::{Codec, Message};
 use safezone_protocol::{CoordinatorId, Now, SealedTick, SiteId, Status, Term, Tick};
 use safezone_rules::RuleSet;
 use safezone_simnet::Paths;
+use safezone_store::{LocalCopy, MemoryLog, Retention, Writer};
 
 use super::machine::{COMMIT_MS, Edge, Hub, HubOutput, Replicas};
 use super::options::{Failover, Options, Stop};
 use super::report::{Change, State};
+
+/// The store is swept after this many writes, so that a long run takes no more memory than a short one.
+const WRITES_PER_SWEEP: u64 = 256;
 
 /// One end of one link.
 struct End<Out, In>(Codec<Out>, Codec<In>);
@@ -123,6 +127,7 @@ struct Replica {
     ends: Vec<End<ToSite, FromSite>>,
     /// Its ends of the link to each other coordinator, and of the link from it.
     peers: Vec<End<PeerMessage, PeerMessage>>,
+    writer: Writer,
     /// The store request under way, and when it will be done.
     request: Option<(u64, Request)>,
     /// How many writes the store had taken when this coordinator last heard from it.
@@ -137,6 +142,7 @@ impl Replica {
                 .trusting_its_clock(),
             ends: stored.fleet.sites.iter().map(|_| End::new()).collect(),
             peers: (0..coordinators).map(|_| End::new()).collect(),
+            writer: Writer::new(CoordinatorId(id), now.steady_ms << 8 | u64::from(id)),
             request: None,
             writes_known: 0,
             is_stopped: false,
@@ -146,7 +152,9 @@ impl Replica {
 
 pub(super) struct ProductHub {
     replicas: Vec<Replica>,
-    stored: Stored,
+    log: MemoryLog,
+    /// The store never goes backward, so one copy serves all coordinators.
+    copy: LocalCopy,
     writes: u64,
     /// The store takes no write until it has a leader again.
     store_resumes_ms: u64,
@@ -167,7 +175,8 @@ impl ProductHub {
             (Stored::new(Rules { version: 1, set: rules }, fleet), options.coordinators);
         Self {
             replicas: (0..coordinators).map(|id| Replica::new(now, id, coordinators, &stored)).collect(),
-            stored,
+            log: MemoryLog::default(),
+            copy: LocalCopy::new(stored, Retention::NONE),
             writes: 0,
             store_resumes_ms: 0,
             paths,
@@ -202,18 +211,14 @@ impl ProductHub {
     }
 
     fn serve(&mut self, now: Now, id: CoordinatorId, request: Request) {
-        let reply = match request {
-            Request::Abandon => return,
-            Request::Claim { expected, term } if expected == self.stored.term => {
-                (self.stored.term, self.stored.leader) = (term, Some(id));
-                Reply::Claimed(self.stored.clone())
-            }
-            Request::Commit(commit) if commit.term == self.stored.term => {
-                self.commit(now, commit);
-                Reply::Committed
-            }
-            _ => Reply::Refused(self.stored.clone()),
-        };
+        let (writer, request) = (&mut self.replicas[usize::from(id.0)].writer, Arc::new(request));
+        let Some(reply) = self.log.carry_out(writer, &mut self.copy, request.clone()) else { return };
+        if let (Reply::Committed, Request::Commit(commit)) = (&reply, Arc::unwrap_or_clone(request)) {
+            self.publish(now, commit);
+        }
+        if self.writes.is_multiple_of(WRITES_PER_SWEEP) {
+            self.log.sweep(&self.copy);
+        }
         self.writes += u64::from(!matches!(reply, Reply::Refused(_)));
         self.replicas[usize::from(id.0)].writes_known = self.writes;
         self.drive(now, id, |replica| replica.coordinator.handle_reply(now, reply));
@@ -225,7 +230,7 @@ impl ProductHub {
         if let Some((_, request)) = replica.request.take_if(|(done_ms, _)| *done_ms <= now.steady_ms) {
             self.serve(now, id, request);
         } else if std::mem::replace(&mut replica.writes_known, self.writes) < self.writes {
-            let stored = self.stored.clone();
+            let stored = self.copy.stored.clone();
             self.drive(now, id, |replica| replica.coordinator.handle_stored(now, stored));
         }
         if now.steady_ms.is_multiple_of(STEP_MS) {
@@ -233,15 +238,10 @@ impl ProductHub {
         }
     }
 
-    fn commit(&mut self, now: Now, commit: Commit) {
-        if let Some(marks) = commit.marks {
-            self.stored.marks = marks;
-        }
-        self.stored.update_alerts(commit.alerts);
+    fn publish(&mut self, now: Now, commit: Commit) {
         for change in commit.changes {
-            self.stored.epoch = change.epoch;
             let decision = change.status.decision();
-            let sites = self.stored.fleet.sites.len();
+            let sites = self.copy.stored.fleet.sites.len();
             let inputs = decision.map(|it| &it.cut.inputs).filter(|inputs| inputs.len() < sites);
             let left_out = inputs.map_or_else(Vec::new, |inputs| {
                 (0..)
@@ -323,7 +323,7 @@ impl Replicas for ProductHub {
     }
 
     fn stop_leader(&mut self, now: Now, failover: &Failover) -> CoordinatorId {
-        let leader = self.stored.leader.unwrap_or(CoordinatorId(0));
+        let leader = self.copy.stored.leader.unwrap_or(CoordinatorId(0));
         self.replicas[usize::from(leader.0)].is_stopped = true;
         if let Some(timeout_ms) = failover.store_timeout_ms {
             self.store_resumes_ms = now.steady_ms + timeout_ms + self.paths.store_election_ms();
@@ -335,7 +335,7 @@ impl Replicas for ProductHub {
         let coordinators = self.coordinators();
         let replica = &mut self.replicas[usize::from(id.0)];
         match stop {
-            Stop::Kill => *replica = Replica::new(now, id.0, coordinators, &self.stored),
+            Stop::Kill => *replica = Replica::new(now, id.0, coordinators, &self.copy.stored),
             Stop::Pause => replica.is_stopped = false,
         }
     }

@@ -9,7 +9,8 @@ use safezone_store::render;
 
 use crate::replica::Replica;
 
-const SWEEP_EVERY: Duration = Duration::from_secs(30);
+/// How often the leader deletes the records that are past their retention.
+pub const SWEEP_EVERY: Duration = Duration::from_secs(30);
 
 const SHARE_PAGED_EVERY: Duration = Duration::from_secs(2);
 

@@ -30,6 +30,6 @@ mod traffic_meter;
 mod unmatched;
 
 pub use daemon::run;
-pub use housekeeping::CHECK_STORE_EVERY;
+pub use housekeeping::{CHECK_STORE_EVERY, SWEEP_EVERY};
 pub use links::Peer;
 pub use options::Options;

@@ -99,8 +99,7 @@ impl Replica {
     pub fn read_local<T>(&self, read: impl FnOnce(&Leased) -> T) -> Option<T> {
         let view = self.driver.last_step.borrow().view.clone()?;
         let copy = self.store.copy();
-        let covered = copy.stored.term == view.term && copy.stored.epoch >= view.epoch;
-        (covered && now().unix_ms < view.until_unix_ms).then(|| read(&Leased { view: &view, copy: &copy }))
+        Leased::new(&view, &copy, now().unix_ms).map(|leased| read(&leased))
     }
 
     /// Reads what is no older than anything that any replica served before this call. Waits briefly for that,

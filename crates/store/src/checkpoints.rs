@@ -4,11 +4,10 @@
 //! therefore writes out all the states again, as a **checkpoint**, after which the earlier records are needless.
 //! Any number of states must fit, and no alert may wait for them, so each record carries one small part.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::ops::Bound;
-use std::sync::Arc;
 
-use safezone_protocol::store::{AlertState, Stored};
+use safezone_protocol::store::{Alerts, Stored};
 use safezone_protocol::{AlertId, Epoch, Term};
 
 use crate::record::{CheckpointPart, Record, Stamp};
@@ -22,7 +21,7 @@ const STATE_BYTES: usize = 48;
 /// A checkpoint is due once the differences outnumber both this and the states, which keeps its cost in proportion.
 const DIFFERENCES_MIN: usize = 1024;
 
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct Checkpoints {
     /// The term in which the latest checkpoint began.
     term: Term,
@@ -32,7 +31,7 @@ pub struct Checkpoints {
     differences: usize,
 }
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 struct Unfinished {
     began: Stamp,
     /// The last id that a part has had.
@@ -54,7 +53,7 @@ impl Checkpoints {
     pub fn next_part(
         &self,
         term: Term,
-        states: &BTreeMap<AlertId, AlertState>,
+        states: &Alerts,
         in_force: impl FnOnce() -> BTreeSet<Epoch>,
     ) -> Option<CheckpointPart> {
         let unfinished = self.unfinished.as_ref().filter(|_| self.term == term);
@@ -117,9 +116,9 @@ impl Checkpoints {
         }
         let in_force = part.in_force?;
         let finished = self.unfinished.take()?;
-        if stored.alerts.keys().any(|id| !finished.written.contains(id)) {
-            Arc::make_mut(&mut stored.alerts).retain(|id, _| finished.written.contains(id));
-        }
+        let leftovers =
+            Vec::from_iter(stored.alerts.keys().filter(|id| !finished.written.contains(id)).cloned());
+        stored.update_alerts(leftovers.into_iter().map(|id| (id, None)));
         self.needed.retain(|stamp| *stamp >= finished.began);
         Some(in_force)
     }

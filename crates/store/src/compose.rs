@@ -22,26 +22,26 @@ const SPARE_BYTES_PER_RETIRED: usize = 40;
 
 type StateUpdate = (AlertId, Option<AlertState>);
 
-/// A commit, with each alert's last state beside that alert's last change. It is worked out once for all its records.
-pub struct CommitPlan<'a> {
-    commit: &'a Commit,
-    /// One entry for each change.
-    with_changes: Vec<Option<&'a StateUpdate>>,
-    /// The states of alerts that have no change, such as those that begin to wait.
-    alone: Vec<&'a StateUpdate>,
+/// Puts each alert's last state in a commit beside that alert's last change. It is worked out once for all its records.
+#[derive(Debug, Default)]
+pub struct CommitPlan {
+    /// For each change, the index of its state among the commit's.
+    with_changes: Vec<Option<usize>>,
+    /// The same for alerts that have no change, such as those that begin to wait.
+    alone: Vec<usize>,
 }
 
-impl<'a> CommitPlan<'a> {
+impl CommitPlan {
     /// The plan for a commit.
-    pub fn new(commit: &'a Commit) -> Self {
+    pub fn new(commit: &Commit) -> Self {
         let mut last: HashMap<_, _> = HashMap::new();
-        last.extend(commit.alerts.iter().map(|update| ((&update.0.rule, &update.0.group), update)));
+        last.extend(commit.alerts.iter().enumerate().map(|(index, (id, _))| ((&id.rule, &id.group), index)));
         let mut with_changes: Vec<_> =
             commit.changes.iter().rev().map(|change| last.remove(&(&change.rule, &change.group))).collect();
         with_changes.reverse();
         let mut alone: Vec<_> = last.into_values().collect();
-        alone.sort_by_key(|(id, _)| id);
-        Self { commit, with_changes, alone }
+        alone.sort_by_key(|index| &commit.alerts[*index].0);
+        Self { with_changes, alone }
     }
 }
 
@@ -51,6 +51,8 @@ pub struct Base {
     pub head: Stamp,
     /// The store as of that record.
     pub stored: Stored,
+    /// The last term that was claimed from a store that lacked a record or a term.
+    pub mended_in: Term,
     /// The part of a checkpoint that is due.
     pub checkpoint: Option<CheckpointPart>,
 }
@@ -75,18 +77,19 @@ impl Base {
     pub fn commit(
         &self,
         stamp: Stamp,
+        commit: &Commit,
         plan: &CommitPlan,
         edit: Option<Edit>,
     ) -> anyhow::Result<(Packed, bool)> {
         let mut draft = self.draft(stamp);
-        let commit = plan.commit;
         self.add_settings(&mut draft, commit, edit);
 
         let stored = commit.changes.partition_point(|change| change.epoch <= self.stored.epoch);
         let is_news = |(id, state): &&StateUpdate| self.stored.alerts.get(id) != state.as_ref();
-        let changes =
-            commit.changes[stored..].iter().map(Some).zip(plan.with_changes[stored..].iter().copied());
-        let alone = plan.alone.iter().copied().filter(is_news).map(|update| (None, Some(update)));
+        let update = |index: &usize| &commit.alerts[*index];
+        let states = plan.with_changes[stored..].iter().map(|index| index.as_ref().map(update));
+        let changes = commit.changes[stored..].iter().map(Some).zip(states);
+        let alone = plan.alone.iter().map(update).filter(is_news).map(|update| (None, Some(update)));
         for (taken, (change, update)) in changes.chain(alone).enumerate() {
             if taken > 0 && draft.bytes() >= FULL_BYTES {
                 return Ok((draft.pack()?, false));

@@ -52,7 +52,7 @@ fn compile(config: &Config, running: &Arc<RuleSet>) -> anyhow::Result<Rules> {
 }
 
 /// What the records add up to.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct LocalCopy {
     /// The last record.
     pub stamp: Stamp,
@@ -148,8 +148,19 @@ impl LocalCopy {
         edits.into_iter().map(|(_, edit)| edit).collect()
     }
 
+    /// Those of the store's records that can be deleted.
+    pub fn needless(&self, mut stamps: Vec<Stamp>) -> Vec<Stamp> {
+        // A store that went backward lacks the records that made the others needless.
+        if !stamps.contains(&self.stamp) {
+            return Vec::new();
+        }
+        let needed = self.needed_records();
+        stamps.retain(|stamp| *stamp < self.stamp && !needed.contains(stamp));
+        stamps
+    }
+
     /// The records from which a replica that starts would get this same copy.
-    pub fn needed_records(&self) -> BTreeSet<Stamp> {
+    fn needed_records(&self) -> BTreeSet<Stamp> {
         let mut needed =
             BTreeSet::from([self.stamp, self.fleet_record, self.lineage_record, self.marks_record]);
         needed.extend(self.retained().map(|published| published.stamp));
@@ -160,12 +171,12 @@ impl LocalCopy {
     }
 
     /// Its last record of the term of `head`, or of the term before that. It has taken in none between that and `head`.
-    pub fn last_toward(&self, head: Stamp) -> Option<Stamp> {
+    pub(crate) fn last_toward(&self, head: Stamp) -> Option<Stamp> {
         self.term_ends.range(..=head.term).next_back().map(|(_, stamp)| *stamp)
     }
 
     /// The part of a checkpoint that the next record of `term` should carry, if any.
-    pub fn next_checkpoint_part(&self, term: Term) -> Option<CheckpointPart> {
+    pub(crate) fn next_checkpoint_part(&self, term: Term) -> Option<CheckpointPart> {
         let in_force = || {
             let of_this_term = self.statuses.all().filter(|last| last.stamp.term == term);
             of_this_term.map(|last| last.change.epoch).collect()

@@ -1,10 +1,10 @@
 //! The most recent changes.
 
-use std::collections::VecDeque;
+use std::collections::{HashMap, VecDeque};
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
-use safezone_protocol::{Change, Epoch, Inputs, Term};
+use safezone_protocol::{Change, Cut, Epoch, Inputs, Status};
 
 use crate::record::{PackedInputs, Record, Stamp};
 use crate::unpaged::Unpaged;
@@ -18,6 +18,14 @@ pub struct Retention {
     pub bytes: usize,
     /// The most changes and bytes that are kept besides, until the pager has saved them. None if nothing is paged.
     pub unpaged: Option<(usize, usize)>,
+}
+
+impl Retention {
+    /// Only what is in force, and the changes of the last record that had any.
+    pub const NONE: Self = Self { changes: 0, bytes: 0, unpaged: None };
+
+    /// Every change.
+    pub const ALL: Self = Self { changes: usize::MAX, bytes: usize::MAX, unpaged: None };
 }
 
 /// A committed change.
@@ -48,6 +56,23 @@ impl Published {
         let skipped = cursor.term() >= self.stamp.term || cursor.term().0 == 0;
         self.previous == cursor || (self.previous < cursor && skipped)
     }
+}
+
+/// These changes, with the inputs of their partial findings unpacked. The groups of a storm still share one cut.
+pub fn with_partial_inputs<'a>(all: impl IntoIterator<Item = &'a Arc<Published>>) -> Vec<Arc<Change>> {
+    let mut cuts = HashMap::new();
+    let unpacked = |published: &Arc<Published>| {
+        let mut change = published.change.clone();
+        if matches!(change.status, Status::Uncertain { .. })
+            && let Status::Uncertain { partial: Some(found), .. } = &mut Arc::make_mut(&mut change).status
+        {
+            let unpack =
+                || Arc::new(Cut { inputs: published.inputs().unwrap_or_default(), ..Cut::clone(&found.cut) });
+            found.cut = cuts.entry(Arc::as_ptr(&found.cut)).or_insert_with(unpack).clone();
+        }
+        change
+    };
+    all.into_iter().map(unpacked).collect()
 }
 
 /// Some change after the cursor is no longer held.
@@ -122,22 +147,6 @@ impl History {
             previous = epoch;
         }
         self.changes.range(held..)
-    }
-
-    /// Takes the next change from a commit that was never made into a record.
-    pub fn push_unpacked(&mut self, term: Term, change: Change) -> &Arc<Published> {
-        let (stamp, previous) =
-            (Stamp { term, ..Stamp::default() }, std::mem::replace(&mut self.epoch, change.epoch));
-        let (change, event) = (Arc::new(change), OnceLock::new());
-        self.changes.push_back(Arc::new(Published {
-            change,
-            event,
-            stamp,
-            previous,
-            inputs: None,
-            bytes: 0,
-        }));
-        &self.changes[self.changes.len() - 1]
     }
 
     /// Forgets the oldest changes, but none after `spared`: no client has had the chance to read those.

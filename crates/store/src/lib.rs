@@ -1,6 +1,6 @@
 //! The coordinators' store without its I/O.
 //!
-//! The store is a log of [records](record). This crate writes them (`compose`), adds them up to a replica's
+//! The store is a log of [records](record). This crate writes them ([`Writer`]), adds them up to a replica's
 //! [copy](LocalCopy), and says what may be [served](Leased) from that copy. The daemon keeps the records in etcd or in a
 //! file, and the simulator in memory.
 
@@ -9,17 +9,21 @@ mod compose;
 mod copy;
 mod history;
 pub mod json;
+mod memory;
 pub mod record;
 pub mod render;
 mod served_rule;
 mod statuses;
 mod stream_grace;
 mod unpaged;
+mod writer;
 
 pub use compose::{Base, CommitPlan, check_room};
 pub use copy::{LocalCopy, Unpacked};
-pub use history::{Gone, History, Published, Retention};
-pub use served_rule::{DetachedRule, HeldChanges, Leased, ServedRule};
+pub use history::{Gone, History, Published, Retention, with_partial_inputs};
+pub use memory::MemoryLog;
+pub use served_rule::{DetachedRule, Leased, ServedRule};
 pub use statuses::Statuses;
 pub use stream_grace::StreamGrace;
 pub use unpaged::{UNPAGED_MAX, Unpaged};
+pub use writer::{Append, Step, Writer, Writing};

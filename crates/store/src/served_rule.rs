@@ -3,14 +3,13 @@
 use std::collections::{BTreeSet, HashMap};
 use std::sync::{Arc, Mutex, PoisonError};
 
-use safezone_protocol::store::{AlertState, Commit, Stored};
+use safezone_protocol::store::{AlertState, Stored};
 use safezone_protocol::timing::{CUT_DEADLINE_MS, PATIENCE_MS, READ_LEASE_MS};
 use safezone_protocol::{
     AlertId, Caveat, Change, Decision, Epoch, Group, Reason, RuleView, SiteId, Status, Tick, View,
 };
 use safezone_rules::Rule;
 
-use crate::compose::ended_rules;
 use crate::json::{GroupCounts, RuleStatus, State, Subject};
 use crate::render;
 use crate::{History, LocalCopy, Published, Statuses};
@@ -41,8 +40,8 @@ struct Contents<'a> {
 /// When the longest wait of each grouped rule began, for those that have been asked about since the store last changed.
 ///
 /// Finding it means a look at every group that is pending, and a rule's status must be cheap however many ask for it.
-#[derive(Debug, Default)]
-pub struct FirstWaits(Mutex<HashMap<String, Option<Tick>>>);
+#[derive(Clone, Debug, Default)]
+pub struct FirstWaits(Arc<Mutex<HashMap<String, Option<Tick>>>>);
 
 impl FirstWaits {
     fn get_or_find(&self, rule: &Rule, find: impl FnOnce() -> Option<Tick>) -> Option<Tick> {
@@ -70,13 +69,15 @@ pub struct DetachedRule {
     name: String,
     view: View,
     stored: Stored,
-    changes: HeldChanges,
+    statuses: Statuses,
+    history: History,
 }
 
 impl DetachedRule {
     /// The rule, as it was when it was detached.
     pub fn served(&self) -> ServedRule<'_> {
-        let mut rules = self.changes.rules(&self.stored, &self.view);
+        let Self { stored, statuses, history, .. } = self;
+        let mut rules = Contents { stored, statuses, history, first_waits: None }.rules(&self.view);
         rules.find(|served| served.rule.name == self.name).expect("it was served from these same parts")
     }
 }
@@ -90,13 +91,19 @@ pub struct Leased<'a> {
 }
 
 impl<'a> Leased<'a> {
+    /// The two together, if the lease is of the copy's term, names no later change, and still holds at `unix_ms`.
+    pub fn new(view: &'a View, copy: &'a LocalCopy, unix_ms: u64) -> Option<Self> {
+        let is_covered = copy.stored.term == view.term && copy.stored.epoch >= view.epoch;
+        (is_covered && unix_ms < view.until_unix_ms).then_some(Self { view, copy })
+    }
+
     /// One rule, if it has a status yet.
     pub fn rule(&self, rule: &'a Rule) -> Option<ServedRule<'a>> {
         self.contents().serve(self.view, rule, self.view.rules.iter().find(|live| live.name == rule.name)?)
     }
 
     /// All the rules that have a status, in the file's order.
-    pub fn rules(&self) -> impl Iterator<Item = ServedRule<'a>> {
+    pub fn rules(&self) -> impl Iterator<Item = ServedRule<'a>> + use<'a> {
         self.contents().rules(self.view)
     }
 
@@ -144,37 +151,6 @@ impl<'a> Leased<'a> {
     }
 }
 
-/// The changes that a replica holds, without a store beneath them. With it the simulator's clients get their answers
-/// from the same code as the API's.
-#[derive(Clone, Debug, Default)]
-pub struct HeldChanges {
-    statuses: Statuses,
-    history: History,
-}
-
-impl HeldChanges {
-    /// Takes in a commit. `before` is the store without it.
-    pub fn take_in(&mut self, before: &Stored, commit: &Commit) {
-        if let Some(rules) = commit.rules.as_ref().filter(|rules| rules.version != before.rules.version) {
-            self.statuses
-                .end(rules.version, ended_rules(&before.rules.set, &rules.set).into_iter().collect());
-        }
-        for change in &commit.changes {
-            self.statuses.update(self.history.push_unpacked(commit.term, change.clone()));
-        }
-    }
-
-    /// The changes that are still in force, whatever their term.
-    pub fn in_force(&self) -> impl Iterator<Item = &Arc<Change>> {
-        self.statuses.all().map(|last| &last.change)
-    }
-
-    /// All the rules that have a status under a read lease, in the file's order.
-    pub fn rules<'a>(&'a self, stored: &'a Stored, view: &'a View) -> impl Iterator<Item = ServedRule<'a>> {
-        Contents { stored, statuses: &self.statuses, history: &self.history, first_waits: None }.rules(view)
-    }
-}
-
 /// The leader's view does not cover a change from an earlier term: the store may have gone backward since.
 fn covered<'a>(last: &'a Published, view: &View) -> Option<&'a Change> {
     (last.stamp.term == view.term).then_some(&last.change)
@@ -188,8 +164,8 @@ impl<'a> ServedRule<'a> {
     /// Takes along what it needs of the copy. This is cheap however many groups it has.
     pub fn detach(&self) -> DetachedRule {
         let name = self.rule.name.clone();
-        let changes = HeldChanges { statuses: self.copy.statuses.only(&name), history: History::default() };
-        DetachedRule { name, view: self.view.clone(), stored: self.copy.stored.clone(), changes }
+        let (statuses, history) = (self.copy.statuses.only(&name), History::default());
+        DetachedRule { name, view: self.view.clone(), stored: self.copy.stored.clone(), statuses, history }
     }
 
     /// The rule's own status.

@@ -29,13 +29,6 @@ impl SharedCopy {
         }
     }
 
-    /// What `stored` comes to with these records, which leave this copy as it is.
-    pub fn preview(&self, stored: Stored, records: Vec<Packed>) -> anyhow::Result<Stored> {
-        let scratch = Self::new(stored, self.whole.borrow().retention);
-        scratch.take_in(records)?;
-        Ok(scratch.stored.borrow().clone())
-    }
-
     pub fn stamp(&self) -> Stamp {
         self.whole.borrow().stamp
     }

@@ -1,15 +1,13 @@
 //! The people and programs who watch: some poll, some stream, and all move between replicas.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
 
 use rand::Rng;
 use safezone_coordinator::json::{self, RuleStatus};
-use safezone_protocol::{Change, Epoch};
+use safezone_protocol::Epoch;
 use safezone_simnet::Node;
-use safezone_store::{ServedRule, render};
+use safezone_store::{Leased, LocalCopy, ServedRule, render};
 
-use super::store::State;
 use super::visits::Visit;
 use super::world::{Event, World};
 use crate::promises::{Channel, Sighting};
@@ -67,7 +65,7 @@ impl World<'_> {
     pub fn note_unseen_changes(&mut self) {
         let (visits, mut read) = (std::mem::take(&mut self.clients.visits), Epoch::default());
         for Visit { at_ms, copy, .. } in &visits {
-            for change in &copy.history[copy.history.partition_point(|change| change.epoch <= read)..] {
+            for change in copy.history.held_after(read).map(|it| &it.change) {
                 read = change.epoch;
                 if !self.clients.fetched.contains(&read) {
                     let status = render::change(change, &copy.stored.fleet);
@@ -87,26 +85,27 @@ impl World<'_> {
         let index = self.outside.agenda.rng.random_range(0..self.replicas.len());
         let (replica, asked_ms) = (&mut self.replicas[index], self.outside.agenda.now_ms);
         let is_paused = self.paused.contains_key(&Node::Coordinator(index));
-        let (Some(process), Some(head), false) =
+        let (Some(process), Some(log), false) =
             (&mut replica.process, self.outside.read_store(index), is_paused)
         else {
             return;
         };
         let now = replica.clock.read(&self.outside.agenda);
-        process.catch_up(head);
+        process.catch_up(log);
         process.note_election(now, self.outside.store.elections);
         let copy = process.copy.clone();
         let Some(view) = process.linearizable_lease(now).is_some().then(|| process.view.clone()).flatten()
         else {
             return;
         };
-        let rules: Vec<ServedRule> = copy.held.rules(&copy.stored, &view).collect();
+        let rules: Vec<ServedRule> = Leased { view: &view, copy: &copy }.rules().collect();
         for rule in &rules {
             self.note(client, Channel::Poll { asked_ms }, rule.status(), &copy);
         }
         // It also asks for each group that has changed since it last looked.
         let known = self.clients.polled.get(&client).copied();
-        let unread = copy.history.iter().rev().take_while(|change| Some(change.epoch) > known);
+        let unread =
+            copy.history.newest_first().map(|it| &it.change).take_while(|change| Some(change.epoch) > known);
         let mut listed = BTreeSet::new();
         for change in unread.filter(|change| !change.group.is_empty() && listed.insert(change.alert())) {
             let served = rules.iter().find(|served| served.rule.name == change.rule);
@@ -150,37 +149,36 @@ impl World<'_> {
         self.clients.streams[client] = stream;
     }
 
-    fn read_on(&mut self, client: usize, stream: &mut Stream, copy: &State) {
+    fn read_on(&mut self, client: usize, stream: &mut Stream, copy: &LocalCopy) {
         if stream.cursor >= Some(copy.stored.epoch) {
             return;
         }
-        let place = copy.history.iter().rposition(|change| Some(change.epoch) == stream.cursor);
-        let mut changes: Vec<&Arc<Change>> = match place {
-            Some(place) => copy.history[place + 1..].iter().collect(),
-            None => copy.held.in_force().filter(|change| change.epoch.term() == copy.stored.term).collect(),
-        };
-        changes.sort_by_key(|change| change.epoch);
-        for change in changes {
+        let unread = stream.cursor.and_then(|cursor| copy.history.after(cursor, usize::MAX).ok());
+        let goes_on = unread.is_some();
+        let in_force = copy.statuses.all().filter(|last| last.stamp.term == copy.stored.term);
+        let mut changes = unread.unwrap_or_else(|| in_force.cloned().collect());
+        changes.sort_by_key(|it| it.change.epoch);
+        for change in changes.iter().map(|it| &it.change) {
             let starts_term = stream.cursor.is_none_or(|last| last.term() != change.epoch.term());
-            let resumed = place.is_some() && !(stream.has_gap && starts_term);
+            let resumed = goes_on && !(stream.has_gap && starts_term);
             self.note(client, Channel::Stream { resumed }, render::change(change, &copy.stored.fleet), copy);
             stream.cursor = Some(change.epoch);
         }
     }
 
-    fn note(&mut self, client: usize, channel: Channel, status: RuleStatus, copy: &State) {
+    fn note(&mut self, client: usize, channel: Channel, status: RuleStatus, copy: &LocalCopy) {
         self.keep(Sighting { client, channel, at_ms: self.outside.agenda.now_ms, status }, copy);
     }
 
     /// Records a sighting, and fetches its cut if no client has yet.
-    fn keep(&mut self, seen: Sighting, copy: &State) {
+    fn keep(&mut self, seen: Sighting, copy: &LocalCopy) {
         let (record, epoch) = (&mut self.outside.record, Epoch(seen.status.epoch));
         record.sightings.push(seen);
         if self.clients.fetched.insert(epoch)
-            && let Some(change) = copy.history.iter().rfind(|change| change.epoch == epoch)
-            && let Some(decision) = change.status.decision()
+            && let Some(published) = copy.change(epoch)
         {
-            record.cuts.extend(render::cut(change, &decision.cut.inputs, &copy.stored.fleet));
+            let inputs = published.inputs().expect("a stored cut can be read");
+            record.cuts.extend(render::cut(&published.change, &inputs, &copy.stored.fleet));
         }
     }
 }

@@ -3,18 +3,20 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use safezone_coordinator::CHECK_STORE_EVERY;
+use safezone_coordinator::{CHECK_STORE_EVERY, SWEEP_EVERY};
 use safezone_protocol::coordinator::{Coordinator, Output, STEP_MS, STORE_WAIT_MS};
 use safezone_protocol::message::{Directive, FromSite, PeerMessage, ToSite};
-use safezone_protocol::store::{Commit, Reply, Request, Stored};
+use safezone_protocol::store::Request;
 use safezone_protocol::wire::max_report_bytes;
-use safezone_protocol::{CoordinatorId, Now, SiteId, Term, View};
+use safezone_protocol::{CoordinatorId, Now, SiteId, View};
 use safezone_simnet::{Link, Node, Segment, Socket};
+use safezone_store::record::Stamp;
+use safezone_store::{Leased, LocalCopy, MemoryLog, Retention, Step, StreamGrace, Writer, Writing};
 
 use super::agenda::{Clock, Detail};
 use super::lies::Lie;
 use super::plan::{Cue, Fault, id_of};
-use super::store::{Append, RETRY_MS, Stamp, State};
+use super::store::{Append, RETRY_MS};
 use super::world::{Event, Input, Outside};
 use crate::promises::Oversized;
 
@@ -30,8 +32,8 @@ pub enum ReplicaTimer {
     Dial(usize),
     /// Its copy of the store may be behind.
     Follow,
-    /// The store's head after a transaction for this request, unless the answer was lost.
-    Appended(u64, Option<Arc<State>>),
+    /// The log after a transaction for this request, unless the answer was lost.
+    Appended(u64, Option<MemoryLog>),
 }
 
 pub struct Replica {
@@ -40,29 +42,30 @@ pub struct Replica {
     pub cue: Option<Cue>,
     pub process: Option<Process>,
     index: usize,
-    /// Counts requests and transactions over all of its processes.
+    /// Counts its processes, and their requests.
     serial: u64,
 }
 
 pub struct Process {
     pub machine: Coordinator,
     /// Its copy of the store, which only moves forward.
-    pub copy: Arc<State>,
+    pub copy: Arc<LocalCopy>,
     /// The leader's read lease at the last step.
     pub view: Option<Arc<View>>,
-    pub stream_grace: safezone_store::StreamGrace,
+    pub stream_grace: StreamGrace,
     /// The last of the store's elections that it has noticed, and when it did on the steady clock.
     election: (u64, u64),
     /// When it last looked whether the store has gone backward.
     checked_store_ms: u64,
+    /// When it last swept the store, or would have done as the leader.
+    swept_store_ms: u64,
     has_read_store: bool,
     has_heard_a_site: bool,
     /// The copy as the state machine last heard of it.
     told: Stamp,
-    request: Option<(u64, Request)>,
-    /// The transaction that was last sent, and the term that was last claimed.
-    sent: (Stamp, Stamp),
-    claimed: Option<Term>,
+    writer: Writer,
+    /// Its latest request, with that one's number and the transaction that was last sent for it.
+    request: Option<(u64, Writing, safezone_store::Append)>,
     /// Each process that uses a site's name has a link of its own.
     sites: BTreeMap<SiteId, BTreeMap<Socket, Link<ToSite, FromSite>>>,
     /// The member that each of those links speaks for.
@@ -92,12 +95,13 @@ impl Replica {
     }
 
     fn boot(&mut self, outside: &mut Outside, since_ms: u64) {
-        let head = outside.read_store(self.index).cloned();
-        let has_read_store = head.is_some();
+        let log = outside.read_store(self.index).cloned();
+        let has_read_store = log.is_some();
         if !has_read_store && outside.agenda.now_ms < since_ms + STORE_WAIT_MS {
             return outside.wake(self.node(), RETRY_MS, Input::Replica(ReplicaTimer::Boot(since_ms)));
         }
-        let copy = head.unwrap_or_else(|| outside.store.seed().clone());
+        let mut copy = LocalCopy::new(outside.store.seed().clone(), Retention::ALL);
+        log.unwrap_or_default().feed(&mut copy);
         let (now, coordinators) = (self.clock.read(&outside.agenda), outside.plan.coordinators);
         let stored = &outside.store.head().stored;
         let last_ms = stored.marks.values().map(|mark| mark.tick.end_ms()).max();
@@ -112,22 +116,24 @@ impl Replica {
         if let Some(adviser) = outside.plan.policy.adviser(outside.plan.seed ^ outside.agenda.now_ms) {
             machine.set_adviser(adviser);
         }
-        let (view, stream_grace, request, sent, claimed, sites, dialed, accepted) = Default::default();
+        let (view, stream_grace, request, sites, dialed, accepted) = Default::default();
         let told = copy.stamp;
+        self.serial += 1;
+        let incarnation = self.serial * coordinators as u64 + self.index as u64;
         self.process = Some(Process {
             machine,
             max_report_bytes: max_report_bytes(&copy.stored.rules.set, outside.plan.bounds),
-            copy,
+            copy: Arc::new(copy),
             view,
             stream_grace,
             election: (outside.store.elections, now.steady_ms),
             checked_store_ms: now.steady_ms,
+            swept_store_ms: now.steady_ms,
             has_read_store,
             has_heard_a_site: false,
             told,
             request,
-            sent,
-            claimed,
+            writer: Writer::new(self.id(), incarnation),
             sites,
             ids: BTreeMap::new(),
             dialed,
@@ -154,18 +160,23 @@ impl Replica {
                 process.dialed.insert(peer, (Link::new(socket), false));
             }
             (ReplicaTimer::Follow, Some(process)) => match outside.read_store(self.index) {
-                Some(head) => {
-                    process.catch_up(head);
+                Some(log) => {
+                    process.catch_up(log);
                     process.note_election(now, outside.store.elections);
                     process.has_read_store = true;
                     process.machine.handle_store_read(now);
                 }
                 None => outside.wake(node, RETRY_MS, Input::Replica(ReplicaTimer::Follow)),
             },
-            (ReplicaTimer::Appended(serial, head), Some(process)) => {
-                head.iter().for_each(|head| process.catch_up(head));
-                if process.request.as_ref().is_some_and(|request| request.0 == serial) {
-                    self.write(outside, now, head.as_deref());
+            (ReplicaTimer::Appended(serial, log), Some(process)) => {
+                log.iter().for_each(|log| process.catch_up(log));
+                match (process.request.take_if(|request| request.0 == serial), log) {
+                    (Some((_, mut writing, _)), Some(log)) => {
+                        log.answer(&mut writing, &process.copy);
+                        self.write(outside, now, serial, writing);
+                    }
+                    (Some((_, writing, append)), None) => self.send(outside, serial, writing, append),
+                    (None, _) => {}
                 }
             }
         }
@@ -210,8 +221,10 @@ impl Replica {
                 }
                 Output::Store(request) => {
                     self.serial += 1;
-                    (process.request, process.sent) = (Some((self.serial, request)), Default::default());
-                    self.write(outside, now, None);
+                    process.request = None;
+                    if let Some(writing) = Writing::new(request.into()) {
+                        self.write(outside, now, self.serial, writing);
+                    }
                 }
             }
             if is_cue {
@@ -220,71 +233,35 @@ impl Replica {
         }
     }
 
-    /// Answers the store request or sends its next transaction, given the head that the last one met.
-    fn write(&mut self, outside: &mut Outside, now: Now, met: Option<&State>) {
-        let head = met.map(|met| met.stamp);
-        let id = self.id();
+    /// Answers a store request, or sends its next transaction.
+    fn write(&mut self, outside: &mut Outside, now: Now, serial: u64, mut writing: Writing) {
         let Some(process) = &mut self.process else { return };
-        let Some((serial, request)) = process.request.take() else { return };
-        let (State { stamp, stored, .. }, (expected, sent)) = (&*process.copy, process.sent);
-        let owns = |term| stored.term == term && stored.leader == Some(id) && process.claimed == Some(term);
-        let went_backward = head.filter(|head| *head < expected);
-        let next = match &request {
-            Request::Abandon => return,
-            Request::Claim { term, .. } if owns(*term) => Err(Reply::Claimed(stored.clone())),
-            Request::Claim { expected, term, .. } if stored.term > *expected || stored.term >= *term => {
-                Err(Reply::Refused(stored.clone()))
-            }
-            Request::Claim { term, .. } => {
-                process.claimed = Some(*term);
-                let mut claim = Commit { term: *term, ..Commit::default() };
-                if let Some(met) = met.filter(|met| met.stamp < *stamp) {
-                    let mut kept = stored.clone();
-                    kept.keep_later_edits(&met.stored);
-                    (claim.rules, claim.fleet, claim.lineage) =
-                        (Some(kept.rules), Some(kept.fleet), Some(kept.lineage));
-                }
-                Ok((head.filter(|head| head < stamp).unwrap_or(*stamp), claim))
-            }
-            Request::Commit(_) if head == Some(sent) || *stamp == sent => Err(Reply::Committed),
-            Request::Commit(commit) if !owns(commit.term) || went_backward.is_some() => {
-                Err(Reply::Refused(stored.clone()))
-            }
-            Request::Commit(commit) => Ok((*stamp, commit.clone())),
-        };
-        match next {
-            Err(reply) => process.machine.handle_reply(now, reply),
-            Ok((expected, commit)) => {
-                // A retry is the same transaction, so that its sender can tell if an earlier try got through.
-                self.serial += 1;
-                let number = if sent != Stamp::default() && sent > *stamp { sent.1 } else { self.serial };
-                let next = Arc::new(process.copy.after(&commit, id, number));
-                (process.request, process.sent) = (Some((serial, request)), (expected, next.stamp));
-                let (coordinator, expires_ms) = (self.index, outside.agenda.now_ms + APPEND_PATIENCE_MS);
-                let write_ms = outside.store_write_ms();
-                outside.agenda.after(
-                    write_ms,
-                    Event::Append(Append { coordinator, serial, expected, next, expires_ms }),
-                );
-            }
+        let base = writing.base(&process.copy);
+        match process.writer.next(&mut writing, base, None) {
+            Step::Append(append) => self.send(outside, serial, writing, append),
+            Step::Reply(reply) => process.machine.handle_reply(now, reply),
         }
+    }
+
+    fn send(&mut self, outside: &mut Outside, serial: u64, writing: Writing, append: safezone_store::Append) {
+        let Some(process) = &mut self.process else { return };
+        process.request = Some((serial, writing, append.clone()));
+        let (coordinator, expires_ms) = (self.index, outside.agenda.now_ms + APPEND_PATIENCE_MS);
+        let write_ms = outside.store_write_ms();
+        outside.agenda.after(write_ms, Event::Append(Append { coordinator, serial, append, expires_ms }));
     }
 }
 
 impl Process {
-    pub fn catch_up(&mut self, head: &Arc<State>) {
-        if head.stamp > self.copy.stamp {
-            self.copy = head.clone();
+    pub fn catch_up(&mut self, log: &MemoryLog) {
+        if log.head() > self.copy.stamp {
+            log.feed(Arc::make_mut(&mut self.copy));
         }
     }
 
     /// The leader's read lease, if it covers the copy and still holds.
     fn read_lease(&self, machine: Now) -> Option<&View> {
-        let now = self.machine.now(machine);
-        let Stored { term, epoch, .. } = self.copy.stored;
-        self.view
-            .as_deref()
-            .filter(|view| view.term == term && view.epoch <= epoch && now.unix_ms < view.until_unix_ms)
+        Some(Leased::new(self.view.as_deref()?, &self.copy, self.machine.now(machine).unix_ms)?.view)
     }
 
     /// An answer from the store has said how many elections it has had.
@@ -302,9 +279,7 @@ impl Process {
 
     fn step(&mut self, outside: &mut Outside, now: Now, id: CoordinatorId) {
         let (is_news, stored) = (self.told != self.copy.stamp, &self.copy.stored);
-        let is_own_claim =
-            matches!(self.request, Some((_, Request::Claim { .. }))) && stored.leader == Some(id);
-        if is_news && !is_own_claim {
+        if is_news {
             self.told = self.copy.stamp;
             self.max_report_bytes =
                 self.max_report_bytes.max(max_report_bytes(&stored.rules.set, outside.plan.bounds));
@@ -316,8 +291,14 @@ impl Process {
         }
         if now.steady_ms >= self.checked_store_ms + CHECK_STORE_EVERY.as_millis() as u64 {
             self.checked_store_ms = now.steady_ms;
-            if outside.read_store(id.0.into()).is_some_and(|head| head.stamp < self.copy.stamp) {
+            if outside.read_store(id.0.into()).is_some_and(|log| log.head() < self.copy.stamp) {
                 self.machine.handle_store_behind();
+            }
+        }
+        if now.steady_ms >= self.swept_store_ms + SWEEP_EVERY.as_millis() as u64 {
+            self.swept_store_ms = now.steady_ms;
+            if self.machine.leader() == Some(id) {
+                outside.sweep_store(id.0.into(), &self.copy);
             }
         }
         self.machine.handle_step(now);

@@ -1,12 +1,10 @@
-//! The store: a chain of states, extended by compare-and-swap, that can stall and can go backward.
+//! The database under the product's store: a log of records that can stall and can go backward.
 
 use std::ops::{Range, RangeInclusive};
-use std::sync::Arc;
 
-use safezone_protocol::store::{Commit, Fleet, Rules, Stored};
-use safezone_protocol::{Change, CoordinatorId, Term};
+use safezone_protocol::store::Stored;
 use safezone_simnet::Node;
-use safezone_store::HeldChanges;
+use safezone_store::{LocalCopy, MemoryLog, Retention};
 
 use super::agenda::Detail;
 use super::replica::ReplicaTimer;
@@ -17,60 +15,20 @@ pub const LATENCY_MS: RangeInclusive<u64> = 1..=15;
 /// How often a coordinator asks a store that does not answer.
 pub const RETRY_MS: RangeInclusive<u64> = 20..=20;
 
-/// Orders the states: the term, and then the writer's count of its writes.
-pub type Stamp = (Term, u64);
-
-/// The store's content after some transaction.
-#[derive(Clone, Debug)]
-pub struct State {
-    pub stamp: Stamp,
-    pub stored: Stored,
-    pub history: Vec<Arc<Change>>,
-    /// The same changes, as the coordinator keeps them to answer from.
-    pub held: Arc<HeldChanges>,
-}
-
-impl State {
-    pub fn empty(rules: Rules, fleet: Fleet) -> Self {
-        let stored = Stored::new(rules, Arc::new(fleet));
-        Self { stamp: Stamp::default(), stored, history: Vec::new(), held: Arc::default() }
-    }
-
-    /// The state after a commit. An empty one in a new term is a claim.
-    pub fn after(&self, commit: &Commit, author: CoordinatorId, number: u64) -> Self {
-        let mut next = Self { stamp: (commit.term, number), ..self.clone() };
-        let stored = &mut next.stored;
-        (stored.term, stored.leader) = (commit.term, Some(author));
-        stored.rules = commit.rules.clone().unwrap_or_else(|| stored.rules.clone());
-        stored.fleet = commit.fleet.clone().unwrap_or_else(|| stored.fleet.clone());
-        stored.lineage = commit.lineage.clone().unwrap_or_else(|| stored.lineage.clone());
-        stored.marks = commit.marks.clone().unwrap_or_else(|| stored.marks.clone());
-        stored.update_alerts(commit.alerts.iter().cloned());
-        for change in commit.changes.iter().cloned().map(Arc::new) {
-            stored.epoch = change.epoch;
-            next.history.push(change);
-        }
-        if commit.rules.is_some() || !commit.changes.is_empty() {
-            Arc::make_mut(&mut next.held).take_in(&self.stored, commit);
-        }
-        next
-    }
-}
-
-/// A transaction on its way: make `next` the head, if `expected` still is.
+/// A transaction on its way.
 #[derive(Debug)]
 pub struct Append {
     pub coordinator: usize,
     /// Which of the coordinator's requests it serves.
     pub serial: u64,
-    pub expected: Stamp,
-    pub next: Arc<State>,
+    pub append: safezone_store::Append,
     /// When the store drops it, if it has not been able to carry it out.
     pub expires_ms: u64,
 }
 
 pub struct Store {
-    chain: Vec<Arc<State>>,
+    /// The log after each transaction, and what it adds up to.
+    chain: Vec<(MemoryLog, LocalCopy)>,
     /// When each transaction took effect, and whose it was.
     writers: Vec<(u64, usize)>,
     /// How many episodes are stalling it.
@@ -82,17 +40,22 @@ pub struct Store {
 }
 
 impl Store {
-    pub fn new(empty: State) -> Self {
-        Self { chain: vec![Arc::new(empty)], writers: Vec::new(), stalls: 0, resumes_ms: 0, elections: 0 }
+    pub fn new(seed: Stored) -> Self {
+        let chain = vec![(MemoryLog::default(), LocalCopy::new(seed, Retention::NONE))];
+        Self { chain, writers: Vec::new(), stalls: 0, resumes_ms: 0, elections: 0 }
     }
 
     /// What a coordinator goes by until it has read the store.
-    pub fn seed(&self) -> &Arc<State> {
-        &self.chain[0]
+    pub fn seed(&self) -> &Stored {
+        &self.chain[0].1.stored
     }
 
-    pub fn head(&self) -> &Arc<State> {
-        &self.chain[self.chain.len() - 1]
+    pub fn head(&self) -> &LocalCopy {
+        &self.chain[self.chain.len() - 1].1
+    }
+
+    fn log(&self) -> &MemoryLog {
+        &self.chain[self.chain.len() - 1].0
     }
 
     /// Whether a coordinator was the last to have written at some instant of a span.
@@ -104,8 +67,8 @@ impl Store {
 
     /// Forgets some transactions. Changes of rules and fleet stay, as the oracle must know what is in force.
     pub fn roll_back(&mut self, transactions: usize) {
-        let versions = |state: &State| (state.stored.rules.version, state.stored.fleet.version);
-        let oldest = self.chain.partition_point(|state| versions(state) != versions(self.head()));
+        let versions = |copy: &LocalCopy| (copy.stored.rules.version, copy.stored.fleet.version);
+        let oldest = self.chain.partition_point(|(_, copy)| versions(copy) != versions(self.head()));
         self.chain.truncate(self.chain.len().saturating_sub(transactions).max(oldest + 1));
         self.elections += 1;
     }
@@ -116,10 +79,19 @@ impl Outside<'_> {
         self.store.stalls > 0 || self.agenda.now_ms < self.store.resumes_ms
     }
 
-    /// The head, if a coordinator can read it now.
-    pub fn read_store(&self, coordinator: usize) -> Option<&Arc<State>> {
+    /// The log, if a coordinator can read it now.
+    pub fn read_store(&self, coordinator: usize) -> Option<&MemoryLog> {
         let is_reachable = self.network.joins(Node::Coordinator(coordinator), Node::Store);
-        (!self.is_store_stalled() && is_reachable).then(|| self.store.head())
+        (!self.is_store_stalled() && is_reachable).then(|| self.store.log())
+    }
+
+    /// Deletes the records that a coordinator's copy has let go of, if it can reach the store.
+    pub fn sweep_store(&mut self, coordinator: usize, copy: &LocalCopy) {
+        if self.read_store(coordinator).is_some()
+            && let Some((log, _)) = self.store.chain.last_mut()
+        {
+            log.sweep(copy);
+        }
     }
 
     /// Carries out a transaction, even if its sender has since died or changed its mind.
@@ -131,10 +103,13 @@ impl Outside<'_> {
                 false => self.wake(node, RETRY_MS, Input::Replica(ReplicaTimer::Appended(serial, None))),
             };
         }
-        if self.store.head().stamp == append.expected {
-            self.tell_of(node, &append.next);
+        if self.store.head().stamp == append.append.expected {
+            let (mut log, mut next) = (self.store.log().clone(), self.store.head().clone());
+            log.append(&append.append);
+            log.feed(&mut next);
+            self.tell_of(node, &next);
             self.store.writers.push((self.agenda.now_ms, append.coordinator));
-            self.store.chain.push(append.next);
+            self.store.chain.push((log, next));
             for coordinator in 0..self.plan.coordinators {
                 let news_ms = self.store_news_ms();
                 self.wake(Node::Coordinator(coordinator), news_ms, Input::Replica(ReplicaTimer::Follow));
@@ -145,13 +120,13 @@ impl Outside<'_> {
         self.wake(node, news_ms, Input::Replica(ReplicaTimer::Appended(serial, head)));
     }
 
-    fn tell_of(&mut self, node: Node, next: &State) {
+    fn tell_of(&mut self, node: Node, next: &LocalCopy) {
         let (head, Stored { term, fleet, .. }) = (self.store.head(), &next.stored);
         self.reached.see_commit(&head.stored, &next.stored, self.plan.coordinators);
         if *term != head.stored.term {
             self.agenda.tell(Detail::Story, node, format_args!("claims term {term}"));
         }
-        for change in next.history.iter().filter(|change| change.epoch > head.stored.epoch) {
+        for change in next.history.held_after(head.stored.epoch).map(|it| &it.change) {
             self.reached.see_change(change, &next.stored);
             let status = safezone_store::render::change(change, fleet);
             let start_ms = self.agenda.start_ms;

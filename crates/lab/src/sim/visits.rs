@@ -8,8 +8,9 @@ use std::sync::Arc;
 use safezone_coordinator::json::RuleStatus;
 use safezone_notify::{Kind, News, PagingState};
 use safezone_protocol::{Group, View};
+use safezone_store::record::Stamp;
+use safezone_store::{Leased, LocalCopy};
 
-use super::store::{Stamp, State};
 use crate::promises::{Page, Question};
 
 const RECEIVER: &str = "on-call";
@@ -17,7 +18,7 @@ const RECEIVER: &str = "on-call";
 /// What a replica held when it answered a poll.
 pub struct Visit {
     pub at_ms: u64,
-    pub copy: Arc<State>,
+    pub copy: Arc<LocalCopy>,
     pub view: Arc<View>,
 }
 
@@ -25,7 +26,7 @@ pub struct Visit {
 pub fn look_up(visits: &[Visit], question: Question) -> Option<RuleStatus> {
     let Visit { copy, view, .. } =
         visits.get(visits.partition_point(|visit| visit.at_ms < question.at_ms))?;
-    let served = copy.held.rules(&copy.stored, view).find(|served| served.rule.name == question.rule)?;
+    let served = Leased { view, copy }.rules().find(|served| served.rule.name == question.rule)?;
     let names = question.group.iter().map(|(name, _)| name);
     names.eq(&served.rule.by_names).then(|| served.look_up(&Group(question.group.to_vec())))?
 }
@@ -40,7 +41,7 @@ pub fn pages(visits: &[Visit]) -> Vec<Page> {
         }
         known = copy.stamp;
         let before = paging.epoch();
-        let changes = copy.history[copy.history.partition_point(|change| change.epoch <= before)..].to_vec();
+        let changes = safezone_store::with_partial_inputs(copy.history.held_after(before));
         paging.catch_up(*at_ms, &News { stored: copy.stored.clone(), changes, has_gap: false }, |_, _| {
             String::new()
         });

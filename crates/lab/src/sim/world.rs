@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::ops::RangeInclusive;
 
-use safezone_protocol::store::{Fleet, Rules};
+use safezone_protocol::store::{Fleet, Rules, Stored};
 use safezone_protocol::{TICK_MS, Tick};
 use safezone_simnet::{Network, NetworkEvent, Node, Segment, Socket};
 
@@ -19,7 +19,7 @@ use super::reach::Deliveries;
 use super::replica::{Replica, ReplicaTimer};
 use super::site::{SiteHost, SiteTimer};
 use super::sometimes::Reached;
-use super::store::{Append, State, Store};
+use super::store::{Append, Store};
 use crate::oracle::Ledger;
 use crate::promises::{FaultKind, Record};
 use crate::scenario::SiteTraffic;
@@ -155,7 +155,7 @@ impl<'a> World<'a> {
             sites: (0..plan.members).map(|site| plan.member(site)).collect(),
             ..Fleet::default()
         };
-        let store = Store::new(State::empty(Rules { version: 1, set: configs.0[0].clone() }, fleet));
+        let store = Store::new(Stored::new(Rules { version: 1, set: configs.0[0].clone() }, fleet.into()));
         let (network, site_of_host) = (Network::new(plan.paths()), (0..sites).collect());
         let mut outside = Outside {
             plan,

@@ -179,7 +179,7 @@ impl Stage {
             fleet: Arc::new(Fleet::of((0..3).map(|site| format!("site-{site}")))),
             lineage: Arc::default(),
             marks: Arc::default(),
-            alerts: Arc::default(),
+            alerts: Default::default(),
         };
         let boot = |incarnation| Boot {
             incarnation,
@@ -312,7 +312,7 @@ impl Stage {
     pub fn store_firing(&mut self, customers: impl Iterator<Item = String>) {
         let state = AlertState { whole: Track { firing: true, wait: None }, ..AlertState::default() };
         let id = |name| AlertId { rule: "by-customer".into(), group: Group(vec![("customer".into(), name)]) };
-        self.store.alerts = Arc::new(customers.map(|name| (id(name), state.clone())).collect());
+        self.store.alerts = customers.map(|name| (id(name), state.clone())).collect();
         let now = self.now();
         self.coordinators.iter_mut().for_each(|it| it.handle_stored(now, self.store.clone()));
     }

@@ -1,7 +1,5 @@
 //! A partial finding that turns back resolves a page. One that is back only because something is not known is no turn.
 
-use std::sync::Arc;
-
 use safezone_protocol::{Caveat, KeySet, NoKeys, Span, Status, Tick};
 
 use crate::groups::{ERRORS, FAILING, HEALTHY};
@@ -187,7 +185,12 @@ fn a_turn_that_began_under_an_earlier_release_counts() {
     for config in configs(BOTH_OPTIONS) {
         assert_safe_on_return(&config, |stage| {
             let mut stored = stage.back_up();
-            Arc::make_mut(&mut stored.alerts).values_mut().for_each(|state| state.paged_over = None);
+            for (id, state) in stored.alerts.clone().iter() {
+                stored.alerts.set(
+                    id.clone(),
+                    Some(safezone_protocol::store::AlertState { paged_over: None, ..state.clone() }),
+                );
+            }
             stage.restore(stored);
         });
     }
@@ -205,7 +208,12 @@ fn a_turn_counts_although_the_incident_ended_during_an_upgrade() {
         stage.cut_off.insert((2, 0));
         stage.run_to(25.0);
         let mut stored = stage.back_up();
-        Arc::make_mut(&mut stored.alerts).values_mut().for_each(|state| state.paged_over = None);
+        for (id, state) in stored.alerts.clone().iter() {
+            stored.alerts.set(
+                id.clone(),
+                Some(safezone_protocol::store::AlertState { paged_over: None, ..state.clone() }),
+            );
+        }
         set_across(&mut stage, false);
         stage.restore(stored);
         stage.run_to(60.0);

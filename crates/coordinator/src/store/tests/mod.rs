@@ -39,7 +39,7 @@ fn seed(sites: u32) -> Stored {
         fleet: Arc::new(Fleet::of((0..sites).map(|index| format!("site-{index}")))),
         lineage: Arc::default(),
         marks: Arc::default(),
-        alerts: Arc::default(),
+        alerts: Default::default(),
     }
 }
 
@@ -109,8 +109,8 @@ fn restatement(term: u64, after: u64, sites: u32, windows: u64) -> Commit {
 
 /// The record that a commit begins with in an empty store.
 fn record(stamp: Stamp, commit: &Commit) -> Packed {
-    Base { head: Stamp::default(), stored: seed(0), checkpoint: None }
-        .commit(stamp, &CommitPlan::new(commit), None)
+    Base { head: Stamp::default(), stored: seed(0), mended_in: Term(0), checkpoint: None }
+        .commit(stamp, commit, &CommitPlan::new(commit), None)
         .unwrap()
         .0
 }
@@ -128,11 +128,11 @@ impl Author {
 
     async fn claims(&mut self, expected: u64, term: u64) -> bool {
         let claim = Request::Claim { expected: Term(expected), term: Term(term) };
-        matches!(self.writer.carry_out(&claim).await, Some(Reply::Claimed(_)))
+        matches!(self.writer.carry_out(claim.into()).await, Some(Reply::Claimed(_)))
     }
 
     async fn commits(&mut self, commit: Commit) -> bool {
-        matches!(self.writer.carry_out(&Request::Commit(commit)).await, Some(Reply::Committed))
+        matches!(self.writer.carry_out(Request::Commit(commit).into()).await, Some(Reply::Committed))
     }
 
     fn changes_after(&self, cursor: Epoch) -> Result<Vec<Epoch>, Gone> {

@@ -296,7 +296,7 @@ fn a_group_that_the_leader_has_forgotten_resolves_once_its_rule_is_certain() {
     story.expect(1, "firing", &[]);
     story.news.stored.rules.set = rules("by = ['key']\nmin_records = 7");
     story.expect(2, "firing", &[]);
-    story.news.stored.alerts = Arc::default();
+    story.news.stored.alerts = Default::default();
     story.expect(3, "uncertain", &[]);
     story.expect(4, "partly-safe", &[]);
     story.expect(5, "safe", &["-narrow acme"]);
