@@ -4,6 +4,7 @@
 //! compiled description of a rule, so a mistake in the arithmetic would have to be made twice to pass.
 
 mod formula;
+mod history;
 mod keys;
 mod ledger;
 mod statistic;
@@ -12,6 +13,7 @@ mod window;
 
 use safezone_zones::{Condition, Limit, Statistic};
 
+pub(crate) use self::history::History;
 pub use self::keys::{Key, Rows};
 pub use self::ledger::{Ack, Ledger};
 pub use self::summarizer::{Summarizer, Summary, pane_of};
@@ -34,6 +36,11 @@ impl Truth {
     pub fn at(condition: &Condition, sums: &[i128]) -> Self {
         let value = statistic::value(&condition.statistic, sums, condition.min_records);
         Self { value, across: value.and_then(|value| is_beyond(value, condition.limit)) }
+    }
+
+    /// How many records are behind these sums, or the first of its totals for a statistic of totals.
+    pub(crate) fn size(condition: &Condition, sums: &[i128]) -> i128 {
+        statistic::records(&condition.statistic, sums, 0).unwrap_or(0)
     }
 
     /// Whether these sums have no value for lack of records.

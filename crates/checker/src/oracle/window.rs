@@ -8,7 +8,7 @@ use safezone_protocol::Tick;
 use safezone_rules::{Rule, Window};
 
 use super::ledger::Row;
-use super::{Key, Ledger, Truth};
+use super::{History, Key, Ledger, Truth};
 
 /// Input to leave out: one site's batches of some ticks.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -106,12 +106,17 @@ impl<'a> Oracle<'a> {
     /// Gives `visit` each tick at which a key had records, in order: at one site, or else in the whole fleet. A site
     /// whose sums were not kept has none.
     pub(crate) fn arrivals(&self, site: Option<usize>, mut visit: impl FnMut(u64, usize)) {
+        self.keyed_rows(site, |tick, key, _| visit(tick, key));
+    }
+
+    /// The same, with the sums of those records.
+    fn keyed_rows(&self, site: Option<usize>, mut visit: impl FnMut(u64, usize, &[i128])) {
         let entries = &self.ledger.entries;
         let all = site.map_or(Some(&entries.keyed), |site| entries.sites.get(&site).map(|site| &site.keyed));
         let Place::Keyed(series) = self.place else { return };
         let Some(series) = all.and_then(|all| all.get(series)) else { return };
         for tick in series.ticks() {
-            series.read(tick..tick + 1, |key, _| visit(tick, key as usize));
+            series.read(tick..tick + 1, |key, sums| visit(tick, key as usize, sums));
         }
     }
 
@@ -155,6 +160,35 @@ impl<'a> Oracle<'a> {
         let mut truths = Vec::new();
         self.sweep(ticks, gaps, |_, table| truths.push(Truth::at(&self.rule.condition, table.sums(key))))?;
         Some(truths)
+    }
+
+    /// All the input of one key: at one site, or else in the whole fleet. `None` if that site's sums were not kept.
+    pub(crate) fn history(&self, site: Option<usize>, key: usize) -> Option<History> {
+        let (ledger, mut history) = (self.ledger, History::new(&self.rule.windows));
+        if site.is_some_and(|site| !ledger.rows(site).is_empty() && !ledger.has_sums_of(site)) {
+            return None;
+        }
+        match (&self.place, site) {
+            (Place::Pane(indexes), None) => {
+                ledger
+                    .entries
+                    .totals
+                    .iter()
+                    .for_each(|(tick, sums)| history.push(*tick, |dim| sums[indexes[dim]]));
+            }
+            (Place::Pane(indexes), Some(site)) => {
+                for row in ledger.rows(site) {
+                    let sums = ledger.sums(site, row);
+                    history.push(row.tick.0, |dim| sums[indexes[dim]]);
+                }
+            }
+            (Place::Keyed(_), _) => self.keyed_rows(site, |tick, other, sums| {
+                if other == key {
+                    history.push(tick, |dim| sums[dim]);
+                }
+            }),
+        }
+        Some(history)
     }
 
     /// Slides the windows over some ticks, and shows `visit` each.
@@ -256,7 +290,7 @@ fn apart(gaps: &[Gap]) -> Vec<SiteTicks> {
 
 /// The ticks that a window covers once `tick` has ended, from the definition in `docs/reference/rules.md`:
 /// an end that is not the present lies just after a multiple of the step.
-fn covered(window: &Window, tick: u64) -> Range<u64> {
+pub(super) fn covered(window: &Window, tick: u64) -> Range<u64> {
     let Window { ticks, offset_ticks, step_ticks } = *window;
     let end_at = |ago: u64| match ago {
         0 => tick + 1,

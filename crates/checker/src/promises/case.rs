@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, HashMap};
 use std::ops::Range;
 
-use safezone_coordinator::json::RuleStatus;
+use safezone_coordinator::json::{RuleStatus, State};
 use safezone_protocol::timing::BEAT_TICKS;
 use safezone_protocol::{Epoch, TICK_MS, Tick};
 
@@ -11,7 +11,7 @@ use super::definition::{self, Definition};
 use super::faults::{self, Health};
 use super::ranges::{self, Ranges};
 use super::scope::Scope;
-use super::{DEADLINE_MS, DEADLINE_TICKS, Excuse, FaultKind, FaultSpan, Record, Sighting, Verdict};
+use super::{DEADLINE_MS, DEADLINE_TICKS, Excuse, FaultKind, FaultSpan, Record, Sighting, Verdict, fires};
 use crate::oracle::Oracle;
 
 /// One definition of a rule, over one scope.
@@ -57,6 +57,17 @@ impl<'a> Alert<'a> {
             first.entry(run[0].status.epoch).or_insert(run[0]);
         }
         first.into_values().collect()
+    }
+
+    /// The ticks from each time that it was seen to fire until it was next seen to be SAFE.
+    pub fn incident_ticks(&self) -> Ranges {
+        let changes = self.changes();
+        let spells =
+            changes.iter().enumerate().filter(|(_, seen)| fires(&seen.status)).map(|(index, seen)| {
+                let safe = changes[index..].iter().find(|it| it.status.status == State::Safe);
+                Tick::at(seen.at_ms).0..safe.map_or(u64::MAX, |it| Tick::at(it.at_ms).0)
+            });
+        ranges::merged(spells)
     }
 
     /// From when a change was seen until a later one was, or the record ends.
@@ -114,6 +125,11 @@ impl<'a> Case<'a> {
     /// How long after its wait a change may take.
     pub fn grace_ticks(&self) -> u64 {
         definition::grace_ticks(self.oracle.rule, self.oracle.lease_ms)
+    }
+
+    /// How long a site's news may take if it waits for a heartbeat.
+    pub fn news_ticks(&self) -> u64 {
+        self.definition.longest_lease_ms() / TICK_MS + DEADLINE_TICKS
     }
 
     /// Whether some fault that passes a test was in force at some instant of a span.
@@ -247,22 +263,26 @@ impl<'a> Case<'a> {
         self.sightings.iter().find(ends_it).map(|own| own.at_ms)
     }
 
-    /// The spans from the loss of a coordinator until clients first heard from a new leader that followed it.
-    pub fn failovers_ms(&self) -> Ranges {
+    /// The first sighting of each term but the first.
+    pub fn takeovers(&self) -> impl Iterator<Item = &'a Sighting> {
         let mut term = self.sightings.first().map(|seen| Epoch(seen.status.epoch).term());
-        let starts = self.sightings.iter().filter(|seen| {
+        self.sightings.iter().copied().filter(move |seen| {
             let next = Some(Epoch(seen.status.epoch).term());
             let is_new = term < next;
             term = term.max(next);
             is_new
-        });
-        let failover = |seen: &&Sighting| {
+        })
+    }
+
+    /// The spans from the loss of a coordinator until clients first heard from a new leader that followed it.
+    pub fn failovers_ms(&self) -> Ranges {
+        let failover = |seen: &Sighting| {
             let mut losses =
                 self.faults.iter().filter(|fault| matches!(fault.kind, FaultKind::CoordinatorLost(_)));
             let loss = losses.rfind(|loss| loss.from_ms <= seen.at_ms)?;
             (seen.at_ms < loss.from_ms + 2 * DEADLINE_MS).then_some(loss.from_ms..seen.at_ms)
         };
-        starts.filter_map(failover).collect()
+        self.takeovers().filter_map(failover).collect()
     }
 }
 

@@ -4,6 +4,7 @@
 //! [`cuts`], [`leases`], [`pages`] and [`epochs`] look for wrong answers, under any fault. [`timing`] looks for late ones,
 //! wherever [`faults`] has no excuse.
 
+mod absences;
 mod blind;
 mod case;
 mod cuts;
@@ -12,6 +13,7 @@ mod epochs;
 mod faults;
 mod findings;
 mod groups;
+mod guesses;
 mod leases;
 mod lookups;
 mod loss;
@@ -24,6 +26,7 @@ mod served;
 mod sides;
 mod timeline;
 mod timing;
+mod unknown_past;
 mod verdict;
 mod waits;
 
@@ -40,7 +43,7 @@ pub use self::leases::SLACK_MS;
 pub use self::lookups::Ask;
 pub use self::loss::LossRate;
 pub use self::record::{
-    Applied, Channel, FaultKind, FaultSpan, Maintenance, Oversized, Page, Question, Record, Relabel,
+    Applied, Channel, FaultKind, FaultSpan, Maintenance, Oversized, Page, Question, Record, Refusal, Relabel,
     Sighting, Uncounted,
 };
 pub use self::verdict::{Broken, Counts, Excuse, Promise, Severity, Verdict};

@@ -13,17 +13,11 @@ use super::{Alert, Case, DEADLINE_MS, FaultKind, Page, Promise, Record, Sighting
 
 /// The alerts that a receiver holds open for one rule or group. An edit of a rule's `labels` swaps one for another.
 #[derive(Default)]
-struct Open<'a>(BTreeSet<(bool, &'a BTreeMap<String, String>)>);
+struct Open<'a>(BTreeSet<&'a BTreeMap<String, String>>);
 
 impl<'a> Open<'a> {
     fn take(&mut self, page: &'a Page) {
-        let alert = (page.is_partial, &page.labels);
-        _ = if page.is_firing { self.0.insert(alert) } else { self.0.remove(&alert) };
-    }
-
-    /// Whether the alert itself is open, and whether its partial finding's is.
-    fn kinds(&self) -> [bool; 2] {
-        [false, true].map(|is_partial| self.0.iter().any(|alert| alert.0 == is_partial))
+        _ = if page.is_firing { self.0.insert(&page.labels) } else { self.0.remove(&page.labels) };
     }
 }
 
@@ -38,14 +32,11 @@ pub fn check(
 ) {
     let (changes, period_ms) = (alert.changes(), case.definition.period_ms());
     let period_ms = period_ms.start.max(case.record.from_ms)..period_ms.end;
-    let (mut open, mut last_paged_epoch) = (Open::default(), 0);
+    let mut open = Open::default();
     let batches: Vec<&[&Page]> = pages.chunk_by(|a, b| (a.at_ms, a.epoch) == (b.at_ms, b.epoch)).collect();
     for (index, batch) in batches.iter().enumerate() {
-        let (page, before, paged_epoch) = (batch[0], open.kinds(), last_paged_epoch);
+        let (page, was_open) = (batch[0], !open.0.is_empty());
         batch.iter().for_each(|page| open.take(page));
-        if before.into_iter().zip(open.kinds()).any(|(was_open, is_open)| is_open && !was_open) {
-            last_paged_epoch = page.epoch;
-        }
         let known = &changes[..changes.partition_point(|seen| seen.status.epoch <= page.epoch)];
         if !period_ms.contains(&page.at_ms)
             || case.has_rollback(known.last().map_or(page.at_ms, |seen| seen.at_ms), page.at_ms + DEADLINE_MS)
@@ -55,32 +46,13 @@ pub fn check(
         verdict.counts.pages_checked += batch.len() as u64;
         let when_ms = page.at_ms..batches.get(index + 1).map_or(case.record.until_ms, |next| next[0].at_ms);
         let last = known.last().map(|seen| &seen.status);
-        for (is_partial, (was_open, is_open)) in
-            [false, true].into_iter().zip(before.into_iter().zip(open.kinds()))
-        {
-            let what =
-                format!("{}: its {}", alert.name, if is_partial { "partial finding" } else { "alert" });
-            let status =
-                last.map_or("no status".into(), |last| format!("{} of epoch {}", last.status, last.epoch));
-            if !was_open
-                && is_open
-                && !last.is_some_and(|last| fires(last) && (is_partial || last.partial.is_none()))
-            {
-                verdict.wrong(Promise::OnePage, when_ms.clone(), format!("{what} paged at {status}"));
-            } else if !was_open && is_open && is_partial && before[0] && !has_turned(known, paged_epoch) {
-                verdict.late(
-                    Promise::OnePage,
-                    when_ms.clone(),
-                    format!("{what} paged beside the open alert, at {status}"),
-                );
-            } else if was_open && !is_open && !may_resolve(case, whole, alert, known, is_partial, page.at_ms)
-            {
-                verdict.wrong(
-                    Promise::IncidentLasts,
-                    when_ms.clone(),
-                    format!("{what} was resolved at {status}"),
-                );
-            }
+        let (name, is_open) = (&alert.name, !open.0.is_empty());
+        let status =
+            last.map_or("no status".into(), |last| format!("{} of epoch {}", last.status, last.epoch));
+        if !was_open && is_open && !last.is_some_and(fires) {
+            verdict.wrong(Promise::OnePage, when_ms, format!("{name} paged at {status}"));
+        } else if was_open && !is_open && !may_resolve(case, whole, alert, known, page.at_ms) {
+            verdict.wrong(Promise::IncidentLasts, when_ms, format!("{name} was resolved at {status}"));
         }
     }
 
@@ -124,37 +96,13 @@ pub fn check(
     }
 }
 
-/// Whether a partial finding has turned back since the alert last paged. A crossing after that pages again.
-fn has_turned(changes: &[&Sighting], paged_epoch: u64) -> bool {
-    let mut since = changes.iter().rev().take_while(|seen| seen.status.epoch > paged_epoch);
-    since.any(|seen| seen.status.partial.is_some_and(|partial| !partial.across))
-}
-
-/// Whether the last change is a partial finding that is back, over the same sites as the last that was across.
-fn is_turn(record: &Record, changes: &[&Sighting]) -> bool {
-    let sites = |seen: &Sighting| {
-        let cut = record.cuts.iter().find(|cut| cut.epoch == seen.status.epoch)?;
-        Some(cut.sites.iter().map(|site| &site.site).collect::<BTreeSet<_>>())
-    };
-    let back = changes.last().filter(|seen| seen.status.partial.is_some_and(|partial| !partial.across));
-    let across = changes.iter().rfind(|seen| fires(&seen.status));
-    back.zip(across).is_some_and(|(back, across)| sites(back) == sites(across))
-}
-
-fn may_resolve(
-    case: &Case,
-    whole: &Sides,
-    alert: &Alert,
-    changes: &[&Sighting],
-    is_partial: bool,
-    at_ms: u64,
-) -> bool {
+fn may_resolve(case: &Case, whole: &Sides, alert: &Alert, changes: &[&Sighting], at_ms: u64) -> bool {
     let Some(Sighting { status: last, .. }) = changes.last() else { return false };
     // A removed rule resolves, and so does an alert that a new `by` cannot have. With no coordinator to page, that may wait
     // until the edit has been undone. See the plan `checker-new-by-resolves-after-it-is-undone`.
     if last.status == State::Safe
         || case.definition.lost_its_alerts_since(last)
-        || (is_partial || case.oracle.rule.resolve_on_partial) && is_turn(case.record, changes)
+        || last.partial.is_some_and(|partial| !partial.across)
     {
         return true;
     }

@@ -30,6 +30,9 @@ pub struct Record {
     pub cuts: Vec<Cut>,
     /// What was done to the system.
     pub faults: Vec<FaultSpan>,
+    /// When sites turned away any of their records, as late or for a full disk.
+    #[serde(default)]
+    pub refusals: Vec<Refusal>,
     /// When the line into some coordinator was full. That excuses nothing, since the product's own traffic fills it.
     #[serde(default)]
     pub full_lines: Vec<std::ops::Range<u64>>,
@@ -91,6 +94,7 @@ impl Record {
             sightings: Vec::new(),
             cuts: Vec::new(),
             faults: Vec::new(),
+            refusals: Vec::new(),
             full_lines: Vec::new(),
             labels: Vec::new(),
             relabels: Vec::new(),
@@ -104,6 +108,15 @@ impl Record {
             lacks_keys_by_site: false,
         }
     }
+}
+
+/// A spell in which a site turned away some or all of its records.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Refusal {
+    /// The site.
+    pub site: usize,
+    /// From the first such record to the last.
+    pub when_ms: std::ops::Range<u64>,
 }
 
 /// A report that was larger than its coordinator takes.
@@ -154,8 +167,6 @@ pub struct Page {
     pub group: BTreeMap<String, String>,
     /// The labels by which a receiver tells this alert from others.
     pub labels: BTreeMap<String, String>,
-    /// Whether the alert is that of a partial finding.
-    pub is_partial: bool,
     /// Whether it has fired, and not resolved.
     pub is_firing: bool,
 }

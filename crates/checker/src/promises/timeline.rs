@@ -8,6 +8,7 @@ use std::rc::Rc;
 use safezone_protocol::TICK_MS;
 
 use super::faults::Health;
+use super::guesses::Guesses;
 use super::sides::{Part, Sides};
 use super::{Case, DEADLINE_TICKS};
 use crate::oracle::Gap;
@@ -57,14 +58,21 @@ pub struct Timeline<'a> {
     pub whole: Sides,
     /// Over the sites at hand.
     pub stretches: Vec<(Stretch, Sides)>,
+    /// With guesses at the sites that are not.
+    pub guesses: Guesses<'a>,
     swept: RefCell<Vec<(Vec<Gap>, Rc<Sides>)>>,
 }
 
 impl<'a> Timeline<'a> {
     pub fn new(case: &'a Case<'a>) -> Self {
         let keys = case.oracle.keys().len();
-        let mut timeline =
-            Self { case, whole: Sides::join(keys, &[]), stretches: Vec::new(), swept: RefCell::default() };
+        let mut timeline = Self {
+            case,
+            whole: Sides::join(keys, &[]),
+            stretches: Vec::new(),
+            guesses: Guesses::new(case),
+            swept: RefCell::default(),
+        };
         // One sweep serves all ticks with the same members.
         for run in case.health.chunk_by(|a, b| a.1.outsiders == b.1.outsiders) {
             let ticks = run[0].0.start.saturating_sub(DEADLINE_TICKS)..run[run.len() - 1].0.end;

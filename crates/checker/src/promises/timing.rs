@@ -5,6 +5,7 @@ use std::ops::Range;
 use safezone_coordinator::json::{ReasonCode, RuleStatus, State};
 use safezone_protocol::{TICK_MS, Tick};
 
+use super::guesses::{Guesses, Lean, Recall};
 use super::ranges::{self, Ranges};
 use super::sides::{Side, Sides};
 use super::timeline::Stretch;
@@ -18,6 +19,8 @@ use super::{
 pub enum Due {
     Firing,
     Safe,
+    /// Anything but a finding that is not across.
+    NotBack,
     /// UNCERTAIN, with no finding.
     NoValue,
     /// Anything but SAFE, by the time at which it would have had to fire. This is of a group with records and no value.
@@ -30,7 +33,7 @@ impl Due {
     /// Whether a tick on this side counts towards it.
     pub fn follows_from(self, side: Side) -> bool {
         match self {
-            Self::Firing => side.across == Some(true),
+            Self::Firing | Self::NotBack => side.across == Some(true),
             Self::Safe => side.has_status == Some(true) && side.keeps_firing == Some(false),
             Self::NoValue => side.has_status == Some(false),
             Self::OutOfDomain => side.is_out_of_domain == Some(true),
@@ -41,7 +44,7 @@ impl Due {
     /// How long the rule has asked it to wait.
     pub fn wait_ticks(self, case: &Case) -> u64 {
         match self {
-            Self::Firing | Self::OutOfDomain => case.oracle.rule.for_ms / TICK_MS,
+            Self::Firing | Self::NotBack | Self::OutOfDomain => case.oracle.rule.for_ms / TICK_MS,
             Self::Safe => case.oracle.rule.keep_firing_for_ms / TICK_MS,
             Self::NoValue | Self::Either => 0,
         }
@@ -125,6 +128,7 @@ impl<'a> Held<'a> {
     pub fn check(
         &mut self,
         sides: &Sides,
+        guesses: &Guesses,
         blind: &[Range<u64>],
         failovers_ms: &[Range<u64>],
         verdict: &mut Verdict,
@@ -142,6 +146,12 @@ impl<'a> Held<'a> {
                 Vec::new()
             } else {
                 runs
+            };
+            let runs = match due {
+                Due::Firing => {
+                    runs.into_iter().flat_map(|run| self.unexplained(run, guesses, verdict)).collect()
+                }
+                _ => runs,
             };
             for run in runs {
                 let owed = self.owed(&run, self.stretch.deadline_ticks(self.case, due.wait_ticks(self.case)));
@@ -161,6 +171,30 @@ impl<'a> Held<'a> {
             self.expect_either(&[], verdict);
         }
         owed
+    }
+
+    /// What is left of a run in which the data at hand are across, without the ticks at which only an absence may take
+    /// them there. At those, clients may hold no finding, but not one that says that the data are back.
+    fn unexplained(&mut self, run: Range<u64>, guesses: &Guesses, verdict: &mut Verdict) -> Ranges {
+        let wait_ticks = Due::Firing.wait_ticks(self.case);
+        let owed = self.owed(&run, self.stretch.deadline_ticks(self.case, wait_ticks));
+        let held_by = |tick: u64| self.news.partition_point(|seen| seen.at_ms <= Tick(tick).end_ms());
+        let fires_throughout = || {
+            let first = held_by(owed.start).checked_sub(1);
+            first.is_some_and(|first| {
+                self.news[first..held_by(owed.end - 1)].iter().all(|it| fires(&it.status))
+            })
+        };
+        if self.stretch.is_whole == Some(true) || owed.is_empty() || fires_throughout() {
+            return vec![run];
+        }
+        let explained =
+            run.clone().filter(|tick| guesses.allow(self.alert, *tick, Recall::LOOSE, Lean::NotAcross));
+        let explained = ranges::merged(explained.map(|tick| tick..tick + 1));
+        if wait_ticks == 0 && !explained.is_empty() && !self.alert.is_key {
+            self.expect(Due::NotBack, owed, None, verdict);
+        }
+        ranges::without(vec![run], &explained)
     }
 
     /// Checks that the status is UNCERTAIN just when sites are missing, for an alert that always has a value.
@@ -269,6 +303,7 @@ impl<'a> Held<'a> {
         };
         match due {
             Due::Firing => fires(held),
+            Due::NotBack => fires(held) || !is_whole(held) && held.partial.is_none(),
             Due::Safe => {
                 !fires(held)
                     && (is_whole(held)

@@ -12,7 +12,7 @@ use super::plan::{Disk, Episode, Fault, Target, Way};
 use super::site::{LATE_SPAN_TICKS, SiteHost};
 use super::sometimes::Sometimes;
 use super::world::{Event, World};
-use crate::promises::FaultKind;
+use crate::promises::{FaultKind, Refusal};
 
 /// The longest election of the store's own that the time budget has room for.
 const ELECTION_MS: u64 = 700;
@@ -184,6 +184,9 @@ impl World<'_> {
     }
 
     fn hit_fleet(&mut self, index: usize, fault: &Fault, when: Range<u64>) -> Option<Node> {
+        if let Fault::FullDisk(site) | Fault::LateInput(site, _) = *fault {
+            self.outside.record.refusals.push(Refusal { site, when_ms: when.clone() });
+        }
         match fault {
             Fault::IsolateSites(sites, way) => {
                 self.build_walls(

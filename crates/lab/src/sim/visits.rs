@@ -56,7 +56,6 @@ pub fn pages(visits: &[Visit]) -> Vec<Page> {
                 rule: alert.labels["rule"].clone(),
                 group: alert.group.clone(),
                 labels: alert.labels.clone(),
-                is_partial: alert.kind == Kind::PartialFinding,
                 is_firing: alert.ends_at_unix_ms.is_none(),
             }));
         }

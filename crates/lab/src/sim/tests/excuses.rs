@@ -32,8 +32,10 @@ fn a_key_that_was_not_firing_when_a_site_went_missing_is_owed_safe_after_a_blind
     let verdict = falsified("alert-fires-on-behind-a-partial-finding", |record| {
         let blind = record.faults.iter().find(|it| matches!(it.kind, FaultKind::RefusingLate(_))).unwrap();
         let before = record.sightings.iter_mut().filter(|seen| seen.at_ms < blind.from_ms);
-        let firing = before.filter(|seen| seen.status.status == State::Firing);
-        firing.for_each(|seen| seen.status.status = State::Safe);
+        for status in before.map(|seen| &mut seen.status) {
+            status.status = if status.status == State::Firing { State::Safe } else { status.status };
+            status.partial.iter_mut().for_each(|partial| partial.across = false);
+        }
     });
     assert_says(&verdict, "keyed [\"east\"] is watched");
 }

@@ -233,14 +233,15 @@ fn an_alert_that_fires_before_its_for_is_over_is_wrong() {
 }
 
 #[test]
-fn a_wait_that_only_partial_findings_began_does_not_let_the_alert_fire() {
+fn a_wait_does_not_begin_during_a_fault_unless_some_finding_may_have_been_across() {
     let mut record = sound(&flood("for = '1s'"));
     record = with_other_rules(&record, "for = '1s'", "for = '5s'");
-    // While sites are missing the partial findings could be anything, but the whole value was not yet across.
     let firing_ms = seen_ms(&record, 1);
-    add_fault(&mut record, firing_ms - 9000..firing_ms - 500, FaultKind::StoreDown);
-    find(&promises::check(&record), Promise::NeverSooner, Wrong);
-    // Unless one of them had paged.
+    for kind in [FaultKind::Unreachable(1), FaultKind::StoreDown] {
+        add_fault(&mut record, firing_ms - 9000..firing_ms - 500, kind);
+        find(&promises::check(&record), Promise::NeverSooner, Wrong);
+    }
+    // Once a partial finding has paged, a whole one need not wait.
     let mut partial = record.sightings.iter().find(|seen| seen.at_ms >= firing_ms).unwrap().clone();
     partial.status.epoch = record.cuts[1].epoch - 1;
     (partial.status.status, partial.status.partial) =
@@ -501,10 +502,6 @@ fn a_page_that_resolves_during_its_incident_is_wrong() {
 fn a_page_that_never_comes_comes_twice_or_never_resolves_is_caught() {
     find(&paging(|pages, _| pages.clear()), Promise::OnePage, Late);
     find(&paging(|pages, _| drop(pages.pop())), Promise::OnePage, Wrong);
-    let again = |pages: &mut Vec<Page>, _| {
-        pages.insert(1, Page { is_partial: true, at_ms: pages[0].at_ms + 1, ..pages[0].clone() })
-    };
-    find(&paging(again), Promise::OnePage, Late);
     let orphan = |pages: &mut Vec<Page>, _| pages.push(Page { rule: "removed".into(), ..pages[0].clone() });
     assert!(find(&paging(orphan), Promise::OnePage, Wrong).evidence.contains("no rule has"));
 }

@@ -1,0 +1,298 @@
+//! On which side of its limit an alert may fairly be taken to be while some of its input is absent.
+//!
+//! A fair guess puts, in place of what a site lacks, sums that the site really had at some tick at which a leader may last
+//! have heard them. Those come from the ledger, so nothing here rests on what the product presumed. An answer is owed only
+//! if every fair guess calls for it.
+
+use std::cell::{OnceCell, RefCell};
+use std::collections::{BTreeSet, HashMap};
+use std::ops::Range;
+use std::rc::Rc;
+
+use safezone_protocol::{TICK_MS, Tick};
+use safezone_zones::Limit;
+
+use super::absences::{Absences, Lack};
+use super::sides::Side;
+use super::{Alert, Case, DEADLINE_TICKS, FaultKind, SLACK_MS, ranges};
+use crate::oracle::{History, Truth};
+
+/// For this long a missing site's last sums may count in full. From then on they must drain as a dead site's would.
+pub const PATIENCE_TICKS: u64 = 120_000 / TICK_MS;
+
+/// What is asked of a guess.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Lean {
+    /// That it is beyond the limit.
+    Across,
+    NotAcross,
+    /// That it is beyond `recover_at`, or else the limit.
+    NotBack,
+    Back,
+}
+
+impl Lean {
+    /// Whether a value on this side may be so.
+    pub fn fits(self, side: Side) -> bool {
+        match self {
+            Self::Across => side.across != Some(false),
+            Self::NotAcross => side.across != Some(true),
+            Self::NotBack => side.keeps_firing != Some(false),
+            Self::Back => side.keeps_firing != Some(true),
+        }
+    }
+}
+
+/// How much a leader must make of the last sums that it has heard.
+#[derive(Clone, Copy, Debug)]
+pub struct Recall {
+    /// From this tick on the alert has been across or firing, so that the leader has followed each site's sums.
+    pub alarmed_since: u64,
+    /// Whether it must count them in full, wherever it cannot have lost them. Otherwise it may count any part, or none.
+    pub is_full: bool,
+}
+
+impl Recall {
+    /// It may count any part of any sums that it may have heard last.
+    pub const LOOSE: Self = Self::loose(u64::MAX);
+
+    pub const fn loose(alarmed_since: u64) -> Self {
+        Self { alarmed_since, is_full: false }
+    }
+}
+
+type Sums = Vec<i128>;
+/// By site, or `None` for the whole fleet, and by key.
+type Histories = HashMap<(Option<usize>, usize), Option<Rc<History>>>;
+
+/// The guesses about one scope. All is worked out on demand, since most runs need none.
+pub struct Guesses<'a> {
+    case: &'a Case<'a>,
+    absences: OnceCell<Absences>,
+    takeovers: OnceCell<Vec<u64>>,
+    histories: RefCell<Histories>,
+    /// By key: the tick of each cut that clients were told of, and the tick at which they were.
+    cuts: RefCell<HashMap<usize, Vec<(u64, u64)>>>,
+}
+
+impl<'a> Guesses<'a> {
+    pub fn new(case: &'a Case<'a>) -> Self {
+        let (absences, takeovers, histories, cuts) = Default::default();
+        Self { case, absences, takeovers, histories, cuts }
+    }
+
+    pub fn absences(&self) -> &Absences {
+        self.absences.get_or_init(|| Absences::of(self.case))
+    }
+
+    /// Whether some input may be absent at a tick, and some fair guess at it leans this way.
+    pub fn allow(&self, alert: &Alert, tick: u64, recall: Recall, lean: Lean) -> bool {
+        self.absences().sites(tick..tick + 1).next().is_some()
+            && self.allow_without(&BTreeSet::new(), alert, tick, recall, lean)
+    }
+
+    /// Whether the value without some sites leans this way, under some fair guess at the others. It may if the ledger
+    /// has not kept the sums to tell by.
+    pub fn allow_without(
+        &self,
+        left_out: &BTreeSet<usize>,
+        alert: &Alert,
+        tick: u64,
+        recall: Recall,
+        lean: Lean,
+    ) -> bool {
+        let search = || {
+            let left_out = left_out | &self.outsiders(tick);
+            let absent = &self.absences().sites(tick..tick + 1).collect::<BTreeSet<_>>() - &left_out;
+            let choices = absent.iter().map(|site| self.choices(alert, *site, tick, recall, lean));
+            let rest = self.sums_without(&(&absent | &left_out), alert, tick)?;
+            Some(self.can_lean(rest, &choices.collect::<Option<Vec<_>>>()?, lean))
+        };
+        ranges::holds(&alert.unwatched, tick) || search().unwrap_or(true)
+    }
+
+    /// Gives each site in turn the choice that leans furthest, twice over.
+    fn can_lean(&self, rest: Sums, choices: &[Vec<Sums>], lean: Lean) -> bool {
+        let sign = if matches!(lean, Lean::Across | Lean::NotBack) { 1.0 } else { -1.0 };
+        let fits = |sums: &Sums| lean.fits(Side::of(self.case.oracle.rule, sums));
+        let mut chosen: Vec<&Sums> = choices.iter().map(|choices| &choices[0]).collect();
+        let mut sums = chosen.iter().fold(rest, |sums, choice| added(&sums, choice, 1.0));
+        let rounds = choices.len().min(2);
+        for (site, choices) in choices.iter().enumerate().cycle().take(rounds * choices.len()) {
+            let (others, mut furthest) = (added(&sums, chosen[site], -1.0), f64::NEG_INFINITY);
+            for choice in choices {
+                let guess = added(&others, choice, 1.0);
+                if fits(&guess) {
+                    return true;
+                }
+                if let Some(excess) = self.excess(&guess).map(|it| sign * it).filter(|it| *it > furthest) {
+                    (furthest, chosen[site], sums) = (excess, choice, guess);
+                }
+            }
+        }
+        fits(&sums)
+    }
+
+    /// What one absent site may be taken to have. The first choice is what it truly has, if that is fair.
+    fn choices(
+        &self,
+        alert: &Alert,
+        site: usize,
+        tick: u64,
+        recall: Recall,
+        lean: Lean,
+    ) -> Option<Vec<Sums>> {
+        let (own, absences) = (self.history(Some(site), alert)?, self.absences().at(site, tick));
+        let (truth, span_ticks) = (own.at(tick), self.case.oracle.rule.span_ticks());
+        let part_after = |ticks: u64| 1.0 - ticks.min(span_ticks) as f64 / span_ticks as f64;
+        let silent_since = absences.clone().find(|it| it.lack == Lack::Silent).map(|it| it.began.min(tick));
+        let began = self.absences().since(site, tick);
+        let heard =
+            self.oldest_heard(alert, site, began, recall)..=silent_since.unwrap_or(tick) + SLACK_MS / TICK_MS;
+        let mut pasts: Vec<Sums> = heard.clone().rev().map(|tick| own.at(tick)).collect();
+        pasts.dedup();
+
+        let may_forget = !recall.is_full
+            || self.may_have_forgotten(began, tick)
+            || absences.clone().any(|it| matches!(it.lack, Lack::Unknown | Lack::Refused))
+            || !self.was_alarmed(began, recall)
+                && (alert.is_key || tick + self.case.news_ticks() >= began + PATIENCE_TICKS);
+        let least = if may_forget {
+            0.0
+        } else {
+            self.shrinkage(alert, site, *heard.start()..*heard.end() + 1, tick)?
+        };
+        // Only a guess that holds a page back runs out.
+        let overdue_ticks = silent_since.filter(|_| lean == Lean::NotAcross).map_or(0, |since| {
+            let is_silent = self.case.has_fault(Tick(tick).end_ms(), Tick(tick).end_ms(), |it| {
+                *it == FaultKind::Unreachable(site)
+            });
+            if is_silent { tick.saturating_sub(since + PATIENCE_TICKS) } else { 0 }
+        });
+        let most = part_after(overdue_ticks);
+
+        // Each is what the leader may have of the site, and the least part of its window that this leaves uncovered.
+        let mut bases = vec![];
+        let mut choices = Vec::from_iter((overdue_ticks == 0).then(|| truth.clone()));
+        let lost = ranges::merged(absences.clone().filter_map(|it| match &it.lack {
+            Lack::Lost(ticks) => Some(ticks.clone()),
+            _ => None,
+        }));
+        if absences.clone().any(|it| matches!(it.lack, Lack::Silent | Lack::Unsteady | Lack::Unknown)) {
+            bases.push((vec![0; truth.len()], 1.0));
+        }
+        if overdue_ticks == 0 && absences.clone().any(|it| !matches!(it.lack, Lack::Silent | Lack::Unsteady))
+        {
+            let kept = lost.iter().fold(truth, |kept, ticks| added(&kept, &own.part_at(tick, ticks), -1.0));
+            let window = (tick + 1).saturating_sub(span_ticks)..tick + 1;
+            let uncovered =
+                part_after(ranges::without(vec![window], &lost).iter().map(|it| it.end - it.start).sum());
+            // With nothing to go by, what is left may be stretched over the gap.
+            choices.extend(
+                [0.5, 1.0, 3.0, 9.0, 99.0]
+                    .iter()
+                    .filter(|_| may_forget)
+                    .map(|more| added(&kept, &kept, *more)),
+            );
+            bases.push((kept, uncovered));
+        }
+        for (base, uncovered) in bases {
+            let least = (least * uncovered).min(most);
+            let mut parts = vec![least, most, (least + most) / 2.0];
+            parts.dedup();
+            choices.extend(parts.iter().flat_map(|part| pasts.iter().map(|past| added(&base, past, *part))));
+        }
+        choices.dedup();
+        Some(choices)
+    }
+
+    /// Whether the alert had been across or firing for long enough, when a site went absent, that the leader knew.
+    fn was_alarmed(&self, began: u64, recall: Recall) -> bool {
+        recall.alarmed_since.saturating_add(self.case.grace_ticks()) <= began
+    }
+
+    /// The oldest tick whose sums may be the last that a leader heard before a site went absent.
+    fn oldest_heard(&self, alert: &Alert, site: usize, began: u64, recall: Recall) -> u64 {
+        let case = self.case;
+        let mut cuts = self.cuts.borrow_mut();
+        let cuts = cuts.entry(alert.key).or_insert_with(|| {
+            let changes = alert.changes().into_iter();
+            changes.filter_map(|seen| Some((seen.status.cut_tick?, Tick::at(seen.at_ms).0))).collect()
+        });
+        let is_in = |(cut, told): &&(u64, u64)| {
+            *told < began && self.absences().at(site, *cut).all(|it| it.began > *told)
+        };
+        let first = Tick::at(case.record.from_ms).0.saturating_sub(case.news_ticks());
+        let last_cut = cuts.iter().rfind(is_in).map_or(first, |(cut, _)| *cut);
+        let heartbeat = began.saturating_sub(case.news_ticks()).max(recall.alarmed_since);
+        (if self.was_alarmed(began, recall) { last_cut.max(heartbeat) } else { last_cut }).min(began)
+    }
+
+    /// Whether a takeover or an edit may have come between a site's last report and the finding at a tick.
+    pub fn may_have_forgotten(&self, began: u64, tick: u64) -> bool {
+        let case = self.case;
+        let takeovers =
+            self.takeovers.get_or_init(|| case.takeovers().map(|seen| Tick::at(seen.at_ms).0).collect());
+        let between = began.saturating_sub(DEADLINE_TICKS)..=tick + case.grace_ticks();
+        *between.start() < case.judged_ticks().start
+            || takeovers.iter().any(|tick| between.contains(tick))
+            || case.has_fault(between.start() * TICK_MS, between.end() * TICK_MS, FaultKind::is_outside_model)
+    }
+
+    /// The least part of a site's last sums that may count: they may fall as its own records had when it was last heard,
+    /// and as the other sites' have since.
+    fn shrinkage(&self, alert: &Alert, site: usize, heard: Range<u64>, tick: u64) -> Option<f64> {
+        let own = self.history(Some(site), alert)?;
+        let absent = self.absences().sites(tick..tick + 1).chain(self.outsiders(tick)).collect();
+        let size = |sums: Sums| Truth::size(&self.case.oracle.rule.condition, &sums) as f64;
+        let (own_now, rest_now) =
+            (size(own.at(heard.end - 1)), size(self.sums_without(&absent, alert, tick)?));
+        heard.into_iter().try_fold(1.0, |least: f64, then| {
+            let rest_then = size(self.sums_without(&absent, alert, then)?);
+            Some(least.min(own_now / size(own.at(then))).min(rest_now / rest_then).max(0.0))
+        })
+    }
+
+    /// How far a value is beyond the limit, if there is one. That is negative on the safe side.
+    pub fn excess(&self, sums: &[i128]) -> Option<f64> {
+        let condition = &self.case.oracle.rule.condition;
+        Truth::at(condition, sums).value.map(|value| match condition.limit {
+            Limit::Above(limit) => value - limit,
+            Limit::Below(limit) => limit - value,
+        })
+    }
+
+    /// The sites that do not count at a tick.
+    pub fn outsiders(&self, tick: u64) -> BTreeSet<usize> {
+        let (case, at_ms) = (self.case, Tick(tick).end_ms());
+        let out = case.faults.iter().filter(|it| it.covers(at_ms, at_ms)).filter_map(|it| match it.kind {
+            FaultKind::NotInFleet(site) => Some(site),
+            _ => None,
+        });
+        let is_settled = |site: &usize| self.absences().at(*site, tick).all(|it| it.lack != Lack::Unknown);
+        out.filter(is_settled).chain(case.scope.others.iter().copied()).collect()
+    }
+
+    /// The true sums of all sites but some.
+    pub fn sums_without(&self, sites: &BTreeSet<usize>, alert: &Alert, tick: u64) -> Option<Sums> {
+        let all = self.history(None, alert)?.at(tick);
+        sites
+            .iter()
+            .try_fold(all, |rest, site| Some(added(&rest, &self.history(Some(*site), alert)?.at(tick), -1.0)))
+    }
+
+    /// An alert's input at one site, or else in the whole fleet. `None` if the ledger has not kept it.
+    pub fn history(&self, site: Option<usize>, alert: &Alert) -> Option<Rc<History>> {
+        let read = || self.case.oracle.history(site, alert.key).map(Rc::new);
+        self.histories.borrow_mut().entry((site, alert.key)).or_insert_with(read).clone()
+    }
+}
+
+/// Some sums, and so many times some others.
+#[expect(clippy::cast_possible_truncation, reason = "a part of a sum is rounded to whole units")]
+fn added(sums: &[i128], more: &[i128], times: f64) -> Sums {
+    let part = |more: i128| {
+        if times.abs() == 1.0 { more * times as i128 } else { (more as f64 * times).round() as i128 }
+    };
+    sums.iter().zip(more).map(|(sum, more)| sum + part(*more)).collect()
+}
