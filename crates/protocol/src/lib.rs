@@ -25,6 +25,7 @@ mod monitor;
 mod outbox;
 mod policy;
 mod publish;
+mod renumbering;
 mod route;
 mod sealed;
 pub mod site;

@@ -305,7 +305,7 @@ impl Leader {
         }
         if !states.is_empty() {
             self.queue(now, Changes { statuses: Vec::new(), states });
-            self.reconfigure(now, None, None);
+            self.follow_edit(now, None, None, false);
         }
     }
 }

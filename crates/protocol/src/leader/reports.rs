@@ -8,7 +8,7 @@ use crate::message::Report;
 use crate::message::keyed::KeyedReport;
 use crate::monitor::plain::Part;
 use crate::outbox::Outbox;
-use crate::sites::{Arrival, Floors, Screen};
+use crate::sites::{Addressee, Arrival, Floors, Screen};
 use crate::{Now, SiteId};
 
 impl Leader {
@@ -23,8 +23,12 @@ impl Leader {
         let owes_updates = self.sites.is_on_probation(now, site)
             && self.monitored_at(site).filter_map(Monitored::keyed).any(|it| it.monitor.lacks_updates(site));
         self.sites.hold_back(now, site, owes_updates);
-        let old_via = self.sites.addressee(site).via;
+        self.sites.renumber(&mut report);
+        let Addressee { via: old_via, has_unknown_rules: had_unknown_rules, .. } = self.sites.addressee(site);
         let Some(accepted) = self.sites.handle_report(now, site, arrival, &report) else { return };
+        if !had_unknown_rules && self.sites.addressee(site).has_unknown_rules {
+            self.transfers.forget_orders(site);
+        }
         let is_detour = self.sites.addressee(site).via.is_some_and(|via| Some(via) != old_via);
         let has_lost_order = is_detour && self.transfers.handle_detour(now, site, self.schedule.distance);
         self.check_reminder(site, &report, outbox);
@@ -56,7 +60,7 @@ impl Leader {
             let source = monitored.source(site);
             let Kind::Keyed(keyed) = &mut monitored.kind else { continue };
             let is_own =
-                |(rule, section): &mut (_, KeyedReport)| (*rule, section.session) == (index, self.session);
+                |(rule, section): &mut (_, KeyedReport)| (*rule, section.session) == (index, source.session);
             let mut section =
                 sections.extract_if(.., is_own).next().map(|(_, section)| section).unwrap_or_default();
             for piece in &section.pieces {

@@ -3,22 +3,19 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use safezone_rules::{Rule, RuleSet};
+use safezone_rules::Rule;
 
 use super::grouped::GroupedRule;
 use super::stopwatch::Stopwatch;
 use super::transfers::Source;
-use crate::cadence::Cadence;
 use crate::message::{Aim, RuleIndex};
-use crate::monitor::keyed::{KeyedMonitor, KeyedProver};
-use crate::monitor::plain::{PlainMonitor, PlainProver};
-use crate::monitor::{Monitor, Names, Prover, Scope, Subject};
+use crate::monitor::keyed::KeyedMonitor;
+use crate::monitor::plain::PlainMonitor;
+use crate::monitor::{Monitor, Prover, Scope};
 use crate::policy::Tuner;
 use crate::policy::keyed::KeyedPolicy;
 use crate::sites::{Blindness, SiteTracker};
-use crate::store::{AlertState, Fleet};
-use crate::timing::Schedule;
-use crate::{AlertId, Bounds, Group, KeySet, Now, SiteId, Tick};
+use crate::{Now, SiteId};
 
 /// One rule over one scope.
 #[derive(Clone, Debug)]
@@ -77,7 +74,8 @@ impl Monitored {
 
     /// What a site sends it, as the source of a transfer.
     pub fn source(&self, site: SiteId) -> Source {
-        Source { is_slow: self.monitor().cadence().is_slow, rule: self.monitor().index(), site }
+        let session = self.keyed().map_or(0, |keyed| keyed.monitor.session_of(site));
+        Source { is_slow: self.monitor().cadence().is_slow, rule: self.monitor().index(), site, session }
     }
 
     pub fn keyed(&self) -> Option<&Keyed> {
@@ -100,6 +98,14 @@ pub(super) struct RunningRule {
 }
 
 impl RunningRule {
+    pub fn new(rule: Arc<Rule>, monitored: Vec<Monitored>, scopes: &[Scope]) -> Self {
+        let regions = monitored.iter().enumerate().filter(|_| monitored.len() > 1);
+        let places =
+            regions.flat_map(|(place, it)| scopes[it.scope].members.iter().map(move |site| (*site, place)));
+        let own = rule.is_grouped().then(GroupedRule::default);
+        Self { rule, places: places.collect(), monitored, own, blindness: Blindness::default() }
+    }
+
     /// The place of the monitor that a site counts for, if any.
     pub fn place_of(&self, site: SiteId, scopes: &[Scope]) -> Option<usize> {
         match &self.monitored[..] {
@@ -137,127 +143,4 @@ impl RunningRule {
     pub fn is_ready(&self) -> bool {
         self.monitored.iter().all(|monitored| monitored.monitor().summary().is_some())
     }
-
-    /// Goes on from the rule of the same name from before a change of rules or fleet. Returns the alerts that it can no
-    /// longer have, and that clients were last told are not SAFE.
-    pub fn succeed(&mut self, old: &Self, scopes: &mut [Scope], old_scopes: &[Scope]) -> Vec<AlertId> {
-        let is_same = old.rule.fingerprint == self.rule.fingerprint;
-        if is_same {
-            self.own.clone_from(&old.own);
-            self.blindness.keep(self.index(), &old.blindness, old.index());
-        }
-        let (mut ended, was_ready) = (Vec::new(), old.is_ready());
-        for old in &old.monitored {
-            let is_heir = |new: &&mut Monitored| new.monitor().names().are_same(old.monitor().names());
-            let Some(heir) = self.monitored.iter_mut().find(is_heir) else {
-                ended.extend(old.monitor().unresolved());
-                continue;
-            };
-            let has_same_sites = scopes[heir.scope].members == old_scopes[old.scope].members;
-            // A site that this leader has yet to hear may have moved here, from a region that had no status for that reason.
-            heir.monitor_mut().succeed(old.monitor(), has_same_sites, was_ready || has_same_sites);
-            scopes[heir.scope].keep_healing(&old_scopes[old.scope]);
-            if is_same {
-                scopes[heir.scope].keep_blindness(
-                    heir.monitor().index(),
-                    &old_scopes[old.scope],
-                    old.monitor().index(),
-                );
-            }
-            if let Some(((heir, _), old)) = heir.plain_mut().zip(old.plain()) {
-                heir.monitor.keep_baseline(&old.monitor);
-            }
-            let crowded = old.monitor().crowded_site(&old_scopes[old.scope]);
-            if let (Kind::Keyed(heir), Some(old)) = (&mut heir.kind, old.keyed()) {
-                // The list leaves out keys that were too long, so any key may be one that has just found room.
-                // See `a_key_that_was_too_long_is_not_safe_when_the_bound_is_raised`.
-                let [was, is] = [&old.monitor, &heir.monitor].map(|it| it.rule().key_limits.max_key_bytes);
-                let keys = if crowded.is_some() && is > was {
-                    Some(KeySet::ALL)
-                } else {
-                    old.monitor.unwatched_keys()
-                };
-                heir.monitor.keep_unwatched_keys(keys, crowded);
-            }
-        }
-        ended
-    }
-}
-
-/// What the monitors of one layout are made from.
-#[derive(Clone, Copy)]
-pub(super) struct Setting<'a> {
-    pub now: Now,
-    /// Higher than that of any earlier layout in this term, and unlike any of another term.
-    pub session: u64,
-    pub schedule: Schedule,
-    pub bounds: Bounds,
-    pub sites: &'a SiteTracker,
-    /// The alerts' states in the store.
-    pub saved: &'a BTreeMap<AlertId, AlertState>,
-    /// No wait starts before this tick.
-    pub watched_since: Tick,
-}
-
-/// Lays out the monitors for a rule set and a fleet. Each begins by taking a cut.
-pub(super) fn lay_out(
-    rules: &RuleSet,
-    fleet: &Arc<Fleet>,
-    setting: Setting<'_>,
-) -> (Vec<RunningRule>, Vec<Scope>) {
-    let (mut running, mut scopes, mut known) =
-        (Vec::new(), Vec::new(), BTreeMap::<Vec<SiteId>, usize>::new());
-    for (index, rule) in rules.rules().iter().enumerate() {
-        let (rule, groups) = (Arc::new(rule.clone()), partition(rule, fleet));
-        let (mut places, mut monitored, is_split) = (BTreeMap::new(), Vec::new(), groups.len() > 1);
-        for (place, (labels, members)) in groups.into_iter().enumerate() {
-            places.extend(members.iter().filter(|_| is_split).map(|site| (*site, place)));
-            let scope = *known.entry(members).or_insert_with_key(|members| {
-                let mut scope = Scope::new(scopes.len(), fleet.clone(), members.clone());
-                scope.refresh(setting.now, setting.sites);
-                scopes.push(scope);
-                scopes.len() - 1
-            });
-            let kind = start(rules, index, Names::new(rule.clone(), labels), &scopes[scope], setting);
-            monitored.push(Monitored { scope, kind });
-        }
-        running.push(RunningRule {
-            own: rule.is_grouped().then(GroupedRule::default),
-            rule,
-            monitored,
-            places,
-            blindness: Blindness::default(),
-        });
-    }
-    (running, scopes)
-}
-
-fn start(rules: &RuleSet, index: RuleIndex, names: Names, scope: &Scope, setting: Setting<'_>) -> Kind {
-    let Setting { now, session, schedule, bounds, saved, watched_since, .. } = setting;
-    let (rule, lease_ms) = (names.rule().clone(), rules.lease_ms());
-    let cadence = Cadence::of(&rule, lease_ms, schedule);
-    let watched_since = watched_since.max(scope.fleet.same_sites_since(&rule, names.labels()));
-    let subject = Subject { names, index, lease_ms, cadence, watched_since };
-    if rule.is_keyed() {
-        let prover = KeyedProver::new(&subject, schedule, session, scope.members.len(), bounds);
-        let monitor = Monitor::new(now, subject, prover, scope, saved);
-        return Kind::Keyed(Box::new(Keyed { monitor, policy: KeyedPolicy::new() }));
-    }
-    let monitor = Monitor::new(now, subject, PlainProver::new(rule, index, cadence), scope, saved);
-    let tuner = Tuner::new(cadence, rules.rules().iter().map(|rule| rule.range.len()).sum());
-    Kind::Plain(Box::new(Plain { monitor, tuner, version: 0, aim: None, stopwatch: Stopwatch::default() }))
-}
-
-/// A rule's sites, by the labels in its `by`. A rule with no sites gets one empty set, so that it still has a status.
-fn partition(rule: &Rule, fleet: &Fleet) -> BTreeMap<Group, Vec<SiteId>> {
-    let mut groups: BTreeMap<Group, Vec<SiteId>> = BTreeMap::new();
-    for (site, _) in fleet.members() {
-        if let Some(group) = fleet.sites[site.index()].group_in(rule) {
-            groups.entry(group).or_default().push(site);
-        }
-    }
-    if groups.is_empty() {
-        groups.insert(Group::default(), Vec::new());
-    }
-    groups
 }

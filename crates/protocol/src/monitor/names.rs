@@ -28,12 +28,6 @@ impl Names {
         &self.labels
     }
 
-    /// Whether another monitor's alerts have the same names, although its rule may have been edited since.
-    pub fn are_same(&self, other: &Self) -> bool {
-        (&self.rule.name, &self.rule.by_names, &self.labels)
-            == (&other.rule.name, &other.rule.by_names, &other.labels)
-    }
-
     /// Whether an alert is one of these.
     pub fn include(&self, id: &AlertId) -> bool {
         id.rule == self.rule.name

@@ -12,6 +12,7 @@ mod links;
 mod lookup;
 mod plan;
 mod shape;
+mod sources;
 #[cfg(test)]
 mod tests;
 
@@ -24,6 +25,7 @@ use self::history::History;
 use self::keyed::{KeyedRules, Urgency};
 use self::links::Links;
 use self::plan::SitePlan;
+use self::sources::Sources;
 use crate::cadence::Cadence;
 use crate::message::{
     Aim, Ask, Order, Predecessor, Process, Reminder, Report, RuleIndex, Sample, Standing, Start, ToSite,
@@ -99,6 +101,7 @@ pub struct Site {
     /// site then keeps all its sums, and answers for those of the leader's rules that it runs too.
     running: Arc<RuleSet>,
     plan: SitePlan,
+    sources: Sources,
     history: History,
     keyed: KeyedRules,
     links: Links,
@@ -152,6 +155,7 @@ impl Site {
             intact_through: BTreeMap::new(),
             running: boot.rules.clone(),
             plan: SitePlan::none(boot.rules.clone(), Distance::set_by(&boot.rules)),
+            sources: Sources::default(),
             history: History::default(),
             keyed: KeyedRules::default(),
             links: Links::default(),
@@ -354,6 +358,7 @@ impl Site {
         }
         self.links.follow(order.leader);
         self.links.heard(now, from);
+        let followed = (self.plan.rules.digest(), self.edition);
         if order.rules_digest != self.plan.rules.digest() && order.version > self.plan.version {
             self.install(order);
         }
@@ -377,11 +382,13 @@ impl Site {
             self.plan.adopt(order, self.history.latest().map_or(Tick(0), |sealed| sealed.tick));
             self.note_asks(now, order, None);
         }
-        if order.probe || self.plan.version < order.version {
+        let is_probed = order.probe || self.plan.version < order.version;
+        if is_probed {
             self.links.probed(now);
             self.report(now, Occasion::Probed, &[from]);
         }
-        self.answer(now, (self.keyed.urgency() > Urgency::Silent).then_some(Occasion::Due));
+        let confirms_edit = !is_probed && followed != (self.plan.rules.digest(), self.edition);
+        self.answer(now, (confirms_edit || self.keyed.urgency() > Urgency::Silent).then_some(Occasion::Due));
     }
 
     /// Its own edition may be all that is left of an edit, so it keeps that until the leader has seen it.
@@ -395,8 +402,11 @@ impl Site {
 
     /// Switches to the rules that an order carries. Without them, the next report tells the leader.
     fn install(&mut self, order: &Order) {
-        if let Some(Ok(rules)) = order.rules.as_deref().map(RuleSet::parse) {
-            self.start_over(Arc::new(rules), order.distance);
+        if let Some(rules) = self.sources.unpack(order, &self.plan.rules) {
+            let places = self.plan.follow_edit(Arc::new(rules), order.distance);
+            let renumber = |((tick, rule, to), aim)| Some(((tick, places.of(rule)?, to), aim));
+            self.asks = std::mem::take(&mut self.asks).into_iter().filter_map(renumber).collect();
+            self.fit_heartbeat();
             self.keyed.follow(order.leader);
             // A leader of an earlier release knows nothing of editions.
             if order.edition.is_none() {
@@ -418,6 +428,11 @@ impl Site {
     fn start_over(&mut self, rules: Arc<RuleSet>, distance: Distance) {
         self.plan = SitePlan::none(rules, distance);
         self.asks.clear();
+        self.fit_heartbeat();
+    }
+
+    /// Puts the next heartbeat on a beat of the plan's schedule, and within its lease.
+    fn fit_heartbeat(&mut self) {
         let schedule = self.plan.schedule;
         self.next_due = schedule.beat_at(self.next_due.min(self.checked + schedule.heartbeat_ticks));
     }

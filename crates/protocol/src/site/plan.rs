@@ -10,6 +10,7 @@ use super::context::{Context, Local};
 use super::history::History;
 use crate::cadence::Cadence;
 use crate::message::{Ask, Directive, Order, RuleIndex, Sample};
+use crate::renumbering::Renumbering;
 use crate::timing::{Distance, Schedule};
 use crate::{SealedTick, Tick};
 
@@ -33,6 +34,19 @@ impl SitePlan {
         let schedule = Schedule::new(rules.lease_ms(), distance);
         let (pushed, constraints, coming) = Default::default();
         Self { rules, schedule, version: 0, reported: false, pushed, constraints, coming }
+    }
+
+    /// Goes on under edited rules, with the floors of those that are unchanged. Another beat ends them all.
+    pub fn follow_edit(&mut self, rules: Arc<RuleSet>, distance: Distance) -> Renumbering {
+        let schedule = Schedule::new(rules.lease_ms(), distance);
+        let has_same_beat = (schedule, rules.lease_ms()) == (self.schedule, self.rules.lease_ms());
+        let places =
+            if has_same_beat { Renumbering::between(&self.rules, &rules) } else { Renumbering::default() };
+        places.apply(&mut self.pushed);
+        places.apply(&mut self.constraints);
+        places.apply(&mut self.coming);
+        (self.rules, self.schedule) = (rules, schedule);
+        places
     }
 
     /// Takes on an order's directives, unless they are old or build on ones that never came.
@@ -135,7 +149,8 @@ impl SitePlan {
         if let Some(next_heartbeat) = next_heartbeat {
             self.renew(history, next_heartbeat);
         }
-        let bases = self.constraints.values_mut().filter_map(|constraint| constraint.take_base(complete));
+        let bases = (self.constraints.iter_mut())
+            .filter_map(|(rule, constraint)| Some(Sample { rule: *rule, ..constraint.take_base(complete)? }));
         let mut samples: BTreeMap<_, _> = bases.map(|base| ((base.tick, base.rule), base)).collect();
         for ask in asks {
             samples.entry((ask.tick, ask.rule)).or_insert_with(|| history.answer(*ask, &self.rules));

@@ -4,6 +4,7 @@ use safezone_rules::GroupKey;
 
 use super::*;
 use crate::message::keyed::{Directives, KeyedOrder, Mode, Query};
+use crate::message::source::Patch;
 use crate::{GroupSums, Now};
 
 const FIELDS: &str = "fields = { customer.type = 'string', status.type = 'number' }";
@@ -129,7 +130,7 @@ impl Rig {
     /// The leader asks for the sums of a rule, which may be an edited one, at a tick.
     fn ask(&mut self, rule: &str, tick: Tick) {
         let (rules, mut order) = (rules(rule), order(1, 0));
-        (order.rules_digest, order.rules) = (rules.digest(), Some(rules.source().into()));
+        (order.rules_digest, order.rules) = (rules.digest(), Some(Patch::whole(&rules).into()));
         if rules.rules()[0].is_keyed() {
             let (keyed, names) = (&mut order.keyed[0].1, vec![GroupKey::new(["acme"])]);
             (keyed.interval, keyed.from) = (HEARTBEAT_TICKS, START);

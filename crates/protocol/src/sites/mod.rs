@@ -7,6 +7,7 @@
 mod blindness;
 mod confirmations;
 mod doubts;
+mod former_rules;
 mod identity;
 mod integrity;
 mod lease;
@@ -20,6 +21,7 @@ pub(crate) use self::blindness::Blindness;
 pub(crate) use self::confirmations::Floors;
 pub(crate) use self::doubts::Doubts;
 pub(crate) use self::identity::Arrival;
+pub(crate) use self::progress::Addressee;
 pub(crate) use self::screen::Screen;
 pub(crate) use self::tracker::SiteTracker;
 use crate::Now;

@@ -6,6 +6,7 @@ use safezone_rules::{Rule, RuleSet};
 
 use super::blindness::Reported;
 use super::confirmations::{Confirmations, Floors};
+use super::former_rules::FormerRules;
 use super::identity::Identity;
 use super::integrity::LogIntegrity;
 use super::lease::{Lease, Presence};
@@ -23,11 +24,19 @@ const RECHECK_MS: u64 = 800;
 #[derive(Clone, Debug)]
 pub(super) struct Expected {
     pub rules: Arc<RuleSet>,
+    pub former: FormerRules,
     pub lineage: Arc<Lineage>,
     /// A candidate has none.
     pub term: Option<Term>,
     /// The highest version of the plan that any site has been given.
     pub newest_version: u64,
+}
+
+impl Expected {
+    /// Whether a report under the rules with this digest can be understood.
+    fn knows(&self, digest: u64) -> bool {
+        digest == self.rules.digest() || self.former.renumbering_from(digest).is_some()
+    }
 }
 
 /// What an order for one site must take into account.
@@ -39,6 +48,8 @@ pub(crate) struct Addressee {
     pub version: u64,
     /// Whether it is known to follow other rules, and may be given these.
     pub needs_rules: bool,
+    /// Whether those are not even former rules of this leader's.
+    pub has_unknown_rules: bool,
     /// Whether it is known not to have followed an edit that the store lacks.
     pub replaces_edition: bool,
     pub repair: Option<LogRepair>,
@@ -75,7 +86,7 @@ pub(super) struct SiteProgress {
     pub lag_ms: Option<i64>,
     /// The tick that it has confirmed its checks through.
     pub through: Tick,
-    rules_digest: Option<u64>,
+    pub rules_digest: Option<u64>,
     /// Whether it has sent a report as a follower of this term.
     pub follows_term: bool,
     edition: Option<Edition>,
@@ -91,13 +102,6 @@ pub(super) struct SiteProgress {
 impl SiteProgress {
     pub fn new(lease: Lease, mark: Option<HighWaterMark>) -> Self {
         Self { lease, identity: Identity::new(mark), log: LogIntegrity::new(mark), ..Self::default() }
-    }
-
-    /// Follows an edit, given the new index of each rule that it left alone. Such a rule keeps its statuses, and so its gaps.
-    pub fn renumber_gaps(&mut self, places: &[Option<RuleIndex>]) {
-        let renumbered = self.gaps.drain(..).filter_map(|(rule, gaps)| Some(((*places.get(rule)?)?, gaps)));
-        self.gaps = renumbered.collect();
-        self.gaps.sort_unstable_by_key(|(rule, _)| *rule);
     }
 
     /// What the next leader must know of its log and its processes.
@@ -116,7 +120,7 @@ impl SiteProgress {
         let (rules, incarnation) = (&expected.rules, report.process.incarnation);
         let (timely, lag_ms) = (is_timely(now, report), lag_ms(now, report));
         (self.lag_ms, self.was_late) = (Some(lag_ms), !timely);
-        let same_rules = report.rules_digest == rules.digest();
+        let same_rules = expected.knows(report.rules_digest);
         let standing = report.standing.as_ref().filter(|_| same_rules && expected.term == Some(report.term));
         let last_rule = report
             .caveats
@@ -197,15 +201,15 @@ impl SiteProgress {
         if has_arrived {
             self.lease.presence = Presence::Present;
         }
-        let has_new_caveats =
-            report.rules_digest == expected.rules.digest() && self.caveats != report.caveats;
+        let has_new_caveats = expected.knows(report.rules_digest) && self.caveats != report.caveats;
         if has_new_caveats {
             self.caveats.clone_from(&report.caveats);
         }
         has_arrived || has_new_caveats
     }
 
-    pub fn addressee(&self, rules: &RuleSet) -> Addressee {
+    pub fn addressee(&self, expected: &Expected) -> Addressee {
+        let rules = &expected.rules;
         let reach_ticks = rules.rules().iter().map(Rule::reach_ticks).max().unwrap_or(0);
         let repair = |incarnation| self.log.repair(incarnation, !self.caveats.is_empty(), reach_ticks);
         let replaces_edition = self.rules_digest.is_some() && self.lost_edition.is_none();
@@ -214,6 +218,7 @@ impl SiteProgress {
             version: self.confirmed.version,
             needs_rules: (replaces_edition || self.edition.is_some())
                 && self.rules_digest.is_some_and(|digest| digest != rules.digest()),
+            has_unknown_rules: self.rules_digest.is_some_and(|digest| !expected.knows(digest)),
             replaces_edition,
             repair: self.confirmed.incarnation.and_then(repair),
         }
@@ -221,8 +226,10 @@ impl SiteProgress {
 
     /// Whether it has just spoken, and lacks something that a probe would bring.
     fn is_unsettled(&self, now: Now, expected: &Expected) -> bool {
-        let Addressee { needs_rules, replaces_edition, repair, .. } = self.addressee(&expected.rules);
-        // A site that has yet to confirm the last order may find the edition in that.
+        let Addressee { needs_rules, has_unknown_rules, replaces_edition, repair, .. } =
+            self.addressee(expected);
+        // A site that has yet to confirm the last order may find the edit in that.
+        let needs_rules = needs_rules && (has_unknown_rules || self.confirmed.is_up_to_date());
         let needs_edition = replaces_edition
             && self.confirmed.is_up_to_date()
             && self.edition.is_some_and(|edition| Some(edition) != expected.lineage.current());

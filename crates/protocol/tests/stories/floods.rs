@@ -315,7 +315,8 @@ fn a_site_that_announces_large_updates_and_never_sends_them_is_missing_after_ten
     });
     let mut stage = settled(&String::from_iter(others), Bounds::default());
     stage.forgery = Some(only_announce);
-    stage.edit_fleet(|_| ());
+    // Another lease starts every stream again.
+    stage.apply_rules(&format!("lease = '11s'\n{}", stage.rules().source()));
     let found = changes(&stage.run(14_000));
     assert!(found.iter().any(|change| change.contains("MissingSites")), "{found:?}");
 }

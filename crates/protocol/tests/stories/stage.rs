@@ -115,6 +115,8 @@ pub struct Stage {
     pub longest_order: usize,
     /// The same for what the leader has sent a site through a standby.
     pub longest_relayed: usize,
+    /// The bytes of all messages so far to and from each site.
+    pub site_bytes: [usize; 3],
     /// The bytes of all reports so far.
     pub report_bytes: usize,
     /// The same for those that standbys have passed on.
@@ -218,6 +220,7 @@ impl Stage {
             longest_report: 0,
             longest_order: 0,
             longest_relayed: 0,
+            site_bytes: [0; 3],
             report_bytes: 0,
             relayed_report_bytes: 0,
             listed_reminders: Vec::new(),
@@ -555,6 +558,7 @@ impl Stage {
                 self.in_flight.push_back((self.now_ms + ONE_WAY_MS, Packet::Found(site, from, found)));
             }
             Packet::Down(from, site, message) => {
+                self.site_bytes[site] += encode(&message).len();
                 self.longest_order = self.longest_order.max(encode(&message).len());
                 if matches!(&message, ToSite::Order(order) if order.probe) {
                     self.last_probe = Some((from, site, message.clone()));
@@ -598,6 +602,7 @@ impl Stage {
                     let ahead =
                         self.in_flight.iter().filter(|(_, packet)| on_link(packet)).map(|(ms, _)| *ms);
                     self.report_bytes += bytes;
+                    self.site_bytes[site] += bytes;
                     self.in_flight.push_back((ahead.fold(due_ms, u64::max), Packet::Up(site, to, report)));
                 }
             }

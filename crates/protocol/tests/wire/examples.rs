@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use safezone_protocol::clock::{Purpose, Reading};
+use safezone_protocol::message::source::{Hunk, Patch};
 use safezone_protocol::message::*;
 use safezone_protocol::timing::Distance;
 use safezone_protocol::*;
@@ -154,7 +155,10 @@ pub fn to_site() -> Vec<ToSite> {
     let mut messages = vec![
         ToSite::Clock(reading(9_000, Purpose::Answer)),
         ToSite::Order(Order {
-            rules: Some("lease = \"10s\"".into()),
+            rules: Some(Arc::new(Patch {
+                base: Some(7),
+                hunks: vec![Hunk::New("lease = \"10s\"".into()), Hunk::Kept(13, 90)],
+            })),
             since: 0,
             directives: vec![(0, Directive::Push), (1, watch(3))],
             asks: vec![Ask { tick: START, rule: 1, aim: Some(aims[1]) }],

@@ -26,6 +26,8 @@ pub(crate) const DEFAULT_COORDINATORS_APART_MS: u64 = 10;
 /// The longest round trip between two coordinators that the election's timers can allow for.
 pub const MAX_COORDINATORS_APART_MS: u64 = 200;
 const MAX_FILE_BYTES: usize = 512 << 10;
+/// The most bytes of any [`RuleSet::source`].
+pub const MAX_SOURCE_BYTES: usize = MAX_FILE_BYTES;
 /// Each rule has its own status, cut and part in every report. Groups share theirs.
 const MAX_RULES: usize = 2500;
 const USE_BY: &str = "one rule with `by` can replace all that differ only in a field's value";

@@ -177,12 +177,18 @@ fn a_key_that_fell_silent_at_a_retired_site_is_owed_only_if_that_returns_while_i
 
 #[test]
 fn an_alert_that_an_edit_ends_is_owed_a_page_unless_no_majority_was_in_touch_until_then() {
-    let verdict = falsified("edit-at-a-takeover-overtakes-a-page", |record| {
-        let is_outage =
-            |kind: &FaultKind| matches!(kind, FaultKind::TooFewCoordinators | FaultKind::CoordinatorLost(_));
-        end_sooner(record, 2000, is_outage);
-    });
-    assert_says(&verdict, "nobody was paged");
+    let saved =
+        Saved::load(&saved::folder().join("checker-edit-at-a-takeover-overtakes-a-page.toml")).unwrap();
+    let is_outage =
+        |kind: &FaultKind| matches!(kind, FaultKind::TooFewCoordinators | FaultKind::CoordinatorLost(_));
+    // A page is owed only if a client saw the FIRING before the leader lost its majority, and that takes the right timing.
+    let is_ever_owed = |sooner_ms| {
+        let plans = (0..saved.timings).map(|timing| saved.plan.with_timing(timing));
+        let falsify = |record: &mut Record| end_sooner(record, sooner_ms, is_outage);
+        let mut broken = plans.flat_map(|plan| judge(World::new(&plan, None), falsify).verdict.broken);
+        broken.any(|it| it.to_string().contains("nobody was paged"))
+    };
+    assert_eq!([0, 2000].map(is_ever_owed), [false, true]);
 }
 
 #[test]

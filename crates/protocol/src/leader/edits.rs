@@ -1,0 +1,132 @@
+//! An edit's way from the operator to the store, and from there to the monitors.
+
+use std::sync::Arc;
+
+use safezone_rules::RuleSet;
+
+use super::Leader;
+use super::reconcile::{After, Before, Setting, reconcile};
+use super::rules::Monitored;
+use crate::renumbering::Renumbering;
+use crate::store::{Fleet, Rules};
+use crate::timing::{CUT_DEADLINE_MS, PATIENCE_MS, Schedule};
+use crate::{Now, Tick};
+
+/// An edit that would replace a monitor which has only just started waits this long for its first statuses. Otherwise a
+/// script that edits a rule without a pause would keep that rule from being judged.
+const START_MS: u64 = CUT_DEADLINE_MS + PATIENCE_MS;
+
+/// The edits that have been asked for and have yet to be sent to the store.
+#[derive(Clone, Debug, Default)]
+pub(super) struct Edits {
+    rules: Option<Rules>,
+    fleet: Option<Arc<Fleet>>,
+    /// The last version of the rules that was given out.
+    version: u64,
+    /// When the last fleet was sent to the store, and when the next may be, on the steady clock.
+    fleet_sent_ms: u64,
+    fleet_due_ms: u64,
+    /// The time in the name of the last session.
+    session_ms: u64,
+}
+
+impl Edits {
+    pub fn after(version: u64) -> Self {
+        Self { version, ..Self::default() }
+    }
+
+    /// Nothing is judged while a fleet is being stored, so the next one leaves at least as long for that.
+    fn note_fleet_stored(&mut self, now: Now) {
+        self.fleet_due_ms = now.steady_ms + (now.steady_ms - self.fleet_sent_ms).min(PATIENCE_MS) + 1;
+    }
+}
+
+impl Leader {
+    pub fn apply_rules(&mut self, set: Arc<RuleSet>) -> u64 {
+        self.edits.version += 1;
+        self.edits.rules = Some(Rules { version: self.edits.version, set });
+        self.edits.version
+    }
+
+    pub fn apply_fleet(&mut self, fleet: Arc<Fleet>) {
+        self.edits.fleet = Some(fleet);
+    }
+
+    /// Sends the store the edits that are due, one commit of them at a time.
+    pub(super) fn release_edits(&mut self, now: Now) {
+        if self.publisher.has_edit() {
+            return;
+        }
+        if let Some(fleet) = self.edits.fleet.take_if(|_| now.steady_ms >= self.edits.fleet_due_ms) {
+            self.edits.fleet_sent_ms = now.steady_ms;
+            self.publisher.set_fleet(fleet);
+        }
+        let must_wait =
+            self.edits.rules.as_ref().is_some_and(|next| self.would_cut_a_start_short(now, &next.set));
+        if let Some(rules) = self.edits.rules.take_if(|_| !must_wait) {
+            self.lengthened = self.lengthened_by(&rules.set);
+            self.publisher.set_rules(rules);
+        }
+    }
+
+    fn would_cut_a_start_short(&self, now: Now, next: &RuleSet) -> bool {
+        let (places, has_same_beat) = (Renumbering::between(&self.rules.set, next), self.has_beat_of(next));
+        let is_replaced = |it: &&Monitored| !has_same_beat || places.of(it.monitor().index()).is_none();
+        let mut started_ms =
+            self.monitored().filter(is_replaced).filter_map(|it| it.monitor().starting_since_ms());
+        started_ms.any(|ms| now.steady_ms < ms + START_MS)
+    }
+
+    fn has_beat_of(&self, next: &RuleSet) -> bool {
+        (self.schedule, self.rules.set.lease_ms()) == (Schedule::set_by(next), next.lease_ms())
+    }
+
+    /// The store holds new rules or a new fleet. Unless monitors `may_go_on`, even those that it leaves alone begin again.
+    pub(super) fn follow_edit(
+        &mut self,
+        now: Now,
+        rules: Option<Rules>,
+        fleet: Option<Arc<Fleet>>,
+        may_go_on: bool,
+    ) {
+        if let Some(fleet) = fleet {
+            self.edits.note_fleet_stored(now);
+            self.sites.set_fleet(now, &fleet);
+            self.fleet = fleet;
+        }
+        let rules = rules.unwrap_or_else(|| self.rules.clone());
+        let may_go_on = may_go_on && self.has_beat_of(&rules.set);
+        let places = Renumbering::between(&self.rules.set, &rules.set);
+        self.sites.set_rules(now, &rules.set);
+        (self.schedule, self.rules, self.lengthened) = (Schedule::set_by(&rules.set), rules, 0);
+
+        let regions = self.keyless_alerts();
+        let (running, scopes) = (std::mem::take(&mut self.running), std::mem::take(&mut self.scopes));
+        let before = Before { running, scopes, places: places.clone(), may_go_on };
+        let mut after = self.reconcile(now, before, now.tick() - 1);
+        let changes = after.introduce(now, &self.sites);
+        (self.running, self.scopes) = (after.running, after.scopes);
+        if !may_go_on {
+            after.moved.extend(self.sites.members());
+        }
+        self.orders.follow_edit(after.moved);
+        self.transfers.follow_edit(|old| {
+            let running = &self.running[places.of(old.rule)?];
+            Some(running.monitored[running.place_of(old.site, &self.scopes)?].source(old.site))
+        });
+        self.queue(now, changes);
+        self.end_lost_alerts(now, after.ended, &regions - &self.keyless_alerts());
+    }
+
+    /// The monitors for its rules and its fleet. None that is new starts a wait before `watched_since`.
+    pub(super) fn reconcile(&mut self, now: Now, before: Before, watched_since: Tick) -> After {
+        self.edits.session_ms = now.unix_ms.max(self.edits.session_ms + 1);
+        self.policy.set_sites(self.fleet.members().count());
+        let session = self.edits.session_ms << u8::BITS | u64::from(self.me.0);
+        let Self { rules, fleet, bounds, sites, saved, .. } = &*self;
+        reconcile(
+            before,
+            Setting { now, rules: &rules.set, fleet, session, bounds: *bounds, sites, saved, watched_since },
+        )
+    }
+}

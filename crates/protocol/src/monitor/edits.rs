@@ -1,0 +1,54 @@
+//! Changing a running monitor, so that an edit costs nothing for the keys and the sites that it leaves alone.
+
+use std::sync::Arc;
+
+use safezone_rules::Rule;
+
+use super::{Monitor, Names, Prover, Scope};
+use crate::message::RuleIndex;
+use crate::{Now, SiteId};
+
+/// How an edit changes the sites of a monitor. The lists are sorted.
+#[derive(Clone, Debug)]
+pub(crate) struct Regrouping {
+    pub stay: Vec<SiteId>,
+    pub added: Vec<SiteId>,
+    pub removed: Vec<SiteId>,
+    /// Whether it only adds sites that are new to the fleet. Those count from the next judged tick, which spares the others
+    /// a cut. Any other change is cut at once, so that an alert moves with its site.
+    pub only_grows: bool,
+    /// Names the streams of the sites that are added.
+    pub session: u64,
+}
+
+impl Regrouping {
+    pub fn between(old: &Scope, new: &Scope, session: u64) -> Self {
+        let is_in = |scope: &Scope, site: &SiteId| scope.members.binary_search(site).is_ok();
+        let (stay, added): (_, Vec<SiteId>) = new.members.iter().partition(|site| is_in(old, site));
+        let removed: Vec<_> = old.members.iter().copied().filter(|site| !is_in(new, site)).collect();
+        let only_grows = removed.is_empty() && added.iter().all(|site| site.index() >= old.fleet.sites.len());
+        Self { stay, added, removed, only_grows, session }
+    }
+
+    pub fn changes_nothing(&self) -> bool {
+        self.added.is_empty() && self.removed.is_empty()
+    }
+}
+
+impl<P: Prover + ?Sized> Monitor<P> {
+    /// Its rule has this place in the file now, and may differ in what no status depends on.
+    pub fn follow_rule(&mut self, rule: Arc<Rule>, index: RuleIndex) {
+        self.subject.names = Names::new(rule, self.subject.names.labels().clone());
+        self.subject.index = index;
+        self.prover.renumber(index);
+    }
+
+    /// Goes on over the sites of `scope`. The statuses stand for as long as they would have, and the next judged tick is
+    /// over the new sites. Until now the value was that of others, so no wait is dated back.
+    pub fn regroup(&mut self, now: Now, change: &Regrouping, scope: &Scope) {
+        self.subject.watched_since =
+            self.subject.watched_since.max(now.tick() - 1).max(scope.fleet.regrouped);
+        self.prover.regroup(now, change, scope);
+        self.needs = self.find_needs(scope);
+    }
+}
