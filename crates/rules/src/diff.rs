@@ -76,6 +76,10 @@ impl RuleSet {
         if let Some(freshness) = &self.freshness {
             fleet.1.insert("time_field".to_owned(), freshness.time_field.clone());
             fleet.1.insert("max_age".to_owned(), in_words(freshness.max_age_ms));
+            if let Some(duration) = &freshness.duration_field {
+                fleet.1.insert("duration_field".to_owned(), duration.path.clone());
+                fleet.1.insert("duration_unit".to_owned(), duration.unit.clone());
+            }
         }
         let fields = (0..self.fields.len())
             .map(|i| (Subject::Field(self.fields[i].name.clone()), self.field_settings(i)));

@@ -33,7 +33,9 @@ pub use crate::diff::{Difference, Edit, Subject};
 pub use crate::error::ConfigError;
 pub use crate::explain::Explanation;
 pub use crate::field::{Batch, DefaultValue, Dictionary, Field, FieldKind, Presence};
-pub use crate::file::{Freshness, MAX_COORDINATORS_APART_MS, MAX_SOURCE_BYTES, with_coordinators_apart};
+pub use crate::file::{
+    DurationField, Freshness, MAX_COORDINATORS_APART_MS, MAX_SOURCE_BYTES, with_coordinators_apart,
+};
 pub use crate::former::Format2Layout;
 pub use crate::group::{GroupBy, GroupKey, KeyLimits, KeyRef};
 pub use crate::rule::Rule;

@@ -12,7 +12,7 @@ use serde::Deserialize;
 use toml::Spanned;
 
 use self::fields::FieldEntry;
-pub use self::freshness::Freshness;
+pub use self::freshness::{DurationField, Freshness};
 use self::rules::{RuleEntry, Rules};
 use crate::compile::Dialect;
 use crate::error::Mistake;
@@ -46,6 +46,8 @@ struct File {
     // `check_age`. Set both if your records carry a time. See "Late records" in journal/bad-input.md.
     time_field: Option<Text>,
     max_age: Option<Text>,
+    duration_field: Option<Text>,
+    duration_unit: Option<Text>,
     #[serde(default)]
     fields: BTreeMap<Text, FieldEntry>,
     #[serde(default)]
@@ -72,7 +74,7 @@ pub(crate) fn parse(source: &str, dialect: Dialect) -> Result<RuleSet, Vec<Mista
     let coordinators_apart_ms = (file.coordinators_apart.as_ref())
         .map_or(Ok(DEFAULT_COORDINATORS_APART_MS), coordinators_apart_ms)
         .map_err(|m| vec![m])?;
-    let freshness = freshness::check(file.time_field.as_ref(), file.max_age.as_ref()).map_err(|m| vec![m])?;
+    let freshness = freshness::check(&file).map_err(|m| vec![m])?;
 
     let mut compiled = Rules::new(source, &fields, window_ticks, dialect);
     let rules = all(file.rule.iter().map(|entry| compiled.add(entry)))?;
