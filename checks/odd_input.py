@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Four kinds of input that have given a wrong answer, as the first still does. Each case has a control, which differs in one thing and must hold."""
+"""Four kinds of input that have given a wrong answer. Each case has a control, which differs in one thing and must hold."""
 
 import argparse
 import http.server

@@ -1,6 +1,8 @@
 # One line from the future made `backtest` leave out the rest of a log
 
-**Open** for a log's first line, and for a run of such lines. It is fixed for single ones further on.
+**Fixed.** The backtest sorts a log: each record counts at its own time, so no line can make another late.
+`lines_from_the_future_hold_back_no_other_wherever_they_are` has a first line, scattered lines and a run of 100 from the future.
+[times-of-real-logs.md](times-of-real-logs.md) has the decision. What follows is the earlier fix, which guessed, and whose code and tests are gone.
 
 Found by a tester of the operator's tools, on real processes.
 

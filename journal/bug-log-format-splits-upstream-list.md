@@ -1,6 +1,8 @@
 # A log format with commas cut nginx's list of upstreams in two
 
-**Open** for a format that has nginx's own separator after the list, and then nothing that shows where the list ends. It is fixed for the others.
+**Fixed.** [A line has one reading](one-reading-of-a-line.md), or it is rejected. A format whose everyday lines have two is refused, with the place for the quotes.
+`a_format_whose_everyday_lines_have_two_readings_is_refused_until_it_has_its_quotes` and `every_line_that_nginx_writes_is_read_exactly_or_is_rejected` test it.
+What follows are the two earlier fixes, whose code is gone.
 
 Found by a tester of the clients and connectors, on real processes. `010f926` has it too.
 

@@ -167,8 +167,8 @@ fn outcome_of_log(rule: &str, fields: impl Fn(u32, u32) -> String) -> Outcome {
     replay(&mut logs, &options(&[Protocol::default()]), |_| {}).unwrap()
 }
 
-/// A log with no keys, one whose field goes, and one whose lines become late.
-fn blind_replays() -> [Report; 3] {
+/// A log with no keys, and one whose field goes.
+fn blind_replays() -> [Report; 2] {
     [
         replay_log("value = 'mean(status >= 500)'\nby = ['host']", |time, _| {
             format!("\"time\": {time}, \"status\": 502")
@@ -176,11 +176,17 @@ fn blind_replays() -> [Report; 3] {
         replay_log("value = 'sum(status >= 500)'", |time, nth| {
             format!("\"time\": {time}, \"{}\": 200", if nth < 150 { "status" } else { "code" })
         }),
-        replay_log("value = 'sum(status >= 500)'", |time, nth| {
-            let is_late = nth > 150 && nth % 5 > 0;
-            format!("\"time\": {}, \"status\": 200", time - 20 * u32::from(is_late))
-        }),
     ]
+}
+
+#[test]
+fn errors_that_are_logged_far_out_of_order_still_fire() {
+    let report = replay_log("value = 'mean(status >= 500)'", |time, nth| {
+        let (time, status) = if nth > 150 && nth % 5 > 0 { (time - 20, 502) } else { (time, 200) };
+        format!("\"time\": {time}, \"status\": {status}")
+    });
+    assert!(statuses(&report).contains(&State::Firing), "{:?}", report.changes);
+    assert!(report.broken_promises.is_empty(), "{:?}", report.broken_promises);
 }
 
 #[test]
@@ -298,19 +304,18 @@ fn a_doubt_that_passes_from_one_sites_blind_spell_to_anothers_is_no_broken_promi
 
 #[test]
 fn a_doubt_with_the_right_reason_in_one_region_excuses_none_in_another() {
-    // Each site is a region, and most lines of both become late.
+    // Each site is a region, and the lines of both lose their field.
     let mut outcome = outcome_of_log("value = 'sum(status >= 500)'\nby = ['site.name']", |time, nth| {
-        let is_late = nth > 150 && nth % 5 > 0;
-        format!("\"time\": {}, \"status\": 200", time - 20 * u32::from(is_late))
+        format!("\"time\": {time}, \"{}\": 200", if nth < 150 { "status" } else { "code" })
     });
     let changes = outcome.reports[0].changes.clone();
     assert_eq!(outcome.broken_promises(&changes), [""; 0]);
     // With no region, it is the rule's own status that is falsified.
     for region in [Some("site-0"), Some("site-1"), None] {
-        for reason in [ReasonCode::NoKeys, ReasonCode::OutOfDomain, ReasonCode::TooManyGroups] {
+        for reason in [ReasonCode::LateRecords, ReasonCode::OutOfDomain, ReasonCode::TooManyGroups] {
             let mut forged = changes.clone();
             let own = forged.iter_mut().filter(|it| it.group.values().map(String::as_str).eq(region));
-            for doubt in own.filter(|it| it.reason_code == Some(ReasonCode::LateRecords)) {
+            for doubt in own.filter(|it| it.status == State::Uncertain) {
                 doubt.reason_code = Some(reason);
             }
             assert_ne!(outcome.broken_promises(&forged), [""; 0], "{region:?}, {reason:?}: {forged:?}");

@@ -21,7 +21,7 @@ use arrow_ipc::writer::StreamWriter;
 use flate2::write::GzEncoder;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
-use safezone_ingest::{Decoder, Encoding, Format, Limits};
+use safezone_ingest::{Decoder, Encoding, Format, Limits, LogFormat};
 use safezone_rules::RuleSet;
 use serde_json::{Value, json};
 
@@ -61,6 +61,24 @@ fn main() {
     let floats = Arc::new(Float64Array::from_iter_values(latencies().map(|ms| ms as f64 * 1.001)));
     measure("Arrow, dictionary and integers", &two, Format::Arrow, plain, &arrow(dictionary, integers));
     measure("Arrow, strings and floats", &two, Format::Arrow, plain, &arrow(strings, floats));
+
+    let own_names = r#"$client $ident $user [$time] "$request" $code $bytes "$referer" "$agent""#;
+    measure_text("Text to JSON, combined", "combined", &records);
+    measure_text("Text to JSON, own names", own_names, &records);
+}
+
+/// What `tail` spends on a line before it sends it.
+fn measure_text(name: &str, format: &str, records: &[Record]) {
+    let line = |Record { status, latency_ms, size_kib, .. }: &Record| {
+        format!(
+            "203.0.113.{} - - [04/Jan/2027:10:15:32 +0000] \"GET /img/{latency_ms}/harbour.webp HTTP/1.1\" \
+             {status} {size_kib} \"-\" \"Mozilla/5.0 (X11; Linux) Firefox/140.0\"\n",
+            size_kib % 256
+        )
+    };
+    let (format, log) = (format.parse::<LogFormat>().unwrap(), records.iter().map(line).collect::<String>());
+    let ns = best_ns(|| assert!(format.to_ndjson(black_box(log.as_bytes())).first_misfit.is_none()));
+    println!("{name:<34}{ns:>10.1}{:>24.1}", 1000.0 / ns);
 }
 
 fn measure(name: &str, rules: &RuleSet, format: Format, encoding: Encoding, body: &[u8]) {

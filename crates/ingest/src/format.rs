@@ -1,6 +1,9 @@
-//! What a request's headers say about its body.
+//! What a request's headers say about its body, or a file's start about the rest.
 
-use crate::DecodeError;
+use std::path::Path;
+
+use crate::json::{self, BYTE_ORDER_MARK, skip_space};
+use crate::{DecodeError, arrow};
 
 /// How a body lays out its records.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -34,6 +37,26 @@ impl Format {
                 what: format!("Content-Type `{other}`"),
                 instead: "application/x-ndjson, application/json or application/vnd.apache.arrow.stream",
             }),
+        }
+    }
+
+    /// The format of a file that holds a body, by its name and how it starts. `None` for a log with a record on each line.
+    pub fn of_file(path: &Path, start: &[u8]) -> Option<Self> {
+        if path.extension().is_some_and(|it| it == "pb" || it == "binpb" || it == "protobuf") {
+            return Some(Self::OtlpProtobuf);
+        }
+        if start.starts_with(&arrow::CONTINUATION) || start.starts_with(arrow::FILE_MAGIC) {
+            return Some(Self::Arrow);
+        }
+        let start = skip_space(start.strip_prefix(BYTE_ORDER_MARK).unwrap_or(start));
+        let (first, rest) = start.split_first()?;
+        let goes_on_with = |text: &str| skip_space(rest).starts_with(text.as_bytes());
+        match first {
+            b'[' if goes_on_with("{") || goes_on_with("]") => Some(Self::Json),
+            b'{' if goes_on_with("\"resourceLogs\"") || goes_on_with("\"resource_logs\"") => {
+                Some(Self::OtlpJson)
+            }
+            _ => json::is_indented(start).then_some(Self::Json),
         }
     }
 

@@ -4,6 +4,7 @@ use safezone_rules::Batch;
 use serde::{Deserialize, Serialize};
 
 use crate::Names;
+use crate::age::Times;
 
 /// A body's records.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -14,28 +15,7 @@ pub struct Decoded {
     pub flaws: Flaws,
     /// The undeclared names that they had.
     pub names: Names,
-    /// Each record's time, or [`Batch::ABSENT`]. Empty unless the decoder reads times.
-    pub(crate) times_unix_ms: Vec<i64>,
-}
-
-impl Decoded {
-    /// Takes the records that are older than `unix_ms` out of the batch, and counts them as late.
-    /// A record with no time stays.
-    pub fn drop_older_than(&mut self, unix_ms: i64) {
-        let is_late = |time: &i64| *time != Batch::ABSENT && *time < unix_ms;
-        let times = std::mem::take(&mut self.times_unix_ms);
-        let late = times.iter().filter(|time| is_late(time)).count();
-        if late == 0 {
-            return;
-        }
-        for column in &mut self.batch.columns {
-            let mut times = times.iter();
-            column.retain(|_| !times.next().is_some_and(is_late));
-        }
-        self.names.scale(self.batch.records - late, self.batch.records);
-        self.batch.records -= late;
-        self.flaws.late += late;
-    }
+    pub(crate) times: Times,
 }
 
 /// What was wrong in a body whose other records were taken.
@@ -43,7 +23,7 @@ impl Decoded {
 pub struct Flaws {
     /// How many records were malformed, and so not taken.
     pub rejected: usize,
-    /// How many were too old to be taken.
+    /// How many were too old to be taken, or had a time that could not be read.
     pub late: usize,
     /// How many fields could not be read, and so are absent.
     pub unreadable: usize,

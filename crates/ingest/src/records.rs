@@ -4,8 +4,9 @@ use safezone_rules::Batch;
 
 use crate::names::{self, Name, Tally};
 use crate::paths::Place;
-use crate::slot::{ABSENT, Cell, Converter};
+use crate::slot::{self, ABSENT, Cell, Converter};
 use crate::texts::Dictionaries;
+use crate::time::Time;
 use crate::{DecodeError, Decoded, Decoder};
 
 /// The cells of a record that is being read. Where a key comes twice, the last one wins.
@@ -45,6 +46,24 @@ impl<'a> Row<'a> {
         self.decoder.time_slot().is_some_and(|slot| self.lacks(slot))
     }
 
+    /// Whether a time is wanted, and the record has none so far that is an instant beyond doubt.
+    pub fn lacks_instant(&self) -> bool {
+        let is_instant = |slot: usize| matches!(self.cells[slot].map(Time::unpack), Ok(Time::Unix(_)));
+        self.decoder.time_slot().is_some_and(|slot| self.lacks(slot) || !is_instant(slot))
+    }
+
+    /// Has `read` read an element of a list, and merges it with the earlier ones.
+    pub fn read_element<E>(
+        &mut self,
+        is_first: bool,
+        read: impl FnOnce(&mut Self) -> Result<(), E>,
+    ) -> Result<(), E> {
+        let earlier = if is_first { Vec::new() } else { self.cells.clone() };
+        read(self)?;
+        self.cells.iter_mut().zip(earlier).for_each(|(cell, earlier)| *cell = slot::merge(earlier, *cell));
+        Ok(())
+    }
+
     /// Whether this column has no value so far.
     pub fn lacks(&self, slot: usize) -> bool {
         self.cells[slot] == ABSENT
@@ -79,11 +98,14 @@ impl<'a> Records<'a> {
     /// Takes the record, without the fields that could not be read.
     pub fn push(&mut self, line: usize, row: &Row) -> Result<(), DecodeError> {
         self.decoder.limits.check_records(self.next_number())?;
-        let Decoded { batch, flaws, .. } = &mut self.decoded;
+        let Decoded { batch, flaws, times, .. } = &mut self.decoded;
         for (slot, (column, &cell)) in batch.columns.iter_mut().zip(&row.cells).enumerate() {
             column.push(self.decoder.settle(slot, cell, line, flaws));
         }
         batch.records += 1;
+        if self.decoder.time_slot().is_some() {
+            times.lines.push(line);
+        }
         self.names.push(&row.undeclared);
         Ok(())
     }

@@ -1,10 +1,13 @@
 //! From a field's value, in whatever type it came, to the integer that a batch holds.
 
+use std::borrow::Cow;
+
 use foldhash::HashMap;
 use safezone_rules::{Batch, Decimal, Field, FieldKind, NumberError};
 
 use crate::texts::Texts;
-use crate::time;
+use crate::time::{self, Time};
+use crate::upstreams;
 
 /// No honest number or time is longer. Arrow can repeat one long text a million times in a few bytes.
 const MAX_NUMBER_BYTES: usize = 256;
@@ -16,7 +19,7 @@ pub(crate) enum Flaw {
     TooLarge,
     /// A number that is too large for some rules. It stays in the batch for the others, and those rules skip it.
     BeyondSomeRules(i64),
-    /// An object, a list or raw bytes.
+    /// An object, a list of different values, or raw bytes.
     Compound,
 }
 
@@ -24,6 +27,26 @@ pub(crate) enum Flaw {
 pub(crate) type Cell = Result<i64, Flaw>;
 
 pub(crate) const ABSENT: Cell = Ok(Batch::ABSENT);
+
+/// The value of a list, from that of its earlier elements and of one more. A list is the one value that it holds.
+pub(crate) fn merge(earlier: Cell, next: Cell) -> Cell {
+    match (earlier, next) {
+        (ABSENT, only) | (only, ABSENT) => only,
+        _ if earlier == next => next,
+        _ => Err(Flaw::Compound),
+    }
+}
+
+/// What is known of the field in which a record's time is looked for. It decides what a duration there means.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Timing {
+    /// The rule file names the field, so a duration is a time that cannot be read.
+    Declared,
+    /// Nobody has named it, and a record with a duration there has no time.
+    Assumed,
+    /// A duration counts from the start of a recorded log.
+    Replayed,
+}
 
 /// A declared field, ready to take values.
 #[derive(Debug)]
@@ -41,11 +64,27 @@ pub(crate) struct Converter<'a> {
 
 #[derive(Debug)]
 enum Kind {
-    Number { decimals: u8, units_in_one: i64, max_units: i64 },
-    Category { indexes: HashMap<Box<[u8]>, i64>, longest_bytes: usize },
+    Number {
+        decimals: u8,
+        units_in_one: i64,
+        max_units: i64,
+    },
+    /// `numbers` has the values that are numbers with a shorter spelling, by that spelling.
+    Category {
+        indexes: Indexes,
+        numbers: Indexes,
+        longest_bytes: usize,
+    },
     String,
-    Time,
+    Time(Timing),
+    /// The day of a time that has none, as W3C logs have it. Anything else of that name is absent.
+    Date,
+    Duration {
+        unit_ns: i64,
+    },
 }
+
+type Indexes = HashMap<Box<[u8]>, i64>;
 
 impl Slot {
     pub fn new(field: &Field, max_units: i64) -> Self {
@@ -56,15 +95,40 @@ impl Slot {
             FieldKind::String => Kind::String,
             FieldKind::Category { ref values } => Kind::Category {
                 indexes: values.iter().map(|value| value.as_bytes().into()).zip(0..).collect(),
+                numbers: (values.iter().map(String::as_bytes).zip(0..))
+                    .filter(|(value, _)| *shortest(value) != **value)
+                    .map(|(value, index)| (shortest(value).into(), index))
+                    .collect(),
                 longest_bytes: values.iter().map(String::len).max().unwrap_or(0),
             },
         };
         Self { path: field.path.clone(), kind }
     }
 
-    /// The field that holds a record's time. Its cells are Unix milliseconds.
-    pub fn time(path: &str) -> Self {
-        Self { path: path.to_owned(), kind: Kind::Time }
+    /// The field that holds a record's time. Each of its cells is a packed [`Time`].
+    pub fn time(path: &str, timing: Timing) -> Self {
+        Self { path: path.to_owned(), kind: Kind::Time(timing) }
+    }
+
+    /// Its cells are Unix milliseconds.
+    pub fn date() -> Self {
+        Self { path: "date".to_owned(), kind: Kind::Date }
+    }
+
+    /// Its cells are milliseconds.
+    pub fn duration(path: &str, unit_ns: i64) -> Self {
+        Self { path: path.to_owned(), kind: Kind::Duration { unit_ns } }
+    }
+
+    /// A key of a map. Its cell is 0 for this key alone.
+    pub fn key(key: &[u8]) -> Self {
+        let (indexes, numbers) = (Indexes::from_iter([(key.into(), 0)]), Indexes::default());
+        Self { path: String::new(), kind: Kind::Category { indexes, numbers, longest_bytes: key.len() } }
+    }
+
+    /// Whether a value that it cannot take is a flaw.
+    pub fn is_needed(&self) -> bool {
+        !matches!(self.kind, Kind::Date)
     }
 
     pub fn path(&self) -> &str {
@@ -86,8 +150,11 @@ impl Slot {
                     self.path
                 )
             }
-            (_, Kind::Number { .. }) => format!("`{}` is not a number", self.path),
-            (_, Kind::Time) => format!("`{}` is not a Unix time, or a date and time with a zone", self.path),
+            (_, Kind::Number { .. } | Kind::Duration { .. }) => format!("`{}` is not a number", self.path),
+            (_, Kind::Time(_) | Kind::Date) => format!(
+                "`{}` cannot be read as a time, so its record counts as late; log a Unix time or RFC 3339",
+                self.path
+            ),
             (_, Kind::String) => format!("`{}` is not a single value, as a string must be", self.path),
             (_, Kind::Category { .. }) => {
                 format!("`{}` is not a single value, as a category must be", self.path)
@@ -97,7 +164,7 @@ impl Slot {
 }
 
 impl Converter<'_> {
-    /// A string, or the text of a number or a boolean.
+    /// A string, or the text of a boolean.
     #[inline]
     pub fn text(self, text: &[u8]) -> Cell {
         match *self.kind {
@@ -108,24 +175,46 @@ impl Converter<'_> {
             Kind::Number { decimals, max_units, .. } => match Decimal::round(text, decimals) {
                 Ok(number) => bounded(Some(number.units), max_units),
                 Err(NumberError::TooLarge) => Err(Flaw::TooLarge),
-                Err(NumberError::Malformed) => upstream_list(text, decimals, max_units),
+                Err(NumberError::Malformed) => self.upstream_list(text),
             },
             Kind::String => Ok(self.texts.index_of(text)),
-            Kind::Time if text.len() > MAX_NUMBER_BYTES => Err(Flaw::Malformed),
-            Kind::Time => time::parse_unix_ms(text).ok_or(Flaw::Malformed),
-            Kind::Category { ref indexes, longest_bytes } => {
+            Kind::Category { ref indexes, longest_bytes, .. } => {
                 let declared = (text.len() <= longest_bytes).then(|| indexes.get(text)).flatten();
-                Ok(declared.copied().unwrap_or(i64::try_from(indexes.len()).unwrap_or(i64::MAX)))
+                match declared {
+                    Some(&index) => Ok(index),
+                    None if upstreams::may_be_statuses(text) => {
+                        self.upstream_list(text).or(Ok(other(indexes)))
+                    }
+                    None => Ok(other(indexes)),
+                }
             }
+            _ if text == b"-" => ABSENT,
+            _ if text.len() > MAX_NUMBER_BYTES => Err(Flaw::Malformed),
+            Kind::Time(timing) => timing.cell(Time::parse(text)),
+            Kind::Date => time::midnight_unix_ms(text).ok_or(Flaw::Malformed),
+            Kind::Duration { unit_ns } => duration_ms(text, unit_ns).ok_or(Flaw::Malformed),
         }
     }
 
-    /// A float that a sender has printed. A category that does not list that spelling may list the shortest.
-    pub fn spelt_float(self, text: &[u8]) -> Cell {
-        let is_unlisted = matches!(self.kind, Kind::Category { indexes, .. } if !indexes.contains_key(text));
-        match str::from_utf8(text).ok().filter(|_| is_unlisted).map(str::parse::<f64>) {
-            Some(Ok(value)) => self.float(value),
+    /// A number as its sender spelt it. A category that does not list that spelling matches it by its value.
+    #[inline]
+    pub fn number(self, text: &[u8]) -> Cell {
+        match self.kind {
+            Kind::String => self.text(&shortest(text)),
+            Kind::Category { indexes, numbers, .. } => {
+                let by_value = |text: &[u8]| indexes.get(text).or_else(|| numbers.get(text));
+                Ok(indexes.get(text).or_else(|| by_value(&shortest(text))).copied().unwrap_or(other(indexes)))
+            }
             _ => self.text(text),
+        }
+    }
+
+    #[cold]
+    fn upstream_list(self, text: &[u8]) -> Cell {
+        match upstreams::number(text) {
+            Ok(number) => number.map_or(ABSENT, |number| self.number(number.as_bytes())),
+            Err(NumberError::TooLarge) => Err(Flaw::TooLarge),
+            Err(NumberError::Malformed) => Err(Flaw::Malformed),
         }
     }
 
@@ -139,8 +228,8 @@ impl Converter<'_> {
             Kind::Number { units_in_one, max_units, .. } => {
                 bounded(value.try_into().ok().and_then(|value| value.checked_mul(units_in_one)), max_units)
             }
-            Kind::Time => value.try_into().ok().and_then(time::from_number).ok_or(Flaw::Malformed),
-            Kind::Category { .. } | Kind::String => self.text(itoa::Buffer::new().format(value).as_bytes()),
+            Kind::Time(timing) => timing.cell(value.try_into().ok().and_then(Time::of_number)),
+            _ => self.number(itoa::Buffer::new().format(value).as_bytes()),
         }
     }
 
@@ -149,9 +238,9 @@ impl Converter<'_> {
     pub fn decimal(self, units: i128, scale: i32) -> Cell {
         let plain = match self.kind {
             Kind::Category { .. } | Kind::String => without_exponent(units, scale),
-            Kind::Number { .. } | Kind::Time => None,
+            _ => None,
         };
-        self.text(plain.unwrap_or_else(|| format!("{units}e{}", -i64::from(scale))).as_bytes())
+        self.number(plain.unwrap_or_else(|| format!("{units}e{}", -i64::from(scale))).as_bytes())
     }
 
     /// A float stands for the shortest decimal that prints it, as it would in JSON. NaN is how data frames
@@ -171,7 +260,7 @@ impl Converter<'_> {
                 return bounded(Some(nearest), max_units);
             }
         }
-        if wide.is_nan() { ABSENT } else { self.text(value.to_string().as_bytes()) }
+        if wide.is_nan() { ABSENT } else { self.number(value.to_string().as_bytes()) }
     }
 }
 
@@ -187,28 +276,40 @@ fn without_exponent(units: i128, scale: i32) -> Option<String> {
     Some(format!("{sign}{whole}{}{fraction}", if fraction.is_empty() { "" } else { "." }))
 }
 
-/// When nginx tries several upstreams it logs a value for each: `0.003, 0.120`, or `502 : 200` across a redirect.
-///
-/// Times, which it always writes with a point, are added up. Of statuses and lengths, the last is the one that
-/// the client got.
-#[cold]
-fn upstream_list(text: &[u8], decimals: u8, max_units: i64) -> Cell {
-    const EXACT_DECIMALS: u8 = 9;
-    let list = str::from_utf8(text).map_err(|_| Flaw::Malformed)?;
-    let (mut total, mut last) = (0i64, None);
-    for item in list.split(", ").flat_map(|group| group.split(" : ")) {
-        last = (item != "-").then_some(item);
-        if let Some(item) = last {
-            Decimal::round(item.as_bytes(), 0).map_err(|_| Flaw::Malformed)?;
-        }
-        if item.contains('.') {
-            let time = Decimal::round(item.as_bytes(), EXACT_DECIMALS).map_err(|_| Flaw::TooLarge)?;
-            total = total.checked_add(time.units).ok_or(Flaw::TooLarge)?;
+/// A number's text with no exponent and no zeros at the end of its fraction. Any other text stays as it is.
+fn shortest(text: &[u8]) -> Cow<'_, [u8]> {
+    let has = |bytes: &[u8]| text.iter().any(|byte| bytes.contains(byte));
+    if !has(b".eE") || Decimal::round(text, 0) == Err(NumberError::Malformed) {
+        return text.into();
+    }
+    if has(b"eE") {
+        let float =
+            str::from_utf8(text).ok().and_then(|text| text.parse::<f64>().ok()).filter(|it| it.is_finite());
+        return float.map_or(text.into(), |float| float.to_string().into_bytes().into());
+    }
+    let text = &text[..text.len() - text.iter().rev().take_while(|&&digit| digit == b'0').count()];
+    text.strip_suffix(b".").unwrap_or(text).into()
+}
+
+/// The index of every value that a category does not list.
+fn other(indexes: &Indexes) -> i64 {
+    i64::try_from(indexes.len()).unwrap_or(i64::MAX)
+}
+
+/// HAProxy writes -1 for a duration that it does not have.
+fn duration_ms(text: &[u8], unit_ns: i64) -> Option<i64> {
+    let thousandths = Decimal::round(text, 3).ok()?.units.max(0);
+    (i128::from(thousandths) * i128::from(unit_ns) / 1_000_000_000).try_into().ok()
+}
+
+impl Timing {
+    fn cell(self, time: Option<Time>) -> Cell {
+        match (self, time) {
+            (Self::Assumed, Some(Time::Duration(_))) => ABSENT,
+            (Self::Declared, Some(Time::Duration(_))) => Err(Flaw::Malformed),
+            _ => time.and_then(Time::pack).ok_or(Flaw::Malformed),
         }
     }
-    let total = Decimal { units: total, decimals: EXACT_DECIMALS }.to_string();
-    let Some(value) = (if list.contains('.') { Some(&*total) } else { last }) else { return ABSENT };
-    bounded(Decimal::round(value.as_bytes(), decimals).ok().map(|number| number.units), max_units)
 }
 
 #[inline]

@@ -1,45 +1,139 @@
 //! A record's time, in the forms that logs have it.
 
-use jiff::Timestamp;
-use jiff::fmt::strtime;
+use jiff::civil::{self, Date};
+use jiff::fmt::{rfc2822, strtime};
+use jiff::tz::{Offset, TimeZone};
+use jiff::{SignedDuration, Timestamp};
 use safezone_rules::Decimal;
 
 /// September 2001. A smaller number is more likely a duration that happens to be called `time`.
 const EARLIEST_UNIX_S: i64 = 1_000_000_000;
 
-/// The Unix time in milliseconds of `2027-01-04T18:50:08Z`, `04/Jan/2027:18:50:08 +0000`, or a number of
-/// seconds, milliseconds, microseconds or nanoseconds since 1970.
-pub fn parse_unix_ms(text: &[u8]) -> Option<i64> {
-    if let Ok(thousandths) = Decimal::round(text, 3) {
-        return match thousandths.units / 1000 {
-            whole if whole >= EARLIEST_UNIX_S * 1000 => from_number(whole),
-            whole => (whole >= EARLIEST_UNIX_S).then_some(thousandths.units),
-        };
-    }
-    if let Ok(whole) = Decimal::round(text, 0) {
-        return from_number(whole.units);
-    }
-    let time: Timestamp = match text.get(2) {
-        Some(b'/') => strtime::parse("%d/%b/%Y:%H:%M:%S %z", text).ok()?.to_timestamp().ok()?,
-        _ => str::from_utf8(text).ok()?.parse().ok()?,
-    };
-    Some(time.as_millisecond())
+/// How logs write a date and a time of day. A zone may follow.
+const PATTERNS: [&str; 5] = [
+    "%d/%b/%Y:%H:%M:%S%.f",
+    "%Y-%m-%dT%H:%M:%S%.f",
+    "%Y-%m-%d %H:%M:%S%.f",
+    "%Y/%m/%d %H:%M:%S%.f",
+    "%a %b %e %H:%M:%S%.f %Y",
+];
+
+/// What a time field holds. Each number is in milliseconds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Time {
+    /// An instant, since 1970.
+    Unix(i64),
+    /// A date and a time with no zone, since 1970 on the same clock.
+    Local(i64),
+    /// A time of day alone, since midnight.
+    OfDay(i64),
+    /// A length of time. A bare number is taken for seconds.
+    Duration(i64),
 }
 
-/// The size of the number tells its unit, since no two units give dates within a thousand years of each other.
-pub(crate) fn from_number(number: i64) -> Option<i64> {
-    match number / EARLIEST_UNIX_S {
-        ..=0 => None,
-        1..1_000 => Some(number * 1000),
-        1_000..1_000_000 => Some(number),
-        1_000_000..1_000_000_000 => Some(number / 1000),
-        1_000_000_000.. => Some(number / 1_000_000),
+impl Time {
+    pub fn parse(text: &[u8]) -> Option<Self> {
+        if let Ok(thousandths) = Decimal::round(text, 3) {
+            return match thousandths.units / 1000 / EARLIEST_UNIX_S {
+                ..=0 => Some(Self::Duration(thousandths.units)),
+                1..10 => Some(Self::Unix(thousandths.units)),
+                _ => Self::of_number(thousandths.units / 1000),
+            };
+        }
+        if let Ok(whole) = Decimal::round(text, 0) {
+            return Self::of_number(whole.units);
+        }
+        // Apache's `%t` has its brackets.
+        let text = if let [b'[', inside @ .., b']'] = text { inside } else { text };
+        if text.get(2) == Some(&b'/') {
+            return Self::by_pattern(PATTERNS[0], text);
+        }
+        let (text, unix) = (str::from_utf8(text).ok()?, |time: Timestamp| Self::Unix(time.as_millisecond()));
+        text.parse().ok().map(unix).or_else(|| {
+            let pointed = text.replacen(',', ".", 1);
+            (PATTERNS.iter().find_map(|pattern| Self::by_pattern(pattern, pointed.as_bytes())))
+                .or_else(|| rfc2822::DateTimeParser::new().parse_timestamp(text).ok().map(unix))
+                .or_else(|| Self::without_date(text))
+        })
     }
+
+    /// The size of a number tells its unit, since only one unit makes it a date between 2001 and 2286.
+    pub fn of_number(number: i64) -> Option<Self> {
+        match number / EARLIEST_UNIX_S {
+            ..=0 => number.checked_mul(1000).map(Self::Duration),
+            1..10 => Some(Self::Unix(number * 1000)),
+            1_000..10_000 => Some(Self::Unix(number)),
+            1_000_000..10_000_000 => Some(Self::Unix(number / 1000)),
+            1_000_000_000.. => Some(Self::Unix(number / 1_000_000)),
+            _ => None,
+        }
+    }
+
+    fn by_pattern(pattern: &str, text: &[u8]) -> Option<Self> {
+        let (parts, length) = strtime::BrokenDownTime::parse_prefix(pattern, text).ok()?;
+        let at = |offset: Offset| Some(offset.to_timestamp(parts.to_datetime().ok()?).ok()?.as_millisecond());
+        match text[length..].trim_ascii() {
+            b"" => at(Offset::UTC).map(Self::Local),
+            b"Z" | b"UTC" | b"GMT" => at(Offset::UTC).map(Self::Unix),
+            zone => at(["%z", "%:z"].iter().find_map(|it| strtime::parse(it, zone).ok()?.offset())?)
+                .map(Self::Unix),
+        }
+    }
+
+    fn without_date(text: &str) -> Option<Self> {
+        let millis = |duration: SignedDuration| i64::try_from(duration.as_millis()).ok();
+        if !text.contains(':') {
+            return millis(text.parse().ok()?).map(Self::Duration);
+        }
+        let time = strtime::parse("%H:%M:%S%.f", text).ok()?.to_time().ok()?;
+        millis(time.duration_since(civil::Time::midnight())).map(Self::OfDay)
+    }
+
+    /// The time as a column holds it: its form in the two lowest bits, and its number in the rest.
+    pub fn pack(self) -> Option<i64> {
+        let (ms, form) = match self {
+            Self::Unix(ms) => (ms, 0),
+            Self::Local(ms) => (ms, 1),
+            Self::OfDay(ms) => (ms, 2),
+            Self::Duration(ms) => (ms, 3),
+        };
+        (ms.unsigned_abs() < 1 << 60).then_some(ms << 2 | form)
+    }
+
+    pub fn unpack(cell: i64) -> Self {
+        match (cell >> 2, cell & 3) {
+            (ms, 0) => Self::Unix(ms),
+            (ms, 1) => Self::Local(ms),
+            (ms, 2) => Self::OfDay(ms),
+            (ms, _) => Self::Duration(ms),
+        }
+    }
+}
+
+/// The start in UTC of a day such as `2027-01-04`.
+pub(crate) fn midnight_unix_ms(text: &[u8]) -> Option<i64> {
+    let date: Date =
+        str::from_utf8(text).ok().filter(|text| text.len() == "2027-01-04".len())?.parse().ok()?;
+    Some(Offset::UTC.to_timestamp(date.into()).ok()?.as_millisecond())
+}
+
+/// The instant of a [`Time::Local`] in a zone. In the hour that comes twice a year, it is the one nearer to `near_unix_ms`.
+pub(crate) fn in_zone(local_ms: i64, zone: &TimeZone, near_unix_ms: i64) -> Option<i64> {
+    let both =
+        zone.to_ambiguous_timestamp(Offset::UTC.to_datetime(Timestamp::from_millisecond(local_ms).ok()?));
+    let both = [both.earlier().ok()?, both.later().ok()?].map(Timestamp::as_millisecond);
+    both.into_iter().min_by_key(|unix_ms| unix_ms.abs_diff(near_unix_ms))
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    const MS: i64 = 1_799_088_608_000;
+
+    fn parse(text: &str) -> Option<Time> {
+        Time::parse(text.as_bytes()).and_then(Time::pack).map(Time::unpack)
+    }
 
     #[test]
     fn every_form_of_one_instant_gives_the_same_time() {
@@ -52,17 +146,56 @@ mod tests {
             "1799088608000000000",
             "2027-01-04T18:50:08Z",
             "2027-01-04 19:50:08.0001+01:00",
+            "2027-01-04 19:50:08 +0100",
+            "2027-01-04 19:50:08,000 +01:00",
+            "2027-01-04 18:50:08 UTC",
             "04/Jan/2027:13:50:08 -0500",
+            "[04/Jan/2027:18:50:08 +0000]",
+            "[04/Jan/2027:18:50:08.000 +0000]",
+            "Mon, 04 Jan 2027 18:50:08 GMT",
         ] {
-            assert_eq!(parse_unix_ms(text.as_bytes()), Some(1_799_088_608_000), "{text}");
+            assert_eq!(parse(text), Some(Time::Unix(MS)), "{text}");
         }
-        assert_eq!(parse_unix_ms(b"1799088608.25"), Some(1_799_088_608_250));
+        assert_eq!(parse("1799088608.25"), Some(Time::Unix(MS + 250)));
     }
 
     #[test]
-    fn a_duration_or_a_time_without_a_zone_is_no_time() {
-        for text in ["0.012", "-1799088608", "1e30", "2027-01-04T18:50:08", "04/Jan/2027", "noon"] {
-            assert_eq!(parse_unix_ms(text.as_bytes()), None, "{text}");
+    fn a_time_without_a_zone_is_local() {
+        for text in [
+            "04/Jan/2027:18:50:08.123",
+            "2027-01-04T18:50:08.123",
+            "2027-01-04 18:50:08,123",
+            "2027/01/04 18:50:08.123",
+            "Mon Jan 04 18:50:08.123000 2027",
+        ] {
+            assert_eq!(parse(text), Some(Time::Local(MS + 123)), "{text}");
+        }
+    }
+
+    #[test]
+    fn a_duration_a_date_alone_or_a_date_in_an_unknown_order_is_no_instant() {
+        assert_eq!([parse("0.012"), parse("12ms")], [Some(Time::Duration(12)); 2]);
+        assert_eq!(parse("00:01:02"), Some(Time::OfDay(62_000)));
+        for text in [
+            "1e30",
+            "20270104185008",
+            "04/Jan/2027",
+            "2027-01-04",
+            "01/04/2027 18:50:08",
+            "2027-01-04 18:50:08 CST",
+            "noon",
+        ] {
+            assert_eq!(parse(text), None, "{text}");
+        }
+    }
+
+    #[test]
+    fn the_hour_that_comes_twice_is_read_rightly_both_times() {
+        let zone = TimeZone::posix("CET-1CEST,M3.5.0,M10.5.0/3").unwrap();
+        let Some(Time::Local(local_ms)) = parse("31/Oct/2027:02:30:00.000") else { panic!() };
+        for instant in ["2027-10-31T00:30:00Z", "2027-10-31T01:30:00Z"] {
+            let unix_ms = instant.parse::<Timestamp>().unwrap().as_millisecond();
+            assert_eq!(in_zone(local_ms, &zone, unix_ms + 5000), Some(unix_ms));
         }
     }
 }

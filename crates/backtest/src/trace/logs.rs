@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use rayon::prelude::*;
-use safezone_ingest::{Decoder, Encoding, Format, Limits};
+use safezone_ingest::Decoder;
 use safezone_protocol::{TICK_MS, Tick};
 use safezone_rules::{GroupKey, RuleSet};
 use safezone_site::window::Pane;
@@ -22,7 +22,6 @@ const DAY_TICKS: u64 = 86_400_000 / TICK_MS;
 /// Logs being read. Their earliest record is in tick 0.
 pub struct Logs {
     rules: Arc<RuleSet>,
-    decoder: Decoder,
     shape: Shape,
     first: Tick,
     logs: Vec<LogFile>,
@@ -56,14 +55,16 @@ impl Keys {
 impl Logs {
     /// Reads each file once to find its span.
     pub fn open(rules: Arc<RuleSet>, paths: &[PathBuf], layout: &Layout) -> Result<Self> {
-        let time_field = layout.time_field.clone().or_else(|| Some(rules.freshness()?.time_field.clone()));
-        let layout = &Layout { time_field, ..layout.clone() };
-        let spans: Vec<_> =
-            paths.par_iter().map(|path| LogFile::open(path, layout)?.span()).collect::<Result<_>>()?;
-        let span = spans.into_iter().flatten().reduce(|a, b| (a.0.min(b.0), a.1.max(b.1)));
+        let decoder = Arc::new(Decoder::replaying(&rules, layout.time_field(&rules)));
+        let logs: Vec<_> = paths
+            .par_iter()
+            .map(|path| LogFile::open(path, layout, &rules, &decoder))
+            .collect::<Result<_>>()?;
+        let span = logs.iter().filter_map(LogFile::span).reduce(|a, b| (a.0.min(b.0), a.1.max(b.1)));
         let (first, last) = span.context("the logs are empty")?;
         let fill_ticks =
             rules.rules().iter().map(|rule| rule.span_ticks()).max().context("there are no rules")?;
+        let date = |tick: Tick| jiff::Timestamp::from_millisecond((tick.0 * TICK_MS).cast_signed());
         let ticks = last.0 - first.0 + 1;
         let [span_s, window_s] = [ticks, fill_ticks].map(|ticks| ticks * TICK_MS / 1_000);
         ensure!(
@@ -72,17 +73,18 @@ impl Logs {
         );
         ensure!(
             ticks <= MAX_DAYS * DAY_TICKS,
-            "the logs span {} days; replay at most {MAX_DAYS} at a time",
-            ticks / DAY_TICKS
+            "the logs span {} days, from {} to {}; replay at most {MAX_DAYS} at a time, or take out a line that is dated wrongly",
+            ticks / DAY_TICKS,
+            date(first)?,
+            date(last)?
         );
         Ok(Self {
-            decoder: Decoder::new(&rules, Limits::default()),
             shape: Shape { sites: paths.len(), fill_ticks, ticks },
             first,
             keys: vec![Keys::default(); rules.rules().len()],
             rows: HashMap::new(),
             batches: HashMap::new(),
-            logs: paths.iter().map(|path| LogFile::open(path, layout)).collect::<Result<_>>()?,
+            logs,
             rules,
         })
     }
@@ -98,25 +100,19 @@ impl Trace for Logs {
     }
 
     fn read(&mut self, ticks: Range<u64>, panes: &mut [i128]) -> Result<()> {
-        let format = Format::of_records(Some("application/x-ndjson"))?;
         let pane_len = self.rules.pane_keys().len();
         let read = |log: &mut LogFile| {
             let (mut panes, mut rows) = (vec![0; pane_len * ticks.clone().count()], Vec::new());
             let mut batches = Vec::new();
             for (nth, tick) in ticks.clone().enumerate() {
-                while let Some(lines) = log.lines_through(self.first + tick)? {
-                    let decoded = self.decoder.decode(format, Encoding::of(None)?, &lines);
-                    let mut decoded = decoded.with_context(|| format!("in {}", log.path.display()))?;
-                    log.settle(&mut decoded, &self.rules);
-                    self.rules.accumulate(&decoded.batch, &mut panes[nth * pane_len..][..pane_len]);
+                for batch in log.batches_of(self.first + tick)? {
+                    self.rules.accumulate(&batch, &mut panes[nth * pane_len..][..pane_len]);
                     for (index, rule) in self.rules.rules().iter().enumerate() {
-                        rule.accumulate_groups(&decoded.batch, |key, sums| {
+                        rule.accumulate_groups(&batch, |key, sums| {
                             rows.push((tick, index, key.to_key(), sums.to_vec()))
                         });
                     }
-                    let late = u32::try_from(decoded.flaws.late).unwrap_or(u32::MAX);
-                    let pane = Pane::of(&self.rules, &decoded.batch);
-                    batches.push((tick, pane.with_late(late).with_names(decoded.names)));
+                    batches.push((tick, Pane::of(&self.rules, &batch)));
                 }
             }
             Ok((panes, rows, batches))

@@ -80,6 +80,23 @@ impl<'a> Array<'a> {
         Ok(Self { length: records, nulls: self.nulls, validity, buffers: self.buffers.clone() })
     }
 
+    /// The array, null also wherever this bitmap has a 0.
+    pub fn masked<'b>(&'b self, mask: &'b [u8]) -> Array<'b> {
+        let validity = self.validity.iter().copied().chain([mask]).collect();
+        Array { validity, buffers: self.buffers.clone(), ..*self }
+    }
+
+    /// `None` if a bitmap is too short.
+    #[inline]
+    pub fn is_valid(&self, row: usize) -> Option<bool> {
+        self.validity.iter().try_fold(true, |valid, bitmap| Some(valid & bit(bitmap, row)?))
+    }
+
+    /// Where the elements of a row begin, if this is a list whose offsets `decode` reads.
+    pub fn offset<const N: usize>(&self, row: usize, decode: impl Fn([u8; N]) -> i64) -> Option<usize> {
+        decode(*self.buffers.first()?.as_chunks().0.get(row)?).try_into().ok()
+    }
+
     /// Gives `push` the cell for each value.
     pub fn read(&self, values: Values, slot: Converter, push: impl FnMut(Cell)) -> Result<(), DecodeError> {
         match values {
@@ -153,9 +170,7 @@ impl<'a> Array<'a> {
     ) -> Option<()> {
         for row in 0..self.length {
             let item = items.next()?;
-            let valid =
-                self.validity.iter().try_fold(true, |valid, bitmap| Some(valid & bit(bitmap, row)?))?;
-            push(if valid { cell(item)? } else { ABSENT });
+            push(if self.is_valid(row)? { cell(item)? } else { ABSENT });
         }
         Some(())
     }
@@ -169,6 +184,6 @@ fn bit(bitmap: &[u8], index: usize) -> Option<bool> {
     Some(bitmap.get(index / 8)? >> (index % 8) & 1 == 1)
 }
 
-fn damaged() -> DecodeError {
+pub(super) fn damaged() -> DecodeError {
     malformed("a column's buffers do not match its type and length")
 }

@@ -4,6 +4,7 @@
 //! streams: the buffers are read here, in place, with every offset checked.
 
 mod array;
+mod nested;
 mod schema;
 
 use arrow_ipc::{DictionaryBatch, Message, MessageHeader, RecordBatch};
@@ -11,15 +12,16 @@ use flatbuffers::VerifierOptions;
 use safezone_rules::Batch;
 
 use self::array::{Array, arrays};
+use self::nested::Owners;
 use self::schema::{Column, Source};
-use crate::slot::Cell;
+use crate::slot::{self, ABSENT, Cell, Converter};
 use crate::texts::Dictionaries;
 use crate::{DecodeError, Decoded, Decoder, Flaws, Names};
 
-const CONTINUATION: [u8; 4] = [0xff; 4];
+pub(crate) const CONTINUATION: [u8; 4] = [0xff; 4];
 /// How much larger than its bytes a message may look, with each part counted as often as it is referred to.
 const MAX_SHARING: usize = 16;
-const FILE_MAGIC: &[u8] = b"ARROW1";
+pub(crate) const FILE_MAGIC: &[u8] = b"ARROW1";
 
 pub(crate) fn decode(
     decoder: &Decoder,
@@ -79,7 +81,7 @@ struct Table<'a> {
     decoder: &'a Decoder,
     texts: &'a Dictionaries,
     columns: &'a [Column],
-    /// For each slot, the last column that holds its field.
+    /// For each slot, the last column that holds its field. A column of its own goes before a map that may have it.
     sources: Vec<Option<&'a Source>>,
     /// For each slot whose column has a dictionary, the cell for each of its entries.
     dictionaries: Vec<Vec<Cell>>,
@@ -95,7 +97,9 @@ impl<'a> Table<'a> {
     fn new(decoder: &'a Decoder, texts: &'a Dictionaries, columns: &'a [Column]) -> Self {
         let slots = decoder.slots.len();
         let mut sources = vec![None; slots];
-        for source in columns.iter().filter_map(|column| column.source.as_ref()) {
+        let (flat, nested): (Vec<_>, Vec<_>) =
+            columns.iter().flat_map(|column| &column.sources).partition(|source| source.is_flat());
+        for source in nested.into_iter().chain(flat) {
             source.slots.iter().for_each(|&slot| sources[slot] = Some(source));
         }
         let batch = Batch { records: 0, columns: vec![Vec::new(); slots], ..Batch::default() };
@@ -144,8 +148,8 @@ impl<'a> Table<'a> {
             arrays(&self.columns.iter().map(|column| column.buffers).collect::<Vec<_>>(), batch, data)?;
         for slot in 0..self.sources.len() {
             if let Some(source) = self.sources[slot] {
-                let parents = source.parents.iter().map(|&parent| &arrays[parent]);
-                self.append_column(slot, source, &arrays[source.column].within(parents, length)?)?;
+                // An element takes a byte or more, unless it is a null or a boolean, of which a few bytes can claim any number.
+                self.append_column(slot, source, &arrays, length, data.len() + length)?;
             }
             self.batch.columns[slot].resize(records, Batch::ABSENT);
         }
@@ -158,18 +162,50 @@ impl<'a> Table<'a> {
         Ok(())
     }
 
-    fn append_column(&mut self, slot: usize, source: &Source, array: &Array) -> Result<(), DecodeError> {
+    fn append_column(
+        &mut self,
+        slot: usize,
+        source: &Source,
+        arrays: &[Array],
+        records: usize,
+        max_elements: usize,
+    ) -> Result<(), DecodeError> {
         let (column, flaws) = (&mut self.batch.columns[slot], &mut self.flaws);
-        column.reserve(array.length);
+        column.reserve(records);
         let push = |cell| column.push(self.decoder.settle(slot, cell, column.len() + 1, flaws));
-        match source.dictionary {
-            Some((_, indexes)) => array.look_up(indexes, &self.dictionaries[slot], push),
-            None => array.read(source.values, self.decoder.slots[slot].converter(self.texts.of(slot)), push),
+        let converter = self.decoder.slots[slot].converter(self.texts.of(slot));
+        let (values, dictionary) = (&arrays[source.column], &self.dictionaries[slot]);
+        if source.is_flat() {
+            let values =
+                values.within(source.parents.iter().map(|parent| &arrays[parent.column]), records)?;
+            return read(source, &values, converter, dictionary, push);
         }
+        let owners = Owners::of(source, arrays, records, max_elements)?;
+        let (mut cells, mut records) = (vec![ABSENT; records], owners.records());
+        read(source, &values.masked(&owners.mask()), converter, dictionary, |cell| {
+            if let Some(record) = records.next().flatten() {
+                cells[record] = slot::merge(cells[record], cell);
+            }
+        })?;
+        cells.into_iter().for_each(push);
+        Ok(())
     }
 
     fn finish(self) -> Decoded {
         Decoded { batch: self.batch, flaws: self.flaws, names: self.names, ..Decoded::default() }
+    }
+}
+
+fn read(
+    source: &Source,
+    values: &Array,
+    converter: Converter,
+    dictionary: &[Cell],
+    push: impl FnMut(Cell),
+) -> Result<(), DecodeError> {
+    match source.dictionary {
+        Some((_, indexes)) => values.look_up(indexes, dictionary, push),
+        None => values.read(source.values, converter, push),
     }
 }
 

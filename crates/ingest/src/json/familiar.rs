@@ -98,7 +98,8 @@ fn value<'a>(text: &'a [u8], place: Result<&Place, Name>, row: &mut Row) -> Opti
     };
     let Some((content, rest)) = plain else { return other_value(text, place, row) };
     match place {
-        Ok(place) => row.set(place, |slot| slot.text(content)),
+        Ok(place) if text[0] == b'"' => row.set(place, |slot| slot.text(content)),
+        Ok(place) => row.set(place, |slot| slot.number(content)),
         Err(_) if content.is_empty() => {}
         Err(name) => row.note_undeclared(name),
     }

@@ -48,14 +48,30 @@ pub(super) fn read_value(json: &mut Jiter, place: &Place, row: &mut Row) -> Resu
             row.set(place, |_| ABSENT);
             json.known_null()
         }
-        peek @ (Peek::Object | Peek::Array) => {
-            row.set(place, |_| Err(Flaw::Compound));
-            match peek {
-                Peek::Object if place.leads_further() => read_object(json, place, row),
-                _ => json.known_skip(peek),
+        Peek::Array => {
+            let (mut next, mut is_first) = (json.known_array()?, true);
+            row.set(place, |_| ABSENT);
+            while let Some(peek) = next {
+                row.read_element(is_first, |row| match peek {
+                    Peek::Array => read_compound(json, peek, place, row),
+                    _ => read_value(json, place, row),
+                })?;
+                (next, is_first) = (json.array_step()?, false);
             }
+            Ok(())
         }
+        Peek::Object => read_compound(json, Peek::Object, place, row),
+        peek if peek.is_num() => text_of(json, peek).map(|text| row.set(place, |slot| slot.number(&text))),
         peek => text_of(json, peek).map(|text| row.set(place, |slot| slot.text(&text))),
+    }
+}
+
+/// Only a declared path is followed, which bounds the depth.
+fn read_compound(json: &mut Jiter, peek: Peek, place: &Place, row: &mut Row) -> Result<(), JiterError> {
+    row.set(place, |_| Err(Flaw::Compound));
+    match peek {
+        Peek::Object if place.leads_further() => read_object(json, place, row),
+        _ => json.known_skip(peek),
     }
 }
 

@@ -6,27 +6,39 @@ use std::borrow::Cow;
 
 use jiter::{Jiter, JiterError, JsonErrorType};
 
-/// Turns each half of a surrogate pair that stands alone into U+FFFD. JSON allows those, and the parser does not.
+use crate::escapes;
+
+/// Rewrites the escapes that logs have and the parser does not take.
+///
+/// nginx without `escape=json`, and Apache, write `\xC3` and `\v`. Half of a surrogate pair that stands alone becomes U+FFFD:
 /// JavaScript writes one for a string that was cut inside an emoji, and Python for a byte that is not UTF-8.
-pub(crate) fn mend_surrogates(text: &mut Cow<'_, [u8]>) {
-    const ESCAPE_BYTES: usize = br"\u0000".len();
-    let unit = |text: &[u8], at: usize| {
-        let digits = text.get(at..at + ESCAPE_BYTES)?.strip_prefix(br"\u")?;
+pub(crate) fn mend_escapes(text: &mut Cow<'_, [u8]>) {
+    const UNIT_BYTES: usize = br"\u0000".len();
+    let unit = |at: usize| {
+        let digits = text.get(at..at + UNIT_BYTES)?.strip_prefix(br"\u")?;
         u16::from_str_radix(str::from_utf8(digits).ok()?, 16).ok()
     };
-    let mut at = 0;
+    let (mut mended, mut copied, mut at) = (Vec::new(), 0, 0);
     while let Some(found) = text.get(at..).and_then(|rest| memchr::memchr(b'\\', rest)) {
         at += found;
-        at += match unit(text, at) {
-            Some(0xD800..0xDC00) if matches!(unit(text, at + ESCAPE_BYTES), Some(0xDC00..0xE000)) => {
-                2 * ESCAPE_BYTES
+        let mut replace = |bytes: &[u8], length: usize| {
+            mended.extend_from_slice(&text[copied..at]);
+            escapes::write_bytes(bytes, &mut mended);
+            copied = at + length;
+            length
+        };
+        at += match (unit(at), escapes::unescape(&text[at..])) {
+            (Some(0xD800..0xDC00), _) if matches!(unit(at + UNIT_BYTES), Some(0xDC00..0xE000)) => {
+                2 * UNIT_BYTES
             }
-            Some(0xD800..0xE000) => {
-                text.to_mut()[at..at + ESCAPE_BYTES].copy_from_slice(br"\ufffd");
-                ESCAPE_BYTES
-            }
+            (Some(0xD800..0xE000), _) => replace("\u{fffd}".as_bytes(), UNIT_BYTES),
+            (_, Some((byte, length))) if matches!(text[at + 1], b'x' | b'v') => replace(&[byte], length),
             _ => 2,
         };
+    }
+    if copied > 0 {
+        mended.extend_from_slice(&text[copied..]);
+        *text = mended.into();
     }
 }
 

@@ -1,87 +1,122 @@
-//! Reading the text of an nginx `log_format`.
+//! A format's variables, and the text between them.
 
-use super::{Escape, LogFormat, Variable};
-
-/// Apache's Common Log Format, in nginx's words.
-const COMMON: &str =
-    r#"$remote_addr $remote_logname $remote_user [$time_local] "$request" $status $body_bytes_sent"#;
-/// What the combined format of both servers adds to that.
-const COMBINED_END: &str = r#" "$http_referer" "$http_user_agent""#;
+use super::LogFormatError;
+use super::kind::Kind;
+use crate::{escapes, upstreams};
 
 /// The variables that hold a request's time, the most precise first.
 const TIMES: [&str; 3] = ["msec", "time_iso8601", "time_local"];
 
-/// Why a text is not a log format.
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum LogFormatError {
-    /// It names no variable.
-    #[error(
-        "give `combined`, `common`, or an nginx log_format such as '$status $request_time' in single quotes"
-    )]
-    NoVariables,
-    /// A quote or a brace is not closed.
-    #[error("a `{0}` is not closed")]
-    Unclosed(char),
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(super) struct Template {
+    /// What comes before the first variable.
+    pub prefix: Vec<u8>,
+    /// At least one.
+    pub variables: Vec<Variable>,
+    pub escape: Escape,
+    /// The variable that is also given as `time`.
+    pub time: Option<usize>,
+    /// `$request`, whose parts are given too.
+    pub request: Option<usize>,
 }
 
-pub(super) fn combined() -> LogFormat {
-    compile(&[COMMON, COMBINED_END].concat(), Escape::Backslash).expect("the built-in format is valid")
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Escape {
+    /// A value's quotes, backslashes and control characters are escaped, in the way of nginx, Apache or JSON.
+    Backslash,
+    None,
 }
 
-pub(super) fn parse(text: &str) -> Result<LogFormat, LogFormatError> {
-    match text.trim() {
-        "combined" => Ok(combined()),
-        "common" => compile(COMMON, Escape::Backslash),
-        directive if directive.starts_with("log_format ") => {
-            let (head, strings) = directive.split_at(directive.find(['\'', '"', '$']).unwrap_or(0));
-            let escape = if head.contains("escape=none") { Escape::None } else { Escape::Backslash };
-            compile(&join_strings(strings.trim_end_matches(';'))?, escape)
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(super) struct Variable {
+    /// The name of its field.
+    pub name: String,
+    /// How the format has it, after its first `$`.
+    pub spelling: String,
+    pub kind: Kind,
+    /// The text that follows it. Only the last variable may have none.
+    pub end: Vec<u8>,
+    /// Where `end` has its first quote or tab, if no value can hold one.
+    pub fence: Option<usize>,
+}
+
+impl Template {
+    /// A variable that nginx does not have is of the kind `unknown`.
+    pub fn parse(text: &str, escape: Escape, unknown: Kind) -> Result<Self, LogFormatError> {
+        let text = text.trim_matches(['\r', '\n']);
+        if text.contains('\n') && !super::is_json(text.as_bytes()) {
+            return Err(LogFormatError::SeveralLines);
         }
-        _ => compile(&text.replace(r"\t", "\t"), Escape::Backslash),
-    }
-}
-
-/// The strings of a directive, unquoted and run together as nginx does.
-fn join_strings(strings: &str) -> Result<String, LogFormatError> {
-    let (mut joined, mut quote, mut chars) = (String::new(), None, strings.chars());
-    while let Some(char) = chars.next() {
-        match (char, quote) {
-            ('\\', _) => {
-                joined.extend(chars.next().map(|escaped| if escaped == 't' { '\t' } else { escaped }))
+        let mut pieces = text.split('$');
+        let prefix = pieces.next().unwrap_or_default().as_bytes().to_vec();
+        let mut variables: Vec<Variable> = Vec::new();
+        for piece in pieces {
+            let (name, end) = match piece.strip_prefix('{') {
+                Some(braced) => braced.split_once('}').ok_or(LogFormatError::Unclosed('{'))?,
+                None => piece.split_at(piece.find(|char| !is_name(char)).unwrap_or(piece.len())),
+            };
+            if name.is_empty() || !name.chars().all(is_name) {
+                return Err(LogFormatError::NoVariables);
             }
-            ('\'' | '"', None) => quote = Some(char),
-            (_, Some(open)) if char == open => quote = None,
-            (_, None) if char.is_whitespace() => {}
-            _ => joined.push(char),
+            // Nothing shows where one of two adjacent variables ends, so `$host$uri` is the one field `host_uri`.
+            let (name, spelling, kind) = match variables.pop_if(|last| last.end.is_empty()) {
+                Some(last) => (
+                    format!("{}_{name}", last.name),
+                    format!("{}${name}", last.spelling),
+                    last.kind.with_any_end(),
+                ),
+                None => (
+                    name.into(),
+                    name.into(),
+                    Kind::of(name, variables.last().map(|last| &*last.name)).unwrap_or(unknown),
+                ),
+            };
+            let fence = Some(escapes::value_length(end.as_bytes()))
+                .filter(|&at| escape == Escape::Backslash && at < end.len());
+            variables.push(Variable { name, spelling, kind, end: end.into(), fence });
         }
-    }
-    quote.map_or(Ok(joined), |open| Err(LogFormatError::Unclosed(open)))
-}
-
-fn compile(template: &str, escape: Escape) -> Result<LogFormat, LogFormatError> {
-    let mut pieces = template.split('$');
-    let prefix = pieces.next().unwrap_or_default().as_bytes().to_vec();
-    let mut variables: Vec<Variable> = Vec::new();
-    for piece in pieces {
-        let (name, end) = match piece.strip_prefix('{') {
-            Some(braced) => braced.split_once('}').ok_or(LogFormatError::Unclosed('{'))?,
-            None => piece.split_at(piece.find(|char| !is_name(char)).unwrap_or(piece.len())),
-        };
-        if name.is_empty() || !name.chars().all(is_name) {
+        if variables.is_empty() {
             return Err(LogFormatError::NoVariables);
         }
-        // Nothing shows where one of two adjacent variables ends, so `$host$uri` is the one field `host_uri`.
-        let name = match variables.pop_if(|last| last.end.is_empty()) {
-            Some(last) => format!("{}_{name}", last.name),
-            None => name.to_owned(),
-        };
-        variables.push(Variable::new(name, end.as_bytes()));
+        // Only nginx writes such a list, and only its exact forms can show where one ends.
+        if variables.iter().any(Variable::is_open_list) {
+            variables.iter_mut().for_each(|variable| variable.kind = variable.kind.as_nginx_writes());
+        }
+        let find = |name: &str| variables.iter().position(|variable| variable.name == name);
+        Ok(Self {
+            time: TIMES.into_iter().find_map(find),
+            request: find("request"),
+            prefix,
+            variables,
+            escape,
+        })
     }
-    if variables.is_empty() {
-        return Err(LogFormatError::NoVariables);
+
+    /// The line of a browser's request that came through two proxies, and was tried at up to two upstreams.
+    pub fn ordinary_line(&self, upstreams: usize) -> Vec<u8> {
+        let mut line = self.prefix.clone();
+        for Variable { name, kind, end, .. } in &self.variables {
+            let (value, separator) =
+                (kind.ordinary_value(name), if end.starts_with(b" : ") { " : " } else { ", " });
+            let pieces: &[&str] = match (kind, upstreams, &**name) {
+                (Kind::Upstreams(_), 0, _) => &["-"],
+                (Kind::Upstreams(_), 2, "upstream_connect_time" | "upstream_header_time") => {
+                    &["-", separator, value]
+                }
+                (Kind::Upstreams(_), 2, _) => &[value, separator, value],
+                _ => &[value],
+            };
+            line.extend(pieces.concat().bytes().chain(end.iter().copied()));
+        }
+        line
     }
-    let time = TIMES.iter().find_map(|time| variables.iter().position(|variable| variable.name == *time));
-    Ok(LogFormat { prefix, variables, escape, time })
+}
+
+impl Variable {
+    /// Whether it is a list that is followed by one of its own separators.
+    fn is_open_list(&self) -> bool {
+        matches!(self.kind, Kind::Upstreams(_)) && upstreams::after_separator(&self.end).is_some()
+    }
 }
 
 fn is_name(char: char) -> bool {

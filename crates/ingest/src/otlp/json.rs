@@ -85,6 +85,11 @@ fn content(value: &[u8]) -> Result<Cow<'_, [u8]>, DecodeError> {
     text_of(&mut Jiter::new(value), jiter::Peek::String).map_err(malformed)
 }
 
+/// A `google.rpc.Status`.
+pub(super) fn status(code: u64, message: &str) -> Vec<u8> {
+    json!({"code": code, "message": message}).to_string().into_bytes()
+}
+
 /// An `ExportLogsServiceResponse`, which is empty unless it has a `partialSuccess`.
 pub(super) fn response(rejected: usize, message: &str) -> Vec<u8> {
     let response = match rejected {

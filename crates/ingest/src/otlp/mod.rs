@@ -13,7 +13,7 @@ pub(crate) use self::json::Json;
 pub(crate) use self::protobuf::Protobuf;
 use crate::paths::Place;
 use crate::records::{Records, Row};
-use crate::slot::Flaw;
+use crate::slot::{ABSENT, Flaw};
 use crate::texts::Dictionaries;
 use crate::{DecodeError, Decoded, Decoder, Flaws, Format, Problem, names};
 
@@ -42,6 +42,7 @@ const ARRAY: Member = (5, "arrayValue");
 const MAP: Member = (6, "kvlistValue");
 const BYTES: Member = (7, "bytesValue");
 const MAP_ENTRIES: Member = (1, "values");
+const ELEMENTS: Member = (1, "values");
 
 /// A member's value. In JSON they are all bytes: a message or a number as written, or a string's content.
 pub(crate) enum Item<'a> {
@@ -107,12 +108,13 @@ fn log_record<'a, S: Syntax>(log: &[u8], inherited: &Row<'a>) -> Result<Row<'a>,
     let mut broken = None;
     S::each(log, BODY, |value| body::<S>(value, &mut row, &mut broken))?;
     entries::<S>(log, LOG_ATTRIBUTES, paths.root(), &mut row)?;
-    // A `null` in the body may have erased the record's own time. And a collector that reads a file without parsing
-    // its times gives only the time at which it read the line.
-    for member in [TIME, OBSERVED_TIME] {
-        if row.lacks_time() {
-            set_time::<S>(log, member, &mut row)?;
-        }
+    if row.lacks_instant() {
+        set_time::<S>(log, TIME, &mut row)?;
+    }
+    // A collector that reads a file without parsing its times gives only the time at which it read the line. That must not
+    // stand for a time that cannot be read, or a backlog would pass for new.
+    if row.lacks_time() {
+        set_time::<S>(log, OBSERVED_TIME, &mut row)?;
     }
     // The record would count without the fields of its body, and nobody would be told. But a collector may have put those
     // into the attributes too. See `an_otlp_body_of_broken_json_is_rejected_and_not_taken_without_its_fields`.
@@ -169,7 +171,7 @@ fn body<S: Syntax>(value: &[u8], row: &mut Row, broken: &mut Option<BrokenJson>)
     S::visit(value, &[STRING, MAP], |member, item| match (member, item) {
         (MAP, Item::Bytes(map)) => entries::<S>(&map, MAP_ENTRIES, row.decoder.paths.root(), row),
         (STRING, Item::Bytes(mut text)) if text.trim_ascii_start().starts_with(b"{") => {
-            crate::json::mend_surrogates(&mut text);
+            crate::json::mend_escapes(&mut text);
             let mut with_body = row.clone();
             match crate::json::read_record(&text, &mut with_body) {
                 Ok(()) => *row = with_body,
@@ -205,7 +207,7 @@ fn entries<S: Syntax>(message: &[u8], member: Member, object: &Place, row: &mut 
             Ok(())
         })?;
         match place.filter(|_| !found.is_empty()) {
-            Some(Ok(place)) => any_value::<S>(&found, place, row)?,
+            Some(Ok(place)) => any_value::<S>(&found, place, row, elements::<S>)?,
             Some(Err(name)) => row.note_undeclared(name),
             None => {}
         }
@@ -213,19 +215,38 @@ fn entries<S: Syntax>(message: &[u8], member: Member, object: &Place, row: &mut 
     })
 }
 
-fn any_value<S: Syntax>(value: &[u8], place: &Place, row: &mut Row) -> Walk {
+/// A list inside a list is not followed, which bounds the depth.
+fn elements<S: Syntax>(list: &[u8], place: &Place, row: &mut Row) -> Walk {
+    let nested = |_: &[u8], place: &Place, row: &mut Row| {
+        row.set(place, |_| Err(Flaw::Compound));
+        Ok(())
+    };
+    let mut is_first = true;
+    S::each(list, ELEMENTS, |value| {
+        row.read_element(std::mem::take(&mut is_first), |row| any_value::<S>(value, place, row, nested))
+    })
+}
+
+fn any_value<S: Syntax>(
+    value: &[u8],
+    place: &Place,
+    row: &mut Row,
+    read_list: fn(&[u8], &Place, &mut Row) -> Walk,
+) -> Walk {
     S::visit(value, &[STRING, BOOL, INT, DOUBLE, ARRAY, MAP, BYTES], |member, item| {
         row.set(place, |slot| match (member, &item) {
             (DOUBLE, Item::Bytes(text)) if **text == *b"NaN" => slot.float(f64::NAN),
-            (DOUBLE, Item::Bytes(text)) => slot.spelt_float(text),
-            (STRING | BOOL | INT, Item::Bytes(text)) => slot.text(text),
+            (DOUBLE | INT, Item::Bytes(text)) => slot.number(text),
+            (STRING | BOOL, Item::Bytes(text)) => slot.text(text),
             (BOOL, &Item::Varint(value)) => slot.boolean(value != 0),
             (INT, &Item::Varint(value)) => slot.integer(value.cast_signed()),
             (DOUBLE, &Item::Fixed64(bits)) => slot.float(f64::from_bits(bits)),
+            (ARRAY, _) => ABSENT,
             _ => Err(Flaw::Compound),
         });
         match (member, item) {
             (MAP, Item::Bytes(map)) if place.leads_further() => entries::<S>(&map, MAP_ENTRIES, place, row),
+            (ARRAY, Item::Bytes(list)) => read_list(&list, place, row),
             _ => Ok(()),
         }
     })
@@ -233,6 +254,30 @@ fn any_value<S: Syntax>(value: &[u8], place: &Place, row: &mut Row) -> Walk {
 
 fn malformed(reason: impl ToString) -> DecodeError {
     DecodeError::Malformed { format: "OTLP", reason: reason.to_string() }
+}
+
+/// The `Content-Type` and body of an answer with an HTTP status of 400 or more: a `google.rpc.Status`.
+pub fn otlp_refusal(format: Format, http_status: u16, message: &str) -> (&'static str, Vec<u8>) {
+    let code = match http_status {
+        401 => RpcCode::Unauthenticated,
+        403 => RpcCode::PermissionDenied,
+        429 => RpcCode::ResourceExhausted,
+        500.. => RpcCode::Unavailable,
+        _ => RpcCode::InvalidArgument,
+    };
+    match format {
+        Format::OtlpProtobuf => ("application/x-protobuf", protobuf::status(code as u64, message)),
+        _ => ("application/json", json::status(code as u64, message)),
+    }
+}
+
+/// Some of `google.rpc.Code`.
+enum RpcCode {
+    InvalidArgument = 3,
+    PermissionDenied = 7,
+    ResourceExhausted = 8,
+    Unavailable = 14,
+    Unauthenticated = 16,
 }
 
 /// The `Content-Type` and body that answer an OTLP request. OTLP has one count for all that was turned away,

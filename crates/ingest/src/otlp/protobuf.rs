@@ -55,6 +55,11 @@ fn take_varint(rest: &mut &[u8]) -> Option<u64> {
     None
 }
 
+/// A `google.rpc.Status`.
+pub(super) fn status(code: u64, message: &str) -> Vec<u8> {
+    [varint(1 << 3 | VARINT), varint(code), delimited(2, message.as_bytes())].concat()
+}
+
 /// An `ExportLogsServiceResponse`, which is empty unless it has a `partial_success`.
 pub(super) fn response(rejected: usize, message: &str) -> Vec<u8> {
     if rejected == 0 && message.is_empty() {

@@ -37,7 +37,7 @@ fn half_of_a_surrogate_pair_spoils_no_record() {
 #[test]
 fn a_string_or_a_number_that_cannot_be_read_costs_its_own_record_at_most() {
     let (deep, long) = ("[".repeat(5000) + &"]".repeat(5000), "9".repeat(5000));
-    let values = [r#""\x22]}""#, "\"a\tb\\\"\"", r#""\u12""#, "NaN", "-Infinity", "nil", &deep, &long];
+    let values = [r#""\q]}""#, "\"a\tb\\\"\"", r#""\u12""#, "NaN", "-Infinity", "nil", &deep, &long];
     let members = values.map(|value| format!(r#""more": {value}"#).into_bytes());
     for members in members.iter().map(Vec::as_slice).chain([&b"\"\xff\": 1"[..]]) {
         let log = [br#"{"body": {"stringValue": "{\"size\": 2}"}, "#, members, b"}"].concat();
@@ -77,7 +77,7 @@ fn an_otlp_body_of_broken_json_is_rejected_and_not_taken_without_its_fields() {
     for line in [
         r#"{"size": 2, "ratio": NaN}"#,
         r#" { "ratio": -Infinity, "size": 2}"#,
-        r#"{"agent": "\x22", "http": {"latency_s": 1}}"#,
+        r#"{"agent": "\q", "http": {"latency_s": 1}}"#,
         r#"{"size": 2, "agent": "cut sh"#,
     ] {
         assert_eq!(sizes(Format::Ndjson, line.as_bytes()), (vec![], 1), "{line}");

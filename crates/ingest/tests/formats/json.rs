@@ -22,7 +22,7 @@ fn a_malformed_line_is_reported_and_the_rest_are_taken() {
         r#"{"origin": "west", "size": 2"#,
         "\r",
         "{\"size\": 3}\r",
-        r#"{"size": 4} {"size": 5}"#,
+        r#"{"size": 4} "size": 5}"#,
         r#"{"size": 6}"#,
     ];
     let decoded = decode(Format::Ndjson, lines.join("\n")).unwrap();
@@ -32,7 +32,7 @@ fn a_malformed_line_is_reported_and_the_rest_are_taken() {
 
 #[test]
 fn an_unreadable_field_is_absent_and_counted_and_the_rest_of_its_record_is_taken() {
-    let body = r#"[{"size": "many", "origin": "west"}, {"origin": ["east"], "size": 2}, {"size": true, "origin": {}}]"#;
+    let body = r#"[{"size": "many", "origin": "west"}, {"origin": ["east", "west"], "size": 2}, {"size": true, "origin": {}}]"#;
     let decoded = decode(Format::Json, body).unwrap();
     assert_eq!(records(&decoded), [[ABSENT, 1, ABSENT], [ABSENT, ABSENT, 2], [ABSENT; 3]]);
     assert_eq!((decoded.flaws.rejected, decoded.flaws.unreadable), (0, 4));
@@ -48,8 +48,12 @@ fn nginxs_upstream_times_are_added_up_and_its_last_upstream_status_is_taken() {
     assert_eq!(read("0.000, 0.000"), (0, 0));
     assert_eq!(read("1.001, - : 0.250, 0.004"), (1255, 0));
     assert_eq!(read("502, 504 : 200"), (200_000, 0));
-    assert_eq!(read("502, -"), (ABSENT, 0));
-    for text in ["1,500", "0.1, ", "0.1, soon", "soon, 200"] {
+    for text in ["502, -", "502 : ", "502 : -", "-, 502", "504, 502 : "] {
+        assert_eq!(read(text), (502_000, 0), "{text}");
+    }
+    assert_eq!([read("0.250 : "), read("-, - : ")], [(250, 0), (ABSENT, 0)]);
+    assert_eq!(records(&decode(Format::Ndjson, r#"{"origin": "502, 503"}"#).unwrap()), [[ABSENT, 3, ABSENT]]);
+    for text in ["1,500", "0.1, soon", "soon, 200"] {
         assert_eq!(read(text), (ABSENT, 1), "{text}");
     }
 }
@@ -96,13 +100,24 @@ fn a_bad_element_spoils_one_record_of_an_array_and_bad_syntax_spoils_them_all() 
     assert_eq!(decode(Format::Json, r#"[{"size": 1}, {"size": }]"#).unwrap_err().http_status(), 400);
 }
 
+#[test]
+fn records_may_follow_one_another_with_nothing_between_them() {
+    for format in [Format::Ndjson, Format::Json] {
+        let counts = |body: &str| decode(format, body).map(|it| (it.batch.records, it.flaws.rejected));
+        assert_eq!(counts(&r#"{"size":1}"#.repeat(1000)), Ok((1000, 0)));
+        assert_eq!(counts(&"{\n  \"size\": 1\n}\n".repeat(3)), Ok((3, 0)));
+        assert_eq!(counts(r#"{"size":1} {"size":NaN}{"size":1}"#), Ok((2, 1)));
+        assert_eq!(counts(r#"{"size":1}{"size"}{"size":1}{"size":1}"#), Ok((1, 3)));
+    }
+}
+
 /// Lines that are mostly records, with their keys in any order and now and then a flaw.
 fn line() -> impl Strategy<Value = String> {
     let key =
         r#""(size|origin|http|http\.latency_s|a rather long key that is not declared|\\u0073ize)" ?: ?"#;
     let value = prop_oneof![
         8 => r#"[1-9][0-9]{0,3}(\.[0-9]{1,4})?|"(east|west|503|a value that is long|[0-9]{0,20})""#,
-        2 => r#"null|true|-1e2|\[1\]|\{"latency_s":2\}|"e\\u0061st""#,
+        2 => r#"null|true|-1e2|503\.0|\[1\]|\{"latency_s":2\}|"e\\u0061st""#,
         1 => r#"[0-9.e" \t\\,}-]{0,10}"#,
     ];
     let member = (key, value).prop_map(|(key, value)| key + &value);

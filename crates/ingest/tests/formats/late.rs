@@ -18,7 +18,7 @@ fn timed() -> Decoder {
 /// The values of `x` that are taken, and how many records are late and how many fields unreadable.
 fn take(decoder: &Decoder, format: Format, body: impl AsRef<[u8]>) -> (Vec<i64>, usize, usize) {
     let mut decoded = decoder.decode(format, Encoding::Identity, body.as_ref()).unwrap();
-    decoded.drop_older_than(OLDEST_UNIX_MS);
+    decoded.drop_late(OLDEST_UNIX_MS + 30_000, 30_000);
     let [column] = &decoded.batch.columns[..] else { panic!("{decoded:?}") };
     assert_eq!(column.len(), decoded.batch.records);
     (column.clone(), decoded.flaws.late, decoded.flaws.unreadable)
@@ -31,13 +31,56 @@ const JSON: &str = r#"[
 
 #[test]
 fn an_old_record_is_late_and_one_without_a_time_is_taken() {
-    assert_eq!(take(&timed(), Format::Json, JSON), (vec![2, 4, 5], 2, 1));
+    assert_eq!(take(&timed(), Format::Json, JSON), (vec![2, 4], 3, 1));
 }
 
 #[test]
-fn a_time_field_that_is_only_guessed_may_hold_something_else() {
-    let decoder = Decoder::guessing_time(&RuleSet::parse(RULES).unwrap(), Limits::default(), "at");
-    assert_eq!(take(&decoder, Format::Json, JSON), (vec![2, 4, 5], 2, 0));
+fn a_time_field_that_is_only_assumed_may_hold_a_duration() {
+    let decoder = Decoder::assuming_time(&RuleSet::parse(RULES).unwrap(), Limits::default());
+    assert_eq!(take(&decoder, Format::Json, JSON.replace("at", "time")), (vec![2, 4, 5], 2, 0));
+}
+
+#[test]
+fn a_record_whose_time_cannot_be_read_never_passes_for_new() {
+    let assuming = Decoder::assuming_time(&RuleSet::parse(RULES).unwrap(), Limits::default());
+    // The last lies in the future in every zone.
+    for time in [
+        r#""noon""#,
+        r#""01/04/2027 18:50""#,
+        r#""18:50:38""#,
+        "{}",
+        "20270104185038",
+        r#""2027-01-06 00:00:00""#,
+    ] {
+        let body = format!(r#"{{"x": 1, "at": {time}, "time": {time}}}"#);
+        for decoder in [&timed(), &assuming] {
+            assert_eq!(take(decoder, Format::Ndjson, &body), (vec![], 1, 1), "{time}");
+        }
+    }
+}
+
+#[test]
+fn a_request_that_is_dated_by_its_start_is_as_old_as_its_end() {
+    for (unit, a_minute) in [("s", "60.0"), ("ms", "60000"), ("us", "\"60000000\""), ("ns", "6e10")] {
+        let settings = "time_field = 'at'\nmax_age = '30s'\nduration_field = 'took'";
+        let rules = RuleSet::parse(&format!("{settings}\nduration_unit = '{unit}'\n{RULES}")).unwrap();
+        let line = |x, early_ms: i64, took: &str| {
+            format!("{{\"x\": {x}, \"at\": {}, \"took\": {took}}}\n", OLDEST_UNIX_MS - early_ms)
+        };
+        let body =
+            [line(1, 60_000, a_minute), line(2, 60_001, a_minute), line(3, 0, "-1"), line(4, 1, "null")];
+        let decoder = Decoder::new(&rules, Limits::default());
+        assert_eq!(take(&decoder, Format::Ndjson, body.concat()), (vec![1, 3], 2, 0), "{unit}");
+        let error = RuleSet::parse(settings).unwrap_err().to_string();
+        assert!(error.contains("`duration_field` needs `duration_unit`"), "{error}");
+    }
+}
+
+#[test]
+fn a_time_of_day_has_its_date_beside_it() {
+    let body = r#"[{"x": 1, "date": "2027-01-04", "at": "18:50:07"}, {"x": 2, "at": "18:50:08", "date": "2027-01-04"},
+        {"x": 3, "date": {"of": "birth"}}]"#;
+    assert_eq!(take(&timed(), Format::Json, body), (vec![2, 3], 1, 0));
 }
 
 #[test]
@@ -74,6 +117,9 @@ fn an_otlp_record_with_no_other_time_is_as_old_as_when_it_was_observed() {
         (old, new, String::new(), 1),
         (0, old, format!(r#", "at": {new}"#), 0),
         (old, 0, r#", "at": null"#.into(), 1),
+        (old, 0, r#", "at": "noon""#.into(), 1),
+        (new, 0, r#", "at": "noon""#.into(), 0),
+        (old, new, r#", "at": "2027/01/04 18:50:38""#.into(), 1),
     ] {
         let text = format!(r#"{{"x": 1{at}}}"#);
         let record = serde_json::json!({

@@ -1,15 +1,28 @@
 //! Access logs as nginx and Apache write them.
 
 use proptest::prelude::*;
-use safezone_ingest::{LogFormat, LogFormatError};
+use safezone_ingest::{LogFormat, LogFormatError, Misfit, whole_records_len};
 use serde_json::{Value, json};
 
-fn read(format: &str, line: &str) -> Option<Value> {
-    let mut out = Vec::new();
-    let fits = format.parse::<LogFormat>().unwrap().write_json(line.as_bytes(), &mut out);
-    assert!(fits || out == line.as_bytes());
-    fits.then(|| serde_json::from_slice(&out).unwrap())
+/// The records of a log, with a null for each line that cannot be read.
+fn read_all(format: &str, log: &str) -> (Vec<Value>, Option<Misfit>) {
+    let rewritten = format.parse::<LogFormat>().expect(format).to_ndjson(log.as_bytes());
+    let lines = str::from_utf8(&rewritten.ndjson).unwrap().lines();
+    (lines.map(|line| serde_json::from_str(line).unwrap()).collect(), rewritten.first_misfit)
 }
+
+fn read(format: &str, line: &str) -> Result<Value, Misfit> {
+    let (records, misfit) = read_all(format, &format!("{line}\n"));
+    let [record] = <[Value; 1]>::try_from(records).unwrap();
+    assert_eq!(record.is_null(), misfit.is_some());
+    misfit.map_or(Ok(record), Err)
+}
+
+fn several_readings(variable: &str) -> Result<Value, Misfit> {
+    Err(Misfit::SeveralReadings(variable.into()))
+}
+
+const AFTER_ADDRESS: &str = r#"- - [04/Jan/2027:18:50:08 +0000] "GET / HTTP/1.1" 503 157 "-" "curl/8""#;
 
 #[test]
 fn a_combined_line_gives_each_variable_its_time_and_the_parts_of_its_request() {
@@ -20,7 +33,7 @@ fn a_combined_line_gives_each_variable_its_time_and_the_parts_of_its_request() {
         "request": "GET /a?q=1 HTTP/1.1", "request_method": "GET", "request_uri": "/a?q=1", "server_protocol": "HTTP/1.1",
         "status": "502", "body_bytes_sent": "157", "http_referer": "", "http_user_agent": "curl/8 (x)",
     });
-    assert_eq!(read("combined", line), Some(expected));
+    assert_eq!(read("combined", line), Ok(expected));
 }
 
 #[test]
@@ -58,7 +71,7 @@ fn a_list_of_upstreams_is_not_cut_where_its_own_separator_looks_like_its_end() {
         for list in ["0.004", "0.003, 0.120", "0.003 : 0.120", "0.003, - : 0.120", "0.003, -"] {
             let format = ["$upstream_response_time", "$status", "$uri"].join(end);
             let expected = json!({"upstream_response_time": list, "status": "502", "uri": "/"});
-            assert_eq!(read(&format, &[list, "502", "/"].join(end)), Some(expected), "{format}");
+            assert_eq!(read(&format, &[list, "502", "/"].join(end)), Ok(expected), "{format}");
         }
     }
 }
@@ -79,7 +92,7 @@ fn the_numbers_after_a_list_of_upstreams_show_how_long_it_is() {
     let orders: [&[&str]; 4] = [
         &["upstream_addr", "upstream_status", "upstream_cache_status", "upstream_response_time", "status"],
         &["upstream_status", "status", "request_time", "uri"],
-        &["uri", "upstream_response_time", "request_time", "status", "upstream_addr"],
+        &["host", "upstream_response_time", "request_time", "status", "upstream_addr"],
         &["upstream_addr", "status", "uri"],
     ];
     for (end, [addresses, statuses, times]) in
@@ -87,7 +100,7 @@ fn the_numbers_after_a_list_of_upstreams_show_how_long_it_is() {
     {
         let all = json!({
             "upstream_addr": addresses, "upstream_status": statuses, "upstream_response_time": times,
-            "upstream_cache_status": "MISS", "status": "502", "request_time": "0.125", "uri": "/",
+            "upstream_cache_status": "MISS", "status": "502", "request_time": "0.125", "uri": "/", "host": "a",
         });
         for names in orders {
             let format = Vec::from_iter(names.iter().map(|name| format!("${name}"))).join(end);
@@ -99,30 +112,163 @@ fn the_numbers_after_a_list_of_upstreams_show_how_long_it_is() {
 }
 
 #[test]
-fn a_client_cannot_make_a_list_of_upstreams_longer() {
-    let format = "$upstream_status, $status, $http_user_agent";
-    assert_eq!(read(format, "502, 502, 200, x").unwrap()["status"], "502");
-    // A line that has no good reading keeps its first.
+fn a_format_whose_everyday_lines_have_two_readings_is_refused_until_it_has_its_quotes() {
+    for (format, variable) in [
+        ("$upstream_status, $status, $http_user_agent", "upstream_status"),
+        ("$msec : $upstream_response_length : $bytes_sent", "upstream_response_length"),
+        ("$status $http_x_forwarded_for $uri $msec", "http_x_forwarded_for"),
+        ("$status $http_user_agent $http_referer", "http_user_agent"),
+        ("$uri, $upstream_response_time, $request_time, $status, $upstream_addr", "uri"),
+    ] {
+        let (error, quoted) = (format.parse::<LogFormat>().unwrap_err(), format!("\"${variable}\""));
+        assert!(error.to_string().contains(&quoted), "{error}");
+        format.replace(&format!("${variable}"), &quoted).parse::<LogFormat>().unwrap();
+    }
+    let record =
+        read(r#""$upstream_status", $status, $http_user_agent"#, r#""502, 502", 200, 404, x"#).unwrap();
+    assert_eq!(record, json!({"upstream_status": "502, 502", "status": "200", "http_user_agent": "404, x"}));
+}
+
+#[test]
+fn a_separator_inside_a_value_shifts_no_later_field() {
+    for (name, value) in [
+        ("http_x_forwarded_for", "192.0.2.1, 198.51.100.9"),
+        ("uri", "/annual report 2027.pdf"),
+        ("http_user_agent", "a | b; c, 1.5 d"),
+        ("tenant", "North Sea, Ltd"),
+        ("upstream_addr", "10.0.0.1:80, unix:/run/a.sock : "),
+        ("upstream_status", "-, 502 : "),
+    ] {
+        let record = read(
+            &format!("$msec ${name} $host $status $request_time"),
+            &format!("1.000 {value} shop 503 0.010"),
+        );
+        let expected = json!({"msec": "1.000", "time": "1.000", name: value, "host": "shop", "status": "503", "request_time": "0.010"});
+        assert_eq!(record, Ok(expected));
+    }
+}
+
+#[test]
+fn a_line_with_two_readings_is_rejected_and_names_the_variable_to_quote() {
+    assert_eq!(read("$host $uri $status $request_time", "a /b 200 1 c 503 0.010"), several_readings("uri"));
+    assert_eq!(read("$status $tenant $plan $msec", "200 a b c 1.0"), several_readings("tenant"));
     assert_eq!(
-        read("$upstream_response_time, $status, $uri", "0.003, none, 200, /").unwrap()["status"],
-        "none"
+        read("$upstream_status $http_x_a [$msec]", "502 : 200 x [1.0]"),
+        several_readings("upstream_status")
+    );
+    assert_eq!(read("$a $b $c $status", &("x ".repeat(100_000) + "200")), several_readings("a"));
+}
+
+#[test]
+fn a_value_that_is_not_of_its_variables_type_rejects_its_line() {
+    for (name, value) in
+        [("status", "none"), ("status", "2000"), ("request_time", " 0.120"), ("time_local", "noon")]
+    {
+        assert_eq!(
+            read(&format!("$pid ${name}"), &format!("7 {value}")),
+            Err(Misfit::NoReading(name.into()))
+        );
+    }
+}
+
+#[test]
+fn a_line_with_more_before_its_address_does_not_pass_for_the_combined_format() {
+    for start in [
+        "shop.example:443 ::1",
+        "shop.example 192.0.2.1",
+        "192.0.2.1, 192.0.2.2",
+        "Jan 14 18:50:08 web nginx: ::1",
+    ] {
+        assert!(read("combined", &format!("{start} {AFTER_ADDRESS}")).is_err(), "{start}");
+    }
+    let record = read("vhost_combined", &format!("shop.example:443 ::1 {AFTER_ADDRESS}")).unwrap();
+    assert_eq!([&record["host"], &record["remote_addr"]], ["shop.example", "::1"]);
+}
+
+#[test]
+fn many_names_of_ones_own_are_told_apart_by_the_number_of_separators() {
+    let format = Vec::from_iter((0..200).map(|nth| format!("$v{nth}"))).join(" ");
+    let record = read(&format, &Vec::from_iter((0..200).map(|nth| nth.to_string())).join(" ")).unwrap();
+    assert!((0..200).all(|nth| record[format!("v{nth}")] == *nth.to_string()));
+}
+
+#[test]
+fn the_escapes_of_apache_and_of_nginxs_json_mode_are_decoded() {
+    let record = read(r#""$agent""#, r#""\t\n\r\b\v\f\x09\u001B\\t\xc3\xa9\q""#).unwrap();
+    assert_eq!(record["agent"], "\t\n\r\u{8}\u{b}\u{c}\t\u{1b}\\té\\q");
+    assert_eq!(
+        read("log_format a escape=none '$status $agent';", r#"200 "\t""#).unwrap()["agent"],
+        r#""\t""#
     );
 }
 
-/// A known issue: the same line is that of one upstream and a client that calls itself `200, x`.
 #[test]
-#[should_panic(expected = "the fields after the list are shifted")]
-fn a_list_of_upstreams_is_read_although_only_its_like_and_free_text_follow_it() {
-    let record = read("$upstream_status, $status, $http_user_agent", "502, 502, 200, x").unwrap();
-    assert_eq!(record["status"], "200", "the fields after the list are shifted");
+fn a_directive_may_have_comments_and_any_quoting_that_nginx_allows() {
+    let directive = "# It's ours.\nlog_format\t'a'  # $when\n escape=default '$msec #' # \"what\n $status \"\\\"$uri\\\"\\d\"; # end";
+    let record = read(directive, r#"1.0 #503"/"\d"#).unwrap();
+    assert_eq!([&record["status"], &record["uri"]], ["503", "/"]);
 }
 
-/// A known issue: the same line is that of a header with a space, which must be kept whole.
 #[test]
-#[should_panic(expected = "the header took in the next field")]
-fn a_last_variable_that_is_a_header_does_not_take_in_the_rest_of_the_line() {
-    let record = read("$status $http_x_cache", "200 MISS 0.120").unwrap();
-    assert_eq!(record["http_x_cache"], "MISS", "the header took in the next field");
+fn a_directive_that_writes_json_leaves_its_keys_alone() {
+    let directive = r#"log_format j escape=json '{ "code":"$status"}';"#;
+    assert_eq!(read(directive, r#"{ "code":"503"}"#), Ok(json!({"code": "503"})));
+    assert_eq!(directive.replace("=json", "=none").parse::<LogFormat>(), Err(LogFormatError::UnescapedJson));
+}
+
+#[test]
+fn a_last_header_is_the_rest_of_the_line_unless_that_ends_as_a_further_field_would() {
+    for more in ["0.120", "a 157", "-", "\"a\""] {
+        assert_eq!(
+            read("$status $http_x_cache", &format!("200 MISS {more}")),
+            several_readings("http_x_cache")
+        );
+        assert_eq!(
+            read("$status $rest", &format!("200 MISS {more}")).unwrap()["rest"],
+            format!("MISS {more}")
+        );
+    }
+    for (line, value) in
+        [("200 Miss from cloudfront", "Miss from cloudfront"), ("200 MISS\t0.120", "MISS"), ("200 7", "7")]
+    {
+        assert_eq!(read("$status $http_x_cache", line).unwrap()["http_x_cache"], value);
+    }
+}
+
+#[test]
+fn dockers_own_fields_stay_beside_those_of_its_line() {
+    let line = json!({"log": "a b\n", "stream": "stderr", "time": "2027-01-04T18:50:09Z"}).to_string();
+    let line = line.replace(r#""time""#, r#""attrs":{"tag":"web"},"time""#);
+    let mut expected: Value = line.parse().unwrap();
+    expected["message"] = "a b".into();
+    assert_eq!(read("$message", &line), Ok(expected));
+}
+
+#[test]
+fn a_containers_lines_are_unwrapped_and_their_pieces_joined() {
+    const TIME: &str = "2027-01-04T18:50:09.000000001Z";
+    let cri =
+        |stream, text: &str, is_last| format!("{TIME} {stream} {} {text}\n", if is_last { "F" } else { "P" });
+    let docker = |stream, text: &str, is_last| {
+        let log = [text, if is_last { "\n" } else { "" }].concat();
+        format!("{}\n", json!({"log": log, "stream": stream, "time": TIME}))
+    };
+    for wrap in [&cri as &dyn Fn(&'static str, &str, bool) -> String, &docker] {
+        let text = format!("::1 {AFTER_ADDRESS}");
+        let lines = [
+            wrap("stdout", r#"{"status": 200}"#, true),
+            wrap("stdout", &text[..20], false),
+            wrap("stderr", "an error log's line", true),
+            wrap("stdout", &text[20..], true),
+        ];
+        let (records, _) = read_all("combined", &lines.concat());
+        let found: Value = records.iter().map(|record| json!([record["status"], record["time"]])).collect();
+        assert_eq!(found, json!([[200, TIME], [null, null], ["503", "04/Jan/2027:18:50:08 +0000"]]));
+
+        assert_eq!(whole_records_len(lines.concat().as_bytes()), lines.concat().len());
+        assert_eq!(whole_records_len(lines[..3].concat().as_bytes()), lines[0].len());
+        assert_eq!(read_all("combined", &lines[1]), (vec![Value::Null], Some(Misfit::CutShort)));
+    }
 }
 
 #[test]
@@ -151,25 +297,32 @@ fn a_last_variable_is_not_cut_at_a_separator_of_its_own() {
         ("server_name", "~^(www|api)[0-9]{1,2}[.]example[.]com$"),
         ("time_iso8601", "2020-01-01 10:00:00Z"),
         ("time_iso8601", "2020-01-01T10:00:00,123Z"),
-        ("request_time", " 0.120"),
     ] {
         assert_eq!(read(&format!("$status ${name}"), &format!("200 {value}")).unwrap()[name], value);
     }
     assert_eq!(read("$status $server_name", "200 ~^(a|b)$ 0.120").unwrap()["server_name"], "~^(a|b)$");
-    assert_eq!(read("$status $server_name", "200 example.com|0.120").unwrap()["server_name"], "example.com");
+    assert_eq!(read("$status $server_name", "200 example.com|0.120"), several_readings("server_name"));
     let record = read("$status $time_iso8601", "200 2020-01-01T10:00:00+00:00,0.120").unwrap();
     assert_eq!(record["time_iso8601"], "2020-01-01T10:00:00+00:00");
 }
 
 #[test]
 fn a_line_of_json_is_left_alone_and_one_that_does_not_fit_is_reported() {
-    assert_eq!(read("combined", r#"{"x": 1}"#), Some(json!({"x": 1})));
-    assert_eq!(read("combined", "2027/01/04 18:50:08 [error] 7#7: no live upstreams"), None);
+    assert_eq!(read("combined", r#"{"x": 1}"#), Ok(json!({"x": 1})));
+    assert_eq!(
+        read("combined", "2027/01/04 18:50:08 [error] 7#7: no live upstreams"),
+        Err(Misfit::NoReading("remote_user".into()))
+    );
 }
 
 #[test]
 fn a_format_that_cannot_be_used_says_why() {
     assert_eq!("combind".parse::<LogFormat>(), Err(LogFormatError::NoVariables));
+    assert_eq!(
+        "log_format a $status; access_log a;".parse::<LogFormat>(),
+        Err(LogFormatError::MoreAfterDirective)
+    );
+    assert_eq!("$status\n$uri".parse::<LogFormat>(), Err(LogFormatError::SeveralLines));
     assert_eq!("${status".parse::<LogFormat>(), Err(LogFormatError::Unclosed('{')));
     assert_eq!("log_format a '$status".parse::<LogFormat>(), Err(LogFormatError::Unclosed('\'')));
 }
@@ -182,6 +335,6 @@ proptest! {
             _ => char::from(byte).to_string(),
         };
         let line = format!("\"{}\" 200", agent.bytes().map(escape).collect::<String>());
-        prop_assert_eq!(read(r#""$agent" $status"#, &line), Some(json!({"agent": agent, "status": "200"})));
+        prop_assert_eq!(read(r#""$agent" $status"#, &line), Ok(json!({"agent": agent, "status": "200"})));
     }
 }

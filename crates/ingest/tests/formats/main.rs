@@ -8,7 +8,10 @@ mod clients;
 mod json;
 mod late;
 mod log_formats;
+mod nginx;
+mod servers;
 mod strings;
+mod values;
 
 use safezone_ingest::{Decoded, Decoder, Limits};
 use safezone_rules::{Batch, RuleSet};

@@ -32,12 +32,19 @@ fn the_same_records_give_the_same_strings_in_every_format() {
 #[test]
 fn a_string_is_any_single_value_as_text_and_each_is_listed_once() {
     let values: [&[u8]; 9] =
-        [b"\"a\"", b"\"\\u0061\"", b"17", b"true", b"\"\"", b"null", b"[1]", b"\"\xff\"", b"\"\xfe\""];
+        [b"\"a\"", b"\"\\u0061\"", b"17", b"true", b"\"\"", b"null", b"[[1]]", b"\"\xff\"", b"\"\xfe\""];
     let body = values.map(|value| [b"{\"origin\":", value, b"}\n"].concat()).concat();
     let decoded = decode(Format::Ndjson, &body).unwrap();
     let (a, mended) = (Some("a"), Some("\u{fffd}"));
     assert_eq!(origins(&decoded), [a, a, Some("17"), Some("true"), None, None, None, mended, mended]);
     assert_eq!((decoded.batch.dictionary(0).len(), decoded.flaws.unreadable), (4, 1));
+}
+
+#[test]
+fn the_escapes_of_nginx_and_apache_are_decoded_inside_json() {
+    let decoded =
+        decode(Format::Ndjson, br#"{"uri": "\xFF", "origin": "caf\xC3\xa9\x22\x5C\x0A\v\\x41"}"#).unwrap();
+    assert_eq!(origins(&decoded), [Some("café\"\\\n\u{b}\\x41")]);
 }
 
 #[test]

@@ -6,9 +6,6 @@ use safezone_ingest::{Decoder, Limits};
 use safezone_protocol::TICK_MS;
 use safezone_rules::RuleSet;
 
-/// Where times are looked for when a shipper asks for ages to be checked and the rule file names no field.
-const USUAL_TIME_FIELD: &str = "time";
-
 pub struct Decoders {
     pub rules: Arc<RuleSet>,
     plain: Decoder,
@@ -23,7 +20,7 @@ impl Decoders {
         let shortest_ms = rules.rules().iter().map(|rule| rule.window_ticks * TICK_MS).min().unwrap_or(0);
         Self {
             plain: Decoder::new(&rules, limits),
-            checking_age: Decoder::guessing_time(&rules, limits, USUAL_TIME_FIELD),
+            checking_age: Decoder::assuming_time(&rules, limits),
             max_age_ms: rules.freshness().map_or(shortest_ms.max(rules.lease_ms()), |it| it.max_age_ms),
             rules,
         }

@@ -33,7 +33,7 @@ pub struct Answer {
     pub accepted: u32,
     /// How many were malformed.
     pub rejected: u32,
-    /// How many were older than the rule file's `max_age`, and were not taken.
+    /// How many were older than the rule file's `max_age`, or had a time that could not be read, and were not taken.
     #[serde(default)]
     pub late: u32,
     /// How many fields could not be read. Their records count without them.
@@ -230,7 +230,7 @@ impl Api {
         // A shipper shares either this machine's clock or the fleet's time. When those two differ, one clock is
         // wrong, and a record is late only if it is late by both.
         let now_unix_ms = now.unix_ms.min(safezone_net::now().unix_ms);
-        decoded.drop_older_than(now_unix_ms.saturating_sub(decoders.max_age_ms).cast_signed());
+        decoded.drop_late(now_unix_ms.cast_signed(), decoders.max_age_ms);
         let Decoded { batch, flaws, names, .. } = decoded;
         let limit = self.room.max_body_bytes();
         let pane = Pane::within(&rules, &batch, limit);

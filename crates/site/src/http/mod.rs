@@ -4,14 +4,15 @@ mod audit;
 mod body;
 mod decoders;
 pub mod ingest;
+mod otlp_errors;
 pub mod retries;
 mod sums;
 
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
 
-use axum::Router;
 use axum::routing::{get, post};
+use axum::{Router, middleware};
 use prometheus_client::registry::Registry;
 use safezone_ingest::Limits;
 use safezone_net::{Scope, Security};
@@ -56,8 +57,8 @@ pub fn router(
         decoders: Mutex::new(Arc::new(Decoders::new(shared.rules(), limits))),
         auditing: Arc::new(Semaphore::new(1)),
     });
-    let ingest =
-        Router::new().route("/v1/records", post(ingest::records)).route("/v1/logs", post(ingest::logs));
+    let records = Router::new().route("/v1/records", post(ingest::records));
+    let logs = Router::new().route("/v1/logs", post(ingest::logs));
     let read = Router::new()
         .route("/v1/sums", get(sums::sums).layer(CompressionLayer::new()))
         .route("/v1/sums/{rule}", get(sums::group_sums).layer(CompressionLayer::new()))
@@ -67,7 +68,8 @@ pub fn router(
         fault.or_else(|| lock(&shared.intake).blockage().map(str::to_owned)).map_or(Ok(()), Err)
     };
     security
-        .require(Scope::Ingest, ingest)
+        .require(Scope::Ingest, records)
+        .merge(security.require(Scope::Ingest, logs).route_layer(middleware::from_fn(otlp_errors::as_status)))
         .merge(security.require(Scope::Read, read))
         .with_state(api)
         .route("/openapi.json", safezone_net::http::fixed_json(&Document::openapi()))

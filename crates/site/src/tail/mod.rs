@@ -19,7 +19,7 @@ use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
-use safezone_ingest::{LogFormat, Problem};
+use safezone_ingest::{LogFormat, Misfit, Problem, Rewritten};
 use safezone_net::ClientArgs;
 use tokio::time::sleep;
 
@@ -39,7 +39,8 @@ pub struct TailArgs {
     /// A file in which to keep how far the log has been sent
     #[arg(long, value_name = "FILE")]
     pub state: PathBuf,
-    /// How lines that are not JSON are laid out: `combined`, `common`, or the text of an nginx log_format
+    /// How lines that are not JSON are laid out: combined, common, vhost_combined, haproxy, haproxy_raw, envoy,
+    /// cloudfront, or an nginx log_format
     #[arg(long, value_name = "FORMAT", default_value = "combined", env = "SAFEZONE_LOG_FORMAT")]
     pub log_format: LogFormat,
     // Off by default. It counts the lines that were written before the first run. That gain was not measured. It is
@@ -69,8 +70,9 @@ pub async fn run(args: &TailArgs) -> anyhow::Result<()> {
             sleep(POLL).await;
             continue;
         };
-        let records = to_json(&args.log_format, &follower.in_first_places(&batch), &mut flaws);
-        let delivery = deliver(&client, &batch, records.into(), &mut max_bytes);
+        let Rewritten { ndjson, first_misfit } = args.log_format.to_ndjson(&follower.in_first_places(&batch));
+        flaws.misfit = flaws.misfit.or(first_misfit);
+        let delivery = deliver(&client, &batch, ndjson.into(), &mut max_bytes);
         match stop.run_until_cancelled(delivery).await.transpose()? {
             Some(Delivery::Done(answers)) => {
                 follower.advance();
@@ -92,23 +94,10 @@ pub async fn run(args: &TailArgs) -> anyhow::Result<()> {
     follower.save().with_context(cannot_keep)
 }
 
-fn to_json(format: &LogFormat, lines: &[u8], flaws: &mut Flaws) -> Vec<u8> {
-    let (mut records, mut start) = (Vec::with_capacity(lines.len()), 0);
-    for end in memchr::memchr_iter(b'\n', lines) {
-        // A power loss can leave zeros where lines had been, and the next line follows those.
-        start += lines[start..end].iter().take_while(|&&byte| byte == 0).count();
-        flaws.unmatched += u64::from(!format.write_json(&lines[start..end], &mut records));
-        records.push(b'\n');
-        start = end + 1;
-    }
-    records.extend(lines[start..].iter().skip_while(|&&byte| byte == 0));
-    records
-}
-
 /// What has been wrong with the lines since the last warning.
 #[derive(Default)]
 struct Flaws {
-    unmatched: u64,
+    misfit: Option<Misfit>,
     rejected: u64,
     late: u64,
     unreadable: u64,
@@ -125,14 +114,11 @@ impl Flaws {
     }
 
     fn warn(&mut self) {
-        let Self { unmatched, rejected, late, unreadable, ref first, warned } = *self;
+        let Self { ref misfit, rejected, late, unreadable, ref first, warned } = *self;
         if rejected + late + unreadable == 0 || warned.is_some_and(|at| at.elapsed() < WARNING_INTERVAL) {
             return;
         }
-        let first = match unmatched {
-            0 => first.as_ref().map(|problem| &*problem.reason),
-            _ => Some("a line is not JSON, and does not fit --log-format"),
-        };
+        let first = misfit.as_ref().map(Misfit::to_string).or(first.as_ref().map(|it| it.reason.clone()));
         tracing::warn!(rejected, late, unreadable, first, "the site could not use all of the lines");
         *self = Self { warned: Some(Instant::now()), ..Self::default() };
     }

@@ -87,6 +87,25 @@ async fn a_request_that_cannot_be_taken_is_told_why() {
 }
 
 #[tokio::test]
+async fn an_otlp_refusal_is_a_status_in_the_requests_own_encoding() {
+    let cluster = start(&[]).await;
+    let refusal = async |content_type: &str, body: &'static str| {
+        let request = post(&cluster, "/v1/logs").header("content-type", content_type).body(body);
+        let response = request.send().await.unwrap();
+        assert_eq!(response.status(), StatusCode::BAD_REQUEST);
+        assert_eq!(response.headers()["content-type"], content_type);
+        response.text().await.unwrap()
+    };
+    let status: serde_json::Value =
+        refusal("application/json", r#"{"resourceLogs":["#).await.parse().unwrap();
+    assert_eq!(status["code"], 3);
+    assert!(status["message"].as_str().unwrap().starts_with("the body is not valid OTLP"), "{status}");
+    let message = "the body is not valid OTLP: the protobuf is damaged or cut short";
+    let expected = format!("\x08\x03\x12{}{message}", char::from(u8::try_from(message.len()).unwrap()));
+    assert_eq!(refusal("application/x-protobuf", "\x0a\x7f").await, expected);
+}
+
+#[tokio::test]
 async fn a_site_describes_its_api_and_stops_cleanly() {
     let mut cluster = start(&[]).await;
     let document = cluster.get(SITE, "/openapi.json").await.unwrap();

@@ -189,8 +189,7 @@ fn copytruncate_loses_no_line_of_a_server_that_writes_on_at_its_old_offset() {
 
 #[test]
 fn a_hole_that_is_longer_than_a_batch_is_no_record() {
-    let format = "combined".parse().unwrap();
-    assert_eq!(super::to_json(&format, &[0; 100], &mut super::Flaws::default()), b"");
+    assert_eq!(safezone_ingest::LogFormat::default().to_ndjson(&[0; 100]).ndjson, b"");
 }
 
 #[test]

@@ -1,0 +1,74 @@
+//! A recorded log, cut into the bodies that `tail` or a shipper would have sent to a site.
+
+use std::fs::File;
+use std::io::{self, BufRead, BufReader, Read};
+use std::path::Path;
+
+use flate2::bufread::MultiGzDecoder;
+use safezone_ingest::{Format, LogFormat, Misfit, whole_records_len};
+
+/// Lines go to the decoder in bodies of about this size.
+const BODY_BYTES: u64 = 1 << 20;
+/// How much of a file is looked at to tell what it holds.
+const START_BYTES: u64 = 64 << 10;
+const GZIP_MAGIC: [u8; 2] = [0x1f, 0x8b];
+
+pub(super) struct Bodies {
+    file: Box<dyn BufRead + Send + Sync>,
+    log_format: LogFormat,
+    /// The format of a file that is not a log of lines.
+    format: Option<Format>,
+    /// What has been read of the next body.
+    next: Vec<u8>,
+    pub first_misfit: Option<Misfit>,
+}
+
+impl Bodies {
+    pub fn open(path: &Path, log_format: &LogFormat) -> io::Result<Self> {
+        let mut file = BufReader::new(File::open(path)?);
+        let mut file: Box<dyn BufRead + Send + Sync> = match file.fill_buf()?.starts_with(&GZIP_MAGIC) {
+            true => Box::new(BufReader::new(MultiGzDecoder::new(file))),
+            false => Box::new(file),
+        };
+        let mut start = Vec::new();
+        file.by_ref().take(START_BYTES).read_to_end(&mut start)?;
+        let format = Format::of_file(path, &start);
+        let file = Box::new(io::Cursor::new(start).chain(file));
+        Ok(Self { file, log_format: log_format.clone(), format, next: Vec::new(), first_misfit: None })
+    }
+
+    pub fn next(&mut self) -> io::Result<Option<(Format, Vec<u8>)>> {
+        if self.next.is_empty() && self.file.fill_buf()?.is_empty() {
+            return Ok(None);
+        }
+        let mut body = std::mem::take(&mut self.next);
+        match self.format {
+            None => return self.next_lines(body).map(|ndjson| Some((Format::Ndjson, ndjson))),
+            // A collector's file has a request on each line.
+            Some(Format::OtlpJson) => {
+                self.file.read_until(b'\n', &mut body)?;
+                match body.trim_ascii() {
+                    [] => return Ok(Some((Format::Ndjson, body))),
+                    [.., b'}'] => {}
+                    _ => drop(self.file.read_to_end(&mut body)?),
+                }
+            }
+            Some(_) => drop(self.file.read_to_end(&mut body)?),
+        }
+        Ok(self.format.map(|format| (format, body)))
+    }
+
+    fn next_lines(&mut self, mut lines: Vec<u8>) -> io::Result<Vec<u8>> {
+        self.file.by_ref().take(BODY_BYTES).read_to_end(&mut lines)?;
+        self.file.read_until(b'\n', &mut lines)?;
+        match whole_records_len(&lines) {
+            // Unlike a log that is still written, a recorded one may lack its last newline.
+            _ if self.file.fill_buf()?.is_empty() => lines.push(b'\n'),
+            0 => {}
+            whole => self.next = lines.split_off(whole),
+        }
+        let rewritten = self.log_format.to_ndjson(&lines);
+        self.first_misfit = self.first_misfit.take().or(rewritten.first_misfit);
+        Ok(rewritten.ndjson)
+    }
+}

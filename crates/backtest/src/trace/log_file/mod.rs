@@ -1,0 +1,199 @@
+//! One site's recorded log, with its records in the order of their times.
+//!
+//! A file does not say when its lines were written, so a line from a clock that is ahead looks the same as late lines
+//! after a sound one. Each record therefore counts at its own time, which leaves none out.
+
+mod bodies;
+#[cfg(test)]
+mod tests;
+
+use std::collections::{BTreeMap, HashMap, VecDeque};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use anyhow::{Context, Result, ensure};
+use safezone_ingest::{Decoded, Decoder, Encoding, LogFormat, USUAL_TIME_FIELD};
+use safezone_protocol::{TICK_MS, Tick};
+use safezone_rules::{Batch, RuleSet};
+
+use self::bodies::Bodies;
+
+/// Servers with several workers, and times in whole seconds, put lines this far out of order all the time.
+const USUAL_DISORDER_MS: u64 = 2000;
+
+/// How recorded logs are laid out.
+#[derive(Clone, Debug, Default, clap::Args)]
+pub struct Layout {
+    /// The field of a record that holds its time [default: the rule file's time_field, or else `time`]
+    #[arg(long, value_name = "NAME")]
+    pub time_field: Option<String>,
+    /// How lines that are not JSON are laid out: combined, common, vhost_combined, haproxy, haproxy_raw, envoy,
+    /// cloudfront, or an nginx log_format
+    #[arg(long, value_name = "FORMAT", default_value = "combined")]
+    pub log_format: LogFormat,
+}
+
+impl Layout {
+    pub(super) fn time_field<'a>(&'a self, rules: &'a RuleSet) -> &'a str {
+        let declared = rules.freshness().map(|freshness| &*freshness.time_field);
+        self.time_field.as_deref().or(declared).unwrap_or(USUAL_TIME_FIELD)
+    }
+}
+
+/// The file is read twice, and only the records that come before their turn are held in memory.
+pub(super) struct LogFile {
+    reader: Reader,
+    /// For each body that is still to be read, the earliest tick in it or after it.
+    earliest: VecDeque<Tick>,
+    waiting: BTreeMap<Tick, Vec<Batch>>,
+    survey: Survey,
+}
+
+struct Reader {
+    path: PathBuf,
+    bodies: Bodies,
+    decoder: Arc<Decoder>,
+    last_unix_ms: i64,
+}
+
+/// What the first reading found.
+#[derive(Default)]
+struct Survey {
+    /// The earliest tick and the latest.
+    span: Option<(Tick, Tick)>,
+    skipped: usize,
+    unreadable: usize,
+    first_problem: Option<String>,
+    out_of_order: usize,
+    beyond_max_age: usize,
+    worst_disorder_ms: u64,
+}
+
+impl LogFile {
+    /// A file of which nothing can be read is refused, or it would pass for a quiet site.
+    pub fn open(path: &Path, layout: &Layout, rules: &RuleSet, decoder: &Arc<Decoder>) -> Result<Self> {
+        let (mut reader, mut survey) = (Reader::open(path, layout, decoder)?, Survey::default());
+        let max_age_ms = rules.freshness().map_or(u64::MAX, |freshness| freshness.max_age_ms);
+        let mut earliest = VecDeque::new();
+        while let Some((decoded, ticks)) = reader.next()? {
+            earliest.push_back(ticks.iter().flatten().copied().min().unwrap_or(Tick(u64::MAX)));
+            survey.add(decoded, &ticks, max_age_ms);
+        }
+        for body in (1..earliest.len()).rev() {
+            earliest[body - 1] = earliest[body - 1].min(earliest[body]);
+        }
+        survey.first_problem = reader.bodies.first_misfit.map(|it| it.to_string()).or(survey.first_problem);
+        ensure!(
+            survey.span.is_some() || survey.skipped == 0,
+            "no line of {} is a record with a time in `{}`{}; give its --log-format, or name the field with --time-field",
+            path.display(),
+            layout.time_field(rules),
+            survey.example()
+        );
+        Ok(Self { reader: Reader::open(path, layout, decoder)?, earliest, waiting: BTreeMap::new(), survey })
+    }
+
+    /// The earliest record's tick and the latest's.
+    pub fn span(&self) -> Option<(Tick, Tick)> {
+        self.survey.span
+    }
+
+    /// The records of a tick. Ticks are asked for in order.
+    pub fn batches_of(&mut self, tick: Tick) -> Result<Vec<Batch>> {
+        while self.earliest.pop_front_if(|earliest| *earliest <= tick).is_some()
+            && let Some((Decoded { batch, .. }, ticks)) = self.reader.next()?
+        {
+            let mut by_tick: BTreeMap<Tick, Vec<usize>> = BTreeMap::new();
+            for (record, tick) in ticks.into_iter().enumerate().filter_map(|(record, it)| Some((record, it?)))
+            {
+                by_tick.entry(tick).or_default().push(record);
+            }
+            for (tick, records) in by_tick {
+                self.waiting.entry(tick).or_default().push(select(&batch, &records));
+            }
+        }
+        Ok(self.waiting.remove(&tick).unwrap_or_default())
+    }
+
+    /// One sentence for each way in which the replay may differ from what a site would have counted.
+    pub fn warnings(&self) -> impl Iterator<Item = String> {
+        let Survey { skipped, unreadable, out_of_order, beyond_max_age, worst_disorder_ms, .. } = self.survey;
+        let (example, worst_s) = (self.survey.example(), worst_disorder_ms.div_ceil(1000));
+        let counts = [
+            (skipped, format!("lines were malformed or had no time{example}")),
+            (out_of_order, format!("lines were out of order, by up to {worst_s} s; each counted at its own time")),
+            (
+                beyond_max_age,
+                "lines were further out of order than max_age; they counted here, but a site would have turned them \
+                 away as late, unless it is the lines before them that are dated wrongly"
+                    .to_owned(),
+            ),
+            (unreadable, format!("fields could not be read, and were taken as absent{example}")),
+        ];
+        let counts = counts.into_iter().filter(|(count, _)| *count > 0);
+        counts.map(|(count, what)| format!("{}: {count} {what}", self.reader.path.display()))
+    }
+}
+
+impl Reader {
+    fn open(path: &Path, layout: &Layout, decoder: &Arc<Decoder>) -> Result<Self> {
+        let cannot_read = || format!("cannot read {}", path.display());
+        let is_file = path.metadata().with_context(cannot_read)?.is_file();
+        ensure!(is_file, "{} is read twice, so it must be a plain file", path.display());
+        let bodies = Bodies::open(path, &layout.log_format).with_context(cannot_read)?;
+        Ok(Self { path: path.into(), bodies, decoder: Arc::clone(decoder), last_unix_ms: 0 })
+    }
+
+    /// The next body's records, and the tick of each that has one.
+    fn next(&mut self) -> Result<Option<(Decoded, Vec<Option<Tick>>)>> {
+        let cannot_read = || format!("cannot read {}", self.path.display());
+        let Some((format, body)) = self.bodies.next().with_context(cannot_read)? else { return Ok(None) };
+        let decoded = self.decoder.decode(format, Encoding::Identity, &body).with_context(cannot_read)?;
+        let ticks = decoded.times_unix_ms(self.last_unix_ms).map(|unix_ms| {
+            self.last_unix_ms =
+                unix_ms.filter(|&unix_ms| jiff::Timestamp::from_millisecond(unix_ms).is_ok())?;
+            self.last_unix_ms.try_into().ok().map(Tick::at)
+        });
+        let ticks = ticks.collect();
+        Ok(Some((decoded, ticks)))
+    }
+}
+
+impl Survey {
+    fn add(&mut self, Decoded { flaws, .. }: Decoded, ticks: &[Option<Tick>], max_age_ms: u64) {
+        self.skipped += flaws.rejected + ticks.iter().filter(|tick| tick.is_none()).count();
+        self.unreadable += flaws.unreadable;
+        self.first_problem =
+            self.first_problem.take().or(flaws.problems.into_iter().next().map(|it| it.reason));
+        for &tick in ticks.iter().flatten() {
+            let (earliest, latest) = self.span.unwrap_or((tick, tick));
+            self.span = Some((earliest.min(tick), latest.max(tick)));
+            let disorder_ms = latest.0.saturating_sub(tick.0) * TICK_MS;
+            self.out_of_order += usize::from(disorder_ms > USUAL_DISORDER_MS);
+            self.beyond_max_age += usize::from(disorder_ms > max_age_ms);
+            self.worst_disorder_ms = self.worst_disorder_ms.max(disorder_ms);
+        }
+    }
+
+    fn example(&self) -> String {
+        self.first_problem.as_ref().map(|problem| format!(" (the first flaw: {problem})")).unwrap_or_default()
+    }
+}
+
+/// Some of a batch's records, with only the texts that they have.
+fn select(batch: &Batch, records: &[usize]) -> Batch {
+    let columns = batch.columns.iter().map(|column| records.iter().map(|&record| column[record]).collect());
+    let dictionaries = vec![Default::default(); batch.dictionaries.len()];
+    let mut selected = Batch { records: records.len(), columns: columns.collect(), dictionaries };
+    for ((column, texts), all) in
+        selected.columns.iter_mut().zip(&mut selected.dictionaries).zip(&batch.dictionaries)
+    {
+        let mut indexes = HashMap::new();
+        for index in column {
+            if let Some(text) = all.get(*index) {
+                *index = *indexes.entry(*index).or_insert_with(|| texts.push(text));
+            }
+        }
+    }
+    selected
+}

@@ -1,0 +1,83 @@
+//! When each of a body's records was written, and which of them are too old to count.
+
+use jiff::tz::TimeZone;
+use safezone_rules::Batch;
+
+use crate::Decoded;
+use crate::time::{self, Time};
+
+/// What the column of times holds for one that could not be read. No [`Time`] is packed as this.
+pub(crate) const UNREADABLE: i64 = Batch::ABSENT + 1;
+/// Zones are at least 15 minutes apart, so a time without one that is further ahead than this was written in another.
+const MAX_AHEAD_MS: i64 = 10 * 60 * 1000;
+
+/// What records say of their times, by record. All are empty unless the decoder reads times.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Times {
+    /// A packed [`Time`], [`Batch::ABSENT`] or [`UNREADABLE`].
+    pub times: Vec<i64>,
+    /// The start of the day in the field `date`, or [`Batch::ABSENT`].
+    pub dates_unix_ms: Vec<i64>,
+    /// How long after its time the request ended. Empty unless the rule file has a `duration_field`.
+    pub durations_ms: Vec<i64>,
+    /// Each record's line. Empty where that is its place among the records.
+    pub lines: Vec<usize>,
+}
+
+impl Times {
+    fn time(&self, record: usize) -> Option<Time> {
+        Some(self.times[record]).filter(|cell| ![Batch::ABSENT, UNREADABLE].contains(cell)).map(Time::unpack)
+    }
+
+    #[inline]
+    fn unix_ms(&self, record: usize, zone: &TimeZone, near_unix_ms: i64) -> Option<i64> {
+        let start_unix_ms = match self.time(record)? {
+            Time::Unix(ms) | Time::Duration(ms) => ms,
+            Time::Local(ms) => time::in_zone(ms, zone, near_unix_ms)?,
+            Time::OfDay(ms) => Some(self.dates_unix_ms[record]).filter(|&date| date != Batch::ABSENT)? + ms,
+        };
+        Some(start_unix_ms.saturating_add(self.durations_ms.get(record).copied().unwrap_or(0)))
+    }
+}
+
+impl Decoded {
+    /// Each record's time, if it has one that can be read. The first is taken to be near `near_unix_ms`, and each of the
+    /// others near the one before it.
+    pub fn times_unix_ms(&self, mut near_unix_ms: i64) -> impl Iterator<Item = Option<i64>> {
+        let zone = TimeZone::system();
+        (0..self.times.times.len()).map(move |record| {
+            self.times.unix_ms(record, &zone, near_unix_ms).inspect(|&ms| near_unix_ms = ms)
+        })
+    }
+
+    /// Takes the records that are older than `max_age_ms` out of the batch, and counts them as late. A record whose time
+    /// cannot be read may be of any age, and so is late too. One that has no time stays.
+    pub fn drop_late(&mut self, now_unix_ms: i64, max_age_ms: u64) {
+        let (times, zone) = (std::mem::take(&mut self.times), TimeZone::system());
+        let is_late = |record: usize| {
+            let reason = match (times.time(record), times.unix_ms(record, &zone, now_unix_ms)) {
+                (None, _) => return times.times[record] == UNREADABLE,
+                (_, None) => "the time has no date, and there is none in `date`",
+                (Some(Time::Local(_) | Time::OfDay(_)), Some(ms)) if ms > now_unix_ms + MAX_AHEAD_MS => {
+                    "the time has no zone and lies in the future; log its zone, or start the site with the log's TZ"
+                }
+                (_, Some(unix_ms)) => return unix_ms < now_unix_ms.saturating_sub_unsigned(max_age_ms),
+            };
+            self.flaws
+                .note_unreadable(times.lines.get(record).copied().unwrap_or(record + 1), || reason.into());
+            true
+        };
+        let are_late: Vec<bool> = (0..times.times.len()).map(is_late).collect();
+        let late = are_late.iter().filter(|&&is_late| is_late).count();
+        if late == 0 {
+            return;
+        }
+        for column in &mut self.batch.columns {
+            let mut are_late = are_late.iter();
+            column.retain(|_| are_late.next() == Some(&false));
+        }
+        self.names.scale(self.batch.records - late, self.batch.records);
+        self.batch.records -= late;
+        self.flaws.late += late;
+    }
+}

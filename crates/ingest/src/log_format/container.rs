@@ -1,0 +1,143 @@
+//! The envelopes in which Kubernetes and Docker keep what a container writes.
+//!
+//! Both split a long line into pieces, and a piece of the other stream may come between two of them.
+
+use std::borrow::Cow;
+
+use serde::Deserialize;
+use serde_json::Value;
+
+use super::{content, lines};
+use crate::escapes;
+use crate::json::skip_space;
+
+/// One line of a container's log file.
+pub(super) struct Envelope<'a> {
+    runtime: Runtime,
+    time: &'a [u8],
+    stream: Stream,
+    piece: Cow<'a, [u8]>,
+    ends_line: bool,
+}
+
+enum Runtime {
+    /// `2027-01-04T18:50:08.000000001Z stdout F text`, with `P` in place of `F` for all but a line's last piece.
+    Cri,
+    /// `{"log":"text\n","stream":"stdout","time":"…"}`, in which only a line's last piece has the newline.
+    Docker { attrs: Option<Value> },
+}
+
+#[derive(Clone, Copy, Deserialize)]
+#[serde(rename_all = "lowercase")]
+enum Stream {
+    Stdout,
+    Stderr,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct DockerLine<'a> {
+    log: String,
+    stream: Stream,
+    time: &'a str,
+    attrs: Option<Value>,
+}
+
+impl<'a> Envelope<'a> {
+    #[inline]
+    pub fn around(line: &'a [u8]) -> Option<Self> {
+        match line {
+            [b'0'..=b'9', _, _, _, b'-', _, _, b'-', _, _, b'T', ..] => Self::of_cri(line),
+            _ if line.starts_with(br#"{"log":"#) => Self::of_docker(line),
+            _ => None,
+        }
+    }
+
+    fn of_cri(line: &'a [u8]) -> Option<Self> {
+        let mut parts = line.splitn(4, |&byte| byte == b' ');
+        let time = parts.next()?;
+        let stream = match parts.next()? {
+            b"stdout" => Stream::Stdout,
+            b"stderr" => Stream::Stderr,
+            _ => return None,
+        };
+        let ends_line = match parts.next()? {
+            [tag @ (b'F' | b'P')] | [tag @ (b'F' | b'P'), b':', ..] => *tag == b'F',
+            _ => return None,
+        };
+        Some(Self {
+            runtime: Runtime::Cri,
+            time,
+            stream,
+            piece: parts.next().unwrap_or_default().into(),
+            ends_line,
+        })
+    }
+
+    fn of_docker(line: &'a [u8]) -> Option<Self> {
+        let DockerLine { log, stream, time, attrs } = serde_json::from_slice(line).ok()?;
+        let (time, ends_line) = (time.as_bytes(), log.ends_with('\n'));
+        Some(Self {
+            runtime: Runtime::Docker { attrs },
+            time,
+            stream,
+            piece: log.into_bytes().into(),
+            ends_line,
+        })
+    }
+
+    /// Adds the envelope's own fields to the object at `out[start..]`, which was made of `line`. They go first, so that
+    /// the record's own win.
+    pub fn add_members(&self, line: &[u8], out: &mut Vec<u8>, start: usize) {
+        if out.get(start) != Some(&b'{') {
+            return;
+        }
+        let own = out.split_off(start + 1);
+        let stream: &[u8] = [b"stdout", b"stderr"][self.stream as usize];
+        let mut member =
+            |name, value| escapes::write_member(name, out, |out| escapes::write_bytes(value, out));
+        member("time", self.time);
+        member("stream", stream);
+        if let Runtime::Docker { attrs } = &self.runtime {
+            member("log", line);
+            out.extend(attrs.iter().flat_map(|attrs| format!("\"attrs\":{attrs},").into_bytes()));
+        }
+        out.pop_if(|_| skip_space(&own).starts_with(b"}"));
+        out.extend(own);
+    }
+}
+
+/// What has come of each stream's unfinished line.
+#[derive(Default)]
+pub(super) struct Pieces([Vec<u8>; 2]);
+
+impl Pieces {
+    /// The whole line, if this piece is its last.
+    pub fn join<'a>(&mut self, envelope: &'a Envelope) -> Option<Cow<'a, [u8]>> {
+        let earlier = &mut self.0[envelope.stream as usize];
+        if envelope.ends_line && earlier.is_empty() {
+            return Some(Cow::Borrowed(&envelope.piece));
+        }
+        earlier.extend_from_slice(&envelope.piece);
+        envelope.ends_line.then(|| std::mem::take(earlier).into())
+    }
+
+    pub fn unfinished(&self) -> usize {
+        self.0.iter().filter(|line| !line.is_empty()).count()
+    }
+}
+
+/// The length of the longest start of some lines that leaves no split line of a container's log unfinished.
+pub fn whole_records_len(log: &[u8]) -> usize {
+    let (mut is_finished, mut length, mut whole) = ([true; 2], 0, 0);
+    for line in lines(log) {
+        if let Some(envelope) = Envelope::around(content(line)) {
+            is_finished[envelope.stream as usize] = envelope.ends_line;
+        }
+        length += line.len();
+        if is_finished == [true; 2] {
+            whole = length;
+        }
+    }
+    whole
+}

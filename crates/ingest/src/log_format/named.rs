@@ -1,0 +1,28 @@
+//! The formats that servers write by default, in nginx's words. A variable that nginx does not have is a single word here.
+
+const COMMON: &str =
+    r#"$remote_addr $remote_logname $remote_user [$time_local] "$request" $status $body_bytes_sent"#;
+const COMBINED_END: &str = r#" "$http_referer" "$http_user_agent""#;
+/// `option httplog`. Captured headers, if there are any, follow the lengths of the queues.
+const HAPROXY: &str = "$remote_addr:$remote_port [$time_local] $frontend $backend/$server \
+    $request_ms/$queue_ms/$connect_ms/$response_ms/$duration_ms $status $bytes_sent $request_cookie $response_cookie \
+    $termination_state $connections $queues$captures \"$request\"";
+const ENVOY: &str = "[$time_iso8601] \"$request\" $status $response_flags $bytes_received $body_bytes_sent $duration_ms \
+    $upstream_ms \"$http_x_forwarded_for\" \"$http_user_agent\" \"$http_x_request_id\" \"$http_host\" \"$upstream_host\"";
+/// The standard log, as far as `time-taken`.
+const CLOUDFRONT: &str = "$date\t$time\t$edge_location\t$bytes_sent\t$remote_addr\t$request_method\t$distribution\t$uri\t\
+    $status\t$http_referer\t$http_user_agent\t$args\t$http_cookie\t$result_type\t$request_id\t$host\t$scheme\t\
+    $request_length\t$request_time";
+
+pub(super) fn format(name: &str) -> Option<String> {
+    Some(match name {
+        "common" => COMMON.into(),
+        "combined" => [COMMON, COMBINED_END].concat(),
+        "vhost_combined" => ["$host:$server_port ", COMMON, COMBINED_END].concat(),
+        "haproxy" => ["$syslog$tag: ", HAPROXY].concat(),
+        "haproxy_raw" => HAPROXY.into(),
+        "envoy" => ENVOY.into(),
+        "cloudfront" => CLOUDFRONT.into(),
+        _ => return None,
+    })
+}

@@ -1,0 +1,80 @@
+//! The logs of servers other than nginx.
+//!
+//! Apache 2.4, HAProxy 2.6 and Caddy 2.6 wrote the samples, for the same six requests: a GET, a HEAD, one that fails, one with
+//! odd bytes in its path and agent, the start of a TLS handshake, and a path with a space. Caddy logs only the first four.
+
+use safezone_ingest::{Decoder, Encoding, Format, LogFormat};
+use safezone_rules::RuleSet;
+
+const AGENT: &str = "a \"b\" \\ \tc é\u{fffd}";
+
+/// Each record's value at a path, and how many lines were rejected. Every record must have a time.
+fn column(format: &str, log: &str, path: &str) -> (Vec<String>, usize) {
+    let rules = RuleSet::parse(&format!("fields.it = {{ type = 'string', path = '{path}' }}")).unwrap();
+    let ndjson = format.parse::<LogFormat>().unwrap().to_ndjson(log.as_bytes()).ndjson;
+    let decoded = Decoder::replaying(&rules, if log.contains("\"ts\"") { "ts" } else { "time" });
+    let decoded = decoded.decode(Format::Ndjson, Encoding::Identity, &ndjson).unwrap();
+    let day_ms = 86_400_000;
+    assert!(
+        decoded.times_unix_ms(0).all(|ms| ms.is_some_and(|ms| ms.abs_diff(1_799_398_933_000) < day_ms)),
+        "{log}"
+    );
+    let text = |&index: &i64| decoded.batch.dictionary(0).get(index).unwrap_or_default().to_owned();
+    (decoded.batch.columns[0].iter().map(text).collect(), decoded.flaws.rejected)
+}
+
+fn sample(name: &str) -> String {
+    std::fs::read_to_string(format!("{}/tests/samples/servers/{name}.log", env!("CARGO_MANIFEST_DIR")))
+        .unwrap()
+}
+
+#[test]
+fn apaches_text_formats_give_the_same_statuses() {
+    for (format, name) in [
+        ("combined", "apache-combined"),
+        ("vhost_combined", "apache-vhost"),
+        ("common", "apache-common"),
+        ("common", "apache-combined"),
+        (r#"$http_x_forwarded_for $time_local "$request" $status $body_bytes_sent $time_us"#, "apache-own"),
+    ] {
+        assert_eq!(
+            column(format, &sample(name), "status").0,
+            ["200", "200", "404", "404", "400", "400"],
+            "{name}"
+        );
+    }
+    assert_eq!(column("combined", &sample("apache-combined"), "http_user_agent").0[3], AGENT);
+    assert_eq!(column("combined", &sample("apache-vhost"), "status"), (vec![], 6));
+}
+
+#[test]
+fn apaches_json_is_read_but_for_a_dash_without_quotes() {
+    let (agents, rejected) = column("combined", &sample("apache-json"), "agent");
+    assert_eq!((agents.len(), &*agents[2], rejected), (5, AGENT, 1));
+}
+
+#[test]
+fn haproxys_log_is_read_with_and_without_captured_headers() {
+    for (format, log) in [("haproxy", sample("haproxy")), ("haproxy_raw", sample("haproxy-raw"))] {
+        assert_eq!(column(format, &log, "status").0, ["200", "200", "503", "404", "400", "400"]);
+        assert_eq!(column(format, &log, "backend").0, ["app", "app", "dead", "app", "web", "web"]);
+        assert_eq!(column(format, &log, "remote_addr").0, ["127.0.0.1"; 6]);
+    }
+}
+
+#[test]
+fn caddys_headers_are_read_out_of_their_lists() {
+    let agents = column("combined", &sample("caddy"), "request.headers.User-Agent").0;
+    assert_eq!(agents, ["curl/8", "curl/8", "curl/8", AGENT]);
+}
+
+/// These two lines follow the formats' documentation, and were not written by the servers.
+#[test]
+fn the_default_formats_of_envoy_and_cloudfront_are_read() {
+    let envoy = "[2027-01-08T09:02:13.310Z] \"POST /a HTTP/2\" 504 UT,URX 154 24 15000 - \"192.0.2.1, 192.0.2.2\" \"a b\" \
+                 \"7c1d\" \"shop.example\" \"tcp://10.0.2.1:80\"\n";
+    assert_eq!(column("envoy", envoy, "duration_ms").0, ["15000"]);
+    let cloudfront = "#Version: 1.0\n2027-01-08\t09:02:13\tOSL50-C1\t392\t2001:db8::1\tGET\td1.cloudfront.net\t/a\t000\t-\t\
+                      curl/8\t-\t-\tError\tSOX4-_w==\tshop.example\thttps\t23\t0.001\t-\tTLSv1.3\n";
+    assert_eq!(column("cloudfront", cloudfront, "host"), (vec!["shop.example".into()], 0));
+}
