@@ -14,6 +14,7 @@ tools=(
     promtool:prometheus
     prometheus-alertmanager:prometheus-alertmanager
     nginx:nginx
+    syslog-ng:syslog-ng-core
     chromium:chromium
     chromedriver:chromium-driver
     nft:nftables
@@ -44,6 +45,7 @@ missing=()
 for tool in "${tools[@]}"; do
     command -v "${tool%%:*}" >/dev/null || missing+=("${tool#*:}")
 done
+syslog-ng --version 2>/dev/null | grep -w http >/dev/null || missing+=(syslog-ng-mod-http)
 python3 -c 'import ensurepip' 2>/dev/null || missing+=(python3-venv)
 [ "${#missing[@]}" = 0 ] || install_packages "${missing[@]}"
 

@@ -15,7 +15,7 @@ from pathlib import Path
 
 SOURCE = Path(__file__).resolve().parent.parent
 DOCUMENTS, EXAMPLES = Path("usr/share/doc/safezone"), Path("usr/share/safezone")
-TOOLS = ["alertmanager", "etcd", "fluent-bit", "grafana", "nginx", "prometheus", "vector"]
+TOOLS = ["alertmanager", "etcd", "fluent-bit", "grafana", "nginx", "prometheus", "syslog-ng", "vector"]
 
 # Each file or folder of the source that is copied, and its place in the package.
 PLACES = {

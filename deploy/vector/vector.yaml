@@ -1,6 +1,12 @@
 # UNTRIED: this was written from Vector's reference, and Vector has never read it.
 # It sends no idempotency key, so ?key=body makes its retries safe.
-# Copy ca.pem from the site's credentials, and set SAFEZONE_TOKEN to the text of its ingest.token.
+# Copy ca.pem and ingest.token from the site's credentials into /etc/vector/safezone.
+secret:
+  safezone:
+    type: directory
+    path: /etc/vector/safezone
+    remove_trailing_whitespace: true
+
 sources:
   nginx:
     type: file
@@ -23,5 +29,5 @@ sinks:
     encoding: { codec: json }
     compression: gzip
     batch: { timeout_secs: 0.1 }
-    auth: { strategy: bearer, token: "${SAFEZONE_TOKEN}" }
-    tls: { ca_file: /etc/vector/ca.pem }
+    auth: { strategy: bearer, token: "SECRET[safezone.ingest.token]" }
+    tls: { ca_file: /etc/vector/safezone/ca.pem }

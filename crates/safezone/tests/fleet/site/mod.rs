@@ -5,6 +5,7 @@ mod clients;
 mod disk;
 mod groups;
 mod input;
+mod syslog;
 mod tail;
 
 use std::time::Duration;

@@ -10,7 +10,11 @@ use super::*;
 const REQUESTS: i64 = 3000;
 
 /// Writes nginx's configuration, and gives a way to run nginx with it.
-fn configure_nginx(cluster: &Cluster, address: SocketAddr, logging: &str) -> impl Fn() -> Command + use<> {
+pub(super) fn configure_nginx(
+    cluster: &Cluster,
+    address: SocketAddr,
+    logging: &str,
+) -> impl Fn() -> Command + use<> {
     let temporary =
         ["client_body", "proxy", "fastcgi", "uwsgi", "scgi"].map(|what| format!("{what}_temp_path .;"));
     let config = format!(
