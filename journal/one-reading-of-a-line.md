@@ -38,6 +38,16 @@ The price is 11% of the random formats, many of which separate their fields with
 - One everyday line, with two upstreams, was not enough. `-` for no upstream fits more kinds than an address does, and `-, 0.000` for a failed connection fits more than two times do.
 - A line of nothing but tabs was skipped as blank. With `escape=json` it is a request whose variables are all empty.
 
+## Formats that people use
+
+Then I tried 28 formats in the shape of common ones, such as that of Kubernetes' nginx ingress, and four things were too strict.
+
+- `$http_host $upstream_addr $upstream_status` was refused, since the header could end in the first address. But nginx gives every list of a request as many items, which breaks the tie.
+  That is asked only of a line with several readings, so that a log with lists from elsewhere is not rejected for it.
+- Apache's `%t` under a name of one's own has a space, so `$u $t` had two readings. The tie-break never parts a time from its zone. Unlike the first, that is a convention and not a proof.
+- Apache writes an empty user as `""`, by which any client could have kept its requests from counting.
+- An agent such as `Android 10` at the end of a line was rejected as a further field.
+
 ## What it cannot know
 
 - [A further word after a last header](bug-log-format-last-variable-takes-the-rest.md) is part of that header.

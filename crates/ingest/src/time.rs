@@ -72,7 +72,8 @@ impl Time {
     fn by_pattern(pattern: &str, text: &[u8]) -> Option<Self> {
         let (parts, length) = strtime::BrokenDownTime::parse_prefix(pattern, text).ok()?;
         let at = |offset: Offset| Some(offset.to_timestamp(parts.to_datetime().ok()?).ok()?.as_millisecond());
-        match text[length..].trim_ascii() {
+        // Go writes a zone's name after its offset.
+        match text[length..].trim_ascii().split(|&byte| byte == b' ').next()? {
             b"" => at(Offset::UTC).map(Self::Local),
             b"Z" | b"UTC" | b"GMT" => at(Offset::UTC).map(Self::Unix),
             zone => at(["%z", "%:z"].iter().find_map(|it| strtime::parse(it, zone).ok()?.offset())?)
@@ -149,6 +150,7 @@ mod tests {
             "2027-01-04 19:50:08 +0100",
             "2027-01-04 19:50:08,000 +01:00",
             "2027-01-04 18:50:08 UTC",
+            "2027-01-04 19:50:08.000000001 +0100 CET",
             "04/Jan/2027:13:50:08 -0500",
             "[04/Jan/2027:18:50:08 +0000]",
             "[04/Jan/2027:18:50:08.000 +0000]",

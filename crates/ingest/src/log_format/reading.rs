@@ -30,6 +30,17 @@ pub(super) struct Reader {
     /// only for a line in which some variable has a choice.
     latest_ends: Vec<usize>,
     values: Vec<Range<usize>>,
+    pass: Pass,
+}
+
+/// Which readings are followed.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+enum Pass {
+    #[default]
+    All,
+    /// For a line that has several: only those whose lists name equally many upstreams, as nginx's always do, and that
+    /// do not part a time from its zone.
+    TieBreak,
 }
 
 /// One way to get past a variable and the text that follows it.
@@ -41,17 +52,44 @@ struct Step {
     from: usize,
     /// If several readings come this way, a variable at whose end they part.
     fork: Option<usize>,
+    /// How many items the lists so far have had, in a tie-break.
+    upstreams: Option<usize>,
+}
+
+impl Step {
+    #[cold]
+    fn wins_tie_break(&mut self, kind: Kind, value: &[u8], after: &[u8]) -> bool {
+        match (kind, value, after) {
+            (Kind::Upstreams(_), ..) => {
+                let items = upstreams::items(value).count();
+                *self.upstreams.get_or_insert(items) == items
+            }
+            (Kind::Own, [.., b':', _, _, b':', _, _], [b' ', b'+' | b'-', b'0' | b'1', _, _, _, ..]) => false,
+            _ => true,
+        }
+    }
 }
 
 impl Reader {
     /// Where each variable's value lies in the line.
     pub fn read(&mut self, template: &Template, line: &[u8]) -> Result<&[Range<usize>], Unread> {
+        match self.follow(template, line, Pass::All) {
+            Err(several @ Unread::SeveralReadings(_)) => {
+                self.follow(template, line, Pass::TieBreak).or(Err(several))?
+            }
+            outcome => outcome?,
+        }
+        Ok(&self.values)
+    }
+
+    fn follow(&mut self, template: &Template, line: &[u8], pass: Pass) -> Result<(), Unread> {
         if !line.starts_with(&template.prefix) {
             return Err(Unread::NoReading(0));
         }
+        self.pass = pass;
         self.steps.clear();
         self.latest_ends.clear();
-        self.steps.push(Step { at: template.prefix.len(), from: 0, fork: None });
+        self.steps.push(Step { at: template.prefix.len(), from: 0, fork: None, upstreams: None });
         let mut starts = 0..1;
         for index in 0..template.variables.len() {
             for from in starts.clone() {
@@ -75,7 +113,7 @@ impl Reader {
         if may_hold_further_fields(template, &line[self.values[last].clone()]) {
             return Err(Unread::SeveralReadings(last));
         }
-        Ok(&self.values)
+        Ok(())
     }
 
     /// Adds a step for each value that a variable can have after the step `from`. Its steps begin at `first`.
@@ -89,7 +127,7 @@ impl Reader {
         first: usize,
     ) -> Result<(), Unread> {
         let (variable, next) = (&template.variables[index], template.variables.get(index + 1));
-        let Step { at: start, fork, .. } = self.steps[from];
+        let Step { at: start, fork, upstreams, .. } = self.steps[from];
         let (text, kind, end) = (&line[start..], variable.kind, &*variable.end);
         let (shortest, reach) = lengths(variable, template.escape, text);
         // Only a client can make the next value begin with the rest of a list's separator.
@@ -105,8 +143,12 @@ impl Reader {
             {
                 continue;
             }
-            let step = Step { at: start + length + end.len(), from, fork };
-            match (first..self.steps.len()).find(|&other| self.steps[other].at == step.at) {
+            let mut step = Step { at: start + length + end.len(), from, fork, upstreams };
+            if self.pass == Pass::TieBreak && !step.wins_tie_break(kind, value, after) {
+                continue;
+            }
+            let meets = |other: &Step| (other.at, other.upstreams) == (step.at, step.upstreams);
+            match (first..self.steps.len()).find(|&other| meets(&self.steps[other])) {
                 Some(other) if self.steps[other].fork.is_some() => {}
                 Some(other) => self.steps[other].fork = Some(self.fork(index, step, self.steps[other])),
                 None if self.steps.len() - first == MAX_ENDS => return Err(Unread::SeveralReadings(index)),
@@ -156,6 +198,10 @@ fn lengths(variable: &Variable, escape: Escape, text: &[u8]) -> (usize, usize) {
         (_, None, Escape::None) if variable.end.is_empty() => exactly(text.len()),
         (_, None, _) if variable.end.is_empty() => exactly(memchr::memchr(b'\t', text).unwrap_or(text.len())),
         (_, None, Escape::None) => (0, text.len()),
+        // Apache's way to write the empty name, which any client can give.
+        (Kind::User | Kind::Text, ..) if variable.name == "remote_user" && text.starts_with(b"\"\" ") => {
+            exactly(2)
+        }
         (_, None, Escape::Backslash) => escaped(text),
     }
 }
@@ -178,7 +224,7 @@ fn can_end_format(last: &Variable, value: &[u8], rest: &[u8]) -> bool {
 }
 
 /// Whether the rest of a line, as the value of one of nginx's texts, is as likely a shorter value and further fields: it
-/// has a bare quote, or ends in a number or a dash after the format's own separator.
+/// has a bare quote, or ends in a number or a dash after the format's own separator. Many an agent does end in a number.
 fn may_hold_further_fields(template: &Template, value: &[u8]) -> bool {
     let [.., before, last] = &template.variables[..] else { return false };
     if !last.end.is_empty() || !last.kind.is_text() || last.kind == Kind::Own {
@@ -186,6 +232,6 @@ fn may_hold_further_fields(template: &Template, value: &[u8]) -> bool {
     }
     let separator = before.end.iter().rfind(|byte| SEPARATORS.contains(byte));
     let last_word = separator.and_then(|&it| memchr::memrchr(it, value)).map(|at| &value[at + 1..]);
-    last_word.is_some_and(|word| word == b"-" || is_number(word))
+    last_word.is_some_and(|word| word == b"-" || is_number(word) && last.name != "http_user_agent")
         || template.escape == Escape::Backslash && escapes::value_length(value) < value.len()
 }

@@ -149,6 +149,24 @@ fn a_separator_inside_a_value_shifts_no_later_field() {
 }
 
 #[test]
+fn one_list_of_upstreams_shows_how_long_the_others_are() {
+    let format = "$http_host $upstream_addr $upstream_status";
+    let expected = json!({"http_host": "a b", "upstream_addr": "c:80, d:80", "upstream_status": "502, 200"});
+    assert_eq!(read(format, "a b c:80, d:80 502, 200"), Ok(expected));
+    assert_eq!(read(format, "a c:80, d:80 200").unwrap()["http_host"], "a c:80,");
+}
+
+#[test]
+fn apaches_time_stays_whole_under_a_name_of_ones_own_and_its_empty_user_is_read() {
+    let record = read(r#"$h $l $u $t "$r" $status"#, &format!("::1 {AFTER_ADDRESS}")).unwrap();
+    assert_eq!([&record["u"], &record["t"]], ["", "[04/Jan/2027:18:50:08 +0000]"]);
+    let record = read(r#"$h $l $u [$t $zone] "$r" $status"#, &format!("::1 {AFTER_ADDRESS}")).unwrap();
+    assert_eq!(record["zone"], "+0000");
+    let line = format!("::1 {AFTER_ADDRESS}").replace("- - ", r#"- "" "#);
+    assert_eq!(read("combined", &line).unwrap()["status"], "503");
+}
+
+#[test]
 fn a_line_with_two_readings_is_rejected_and_names_the_variable_to_quote() {
     assert_eq!(read("$host $uri $status $request_time", "a /b 200 1 c 503 0.010"), several_readings("uri"));
     assert_eq!(read("$status $tenant $plan $msec", "200 a b c 1.0"), several_readings("tenant"));
@@ -233,6 +251,7 @@ fn a_last_header_is_the_rest_of_the_line_unless_that_ends_as_a_further_field_wou
     {
         assert_eq!(read("$status $http_x_cache", line).unwrap()["http_x_cache"], value);
     }
+    assert_eq!(read("$status $http_user_agent", "200 Android 10").unwrap()["http_user_agent"], "Android 10");
 }
 
 #[test]
