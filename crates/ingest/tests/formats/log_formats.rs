@@ -92,7 +92,7 @@ fn the_numbers_after_a_list_of_upstreams_show_how_long_it_is() {
     let orders: [&[&str]; 4] = [
         &["upstream_addr", "upstream_status", "upstream_cache_status", "upstream_response_time", "status"],
         &["upstream_status", "status", "request_time", "uri"],
-        &["host", "upstream_response_time", "request_time", "status", "upstream_addr"],
+        &["uri", "upstream_response_time", "request_time", "status", "upstream_addr"],
         &["upstream_addr", "status", "uri"],
     ];
     for (end, [addresses, statuses, times]) in
@@ -100,7 +100,7 @@ fn the_numbers_after_a_list_of_upstreams_show_how_long_it_is() {
     {
         let all = json!({
             "upstream_addr": addresses, "upstream_status": statuses, "upstream_response_time": times,
-            "upstream_cache_status": "MISS", "status": "502", "request_time": "0.125", "uri": "/", "host": "a",
+            "upstream_cache_status": "MISS", "status": "502", "request_time": "0.125", "uri": "/",
         });
         for names in orders {
             let format = Vec::from_iter(names.iter().map(|name| format!("${name}"))).join(end);
@@ -118,7 +118,6 @@ fn a_format_whose_everyday_lines_have_two_readings_is_refused_until_it_has_its_q
         ("$msec : $upstream_response_length : $bytes_sent", "upstream_response_length"),
         ("$status $http_x_forwarded_for $uri $msec", "http_x_forwarded_for"),
         ("$status $http_user_agent $http_referer", "http_user_agent"),
-        ("$uri, $upstream_response_time, $request_time, $status, $upstream_addr", "uri"),
     ] {
         let (error, quoted) = (format.parse::<LogFormat>().unwrap_err(), format!("\"${variable}\""));
         assert!(error.to_string().contains(&quoted), "{error}");
