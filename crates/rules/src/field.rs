@@ -44,6 +44,11 @@ impl Field {
         if let Presence::Default(default) = &self.presence { Some(default) } else { None }
     }
 
+    /// Whether rules read the same from it as from another. Where a record holds it makes no difference to them.
+    pub(crate) fn reads_like(&self, other: &Self) -> bool {
+        (&self.name, &self.kind, self.default()) == (&other.name, &other.kind, other.default())
+    }
+
     /// Whether some records must have it.
     pub fn is_required(&self) -> bool {
         matches!(self.presence, Presence::Required | Presence::When(_))
@@ -70,6 +75,17 @@ pub enum FieldKind {
 impl FieldKind {
     /// What rules call the category of every value that is not declared.
     pub(crate) const OTHER: &str = "other";
+
+    /// Whether what a field of the `older` kind has kept always says exactly what one of this kind would have.
+    pub fn follows_from(&self, older: &Self) -> bool {
+        match (self, older) {
+            (Self::Category { values }, Self::Category { values: older }) => {
+                values.iter().all(|value| older.contains(value))
+            }
+            (Self::Category { .. }, Self::String) => true,
+            _ => self == older,
+        }
+    }
 
     /// The value that a record with this text in such a field is grouped under. `None` if the field is then absent.
     pub(crate) fn key_value(&self, text: &str) -> Option<String> {

@@ -13,6 +13,7 @@ mod field;
 mod file;
 mod former;
 mod group;
+mod overlap;
 mod pattern;
 mod re2;
 mod rule;
@@ -38,6 +39,8 @@ pub use crate::file::{
 };
 pub use crate::former::Format2Layout;
 pub use crate::group::{GroupBy, GroupKey, KeyLimits, KeyRef};
+use crate::overlap::Overlap;
+pub use crate::overlap::split_source;
 pub use crate::rule::Rule;
 pub use crate::selector::SiteSelector;
 pub use crate::sums::Lacking;
@@ -57,12 +60,18 @@ pub struct RuleSet {
     max_magnitudes: Vec<i64>,
     rules: Vec<Rule>,
     merged: MergedRecipe,
+    overlap: Option<Overlap>,
 }
 
 impl RuleSet {
     /// Checks and compiles a configuration file's text.
     pub fn parse(source: &str) -> Result<Self, ConfigError> {
-        file::parse(source, Dialect::Current).map_err(|mistakes| ConfigError::new(source, mistakes))
+        let (file, appendix) = split_source(source);
+        let set = file::parse(file, Dialect::Current).and_then(|file| match appendix {
+            Some(appendix) => overlap::parse(file, appendix).map_err(|mistake| vec![mistake]),
+            None => Ok(file),
+        });
+        set.map_err(|mistakes| ConfigError::new(source, mistakes))
     }
 
     /// The same rules, as they are to replace `running`: a `by` whose names have only changed places keeps its old order.
@@ -79,12 +88,16 @@ impl RuleSet {
     pub fn only(&self, rules: &[usize]) -> Self {
         let wanted: BTreeSet<usize> = rules.iter().copied().collect();
         let rules = self.rules.iter().enumerate().filter(|(index, _)| wanted.contains(index));
-        let rules = rules.map(|(_, rule)| rule.clone()).collect();
+        self.with_rules(self.fields.clone(), rules.map(|(_, rule)| rule.clone()).collect())
+    }
+
+    /// Other rules and fields under the same settings.
+    fn with_rules(&self, fields: Vec<Field>, rules: Vec<Rule>) -> Self {
         Self {
             coordinators_apart_ms: self.coordinators_apart_ms,
             freshness: self.freshness.clone(),
             requirements: self.requirements.clone(),
-            ..Self::new(self.source.clone(), self.lease_ms, self.fields.clone(), rules)
+            ..Self::new(self.source.clone(), self.lease_ms, fields, rules)
         }
     }
 
@@ -120,6 +133,7 @@ impl RuleSet {
             max_magnitudes,
             rules,
             merged,
+            overlap: None,
         }
     }
 

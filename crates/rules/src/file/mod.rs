@@ -16,7 +16,8 @@ pub use self::freshness::{DurationField, Freshness};
 use self::rules::{RuleEntry, Rules};
 use crate::compile::Dialect;
 use crate::error::Mistake;
-use crate::{RuleSet, duration};
+use crate::sums::Requirement;
+use crate::{Field, Rule, RuleSet, duration};
 
 const DEFAULT_WINDOW_TICKS: u64 = 6000;
 const DEFAULT_LEASE_MS: u64 = 10_000;
@@ -26,8 +27,8 @@ pub(crate) const DEFAULT_COORDINATORS_APART_MS: u64 = 10;
 /// The longest round trip between two coordinators that the election's timers can allow for.
 pub const MAX_COORDINATORS_APART_MS: u64 = 200;
 const MAX_FILE_BYTES: usize = 512 << 10;
-/// The most bytes of any [`RuleSet::source`].
-pub const MAX_SOURCE_BYTES: usize = MAX_FILE_BYTES;
+/// The most bytes of any [`RuleSet::source`], which may hold earlier files too.
+pub const MAX_SOURCE_BYTES: usize = 4 * MAX_FILE_BYTES;
 /// Each rule has its own status, cut and part in every report. Groups share theirs.
 const MAX_RULES: usize = 2500;
 const USE_BY: &str = "one rule with `by` can replace all that differ only in a field's value";
@@ -54,6 +55,16 @@ struct File {
     rule: Vec<RuleEntry>,
 }
 
+impl File {
+    fn fields(&self) -> Result<Vec<Field>, Vec<Mistake>> {
+        all(self.fields.iter().map(|(name, entry)| entry.check(name)))
+    }
+
+    fn window_ticks(&self) -> Result<u64, Mistake> {
+        self.window.as_ref().map_or(Ok(DEFAULT_WINDOW_TICKS), window_ticks)
+    }
+}
+
 /// The set of the rules in a file, or the first mistake of each part that has one.
 pub(crate) fn parse(source: &str, dialect: Dialect) -> Result<RuleSet, Vec<Mistake>> {
     if source.len() > MAX_FILE_BYTES {
@@ -65,11 +76,10 @@ pub(crate) fn parse(source: &str, dialect: Dialect) -> Result<RuleSet, Vec<Mista
         let message = format!("there are {} rules, and a file holds at most {MAX_RULES}", file.rule.len());
         return Err(vec![Mistake::new(&extra.name.span(), message, USE_BY)]);
     }
-    let fields = all(file.fields.iter().map(|(name, entry)| entry.check(name)))?;
+    let fields = file.fields()?;
     let required = file.fields.values().enumerate().filter(|(index, _)| fields[*index].is_required());
     let requirements = all(required.map(|(index, entry)| entry.requirement(source, &fields, index)))?.into();
-    let window_ticks =
-        file.window.as_ref().map_or(Ok(DEFAULT_WINDOW_TICKS), window_ticks).map_err(|m| vec![m])?;
+    let window_ticks = file.window_ticks().map_err(|m| vec![m])?;
     let lease_ms = file.lease.as_ref().map_or(Ok(DEFAULT_LEASE_MS), lease_ms).map_err(|m| vec![m])?;
     let coordinators_apart_ms = (file.coordinators_apart.as_ref())
         .map_or(Ok(DEFAULT_COORDINATORS_APART_MS), coordinators_apart_ms)
@@ -84,6 +94,36 @@ pub(crate) fn parse(source: &str, dialect: Dialect) -> Result<RuleSet, Vec<Mista
         requirements,
         ..RuleSet::new(source.into(), lease_ms, fields, rules)
     })
+}
+
+/// The fields of a file that has compiled before.
+pub(crate) fn fields_of(source: &str) -> Option<Vec<Field>> {
+    toml::from_str::<File>(source).ok()?.fields().ok()
+}
+
+/// Compiles the wanted rules of such a file again, over `fields` that include its own. It adds the `requirements` of
+/// those that have none yet, by their indexes.
+pub(crate) fn compile_over(
+    source: &str,
+    fields: &[Field],
+    is_wanted: impl Fn(&str) -> bool,
+    requirements: &mut BTreeMap<usize, Requirement>,
+) -> Option<Vec<Rule>> {
+    let file: File = toml::from_str(source).ok()?;
+    // No expression can name a field that has no name.
+    let mut visible =
+        Vec::from_iter(fields.iter().map(|field| Field { name: String::new(), ..field.clone() }));
+    let place = |own: &Field| fields.iter().position(|field| field.reads_like(own));
+    let places: Vec<usize> = file.fields().ok()?.iter().map(place).collect::<Option<_>>()?;
+    places.iter().for_each(|&index| visible[index].clone_from(&fields[index]));
+    for (entry, index) in file.fields.values().zip(places) {
+        if fields[index].is_required() && !requirements.contains_key(&index) {
+            requirements.insert(index, entry.requirement(source, &visible, index).ok()?);
+        }
+    }
+    let mut compiled = Rules::new(source, &visible, file.window_ticks().ok()?, Dialect::Current);
+    let wanted = file.rule.iter().filter(|entry| is_wanted(entry.name.get_ref()));
+    wanted.map(|entry| compiled.add(entry).ok()).collect()
 }
 
 /// A file's text for coordinators that a test has placed this far apart. A file with a setting of its own keeps that.

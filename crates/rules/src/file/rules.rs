@@ -128,6 +128,7 @@ impl<'a> Rules<'a> {
         let delay_ms = |delay: &Option<Text>| delay.as_ref().map_or(Ok(0), duration_ms);
         let sites = entry.sites.as_ref().map(|text| within(self.source, text, SiteSelector::compile));
         let mut rule = Rule {
+            is_incoming: false,
             fingerprint: 0,
             wait_fingerprints: [0; 2],
             former_wait_fingerprints: [0; 2],
