@@ -1,6 +1,7 @@
 # The repeat of an edit that changed nothing undoes another's edit
 
-**Open.** It was found too late for a fix, and none was tried. It is what [an earlier fix](bug-repeated-apply-undoes-edit.md) left.
+**Fixed.** The store keeps the key of a call that changes nothing too. `the_repeat_of_an_edit_that_changed_nothing_undoes_no_other` shows it for the rules and the fleet, across a failover.
+It is what [an earlier fix](bug-repeated-apply-undoes-edit.md) left.
 
 Found by a tester who followed other testers' leads, on real processes.
 
@@ -9,8 +10,9 @@ Every call got 200. If Alice's first call changed something, Bob's edit was kept
 
 **The promise.** A call that is repeated with its key [cannot undo what somebody else did in between](../docs/reference/api.md#making-an-edit-once).
 
-**The cause.** A key's digest is stored with its edit. `replace` in `crates/coordinator/src/api/sites.rs` stores no edit for a call that changes nothing, so the repeat is taken for a new call.
+**The cause.** A key's digest was stored with its edit, and a call that changed nothing had no edit. Its repeat was taken for a new call.
 
-**What a fix needs.** The store must remember such a call too, although it makes no version. Until then, `GET /v1/edits` lists the repeat, and `rules apply` is guarded by its `If-Match`.
+**The fix.** Such a call is answered only once a record holds its key. It makes no version, and `GET /v1/edits` does not list it.
+The last 1,000 are kept apart from the edits, since a script that applies the same file each minute would otherwise push every real edit out within a day.
 
-**The test.** `the_repeat_of_an_edit_that_changed_nothing_undoes_no_other` is expected to fail.
+**The cost.** A call that has a key and changes nothing waits for one write to the store.

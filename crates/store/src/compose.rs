@@ -113,6 +113,9 @@ impl Base {
     }
 
     fn add_settings(&self, draft: &mut Draft, commit: &Commit, mut edit: Option<Edit>) {
+        if let Some(edit) = edit.take_if(|edit| edit.changed_nothing) {
+            draft.set_edit(edit);
+        }
         let mut credit = |draft: &mut Draft, subject, version| {
             if let Some(edit) = edit.take_if(|edit| (edit.subject, edit.version) == (subject, version)) {
                 draft.set_edit(edit);

@@ -69,6 +69,8 @@ pub struct LocalCopy {
     configs: BTreeMap<u64, (Stamp, Config)>,
     /// Oldest first, each with its record.
     edits: BTreeMap<Subject, VecDeque<(Stamp, Edit)>>,
+    /// The same for calls that changed nothing. A script may make any number of those, and they push out no edit.
+    idle_calls: VecDeque<(Stamp, Edit)>,
     checkpoints: Checkpoints,
     /// Its last record of each recent term.
     term_ends: BTreeMap<Term, Stamp>,
@@ -91,6 +93,7 @@ impl LocalCopy {
             first_waits: FirstWaits::default(),
             configs: BTreeMap::new(),
             edits: BTreeMap::new(),
+            idle_calls: VecDeque::new(),
             checkpoints: Checkpoints::default(),
             term_ends: BTreeMap::new(),
             fleet_record: Stamp::default(),
@@ -159,13 +162,19 @@ impl LocalCopy {
         stamps
     }
 
+    /// The version that the call with this digest made, or found as it wanted it.
+    pub fn made_by(&self, call: u64) -> Option<u64> {
+        let mut all = self.edits.values().flatten().chain(&self.idle_calls);
+        all.find(|(_, edit)| edit.call == Some(call)).map(|(_, edit)| edit.version)
+    }
+
     /// The records from which a replica that starts would get this same copy.
     fn needed_records(&self) -> BTreeSet<Stamp> {
         let mut needed =
             BTreeSet::from([self.stamp, self.fleet_record, self.lineage_record, self.marks_record]);
         needed.extend(self.retained().map(|published| published.stamp));
         needed.extend(self.configs.values().map(|(stamp, _)| stamp));
-        needed.extend(self.edits.values().flatten().map(|(stamp, _)| stamp));
+        needed.extend(self.edits.values().flatten().chain(&self.idle_calls).map(|(stamp, _)| stamp));
         needed.extend(self.checkpoints.needed());
         needed
     }
@@ -219,7 +228,11 @@ impl LocalCopy {
             (self.stored.marks, self.marks_record) = (marks, stamp);
         }
         if let Some(edit) = record.edit {
-            let edits = self.edits.entry(edit.subject).or_default();
+            let edits = if edit.changed_nothing {
+                &mut self.idle_calls
+            } else {
+                self.edits.entry(edit.subject).or_default()
+            };
             edits.push_back((stamp, edit));
             edits.drain(..edits.len().saturating_sub(EDITS_MAX));
         }

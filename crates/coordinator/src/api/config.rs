@@ -128,7 +128,9 @@ async fn replace(
     if !already_running {
         api.check_room(Stored { rules: Rules { version, set: rules.clone() }, ..before.clone() }).await?;
     }
-    if !dry_run && !already_running {
+    if !dry_run && already_running {
+        api.note_idle_call(&before, (Subject::Rules, version), caller).await?;
+    } else if !dry_run {
         let clauses = differences.iter().map(|difference| (None, describe(difference))).collect();
         api.announce(Subject::Rules, version + 1, caller, clauses);
         let wanted = rules.clone();

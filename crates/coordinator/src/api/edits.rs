@@ -8,7 +8,9 @@ use axum::Json;
 use axum::extract::{FromRequestParts, State};
 use axum::http::request::Parts;
 use axum::http::{HeaderMap, HeaderName};
+use safezone_net::http::ApiError;
 use safezone_net::{TokenName, now};
+use safezone_protocol::store::Stored;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::{Answer, Api, Shared};
@@ -54,8 +56,24 @@ impl FromRequestParts<Arc<Api>> for Caller {
 impl Api {
     /// The version that this call made when it came before. Making the edit again could undo another's.
     pub(super) fn made_by(&self, call: Option<u64>) -> Option<u64> {
-        let copy = self.replica.store.copy();
-        copy.edits().into_iter().find(|edit| call.is_some() && edit.call == call).map(|edit| edit.version)
+        self.replica.store.copy().made_by(call?)
+    }
+
+    /// Stores the key of a call that found `version` as it wanted it. Somebody else may change that before it is repeated.
+    pub(super) async fn note_idle_call(
+        &self,
+        before: &Stored,
+        (subject, version): (Subject, u64),
+        (author, call): (Author, Option<u64>),
+    ) -> Result<(), ApiError> {
+        if call.is_none() || self.made_by(call).is_some() {
+            return Ok(());
+        }
+        let (at_unix_ms, summary, sites) = (now().unix_ms, String::new(), Vec::new());
+        let edit = Edit { subject, version, at_unix_ms, author, summary, sites, call, changed_nothing: true };
+        self.replica.store.announce(edit);
+        self.edit(before, |machine, _| machine.commit_soon()).await?;
+        self.stored(before, |_| self.made_by(call).is_some()).await
     }
 
     /// Has the store record who made a version. Each clause says one thing that was done, and to which site, if any.
@@ -83,6 +101,7 @@ impl Api {
             summary,
             sites,
             call,
+            changed_nothing: false,
         });
     }
 }

@@ -46,17 +46,22 @@ async fn an_edit_that_is_repeated_to_the_next_leader_or_is_of_an_old_version_und
     assert_eq!(client.replace(3, &rules(4)).await.unwrap().version, 4);
 }
 
-/// A known issue: see journal/bug-no-op-edit-undoes-another.md.
 #[tokio::test]
-#[should_panic(expected = "the repeat has undone Bob's edit")]
 async fn the_repeat_of_an_edit_that_changed_nothing_undoes_no_other() {
-    let cluster = Cluster::start(on_etcd(Spec::new(BINARY, rules(1), 1))).await.unwrap();
-    for (name, region) in [("earlier", "eu"), ("alice", "eu"), ("bob", "us"), ("alice", "eu")] {
-        let label = format!(r#"{{"label": {{"site-0": {{"region": "{region}"}}}}}}"#);
-        edit(&cluster, "/v1/sites", name, &label).await;
+    let mut cluster = Cluster::start(on_etcd(Spec::new(BINARY, rules(1), 1))).await.unwrap();
+    let label = |region| format!(r#"{{"label": {{"site-0": {{"region": "{region}"}}}}}}"#);
+    for (name, limit, region) in [("earlier", 2, "eu"), ("alice", 2, "eu"), ("bob", 3, "us")] {
+        edit(&cluster, "/v1/config", name, &rules(limit)).await;
+        edit(&cluster, "/v1/sites", name, &label(region)).await;
     }
-    let edits: Vec<Edit> = client(&cluster.urls(Role::Coordinator)).get("/v1/edits").await.unwrap();
-    let labellings = edits.iter().filter(|edit| edit.summary.contains("region")).count();
-    assert!(labellings >= 2, "{edits:?}");
-    assert_eq!(labellings, 2, "the repeat has undone Bob's edit");
+    let leader = Node::Coordinator(cluster.leader().await.unwrap());
+    cluster.restart(leader).await.unwrap();
+    edit(&cluster, "/v1/config", "alice", &rules(2)).await;
+    edit(&cluster, "/v1/sites", "alice", &label("eu")).await;
+
+    let client = client(&cluster.urls(Role::Coordinator));
+    assert_eq!(client.get::<Config>("/v1/config").await.unwrap(), Config { version: 3, source: rules(3) });
+    assert_eq!(client.get::<Sites>("/v1/sites").await.unwrap().sites[0].labels["region"], "us");
+    let edits: Vec<Edit> = client.get("/v1/edits").await.unwrap();
+    assert_eq!(edits.iter().filter(|edit| edit.summary.contains("region")).count(), 2, "{edits:?}");
 }

@@ -30,6 +30,9 @@ pub struct Edit {
     /// A digest of the call that made it, if that had an `Idempotency-Key`. Clients are not shown it.
     #[serde(skip)]
     pub call: Option<u64>,
+    /// Whether that call asked for what was so already. It then made no version, and is kept only to know its repeat.
+    #[serde(skip)]
+    pub changed_nothing: bool,
 }
 
 /// What an [`Edit`] changed.

@@ -440,7 +440,9 @@ impl From<schema::CheckpointPart> for CheckpointPart {
 }
 
 impl From<Edit> for schema::Edit {
-    fn from(Edit { subject, version, at_unix_ms, author, summary, sites, call }: Edit) -> Self {
+    fn from(
+        Edit { subject, version, at_unix_ms, author, summary, sites, call, changed_nothing }: Edit,
+    ) -> Self {
         let is_of_fleet = subject == Subject::Fleet;
         Self {
             is_of_fleet,
@@ -451,15 +453,35 @@ impl From<Edit> for schema::Edit {
             summary,
             sites,
             call,
+            changed_nothing,
         }
     }
 }
 
 impl From<schema::Edit> for Edit {
     fn from(stored: schema::Edit) -> Self {
-        let schema::Edit { is_of_fleet, version, at_unix_ms, token, user, summary, sites, call } = stored;
+        let schema::Edit {
+            is_of_fleet,
+            version,
+            at_unix_ms,
+            token,
+            user,
+            summary,
+            sites,
+            call,
+            changed_nothing,
+        } = stored;
         let subject = if is_of_fleet { Subject::Fleet } else { Subject::Rules };
-        Self { subject, version, at_unix_ms, author: Author { token, user }, summary, sites, call }
+        Self {
+            subject,
+            version,
+            at_unix_ms,
+            author: Author { token, user },
+            summary,
+            sites,
+            call,
+            changed_nothing,
+        }
     }
 }
 

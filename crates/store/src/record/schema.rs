@@ -365,4 +365,6 @@ pub struct Edit {
     pub sites: Vec<String>,
     #[prost(fixed64, optional, tag = "8")]
     pub call: Option<u64>,
+    #[prost(bool, tag = "9")]
+    pub changed_nothing: bool,
 }
