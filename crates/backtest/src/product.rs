@@ -62,6 +62,7 @@ impl ProductEdge {
             unheard_start: None,
             last_heard: None,
             edition: None,
+            witnessed: Default::default(),
             term: Term(0),
             rules,
         };

@@ -263,8 +263,7 @@ async fn a_mistake_in_another_file_does_not_keep_a_revoked_site_in() {
 #[cfg(target_os = "linux")]
 #[tokio::test]
 async fn a_coordinator_does_not_queue_megabytes_in_the_kernel() {
-    use safezone_protocol::message::Reminder;
-    use safezone_protocol::{AlertId, Epoch};
+    use safezone_protocol::message::lookup::{Lookup, Question};
 
     let pki = Pki::new();
     let mut hub = Hub::start(&pki.of("hub"));
@@ -272,8 +271,8 @@ async fn a_coordinator_does_not_queue_megabytes_in_the_kernel() {
     let (mut sender, _receiver) = dialer.try_connect::<ToSite, FromSite>().await.unwrap().split();
     let _unread = hub.links.recv().await;
     let kilobyte = |nth: u64| {
-        let firing = vec![AlertId::of_rule(format!("{nth:05}").repeat(200))];
-        ToSite::Remind(Reminder { epoch: Epoch(nth), firing })
+        let rules = (0..200).map(|rule| (1 << 40) + rule).collect();
+        ToSite::Lookup(Lookup { id: nth, question: Question::Keys(rules) })
     };
     for nth in 0..1_000 {
         let Ok(sent) = timeout(Duration::from_millis(300), sender.send(&kilobyte(nth))).await else { return };

@@ -38,6 +38,7 @@ mod unknown_past;
 mod unserved;
 mod view;
 pub mod wire;
+mod witnesses;
 
 pub use bookmarks::Bookmarks;
 pub use bounds::Bounds;
@@ -47,7 +48,7 @@ pub use group_sums::{GroupSlots, GroupSums};
 pub use ids::{CoordinatorId, Epoch, LogId, Now, SiteId, TICK_MS, Term, Tick};
 pub use incident::{Incident, Phase};
 pub use key_set::KeySet;
-pub use lineage::{Edition, Lineage, Unjudged};
+pub use lineage::{Edition, Lineage};
 pub use sealed::{InputHealth, NoKeys, RecentInput, SealedTick, Span, Uncounted};
 pub use status::{
     AlertId, BlindSpot, Change, Cut, Decision, Group, Inputs, Mover, Reason, RegionMover, Status, Unseen,

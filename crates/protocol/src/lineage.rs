@@ -3,18 +3,20 @@
 //! A store that is empty, or is restored from a backup, looks sound by itself. But each site remembers the edition of the
 //! rules and the fleet that it last followed, and the store lists those that led up to its own. A site with any other
 //! has followed an edit that the store lacks. Giving it the store's rules would destroy sums, and a status over the
-//! store's fleet could leave out the site that fails. See the stories in `lost_store.rs`.
+//! store's fleet could leave out the site that fails.
 
-use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use safezone_rules::Rule;
 use serde::{Deserialize, Serialize};
 
-use crate::{AlertId, Epoch, SiteId, Tick};
+use crate::{Epoch, SiteId, Tick};
 
 /// A store lists this many editions. A site that has missed more edits than that is taken to be behind, and not ahead.
 const EDITIONS_MAX: usize = 256;
+
+/// A store lists the epochs that this many terms have skipped. A witness that stays away for longer counts for nothing.
+const SKIPPED_MAX: usize = 64;
 
 /// The rules, the members and their labels, as one edit left them. Cutting a maintenance short makes a new one too.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -65,25 +67,10 @@ pub struct Lineage {
     pub lost: Option<(SiteId, Edition)>,
     /// The ticks over which sites are on maintenance. An unknown edit from among them may have ended one.
     pub maintenance: Range<Tick>,
-    /// Whether the store is or was behind, and no leader has judged every alert since. Any of them may have been firing.
+    /// Whether the store was restored or has lost an edit, and no leader has judged every alert since. Any of them may have been firing.
     pub has_unknown_past: bool,
-    /// What the next leader must know of the time before every coordinator last started.
-    pub unjudged: Unjudged,
-}
-
-/// Only a coordinator that has just started can tell which time and which epochs its store may lack. If it is replaced before
-/// it has heard all the sites, the next leader goes on from this. It is empty once every rule has been judged.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct Unjudged {
-    /// The rules whose alerts may have fired unrecorded, with the same bits as in [`crate::store::HighWaterMark::crowded_rules`].
-    pub rules: u64,
-    /// The epochs that were skipped at such starts. A reminder from among them is later than the store was.
-    pub epochs: Vec<Range<Epoch>>,
-    /// The sites that have handed over such a reminder, with the alerts in it that wait for a second witness or a lost rule.
-    pub recalled: BTreeMap<SiteId, BTreeSet<AlertId>>,
-    /// A digest of each rule and region that has been judged meanwhile, and the first epoch of the last term in which it was.
-    /// A reminder from before that epoch knows less.
-    pub judged: BTreeMap<u64, Epoch>,
+    /// The epochs that lie between its terms, the oldest first. No site holds one of them unless the store was restored.
+    pub skipped: Vec<Range<Epoch>>,
 }
 
 impl Lineage {
@@ -102,11 +89,17 @@ impl Lineage {
             && !self.editions.contains(&edition)
     }
 
-    /// Whether it is sure that no edition has had these rules.
-    pub(crate) fn never_had(&self, rules_digest: u64) -> bool {
-        // What an edition's digest has beside its rules is the fleet's, and `labels` is made of that.
-        let had = |it: &Edition| Edition::shorten(it.digest.wrapping_sub(rules_digest)) == it.labels;
-        self.editions.len() < EDITIONS_MAX && !self.editions.iter().any(had)
+    /// A term begins after these epochs.
+    pub(crate) fn note_skipped(&mut self, epochs: Range<Epoch>) {
+        self.skipped.retain(|earlier| earlier.start < epochs.start);
+        self.skipped.push(epochs);
+        self.skipped.drain(..self.skipped.len().saturating_sub(SKIPPED_MAX));
+    }
+
+    /// The store was restored. No further witness could add to that.
+    pub(crate) fn note_restore(&mut self) {
+        self.has_unknown_past = true;
+        self.skipped.clear();
     }
 
     /// Adds to `loss` how the fleet of a lost edition differs from the one in force.

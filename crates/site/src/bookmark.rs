@@ -10,16 +10,9 @@ use crate::files;
 const FILE: &str = "bookmark.json";
 
 /// The bookmark that replaces the `kept` one after this message, if any does.
-///
-/// A leader of an earlier release, whose orders name no edition, delivers pages and leaves no bookmarks. The kept one would then
-/// vouch for a backup from before its term, so it moves to the start of that term. To forget it would leave the word to some
-/// site that was away and has an older one. See `a_backup_from_before_a_rollback_resolves_no_later_incident`.
 pub fn advanced_by(message: &ToSite, kept: Option<Bookmark>) -> Option<Bookmark> {
     let offered = match message {
         ToSite::Bookmark(given) => *given,
-        ToSite::Order(order) if order.claimed && order.edition.is_none() => {
-            kept.map(|_| Bookmark { term: order.term, at_unix_ms: 0 })
-        }
         _ => None,
     };
     offered.filter(|_| offered > kept)

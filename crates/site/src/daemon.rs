@@ -22,7 +22,7 @@ use tokio_util::sync::CancellationToken;
 use crate::metrics::Metrics;
 use crate::state::StateFile;
 use crate::writer::{Retention, STATE_FILE, Writer, own_rules};
-use crate::{bookmark, clock, files, http, reminder, uplink};
+use crate::{bookmark, clock, files, http, uplink};
 
 /// The flags of `safezone site`.
 #[derive(Clone, Debug, clap::Args)]
@@ -111,7 +111,7 @@ pub fn run(args: &SiteArgs) -> anyhow::Result<()> {
     };
     let router = http::router(Arc::clone(&shared), &args.data, &security, registry, limits);
     let dialers = || dialers(&url);
-    let (reminder, bookmark) = (reminder::read(&args.data), bookmark::read(&args.data));
+    let bookmark = bookmark::read(&args.data);
 
     let uplink_runtime = Builder::new_current_thread().enable_all().build()?;
     thread::scope(|scope| {
@@ -119,7 +119,6 @@ pub fn run(args: &SiteArgs) -> anyhow::Result<()> {
         spawn(scope, "uplink", &shutdown, || {
             uplink_runtime.block_on(shutdown.run_until_cancelled(uplink::run(
                 Arc::clone(&shared),
-                reminder,
                 bookmark,
                 dialers,
             )));

@@ -3,8 +3,8 @@
 use std::sync::{Arc, Condvar, Mutex};
 use std::time::Duration;
 
-use safezone_protocol::message::{Bookmark, Predecessor, Reminder};
-use safezone_protocol::{Edition, LogId, Term, Tick};
+use safezone_protocol::message::{Bookmark, Predecessor};
+use safezone_protocol::{Edition, Epoch, LogId, Term, Tick};
 use safezone_rules::RuleSet;
 use tokio::sync::oneshot;
 
@@ -65,8 +65,8 @@ pub struct Requests {
     pub batches: Vec<Submission>,
     pub inquiries: Vec<Inquiry>,
     pub term: Option<Term>,
-    pub edition: Option<Option<Edition>>,
-    pub reminder: Option<Option<Reminder>>,
+    pub edition: Option<Edition>,
+    pub witnessed: Epoch,
     pub bookmark: Option<Bookmark>,
     pub rules: Option<Arc<RuleSet>>,
     pub auditable: Vec<Arc<RuleSet>>,

@@ -26,7 +26,6 @@ mod known_rules;
 mod log;
 mod metrics;
 mod recovery;
-mod reminder;
 pub mod sequencer;
 mod shared;
 mod state;

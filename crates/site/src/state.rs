@@ -6,7 +6,7 @@ use std::os::unix::fs::FileExt;
 use std::path::Path;
 
 use safezone_protocol::message::{Predecessor, Start};
-use safezone_protocol::{Edition, LogId, Term, Tick};
+use safezone_protocol::{Edition, Epoch, LogId, Term, Tick};
 use serde::{Deserialize, Serialize};
 
 use crate::files;
@@ -31,6 +31,9 @@ pub struct State {
     pub term: Term,
     /// The edition of the rules and the fleet that a leader last told of.
     pub edition: Option<Edition>,
+    /// The latest epoch that a leader has said was stored.
+    #[serde(default)]
+    pub witnessed: Epoch,
     /// The boot of the machine that `horizon` was measured in.
     pub boot: Option<String>,
     pub horizon: Horizon,

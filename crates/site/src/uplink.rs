@@ -6,7 +6,7 @@ use std::thread;
 use std::time::Duration;
 
 use safezone_net::link::Dialer;
-use safezone_protocol::message::{Bookmark, FromSite, Reminder, ToSite};
+use safezone_protocol::message::{Bookmark, FromSite, ToSite};
 use safezone_protocol::site::{Output, Site};
 use safezone_protocol::{CoordinatorId, Now, SealedTick};
 use safezone_rules::RuleSet;
@@ -39,13 +39,8 @@ struct Uplink {
     bookmark: Option<Bookmark>,
 }
 
-/// Runs until it is dropped. `reminder` and `bookmark` are those that were saved. `dialers` makes one for each coordinator, in their order.
-pub async fn run(
-    shared: Arc<Shared>,
-    mut reminder: Option<Reminder>,
-    mut bookmark: Option<Bookmark>,
-    dialers: impl Fn() -> Vec<Dialer>,
-) {
+/// Runs until it is dropped. `bookmark` is the one that was saved. `dialers` makes one for each coordinator, in their order.
+pub async fn run(shared: Arc<Shared>, mut bookmark: Option<Bookmark>, dialers: impl Fn() -> Vec<Dialer>) {
     loop {
         let boot = lock(&shared.core).boot.take().expect("a new sequencer comes with its boot");
         let (events, mut inbox) = mpsc::channel(QUEUE_MESSAGES);
@@ -59,7 +54,6 @@ pub async fn run(
             filler: None,
             bookmark,
         };
-        uplink.site.set_reminder(reminder);
         let mut event = None;
         while let Some(pause) = uplink.turn(event) {
             event = tokio::select! {
@@ -68,7 +62,7 @@ pub async fn run(
                 () = tokio::time::sleep(pause) => None,
             };
         }
-        (reminder, bookmark) = (uplink.site.reminder().cloned(), uplink.bookmark);
+        bookmark = uplink.bookmark;
     }
 }
 
@@ -195,9 +189,7 @@ impl Uplink {
                 Output::SaveEdition(edition) => {
                     self.shared.inbox.ask(|requests| requests.edition = Some(edition))
                 }
-                Output::SaveReminder(reminder) => {
-                    self.shared.inbox.ask(|requests| requests.reminder = Some(reminder))
-                }
+                Output::SaveEpoch(epoch) => self.shared.inbox.ask(|requests| requests.witnessed = epoch),
                 Output::Heard(process) => self.shared.inbox.ask(|requests| requests.heard = Some(process)),
                 Output::NoteLoss(tick) => {
                     self.shared.inbox.ask(|requests| requests.lost_through = Some(tick))

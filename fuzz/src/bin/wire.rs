@@ -24,7 +24,6 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
         _ => None,
     });
     for report in reports.chain(link::<Report>(&frames)) {
-        report.reminder.iter().for_each(|reminder| _ = reminder.fits());
         report.keyed.iter().for_each(|(_, section)| part(section, frames[frames.len() - 1]));
     }
     for frame in &frames {

@@ -6,9 +6,9 @@ use std::sync::Arc;
 
 use rand::Rng;
 use safezone_protocol::clock::{self, ASK_AGAIN_MS, ASK_FOR_MS, SiteClock};
-use safezone_protocol::message::{FromSite, Predecessor, Reminder, Start, ToSite};
+use safezone_protocol::message::{FromSite, Predecessor, Start, ToSite};
 use safezone_protocol::site::{Boot, Output, Site};
-use safezone_protocol::{Caveat, CoordinatorId, Edition, LogId, Now, Span, Term, Tick};
+use safezone_protocol::{Caveat, CoordinatorId, Edition, Epoch, LogId, Now, Span, Term, Tick};
 use safezone_rules::{Batch, RuleSet};
 use safezone_simnet::{Link, Network, Node, Segment, Socket};
 use safezone_site::RECORD_TICKS;
@@ -80,7 +80,7 @@ struct Log {
     last_heard: Option<Predecessor>,
     term: Term,
     edition: Option<Edition>,
-    reminder: Option<Reminder>,
+    witnessed: Epoch,
     rules: Arc<RuleSet>,
     /// It is turned into bytes only if a restart reads it.
     checkpoint: Option<Window>,
@@ -215,10 +215,10 @@ impl SiteHost {
             last_heard: log.last_heard,
             term: log.term,
             edition: log.edition,
+            witnessed: log.witnessed,
             rules,
         });
         self.log.unheard_start.get_or_insert(Start { tick, position });
-        machine.set_reminder(self.log.reminder.clone());
         machine.set_bounds(outside.plan.bounds);
         while let Some(sealed) = sequencer.poll_sealed(now, |rule, tick| machine.wants_groups(rule, tick)) {
             self.log.sealed = sealed.tick;
@@ -427,8 +427,8 @@ impl SiteHost {
                     }
                 }
                 Output::SaveTerm(term) => self.log.term = term,
-                Output::SaveEdition(edition) => self.log.edition = edition,
-                Output::SaveReminder(reminder) => self.log.reminder = reminder,
+                Output::SaveEdition(edition) => self.log.edition = Some(edition),
+                Output::SaveEpoch(epoch) => self.log.witnessed = epoch,
                 Output::Heard(process) => {
                     (self.log.unheard_start, self.log.last_heard) = (None, Some(process))
                 }
@@ -528,7 +528,7 @@ impl Log {
             last_heard: None,
             term: Term(0),
             edition: None,
-            reminder: None,
+            witnessed: Epoch(0),
             rules,
             checkpoint: None,
         }

@@ -31,7 +31,9 @@ impl Leader {
         }
         let is_detour = self.sites.addressee(site).via.is_some_and(|via| Some(via) != old_via);
         let has_lost_order = is_detour && self.transfers.handle_detour(now, site, self.schedule.distance);
-        self.check_reminder(site, &report, outbox);
+        if let Some(restore) = self.witnesses.handle_named(site, report.witnessed, &self.sites) {
+            self.note_restore(now, restore);
+        }
         // A keyed rule has a budget of its own.
         let is_only_keyed = report.samples.is_empty() && !report.keyed.is_empty();
         self.take_keyed(now, site, &mut report);

@@ -28,7 +28,7 @@ use self::plan::SitePlan;
 use self::sources::Sources;
 use crate::cadence::Cadence;
 use crate::message::{
-    Aim, Ask, Order, Predecessor, Process, Reminder, Report, RuleIndex, Sample, Standing, Start, ToSite,
+    Aim, Ask, Order, Predecessor, Process, Report, RuleIndex, Sample, Standing, Start, ToSite,
 };
 use crate::timing::{Distance, Schedule};
 use crate::tuning::{ALARM_BURST, ALARM_TICKS};
@@ -59,6 +59,8 @@ pub struct Boot {
     pub term: Term,
     /// The last edition that it saved.
     pub edition: Option<Edition>,
+    /// The last epoch that it saved, or 0.
+    pub witnessed: Epoch,
     /// The last rules that it saved, or else its configuration file's.
     pub rules: Arc<RuleSet>,
 }
@@ -72,9 +74,9 @@ pub enum Output {
     /// Save this term for the next [`Boot`]. Nothing waits for it.
     SaveTerm(Term),
     /// The same for an edition.
-    SaveEdition(Option<Edition>),
-    /// Save this for the next process's [`Site::set_reminder`]. Nothing waits for it.
-    SaveReminder(Option<Reminder>),
+    SaveEdition(Edition),
+    /// The same for an epoch.
+    SaveEpoch(Epoch),
     /// A leader has checked the log. Forget the start that was saved for [`Boot::unheard_start`], and save
     /// this process for [`Boot::last_heard`].
     Heard(Predecessor),
@@ -94,9 +96,7 @@ pub struct Site {
     process: Process,
     term: Term,
     edition: Option<Edition>,
-    reminder: Option<Reminder>,
-    /// For each leader or candidate, its latest term, and the epoch through which it then said that its store is intact.
-    intact_through: BTreeMap<CoordinatorId, (Term, Epoch)>,
+    witnessed: Epoch,
     /// The rules that ticks are sealed with. They differ from the plan's only while the leader's store lacks `edition`. The
     /// site then keeps all its sums, and answers for those of the leader's rules that it runs too.
     running: Arc<RuleSet>,
@@ -151,8 +151,7 @@ impl Site {
             },
             term: boot.term,
             edition: boot.edition,
-            reminder: None,
-            intact_through: BTreeMap::new(),
+            witnessed: boot.witnessed,
             running: boot.rules.clone(),
             plan: SitePlan::none(boot.rules.clone(), Distance::set_by(&boot.rules)),
             sources: Sources::default(),
@@ -175,16 +174,6 @@ impl Site {
     /// Replaces the default bounds, which must be those of the coordinators. Call it before anything else.
     pub fn set_bounds(&mut self, bounds: Bounds) {
         self.keyed.bounds = bounds;
-    }
-
-    /// What a leader last gave it to keep.
-    pub fn reminder(&self) -> Option<&Reminder> {
-        self.reminder.as_ref()
-    }
-
-    /// Gives it the last reminder that was saved. Call it before any link comes up.
-    pub fn set_reminder(&mut self, reminder: Option<Reminder>) {
-        self.reminder = reminder;
     }
 
     /// Whether a tick that is about to be sealed must hold the groups of a keyed rule. A table of groups is costly, so
@@ -237,9 +226,6 @@ impl Site {
 
     /// A message has arrived.
     pub fn handle_message(&mut self, now: Now, from: CoordinatorId, message: ToSite) {
-        if let ToSite::Order(order) = &message {
-            self.note_intact(if order.claimed { order.leader } else { from }, order);
-        }
         match message {
             ToSite::Ack { incarnation, number } if incarnation == self.process.incarnation => {
                 self.links.heard(now, from);
@@ -250,22 +236,11 @@ impl Site {
             }
             ToSite::Ack { .. } | ToSite::Clock(_) | ToSite::Lookup(_) | ToSite::Bookmark(_) => {}
             ToSite::ProbeLink(coordinator) => self.aside(coordinator),
-            ToSite::Remind(reminder) => {
-                let least = self.reminder.as_ref().map_or(Epoch(0), |kept| kept.epoch);
-                let is_current = reminder.epoch >= least.max(Epoch::start_of(self.term));
-                let reminder = Some(reminder).filter(|it| !it.firing.is_empty());
-                if is_current && reminder != self.reminder {
-                    self.reminder.clone_from(&reminder);
-                    self.outputs.push_back(Output::SaveReminder(reminder));
-                }
-            }
+            ToSite::Witness(epoch) => self.witness(epoch),
             ToSite::Fetch(fetch) => {
                 for section in self.keyed.fetch(fetch) {
-                    let report = self.facts(Vec::new(), None).map(|it| Report {
-                        keyed: vec![(fetch.rule, section)],
-                        reminder: it.reminder.map(|it| Reminder { firing: Vec::new(), ..it }),
-                        ..it
-                    });
+                    let report =
+                        self.facts(Vec::new()).map(|it| Report { keyed: vec![(fetch.rule, section)], ..it });
                     self.outputs.extend(report.map(|report| Output::Send(from, report)));
                 }
             }
@@ -356,6 +331,7 @@ impl Site {
             self.start_over(self.plan.rules.clone(), order.distance);
             self.keyed.follow(order.leader);
         }
+        self.witness(order.stored);
         self.links.follow(order.leader);
         self.links.heard(now, from);
         let followed = (self.plan.rules.digest(), self.edition);
@@ -391,11 +367,18 @@ impl Site {
         self.answer(now, (confirms_edit || self.keyed.urgency() > Urgency::Silent).then_some(Occasion::Due));
     }
 
+    fn witness(&mut self, epoch: Epoch) {
+        if epoch > self.witnessed {
+            self.witnessed = epoch;
+            self.outputs.push_back(Output::SaveEpoch(epoch));
+        }
+    }
+
     /// Its own edition may be all that is left of an edit, so it keeps that until the leader has seen it.
     fn take_edition(&mut self, order: &Order) {
-        let may_replace = order.replaces_edition || self.edition.is_none() || order.edition.is_none();
-        if may_replace && self.edition != order.edition {
-            self.edition = order.edition;
+        let may_replace = order.replaces_edition || self.edition.is_none();
+        if may_replace && self.edition != Some(order.edition) {
+            self.edition = Some(order.edition);
             self.outputs.push_back(Output::SaveEdition(order.edition));
         }
     }
@@ -408,10 +391,7 @@ impl Site {
             self.asks = std::mem::take(&mut self.asks).into_iter().filter_map(renumber).collect();
             self.fit_heartbeat();
             self.keyed.follow(order.leader);
-            // A leader of an earlier release knows nothing of editions.
-            if order.edition.is_none() {
-                self.run_plan();
-            } else if !order.replaces_edition {
+            if !order.replaces_edition {
                 self.outputs.push_back(Output::AllowAudits(self.plan.rules.clone()));
             }
         }
@@ -455,7 +435,7 @@ impl Site {
             let asks = self.take_asks(through, Some(candidate));
             let samples = asks.into_iter().map(|ask| self.history.answer(ask, &self.plan.rules)).collect();
             let keyed = self.keyed.take_reports(Some(candidate), false, 1);
-            let report = self.facts(samples, Some(candidate)).map(|report| Report { keyed, ..report });
+            let report = self.facts(samples).map(|report| Report { keyed, ..report });
             self.outputs.extend(report.map(|report| Output::Send(candidate, report)));
         }
         if let Some(occasion) = occasion.or(askers.contains(&None).then_some(Occasion::Due)) {
@@ -489,7 +469,7 @@ impl Site {
         // would go on trusting the old ones. See `a_stray_probe_does_not_make_a_site_change_its_floors`.
         let renew_until = (occasion != Occasion::Probed).then_some(self.next_due);
         let samples = self.plan.take_samples(&self.history, &asks, renew_until, complete);
-        let Some(mut report) = self.facts(samples, None) else { return };
+        let Some(mut report) = self.facts(samples) else { return };
         report.keyed = self.keyed.take_reports(None, occasion == Occasion::Doubt, links.len());
         self.number += 1;
         self.reported_caveats.clone_from(&report.caveats);
@@ -507,44 +487,18 @@ impl Site {
 
     /// Answers a coordinator that is not the leader, and promises it nothing.
     fn aside(&mut self, to: CoordinatorId) {
-        let report = self.facts(Vec::new(), Some(to));
+        let report = self.facts(Vec::new());
         self.outputs.extend(report.map(|report| Output::Send(to, report)));
     }
 
-    /// Orders of one term can overtake each other, so the least that any of them says counts.
-    fn note_intact(&mut self, sender: CoordinatorId, order: &Order) {
-        if order.term >= self.term {
-            let said = (order.term, order.intact_through.unwrap_or_default());
-            let kept = self.intact_through.entry(sender).or_insert(said);
-            *kept = if said.0 > kept.0 { said } else { (kept.0, kept.1.min(said.1)) };
-        }
-    }
-
-    /// The reminder for a report to the leader, or to an `asker` that may pass it on to the leader.
-    ///
-    /// It lists its alerts only if one of them may lack its epoch. In every report of a takeover, those 2 KB filled narrow lines
-    /// until leader after leader was replaced. See `a_takeover_on_an_intact_store_is_sent_no_reminders`.
-    fn reminder_for(&self, asker: Option<CoordinatorId>) -> Option<Reminder> {
-        let kept = self.reminder.as_ref()?;
-        let said = |by: Option<CoordinatorId>| self.intact_through.get(&by?);
-        let has_it = |(_, through): &(Term, Epoch)| kept.epoch <= *through;
-        let leader_has_it = kept.epoch >= Epoch::start_of(self.term)
-            || said(self.links.leader).is_some_and(|it| it.0 == self.term && has_it(it));
-        let is_needless = leader_has_it && said(asker).filter(|it| it.0 > self.term).is_none_or(has_it);
-        Some(Reminder {
-            epoch: kept.epoch,
-            firing: if is_needless { Vec::new() } else { kept.firing.clone() },
-        })
-    }
-
-    fn facts(&self, samples: Vec<Sample>, asker: Option<CoordinatorId>) -> Option<Report> {
+    fn facts(&self, samples: Vec<Sample>) -> Option<Report> {
         let latest = self.history.latest()?;
         Some(Report {
             process: self.process,
             term: self.term,
             rules_digest: self.plan.rules.digest(),
             edition: self.edition,
-            reminder: self.reminder_for(asker),
+            witnessed: self.witnessed,
             through: latest.tick,
             log: latest.log,
             position: latest.position,

@@ -113,7 +113,7 @@ impl SiteProgress {
     pub fn handle_report(
         &mut self,
         now: Now,
-        Arrival { via, presumed_edition, .. }: Arrival,
+        Arrival { via, .. }: Arrival,
         report: &Report,
         expected: &Expected,
     ) -> Option<Accepted> {
@@ -136,14 +136,7 @@ impl SiteProgress {
         }
         self.edition = report.edition;
         self.follows_term |= expected.term == Some(report.term);
-        // While the store is behind, the rules of a site that has no edition may be the lost ones.
-        let presumed =
-            presumed_edition.or(expected.lineage.lost.map(|(_, lost)| lost)).filter(|_| !same_rules);
-        self.lost_edition = report.edition.or(presumed).filter(|edition| expected.lineage.lacks(*edition));
-        // It would drop its sums if it were sent the store's rules, and so can give none for them.
-        if self.lost_edition.is_some() && report.edition.is_none() {
-            return None;
-        }
+        self.lost_edition = report.edition.filter(|edition| expected.lineage.lacks(*edition));
         (self.spoke_ms, self.input) = (now.steady_ms, Some(report.input));
         // A site also sends routine reports through standbys, to test those links. That is no reason to reroute.
         if via.is_none() || report.standing.as_ref().is_none_or(|sent| sent.complete || sent.wants_ack) {
@@ -216,8 +209,7 @@ impl SiteProgress {
         Addressee {
             via: self.route.via,
             version: self.confirmed.version,
-            needs_rules: (replaces_edition || self.edition.is_some())
-                && self.rules_digest.is_some_and(|digest| digest != rules.digest()),
+            needs_rules: self.rules_digest.is_some_and(|digest| digest != rules.digest()),
             has_unknown_rules: self.rules_digest.is_some_and(|digest| !expected.knows(digest)),
             replaces_edition,
             repair: self.confirmed.incarnation.and_then(repair),

@@ -5,8 +5,8 @@
 use std::collections::BTreeMap;
 
 use super::MAX_LEAD_MS;
+use crate::message::Report;
 use crate::message::keyed::KeyedReport;
-use crate::message::{Reminder, Report};
 use crate::store::Stored;
 use crate::{Caveat, Epoch, Now, SiteId, Term, Tick};
 
@@ -52,7 +52,6 @@ impl Screen {
         report.process.boot_tick <= latest_start
             && report.keyed.iter().all(|(_, section)| Self::is_well_formed_section(section, report.through))
             && report.samples.iter().flat_map(|it| &it.promise).all(|it| it.floors.len() <= MAX_FLOORS)
-            && report.reminder.iter().all(Reminder::fits)
             && report.gaps.is_sorted_by(|a, b| a.0 < b.0)
             && report.gaps.iter().all(|(_, gaps)| gaps.fits())
             && report.samples.iter().all(|sample| sample.gaps.fits())

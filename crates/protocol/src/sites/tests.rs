@@ -74,7 +74,7 @@ impl Coordinator {
             term: TERM,
             rules_digest: self.stored.rules.set.digest(),
             edition: None,
-            reminder: None,
+            witnessed: Default::default(),
             through: at(ms).tick() - 1,
             log: LogId(7),
             position,
@@ -97,14 +97,7 @@ impl Coordinator {
 
     fn arrival(&self, ms: u64) -> Arrival {
         let via = (!self.is_direct).then_some(CoordinatorId(1));
-        Arrival {
-            links: self.links,
-            uptime_ms: ms,
-            misses_relays: false,
-            via,
-            sent: Some(at(ms).tick() - 1),
-            presumed_edition: None,
-        }
+        Arrival { links: self.links, uptime_ms: ms, misses_relays: false, via, sent: Some(at(ms).tick() - 1) }
     }
 
     fn hears(&mut self, ms: u64, process: Process, position: u64) -> bool {

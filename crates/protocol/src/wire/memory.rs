@@ -74,7 +74,7 @@ pub enum Place {
     EditionDigest,
     EditionMembers,
     EditionLabels,
-    IntactThrough,
+    Witnessed,
 
     /// A number that is expected to be near 0, and is not remembered.
     None,

@@ -382,6 +382,7 @@ impl World {
             unheard_start: None,
             last_heard: None,
             edition: None,
+            witnessed: Default::default(),
             term: self.store.stored.term,
             rules: self.store.stored.rules.set.clone(),
         };

@@ -105,6 +105,7 @@ fn a_standby_takes_over_from_a_dead_leader() {
 #[test]
 fn a_cut_that_was_taken_during_a_slow_claim_is_stored_as_soon_as_the_claim_is() {
     let mut stage = Stage::settled(3);
+    stage.copy_store();
     (stage.dead, stage.claim_ms, stage.windows[1]) = (Some(0), 1_000, stage::SKEWED);
     assert!((0..300).any(|_| stage.run(10).contains("c1 leads")));
     let transcript = stage.run(1_020);

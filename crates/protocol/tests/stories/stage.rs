@@ -6,13 +6,13 @@ use std::sync::{Arc, Mutex};
 
 use safezone_protocol::advice::{Advice, Advise, Adviser, Situation};
 use safezone_protocol::coordinator::{self, Coordinator, STEP_MS};
-use safezone_protocol::message::{FromSite, PeerMessage, Reminder, Report, ToSite};
+use safezone_protocol::message::{FromSite, PeerMessage, Report, ToSite};
 use safezone_protocol::site::{self, Boot, Site};
 use safezone_protocol::store::{AlertState, Fleet, Reply, Request, Rules, Stored, Track};
 use safezone_protocol::wire::{Codec, Message};
 use safezone_protocol::{
-    AlertId, Bounds, Caveat, Change, CoordinatorId, Epoch, Gap, GapKind, Gaps, Group, GroupSums, KeySet,
-    LogId, Now, Reason, SealedTick, SiteId, Status, Term, Tick, Uncounted,
+    AlertId, Bounds, Caveat, Change, CoordinatorId, Edition, Epoch, Gap, GapKind, Gaps, Group, GroupSums,
+    KeySet, LogId, Now, Reason, SealedTick, SiteId, Status, Term, Tick, Uncounted,
 };
 use safezone_rules::{GroupKey, Rule, RuleSet};
 
@@ -121,8 +121,6 @@ pub struct Stage {
     pub report_bytes: usize,
     /// The same for those that standbys have passed on.
     pub relayed_report_bytes: usize,
-    /// The epoch of each reminder whose alerts a report has listed.
-    pub listed_reminders: Vec<Epoch>,
     /// How long a report of over a packet takes, beyond the usual. Those behind it on its link wait for it.
     pub bulk_delay_ms: u64,
     /// The last change that was stored.
@@ -143,8 +141,9 @@ pub struct Stage {
     pub change_ms: u64,
     /// How often a site has switched to other rules.
     pub installs: usize,
-    /// The reminder on each site's disk.
-    pub reminders: [Option<Reminder>; 3],
+    /// The epoch and the edition on each site's disk.
+    pub witnessed: [Epoch; 3],
+    editions: [Option<Edition>; 3],
     /// The name of each site's log.
     pub logs: [LogId; 3],
     last_probe: Option<(u8, usize, ToSite)>,
@@ -191,6 +190,7 @@ impl Stage {
             unheard_start: None,
             last_heard: None,
             edition: None,
+            witnessed: Epoch(0),
             term: Term(0),
             rules: set.clone(),
         };
@@ -223,7 +223,6 @@ impl Stage {
             site_bytes: [0; 3],
             report_bytes: 0,
             relayed_report_bytes: 0,
-            listed_reminders: Vec::new(),
             bulk_delay_ms: 0,
             last_change: None,
             changes: Vec::new(),
@@ -234,7 +233,8 @@ impl Stage {
             claim_ms: 0,
             change_ms: 0,
             installs: 0,
-            reminders: Default::default(),
+            witnessed: Default::default(),
+            editions: Default::default(),
             logs: [LogId(7); 3],
             last_probe: None,
             advice: Arc::default(),
@@ -360,11 +360,11 @@ impl Stage {
             lost_through: None,
             unheard_start: None,
             last_heard: None,
-            edition: None,
+            edition: self.editions[site],
+            witnessed: self.witnessed[site],
             term: self.store.term,
             rules: self.store.rules.set.clone(),
         });
-        self.sites[site].set_reminder(self.reminders[site].clone());
         let now = self.now();
         (1..=30).rev().filter(|_| replays).for_each(|age| self.seal_at(site..=site, now, now.tick() - age));
         self.redial(site);
@@ -536,8 +536,6 @@ impl Stage {
                 self.note(&format!("the report of site-{site} is lost"));
             }
             Packet::Up(site, to, mut report) => {
-                let listed = report.reminder.iter().filter(|it| !it.firing.is_empty());
-                self.listed_reminders.extend(listed.map(|it| it.epoch));
                 self.longest_report = self.longest_report.max(encode(&report).len());
                 self.forgery.filter(|_| site == 2).into_iter().for_each(|forge| forge(&mut report));
                 _ = self.coordinators[usize::from(to)].handle_message(
@@ -589,8 +587,11 @@ impl Stage {
                 if let site::Output::Install(_) = output {
                     self.installs += 1;
                 }
-                if let site::Output::SaveReminder(reminder) = &output {
-                    self.reminders[site].clone_from(reminder);
+                if let site::Output::SaveEpoch(epoch) = output {
+                    self.witnessed[site] = epoch;
+                }
+                if let site::Output::SaveEdition(edition) = output {
+                    self.editions[site] = Some(edition);
                 }
                 if let site::Output::Send(CoordinatorId(to), report) = output {
                     self.note(&format!("site-{site} → c{to}  {}", tell::report(&report)));

@@ -41,7 +41,7 @@ pub fn to_site(message: &ToSite) -> String {
     let order = match message {
         ToSite::Order(order) => order,
         ToSite::ProbeLink(coordinator) => return format!("test your link to c{coordinator}"),
-        ToSite::Remind(reminder) => return format!("remember that {} fire", reminder.firing.len()),
+        ToSite::Witness(_) => return "save the epoch".to_owned(),
         ToSite::Bookmark(_) => return "a bookmark".to_owned(),
         ToSite::Lookup(_) => return "look up".to_owned(),
         ToSite::Fetch(fetch) => return format!("fetch {} bytes", fetch.end - fetch.start),

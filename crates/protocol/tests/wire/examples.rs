@@ -31,7 +31,7 @@ pub fn pushed(nth: u64, sums: Vec<i128>) -> Report {
         term: TERM,
         rules_digest: DIGEST,
         edition: None,
-        reminder: None,
+        witnessed: Default::default(),
         through: tick,
         log: LogId(0x9f2c_55aa_1234),
         position,
@@ -130,9 +130,9 @@ pub fn ask(nth: u64, distance: Distance) -> Order {
         distance,
         rules_digest: DIGEST,
         rules: None,
-        edition: None,
+        edition: Default::default(),
         replaces_edition: false,
-        intact_through: None,
+        stored: Default::default(),
         version: 3 + nth,
         since: 2 + nth,
         directives: Vec::new(),
@@ -300,20 +300,19 @@ pub fn flooded_view(hashes: std::ops::Range<u32>) -> PeerMessage {
     message
 }
 
-const EDITION: Option<Edition> =
-    Some(Edition { since: Tick(17_989_000_000), digest: !DIGEST, members: 0x1234_5678, labels: 0x9abc_def0 });
+const EDITION: Edition =
+    Edition { since: Tick(17_989_000_000), digest: !DIGEST, members: 0x1234_5678, labels: 0x9abc_def0 };
 
 /// From a site that has followed an edit.
 pub fn report_with_an_edition() -> Report {
-    Report { edition: EDITION, ..pushed(0, Vec::new()) }
+    Report { edition: Some(EDITION), witnessed: Epoch::start_of(TERM), ..pushed(0, Vec::new()) }
 }
 
 pub fn order_with_an_edition() -> ToSite {
-    let intact_through = Some(Epoch::start_of(TERM));
     ToSite::Order(Order {
         edition: EDITION,
         replaces_edition: true,
-        intact_through,
+        stored: Epoch::start_of(TERM),
         ..ask(0, Distance::Local)
     })
 }

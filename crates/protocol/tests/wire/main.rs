@@ -99,10 +99,10 @@ fn sums_that_move_by_ten_bits_take_twelve_and_not_two_bytes() {
 }
 
 #[test]
-fn an_ask_takes_four_bytes_and_an_acknowledgement_one() {
+fn an_ask_takes_five_bytes_and_an_acknowledgement_one() {
     let asks = send((0..20).map(|nth| ToSite::Order(examples::ask(nth, Distance::Local))));
     let acks = send((0..20).map(|number| ToSite::Ack { incarnation: u64::MAX, number }));
-    assert_eq!((asks[19].len(), acks[19].len()), (4, 1));
+    assert_eq!((asks[19].len(), acks[19].len()), (5, 1));
 }
 
 #[test]

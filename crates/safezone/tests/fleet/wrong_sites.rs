@@ -223,7 +223,7 @@ async fn flood(address: String, falsify: fn(&mut Report)) {
                 term: Term(0),
                 rules_digest: 0,
                 edition: None,
-                reminder: None,
+                witnessed: Default::default(),
                 through,
                 log: LogId(99),
                 position: 0,

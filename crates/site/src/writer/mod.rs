@@ -15,7 +15,7 @@ use std::time::{Duration, Instant};
 
 pub use maintenance::{Retention, STATE_FILE, own_rules};
 use safezone_ingest::Names;
-use safezone_protocol::message::Reminder;
+use safezone_protocol::Epoch;
 use safezone_rules::RuleSet;
 
 use self::checkpoints::Checkpoints;
@@ -46,8 +46,8 @@ pub struct Writer {
     /// The newest rules, which may not be running yet.
     rules: Arc<RuleSet>,
     rules_are_saved: bool,
-    /// The leader's last word on which alerts fire, until it is on disk. It is not sent again while it is true.
-    unsaved_reminder: Option<Option<Reminder>>,
+    /// The latest epoch that this process has been told to save. It is told only once, so a failed save is retried.
+    witnessed: Epoch,
 }
 
 /// Batches that share a stamp, a write and an fsync.

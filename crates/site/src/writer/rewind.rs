@@ -66,6 +66,7 @@ impl Writer {
             *state = State {
                 term: state.term,
                 edition: state.edition,
+                witnessed: state.witnessed,
                 removed: end,
                 lost: end,
                 ..State::default()

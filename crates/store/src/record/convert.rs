@@ -7,7 +7,7 @@ use anyhow::Context;
 use safezone_protocol::store::{AlertState, Fleet, HighWaterMark, Maintenance, Member, Track, Wait};
 use safezone_protocol::{
     AlertId, BlindSpot, Caveat, Change, Cut, Decision, Edition, Epoch, Group, Incident, Lineage, LogId,
-    Mover, Phase, Reason, RegionMover, SiteId, Status, Term, Tick, Unjudged, Unseen,
+    Mover, Phase, Reason, RegionMover, SiteId, Status, Term, Tick, Unseen,
 };
 use safezone_zones::Undefined;
 
@@ -323,14 +323,9 @@ impl From<schema::Fleet> for Fleet {
 
 impl From<&Lineage> for schema::Lineage {
     fn from(
-        Lineage { editions, known_before, lost, maintenance, has_unknown_past, unjudged }: &Lineage,
+        Lineage { editions, known_before, lost, maintenance, has_unknown_past, skipped }: &Lineage,
     ) -> Self {
-        let id = |id: &AlertId| schema::Alert { rule: id.rule.clone(), group: group(&id.group), state: None };
-        let recalled = unjudged
-            .recalled
-            .iter()
-            .map(|(site, ids)| schema::Recalled { site: site.0, alerts: ids.iter().map(id).collect() });
-        let epochs = unjudged.epochs.iter().map(|it| schema::Epochs { from: it.start.0, until: it.end.0 });
+        let epochs = skipped.iter().map(|it| schema::Epochs { from: it.start.0, until: it.end.0 });
         let edition = |it: &Edition| schema::Edition {
             since_tick: it.since.0,
             digest: it.digest,
@@ -345,18 +340,14 @@ impl From<&Lineage> for schema::Lineage {
             has_unknown_past: *has_unknown_past,
             maintenance_from_tick: maintenance.start.0,
             maintenance_until_tick: maintenance.end.0,
-            unjudged_rules: unjudged.rules,
             skipped_epochs: epochs.collect(),
-            recalled: recalled.collect(),
-            judged: unjudged.judged.iter().map(|(region, epoch)| (*region, epoch.0)).collect(),
+            recalled: Vec::new(),
         }
     }
 }
 
 impl From<schema::Lineage> for Lineage {
     fn from(stored: schema::Lineage) -> Self {
-        let id = |it: schema::Alert| AlertId { rule: it.rule, group: read_group(it.group) };
-        let of_site = |it: schema::Recalled| (SiteId(it.site), it.alerts.into_iter().map(id).collect());
         let edition = |it: schema::Edition| Edition {
             since: Tick(it.since_tick),
             digest: it.digest,
@@ -368,13 +359,8 @@ impl From<schema::Lineage> for Lineage {
             known_before: Tick(stored.known_before_tick),
             lost: stored.lost.map(|lost| (SiteId(stored.lost_site), edition(lost))),
             maintenance: Tick(stored.maintenance_from_tick)..Tick(stored.maintenance_until_tick),
-            has_unknown_past: stored.has_unknown_past,
-            unjudged: Unjudged {
-                rules: stored.unjudged_rules,
-                epochs: stored.skipped_epochs.iter().map(|it| Epoch(it.from)..Epoch(it.until)).collect(),
-                recalled: stored.recalled.into_iter().map(of_site).collect(),
-                judged: stored.judged.into_iter().map(|(region, epoch)| (region, Epoch(epoch))).collect(),
-            },
+            has_unknown_past: stored.has_unknown_past || !stored.recalled.is_empty(),
+            skipped: stored.skipped_epochs.iter().map(|it| Epoch(it.from)..Epoch(it.until)).collect(),
         }
     }
 }
@@ -490,12 +476,9 @@ mod tests {
     use super::*;
 
     #[test]
-    fn what_a_leader_had_yet_to_judge_is_read_as_it_was_written() {
-        let id = AlertId { rule: "errors".into(), group: Group(vec![("customer".into(), "acme".into())]) };
-        let recalled = [(SiteId(1), [id].into()), (SiteId(2), [].into())].into();
-        let epochs = vec![Epoch(3)..Epoch(7), Epoch(9)..Epoch(20)];
-        let unjudged = Unjudged { rules: 5, epochs, recalled, judged: [(u64::MAX, Epoch(20))].into() };
-        let lineage = Lineage { unjudged, ..Lineage::default() };
+    fn skipped_epochs_are_read_as_they_were_written() {
+        let lineage =
+            Lineage { skipped: vec![Epoch(3)..Epoch(7), Epoch(9)..Epoch(20)], ..Lineage::default() };
         assert_eq!(Lineage::from(schema::Lineage::from(&lineage)), lineage);
     }
 }

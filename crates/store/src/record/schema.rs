@@ -3,8 +3,6 @@
 //! Coordinators of two releases share one store during an upgrade. So a field may be added under a new tag, provided
 //! that an older release is still right to ignore it. A tag is never reused, and its meaning never changes.
 
-use std::collections::BTreeMap;
-
 use prost::Message;
 
 #[derive(Clone, PartialEq, Message)]
@@ -55,14 +53,12 @@ pub struct Lineage {
     pub maintenance_from_tick: u64,
     #[prost(uint64, tag = "7")]
     pub maintenance_until_tick: u64,
-    #[prost(fixed64, tag = "8")]
-    pub unjudged_rules: u64,
+    // Tags 8 and 11 are retired.
     #[prost(message, repeated, tag = "9")]
     pub skipped_epochs: Vec<Epochs>,
-    #[prost(message, repeated, tag = "10")]
-    pub recalled: Vec<Recalled>,
-    #[prost(btree_map = "fixed64, uint64", tag = "11")]
-    pub judged: BTreeMap<u64, u64>,
+    /// Only read. Each entry is a site's word that the store was restored.
+    #[prost(bytes = "vec", repeated, tag = "10")]
+    pub recalled: Vec<Vec<u8>>,
 }
 
 #[derive(Clone, PartialEq, Message)]
@@ -71,15 +67,6 @@ pub struct Epochs {
     pub from: u64,
     #[prost(uint64, tag = "2")]
     pub until: u64,
-}
-
-#[derive(Clone, PartialEq, Message)]
-pub struct Recalled {
-    #[prost(uint32, tag = "1")]
-    pub site: u32,
-    /// They have no states.
-    #[prost(message, repeated, tag = "2")]
-    pub alerts: Vec<Alert>,
 }
 
 #[derive(Clone, PartialEq, Message)]

@@ -76,6 +76,7 @@ async fn play(
         unheard_start: None,
         last_heard: None,
         edition: None,
+        witnessed: Default::default(),
         term: Term(0),
         rules,
     });

@@ -1,12 +1,11 @@
 //! A full disk on which even the state cannot be saved, as where files are copied on write.
 
-use safezone_protocol::message::Reminder;
 use safezone_protocol::{Caveat, Epoch};
 
 use super::{MEAN_OF_X, MINUTE_MS, Site};
 use crate::inbox::Requests;
+use crate::lock;
 use crate::state::FULL_WHILE;
-use crate::{lock, reminder};
 
 /// Seven segments a minute apart. The disk is full until the first, which has left the window, is removed.
 fn full_site() -> Site {
@@ -32,16 +31,12 @@ fn old_segments_make_room_for_the_state_and_seals_go_on() {
 }
 
 #[test]
-fn a_reminder_that_could_not_be_saved_is_saved_once_the_disk_allows() {
-    let mut site = Site::new(MEAN_OF_X);
-    let obstacle = site.dir.path().join("reminder.json.new");
-    std::fs::create_dir(&obstacle).unwrap();
-    let latest = Some(Reminder { epoch: Epoch(7), firing: Vec::new() });
-    site.writer.keep_state(&Requests { reminder: Some(latest.clone()), ..Requests::default() });
-    site.pass(1_000);
-    std::fs::remove_dir(&obstacle).unwrap();
-    site.pass(1_000);
-    assert_eq!(reminder::read(site.dir.path()), latest);
+fn the_stores_last_epoch_outlasts_a_restart_although_the_disk_was_full() {
+    let mut site = full_site();
+    site.writer.keep_state(&Requests { witnessed: Epoch(7), ..Requests::default() });
+    site.pass(20_000);
+    site.restart();
+    assert_eq!(site.writer.state.get().witnessed, Epoch(7));
 }
 
 #[test]
