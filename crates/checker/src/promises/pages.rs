@@ -5,10 +5,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use safezone_coordinator::json::State;
+use safezone_coordinator::json::{ReasonCode, State};
 use safezone_protocol::{TICK_MS, Tick};
 
-use super::sides::Sides;
+use super::timeline::Timeline;
+use super::waits::Past;
 use super::{Alert, Case, DEADLINE_MS, FaultKind, Page, Promise, Record, Sighting, Verdict, fires};
 
 /// The alerts that a receiver holds open for one rule or group. An edit of a rule's `labels` swaps one for another.
@@ -24,7 +25,7 @@ impl<'a> Open<'a> {
 /// Checks the pages of one alert, which are in order. `polled_ms` is when a replica last answered for its rule.
 pub fn check(
     case: &Case,
-    whole: &Sides,
+    timeline: &Timeline,
     alert: &Alert,
     pages: &[&Page],
     polled_ms: u64,
@@ -51,7 +52,7 @@ pub fn check(
             last.map_or("no status".into(), |last| format!("{} of epoch {}", last.status, last.epoch));
         if !was_open && is_open && !last.is_some_and(fires) {
             verdict.wrong(Promise::OnePage, when_ms, format!("{name} paged at {status}"));
-        } else if was_open && !is_open && !may_resolve(case, whole, alert, known, page.at_ms) {
+        } else if was_open && !is_open && !may_resolve(case, timeline, alert, known, page.at_ms) {
             verdict.wrong(Promise::IncidentLasts, when_ms, format!("{name} was resolved at {status}"));
         }
     }
@@ -96,13 +97,18 @@ pub fn check(
     }
 }
 
-fn may_resolve(case: &Case, whole: &Sides, alert: &Alert, changes: &[&Sighting], at_ms: u64) -> bool {
+fn may_resolve(case: &Case, timeline: &Timeline, alert: &Alert, changes: &[&Sighting], at_ms: u64) -> bool {
     let Some(Sighting { status: last, .. }) = changes.last() else { return false };
+    // A blind rule's recovery is UNCERTAIN, and names no cut.
+    let is_blind_recovery = matches!(last.reason_code, Some(ReasonCode::LateRecords | ReasonCode::NoKeys))
+        && !fires(last)
+        && Past::new(case, timeline).may_have_recovered(alert, Tick::at(last.changed_at_unix_ms).0);
     // A removed rule resolves, and so does an alert that a new `by` cannot have. With no coordinator to page, that may wait
     // until the edit has been undone. See the plan `checker-new-by-resolves-after-it-is-undone`.
     if last.status == State::Safe
         || case.definition.lost_its_alerts_since(last)
         || last.partial.is_some_and(|partial| !partial.across)
+        || is_blind_recovery
     {
         return true;
     }
@@ -114,7 +120,7 @@ fn may_resolve(case: &Case, whole: &Sides, alert: &Alert, changes: &[&Sighting],
     !case.definition.follows_alone()
         || is_edited
             && !alert.group.is_empty()
-            && recent.any(|tick| whole.at(alert.key, tick).keeps_firing != Some(true))
+            && recent.any(|tick| timeline.whole.at(alert.key, tick).keeps_firing != Some(true))
 }
 
 /// Checks that no page is left open for a rule that has been removed, or for a group that its rule no longer has.
