@@ -258,6 +258,8 @@ fn sighting(change: &Change, client: usize, channel: Channel, at_ms: u64) -> Sig
         excluded_sites: Vec::new(),
         pending_since_tick: None,
         unresolved: false,
+        incident: None,
+        recovering_since_tick: None,
     };
     Sighting { client, channel, at_ms, status }
 }

@@ -8,7 +8,7 @@ use crate::{Epoch, Tick};
 ///
 /// Every change of its alert carries it, from the one that opens it to the one that ends it. It also ends when a change
 /// carries another in its place, or when the alert's state is removed or is stored without it, as when its rule is removed.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Incident {
     /// The epoch of the change that opened it. See [`Self::is_numbered`].
     pub id: Epoch,
@@ -16,7 +16,13 @@ pub struct Incident {
     pub started_at_unix_ms: u64,
     /// How it stands.
     pub phase: Phase,
+    /// The value in the change that opened it. It gets this together with its id.
+    #[serde(default)]
+    pub value: Option<f64>,
 }
+
+/// A value is never NaN.
+impl Eq for Incident {}
 
 /// How an incident stands. Its page is open in every phase but the last.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -35,7 +41,7 @@ pub enum Phase {
 impl Incident {
     /// One that opens on the cut at `tick`.
     pub fn opening_at(tick: Tick) -> Self {
-        Self { id: Epoch::default(), started_at_unix_ms: tick.end_ms(), phase: Phase::Open }
+        Self { id: Epoch::default(), started_at_unix_ms: tick.end_ms(), phase: Phase::Open, value: None }
     }
 
     /// Whether it has its id. It gets that as its first change is sent to the store, so it has one in every stored change.

@@ -3,9 +3,10 @@
 use std::collections::{HashMap, HashSet};
 
 use safezone_protocol::store::{AlertState, Commit, Member, Stored};
-use safezone_protocol::{AlertId, SiteId, Term};
+use safezone_protocol::{AlertId, Epoch, Phase, SiteId, Term};
 use safezone_rules::RuleSet;
 
+use crate::incidents::Ended;
 use crate::json::{Edit, Subject};
 use crate::record::{CheckpointPart, Draft, Packed, Stamp};
 
@@ -29,6 +30,8 @@ pub struct CommitPlan {
     with_changes: Vec<Option<usize>>,
     /// The same for alerts that have no change, such as those that begin to wait.
     alone: Vec<usize>,
+    /// The incidents that its changes end.
+    ended: HashSet<Epoch>,
 }
 
 impl CommitPlan {
@@ -41,7 +44,8 @@ impl CommitPlan {
         with_changes.reverse();
         let mut alone: Vec<_> = last.into_values().collect();
         alone.sort_by_key(|index| &commit.alerts[*index].0);
-        Self { with_changes, alone }
+        let incidents = commit.changes.iter().filter_map(|change| change.incident);
+        Self { with_changes, alone, ended: incidents.filter(|it| !it.is_live()).map(|it| it.id).collect() }
     }
 }
 
@@ -97,11 +101,26 @@ impl Base {
             if let Some(change) = change {
                 draft.push_change(change)?;
             }
-            if let Some((id, state)) = update.filter(is_news) {
+            if let Some(update @ (id, state)) = update.filter(is_news) {
                 draft.push_alert(id, state.as_ref());
+                let displaced = self.displaced(update, commit.at_unix_ms);
+                if let Some(ended) = displaced.filter(|it| !plan.ended.contains(&it.incident.id)) {
+                    draft.push_ended(ended);
+                }
             }
         }
         Ok((draft.pack()?, true))
+    }
+
+    /// The incident that an alert loses with its new state: another has replaced it, or its rule has been removed.
+    fn displaced(&self, (id, state): &StateUpdate, at_unix_ms: u64) -> Option<Ended> {
+        let old = self.stored.alerts.get(id)?.incident.filter(|it| it.is_numbered())?;
+        let new = state.as_ref().and_then(|state| state.incident);
+        new.is_none_or(|new| new.id != old.id).then(|| Ended {
+            alert: id.clone(),
+            incident: old.in_phase(Phase::Ended),
+            at_unix_ms: new.map_or(at_unix_ms, |new| new.started_at_unix_ms),
+        })
     }
 
     fn draft(&self, stamp: Stamp) -> Draft {

@@ -10,6 +10,7 @@ use safezone_rules::RuleSet;
 
 use crate::checkpoints::Checkpoints;
 use crate::history::{History, Published, Retention};
+use crate::incidents::{EndedIncidents, Incidents};
 use crate::json::{Config, Edit, Subject};
 use crate::record::{CheckpointPart, Packed, Record, Stamp};
 use crate::served_rule::FirstWaits;
@@ -64,6 +65,7 @@ pub struct LocalCopy {
     pub statuses: Statuses,
     /// The recent changes.
     pub history: History,
+    ended_incidents: EndedIncidents,
     pub(crate) first_waits: FirstWaits,
     /// By version: the running configuration and those that retained changes name, each with its record.
     configs: BTreeMap<u64, (Stamp, Config)>,
@@ -90,6 +92,7 @@ impl LocalCopy {
             mended_in: Term::default(),
             statuses: Statuses::default(),
             history: History::default(),
+            ended_incidents: EndedIncidents::default(),
             first_waits: FirstWaits::default(),
             configs: BTreeMap::new(),
             edits: BTreeMap::new(),
@@ -139,6 +142,11 @@ impl LocalCopy {
         changes
     }
 
+    /// Its incidents. Taking them is cheap however many they are.
+    pub fn incidents(&self) -> Incidents {
+        Incidents { stored: self.stored.clone(), ended: self.ended_incidents.clone() }
+    }
+
     /// A version of the configuration, if it runs or a retained change names it.
     pub fn config(&self, version: u64) -> Option<&Config> {
         self.configs.get(&version).map(|(_, config)| config)
@@ -175,6 +183,7 @@ impl LocalCopy {
         needed.extend(self.retained().map(|published| published.stamp));
         needed.extend(self.configs.values().map(|(stamp, _)| stamp));
         needed.extend(self.edits.values().flatten().chain(&self.idle_calls).map(|(stamp, _)| stamp));
+        needed.extend(self.ended_incidents.needed());
         needed.extend(self.checkpoints.needed());
         needed
     }
@@ -206,6 +215,7 @@ impl LocalCopy {
         if let Some(config) = &record.config {
             self.statuses.end(config.version, std::mem::take(&mut record.ended_rules));
         }
+        self.ended_incidents.take_in(&mut record, self.retention);
         self.history.push(&mut record).for_each(|published| self.statuses.update(published));
         if self.history.epoch() > self.stored.epoch {
             self.history.trim(self.retention, self.stored.epoch);

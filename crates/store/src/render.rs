@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use safezone_protocol::store::{AlertState, Fleet};
 use safezone_protocol::{
-    Caveat, Change, Group, Inputs, Reason, RegionMover, RuleView, SiteId, Status, Tick, View,
+    Caveat, Change, Group, Incident, Inputs, Phase, Reason, RegionMover, RuleView, SiteId, Status, Tick, View,
 };
 use safezone_zones::Undefined;
 
@@ -37,6 +37,10 @@ pub fn change(change: &Change, fleet: &Fleet) -> json::RuleStatus {
         excluded_sites: names(excluded, fleet),
         pending_since_tick: None,
         unresolved: false,
+        incident: change
+            .incident
+            .map(|it| incident(it, &change.holders, (!it.is_live()).then_some(change.at_unix_ms), fleet)),
+        recovering_since_tick: None,
         partial: partial.map(|decision| json::Partial {
             across: decision.across,
             value: decision.value,
@@ -46,6 +50,33 @@ pub fn change(change: &Change, fleet: &Fleet) -> json::RuleStatus {
         rules_version: change.rules_version,
         changed_at_unix_ms: change.at_unix_ms,
     }
+}
+
+/// An incident, with the sites that it waits for.
+pub(crate) fn incident(
+    incident: Incident,
+    holders: &[SiteId],
+    ended_at_unix_ms: Option<u64>,
+    fleet: &Fleet,
+) -> json::Incident {
+    json::Incident {
+        id: incident.id.0,
+        state: incident_state(incident),
+        phase: match incident.phase {
+            Phase::Open => json::Phase::Open,
+            Phase::Held => json::Phase::Held,
+            Phase::Unknown => json::Phase::Unknown,
+            Phase::Ended => json::Phase::Ended,
+        },
+        value: incident.value,
+        started_at_unix_ms: incident.started_at_unix_ms,
+        ended_at_unix_ms,
+        waiting_for: names(holders, fleet),
+    }
+}
+
+pub(crate) fn incident_state(incident: Incident) -> json::IncidentState {
+    if incident.is_live() { json::IncidentState::Open } else { json::IncidentState::Ended }
 }
 
 /// The last change of a rule or of one of its groups, brought up to date by the leader's view.
@@ -86,6 +117,7 @@ pub fn status(last: &Change, live: &RuleView, view: &View, fleet: &Fleet) -> jso
 
 /// Adds what an alert is waiting for to its status.
 pub fn add_waits(status: &mut json::RuleStatus, state: &AlertState) {
+    status.recovering_since_tick = state.recovering_since().map(|tick| tick.0);
     if status.status != State::Firing {
         status.pending_since_tick = state.pending_since().map(|tick| tick.0);
     }

@@ -137,6 +137,8 @@ struct Stream {
     /// Whether the backlog began as large as it may be.
     is_behind: bool,
     cursor: Epoch,
+    /// The id from which a standard client would resume.
+    last_id: Epoch,
     wants_groups: bool,
     copy: watch::Receiver<LocalCopy>,
     heartbeats: tokio::time::Interval,
@@ -148,8 +150,8 @@ impl Stream {
         let copy = api.replica.store.watch_copy();
         let mut heartbeats = tokio::time::interval(HEARTBEAT);
         heartbeats.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
-        let (backlog, is_behind) = Default::default();
-        Self { api, backlog, beginning, is_behind, cursor, wants_groups, copy, heartbeats }
+        let (backlog, is_behind, last_id) = Default::default();
+        Self { api, backlog, beginning, is_behind, cursor, last_id, wants_groups, copy, heartbeats }
     }
 
     /// The next bytes to send. None if the replica lost touch, or the client fell out of the history.
@@ -165,6 +167,7 @@ impl Stream {
             {
                 if self.wants_groups || next.change.group.is_empty() {
                     events.extend_from_slice(next.event.get_or_init(|| self.event(&next)));
+                    self.last_id = next.change.epoch;
                 }
             }
             if !events.is_empty() {
@@ -172,7 +175,10 @@ impl Stream {
             }
             if let Some(beginning) = &mut self.beginning {
                 let batch: Vec<_> = beginning.take(|rest| rest.take(CHANGES_PER_WRITE).collect())?;
-                self.beginning.take_if(|_| batch.is_empty());
+                // To resume from the last of those statuses would replay incidents that were over before the stream began.
+                if self.beginning.take_if(|_| batch.is_empty()).is_some() && self.last_id < self.cursor {
+                    return Some(format!("id: {}\n\n", self.cursor.0).into());
+                }
                 (self.is_behind, self.backlog) = (batch.len() == CHANGES_PER_WRITE, batch.into_iter());
                 continue;
             }

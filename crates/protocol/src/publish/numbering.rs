@@ -5,22 +5,23 @@ use std::collections::BTreeMap;
 use safezone_rules::RuleSet;
 
 use crate::store::Commit;
-use crate::{AlertId, Epoch};
+use crate::{AlertId, Incident};
 
-/// The ids of the live incidents that got theirs in this term, by their alerts and starts.
+/// The live incidents that got their ids in this term, as they opened.
 #[derive(Clone, Debug, Default)]
-pub(super) struct Numbering(BTreeMap<AlertId, (u64, Epoch)>);
+pub(super) struct Numbering(BTreeMap<AlertId, Incident>);
 
 impl Numbering {
-    /// Fills in the ids that a commit lacks. Its changes have their epochs.
+    /// Fills in the ids and the opening values that a commit lacks. Its changes have their epochs.
     pub fn number(&mut self, commit: &mut Commit) {
         for change in &mut commit.changes {
-            let Some(mut incident) = change.incident.filter(|it| !it.is_numbered()) else { continue };
-            let (alert, start) = (change.alert(), incident.started_at_unix_ms);
-            incident.id = self.id_of(&alert, start).unwrap_or(change.epoch);
+            let Some(incident) = change.incident.filter(|it| !it.is_numbered()) else { continue };
+            let (alert, value) = (change.alert(), change.status.decision().and_then(|it| it.value));
+            let incident =
+                self.recall(&alert, incident).unwrap_or(Incident { id: change.epoch, value, ..incident });
             change.incident = Some(incident);
             if incident.is_live() {
-                self.0.insert(alert, (start, incident.id));
+                self.0.insert(alert, incident);
             } else {
                 self.0.remove(&alert);
             }
@@ -28,7 +29,7 @@ impl Numbering {
         for (alert, state) in &mut commit.alerts {
             let incident = state.as_mut().and_then(|state| state.incident.as_mut());
             if let Some(incident) = incident.filter(|it| !it.is_numbered()) {
-                incident.id = self.id_of(alert, incident.started_at_unix_ms).unwrap_or_default();
+                *incident = self.recall(alert, *incident).unwrap_or(*incident);
             }
         }
     }
@@ -38,7 +39,8 @@ impl Numbering {
         self.0.retain(|alert, _| rules.rules().iter().any(|rule| rule.name == alert.rule));
     }
 
-    fn id_of(&self, alert: &AlertId, start: u64) -> Option<Epoch> {
-        self.0.get(alert).filter(|(known, _)| *known == start).map(|(_, id)| *id)
+    fn recall(&self, alert: &AlertId, incident: Incident) -> Option<Incident> {
+        let known = self.0.get(alert).filter(|it| it.started_at_unix_ms == incident.started_at_unix_ms)?;
+        Some(Incident { id: known.id, value: known.value, ..incident })
     }
 }

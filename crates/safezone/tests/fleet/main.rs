@@ -14,6 +14,7 @@ mod demo;
 mod failover;
 mod harness;
 mod history;
+mod incidents;
 mod labels;
 mod lost_store;
 mod operations;

@@ -6,6 +6,8 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+use super::Incident;
+
 /// What is known of a rule.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "UPPERCASE")]
@@ -102,9 +104,15 @@ pub struct RuleStatus {
     /// earliest among its groups. A wait is not a change, so this is null in events.
     pub pending_since_tick: Option<u64>,
     /// Whether its page is still open, although it is UNCERTAIN and the data at hand are not across. It is left out if
-    /// false, in events, and for a grouped rule itself. With `resolve_on_partial`, it is left out unless that is sure.
+    /// false, in events, and for a grouped rule itself.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub unresolved: bool,
+    /// Its incident, from the change that opens it to the one that ends it. A grouped rule itself has none.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub incident: Option<Incident>,
+    /// Since when the value has been back, while it waits out `keep_firing_for`. It is left out otherwise, and in events.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub recovering_since_tick: Option<u64>,
     /// While UNCERTAIN, the finding over the data at hand.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub partial: Option<Partial>,

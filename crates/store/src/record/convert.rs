@@ -12,6 +12,7 @@ use safezone_protocol::{
 use safezone_zones::Undefined;
 
 use super::{CheckpointPart, PackedInputs, Record, schema};
+use crate::incidents::Ended;
 use crate::json::{Author, Config, Edit, Subject};
 
 pub fn record(stored: schema::Record, bytes: usize) -> anyhow::Result<Record> {
@@ -29,6 +30,7 @@ pub fn record(stored: schema::Record, bytes: usize) -> anyhow::Result<Record> {
         mended_in: Term(stored.mended_in_term),
         marks: stored.marks.map(|marks| Arc::new(marks.into())),
         alerts: stored.alerts.into_iter().map(read_alert).collect(),
+        ended_incidents: stored.ended_incidents.into_iter().map(Into::into).collect(),
         checkpoint: stored.checkpoint.map(Into::into),
         edit: stored.edit.map(Into::into),
         bytes,
@@ -179,14 +181,14 @@ fn read_alert(stored: schema::Alert) -> (AlertId, Option<AlertState>) {
 }
 
 impl From<Incident> for schema::Incident {
-    fn from(Incident { id, started_at_unix_ms, phase }: Incident) -> Self {
+    fn from(Incident { id, started_at_unix_ms, phase, value }: Incident) -> Self {
         let phase = match phase {
             Phase::Open => schema::Phase::Open,
             Phase::Held => schema::Phase::Held,
             Phase::Unknown => schema::Phase::Unknown,
             Phase::Ended => schema::Phase::Ended,
         };
-        Self { id: id.0, started_at_unix_ms, phase: phase.into() }
+        Self { id: id.0, started_at_unix_ms, phase: phase.into(), value }
     }
 }
 
@@ -198,7 +200,24 @@ impl From<schema::Incident> for Incident {
             schema::Phase::Unknown => Phase::Unknown,
             schema::Phase::Ended => Phase::Ended,
         };
-        Self { id: Epoch(stored.id), started_at_unix_ms: stored.started_at_unix_ms, phase }
+        Self {
+            id: Epoch(stored.id),
+            started_at_unix_ms: stored.started_at_unix_ms,
+            phase,
+            value: stored.value,
+        }
+    }
+}
+
+impl From<Ended> for schema::EndedIncident {
+    fn from(Ended { alert, incident, at_unix_ms }: Ended) -> Self {
+        Self { group: group(&alert.group), rule: alert.rule, incident: incident.into(), at_unix_ms }
+    }
+}
+
+impl From<schema::EndedIncident> for Ended {
+    fn from(schema::EndedIncident { rule, group, incident, at_unix_ms }: schema::EndedIncident) -> Self {
+        Self { alert: AlertId { rule, group: read_group(group) }, incident: incident.into(), at_unix_ms }
     }
 }
 

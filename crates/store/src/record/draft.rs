@@ -9,6 +9,7 @@ use safezone_protocol::store::{AlertState, Fleet, HighWaterMark, Rules};
 use safezone_protocol::{AlertId, Change, Cut, Decision, Epoch, Lineage, SiteId, Status, Term, Unseen};
 
 use super::{CheckpointPart, Packed, PackedInputs, Stamp, convert, schema};
+use crate::incidents::Ended;
 use crate::json::Edit;
 
 /// What a field's tag and length add to its message, at most.
@@ -72,6 +73,11 @@ impl Draft {
     pub fn push_alert(&mut self, id: &AlertId, state: Option<&AlertState>) {
         let alert = self.count(convert::alert(id, state));
         self.record.alerts.push(alert);
+    }
+
+    pub fn push_ended(&mut self, ended: Ended) {
+        let ended = self.count(ended.into());
+        self.record.ended_incidents.push(ended);
     }
 
     pub fn push_change(&mut self, change: &Change) -> anyhow::Result<()> {

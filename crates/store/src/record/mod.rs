@@ -21,6 +21,7 @@ use safezone_protocol::{AlertId, Change, Epoch, Lineage, SiteId, Term};
 pub(crate) use self::draft::Draft;
 pub use self::inputs::PackedInputs;
 pub use self::stamp::Stamp;
+use crate::incidents::Ended;
 use crate::json::{Config, Edit};
 
 /// The first byte of every record. A new field does not raise it, since older releases skip fields that they do
@@ -53,6 +54,8 @@ pub struct Record {
     pub marks: Option<Arc<BTreeMap<SiteId, HighWaterMark>>>,
     /// Sets the states of alerts, in order. None removes a state.
     pub alerts: Vec<(AlertId, Option<AlertState>)>,
+    /// The incidents that end with no change to say so.
+    pub(crate) ended_incidents: Vec<Ended>,
     /// Its share of a checkpoint.
     pub checkpoint: Option<CheckpointPart>,
     /// Who changed the rules or the fleet.

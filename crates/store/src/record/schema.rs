@@ -35,6 +35,21 @@ pub struct Record {
     pub lineage: Option<Lineage>,
     #[prost(uint64, tag = "13")]
     pub mended_in_term: u64,
+    #[prost(message, repeated, tag = "30")]
+    pub ended_incidents: Vec<EndedIncident>,
+}
+
+/// An incident that ends with no change to say so.
+#[derive(Clone, PartialEq, Message)]
+pub struct EndedIncident {
+    #[prost(string, tag = "1")]
+    pub rule: String,
+    #[prost(message, repeated, tag = "2")]
+    pub group: Vec<Label>,
+    #[prost(message, required, tag = "3")]
+    pub incident: Incident,
+    #[prost(uint64, tag = "4")]
+    pub at_unix_ms: u64,
 }
 
 #[derive(Clone, PartialEq, Message)]
@@ -124,6 +139,8 @@ pub struct Incident {
     pub started_at_unix_ms: u64,
     #[prost(enumeration = "Phase", tag = "3")]
     pub phase: i32,
+    #[prost(double, optional, tag = "10")]
+    pub value: Option<f64>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, prost::Enumeration)]

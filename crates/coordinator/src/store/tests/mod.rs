@@ -3,6 +3,7 @@
 mod embedded;
 mod etcd;
 mod groups;
+mod incidents;
 mod measure;
 mod recovered_keys;
 mod unpaged;

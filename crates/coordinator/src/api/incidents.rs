@@ -1,0 +1,46 @@
+//! The list of incidents.
+
+use axum::Json;
+use axum::extract::{Query, State};
+use safezone_net::http::ApiError;
+use safezone_protocol::Epoch;
+use safezone_store::IncidentQuery;
+use serde::Deserialize;
+use utoipa::IntoParams;
+
+use super::{Answer, Shared};
+use crate::json::{IncidentState, Incidents};
+
+const LIMIT_DEFAULT: usize = 1000;
+const LIMIT_MAX: usize = 10_000;
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct ListQuery {
+    /// Only those of this rule, which need not be running any more.
+    rule: Option<String>,
+    /// Only those that are open, or those that have ended.
+    #[param(inline)]
+    state: Option<IncidentState>,
+    /// The `next` of the page before. It may also be given under that name.
+    #[serde(alias = "next")]
+    cursor: Option<u64>,
+    /// The most incidents to give: 1,000 by default, and 10,000 at most.
+    limit: Option<usize>,
+}
+
+/// The open incidents and the retained ones that have ended, newest first.
+#[utoipa::path(get, path = "/v1/incidents", operation_id = "list_incidents", params(ListQuery), responses(
+    (status = 200, body = Incidents),
+    (status = 400, description = "The query cannot be read"),
+    (status = 503, description = "This replica has no read lease"),
+))]
+pub async fn list(State(api): Shared, Query(query): Query<ListQuery>) -> Answer<Incidents> {
+    let limit = query.limit.unwrap_or(LIMIT_DEFAULT).min(LIMIT_MAX);
+    if limit == 0 {
+        return Err(ApiError::bad_request("limit must be at least 1"));
+    }
+    let incidents = api.replica.read_linearizable(|leased| Some(leased.copy.incidents())).await?;
+    let (rule, before) = (query.rule.as_deref(), query.cursor.map(Epoch));
+    Ok(Json(incidents.list(IncidentQuery { rule, state: query.state, before, limit })))
+}
