@@ -9,6 +9,7 @@ use safezone_protocol::message::{FromSite, PeerMessage, ToSite};
 use safezone_protocol::site::{self, Boot, Site};
 use safezone_protocol::store::{Request, Rules, Stored};
 use safezone_protocol::{Caveat, CoordinatorId, Group, LogId, Now, SealedTick, SiteId, Status, Tick, View};
+use safezone_store::{MemoryLog, Writer};
 
 use crate::client::Client;
 use crate::fault::{Fault, Node};
@@ -43,6 +44,7 @@ enum Message {
 struct Replica {
     machine: Coordinator,
     copy: Content,
+    writer: Writer,
     request: Option<Request>,
     /// What it has yet to send back, and to which machine.
     replies: Vec<(usize, ToSite)>,
@@ -65,8 +67,10 @@ pub struct World {
     links: BTreeSet<(usize, u8)>,
     redial_ms: BTreeMap<(usize, u8), u64>,
     inboxes: BTreeMap<Node, Vec<Message>>,
+    log: MemoryLog,
+    /// What the log adds up to.
     store: Content,
-    backup: Content,
+    backup: (MemoryLog, Content),
     store_down_until_ms: u64,
     faults: BTreeSet<Fault>,
     pub client: Client,
@@ -79,7 +83,7 @@ impl World {
         const CALM_MS: u64 = 9_500;
         let client = Client::new(rule, Tick::at(START_MS + CALM_MS + due_in_ms));
         let stored = Stored::new(Rules { version: 1, set: rule.parse("") }, Rule::fleet());
-        let store = Content { stamp: Default::default(), stored, changes: BTreeMap::new() };
+        let store = Content::new(stored);
         let (replicas, hosts, links, redial_ms, inboxes, faults) = Default::default();
         let mut world = Self {
             now_ms: START_MS,
@@ -89,7 +93,8 @@ impl World {
             links,
             redial_ms,
             inboxes,
-            backup: store.clone(),
+            log: MemoryLog::default(),
+            backup: (MemoryLog::default(), store.clone()),
             store,
             store_down_until_ms: 0,
             faults,
@@ -103,7 +108,7 @@ impl World {
         world.run(CALM_MS + rule.for_ms() - 1_000);
         let last = world.store.changes.get(&Group::default()).map(|change| &change.status);
         assert!(matches!(last, Some(Status::Safe(_))) && world.store.stored.leader == Some(CoordinatorId(0)));
-        Self { backup: world.store.clone(), ..world }
+        Self { backup: (world.log.clone(), world.store.clone()), ..world }
     }
 
     pub fn faults(&self) -> &BTreeSet<Fault> {
@@ -114,7 +119,7 @@ impl World {
         match fault {
             Fault::Crash(id) => self.stop_coordinator(id),
             Fault::DuplicateSite => self.start_site(SITES),
-            Fault::StoreRollback => self.store = self.backup.clone(),
+            Fault::StoreRollback => (self.log, self.store) = self.backup.clone(),
             Fault::Edit => {
                 let edited = self.client.rule.parse("recover_at = 0.9");
                 for id in 0..self.coordinators {
@@ -129,7 +134,7 @@ impl World {
             }
             Fault::StoreWiped => {
                 let stored = Stored::new(self.store.stored.rules.clone(), self.store.stored.fleet.clone());
-                self.store = Content { stamp: Default::default(), stored, changes: BTreeMap::new() };
+                (self.log, self.store) = (MemoryLog::default(), Content::new(stored));
                 (0..self.coordinators).for_each(|id| self.stop_coordinator(id));
             }
             _ => {}
@@ -264,22 +269,30 @@ impl World {
             self.client.rule.set_up(&mut machine);
             self.replicas.insert(
                 id,
-                Replica { machine, copy: self.store.clone(), request: None, replies: Vec::new() },
+                Replica {
+                    machine,
+                    copy: self.store.clone(),
+                    writer: Writer::new(CoordinatorId(id), self.now_ms << 8 | u64::from(id)),
+                    request: None,
+                    replies: Vec::new(),
+                },
             );
         }
         self.read_inbox(id);
         let runs = self.runs(Node::Coordinator(id));
         let Some(replica) = self.replicas.get_mut(&id).filter(|_| runs) else { return };
         if reaches_store {
-            if replica.copy.catch_up(&self.store) {
+            if replica.copy.catch_up(&self.log) {
                 replica.machine.handle_stored(machine, replica.copy.stored.clone());
             }
             // A request that has just been replaced is not carried out.
             self.carry_out(id, sent);
             let Some(replica) = self.replicas.get_mut(&id) else { return };
-            let writer = (CoordinatorId(id), &mut replica.copy);
-            let reply =
-                replica.request.take().and_then(|request| self.store.carry_out(writer, request, self.now_ms));
+            let reply = replica
+                .request
+                .take()
+                .and_then(|request| replica.copy.carry_out(&mut self.log, &mut replica.writer, request));
+            self.store.catch_up(&self.log);
             reply.into_iter().for_each(|reply| replica.machine.handle_reply(machine, reply));
         }
         self.replicas.get_mut(&id).into_iter().for_each(|replica| replica.machine.handle_step(machine));

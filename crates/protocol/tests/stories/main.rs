@@ -20,6 +20,7 @@ mod mass_changes;
 mod message_sizes;
 mod old_keys;
 mod pages;
+mod records;
 mod regions;
 mod restarts;
 mod room;

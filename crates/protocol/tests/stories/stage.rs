@@ -16,6 +16,7 @@ use safezone_protocol::{
 };
 use safezone_rules::{GroupKey, Rule, RuleSet};
 
+use crate::records::Records;
 use crate::tell;
 
 const CONFIG: &str = r#"
@@ -79,6 +80,8 @@ pub struct Stage {
     now_ms: u64,
     sites: Vec<Site>,
     coordinators: Vec<Coordinator>,
+    records: Records,
+    /// What those add up to.
     store: Stored,
     in_flight: VecDeque<(u64, Packet)>,
     /// Each site's window: requests to east and to west.
@@ -200,6 +203,7 @@ impl Stage {
             now_ms: START_MS,
             sites: (0..3).map(boot).map(Site::new).collect(),
             coordinators: (0..coordinators).map(coordinator).collect(),
+            records: Records::new(store.clone(), coordinators),
             store,
             in_flight: VecDeque::new(),
             windows: [CALM; 3],
@@ -316,6 +320,7 @@ impl Stage {
         let state = AlertState { whole: Track { firing: true, wait: None }, ..AlertState::default() };
         let id = |name| AlertId { rule: "by-customer".into(), group: Group(vec![("customer".into(), name)]) };
         self.store.alerts = customers.map(|name| (id(name), state.clone())).collect();
+        self.records.copy.stored = self.store.clone();
         let now = self.now();
         self.coordinators.iter_mut().for_each(|it| it.handle_stored(now, self.store.clone()));
     }
@@ -384,7 +389,7 @@ impl Stage {
     /// Every coordinator starts again, on this store. Those that it does not have as members cannot link.
     pub fn restore(&mut self, backup: Stored) {
         let (now, count) = (self.now(), self.coordinators.len() as u8);
-        self.store = backup;
+        (self.records, self.store) = (Records::new(backup.clone(), count), backup);
         self.in_flight.clear();
         for id in 0..count {
             let mut coordinator = Coordinator::new(now, CoordinatorId(id), count, self.store.clone());
@@ -640,31 +645,24 @@ impl Stage {
         }
     }
 
-    fn transact(&mut self, id: u8, request: Request) -> Option<Reply> {
-        Some(match request {
-            Request::Abandon => return None,
-            Request::Claim { expected, term, .. } if expected == self.store.term => {
-                self.note(&format!("c{id} leads"));
-                (self.store.term, self.store.leader) = (term, Some(CoordinatorId(id)));
-                Reply::Claimed(self.store.clone())
-            }
-            Request::Commit(commit) if commit.term == self.store.term => {
-                self.store.update_alerts(commit.alerts);
-                self.store.marks =
-                    commit.marks.filter(|_| self.keeps_marks).unwrap_or_else(|| self.store.marks.clone());
-                self.store.rules = commit.rules.unwrap_or_else(|| self.store.rules.clone());
-                self.store.fleet = commit.fleet.unwrap_or_else(|| self.store.fleet.clone());
-                self.store.lineage = commit.lineage.unwrap_or_else(|| self.store.lineage.clone());
+    fn transact(&mut self, id: u8, mut request: Request) -> Option<Reply> {
+        if let Request::Commit(commit) = &mut request {
+            commit.marks.take_if(|_| !self.keeps_marks);
+        }
+        let reply = self.records.carry_out(id, request.clone())?;
+        self.store = self.records.copy.stored.clone();
+        match (request, &reply) {
+            (_, Reply::Claimed(_)) => self.note(&format!("c{id} leads")),
+            (Request::Commit(commit), Reply::Committed) => {
                 for change in commit.changes {
                     self.note(&format!("*** {}", tell::change(&change)));
-                    self.store.epoch = change.epoch;
                     self.changes.push(change.clone());
                     self.last_change = Some(change);
                 }
-                Reply::Committed
             }
-            _ => Reply::Refused(self.store.clone()),
-        })
+            _ => {}
+        }
+        Some(reply)
     }
 
     fn note(&mut self, line: &str) {

@@ -1,0 +1,24 @@
+//! The store that ships, with one copy for all the coordinators of a stage.
+
+use safezone_protocol::CoordinatorId;
+use safezone_protocol::store::{Reply, Request, Stored};
+use safezone_store::{LocalCopy, MemoryLog, Retention, Writer};
+
+pub struct Records {
+    log: MemoryLog,
+    /// It keeps no history, so no answer can depend on one.
+    pub copy: LocalCopy,
+    writers: Vec<Writer>,
+}
+
+impl Records {
+    /// A store that begins with this content.
+    pub fn new(seed: Stored, coordinators: u8) -> Self {
+        let writers = (0..coordinators).map(|id| Writer::new(CoordinatorId(id), u64::from(id) + 1)).collect();
+        Self { log: MemoryLog::default(), copy: LocalCopy::new(seed, Retention::NONE), writers }
+    }
+
+    pub fn carry_out(&mut self, id: u8, request: Request) -> Option<Reply> {
+        self.log.carry_out(&mut self.writers[usize::from(id)], &mut self.copy, request.into())
+    }
+}
