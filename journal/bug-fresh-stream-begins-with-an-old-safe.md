@@ -10,7 +10,7 @@ But `GET /v1/events` without `Last-Event-ID` began with its SAFE from before, as
 **The cause.** A fresh stream began with every stored status of the term, whether or not the read lease covered its rule. A mass change used to end the whole lease, and now leaves only its own rule out.
 A rule's own change is stored after those of its groups.
 
-**The fix.** [A fresh stream gets 503](../crates/store/src/served_rule.rs) while the last stored changes are of the groups of a rule that has a status in this term, and that the lease leaves out.
+**The fix.** [A fresh stream gets 503](../crates/store/src/serve/mod.rs) while the last stored changes are of the groups of a rule that has a status in this term, and that the lease leaves out.
 Leaving that status out of the beginning would not do, since the mass change need not end in a change of the rule itself.
 
 **What it cost.** No fresh stream begins during a mass change, for any rule, just as before the rules took turns. Streams that are open or that resume go on, and bring the other rules' changes in time.

@@ -80,6 +80,7 @@ impl Store {
         changes.push(Arc::new(Change {
             incident: None,
             holders: Vec::new(),
+            scopes: Vec::new(),
             epoch,
             rule: rule.into(),
             group: Group(key.map(|key| ("key".into(), key.to_string())).into_iter().collect()),

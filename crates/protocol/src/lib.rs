@@ -27,6 +27,7 @@ mod policy;
 mod publish;
 mod renumbering;
 mod route;
+mod scope_status;
 mod sealed;
 pub mod site;
 mod sites;
@@ -49,6 +50,7 @@ pub use ids::{CoordinatorId, Epoch, LogId, Now, SiteId, TICK_MS, Term, Tick};
 pub use incident::{Incident, Phase};
 pub use key_set::KeySet;
 pub use lineage::{Edition, Lineage};
+pub use scope_status::{Crowding, ScopeStatus};
 pub use sealed::{InputHealth, NoKeys, RecentInput, SealedTick, Span, Uncounted};
 pub use status::{
     AlertId, BlindSpot, Change, Cut, Decision, Group, Inputs, Mover, Reason, RegionMover, Status, Unseen,

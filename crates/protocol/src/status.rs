@@ -8,7 +8,7 @@ use safezone_rules::{GroupKey, Rule};
 use safezone_zones::Undefined;
 use serde::{Deserialize, Serialize};
 
-use crate::{Caveat, Epoch, Incident, LogId, SiteId, Span, Tick};
+use crate::{Caveat, Epoch, Incident, LogId, ScopeStatus, SiteId, Span, Tick};
 
 /// One group of a rule: the names in its `by`, as written there, each with its value. It is empty for the rule itself.
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -363,6 +363,10 @@ pub struct Change {
     /// The sites that a held incident waits for.
     #[serde(default)]
     pub holders: Vec<SiteId>,
+    /// In the own change of a keyed rule, all of its scopes in the order of their labels. The same for a rule that is
+    /// grouped by site labels alone, unless it is across: that finding rests on one scope's cut.
+    #[serde(default)]
+    pub scopes: Vec<ScopeStatus>,
 }
 
 /// What the kernel decides of a [`Change`].
@@ -371,11 +375,12 @@ pub(crate) struct Verdict {
     pub status: Status,
     pub incident: Option<Incident>,
     pub holders: Vec<SiteId>,
+    pub scopes: Vec<ScopeStatus>,
 }
 
 impl From<Status> for Verdict {
     fn from(status: Status) -> Self {
-        Self { status, incident: None, holders: Vec::new() }
+        Self { status, incident: None, holders: Vec::new(), scopes: Vec::new() }
     }
 }
 
@@ -387,6 +392,22 @@ impl Change {
 
     /// Whether it leaves its alert with no incident, and with a finding that is back.
     pub fn is_calm(&self) -> bool {
-        !self.incident.is_some_and(Incident::is_live) && self.status.decision().is_some_and(|it| !it.across)
+        is_calm(&self.status, self.incident)
     }
+
+    /// The scope that has these labels, if this is a rule's own change and the rule has such sites.
+    pub fn scope(&self, labels: &Group) -> Option<&ScopeStatus> {
+        self.scopes.get(self.scopes.binary_search_by(|scope| scope.labels.cmp(labels)).ok()?)
+    }
+}
+
+impl Verdict {
+    /// See [`Change::is_calm`].
+    pub fn is_calm(&self) -> bool {
+        is_calm(&self.status, self.incident)
+    }
+}
+
+fn is_calm(status: &Status, incident: Option<Incident>) -> bool {
+    !incident.is_some_and(Incident::is_live) && status.decision().is_some_and(|it| !it.across)
 }

@@ -9,11 +9,11 @@ use safezone_protocol::{Epoch, Term};
 use safezone_rules::RuleSet;
 
 use crate::checkpoints::Checkpoints;
+use crate::first_waits::FirstWaits;
 use crate::history::{History, Published, Retention};
 use crate::incidents::{EndedIncidents, Incidents};
 use crate::json::{Config, Edit, Subject};
 use crate::record::{CheckpointPart, Packed, Record, Stamp};
-use crate::served_rule::FirstWaits;
 use crate::statuses::Statuses;
 
 /// How many edits of the rules are kept, and how many of the fleet.
@@ -195,10 +195,7 @@ impl LocalCopy {
 
     /// The part of a checkpoint that the next record of `term` should carry, if any.
     pub(crate) fn next_checkpoint_part(&self, term: Term) -> Option<CheckpointPart> {
-        let in_force = || {
-            let of_this_term = self.statuses.all().filter(|last| last.stamp.term == term);
-            of_this_term.map(|last| last.change.epoch).collect()
-        };
+        let in_force = || self.statuses.all().map(|last| last.change.epoch).collect();
         self.checkpoints.next_part(term, &self.stored.alerts, in_force)
     }
 
@@ -208,7 +205,9 @@ impl LocalCopy {
 
     fn apply(&mut self, mut record: Record) {
         let stamp = record.stamp;
-        self.first_waits = FirstWaits::default();
+        if !record.alerts.is_empty() || record.checkpoint.is_some() || record.config.is_some() {
+            self.first_waits = FirstWaits::default();
+        }
         if let Some(in_force) = self.checkpoints.apply(&mut record, &mut self.stored) {
             self.statuses.keep_only(&in_force);
         }

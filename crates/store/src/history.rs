@@ -4,10 +4,12 @@ use std::collections::{HashMap, VecDeque};
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
+use safezone_protocol::store::Fleet;
 use safezone_protocol::{Change, Cut, Epoch, Inputs, Status};
 
-use crate::record::{PackedInputs, Record, Stamp};
+use crate::record::{ChangeInputs, PackedInputs, Record, Stamp};
 use crate::unpaged::Unpaged;
+use crate::{json, render};
 
 /// How much history to keep. What is still in force is kept whatever its age.
 #[derive(Clone, Copy, Debug)]
@@ -37,8 +39,8 @@ pub struct Published {
     pub event: OnceLock<Bytes>,
     /// The record that holds it.
     pub stamp: Stamp,
-    pub(crate) previous: Epoch,
-    inputs: Option<PackedInputs>,
+    previous: Epoch,
+    inputs: ChangeInputs,
     /// Its share of that record's size.
     pub(crate) bytes: usize,
 }
@@ -46,7 +48,16 @@ pub struct Published {
 impl Published {
     /// The inputs of the change's cut; none if it has no cut.
     pub fn inputs(&self) -> anyhow::Result<Vec<Inputs>> {
-        self.inputs.as_ref().map_or(Ok(Vec::new()), PackedInputs::unpack)
+        self.inputs.own.as_ref().map_or(Ok(Vec::new()), PackedInputs::unpack)
+    }
+
+    /// What the change and the statuses of its scopes were computed from, if any of them has a cut.
+    pub fn cut(&self, fleet: &Fleet) -> anyhow::Result<Option<json::Cut>> {
+        let of_scopes = self.change.scopes.iter().map(|scope| &scope.status).zip(&self.inputs.of_scopes);
+        let all = [(&self.change.status, &self.inputs.own)].into_iter().chain(of_scopes);
+        let cuts = all.filter_map(|(status, inputs)| status.decision().zip(inputs.as_ref()));
+        let cuts = cuts.map(|(found, inputs)| Ok(Cut { inputs: inputs.unpack()?, ..Cut::clone(&found.cut) }));
+        Ok(render::cut(&self.change, &cuts.collect::<anyhow::Result<Vec<_>>>()?, fleet))
     }
 
     /// Whether a client that has seen everything up to `cursor` misses nothing if this comes next.

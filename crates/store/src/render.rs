@@ -1,10 +1,11 @@
 //! From the protocol's types to the API's.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use safezone_protocol::store::{AlertState, Fleet};
 use safezone_protocol::{
-    Caveat, Change, Group, Incident, Inputs, Phase, Reason, RegionMover, RuleView, SiteId, Status, Tick, View,
+    Caveat, Change, Cut, Decision, Group, Incident, Inputs, Phase, Reason, RegionMover, RuleView, SiteId,
+    Status, Tick, View,
 };
 use safezone_zones::Undefined;
 
@@ -94,19 +95,7 @@ pub fn status(last: &Change, live: &RuleView, view: &View, fleet: &Fleet) -> jso
         // The rule's reason may be about another region than this group's.
         let is_own = status.reason_code == Some(code(why))
             && why.site().is_some_and(|site| is_in_group(site, &last.group, fleet));
-        // A calm key has its rule's last change, and the end of a fill is none if the window still lacks its older part.
-        let is_filled = match (&last.status, why) {
-            (
-                Status::Uncertain { reason: Reason::Incomplete(filled, Caveat::Filling), .. },
-                Reason::Incomplete(site, Caveat::LacksField(_) | Caveat::ShortLog),
-            ) => is_in_group(*site, &last.group, fleet) || !is_in_group(*filled, &last.group, fleet),
-            _ => false,
-        };
-        if last.group.is_empty()
-            || is_own
-            || is_filled
-            || (*why == Reason::MissingSites && !missing.is_empty())
-        {
+        if last.group.is_empty() || is_own || (*why == Reason::MissingSites && !missing.is_empty()) {
             status.reason = Some(explain(why, &missing, fleet));
             status.reason_code = Some(code(why));
         }
@@ -126,15 +115,23 @@ pub fn add_waits(status: &mut json::RuleStatus, state: &AlertState) {
     }
 }
 
-/// The cut behind a change, if it has one. Its categories are left empty, since naming them takes the rule.
-pub fn cut(change: &Change, inputs: &[Inputs], fleet: &Fleet) -> Option<json::Cut> {
-    let decision = change.status.decision()?;
-    let site = |inputs: &Inputs| json::CutSite {
+/// The cut behind a change, given its own and then those of its scopes. Its categories are left empty, since naming them
+/// takes the rule.
+pub(crate) fn cut(change: &Change, cuts: &[Cut], fleet: &Fleet) -> Option<json::Cut> {
+    let (first, no_finding) = (cuts.first()?, Decision::default());
+    let decision = change.status.decision().unwrap_or(&no_finding);
+    let site = |inputs: &Inputs, tick: Tick| json::CutSite {
         site: name(inputs.site, fleet),
         log: inputs.log.to_string(),
         first: inputs.span.map(|span| span.first),
         last: inputs.span.map(|span| span.last),
+        tick: (tick != first.tick).then_some(tick.0),
     };
+    let (mut sites, mut excluded) = (BTreeMap::new(), BTreeSet::new());
+    for cut in cuts.iter().rev() {
+        sites.extend(cut.inputs.iter().map(|inputs| (inputs.site, site(inputs, cut.tick))));
+        excluded.extend(&cut.excluded);
+    }
     let region = |mover: &RegionMover| json::Region {
         region: mover.region.clone(),
         moved_by: mover.moved_by,
@@ -145,14 +142,14 @@ pub fn cut(change: &Change, inputs: &[Inputs], fleet: &Fleet) -> Option<json::Cu
         rule: change.rule.clone(),
         group: group(&change.group),
         epoch: change.epoch.0,
-        tick: decision.cut.tick.0,
+        tick: first.tick.0,
         value: decision.value,
-        across: decision.has_side().then_some(decision.across),
+        across: change.status.decision().filter(|found| found.has_side()).map(|found| found.across),
         partial: matches!(change.status, Status::Uncertain { .. }),
         rules_version: change.rules_version,
-        fleet_version: decision.cut.fleet_version,
-        sites: inputs.iter().map(site).collect(),
-        excluded_sites: names(&decision.cut.excluded, fleet),
+        fleet_version: first.fleet_version,
+        sites: sites.into_values().collect(),
+        excluded_sites: names(&Vec::from_iter(excluded), fleet),
         regions: decision.regions.iter().map(region).collect(),
         categories: Vec::new(),
         movers: movers

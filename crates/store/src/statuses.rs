@@ -3,64 +3,53 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use safezone_protocol::{AlertId, Change, Epoch, Group, Status};
+use rpds::{ListSync, RedBlackTreeMapSync};
+use safezone_protocol::{Change, Epoch, Group, Status};
 
 use crate::Published;
 
-/// The last change of each rule, and of each group that has more to say than its rule does.
+/// The last change of each rule, and of each group that has more to say than its rule does. A clone is cheap however
+/// many groups there are.
 #[derive(Clone, Debug, Default)]
 pub struct Statuses {
-    /// A reader may take a rule's away with it. They are then copied at the next change.
-    rules: BTreeMap<String, Arc<BTreeMap<Group, Arc<Published>>>>,
+    rules: BTreeMap<String, OfRule>,
     /// The versions of the last two changes of rules, and the rules that each removed or redefined.
     ended: [(u64, BTreeSet<String>); 2],
-    /// The alerts without a key that were FIRING, and have had no partial finding across since that could turn back.
-    unturned: BTreeSet<AlertId>,
-    /// The last change that was taken in.
-    epoch: Epoch,
+}
+
+#[derive(Clone, Debug, Default)]
+struct OfRule {
+    own: Option<Arc<Published>>,
+    groups: RedBlackTreeMapSync<Group, Arc<Published>>,
+    /// The keys' calm changes since `own`. The rule's next change speaks for those keys, so that none is kept for ever,
+    /// and none ever goes back to an earlier epoch.
+    calm: ListSync<Arc<Published>>,
 }
 
 impl Statuses {
     /// A rule's own last change.
     pub fn of_rule(&self, rule: &str) -> Option<&Arc<Published>> {
-        self.of_group(rule, &Group::default())
+        self.rules.get(rule)?.own.as_ref()
     }
 
     /// A group's last change, if it is in force.
     pub fn of_group(&self, rule: &str, group: &Group) -> Option<&Arc<Published>> {
-        self.rules.get(rule)?.get(group)
+        self.rules.get(rule)?.groups.get(group)
     }
 
     /// Those of a rule's groups, in the order of their values.
-    pub fn of_groups(&self, rule: &str) -> impl Iterator<Item = &Arc<Published>> {
-        let all = self.rules.get(rule).into_iter().flat_map(|statuses| statuses.values());
-        all.filter(|last| !last.change.group.is_empty())
+    pub fn of_groups(&self, rule: &str) -> impl Iterator<Item = &Arc<Published>> + use<'_> {
+        self.rules.get(rule).into_iter().flat_map(|statuses| statuses.groups.values())
     }
 
     /// Those of all rules and groups.
     pub fn all(&self) -> impl Iterator<Item = &Arc<Published>> {
-        self.rules.values().flat_map(|statuses| statuses.values())
-    }
-
-    /// Those of one rule alone. This is cheap however many they are.
-    pub fn only(&self, rule: &str) -> Self {
-        let own = self.rules.get_key_value(rule).map(|(name, statuses)| (name.clone(), statuses.clone()));
-        let unturned = self.unturned.range(AlertId::of_rule(rule)..).take_while(|id| id.rule == rule);
-        Self { rules: own.into_iter().collect(), unturned: unturned.cloned().collect(), ..Self::default() }
-    }
-
-    /// Whether it is sure that `resolve_on_partial` has not resolved the page of an alert since it was last FIRING.
-    pub fn is_unturned(&self, id: &AlertId) -> bool {
-        self.unturned.contains(id)
+        self.rules.values().flat_map(|statuses| statuses.own.iter().chain(statuses.groups.values()))
     }
 
     /// Takes in the next change.
-    pub fn update(&mut self, published: &Arc<Published>) {
+    pub(crate) fn update(&mut self, published: &Arc<Published>) {
         let change = &published.change;
-        // A replica that starts after a sweep lacks some changes, and a turn may be among them.
-        if std::mem::replace(&mut self.epoch, change.epoch) != published.previous {
-            self.unturned.clear();
-        }
         // One commit can hold both a new definition and the last changes under the old one. Those that were decided
         // while it was on its way come with the next commit, which may hold another edit.
         if self
@@ -70,46 +59,64 @@ impl Statuses {
         {
             return;
         }
-        let statuses = Arc::make_mut(self.rules.entry(change.rule.clone()).or_default());
-        if stays_in_force(change) && !only_ends_an_alert(published) {
-            statuses.insert(change.group.clone(), published.clone());
+        let statuses = self.rules.entry(change.rule.clone()).or_default();
+        if change.group.is_empty() {
+            statuses.set_own(published);
         } else {
-            statuses.remove(&change.group);
-        }
-        match &change.status {
-            _ if !has_no_key(change) => {}
-            Status::Firing(_) => _ = self.unturned.insert(change.alert()),
-            Status::Uncertain { partial, .. } if !partial.as_ref().is_some_and(|found| found.across) => {}
-            Status::Uncertain { .. } | Status::Safe(_) => _ = self.unturned.remove(&change.alert()),
+            statuses.set_group(published);
         }
     }
 
     /// A status says nothing about a rule that has since been removed, or given another meaning.
-    pub fn end(&mut self, version: u64, rules: BTreeSet<String>) {
+    pub(crate) fn end(&mut self, version: u64, rules: BTreeSet<String>) {
         self.rules.retain(|name, _| !rules.contains(name));
-        self.unturned.retain(|id| !rules.contains(&id.rule));
         self.ended = [std::mem::take(&mut self.ended[1]), (version, rules)];
     }
 
     /// Drops the changes that a checkpoint does not list: whatever replaced them may have been deleted.
     pub(crate) fn keep_only(&mut self, in_force: &BTreeSet<Epoch>) {
-        self.rules.retain(|_, statuses| {
-            Arc::make_mut(statuses).retain(|_, last| in_force.contains(&last.change.epoch));
-            !statuses.is_empty()
-        });
+        for statuses in self.rules.values_mut() {
+            statuses.own.take_if(|own| !in_force.contains(&own.change.epoch));
+            statuses.retain_groups(|last| in_force.contains(&last.change.epoch));
+        }
     }
 }
 
-fn has_no_key(change: &Change) -> bool {
-    change.group.0.iter().all(|(name, _)| name.starts_with("site."))
+impl OfRule {
+    fn set_own(&mut self, published: &Arc<Published>) {
+        for calm in &std::mem::take(&mut self.calm) {
+            if self.groups.get(&calm.change.group).is_some_and(|last| Arc::ptr_eq(last, calm)) {
+                self.groups.remove_mut(&calm.change.group);
+            }
+        }
+        // A leader has judged all of a rule's groups by the time that it first states the rule itself.
+        let term = published.stamp.term;
+        if self.own.replace(published.clone()).is_none_or(|old| old.stamp.term != term) {
+            self.retain_groups(|last| last.stamp.term == term);
+        }
+    }
+
+    fn set_group(&mut self, published: &Arc<Published>) {
+        let change = &published.change;
+        if only_ends_an_alert(published) {
+            self.groups.remove_mut(&change.group);
+            return;
+        }
+        self.groups.insert_mut(change.group.clone(), published.clone());
+        if has_key(change) && change.is_calm() {
+            self.calm.push_front_mut(published.clone());
+        }
+    }
+
+    fn retain_groups(&mut self, stays: impl Fn(&Published) -> bool) {
+        for gone in Vec::from_iter(self.groups.values().filter(|last| !stays(last)).cloned()) {
+            self.groups.remove_mut(&gone.change.group);
+        }
+    }
 }
 
-/// Keys come from outside, so a group with a key is kept only while it is across or has no value. After that its status follows from
-/// its rule's. Groups of site labels alone are few, and each has a status of its own.
-fn stays_in_force(change: &Change) -> bool {
-    has_no_key(change)
-        || change.status.decision().is_some_and(|decision| decision.across)
-        || change.status.is_out_of_domain()
+fn has_key(change: &Change) -> bool {
+    change.group.0.iter().any(|(name, _)| !name.starts_with("site."))
 }
 
 /// The leader ends the alert of a group that nothing watches any more with a SAFE over no site. That resolves its page, and

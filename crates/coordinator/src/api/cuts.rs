@@ -9,7 +9,6 @@ use safezone_net::http::ApiError;
 use safezone_notify::category_shares;
 use safezone_protocol::{Change, Epoch};
 use safezone_rules::RuleSet;
-use safezone_store::render;
 
 use super::{Answer, Shared};
 use crate::json;
@@ -30,10 +29,8 @@ pub async fn cut(State(api): Shared, Path(epoch): Path<u64>) -> Answer<json::Cut
     }
     let unknown = || ApiError::not_found(format!("no retained change has the epoch {epoch}"));
     let published = find().ok_or_else(unknown)?;
-    let inputs = published.inputs();
-    let inputs =
-        inputs.map_err(|error| ApiError::new(StatusCode::INTERNAL_SERVER_ERROR, format!("{error:#}")))?;
-    let cut = render::cut(&published.change, &inputs, &store.stored().fleet);
+    let cut = published.cut(&store.stored().fleet);
+    let cut = cut.map_err(|error| ApiError::new(StatusCode::INTERNAL_SERVER_ERROR, format!("{error:#}")))?;
     let cut =
         cut.ok_or_else(|| ApiError::not_found(format!("the change with the epoch {epoch} has no cut")))?;
     let categories = categories(store, &published.change).await.unwrap_or_default();

@@ -15,7 +15,7 @@ use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use safezone_net::http::{ApiError, Kept, Unread};
 use safezone_protocol::Epoch;
-use safezone_store::{Gone, Leased, LocalCopy, Published, render};
+use safezone_store::{Gone, InForce, Leased, LocalCopy, Published, render};
 use serde::Deserialize;
 use tokio::sync::watch;
 use utoipa::IntoParams;
@@ -36,6 +36,9 @@ const BYTES_PER_WRITE: usize = 32 << 10;
 /// For the lists of statuses with which fresh streams begin, until their clients have read them.
 const BEGINNINGS_BYTES: usize = 128 << 20;
 
+/// By default, nginx passes on only 4 KiB of headers.
+const LIST_BYTES_MAX: usize = 2048;
+
 type Backlog = std::vec::IntoIter<Arc<Published>>;
 pub(super) type Beginnings = Unread<Backlog>;
 
@@ -53,7 +56,8 @@ pub struct EventsQuery {
 /// Each change of status, with its epoch as the event's id.
 ///
 /// Without `Last-Event-ID`, the stream begins with the current status of each rule, and of each group that is across
-/// or is one of site labels. The header `Safezone-Current-Through` has the epoch that those are current at. It ends when this replica has had no read lease for 2 s.
+/// or is one of site labels. The header `Safezone-Current-Through` has the epoch that those are current at.
+/// `Safezone-Unjudged-Rules` names the rules whose statuses are only the last that are known. The stream ends when this replica has had no read lease for 2 s.
 #[utoipa::path(get, path = "/v1/events",
     params(EventsQuery, ("Last-Event-ID" = Option<u64>, Header, description = "Resume after this epoch")),
     responses(
@@ -67,18 +71,24 @@ pub async fn stream(
     Query(query): Query<EventsQuery>,
     headers: HeaderMap,
 ) -> Result<Response, ApiError> {
-    let (beginning, cursor) = match last_event_id(&headers)? {
-        Some(cursor) => (None, resume(&api, cursor).await?),
-        None => api.turns.run(begin(&api)).await.map(|(beginning, cursor)| (Some(beginning), cursor))?,
+    let (beginning, cursor, unjudged) = match last_event_id(&headers)? {
+        Some(cursor) => (None, resume(&api, cursor).await?, Vec::new()),
+        None => api
+            .turns
+            .run(begin(&api))
+            .await
+            .map(|(beginning, cursor, unjudged)| (Some(beginning), cursor, unjudged))?,
     };
     let current_through = beginning.as_ref().map(|_| [(json::CURRENT_THROUGH, cursor.0)]);
+    let unjudged = (!unjudged.is_empty()).then(|| [(json::UNJUDGED_RULES, list_of(&unjudged))]);
     let stream = futures::stream::unfold(
         Stream::new(api, beginning, cursor, query.groups.unwrap_or(true)),
         |mut stream| async move { Some((Ok::<_, Infallible>(stream.next().await?), stream)) },
     );
     let headers = [(CONTENT_TYPE, "text/event-stream"), (CACHE_CONTROL, "no-store")];
     // nginx would hold events back in its buffer.
-    Ok((headers, current_through, [("x-accel-buffering", "no")], Body::from_stream(stream)).into_response())
+    Ok((headers, current_through, unjudged, [("x-accel-buffering", "no")], Body::from_stream(stream))
+        .into_response())
 }
 
 fn last_event_id(headers: &HeaderMap) -> Result<Option<Epoch>, ApiError> {
@@ -87,15 +97,17 @@ fn last_event_id(headers: &HeaderMap) -> Result<Option<Epoch>, ApiError> {
     Ok(Some(Epoch(epoch.ok_or_else(|| ApiError::bad_request("Last-Event-ID must be an epoch"))?)))
 }
 
-async fn begin(api: &Api) -> Result<(Kept<Backlog>, Epoch), ApiError> {
-    let (mut statuses, cursor) = api.replica.read_linearizable(current).await?;
-    statuses.sort_by_key(|last| last.change.epoch);
-    let bytes = statuses.capacity() * size_of::<Arc<Published>>();
-    Ok((api.beginnings.keep(statuses.into_iter(), bytes), cursor))
+async fn begin(api: &Api) -> Result<(Kept<Backlog>, Epoch, Vec<String>), ApiError> {
+    let current = |leased: &Leased| Some((leased.in_force()?, leased.copy.stored.epoch));
+    let (InForce { mut changes, unjudged }, cursor) = api.replica.read_linearizable(current).await?;
+    changes.sort_by_cached_key(|last| last.change.epoch);
+    let bytes = changes.capacity() * size_of::<Arc<Published>>();
+    Ok((api.beginnings.keep(changes.into_iter(), bytes), cursor, unjudged))
 }
 
-fn current(leased: &Leased) -> Option<(Vec<Arc<Published>>, Epoch)> {
-    Some((leased.in_force()?, leased.copy.stored.epoch))
+/// Rules' names for a header, or `*` if they are too many.
+fn list_of(rules: &[String]) -> String {
+    Some(rules.join(", ")).filter(|list| list.len() <= LIST_BYTES_MAX).unwrap_or_else(|| "*".into())
 }
 
 /// A client that lost the leader comes here in the middle of the failover, and should be here for its end.

@@ -15,3 +15,6 @@ pub use trend::{Exact, LinkTraffic, Mode, Outage, Point, Rule, Rules, Series, Sp
 
 /// The header of a fresh stream of events, with the epoch at which the statuses that it begins with are current.
 pub const CURRENT_THROUGH: &str = "safezone-current-through";
+
+/// The header of a fresh stream of events that names the rules which the leader has yet to judge, if there are any.
+pub const UNJUDGED_RULES: &str = "safezone-unjudged-rules";

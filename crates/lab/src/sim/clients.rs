@@ -177,8 +177,7 @@ impl World<'_> {
         if self.clients.fetched.insert(epoch)
             && let Some(published) = copy.change(epoch)
         {
-            let inputs = published.inputs().expect("a stored cut can be read");
-            record.cuts.extend(render::cut(&published.change, &inputs, &copy.stored.fleet));
+            record.cuts.extend(published.cut(&copy.stored.fleet).expect("a stored cut can be read"));
         }
     }
 }

@@ -1,15 +1,40 @@
 //! The status of a grouped rule itself, which follows from those of its groups.
 
+mod scopes;
+
+use std::sync::Arc;
+
+use safezone_rules::Rule;
+
+use self::scopes::Scopes;
+use crate::monitor::keyed::KeyedMonitor;
 use crate::monitor::{Scope, Summary};
-use crate::status::Gist;
-use crate::{Decision, Reason, SiteId, Status, Unseen};
+use crate::status::{Gist, Verdict};
+use crate::{AlertId, Cut, Decision, Group, Reason, ScopeStatus, SiteId, Status, Unseen};
+
+/// One scope of a grouped rule, and what its groups come to.
+#[derive(Clone, Copy)]
+pub(super) struct Part<'a> {
+    pub labels: &'a Group,
+    pub scope: &'a Scope,
+    pub summary: &'a Summary,
+    pub keyed: Option<&'a KeyedMonitor>,
+}
+
+/// A rule's own status, with what it takes for that to be a change.
+#[derive(Clone, Debug)]
+struct Own {
+    status: Status,
+    gist: Gist,
+    /// Whether it says nothing of the rule's side, since some keys are not watched.
+    has_no_side: bool,
+}
 
 /// It is UNCERTAIN while any of its groups is, and otherwise FIRING while any is.
 #[derive(Clone, Debug, Default)]
 pub(super) struct GroupedRule {
-    shown: Option<Gist>,
-    /// Whether that said nothing of the rule's side, since some keys were not watched.
-    has_no_side: bool,
+    shown: Option<Own>,
+    scopes: Scopes,
 }
 
 impl GroupedRule {
@@ -17,15 +42,56 @@ impl GroupedRule {
         self.shown.is_some()
     }
 
-    /// The rule's status, if it has changed, given what the groups over each set of its sites come to. It names the
-    /// latest cut that agrees with it, which is that of the groups that changed it, and has no value.
-    pub fn publish<'a>(
-        &mut self,
-        parts: impl Iterator<Item = (&'a Summary, &'a Scope)> + Clone,
-    ) -> Option<Status> {
+    /// Takes note of changes of the rule's groups.
+    pub fn note_changes(&mut self, rule: &Rule, changes: &[(AlertId, Verdict)]) {
+        if rule.is_keyed() {
+            self.scopes.note_changes(rule, changes);
+        }
+    }
+
+    /// The rule's own change, if its status or that of one of its scopes is new.
+    pub fn publish(&mut self, parts: &[Part<'_>], has_judged: bool) -> Option<Verdict> {
+        let keyed = Vec::from_iter(parts.iter().filter_map(|part| Some((part.keyed?, part.scope))));
+        self.scopes.refresh(&keyed, has_judged);
+        let own = Own::of(parts);
+        let is_news =
+            own.as_ref().is_some_and(|own| self.shown.as_ref().is_none_or(|shown| own.replaces(shown)));
+        if !is_news && !self.scopes.is_outdated() {
+            return None;
+        }
+        self.shown = own.or(self.shown.take());
+        let status = self.shown.as_ref()?.status.clone();
+        let mut scopes = self.scopes.state(&keyed);
+        if keyed.is_empty() && status.decision().is_some_and(|found| !found.across) {
+            scopes.extend(parts.iter().filter_map(|Part { labels, scope, summary, .. }| {
+                let status =
+                    Status::of(summary.reason.clone(), &scope.missing, summary.cut.as_ref().map(finding_on))?;
+                Some(ScopeStatus { labels: Group::clone(labels), status, crowding: None })
+            }));
+        }
+        Some(Verdict { scopes, ..status.into() })
+    }
+}
+
+/// The finding, with no value, that nothing is across on a cut.
+fn finding_on(cut: &Arc<Cut>) -> Decision {
+    Decision { cut: cut.clone(), ..Decision::default() }
+}
+
+impl Own {
+    fn replaces(&self, shown: &Self) -> bool {
+        match self.status.decision() {
+            Some(_) => (self.gist, self.has_no_side) != (shown.gist, shown.has_no_side),
+            // After a change of rules or fleet, the partial finding stands until the cut that is on its way has come.
+            None => !shown.gist.is_uncertain(),
+        }
+    }
+
+    /// It names the latest cut that agrees with it, which is that of the groups that changed it, and has no value.
+    fn of(parts: &[Part<'_>]) -> Option<Self> {
+        let parts = parts.iter().map(|part| (part.summary, part.scope));
         let fires = parts.clone().any(|(summary, _)| summary.firing && summary.reason.is_none());
         // Sites that are all away for maintenance keep it from being SAFE, and not from firing.
-        // See `a_rule_fires_while_another_of_its_regions_is_away_for_maintenance`.
         let counts = |summary: &&Summary| !(fires && summary.reason == Some(Reason::Maintenance));
         let summaries = || parts.clone().map(|(summary, _)| summary).filter(counts);
         let across = summaries().any(|summary| summary.firing);
@@ -36,24 +102,13 @@ impl GroupedRule {
             .or(lacks_a_value.then_some(&Reason::OUT_OF_DOMAIN));
         let decisive = summaries().filter(|summary| summary.firing == across);
         let cut = decisive.filter_map(|summary| summary.cut.as_ref()).max_by_key(|cut| cut.tick);
-        // After a change of rules or fleet, the partial finding stands until the cut that is on its way has come.
-        if cut.is_none() && self.shown.is_some_and(Gist::is_uncertain) {
-            return None;
-        }
         let gist = Gist::of(reason, cut.map(|cut| (across, &**cut)))?.over_any_sites();
-        // A key that is not watched may be across. See `a_grouped_rule_is_across_on_each_cut_on_which_a_key_that_was_given_up_is`.
+        // A key that is not watched may be across.
         let has_no_side = reason.is_some() && !across && summaries().any(|summary| summary.lacks_keys);
-        if self.shown.replace(gist) == Some(gist) && (has_no_side == self.has_no_side || cut.is_none()) {
-            return None;
-        }
-        self.has_no_side = has_no_side;
         let unseen = has_no_side.then_some(Unseen::UnwatchedKeys);
         let mut missing: Vec<SiteId> = parts.clone().flat_map(|(_, scope)| &scope.missing).copied().collect();
         missing.sort_unstable();
-        Status::of(
-            reason.cloned(),
-            &missing,
-            cut.map(|cut| Decision { across, cut: cut.clone(), unseen, ..Decision::default() }),
-        )
+        let found = cut.map(|cut| Decision { across, unseen, ..finding_on(cut) });
+        Some(Self { status: Status::of(reason.cloned(), &missing, found)?, gist, has_no_side })
     }
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use safezone_rules::Rule;
 
-use super::grouped::GroupedRule;
+use super::grouped::{GroupedRule, Part};
 use super::stopwatch::Stopwatch;
 use super::transfers::Source;
 use crate::message::{Aim, RuleIndex};
@@ -15,7 +15,8 @@ use crate::monitor::{Monitor, Prover, Scope};
 use crate::policy::Tuner;
 use crate::policy::keyed::KeyedPolicy;
 use crate::sites::{Blindness, SiteTracker};
-use crate::{Now, SiteId};
+use crate::status::Verdict;
+use crate::{AlertId, Now, SiteId};
 
 /// One rule over one scope.
 #[derive(Clone, Debug)]
@@ -137,6 +138,27 @@ impl RunningRule {
         if self.blindness.is_confirmed(index) == Some(true) {
             regions.for_each(|region| scopes[region].confirm_keyless(index));
         }
+    }
+
+    /// The change of a grouped rule itself after a step, in which its groups had these changes.
+    pub fn own_change(
+        &mut self,
+        scopes: &[Scope],
+        changes: &[(AlertId, Verdict)],
+        has_judged: bool,
+    ) -> Option<Verdict> {
+        let own = self.own.as_mut()?;
+        own.note_changes(&self.rule, changes);
+        let parts = self.monitored.iter().map(|it| {
+            let (monitor, keyed) = (it.monitor(), it.keyed().map(|keyed| &keyed.monitor));
+            Some(Part {
+                labels: monitor.names().labels(),
+                scope: &scopes[it.scope],
+                summary: monitor.summary()?,
+                keyed,
+            })
+        });
+        own.publish(&parts.collect::<Option<Vec<_>>>()?, has_judged)
     }
 
     /// Whether every one of its monitors has a status.

@@ -161,7 +161,11 @@ fn a_full_site_casts_doubt_only_on_the_keys_that_it_turned_away() {
     stage.turned_away = KeySet::of([KeySet::hash(b"acme")]);
     let mut found = changes(&stage.run(3_000));
     found.sort();
-    assert_eq!(found, [&format!("{{customer=\"acme\"}} {SITE_2_IS_CROWDED}"), "{customer=\"cove\"} FIRING"]);
+    // The rule is restated, since other keys are unwatched now.
+    assert_eq!(
+        found,
+        ["FIRING", &format!("{{customer=\"acme\"}} {SITE_2_IS_CROWDED}"), "{customer=\"cove\"} FIRING"]
+    );
 }
 
 /// Whether the leader's view vouches for each of these customers, although the rule is in doubt.
@@ -214,7 +218,7 @@ fn a_site_that_names_too_many_keys_is_named_and_takes_no_room_from_the_others() 
     stage.forgery = Some(|report| {
         name_too(report, |update| (0..200).map(|nth| GroupKey::new([format!("{update}-{nth}")])).collect());
     });
-    assert_eq!(changes(&make_site_2_speak(&mut stage)), [SITE_2_IS_CROWDED]);
+    assert_eq!(changes(&make_site_2_speak(&mut stage)), [SITE_2_IS_CROWDED; 2], "once for each list of keys");
     (0..10).for_each(|nth| stage.set(1, &format!("dune-{nth}"), [2_000, 1_000]));
     assert_eq!(stage.run(3_000).matches("\"} FIRING").count(), 10);
 }

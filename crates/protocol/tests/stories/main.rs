@@ -24,6 +24,7 @@ mod records;
 mod regions;
 mod restarts;
 mod room;
+mod scopes;
 mod shorter_beat;
 mod stage;
 mod storms;

@@ -87,6 +87,8 @@ fn old_keys_fire_in_time_although_a_flood_came_calm_and_its_newest_keys_fail_fir
     fail_old_keys(&mut stage);
     assert_eq!(firing(&stage.run(3_000)), OLD_KEYS, "the old keys did not fire");
     let mut flood = (0..300).map(|nth| junk(1_000 * (nth / 100) + nth % 100, 0));
+    flood.clone().for_each(|key| stage.set(2, &key, [200, 100]));
+    stage.run(3_000);
     assert_eq!(flood.find(|key| stage.answer_for(key) == Some("SAFE")), None);
     stage.customers[2].clear();
     stage.run(15_000);

@@ -274,26 +274,26 @@ fn a_region_is_resolved_once_its_rule_has_sites_again_and_none_is_in_it() {
     assert!(changes(&stage.run_to(18.0)).contains(&format!("{US} SAFE")));
 }
 
-/// A known issue: see journal/bug-safe-names-another-regions-cut.md.
-#[test]
-#[should_panic(expected = "its cut lacks sites")]
-fn the_safe_of_a_rule_with_regions_names_a_cut_of_all_its_sites() {
-    let stage = with_regions("by = ['site.region']");
+fn sites_behind_the_rules_safe(stage: &Stage) -> Vec<String> {
     let own = stage.changes.iter().rfind(|it| it.group.is_empty()).unwrap();
-    let safezone_protocol::Status::Safe(found) = &own.status else { panic!("it is not SAFE") };
-    assert_eq!(found.cut.inputs.len(), 3, "its cut lacks sites");
+    assert!(matches!(own.status, safezone_protocol::Status::Safe(_)));
+    stage.sites_in_cut(own.epoch.0)
 }
 
-/// The same, after one region has fired and recovered.
 #[test]
-#[should_panic(expected = "its cut lacks sites")]
+fn the_safe_of_a_rule_with_regions_names_a_cut_of_all_its_sites() {
+    assert_eq!(
+        sites_behind_the_rules_safe(&with_regions("by = ['site.region']")),
+        ["site-0", "site-1", "site-2"]
+    );
+}
+
+#[test]
 fn the_safe_of_a_rule_names_a_cut_of_all_its_sites_after_one_region_has_recovered() {
     let mut stage = with_regions("by = ['site.region']");
     let calm = std::mem::replace(&mut stage.windows[2], SKEWED);
     assert!(changes(&stage.run(5_000)).contains(&"FIRING".into()));
     stage.windows[2] = calm;
     stage.run(5_000);
-    let own = stage.changes.iter().rfind(|it| it.group.is_empty()).unwrap();
-    let safezone_protocol::Status::Safe(found) = &own.status else { panic!("it is not SAFE") };
-    assert_eq!(found.cut.inputs.len(), 3, "its cut lacks sites");
+    assert_eq!(sites_behind_the_rules_safe(&stage), ["site-0", "site-1", "site-2"]);
 }

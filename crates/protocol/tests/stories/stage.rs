@@ -12,9 +12,11 @@ use safezone_protocol::store::{AlertState, Fleet, Reply, Request, Rules, Stored,
 use safezone_protocol::wire::{Codec, Message};
 use safezone_protocol::{
     AlertId, Bounds, Caveat, Change, CoordinatorId, Edition, Epoch, Gap, GapKind, Gaps, Group, GroupSums,
-    KeySet, LogId, Now, Reason, SealedTick, SiteId, Status, Term, Tick, Uncounted,
+    KeySet, LogId, Now, SealedTick, SiteId, Status, Term, Tick, Uncounted,
 };
 use safezone_rules::{GroupKey, Rule, RuleSet};
+use safezone_store::Leased;
+use safezone_store::json::{RuleStatus, State};
 
 use crate::records::Records;
 use crate::tell;
@@ -420,20 +422,24 @@ impl Stage {
 
     /// The status that the first coordinator would serve for a customer, if it would serve any.
     pub fn answer_for(&self, customer: &str) -> Option<&'static str> {
-        let view = self.coordinators[0].view(self.now())?;
-        let last = |name: Option<&str>| {
-            let is_its = |change: &&Change| change.group.0.first().map(|(_, value)| &value[..]) == name;
-            self.changes.iter().rfind(is_its).map(|change| &change.status)
-        };
-        Some(match (last(Some(customer)), last(None)?) {
-            (Some(Status::Firing(_)), _) => "FIRING",
-            (Some(Status::Uncertain { partial: Some(found), .. }), _) if found.across => "UNCERTAIN",
-            (Some(own), _) if own.is_out_of_domain() => "UNCERTAIN",
-            // A replica keeps the change of a key only while that is across or has no value. Any other key goes by its rule.
-            (_, rule @ Status::Uncertain { .. }) if !rule.is_out_of_domain() => "UNCERTAIN",
-            _ if view.rules.first()?.reason.iter().any(|it| *it != Reason::OUT_OF_DOMAIN) => "UNCERTAIN",
-            _ => "SAFE",
+        Some(match self.look_up(&[customer])?.status {
+            State::Safe => "SAFE",
+            State::Firing => "FIRING",
+            State::Uncertain => "UNCERTAIN",
         })
+    }
+
+    /// What it would answer for the group of the first rule that has these values.
+    pub fn look_up(&self, values: &[&str]) -> Option<RuleStatus> {
+        let (view, rule) = (self.coordinators[0].view(self.now())?, self.rules().rules().first()?);
+        let group = rule.by_names.iter().cloned().zip(values.iter().map(|value| value.to_string()));
+        Leased::new(&view, &self.records.copy, self.now_ms)?.rule(rule)?.look_up(&Group(group.collect()))
+    }
+
+    /// The sites in the cut that it would give for an epoch.
+    pub fn sites_in_cut(&self, epoch: u64) -> Vec<String> {
+        let cut = self.records.copy.change(Epoch(epoch)).unwrap().cut(&self.store.fleet).unwrap().unwrap();
+        cut.sites.into_iter().map(|it| it.site).collect()
     }
 
     /// Whether any alert has fired so far, or its partial finding has.

@@ -32,12 +32,11 @@ async fn an_incident_keeps_its_id_and_start_through_a_missing_site_and_a_new_lea
     (listed["rule"], listed["group"]) = (json!("r"), json!({"k": "a"}));
     assert_eq!(open, json!({"incidents": [listed], "next": null}));
 
-    let ended = turn(&fleet, "a", -1000, "SAFE").await?["incident"].clone();
-    let all = fleet.until("/v1/incidents", |_| true).await?;
-    for field in ["state", "phase", "ended_at_unix_ms"] {
-        listed[field] = ended[field].clone();
-    }
-    assert_eq!((&all["incidents"], &ended["state"]), (&json!([listed]), &json!("ended")));
+    turn(&fleet, "a", -1000, "SAFE").await?;
+    let history = fleet.until("/v1/rules/r/group/history?k=a", |_| true).await?;
+    (listed["state"], listed["phase"]) = (json!("ended"), json!("ended"));
+    listed["ended_at_unix_ms"] = history[0]["changed_at_unix_ms"].clone();
+    assert_eq!(fleet.until("/v1/incidents", |_| true).await?["incidents"], json!([listed]));
     Ok(())
 }
 

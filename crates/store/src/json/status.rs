@@ -212,6 +212,9 @@ pub struct CutSite {
     pub first: Option<u64>,
     /// The newest batch. Null for an empty window.
     pub last: Option<u64>,
+    /// The last tick of this site's window, if it is not the cut's. A grouped rule's own change names a cut of each region.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub tick: Option<u64>,
 }
 
 /// How far one site moved a value.

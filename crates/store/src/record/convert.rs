@@ -6,12 +6,12 @@ use std::sync::Arc;
 use anyhow::Context;
 use safezone_protocol::store::{AlertState, Fleet, HighWaterMark, Maintenance, Member, Track, Wait};
 use safezone_protocol::{
-    AlertId, BlindSpot, Caveat, Change, Cut, Decision, Edition, Epoch, Group, Incident, Lineage, LogId,
-    Mover, Phase, Reason, RegionMover, SiteId, Status, Term, Tick, Unseen,
+    AlertId, BlindSpot, Caveat, Change, Crowding, Cut, Decision, Edition, Epoch, Group, Incident, Lineage,
+    LogId, Mover, Phase, Reason, RegionMover, ScopeStatus, SiteId, Status, Term, Tick, Unseen,
 };
 use safezone_zones::Undefined;
 
-use super::{CheckpointPart, PackedInputs, Record, schema};
+use super::{ChangeInputs, CheckpointPart, PackedInputs, Record, schema};
 use crate::incidents::Ended;
 use crate::json::{Author, Config, Edit, Subject};
 
@@ -44,17 +44,10 @@ struct Shared {
 }
 
 impl Shared {
-    fn change(&self, stored: schema::Change) -> anyhow::Result<(Change, Option<PackedInputs>)> {
-        let (decision, inputs) = stored.decision.map(|decision| self.decision(decision)).transpose()?.unzip();
-        let status = match (stored.reason, decision) {
-            (Some(reason), partial) => {
-                let list = stored.missing_list.and_then(|index| self.site_lists.get(index as usize));
-                let missing = sites(&list.context("a change names a list that its record lacks")?.sites);
-                Status::Uncertain { reason: reason.into(), missing, partial }
-            }
-            (None, Some(decision)) if stored.is_firing => Status::Firing(decision),
-            (None, decision) => Status::Safe(decision.context("a change has no reason and no decision")?),
-        };
+    fn change(&self, mut stored: schema::Change) -> anyhow::Result<(Change, ChangeInputs)> {
+        let (status, own) = self.status(&mut stored)?;
+        let scopes = stored.scopes.into_iter().map(|scope| self.scope(scope));
+        let (scopes, of_scopes): (_, Vec<_>) = scopes.collect::<Result<_, _>>()?;
         let change = Change {
             epoch: Epoch(stored.epoch),
             rule: stored.rule,
@@ -64,8 +57,32 @@ impl Shared {
             status,
             incident: stored.incident.map(Into::into),
             holders: sites(&stored.holders),
+            scopes,
         };
-        Ok((change, inputs))
+        Ok((change, ChangeInputs { own, of_scopes: of_scopes.into() }))
+    }
+
+    fn scope(&self, mut stored: schema::Scope) -> anyhow::Result<(ScopeStatus, Option<PackedInputs>)> {
+        let (status, inputs) = self.status(&mut stored.status)?;
+        let crowding = stored
+            .crowding
+            .map(|reason| Crowding { reason: reason.into(), list: SiteId(stored.unwatched_list) });
+        Ok((ScopeStatus { labels: read_group(stored.status.group), status, crowding }, inputs))
+    }
+
+    fn status(&self, stored: &mut schema::Change) -> anyhow::Result<(Status, Option<PackedInputs>)> {
+        let (decision, inputs) =
+            stored.decision.take().map(|decision| self.decision(decision)).transpose()?.unzip();
+        let status = match (stored.reason.take(), decision) {
+            (Some(reason), partial) => {
+                let list = stored.missing_list.and_then(|index| self.site_lists.get(index as usize));
+                let missing = sites(&list.context("a change names a list that its record lacks")?.sites);
+                Status::Uncertain { reason: reason.into(), missing, partial }
+            }
+            (None, Some(decision)) if stored.is_firing => Status::Firing(decision),
+            (None, decision) => Status::Safe(decision.context("a change has no reason and no decision")?),
+        };
+        Ok((status, inputs))
     }
 
     fn decision(&self, stored: schema::Decision) -> anyhow::Result<(Decision, PackedInputs)> {

@@ -6,7 +6,9 @@ use std::sync::Arc;
 
 use prost::Message;
 use safezone_protocol::store::{AlertState, Fleet, HighWaterMark, Rules};
-use safezone_protocol::{AlertId, Change, Cut, Decision, Epoch, Lineage, SiteId, Status, Term, Unseen};
+use safezone_protocol::{
+    AlertId, Change, Cut, Decision, Epoch, Group, Lineage, ScopeStatus, SiteId, Status, Term, Unseen,
+};
 
 use super::{CheckpointPart, Packed, PackedInputs, Stamp, convert, schema};
 use crate::incidents::Ended;
@@ -81,24 +83,16 @@ impl Draft {
     }
 
     pub fn push_change(&mut self, change: &Change) -> anyhow::Result<()> {
-        let mut stored = schema::Change {
+        let stored = schema::Change {
             epoch: change.epoch.0,
             rule: change.rule.clone(),
-            group: convert::group(&change.group),
             rules_version: change.rules_version,
             at_unix_ms: change.at_unix_ms,
-            is_firing: matches!(change.status, Status::Firing(_)),
-            decision: change.status.decision().map(|decision| self.decision(decision)).transpose()?,
-            reason: None,
-            missing_list: None,
             incident: change.incident.map(Into::into),
             holders: convert::site_numbers(&change.holders),
+            scopes: change.scopes.iter().map(|scope| self.scope(scope)).collect::<Result<_, _>>()?,
+            ..self.status(&change.group, &change.status)?
         };
-        if let Status::Uncertain { reason, missing, .. } = &change.status {
-            let sites = convert::site_numbers(missing);
-            stored.reason = Some(reason.into());
-            stored.missing_list = Some(self.site_lists.index_of(schema::SiteList { sites })?);
-        }
         let stored = self.count(stored);
         self.record.changes.push(stored);
         Ok(())
@@ -107,6 +101,32 @@ impl Draft {
     pub fn pack(self) -> anyhow::Result<Packed> {
         let (cuts, site_lists) = (self.cuts.into_rows(), self.site_lists.into_rows());
         Packed::of(&schema::Record { cuts, site_lists, ..self.record })
+    }
+
+    fn scope(
+        &mut self,
+        ScopeStatus { labels, status, crowding }: &ScopeStatus,
+    ) -> anyhow::Result<schema::Scope> {
+        Ok(schema::Scope {
+            status: self.status(labels, status)?,
+            crowding: crowding.as_ref().map(|it| (&it.reason).into()),
+            unwatched_list: crowding.as_ref().map_or(0, |it| it.list.0),
+        })
+    }
+
+    fn status(&mut self, group: &Group, status: &Status) -> anyhow::Result<schema::Change> {
+        let mut stored = schema::Change {
+            group: convert::group(group),
+            is_firing: matches!(status, Status::Firing(_)),
+            decision: status.decision().map(|decision| self.decision(decision)).transpose()?,
+            ..Default::default()
+        };
+        if let Status::Uncertain { reason, missing, .. } = status {
+            let sites = convert::site_numbers(missing);
+            stored.reason = Some(reason.into());
+            stored.missing_list = Some(self.site_lists.index_of(schema::SiteList { sites })?);
+        }
+        Ok(stored)
     }
 
     fn decision(&mut self, decision: &Decision) -> anyhow::Result<schema::Decision> {

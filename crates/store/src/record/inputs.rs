@@ -9,6 +9,14 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Debug)]
 pub struct PackedInputs(pub(super) Bytes);
 
+/// The inputs of the cuts that one change names.
+#[derive(Debug)]
+pub struct ChangeInputs {
+    pub(crate) own: Option<PackedInputs>,
+    /// For each of its scopes.
+    pub(crate) of_scopes: Box<[Option<PackedInputs>]>,
+}
+
 impl PackedInputs {
     pub(super) fn of(rows: &[Inputs]) -> anyhow::Result<Self> {
         Ok(Self(postcard::to_stdvec(&Columns::of(rows))?.into()))

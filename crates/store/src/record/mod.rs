@@ -19,7 +19,7 @@ use safezone_protocol::store::{AlertState, Fleet, HighWaterMark};
 use safezone_protocol::{AlertId, Change, Epoch, Lineage, SiteId, Term};
 
 pub(crate) use self::draft::Draft;
-pub use self::inputs::PackedInputs;
+pub use self::inputs::{ChangeInputs, PackedInputs};
 pub use self::stamp::Stamp;
 use crate::incidents::Ended;
 use crate::json::{Config, Edit};
@@ -39,7 +39,7 @@ pub struct Record {
     /// The last epoch before this record. It shows a reader where history has a hole.
     pub previous: Epoch,
     /// The changes. Each one's cut has its inputs taken out, and left packed beside it.
-    pub changes: Vec<(Change, Option<PackedInputs>)>,
+    pub changes: Vec<(Change, ChangeInputs)>,
     /// Replaces the running rules.
     pub config: Option<Config>,
     /// The rules that `config` removes or gives another meaning.

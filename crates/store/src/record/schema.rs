@@ -129,6 +129,19 @@ pub struct Change {
     pub incident: Option<Incident>,
     #[prost(uint32, repeated, tag = "21")]
     pub holders: Vec<u32>,
+    #[prost(message, repeated, tag = "30")]
+    pub scopes: Vec<Scope>,
+}
+
+#[derive(Clone, PartialEq, Message)]
+pub struct Scope {
+    /// It has only a status, and the scope's labels as its group.
+    #[prost(message, required, tag = "1")]
+    pub status: Change,
+    #[prost(message, optional, tag = "2")]
+    pub crowding: Option<Reason>,
+    #[prost(uint32, tag = "3")]
+    pub unwatched_list: u32,
 }
 
 #[derive(Clone, PartialEq, Message)]

@@ -97,7 +97,7 @@ async fn a_fresh_stream_does_not_begin_with_the_old_safe_of_a_rule_whose_groups_
     let beginning = |author: &Author, served: &[&str]| {
         let copy = author.store.copy();
         let view = view_of(&copy.stored, served);
-        Leased { view: &view, copy: &copy }.in_force().map(|statuses| statuses.len())
+        Leased { view: &view, copy: &copy }.in_force().map(|it| it.changes.len())
     };
     let directory = tempfile::tempdir().unwrap();
     let mut author = open(directory.path(), AMPLE).await;
@@ -114,7 +114,7 @@ async fn a_fresh_stream_does_not_begin_with_the_old_safe_of_a_rule_whose_groups_
 fn beginning_after(author: &Author, ms: u64) -> Option<usize> {
     let copy = author.store.copy();
     let view = View { until_unix_ms: ms + READ_LEASE_MS, ..view_of(&copy.stored, &["a", "b"]) };
-    Leased { view: &view, copy: &copy }.in_force().map(|statuses| statuses.len())
+    Leased { view: &view, copy: &copy }.in_force().map(|it| it.changes.len())
 }
 
 /// Three groups of the rule `a` fire, and a new leader has claimed its term.
@@ -164,14 +164,17 @@ async fn a_fresh_stream_waits_for_the_status_of_a_rule_that_has_just_been_edited
     assert_eq!(beginning_after(&author, 60_200), Some(2));
 }
 
-/// See journal/bug-fresh-stream-omits-firing-groups.md.
 #[tokio::test]
-#[should_panic(expected = "it leaves out groups that fire")]
 async fn a_fresh_stream_has_the_groups_of_a_rule_that_a_new_leader_is_slow_to_judge() {
     let directory = tempfile::tempdir().unwrap();
     let mut author = after_a_takeover(directory.path()).await;
     assert!(author.commits(commit(6, &[("b", 1)])).await);
-    assert!(beginning_after(&author, 2_000).unwrap() >= 4, "it leaves out groups that fire");
+    assert_eq!(beginning_after(&author, 2_000), Some(4), "it has the groups that fire, and no old SAFE");
+    let copy = author.store.copy();
+    assert_eq!(
+        Leased { view: &view_of(&copy.stored, &["b"]), copy: &copy }.in_force().unwrap().unjudged,
+        ["a"]
+    );
 }
 
 #[tokio::test]
@@ -184,41 +187,12 @@ async fn a_group_that_recovered_does_not_fire_again_in_a_replica_that_starts_aft
     assert!(author.commits(turn(5, 600, 1..600, false)).await);
     assert!(author.commits(turn(5, 1200, 7000..7020, true)).await);
     assert!(author.commits(turn(5, 1300, 7000..7020, false)).await);
+    assert!(author.commits(commit(5, &[("a", 1400)])).await);
     assert_eq!(author.store.sweep().await, 1, "the record of the first recovery");
     drop(author);
 
     let author = open(directory.path(), AMPLE).await;
     assert_eq!(in_force(&author), (vec![customer(0)], vec![customer(0)]));
-}
-
-#[tokio::test]
-async fn a_replica_that_starts_after_a_sweep_does_not_take_a_turn_that_it_lacks_for_none() {
-    let directory = tempfile::tempdir().unwrap();
-    let mut author = open(directory.path(), Retention { changes: 10, ..AMPLE }).await;
-    let found = |across| Decision { across, cut: cut(4, 0), ..Decision::default() };
-    let partly = |across| Status::Uncertain {
-        reason: Reason::MissingSites,
-        missing: Vec::new(),
-        partial: Some(found(across)),
-    };
-    let of_b = |count, status| {
-        let mut commit = commit(5, &[("b", count)]);
-        commit.changes[0].status = status;
-        commit
-    };
-    let is_unturned = |author: &Author| author.store.copy().statuses.is_unturned(&AlertId::of_rule("b"));
-    // The status of `a` keeps the record alive in which `b` fired.
-    let mut first = commit(5, &[("a", 1), ("b", 2)]);
-    first.changes[1].status = Status::Firing(found(true));
-    assert!(author.claims(0, 5).await && author.commits(first).await);
-    assert!(author.commits(of_b(3, partly(false))).await && is_unturned(&author));
-    assert!(author.commits(of_b(4, partly(true))).await);
-    for count in 5..40 {
-        assert!(author.commits(of_b(count, partly(false))).await && !is_unturned(&author));
-    }
-    assert!(author.store.sweep().await > 0);
-    drop(author);
-    assert!(!is_unturned(&open(directory.path(), AMPLE).await));
 }
 
 #[tokio::test]
@@ -384,40 +358,4 @@ async fn a_group_that_nothing_watches_any_more_does_not_stay_safe() {
     let changes = vec![safe(1, "eu", 3), safe(2, "us", 3), safe(3, "us", 0)];
     assert!(author.commits(Commit { changes, ..commit(5, &[]) }).await);
     assert_eq!(in_force(&author).0, [AlertId { rule: "a".into(), group: region("eu") }]);
-}
-
-/// The reason of a calm key in a region that site 0 is in or not, if its rule's last change had the `stored` one.
-async fn reason_of_a_calm_key(stored: Reason, live: Reason, is_own_region: bool) -> String {
-    let mut fleet = (*specimen().fleet.unwrap()).clone();
-    fleet.sites[0].labels.insert("region".into(), "eu".into());
-    let region = ("site.region".into(), if is_own_region { "eu" } else { "us" }.into());
-    let last = Change {
-        group: Group([customer(1).group.0, vec![region]].concat()),
-        status: Status::Uncertain { reason: stored, missing: Vec::new(), partial: None },
-        ..change("a", epoch(5, 1), cut(3, 0))
-    };
-    let folder = tempfile::tempdir().unwrap();
-    let author = open(folder.path(), AMPLE).await;
-    let view = View { epoch: last.epoch, ..view_of(&author.store.copy().stored, &["a"]) };
-    let live = RuleView { reason: Some(live), ..view.rules[0].clone() };
-    serde_json::json!(safezone_store::render::status(&last, &live, &view, &fleet).reason_code)
-        .as_str()
-        .unwrap()
-        .into()
-}
-
-#[tokio::test]
-async fn a_calm_key_is_not_said_to_be_filling_once_its_rule_has_only_a_short_log() {
-    for is_own_region in [true, false] {
-        let [stored, live] = [Caveat::Filling, Caveat::ShortLog].map(|it| Reason::Incomplete(SiteId(0), it));
-        assert_eq!(reason_of_a_calm_key(stored, live, is_own_region).await, "short_log");
-    }
-}
-
-/// A known issue: see journal/bug-calm-key-keeps-a-stale-reason.md.
-#[tokio::test]
-#[should_panic(expected = "it has another region's reason")]
-async fn a_calm_key_in_a_region_that_has_all_its_sites_does_not_say_that_some_are_missing() {
-    let reason = reason_of_a_calm_key(Reason::MissingSites, Reason::MissingSites, false).await;
-    assert_ne!(reason, "missing_sites", "it has another region's reason");
 }

@@ -5,7 +5,6 @@ mod etcd;
 mod groups;
 mod incidents;
 mod measure;
-mod recovered_keys;
 mod unpaged;
 
 use std::collections::BTreeMap;
@@ -86,6 +85,7 @@ fn change(rule: &str, epoch: Epoch, cut: Arc<Cut>) -> Change {
     Change {
         incident: None,
         holders: Vec::new(),
+        scopes: Vec::new(),
         epoch,
         rule: rule.into(),
         group: Default::default(),

@@ -137,6 +137,7 @@ impl Story {
         let change = Change {
             incident: None,
             holders: Vec::new(),
+            scopes: Vec::new(),
             epoch,
             rule: "narrow".into(),
             group,

@@ -46,6 +46,7 @@ fn evidence_with_reason(story: &Story, decision: Decision, reason: Option<String
     let change = Change {
         incident: None,
         holders: Vec::new(),
+        scopes: Vec::new(),
         epoch: Epoch(1),
         rule,
         group,

@@ -124,6 +124,7 @@ impl World {
         let change = Arc::new(Change {
             incident: None,
             holders: Vec::new(),
+            scopes: Vec::new(),
             epoch: self.stored.epoch,
             rule: id.rule.clone(),
             group: id.group.clone(),

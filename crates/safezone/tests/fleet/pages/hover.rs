@@ -37,6 +37,7 @@ fn change(reported: &Value) -> Arc<Change> {
     Arc::new(Change {
         incident: None,
         holders: Vec::new(),
+        scopes: Vec::new(),
         epoch: Epoch(reported["epoch"].as_u64().unwrap()),
         rule: reported["rule"].as_str().unwrap().into(),
         group: Default::default(),

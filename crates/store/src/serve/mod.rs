@@ -1,0 +1,108 @@
+//! What a replica answers: the stored changes, for as long as the leader's read lease vouches for them.
+//!
+//! No status is decided here. The lease adds only what moves without a change, such as the age of the evidence.
+
+mod rule;
+
+use std::collections::{BTreeSet, HashMap};
+use std::sync::Arc;
+
+use safezone_protocol::timing::{CUT_DEADLINE_MS, PATIENCE_MS, READ_LEASE_MS};
+use safezone_protocol::{Epoch, Status, View};
+use safezone_rules::Rule;
+
+pub use self::rule::{DetachedRule, ServedRule};
+use crate::json::Subject;
+use crate::{LocalCopy, Published};
+
+/// How long after a term's first change its first cuts have been stored, although a site does not answer.
+const FIRST_CUTS_MS: u64 = CUT_DEADLINE_MS + PATIENCE_MS;
+
+/// A copy of the store, and the read lease that covers it.
+pub struct Leased<'a> {
+    /// The read lease.
+    pub view: &'a View,
+    /// The copy.
+    pub copy: &'a LocalCopy,
+}
+
+/// What a fresh stream of events begins with.
+pub struct InForce {
+    /// The changes that are in force, in no order.
+    pub changes: Vec<Arc<Published>>,
+    /// The rules that the leader has yet to judge. Their changes are the last that are known, and none of those is SAFE.
+    pub unjudged: Vec<String>,
+}
+
+impl<'a> Leased<'a> {
+    /// The two together, if the lease is of the copy's term, names no later change, and still holds at `unix_ms`.
+    pub fn new(view: &'a View, copy: &'a LocalCopy, unix_ms: u64) -> Option<Self> {
+        let is_covered = copy.stored.term == view.term && copy.stored.epoch >= view.epoch;
+        (is_covered && unix_ms < view.until_unix_ms).then_some(Self { view, copy })
+    }
+
+    /// One rule, if it has a status yet.
+    pub fn rule(&self, rule: &'a Rule) -> Option<ServedRule<'a>> {
+        ServedRule::new(
+            rule,
+            self.view.rules.iter().find(|live| live.name == rule.name)?,
+            self.view,
+            self.copy,
+        )
+    }
+
+    /// All the rules that have a status, in the file's order.
+    pub fn rules(&self) -> impl Iterator<Item = ServedRule<'a>> + use<'a> {
+        let Self { view, copy } = *self;
+        let live: HashMap<_, _> = view.rules.iter().map(|live| (&live.name, live)).collect();
+        let rules = copy.stored.rules.set.rules().iter();
+        rules.filter_map(move |rule| ServedRule::new(rule, live.get(&rule.name)?, view, copy))
+    }
+
+    /// The changes that are in force. None while the groups of a rule that the lease leaves out are being stored: that
+    /// rule's own change comes after theirs, so its stored status may be seconds out of date. None also while the
+    /// leader [awaits its first cuts](Self::awaits_first_cuts).
+    pub fn in_force(&self) -> Option<InForce> {
+        let LocalCopy { stored, statuses, .. } = self.copy;
+        let names = stored.rules.set.rules().iter().map(|rule| &rule.name);
+        let unjudged = BTreeSet::from_iter(names.filter(|name| !self.is_judged(name)));
+        if self.is_storing_groups() || (!unjudged.is_empty() && self.awaits_first_cuts()) {
+            return None;
+        }
+        let is_shown = |last: &&Arc<Published>| {
+            last.stamp.term == self.view.term || !matches!(last.change.status, Status::Safe(_))
+        };
+        let changes = statuses.all().filter(is_shown).cloned().collect();
+        Some(InForce { changes, unjudged: unjudged.into_iter().cloned().collect() })
+    }
+
+    fn is_judged(&self, rule: &str) -> bool {
+        self.copy.statuses.of_rule(rule).is_some_and(|own| own.stamp.term == self.view.term)
+    }
+
+    fn is_storing_groups(&self) -> bool {
+        let history = &self.copy.history;
+        let newest =
+            history.newest_first().next().map(|last| last.stamp).filter(|it| it.term == self.view.term);
+        // Every commit has some changes of each rule that has any waiting.
+        let last_record = history.newest_first().take_while(|past| Some(past.stamp) == newest);
+        let of_groups = last_record.filter(|past| !past.change.group.is_empty());
+        let mut changing = BTreeSet::from_iter(of_groups.map(|past| &past.change.rule));
+        self.view.rules.iter().for_each(|live| _ = changing.remove(&live.name));
+        changing.iter().any(|rule| self.is_judged(rule))
+    }
+
+    /// Whether a takeover or an edit is so recent that a rule with no status may only be waiting for a slow site. One that
+    /// takes longer, as in a flood, must not hold up the other rules' events.
+    fn awaits_first_cuts(&self) -> bool {
+        let LocalCopy { stored, history, .. } = self.copy;
+        let start = Epoch::start_of(self.view.term);
+        // Both times are by the leader's clock.
+        let is_recent = |at_ms: u64| self.view.until_unix_ms < at_ms + FIRST_CUTS_MS + READ_LEASE_MS;
+        let first = history.change(Epoch(start.0 + 1));
+        let is_new = stored.epoch <= start || first.is_some_and(|it| is_recent(it.change.at_unix_ms));
+        // An edit's commit ends the statuses of the rules that it redefines, and their next come with a later commit.
+        let edit = self.copy.edits().into_iter().find(|edit| edit.subject == Subject::Rules);
+        is_new || edit.is_some_and(|it| it.at_unix_ms <= self.view.until_unix_ms && is_recent(it.at_unix_ms))
+    }
+}

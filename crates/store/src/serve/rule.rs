@@ -1,0 +1,226 @@
+//! One rule and its groups. A group has its own change if one is in force, and otherwise the status of its scope.
+
+use std::collections::BTreeSet;
+
+use safezone_protocol::store::{AlertState, Stored};
+use safezone_protocol::{Change, Crowding, Group, Incident, Reason, RuleView, Status, View};
+use safezone_rules::{GroupKey, Rule};
+
+use crate::first_waits::FirstWaits;
+use crate::json::{GroupCounts, RuleStatus, State};
+use crate::{LocalCopy, Statuses, render};
+
+/// A rule that has a status in the leader's term.
+pub struct ServedRule<'a> {
+    /// Its definition.
+    pub rule: &'a Rule,
+    /// The leader's view of it.
+    pub live: &'a RuleView,
+    own: &'a Change,
+    view: &'a View,
+    stored: &'a Stored,
+    statuses: &'a Statuses,
+    first_waits: &'a FirstWaits,
+}
+
+/// A [`ServedRule`] that needs no lock on the copy of the store.
+///
+/// Listing 100,000 groups takes so long that the leader's commits would stall behind that lock.
+pub struct DetachedRule {
+    rule: Rule,
+    live: RuleView,
+    own: Change,
+    view: View,
+    stored: Stored,
+    statuses: Statuses,
+    first_waits: FirstWaits,
+}
+
+impl DetachedRule {
+    /// The rule, as it was when it was detached.
+    pub fn served(&self) -> ServedRule<'_> {
+        let Self { rule, live, own, view, stored, statuses, first_waits } = self;
+        ServedRule { rule, live, own, view, stored, statuses, first_waits }
+    }
+}
+
+fn is_across(change: &Change) -> bool {
+    change.status.decision().is_some_and(|found| found.across)
+}
+
+/// Whether its page is open, although the data at hand are not across.
+fn is_unresolved(change: &Change) -> bool {
+    change.incident.is_some_and(Incident::is_live) && !is_across(change)
+}
+
+impl<'a> ServedRule<'a> {
+    /// The lease does not cover a rule whose last change is of an earlier term: the store may have gone backward since.
+    pub(super) fn new(
+        rule: &'a Rule,
+        live: &'a RuleView,
+        view: &'a View,
+        copy: &'a LocalCopy,
+    ) -> Option<Self> {
+        let LocalCopy { stored, statuses, first_waits, .. } = copy;
+        let own = &statuses.of_rule(&rule.name).filter(|own| own.stamp.term == view.term)?.change;
+        Some(Self { rule, live, own, view, stored, statuses, first_waits })
+    }
+
+    /// Takes along what it needs of the copy. This is cheap however many groups it has.
+    pub fn detach(&self) -> DetachedRule {
+        DetachedRule {
+            rule: self.rule.clone(),
+            live: self.live.clone(),
+            own: self.own.clone(),
+            view: self.view.clone(),
+            stored: self.stored.clone(),
+            statuses: self.statuses.clone(),
+            first_waits: self.first_waits.clone(),
+        }
+    }
+
+    /// The rule's own status.
+    pub fn status(&self) -> RuleStatus {
+        if !self.rule.is_grouped() {
+            return self.render(self.own);
+        }
+        let mut status = self.render_as_of_lease(self.own);
+        if status.status != State::Firing {
+            let find = || self.waiting().filter_map(|(_, state)| state.pending_since()).min();
+            status.pending_since_tick =
+                self.first_waits.get_or_find(&self.rule.name, find).map(|tick| tick.0);
+        }
+        status
+    }
+
+    /// Whether the lease has the lists of unwatched keys that the rule's last change refers to. It comes a moment later.
+    pub fn knows_every_group(&self) -> bool {
+        self.view.epoch >= self.own.epoch || self.own.scopes.iter().all(|scope| scope.crowding.is_none())
+    }
+
+    /// The status of any group, whether or not the leader has ever mentioned it. For one that has no change of its own,
+    /// this is right only if it [`Self::knows_every_group`].
+    pub fn group_status(&self, group: &Group) -> RuleStatus {
+        if let Some(last) = self.last_of(group) {
+            return self.render(last);
+        }
+        let Change { epoch, rules_version, at_unix_ms, .. } = *self.own;
+        let (rule, status) = (self.rule.name.clone(), self.status_in_scope(group));
+        let (incident, holders, scopes) = Default::default();
+        self.render_as_of_lease(&Change {
+            epoch,
+            rule,
+            group: group.clone(),
+            rules_version,
+            at_unix_ms,
+            status,
+            incident,
+            holders,
+            scopes,
+        })
+    }
+
+    /// The same, but `None` until the lease that it needs has come.
+    pub fn look_up(&self, group: &Group) -> Option<RuleStatus> {
+        (self.knows_every_group() || self.last_of(group).is_some()).then(|| self.group_status(group))
+    }
+
+    /// A group's own change, if one is in force.
+    pub fn last_of(&self, group: &Group) -> Option<&'a Change> {
+        Some(&self.statuses.of_group(&self.rule.name, group)?.change)
+    }
+
+    /// The groups that fire, or whose partial finding is across.
+    pub fn groups_across(&self) -> BTreeSet<&'a Group> {
+        self.groups_with(is_across)
+    }
+
+    /// The groups that are waiting out `for`, over all their sites or over those at hand.
+    pub fn groups_pending(&self) -> BTreeSet<&'a Group> {
+        let waiting = self.waiting().map(|(group, _)| group);
+        waiting.filter(|group| !group.is_empty() && !self.last_of(group).is_some_and(is_across)).collect()
+    }
+
+    /// The groups whose page is still open, although the data at hand are not across.
+    pub fn groups_unresolved(&self) -> BTreeSet<&'a Group> {
+        self.groups_with(is_unresolved)
+    }
+
+    /// The groups that are UNCERTAIN because they have their records and no value.
+    pub fn groups_out_of_domain(&self) -> BTreeSet<&'a Group> {
+        self.groups_with(|last| last.status.is_out_of_domain())
+    }
+
+    /// The groups that have a status of their own and are no calm key.
+    pub fn groups_with_a_status(&self) -> BTreeSet<&'a Group> {
+        self.groups_with(|last| !(self.rule.is_keyed() && last.is_calm()))
+    }
+
+    /// How many groups fire, have a partial finding that is across, are pending, are unresolved, and have no value.
+    pub fn group_counts(&self) -> GroupCounts {
+        let mut counts = GroupCounts { pending: self.groups_pending().len(), ..GroupCounts::default() };
+        for last in self.group_changes() {
+            counts.unresolved += usize::from(is_unresolved(last));
+            match &last.status {
+                Status::Firing(_) => counts.firing += 1,
+                Status::Uncertain { partial: Some(found), .. } if found.across => counts.partial += 1,
+                status if status.is_out_of_domain() => counts.out_of_domain += 1,
+                Status::Safe(_) | Status::Uncertain { .. } => {}
+            }
+        }
+        counts
+    }
+
+    fn group_changes(&self) -> impl Iterator<Item = &'a Change> + use<'a> {
+        self.statuses.of_groups(&self.rule.name).map(|last| &*last.change)
+    }
+
+    fn groups_with(&self, is_wanted: impl Fn(&Change) -> bool) -> BTreeSet<&'a Group> {
+        self.group_changes().filter(|last| is_wanted(last)).map(|last| &last.group).collect()
+    }
+
+    /// The stored states that are waiting out `for`, as far as their waits have survived any edit.
+    fn waiting(&self) -> impl Iterator<Item = (&'a Group, AlertState)> {
+        let waits = |state: &AlertState| state.pending_since().or(state.partial.pending_since()).is_some();
+        let stored = self.stored.alerts.of_rule(&self.rule.name).filter(move |(_, state)| waits(state));
+        stored.map(|(id, state)| (&id.group, state.under(self.rule))).filter(move |(_, state)| waits(state))
+    }
+
+    /// What the rule's last change says of a group that has none of its own.
+    fn status_in_scope(&self, group: &Group) -> Status {
+        let unwatched = |reason| Status::Uncertain { reason, missing: Vec::new(), partial: None };
+        let (key, labels) = group.split(self.rule);
+        let Some((key, scope)) = key.zip(self.own.scope(&labels)) else { return unwatched(Reason::NoSites) };
+        match &scope.crowding {
+            _ if key.as_bytes().len() > self.rule.key_limits.max_key_bytes => unwatched(Reason::KeyTooLong),
+            Some(crowding) if self.is_listed(crowding, &key) => unwatched(crowding.reason.clone()),
+            _ => scope.status.clone(),
+        }
+    }
+
+    fn is_listed(&self, crowding: &Crowding, key: &GroupKey) -> bool {
+        let keys = self.live.unwatched_in(self.rule.fingerprint, crowding.list);
+        keys.is_none_or(|keys| keys.contains(key.as_bytes()))
+    }
+
+    /// For a status that speaks of more groups than were cut: only the lease says how far all of those are checked.
+    fn render_as_of_lease(&self, last: &Change) -> RuleStatus {
+        let mut status =
+            RuleStatus { checked_through_tick: self.live.checked_through.0, ..self.render(last) };
+        for name in render::names_in_group(&self.live.excluded, &last.group, &self.stored.fleet) {
+            if !status.excluded_sites.contains(&name) {
+                status.excluded_sites.push(name);
+            }
+        }
+        status
+    }
+
+    fn render(&self, last: &Change) -> RuleStatus {
+        let mut status = render::status(last, self.live, self.view, &self.stored.fleet);
+        status.unresolved = is_unresolved(last);
+        if let Some(state) = self.stored.alerts.get(&last.alert()) {
+            render::add_waits(&mut status, &state.under(self.rule));
+        }
+        status
+    }
+}
