@@ -1,6 +1,11 @@
 # A calm key kept a reason that was over, or was another region's
 
-**Open** in part. The status, UNCERTAIN, is right.
+**Fixed.** Each scope has a stored status with a reason of its own, and a change of that reason is a change: see [scope-statuses.md](scope-statuses.md).
+The story `a_calm_key_has_the_reason_that_holds_in_its_own_region_now` replaces both tests below.
+
+## While it was open
+
+It was open in part. The status, UNCERTAIN, is right.
 
 Found by a tester who checked a record of clients' requests against the promises.
 

@@ -1,6 +1,12 @@
 # A fresh event stream left out groups that fire, just after a takeover
 
-**Open** for a rule that a new leader is slow to judge. It is fixed for a slow or missing site. Whether `010f926` has it is not known: the tester's script needs a header that it does not send.
+**Fixed.** A claim no longer drops the last term's statuses. A fresh stream has those that are not SAFE for a rule that the leader has yet to judge, and names the rule in the header `Safezone-Unjudged-Rules`.
+Its client then holds just what the client of an open stream does. After a restore, such a status may be of an incident that has ended; the header says so, and the rule's first changes correct it.
+The test is `a_fresh_stream_has_the_groups_of_a_rule_that_a_new_leader_is_slow_to_judge`.
+
+## While it was open
+
+It was open for a rule that a new leader is slow to judge. It is fixed for a slow or missing site. Whether `010f926` has it is not known: the tester's script needs a header that it does not send.
 
 Found by a tester who checked a record of clients' requests against the promises.
 

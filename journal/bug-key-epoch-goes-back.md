@@ -1,6 +1,11 @@
 # A recovered key's epoch goes back once its recovery has left the history
 
-**Open.** A fix was built, and undone because it did wider harm. `010f926` has the bug too.
+**Fixed.** A key's calm change stays in force until its rule's next change, which then speaks for it: see [scope-statuses.md](scope-statuses.md).
+No answer reads the history. The test is the story `the_epoch_of_a_key_does_not_go_back_when_its_recovery_leaves_the_history`, on a store that keeps no history.
+
+## While it was open
+
+A fix was built, and undone because it did wider harm. `010f926` has the bug too.
 
 Found by a tester of the core, on real processes.
 

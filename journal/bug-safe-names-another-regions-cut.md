@@ -1,6 +1,11 @@
 # A SAFE can name the cut of another region
 
-**Open.** `010f926` has it too.
+**Fixed.** A rule's own change stores the cut of each scope, and `GET /v1/cuts/EPOCH` names them all: see [scope-statuses.md](scope-statuses.md). A calm key's `cut_tick` is its own region's.
+The two tests below now ask for the served cut, and pass. So does `the_safe_of_a_calm_key_names_a_cut_with_its_own_sites_while_another_region_fires`.
+
+## While it was open
+
+`010f926` has it too.
 
 Found by a tester who checked a record of clients' requests against the promises.
 

@@ -1,6 +1,11 @@
 # A key that becomes unwatched has two statuses under one epoch
 
-**Open.** It was found too late for a fix, and none was tried. `010f926` has it too. Each answer is right when it is given.
+**Fixed.** The leader restates a rule whenever a scope's list of unwatched keys changes, so the key gets a new epoch and the stream an event: see [scope-statuses.md](scope-statuses.md).
+The test is the story `a_key_that_becomes_unwatched_changes_its_epoch_with_its_status`.
+
+## While it was open
+
+It was found too late for a fix, and none was tried. `010f926` has it too. Each answer is right when it is given.
 
 Found by a tester who followed other testers' leads, on real processes.
 
