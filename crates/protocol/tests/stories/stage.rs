@@ -429,9 +429,12 @@ impl Stage {
         })
     }
 
-    /// What it would answer for the group of the first rule that has these values.
+    /// What it would answer for the group of the first grouped rule that has these values.
     pub fn look_up(&self, values: &[&str]) -> Option<RuleStatus> {
-        let (view, rule) = (self.coordinators[0].view(self.now())?, self.rules().rules().first()?);
+        let (view, rule) = (
+            self.coordinators[0].view(self.now())?,
+            self.rules().rules().iter().find(|rule| rule.is_grouped())?,
+        );
         let group = rule.by_names.iter().cloned().zip(values.iter().map(|value| value.to_string()));
         Leased::new(&view, &self.records.copy, self.now_ms)?.rule(rule)?.look_up(&Group(group.collect()))
     }

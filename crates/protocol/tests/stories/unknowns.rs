@@ -329,6 +329,7 @@ fn a_rule_is_not_said_to_be_back_while_the_total_of_a_key_is_withheld() {
     let told = stage.changes.len();
     stage.run(15_000);
     assert!(!has_side(&stage) && !stage.has_paged(), "it is said to be back");
+    assert_eq!(stage.look_up(&["acme"]).unwrap().partial, None);
     assert_eq!(stage.changes.len(), told);
     stage.caveat = None;
     stage.run(3_000);
