@@ -15,6 +15,8 @@ use crate::window::Pane;
 /// A batch that is ready for the log.
 pub struct Submission {
     pub key: Option<Key>,
+    /// The shipper's hash of the batch, if it gives one.
+    pub digest: Option<u64>,
     /// When an earlier attempt may have reached the site, if the shipper says.
     pub first_sent: Option<Tick>,
     /// The rules that `columns` and `pane` were made for.
@@ -44,7 +46,7 @@ pub enum Refusal {
     RulesChanged,
     #[error("the site holds --max-keys idempotency keys; raise that, or number each shipper's batches")]
     TooManyKeys,
-    #[error("a batch with a higher Batch-Number has been taken under this key; go on under a new key")]
+    #[error("this key has a batch with a higher Batch-Number or another Batch-Digest; go on under a new key")]
     Overtaken,
     #[error(
         "this batch was first sent more than a window ago, and may have been counted then; do not send it again"

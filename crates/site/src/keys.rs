@@ -5,7 +5,7 @@
 //! however long the window is.
 
 use std::cmp::Ordering;
-use std::collections::VecDeque;
+use std::collections::{HashMap, VecDeque};
 use std::hash::{BuildHasher, RandomState};
 
 use bytes::Bytes;
@@ -82,6 +82,8 @@ pub struct Keys {
     index: HashTable<u32>,
     forgotten: u32,
     hasher: RandomState,
+    /// The newest batch of each stream whose shipper gives digests. They are not stored.
+    digests: HashMap<u128, (Key, u64)>,
 }
 
 /// Keys as a checkpoint holds them, in half the room. Each is followed by its receipt as varints, with the tick
@@ -136,6 +138,15 @@ impl Keys {
         }
     }
 
+    /// Whether the batch that was taken under this key is known to be another.
+    pub fn has_other_digest(&self, key: Key, digest: Option<u64>) -> bool {
+        digest.is_some_and(|own| self.digests.get(&key.stream()).is_some_and(|it| it.0 == key && it.1 != own))
+    }
+
+    pub fn note_digest(&mut self, key: Key, digest: Option<u64>) {
+        self.digests.extend(digest.map(|digest| (key.stream(), (key, digest))));
+    }
+
     fn newest(&self, key: Key) -> Option<(Key, Receipt)> {
         let entry = |number: &u32| self.entries[number.wrapping_sub(self.forgotten) as usize];
         let found =
@@ -147,7 +158,7 @@ impl Keys {
         if self.entries.len() > 2 * self.index.len() + REPLACED_SLACK {
             self.drop_replaced();
         }
-        let Self { entries, index, forgotten, hasher } = self;
+        let Self { entries, index, forgotten, hasher, .. } = self;
         #[expect(clippy::cast_possible_truncation, reason = "entries' numbers are meant to wrap")]
         let number = forgotten.wrapping_add(entries.len() as u32);
         if entries.len() == entries.capacity() {
@@ -161,7 +172,8 @@ impl Keys {
     }
 
     fn drop_replaced(&mut self) {
-        let old = std::mem::take(self);
+        let mut old = std::mem::take(self);
+        self.digests = std::mem::take(&mut old.digests);
         for &(key, receipt) in old.entries.iter().filter(|entry| old.newest(entry.0) == Some(**entry)) {
             self.insert(key, receipt);
         }
@@ -179,6 +191,7 @@ impl Keys {
             let hash = self.hasher.hash_one(key.stream());
             if let Ok(entry) = self.index.find_entry(hash, |&n| n == self.forgotten) {
                 entry.remove();
+                self.digests.remove(&key.stream());
             }
             self.forgotten = self.forgotten.wrapping_add(1);
         }

@@ -65,6 +65,7 @@ struct Upload<'a> {
     format: Format,
     encoding: Encoding,
     key: Option<Key>,
+    digest: Option<u64>,
     first_attempt_age_ms: Option<u64>,
     check_age: bool,
     body: body::Held<'a>,
@@ -102,6 +103,7 @@ enum KeySource {
     path = "/v1/records",
     params(Options, ("Idempotency-Key" = Option<String>, Header, description = "A repeat adds nothing"),
         ("Batch-Number" = Option<u32>, Header, description = "Rises with each batch under one key"),
+        ("Batch-Digest" = Option<u64>, Header, description = "A hash of the batch, which a retry repeats"),
         ("First-Attempt-Age-Ms" = Option<u64>, Header, description = "How long ago this batch was first sent")),
     request_body(content(
         (String = "application/x-ndjson"),
@@ -111,7 +113,7 @@ enum KeySource {
     responses(
         (status = 200, description = "The batch is durable", body = Answer),
         (status = 400, description = "The records cannot be told apart"),
-        (status = 409, description = "A higher Batch-Number has been taken"),
+        (status = 409, description = "A higher Batch-Number has been taken, or another Batch-Digest"),
         (status = 410, description = "The first attempt was too long ago to tell whether it was taken"),
         (status = 413, description = "The body is too large"),
         (status = 415, description = "The format or encoding is not supported"),
@@ -183,9 +185,18 @@ impl Api {
         {
             return Ok((format, answer));
         }
+        let digest = retries::digest(&head.headers)?;
         let first_attempt_age_ms = retries::first_attempt_age_ms(&head.headers)?;
-        let upload =
-            Upload { format, encoding, key, first_attempt_age_ms, check_age, body, room: Arc::new(room) };
+        let upload = Upload {
+            format,
+            encoding,
+            key,
+            digest,
+            first_attempt_age_ms,
+            check_age,
+            body,
+            room: Arc::new(room),
+        };
 
         for _ in 0..ATTEMPTS {
             let (outcome, problems) = match self.submit(&upload).await {
@@ -250,6 +261,7 @@ impl Api {
         let Flaws { rejected, late, unreadable, problems } = flaws;
         let submission = Submission {
             key: upload.key,
+            digest: upload.digest,
             first_sent: upload
                 .first_attempt_age_ms
                 .map(|age_ms| Tick::at(now.unix_ms.saturating_sub(age_ms))),

@@ -14,6 +14,8 @@ use crate::keys::Key;
 pub const IDEMPOTENCY_KEY: &str = "idempotency-key";
 /// Rises with each batch of a shipper that sends one at a time.
 pub const BATCH_NUMBER: &str = "batch-number";
+/// A hash of a numbered batch, which tells a retry from another shipper's batch under the same name and number.
+pub const BATCH_DIGEST: &str = "batch-digest";
 /// How long ago an earlier attempt may have reached the site.
 pub const FIRST_ATTEMPT_AGE_MS: &str = "first-attempt-age-ms";
 
@@ -37,6 +39,10 @@ pub fn undated(body: &[u8], encoding: Encoding) -> Cow<'_, [u8]> {
         body.to_mut()[TIME].fill(0);
     }
     body
+}
+
+pub fn digest(headers: &HeaderMap) -> Result<Option<u64>, ApiError> {
+    number(headers, BATCH_DIGEST)
 }
 
 pub fn first_attempt_age_ms(headers: &HeaderMap) -> Result<Option<u64>, ApiError> {

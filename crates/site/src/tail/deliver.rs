@@ -10,8 +10,9 @@ use safezone_net::{Client, ClientError};
 use tokio::time::sleep;
 
 use super::follower::Batch;
+use super::source::Fingerprint;
 use crate::Answer;
-use crate::http::retries::{BATCH_NUMBER, FIRST_ATTEMPT_AGE_MS, IDEMPOTENCY_KEY};
+use crate::http::retries::{BATCH_DIGEST, BATCH_NUMBER, FIRST_ATTEMPT_AGE_MS, IDEMPOTENCY_KEY};
 
 const RETRY: Duration = Duration::from_millis(500);
 const MAX_ANSWER_BYTES: usize = 1 << 20;
@@ -21,7 +22,7 @@ const WILL_NOT_TAKE: &str = "the site will not take the log; no line has been sk
 pub enum Delivery {
     /// The batch needs no more sending. These are the site's answers to the parts that it took.
     Done(Vec<Answer>),
-    /// The site has seen higher numbers in this stream, so the state file is an old copy or another shipper's.
+    /// The site has other batches in this stream, so the state is an old copy, or another shipper has it too.
     Overtaken,
 }
 
@@ -40,7 +41,7 @@ type Doubt = Option<(Instant, Duration)>;
 ///
 /// What is larger than `max_bytes`, which falls with each 413, goes in halves with keys of their own. First an empty body
 /// goes under the key of the whole. The site answers a key as it did the first time, so that tells whether it has the whole
-/// already, and tells any later run that the halves stand for it. See `a_batch_counts_once_whatever_size_the_site_takes`.
+/// already, and tells any later run that the halves stand for it.
 pub async fn deliver(
     client: &Client,
     batch: &Batch,
@@ -48,6 +49,7 @@ pub async fn deliver(
     max_bytes: &mut usize,
 ) -> anyhow::Result<Delivery> {
     let (mut parts, mut answers) = (vec![(format!("tail-{:x}", batch.stream), records)], Vec::new());
+    let digest = Fingerprint::of(&batch.lines);
     while let Some((key, records)) = parts.pop() {
         let halves = halves(&records);
         let mut in_doubt =
@@ -55,7 +57,7 @@ pub async fn deliver(
         let reply = loop {
             let is_split = halves.is_some() && records.len() > *max_bytes;
             let body = if is_split { Bytes::new() } else { records.clone() };
-            match send(client, &key, batch.number, body, &mut in_doubt).await? {
+            match send(client, &key, batch.number, digest, body, &mut in_doubt).await? {
                 Reply::TooLarge(error) if is_split => return Err(error).context(WILL_NOT_TAKE),
                 Reply::TooLarge(_) if halves.is_some() => {
                     *max_bytes = records.len() / 4 * 3;
@@ -81,7 +83,7 @@ pub async fn deliver(
     Ok(Delivery::Done(answers))
 }
 
-/// None for a single line. They are halves by count, so that they stay the same if the lines are masked.
+/// None for a single line.
 fn halves(records: &Bytes) -> Option<[Bytes; 2]> {
     let ends = || memchr::memchr_iter(b'\n', records.strip_suffix(b"\n").unwrap_or(records));
     let middle = ends().nth(ends().count() / 2)? + 1;
@@ -92,6 +94,7 @@ async fn send(
     client: &Client,
     key: &str,
     number: u32,
+    digest: Fingerprint,
     records: Bytes,
     in_doubt: &mut Doubt,
 ) -> anyhow::Result<Reply> {
@@ -108,7 +111,8 @@ async fn send(
             .timeout(ANSWER_TIMEOUT)
             .header(CONTENT_TYPE, "application/x-ndjson")
             .header(IDEMPOTENCY_KEY, key)
-            .header(BATCH_NUMBER, number);
+            .header(BATCH_NUMBER, number)
+            .header(BATCH_DIGEST, digest.0);
         if let Some((as_of, before)) = *in_doubt {
             request =
                 request.header(FIRST_ATTEMPT_AGE_MS, (before + as_of.elapsed()).as_millis().to_string());

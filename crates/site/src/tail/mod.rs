@@ -3,23 +3,22 @@
 //! A batch's extent and number are saved before it is sent. So after a crash the very same batch goes again under the
 //! very same number, and the site counts it once.
 
+mod breaks;
+mod chain;
 mod cursor;
 mod deliver;
 mod follower;
 mod gzip;
-mod ledger;
-mod masked;
 mod rotations;
 mod source;
 #[cfg(test)]
 mod tests;
-mod trail;
 
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
-use safezone_ingest::{LogFormat, Misfit, Problem, Rewritten};
+use safezone_ingest::{LogFormat, Misfit, Problem};
 use safezone_net::ClientArgs;
 use tokio::time::sleep;
 
@@ -60,7 +59,8 @@ pub async fn run(args: &TailArgs) -> anyhow::Result<()> {
     let client = args.site.client()?;
     let cannot_keep = || format!("cannot keep --state {}", args.state.display());
     let _lock = files::lock(&args.state.with_added_extension("lock")).with_context(cannot_keep)?;
-    let mut follower = Follower::open(&args.file, &args.state, args.from_start).with_context(cannot_keep)?;
+    let mut follower = Follower::open(&args.file, &args.log_format, &args.state, args.from_start)
+        .with_context(cannot_keep)?;
     let (mut flaws, mut max_bytes) = (Flaws::default(), usize::MAX);
     tracing::info!(file = %args.file.display(), site = client.url(), "following");
     while !stop.is_cancelled() {
@@ -70,9 +70,9 @@ pub async fn run(args: &TailArgs) -> anyhow::Result<()> {
             sleep(POLL).await;
             continue;
         };
-        let Rewritten { ndjson, first_misfit } = args.log_format.to_ndjson(&follower.in_first_places(&batch));
-        flaws.misfit = flaws.misfit.or(first_misfit);
-        let delivery = deliver(&client, &batch, ndjson.into(), &mut max_bytes);
+        let records = args.log_format.to_ndjson(&batch.lines);
+        flaws.misfit = flaws.misfit.take().or(records.first_misfit);
+        let delivery = deliver(&client, &batch, records.ndjson.into(), &mut max_bytes);
         match stop.run_until_cancelled(delivery).await.transpose()? {
             Some(Delivery::Done(answers)) => {
                 follower.advance();

@@ -8,8 +8,7 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 use std::{fs, io, iter, thread};
 
-use super::cursor::FirstLine;
-use super::source::Source;
+use super::source::{HEAD_BYTES, Source};
 use crate::files;
 
 /// A directory whose rotations are renamed during each listing is listed so many times, with this pause between.
@@ -23,9 +22,17 @@ type Names = BTreeMap<PathBuf, u64>;
 
 pub struct Rotation {
     pub source: Source,
-    pub first_line: Option<FirstLine>,
+    pub head: Vec<u8>,
     pub modified: SystemTime,
-    pub is_compressed: bool,
+    /// The earliest time at which it is known to have been there.
+    pub made: SystemTime,
+}
+
+impl Rotation {
+    /// Whether it is plain text, and its head is all of it.
+    pub fn is_short(&self) -> bool {
+        (self.head.len() as u64) < HEAD_BYTES && self.source.is_compressed().is_ok_and(|is_so| !is_so)
+    }
 }
 
 /// The rotations that were modified at `since` or later. Of several copies of one file the fullest comes first:
@@ -35,7 +42,7 @@ pub fn list(log: &Path, since: SystemTime) -> io::Result<Vec<Rotation>> {
 }
 
 /// A file that is renamed after its name was read would be missed, and taken to be gone. So the names are read again
-/// afterwards. See `a_listing_has_every_file_although_a_rotation_shifts_them_meanwhile`.
+/// afterwards.
 pub fn list_by(
     mut read_names: impl FnMut() -> io::Result<Names>,
     since: SystemTime,
@@ -52,7 +59,6 @@ pub fn list_by(
 }
 
 /// If the log is a link, it may be the link that is rotated, or the file that it leads to, which may be missing just now.
-/// See `the_rotations_of_a_linked_log_are_found_beside_its_target`.
 pub fn names(log: &Path) -> io::Result<Names> {
     let mut names = names_beside(log)?;
     let target = |link: &Path| Some(files::parent(link).join(fs::read_link(link).ok()?));
@@ -69,6 +75,15 @@ fn names_beside(log: &Path) -> io::Result<Names> {
         let entry = entry?;
         if is_rotation(&entry.file_name(), log) {
             names.insert(entry.path(), entry.ino());
+        }
+    }
+    // `access.log.443` is another log if it has rotations of its own.
+    let is_rotation_of = |path: &Path, other: &Path| is_rotation(path.file_name().unwrap_or_default(), other);
+    let is_port =
+        |path: &&PathBuf| path.extension().and_then(|it| it.to_str()?.parse::<u16>().ok()) >= Some(80);
+    for other in Vec::from_iter(names.keys().filter(is_port).cloned()) {
+        if names.extract_if(.., |path, _| is_rotation_of(path, &other)).count() > 0 {
+            names.remove(&other);
         }
     }
     Ok(names)
@@ -88,10 +103,11 @@ fn open(names: &Names, since: SystemTime) -> io::Result<Vec<Rotation>> {
             opened => opened?,
         };
         let Some(source) = source else { continue };
-        let (first_line, is_compressed) = (FirstLine::of(&source)?, source.is_compressed()?);
-        found.push((Reverse(metadata.len()), Rotation { source, first_line, modified, is_compressed }));
+        let (head, made) = (source.head()?, metadata.created().map_or(modified, |born| born.min(modified)));
+        let order = (source.is_compressed()?, Reverse(metadata.len()));
+        found.push((order, Rotation { source, head, modified, made }));
     }
-    found.sort_by_key(|(length, rotation)| (rotation.is_compressed, *length));
+    found.sort_by_key(|(order, _)| *order);
     Ok(found.into_iter().map(|(_, rotation)| rotation).collect())
 }
 

@@ -2,13 +2,13 @@
 
 use std::fs::{File, Metadata};
 use std::io;
-use std::ops::ControlFlow;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::Path;
 use std::sync::Arc;
-use std::time::{Duration, SystemTime};
+use std::time::SystemTime;
 
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::gzip::Inflater;
 
@@ -27,6 +27,30 @@ pub struct Identity {
 impl Identity {
     pub fn of(file: &Metadata) -> Self {
         Self { inode: file.ino(), born: file.created().ok() }
+    }
+
+    /// None on a file system that has no times of birth.
+    pub fn fingerprint(self) -> Option<Fingerprint> {
+        let born = self.born?.duration_since(SystemTime::UNIX_EPOCH).ok()?;
+        Some(Fingerprint(xxh3_64_with_seed(&born.as_nanos().to_le_bytes(), self.inode)))
+    }
+}
+
+/// A hash that stands for some of a file's bytes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Fingerprint(pub u64);
+
+impl Fingerprint {
+    pub fn of(bytes: &[u8]) -> Self {
+        Self(xxh3_64(bytes))
+    }
+
+    /// Every copy of a file has it, however early it was made. None until the text has a whole line.
+    pub fn of_first_line(text: &[u8]) -> Option<Self> {
+        let end =
+            text.iter().zip(1..=HEAD_BYTES).position(|(&byte, nth)| byte == b'\n' || nth == HEAD_BYTES)?;
+        let line = &text[..=end];
+        Some(Self::of(line.strip_suffix(b"\n").unwrap_or(line)))
     }
 }
 
@@ -53,14 +77,9 @@ impl Source {
         self.file.metadata()
     }
 
-    /// Whether it was there before `old` was deleted, as a file is that was made beside the log and then moved over it.
-    pub fn was_moved_over(&self, old: &Self) -> io::Result<bool> {
-        let (old, own) = (old.metadata()?, self.metadata()?);
-        // A file's time of change is that of its deletion, unless the server has written to it since.
-        let seconds = Duration::from_secs(old.ctime().try_into().unwrap_or_default());
-        let changed =
-            SystemTime::UNIX_EPOCH + seconds + Duration::from_nanos(old.ctime_nsec().unsigned_abs());
-        Ok(old.nlink() == 0 && own.created().ok().is_none_or(|born| born <= changed))
+    /// The same file, with nothing of it read yet.
+    pub fn reopen(&self) -> Self {
+        Self { identity: self.identity, file: Arc::clone(&self.file), inflater: Inflater::default() }
     }
 
     pub fn is_compressed(&self) -> io::Result<bool> {
@@ -108,26 +127,24 @@ impl Source {
         Ok(text)
     }
 
-    /// The whole lines in up to `limit_bytes`. A line longer than a batch goes in pieces, which the site turns away and counts.
-    pub fn read_lines(&mut self, offset: u64, limit_bytes: u64) -> io::Result<Vec<u8>> {
-        let mut bytes = self.read(offset, limit_bytes)?;
+    /// As many whole lines as a batch has room for. A longer line goes in pieces, which the site turns away and counts.
+    pub fn read_lines(&mut self, offset: u64) -> io::Result<Vec<u8>> {
+        let mut bytes = self.read(offset, BATCH_BYTES)?;
         let none = if bytes.len() as u64 >= BATCH_BYTES { bytes.len() } else { 0 };
         bytes.truncate(memchr::memrchr(b'\n', &bytes).map_or(none, |at| at + 1));
         Ok(bytes)
     }
 
-    /// Shows `visit` the whole lines from `offset` on, a batch at a time, and gives the offset at which that stopped.
-    pub fn scan(
-        &mut self,
-        mut offset: u64,
-        mut visit: impl FnMut(u64, &[u8]) -> ControlFlow<()>,
-    ) -> io::Result<u64> {
+    /// The text just before the end of its last whole line, and where that is.
+    pub fn last_lines(&mut self) -> io::Result<(Vec<u8>, u64)> {
+        let (mut last, mut offset) = (Vec::new(), self.known_bytes()?.saturating_sub(BATCH_BYTES));
         loop {
-            let lines = self.read_lines(offset, BATCH_BYTES)?;
-            if lines.is_empty() || visit(offset, &lines).is_break() {
-                return Ok(offset);
+            let lines = self.read_lines(offset)?;
+            if lines.is_empty() {
+                return Ok((last, offset));
             }
             offset += lines.len() as u64;
+            last = lines;
         }
     }
 

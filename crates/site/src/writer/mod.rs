@@ -102,6 +102,9 @@ impl Writer {
             match batch.key {
                 None => fresh.push(batch),
                 Some(key) if seen.contains(&key.stream()) => repeats.push(batch),
+                Some(key) if self.keys.has_other_digest(key, batch.digest) => {
+                    batch.answer(Err(Refusal::Overtaken))
+                }
                 Some(key) => match self.keys.look_up(key) {
                     Seen::Repeat(receipt) => {
                         self.shared.metrics.repeats.inc();
@@ -173,6 +176,7 @@ impl Writer {
             let receipt = Receipt { accepted: batch.accepted, flaws: batch.flaws, tick: ack.tick, position };
             if let Some(key) = batch.key {
                 self.keys.insert(key, receipt);
+                self.keys.note_digest(key, batch.digest);
             }
             metrics.batches.inc();
             metrics.records_accepted.inc_by(batch.accepted.into());

@@ -182,10 +182,11 @@ async fn a_batch_counts_once_whatever_size_the_site_takes() {
 
 #[tokio::test]
 async fn a_batch_that_is_sent_in_parts_counts_once_although_some_of_its_lines_are_deleted() {
-    let lines = Vec::from_iter((0..1000).map(|nth| format!("{{\"x\": 1, \"nth\": {nth}}}\n")));
-    // The site has the first half, so only those that are deleted from the second are never counted.
-    for (deleted, count) in [(200..300, 1000), (700..800, 900), (450..1000, 500)] {
-        let (cluster, state) = killed_in_a_batch("16KiB", &lines.concat()).await;
+    let time = clock::unix_ms();
+    let lines =
+        Vec::from_iter((0..1000).map(|nth| format!("{{\"x\": 1, \"nth\": {nth}, \"time\": {time}}}\n")));
+    for deleted in [200..300, 700..800, 450..1000] {
+        let (cluster, state) = killed_in_a_batch("32KiB", &lines.concat()).await;
         let stream = serde_json::from_str::<serde_json::Value>(&state).unwrap()["stream"].as_u64().unwrap();
         for (part, body) in [("", String::new()), ("-1", lines[..500].concat())] {
             let request =
@@ -194,8 +195,17 @@ async fn a_batch_that_is_sent_in_parts_counts_once_although_some_of_its_lines_ar
         }
         let left = lines[..deleted.start].concat() + &lines[deleted.end..].concat();
         fs::write(cluster.dir().join("access.log"), left).unwrap();
-        assert_eq!(window_after_line(&cluster, 10_000).await, [count + 1, count + 10_000], "{deleted:?}");
+        assert_eq!(window_after_line(&cluster, 10_000).await, [1001, 11_000], "{deleted:?}");
     }
+}
+
+#[tokio::test]
+async fn a_clone_that_sends_under_the_same_name_and_number_costs_no_line() {
+    let (cluster, state) = killed_in_a_batch("1MiB", &"{\"x\": 1}\n".repeat(10)).await;
+    let stream = serde_json::from_str::<serde_json::Value>(&state).unwrap()["stream"].as_u64().unwrap();
+    let clones = post(&cluster, "/v1/records").header("idempotency-key", format!("tail-{stream:x}"));
+    answer(clones.header("batch-number", 1).header("batch-digest", 7).body("{\"x\": 100}\n")).await;
+    assert_eq!(window_after_line(&cluster, 10_000).await, [12, 10_110]);
 }
 
 async fn await_metric(cluster: &Cluster, line: &str) {

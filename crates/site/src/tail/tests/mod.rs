@@ -1,8 +1,9 @@
 //! Following a log through every way of rotating it.
 
 mod beside;
-mod edits;
+mod breaks;
 mod random;
+mod released;
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
@@ -14,6 +15,7 @@ use std::time::{Duration, SystemTime};
 
 use flate2::Compression;
 use flate2::write::GzEncoder;
+use safezone_ingest::LogFormat;
 
 use super::follower::Follower;
 use super::source::HEAD_BYTES;
@@ -53,7 +55,7 @@ impl Bench {
     }
 
     fn start(&self) -> Follower {
-        Follower::open(&self.path("log"), &self.path("state"), false).unwrap()
+        Follower::open(&self.path("log"), &format(), &self.path("state"), false).unwrap()
     }
 
     fn send_one(&mut self, follower: &mut Follower) -> bool {
@@ -101,68 +103,18 @@ fn two_servers_that_were_cloned_with_the_state_share_only_the_batch_that_was_in_
     let in_flight = follower.next().unwrap().unwrap();
     bench.copy("state", "cloned");
     let keys = ["state", "cloned"].map(|state| {
-        let mut follower = Follower::open(&bench.path("log"), &bench.path(state), false).unwrap();
+        let mut follower = Follower::open(&bench.path("log"), &format(), &bench.path(state), false).unwrap();
         let again = follower.next().unwrap().unwrap();
         assert_eq!((again.stream, again.number), (in_flight.stream, in_flight.number));
         follower.advance();
         bench.write("log", "c\n");
         let new = follower.next().unwrap().unwrap();
-        let mut restarted = Follower::open(&bench.path("log"), &bench.path(state), false).unwrap();
+        let mut restarted = Follower::open(&bench.path("log"), &format(), &bench.path(state), false).unwrap();
         let again = restarted.next().unwrap().unwrap();
         assert_eq!((again.stream, again.number), (new.stream, new.number));
         (new.stream, new.number)
     });
     assert_ne!(keys[0], keys[1], "the site would take the second batch for a repeat of the first");
-}
-
-/// A known issue: see journal/bug-tail-copied-state-loses-lines.md.
-#[test]
-#[should_panic(expected = "the site would take the clone's batch for a repeat")]
-fn two_servers_that_were_cloned_with_their_memory_send_their_own_lines_under_their_own_keys() {
-    let (bench, mut original) = Bench::having_sent("a\n");
-    original.save().unwrap();
-    bench.copy("log", "cloned-log");
-    bench.copy("state", "cloned-state");
-    bench.write("log", "b\n");
-    bench.write("cloned-log", "c\n");
-    let mut clone =
-        original.cloned_with_memory(&bench.path("cloned-log"), &bench.path("cloned-state")).unwrap();
-    let [first, second] = [&mut original, &mut clone].map(|follower| follower.next().unwrap().unwrap());
-    assert_eq!([&first.lines, &second.lines], [b"b\n", b"c\n"]);
-    let keys = [first, second].map(|batch| (batch.stream, batch.number));
-    assert_ne!(keys[0], keys[1], "the site would take the clone's batch for a repeat");
-}
-
-#[test]
-fn the_lines_of_a_batch_in_flight_keep_their_places_through_two_deletions_and_restarts() {
-    let (mut bench, mut follower) = Bench::having_sent(numbered(0..100));
-    bench.write("log", numbered(100..200));
-    bench.send_one(&mut follower);
-    for deleted in [120..130, 120..150] {
-        let (before, after) = (numbered(100..deleted.start), numbered(deleted.end..200));
-        fs::write(bench.path("log"), numbered(0..100) + &before + &after + &numbered(200..210)).unwrap();
-        let mut follower = bench.start();
-        let batch = follower.next().unwrap().unwrap();
-        assert_eq!(
-            *follower.in_first_places(&batch),
-            *(before + &"\n".repeat(deleted.len()) + &after).as_bytes()
-        );
-    }
-}
-
-/// A known issue: see journal/bug-tail-dies-on-413.md.
-#[test]
-#[should_panic(expected = "the halves have shifted")]
-fn the_lines_of_a_batch_in_flight_keep_their_places_although_an_edit_deletes_some_and_rewrites_another() {
-    let (mut bench, mut follower) = Bench::having_sent(numbered(0..100));
-    bench.write("log", numbered(100..200));
-    bench.send_one(&mut follower);
-    fs::write(bench.path("log"), numbered(0..120) + "rewritten\n" + &numbered(131..200)).unwrap();
-    let mut follower = bench.start();
-    let batch = follower.next().unwrap().unwrap();
-    assert!(batch.chosen_earlier.is_some() && batch.lines.ends_with(numbered(131..200).as_bytes()));
-    let lines = follower.in_first_places(&batch);
-    assert_eq!(memchr::memchr_iter(b'\n', &lines).count(), 100, "the halves have shifted");
 }
 
 #[test]
@@ -177,8 +129,6 @@ fn copytruncate_loses_no_line_of_a_server_that_writes_on_at_its_old_offset() {
                 follower = bench.start();
             }
             bench.drain(&mut follower);
-            // So that nothing is waited for as a copy in the making.
-            bench.set_modified(SystemTime::now() - Duration::from_secs(2));
             let counted = bench.drain(&mut follower).split(' ').count();
             assert_eq!(counted, 500 * (turn as usize + 1), "running: {is_running}");
             bench.copy("log", &format!("log-{turn}"));
@@ -366,9 +316,16 @@ fn a_log_that_is_written_compressed_is_followed_as_it_grows() {
     assert!(bench.drain(&mut bench.start()) == lines.join(" ") + " z");
 }
 
-/// Lines that sort in the order of their numbers.
+/// That of [`numbered`]. Any other line has no time.
+fn format() -> LogFormat {
+    "$msec,$request_id".parse().unwrap()
+}
+
+/// Lines that sort in the order of their numbers. Ten have each time.
 fn numbered(numbers: Range<u32>) -> String {
-    numbers.map(|number| format!("{number:05}-{:x}\n", number.wrapping_mul(2_654_435_761))).collect()
+    let line =
+        |nth: u32| format!("17000{:05}.000,{}{:x}\n", nth / 10, nth % 10, nth.wrapping_mul(2_654_435_761));
+    numbers.map(line).collect()
 }
 
 impl Bench {
@@ -403,16 +360,6 @@ fn a_log_that_lost_its_end_goes_on_with_the_new_lines_however_many_came_before_t
         bench.write("log", numbered(3000 + before_start..3500));
         bench.assert_counts(&mut follower, 0..3500);
     }
-}
-
-#[test]
-fn a_log_that_was_cut_inside_a_line_spoils_no_new_one() {
-    let (mut bench, _) = Bench::having_sent(numbered(0..1000));
-    bench.cut(8192);
-    let mut follower = bench.start();
-    bench.drain(&mut follower);
-    bench.write("log", numbered(1000..1100));
-    bench.assert_counts(&mut follower, 0..1100);
 }
 
 #[test]
@@ -537,18 +484,7 @@ fn a_gzip_member_that_is_cut_short_costs_only_its_own_last_lines() {
         let (mut whole, halves): (Vec<_>, Vec<_>) =
             counted.split_whitespace().partition(|counted| logged.lines().any(|line| line == *counted));
         assert!(halves.len() <= 1 && whole.is_sorted_by(|a, b| a < b), "cut at {length}: {counted}");
-        whole.retain(|line| !line.starts_with("001"));
+        whole.retain(|line| !line.starts_with("170000001"));
         assert_eq!(whole.len(), 300, "cut at {length}");
     }
-}
-
-#[test]
-fn a_state_that_has_no_hashes_of_lines_is_read() {
-    let (mut bench, _) = Bench::having_sent(numbered(0..1000));
-    let mut state: serde_json::Value =
-        serde_json::from_slice(&fs::read(bench.path("state")).unwrap()).unwrap();
-    state["cursors"][0].as_object_mut().unwrap().retain(|name, _| name != "end" && !name.ends_with("_lines"));
-    fs::write(bench.path("state"), state.to_string()).unwrap();
-    bench.write("log", numbered(1000..1100));
-    bench.assert_counts(&mut bench.start(), 0..1100);
 }

@@ -1,100 +1,156 @@
-//! Rotations, edits, cuts and restarts in any order. Every line counts once.
+//! A server, logrotate and a `tail` that is killed take their steps in any order. Every line counts once.
 
-use std::fs;
-use std::time::{Duration, SystemTime};
+use std::collections::VecDeque;
+use std::fs::{self, File};
+use std::io::Write;
 
 use rand::prelude::*;
 
-use super::{Bench, Follower, numbered};
+use super::{Bench, Follower, gzip, numbered};
+
+type Step = Box<dyn FnOnce(&mut Run)>;
 
 struct Run {
     rng: StdRng,
     bench: Bench,
-    follower: Follower,
-    written: u32,
+    /// None while it is down.
+    follower: Option<Follower>,
+    /// None between the copy and the truncation of `copytruncate`, which would lose what is written then.
+    server: Option<File>,
+    has_times: bool,
+    has_banner: bool,
+    written: Vec<String>,
     rotations: u32,
+    rotating: VecDeque<Step>,
 }
 
 impl Run {
+    fn reopen(&mut self) {
+        self.bench.write("log", if self.has_banner { "#\n" } else { "" });
+        self.server = Some(File::options().append(true).open(self.bench.path("log")).unwrap());
+    }
+
     fn write(&mut self) {
-        let count = *[20, 100, 1500].choose(&mut self.rng).unwrap();
-        self.bench.write("log", numbered(self.written..self.written + count));
-        self.written += count;
+        let Some(server) = &mut self.server else { return };
+        let (first, count) = (self.written.len() as u32, *[1, 20, 300].choose(&mut self.rng).unwrap());
+        let lines = numbered(first..first + count).replace(',', if self.has_times { "," } else { "-" });
+        server.write_all(lines.as_bytes()).unwrap();
+        self.written.extend(lines.lines().map(String::from));
     }
 
-    /// Does one thing to a log whose first `sent` lines have reached the site. It takes away only such lines.
-    fn change(&mut self, sent: usize) {
-        let text = fs::read_to_string(self.bench.path("log")).unwrap();
-        let mut lines: Vec<&str> = text.split_inclusive('\n').collect();
-        let (at, kind) = (self.rng.random_range(0..sent), self.rng.random_range(0..8));
-        println!("change {kind} at {at}, with {sent} of {} lines sent", lines.len());
-        self.rotations += 1;
-        let rotated = format!("log-{}", self.rotations);
-        match kind {
-            0 | 1 => self.bench.rename("log", &rotated),
-            2 | 3 => {
-                self.bench.copy("log", &rotated);
-                self.bench.cut(0);
+    fn then(&mut self, step: impl FnOnce(&mut Self) + 'static) {
+        self.rotating.push_back(Box::new(step));
+    }
+
+    fn plan_rotation(&mut self) {
+        for (nth, ending) in (1..=self.rotations).rev().flat_map(|nth| [(nth, ""), (nth, ".gz")]) {
+            let [from, to] = [nth, nth + 1].map(|nth| format!("log.{nth}{ending}"));
+            if self.bench.path(&from).exists() {
+                self.bench.rename(&from, &to);
             }
-            4 => _ = lines.remove(at),
-            5 => _ = lines.drain(..at.min(sent.saturating_sub(10))),
-            _ => _ = lines.drain(at.max(1)..sent),
         }
-        if kind == 1 || kind == 3 {
-            self.bench.compress(&rotated, &format!("{rotated}.gz"));
-        } else if kind >= 4 && self.rng.random() {
-            println!("by a copy");
-            self.bench.write("copy", lines.concat());
-            self.bench.rename("copy", "log");
-        } else if kind >= 4 {
-            fs::write(self.bench.path("log"), lines.concat()).unwrap();
+        self.rotations += 1;
+        if self.rng.random() {
+            self.then(|run| run.bench.rename("log", "log.1"));
+            self.then(|run| run.bench.write("log", ""));
+        } else {
+            self.then(|run| run.write_half("log.1", &fs::read(run.bench.path("log")).unwrap()));
+            self.then(|run| {
+                run.server = None;
+                run.bench.copy("log", "log.1");
+            });
+            self.then(|run| run.bench.cut(0));
+        }
+        self.then(Self::reopen);
+        if self.rng.random() {
+            let packed = |run: &Self| gzip(&fs::read_to_string(run.bench.path("log.1")).unwrap());
+            self.then(move |run| run.write_half("log.1.gz", &packed(run)));
+            self.then(move |run| fs::write(run.bench.path("log.1.gz"), packed(run)).unwrap());
+            self.then(|run| {
+                let modified = fs::metadata(run.bench.path("log.1")).unwrap().modified().unwrap();
+                File::open(run.bench.path("log.1.gz")).unwrap().set_modified(modified).unwrap();
+                fs::remove_file(run.bench.path("log.1")).unwrap();
+            });
         }
     }
 
-    fn step(&mut self) {
-        self.write();
-        self.bench.send_one(&mut self.follower);
-        let is_acknowledged = self.rng.random();
-        if is_acknowledged {
-            self.follower.advance();
-            self.follower.save().unwrap();
+    fn write_half(&mut self, name: &str, bytes: &[u8]) {
+        self.bench.write(name, &bytes[..self.rng.random_range(0..=bytes.len())]);
+    }
+
+    fn step(&mut self) -> String {
+        let kind = self.rng.random_range(0..12);
+        match (kind, &mut self.follower) {
+            (0..3, _) => self.write(),
+            (3..8, _) => match self.rotating.pop_front() {
+                Some(step) => step(self),
+                None => self.plan_rotation(),
+            },
+            (8, None) => self.follower = Some(self.bench.start()),
+            (_, None) => {}
+            (8, Some(follower)) => {
+                // It is killed before its batch reaches the site, or before the answer comes.
+                _ = if self.rng.random() { self.bench.send_one(follower) } else { follower.next().is_ok() };
+                self.follower = None;
+            }
+            (_, Some(follower)) => {
+                self.bench.send_one(follower);
+                follower.advance();
+            }
         }
-        let sent = fs::read_to_string(self.bench.path("log")).unwrap().lines().count();
-        if self.rng.random() {
-            self.write();
-        }
-        self.change(sent);
-        self.write();
-        let is_restarted = self.rng.random();
-        println!("acknowledged: {is_acknowledged}, restarted: {is_restarted}");
-        if is_restarted {
-            self.follower = self.bench.start();
-        }
-        self.bench.drain(&mut self.follower);
-        // So that nothing is waited for as a copy in the making.
-        self.bench.set_modified(SystemTime::now() - Duration::from_secs(2));
-        self.bench.assert_counts(&mut self.follower, 0..self.written);
+        let length = |name| fs::metadata(self.bench.path(name)).map(|file| file.len()).ok();
+        let taken = self.bench.taken.values().flat_map(|lines| lines.split(|&byte| byte == b'\n'));
+        let (lengths, taken) =
+            (["log", "log.1", "log.1.gz"].map(length), taken.filter(|it| it.len() > 1).count());
+        format!(
+            "{kind}: {lengths:?}, {taken} of {}, running: {}",
+            self.written.len(),
+            self.follower.is_some()
+        )
     }
 }
 
-fn run(seeds: std::ops::Range<u64>) {
-    for seed in seeds {
-        println!("seed {seed}");
-        let (bench, follower) = Bench::having_sent(numbered(0..20));
-        let mut run = Run { rng: StdRng::seed_from_u64(seed), bench, follower, written: 20, rotations: 0 };
-        (0..8).for_each(|_| run.step());
+fn counts_each_line_once(seed: u64) -> bool {
+    let (mut rng, bench) = (StdRng::seed_from_u64(seed), Bench::new());
+    let mut run = Run {
+        follower: Some(bench.start()),
+        server: None,
+        has_times: rng.random(),
+        has_banner: rng.random_ratio(1, 3),
+        written: Vec::new(),
+        rotations: 0,
+        rotating: VecDeque::new(),
+        rng,
+        bench,
+    };
+    run.reopen();
+    let story = Vec::from_iter((0..100).map(|_| run.step()));
+    let counted = run.bench.drain(&mut run.follower.unwrap_or_else(|| run.bench.start()));
+    let counted = Vec::from_iter(counted.split_whitespace().filter(|line| *line != "#"));
+    if counted != run.written {
+        println!(
+            "{}\nseed {seed}: {} of {}, banner: {}",
+            story.join("\n"),
+            counted.len(),
+            run.written.len(),
+            run.has_banner
+        );
     }
+    counted == run.written
+}
+
+#[track_caller]
+fn run(seeds: std::ops::Range<u64>) {
+    assert_eq!(Vec::from_iter(seeds.filter(|&seed| !counts_each_line_once(seed))), [0; 0]);
 }
 
 #[test]
-fn no_mix_of_rotations_edits_and_restarts_loses_or_doubles_a_line() {
-    run(0..10);
+fn no_mix_of_rotations_and_kills_loses_or_doubles_a_line() {
+    run(0..100);
 }
 
 #[test]
 #[ignore = "it takes minutes"]
-fn nor_does_any_of_a_thousand_more() {
-    let failed: Vec<u64> =
-        (10..1010).filter(|&seed| std::panic::catch_unwind(|| run(seed..seed + 1)).is_err()).collect();
-    assert_eq!(failed, [0; 0]);
+fn nor_does_any_of_three_thousand_more() {
+    run(100..3100);
 }

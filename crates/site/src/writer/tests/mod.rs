@@ -89,6 +89,7 @@ impl Site {
         (
             Submission {
                 key,
+                digest: None,
                 first_sent: None,
                 rules,
                 accepted,

@@ -1,0 +1,386 @@
+//! A log and the files that it has been rotated into, each with its cursor.
+//!
+//! A log only grows. A cursor goes on in its own file under whatever name, or else in a copy, which may be compressed.
+//! Another file beside the log is read only if it was the log for a while in which nobody looked.
+//! If the log's cursor goes on nowhere, that is a break.
+
+use std::cmp::Reverse;
+use std::collections::VecDeque;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant, SystemTime};
+use std::{fs, io};
+
+use safezone_ingest::LogFormat;
+use serde::{Deserialize, Serialize};
+
+use super::breaks::{Doubt, Recent};
+use super::cursor::Cursor;
+use super::rotations::{self, Rotation};
+use super::source::{Fingerprint, Identity, Source};
+
+/// A server writes to the old file until it is told to reopen, so a rotated file is followed until it has been quiet
+/// for this long, and has been deleted or is no longer among the newest few.
+const LINGER: Duration = Duration::from_secs(60);
+const NEWEST_FILES: usize = 4;
+const MAX_FINISHED: usize = 512;
+
+/// How far the files have been sent.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Place {
+    /// The log's time of modification when it was last looked at. A file that is older was not the log after that.
+    looked: SystemTime,
+    /// Oldest first, so the last is the log's.
+    pub cursors: Vec<Cursor>,
+    /// Of files that are done with.
+    finished: VecDeque<Fingerprint>,
+    #[serde(default)]
+    recent: Recent,
+}
+
+pub struct Chain {
+    log: PathBuf,
+    format: LogFormat,
+    /// Its cursors are in `links`.
+    place: Place,
+    links: Vec<Link>,
+}
+
+struct Link {
+    cursor: Cursor,
+    /// None until it has been found again, after a start or a truncation.
+    source: Option<Source>,
+    /// Since when it has had nothing to send.
+    quiet_since: Option<Instant>,
+}
+
+/// The log and the files beside it, with no rotation under way between the two.
+struct Listing {
+    live: Option<Source>,
+    live_head: Vec<u8>,
+    rotations: Vec<Rotation>,
+}
+
+impl Place {
+    /// After what the log holds, or with `from_start` before it.
+    pub fn first(log: &Path, from_start: bool, format: &LogFormat) -> io::Result<Self> {
+        let looked = SystemTime::UNIX_EPOCH;
+        let mut place =
+            Self { looked, cursors: Vec::new(), finished: VecDeque::new(), recent: Recent::default() };
+        let mut rotations = rotations::list(log, looked)?;
+        rotations.sort_by_key(|rotation| rotation.modified);
+        for rotation in rotations {
+            place.looked = rotation.modified;
+            place.finished.extend(rotation.source.identity.fingerprint());
+            place.finish(&rotation.head);
+        }
+        if let Some(mut live) = Source::open(log)? {
+            place.looked = live.metadata()?.modified()?;
+            if from_start {
+                place.cursors.push(Cursor::new(&live, &[], None));
+            } else {
+                place.cursors.push(Cursor::at_end(&mut live)?);
+                place.recent.note(&live.last_lines()?.0, format);
+            }
+        }
+        Ok(place)
+    }
+
+    fn finish(&mut self, head: &[u8]) {
+        self.finished.push_back(Fingerprint::of(head));
+        self.finished.drain(..self.finished.len().saturating_sub(MAX_FINISHED));
+    }
+
+    /// A saved state may also know a file by its first line.
+    fn is_finished(&self, Rotation { source, head, .. }: &Rotation) -> bool {
+        [Some(Fingerprint::of(head)), source.identity.fingerprint(), Fingerprint::of_first_line(head)]
+            .iter()
+            .flatten()
+            .any(|fingerprint| self.finished.contains(fingerprint))
+    }
+}
+
+impl Chain {
+    pub fn new(log: &Path, format: LogFormat, mut place: Place) -> Self {
+        let link = |cursor| Link { cursor, source: None, quiet_since: None };
+        let links = std::mem::take(&mut place.cursors).into_iter().map(link).collect();
+        Self { log: log.into(), format, place, links }
+    }
+
+    pub fn place(&self) -> Place {
+        Place { cursors: self.links.iter().map(|link| link.cursor.clone()).collect(), ..self.place.clone() }
+    }
+
+    /// The batch in flight, if its file is still there.
+    pub fn sending(&mut self) -> io::Result<Option<Vec<u8>>> {
+        let mut sending =
+            self.links.iter_mut().filter_map(|it| it.cursor.sending(it.source.as_mut()?).transpose());
+        sending.next().transpose()
+    }
+
+    /// Chooses a batch from the oldest file that has new lines.
+    pub fn choose(&mut self) -> io::Result<Option<Vec<u8>>> {
+        for Link { cursor, source, quiet_since } in &mut self.links {
+            // A file's first lines wait for a survey, since it may have been rotated unseen while it seemed empty.
+            if let Some(source) = source.as_mut().filter(|_| !cursor.is_blank()) {
+                let lines = cursor.choose(source, &self.place.recent, &self.format)?;
+                if !lines.is_empty() {
+                    source.sync();
+                    self.place.recent.note(&lines, &self.format);
+                    *quiet_since = None;
+                    return Ok(Some(lines));
+                }
+            }
+            quiet_since.get_or_insert_with(Instant::now);
+        }
+        Ok(None)
+    }
+
+    pub fn advance(&mut self) {
+        self.links.iter_mut().for_each(|link| link.cursor.advance());
+    }
+
+    /// Matches the cursors with the files that are there now.
+    pub fn survey(&mut self) -> io::Result<()> {
+        loop {
+            let live = Source::open(&self.log)?;
+            let identity = live.as_ref().map(|live| live.identity);
+            let looked = live.as_ref().map(|live| live.metadata()?.modified()).transpose()?;
+            let read_head = || live.as_ref().map_or(Ok(Vec::new()), Source::head);
+            let earlier_head = read_head()?;
+            // Truncations are looked for before copies. `copytruncate` copies first, so the copy is then there.
+            self.notice_truncations()?;
+            let is_whole = self.links.iter().all(|link| link.source.is_some());
+            let is_unrotated =
+                self.links.iter().any(|it| Some(it.cursor.identity) == identity && it.cursor.is_telling());
+            if !(is_whole && is_unrotated) {
+                let since = if is_whole { self.place.looked } else { SystemTime::UNIX_EPOCH };
+                let rotations = rotations::list(&self.log, since.checked_sub(LINGER).unwrap_or(since))?;
+                let live_head = read_head()?;
+                if !live_head.starts_with(&earlier_head)
+                    || self.live_identity() != identity
+                    || self.notice_truncations()?
+                {
+                    continue;
+                }
+                self.follow(Listing { live, live_head, rotations })?;
+            }
+            self.place.looked = looked.unwrap_or(self.place.looked);
+            return Ok(());
+        }
+    }
+
+    fn notice_truncations(&mut self) -> io::Result<bool> {
+        let mut has_noticed = false;
+        for link in &mut self.links {
+            if let Some(source) = &mut link.source
+                && !link.cursor.fits(source)?
+            {
+                (link.source, has_noticed) = (None, true);
+            }
+        }
+        Ok(has_noticed)
+    }
+
+    fn follow(&mut self, mut listing: Listing) -> io::Result<()> {
+        // A log that was emptied in place has begun again, long after its birth.
+        let was_log =
+            |it: &&mut Rotation| self.links.iter().any(|link| link.cursor.identity == it.source.identity);
+        listing.rotations.iter_mut().filter(was_log).for_each(|it| it.made = it.modified);
+        self.find_own_files(&mut listing)?;
+        self.find_copies(&mut listing)?;
+        let doubt = self.doubt_after_log(&listing)?;
+        let live = listing.live.take().filter(|live| !self.is_followed(live));
+        let live = live.map(|live| self.link_for_new_log(live, doubt, &listing.live_head)).transpose()?;
+        self.adopt_missed(listing, doubt)?;
+        let is_unbroken = live.as_ref().is_some_and(|live| live.cursor.doubt.is_none());
+        for Link { cursor, .. } in self.links.extract_if(.., |link| link.source.is_none()) {
+            if !cursor.is_blank() && !is_unbroken {
+                tracing::warn!(
+                    read_bytes = cursor.seen_bytes(),
+                    "a file is gone, with any lines after those"
+                );
+            }
+        }
+        if live.is_some() && !is_unbroken && matches!(doubt, Some(Doubt::AfterBreak(_))) {
+            tracing::warn!(
+                "a break: the log was cut, edited or replaced, and no rotated file continues it; reading it from its \
+                 start, so old lines that have no time count twice"
+            );
+        }
+        self.links.extend(live);
+        Ok(())
+    }
+
+    fn find_own_files(&mut self, listing: &mut Listing) -> io::Result<()> {
+        for Link { cursor, source, .. } in &mut self.links {
+            let is_live = listing.live.as_ref().is_some_and(|live| live.identity == cursor.identity);
+            if source.is_none() {
+                let own = listing.rotations.iter().map(|it| &it.source).chain(&listing.live);
+                if let Some(mut own) =
+                    own.into_iter().find(|it| it.identity == cursor.identity).map(Source::reopen)
+                    && cursor.is_held_by(&mut own)?
+                {
+                    *source = Some(own);
+                }
+            }
+            if let Some(source) = source.as_ref().filter(|_| !cursor.is_telling()) {
+                cursor.note_head(&if is_live { listing.live_head.clone() } else { source.head()? });
+            }
+        }
+        Ok(())
+    }
+
+    fn find_copies(&mut self, listing: &mut Listing) -> io::Result<()> {
+        // Of files that begin alike, the log's own copy is the one that was written last.
+        listing.rotations.sort_by_key(|rotation| rotation.modified < self.place.looked);
+        let mut surest_first = Vec::from_iter((0..self.links.len()).rev());
+        surest_first.sort_by_key(|&index| Reverse(self.links[index].cursor.head_len()));
+        for index in surest_first {
+            for rotation in &listing.rotations {
+                let Link { cursor, source: None, .. } = &self.links[index] else { break };
+                let mut copy = rotation.source.reopen();
+                if cursor.is_blank() || self.is_followed(&copy) || !cursor.is_held_by(&mut copy)? {
+                    continue;
+                }
+                let is_anothers =
+                    self.place.is_finished(rotation) || is_copy(rotation, &self.heads(listing)?);
+                if !is_anothers
+                    || rotation.modified >= self.place.looked && cursor.head_len() == rotation.head.len()
+                {
+                    self.links[index].cursor.identity = copy.identity;
+                    self.links[index].source = Some(copy);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn heads(&self, listing: &Listing) -> io::Result<Vec<Vec<u8>>> {
+        self.links
+            .iter()
+            .flat_map(|link| &link.source)
+            .map(Source::head)
+            .chain([Ok(listing.live_head.clone())])
+            .collect()
+    }
+
+    /// How the file that was last seen as the log has ended, should another have taken its place.
+    fn doubt_after_log(&self, listing: &Listing) -> io::Result<Option<Doubt>> {
+        let Some(link @ Link { cursor, .. }) = self.links.last() else { return Ok(None) };
+        Ok(match cursor.doubt {
+            unsettled @ Some(Doubt::AfterBreak(_)) if cursor.is_blank() => unsettled,
+            _ if link.has_vanished(listing, self.place.looked)? => Some(Doubt::AfterBreak(cursor.first_line)),
+            _ => Some(Doubt::AfterRotation(cursor.first_line)),
+        })
+    }
+
+    /// A new log is read from its start, unless it has replaced the old one and is a copy of it, as rsync makes.
+    fn link_for_new_log(&mut self, mut live: Source, doubt: Option<Doubt>, head: &[u8]) -> io::Result<Link> {
+        let mut cursor = Cursor::new(&live, head, doubt);
+        if let (Some(Doubt::AfterBreak(_)), Some(old)) = (doubt, self.links.last_mut())
+            && let Some(shared) = old.end_shared_with(&mut live)?.filter(Cursor::is_telling)
+        {
+            cursor = shared;
+            (cursor.identity, cursor.doubt) = (live.identity, None);
+        }
+        Ok(Link { cursor, source: Some(live), quiet_since: None })
+    }
+
+    /// Follows the files that were the log since it was last looked at: those that were made since, and copy no other.
+    fn adopt_missed(&mut self, listing: Listing, doubt: Option<Doubt>) -> io::Result<()> {
+        let mut heads = self.heads(&listing)?;
+        let mut may_be_edited = false;
+        for (age, link) in self.links.iter().rev().enumerate() {
+            may_be_edited |= age < 2 && link.has_vanished(&listing, self.place.looked)?;
+        }
+        let log_born = fs::metadata(&self.log).ok().map(|log| log.created().ok());
+        let mut missed = Vec::new();
+        for mut rotation in listing.rotations {
+            if rotation.made < self.place.looked || self.is_followed(&rotation.source) {
+                continue;
+            } else if self.place.is_finished(&rotation) || is_copy(&rotation, &heads) {
+                // A log that was rotated with no more than its banner may yet be written to. A copy that has just been
+                // begun looks the same, but is younger than the log.
+                if rotation.is_short() && log_born.is_none_or(|born| Some(rotation.made) < born) {
+                    missed.push((Cursor::at_end(&mut rotation.source)?, rotation));
+                }
+                continue;
+            }
+            heads.push(rotation.head.clone());
+            if self.links.iter().any(|it| it.source.is_none() && it.cursor.may_be_copied_as(&rotation.head)) {
+                self.place.finish(&rotation.head);
+            } else if may_be_edited
+                && !self.place.recent.is_before(&rotation.source.last_lines()?.0, &self.format)
+            {
+                tracing::warn!(
+                    "a break: a file has been replaced by a rotated one with no later line; skipping that"
+                );
+                self.place.finish(&rotation.head);
+            } else {
+                let doubt = if may_be_edited { Some(Doubt::AfterBreak(None)) } else { doubt };
+                missed.push((Cursor::new(&rotation.source, &rotation.head, doubt), rotation));
+            }
+        }
+        missed.sort_by_key(|(_, rotation)| rotation.modified);
+        let live = self.live_identity();
+        let live = self
+            .links
+            .pop_if(|link| link.source.as_ref().map(|it| it.identity).is_some_and(|it| Some(it) == live));
+        for (cursor, Rotation { source, .. }) in missed {
+            self.links.push(Link { cursor, source: Some(source), quiet_since: None });
+        }
+        self.links.extend(live);
+        Ok(())
+    }
+
+    fn is_followed(&self, file: &Source) -> bool {
+        self.links.iter().flat_map(|link| &link.source).any(|source| source.identity == file.identity)
+    }
+
+    fn live_identity(&self) -> Option<Identity> {
+        fs::metadata(&self.log).ok().map(|live| Identity::of(&live))
+    }
+
+    pub fn retire_quiet_files(&mut self) -> io::Result<()> {
+        let (count, live) = (self.links.len(), self.live_identity());
+        for index in (0..count).rev() {
+            if let Link { source: Some(source), quiet_since: Some(since), .. } = &self.links[index]
+                && since.elapsed() >= LINGER
+                && Some(source.identity) != live
+                && (index + NEWEST_FILES < count || source.metadata()?.nlink() == 0)
+            {
+                self.place.finish(&source.head()?);
+                self.links.remove(index);
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Whether it may be a copy, made at any time, of a file that has one of these heads.
+fn is_copy(rotation: &Rotation, heads: &[Vec<u8>]) -> bool {
+    heads.iter().any(|head| head.starts_with(&rotation.head))
+}
+
+impl Link {
+    /// Whether its file has been deleted or truncated, and no rotation has a copy that was made about then.
+    fn has_vanished(&self, listing: &Listing, looked: SystemTime) -> io::Result<bool> {
+        let is_copy =
+            |it: &Rotation| it.modified + LINGER >= looked && self.cursor.may_be_copied_as(&it.head);
+        let links = self.source.as_ref().map(Source::metadata).transpose()?.map_or(0, |file| file.nlink());
+        Ok(links == 0 && !self.cursor.is_blank() && !listing.rotations.iter().any(is_copy))
+    }
+
+    /// If its file and `copy` are the same but for the end of one, a cursor after what they share.
+    fn end_shared_with(&mut self, copy: &mut Source) -> io::Result<Option<Cursor>> {
+        let Some(own) = &mut self.source else {
+            return Ok(self.cursor.is_held_by(copy)?.then(|| self.cursor.clone()));
+        };
+        let (own_end, copys_end) = (Cursor::at_end(own)?, Cursor::at_end(copy)?);
+        Ok(match own_end.is_held_by(copy)? {
+            true => Some(own_end),
+            false => copys_end.is_held_by(own)?.then_some(copys_end),
+        })
+    }
+}
