@@ -1,6 +1,10 @@
 # Two servers with copies of one `--state` lost each other's lines
 
-**Open** only for a machine that is cloned with its memory. It is fixed for a copy of the disk. Commit 010f926 has both.
+**Fixed.** Each batch carries a `Batch-Digest`. The site answers another digest under the same name and number with 409, and that `tail` takes a new name. `a_clone_that_sends_under_the_same_name_and_number_costs_no_line` tests it. Digests are in memory, so a restart of the site between the two clones' first batches still costs one batch. See [following a log](tail.md#a-log-only-grows).
+
+## As it stood at 1a9b12ab
+
+It was open only for a machine that is cloned with its memory. It is fixed for a copy of the disk. Commit 010f926 has both.
 
 Found by a tester of the clients and connectors, on real processes.
 

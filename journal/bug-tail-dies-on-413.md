@@ -1,6 +1,10 @@
 # `tail` exited for good on a batch that was too large for the site
 
-**Open** only for a kill amid a batch's parts, if an edit then both deletes and rewrites its lines, or deletes some of many that are alike. `tail` no longer exits, as it does at 010f926.
+**Fixed.** The batch in flight is kept beside the state, so no edit can shift its parts. `a_batch_in_flight_goes_again_as_it_was_although_an_edit_deletes_and_rewrites_its_lines` tests it. See [following a log](tail.md#a-log-only-grows).
+
+## As it stood at 1a9b12ab
+
+It was open only for a kill amid a batch's parts, if an edit then both deletes and rewrites its lines, or deletes some of many that are alike. `tail` no longer exits, as it does at 010f926.
 
 Found by a tester of the clients and connectors, on real processes.
 

@@ -1,6 +1,10 @@
 # `tail` leaves out a round of requests that is tried again across a rotation
 
-**Open.** It came with [`tail` finding its place in a copy](bug-tail-loses-its-place.md). `010f926` does not have it, and sends every trimmed copy again instead.
+**Fixed.** The old inode keeps the cursor, and the new log is read from its start. `a_rotation_loses_no_line_however_much_the_new_log_repeats_of_the_old` tests it. See [following a log](tail.md#a-log-only-grows).
+
+## As it stood at 1a9b12ab
+
+It was open. It came with [`tail` finding its place in a copy](bug-tail-loses-its-place.md). `010f926` does not have it, and sends every trimmed copy again instead.
 
 Found by a tester who tried to break the fix for [a burst of retries](bug-tail-drops-burst-at-rotation.md), on real processes.
 

@@ -1,6 +1,10 @@
 # `tail` leaves out new lines of a damaged log that it cannot tell from old ones
 
-**Open.** It is what is left of [`tail` losing its place](bug-tail-loses-its-place.md). Most of it is now [fixed](bug-tail-ignores-the-order-of-lines.md).
+**Fixed.** No line is left out for being like another. A rotation is read whole, and so is a log without times after a break. `a_second_round_of_probes_without_times_counts_after_a_rename` and `a_log_without_times_is_sent_from_its_start_after_a_break_so_that_no_new_line_is_lost` test it. See [following a log](tail.md#a-log-only-grows).
+
+## As it stood at 1a9b12ab
+
+It was open. It is what is left of [`tail` losing its place](bug-tail-loses-its-place.md). Most of it is now [fixed](bug-tail-ignores-the-order-of-lines.md).
 
 Found by a person or a test that was not recorded.
 

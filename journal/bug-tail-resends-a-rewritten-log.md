@@ -1,6 +1,10 @@
 # `tail` sends a log again if an edit has left nothing of its lines
 
-**Open.** It is what is left of [`tail` losing its place](bug-tail-loses-its-place.md).
+**Limit.** With times, only the last timestamp's lines repeat: `rewriting_every_line_loses_no_new_one_and_repeats_only_those_of_the_last_time`. Without times, a log that was cut to 98 lines and gained 8 is byte for byte one that was emptied and gained 106. `tail` sends it, which cannot hide an incident, and warns of a break. See [following a log](tail.md#a-log-only-grows).
+
+## As it stood at 1a9b12ab
+
+It was open. It is what is left of [`tail` losing its place](bug-tail-loses-its-place.md).
 
 Found by a person or a test that was not recorded.
 

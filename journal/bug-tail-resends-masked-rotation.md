@@ -1,6 +1,10 @@
 # `tail` sent a rotated file again once it had been masked
 
-**Open** for other edits of a rotated file's first line. It is fixed for a mask that has no digit but 0.
+**Fixed.** Where a followed file has vanished, an unknown one is read only if it ends later than the last line sent. `a_rotated_file_that_is_edited_is_not_sent_again` tests it. See [following a log](tail.md#a-log-only-grows).
+
+## As it stood at 1a9b12ab
+
+It was open for other edits of a rotated file's first line. It is fixed for a mask that has no digit but 0.
 
 Found by a tester of the clients and connectors, on real processes. `010f926` has it too.
 

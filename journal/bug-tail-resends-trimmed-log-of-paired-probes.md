@@ -1,6 +1,10 @@
 # `tail` sent a trimmed log again if its last lines came in pairs
 
-**Open** for a log whose last lines are mostly repeats, which is older. The rest is fixed: it came with [the fix for a burst of retries](bug-tail-drops-burst-at-rotation.md), and was in no release. `010f926` sends such a log again too, for an older reason.
+**Fixed.** After a break the lines' times say where the new ones begin. `deleting_lines_from_a_log_with_times_loses_and_doubles_nothing` tests it. See [following a log](tail.md#a-log-only-grows).
+
+## As it stood at 1a9b12ab
+
+It was open for a log whose last lines are mostly repeats, which is older. The rest is fixed: it came with [the fix for a burst of retries](bug-tail-drops-burst-at-rotation.md), and was in no release. `010f926` sends such a log again too, for an older reason.
 
 Found by a tester who tried to break the fix for the burst of retries, on real processes.
 

@@ -1,6 +1,10 @@
 # `tail` sends another log that is named like a rotation
 
-**Open.**
+**Fixed.** A first start follows only the log. A file is taken for a missed rotation only if it was made after the log was last seen, and is not a port's log with rotations of its own. `another_log_whose_name_ends_in_a_port_is_not_sent_however_the_two_are_rotated` tests it. See [following a log](tail.md#a-log-only-grows).
+
+## As it stood at 1a9b12ab
+
+It was open.
 
 Found by a tester of the clients and connectors, on real processes. `010f926` has it too.
 

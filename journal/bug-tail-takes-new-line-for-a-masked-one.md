@@ -1,6 +1,10 @@
 # `tail` took a new line for a masked one, after an edit that also deleted lines
 
-**Open** in part. `010f926` did not have it, since it sent such a log again from its start.
+**Fixed.** No line is judged by its words. `rewriting_every_line_loses_no_new_one_and_repeats_only_those_of_the_last_time` tests it. See [following a log](tail.md#a-log-only-grows).
+
+## As it stood at 1a9b12ab
+
+It was open in part. `010f926` did not have it, since it sent such a log again from its start.
 
 Found by a tester who compared two releases of `tail` on logs with random edits.
 
