@@ -50,3 +50,42 @@ declared fields would need `tail` to follow the rule file. It is 0.1 core at 150
 
 Twenty `tail` processes fed one site with 150,000 combined lines a second in all, for 10 s. It counted all 1,500,000, in 0.13 core and 19 MiB, and held 20
 keys. Each `tail` took 0.01 core.
+
+## A log only grows
+
+By 1a9b12ab `tail` traced edits. It kept hashes of the last few million lines and of the words of the last 32, and guessed from them whether a file was the old
+log masked, thinned or trimmed. Nine bugs were open, and four of them lost new lines at an ordinary rotation or edit, since a new log can look like an edited one.
+Each fix had opened another. The tracing was last shipped in 1a9b12ab.
+
+| Option | Why not, or why |
+|---|---|
+| Go on tracing | Pairs of its own tests made the same system calls and needed opposite answers |
+| Know a file by its inode alone, or by its first line, as other shippers do | The first loses the rest of a file that is compressed during a stop. The second takes every log with a banner for one file |
+| Send everything again after any edit | A power loss or `sed -i` would page for a total |
+| **An inode and two fingerprints; after anything else, go by the lines' times** | Chosen. A rotation is never judged by its lines, and an edit repeats at most one timestamp |
+
+The source went from 2,217 lines to 1,565, and two files of up to 8 MiB beside the state are gone, with one of the fsyncs of each batch.
+
+What each part is for:
+
+- **Hashes of the last 1,024 lines** stay. With times alone, a log that lost its last 100 lines within one timestamp had the rest of that timestamp counted twice.
+  They are believed only in a file that has shown itself old, or a burst of retries at the start of a new log would be dropped.
+- **Skipping is lazy**, so a copy that is still being written needs no waiting, where it had two timers.
+- **The batch in flight is spooled, unsynced.** Syncing it would double the log's writes. The log is synced, so only a power loss together with an edit can lose it.
+- **Skipping by time at every rotation** was rejected. Apache and Envoy date a line by its start, so a new log can begin with an older line.
+
+### What the random test found
+
+A server, logrotate and a `tail` that is killed take 100 steps in any order. Copies and gzip files are seen half written, and the server writes on after a rename.
+The hand-written tests all passed at the first run, and this one did not:
+
+| Failing seeds | Cause | Cure |
+|--:|---|---|
+| 15 of 100 | A file counted as a missed rotation only if born since the last look. A log that is emptied in place and later renamed is older | Its birth does not count |
+| 1 of 100 | A log was rotated while empty and unseen, and then written to | A short file that is older than the log is followed from its end |
+| 14 of 1,900 | A cursor that had seen only a banner matched a copy of the next log | Such a cursor goes on in no copy of another file |
+| 1 of 2,800 | It then kept its short fingerprint | It takes that of the file that it goes on in |
+
+We first guessed that the banner caused the 15, and that fix alone left 16.
+
+With all four, 3,100 seeds pass.

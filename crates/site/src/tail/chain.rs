@@ -249,6 +249,7 @@ impl Chain {
                     || rotation.modified >= self.place.looked && cursor.head_len() == rotation.head.len()
                 {
                     self.links[index].cursor.identity = copy.identity;
+                    self.links[index].cursor.note_head(&rotation.head);
                     self.links[index].source = Some(copy);
                 }
             }

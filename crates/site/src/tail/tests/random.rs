@@ -32,7 +32,8 @@ impl Run {
 
     fn write(&mut self) {
         let Some(server) = &mut self.server else { return };
-        let (first, count) = (self.written.len() as u32, *[1, 20, 300].choose(&mut self.rng).unwrap());
+        let (first, count) =
+            (u32::try_from(self.written.len()).unwrap(), *[1, 20, 300].choose(&mut self.rng).unwrap());
         let lines = numbered(first..first + count).replace(',', if self.has_times { "," } else { "-" });
         server.write_all(lines.as_bytes()).unwrap();
         self.written.extend(lines.lines().map(String::from));
