@@ -14,7 +14,7 @@ from record import PROMISE_MS, TICK_MS, Record
 
 KEYS, WAVES = 25_000, 8
 CONFIG = """window = "10s"
-fields = { status.type = "number", alarm.type = "number", host.type = "string" }
+fields = { status.type = "number", alarm.type = "number", host.type = "string", status.required = false, alarm.required = false, host.required = false }
 [[rule]]
 name = "hosts"
 value = "mean(status >= 500)"

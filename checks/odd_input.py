@@ -15,7 +15,7 @@ from cluster import Cluster
 from firing_flood import send
 
 CONFIG = """window = "1m"
-fields = { status.type = "number", http_x_cache = { type = "category", values = ["HIT", "MISS"] } }
+fields = { status.type = "number", http_x_cache = { type = "category", values = ["HIT", "MISS"], required = false } }
 [[rule]]
 name = "errors"
 value = "sum(status >= 500)"

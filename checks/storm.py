@@ -27,7 +27,7 @@ SITES, WAVE, STRAGGLERS = 12, 3000, 25
 TICK_MS, WINDOW_TICKS, LEASE_MS, DEADLINE_MS, HELD_BACK_MS = 100, 100, 10_000, 3000, 60_000
 CONFIG = """window = "10s"
 lease = "10s"
-fields = { status.type = "number", latency_ms.type = "number", customer.type = "string" }
+fields = { status.type = "number", latency_ms.type = "number", customer.type = "string", status.required = false, latency_ms.required = false, customer.required = false }
 rule = [{ name = "errors", value = "mean(status >= 500)", by = ["customer"], above = 0.25, min_records = 1 },
         { name = "latency", value = "mean(latency_ms)", above = 100 }]
 """

@@ -31,9 +31,9 @@ def config(window_s, lease_s, option_rules, added=None):
     text = f'window = "{window_s}s"\nlease = "{lease_s}s"\n'
     if option_rules:
         text += f'time_field = "time"\nmax_age = "{options.MAX_AGE_S}s"\n'
-    text += '[fields]\nstatus = { type = "number" }\ncustomer = { type = "string" }\n'
-    text += 'latency_ms = { type = "number" }\nsize_kib = { type = "number" }\n'
-    text += f'origin = {{ type = "category", values = {json.dumps(ORIGINS[:-1])} }}\n'
+    text += '[fields]\nstatus = { type = "number", required = false }\ncustomer = { type = "string", required = false }\n'
+    text += 'latency_ms = { type = "number", required = false }\nsize_kib = { type = "number", required = false }\n'
+    text += f'origin = {{ type = "category", values = {json.dumps(ORIGINS[:-1])}, required = false }}\n'
     for name in [*RULES, *([added] if added else [])]:
         rule = rule_named(name)
         text += f'[[rule]]\nname = "{name}"\nvalue = "{rule.value}"\n{rule.side} = {rule.limit}\n'

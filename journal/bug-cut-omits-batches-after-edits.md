@@ -1,6 +1,8 @@
 # After three edits, a keyed rule's cut left out batches that its value counted
 
-**Open** for a partial finding. It is fixed for SAFE and FIRING.
+**Fixed.** Each keyed pane [has its first batch](gaps.md), so the sums and the batches come from the same panes. `a_partial_finding_names_all_its_batches_while_its_panes_are_too_long` requires exactly those batches.
+
+What follows was written while it was open.
 
 Found by a tester of the core, in a random run of edits on real processes. The same case does not show it on `010f926`.
 

@@ -1,6 +1,9 @@
 # A dropped field can look just like errors that have ended
 
-**Open.** No fix is possible from the records. It is what is left of [renames that went unnoticed](bug-some-renames-go-unnoticed.md).
+**Fixed.** The rule file [says which records must have a field](gaps.md), so the two stories in each row below have different files. A field with `required = false` can still be dropped
+unnoticed, which is what that setting asks for. The tests are `a_required_field_is_missed_whether_it_is_renamed_dropped_unreadable_or_never_came` and `a_rare_field_is_missed_only_in_the_records_that_are_declared_to_have_it`.
+
+What follows was written while it was open.
 
 Found by a person or a test that was not recorded.
 

@@ -1,6 +1,9 @@
 # A healthy key is paged for silence when its traffic moves to a full site
 
-**Open.** `010f926` has it too.
+**Fixed.** A full site [keeps room](gaps.md#the-reserve) for the keys that other sites have under a rule that silence fires. `a_key_whose_traffic_moves_to_a_full_site_is_paged_only_once_it_is_silent`
+tells both stories below on real processes.
+
+What follows was written while it was open.
 
 Found by a tester who checked a record of clients' requests against the promises.
 

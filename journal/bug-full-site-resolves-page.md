@@ -1,6 +1,8 @@
 # A key's page resolves when its failures move to a full site
 
-**Open.** It was found too late for a fix, and none was tried.
+**Fixed.** A full site [keeps room](gaps.md#the-reserve) for the keys that have an alert. The test is `a_key_whose_failures_move_to_a_full_site_is_resolved_only_once_they_end`, on real processes.
+
+What follows was written while it was open.
 
 Found by a tester who followed other testers' leads, on real processes.
 

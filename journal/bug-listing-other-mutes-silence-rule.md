@@ -1,6 +1,9 @@
 # Listing the value that was "other" muted a rule for silent keys
 
-**Open** for the second cause, whose fix was undone. The first is fixed, and with it the case that was found.
+**Fixed.** A doubt about silent keys is a [gap](gaps.md) that lies before the window, so it leaves no part of it uncovered and withholds no page.
+The test is `a_doubt_about_silent_keys_alone_is_told_apart_over_a_long_window`.
+
+What follows was written while it was open.
 
 Found by a tester of the core, on real processes. `010f926` passes the case with a short window. The long one was not run on it.
 

@@ -1,6 +1,9 @@
 # Mending a renamed field resolves the page
 
-**Open** for a total that compares windows or falls as failures come, and if a site restarts between an early edit and the rename. The rest is fixed.
+**Fixed.** The time without the field is a [gap](gaps.md) for every rule that reads it, whoever mends it, and is saved with the panes. The tests are `the_time_without_a_field_stays_a_gap_however_it_is_mended`,
+and `a_page_stays_open_while_the_failing_site_lacks_a_field_that_the_other_has` on real processes.
+
+What follows was written while it was open.
 
 Found by a tester of the core, on real processes. `010f926` does not notice the rename at all, so the case does not get this far there.
 
@@ -23,7 +26,7 @@ Two testers who tried to break that found more cases.
 
 **What it leaves.** The second tester showed that `100 - rate(status >= 500)` with `below` is SAFE again after the edit, and that its page resolves. The first fix had mended that, and lost it when it was narrowed.
 A `path` that still waits for its rename is kept in memory alone, since the checkpoint's format has no room for it. A site that restarts from a checkpoint meanwhile has the old bug.
-If the shipper is mended instead of the file, the field comes back and the rule is judged at once on the records that have it, as [the reference](../docs/reference/rules.md#a-field-that-has-gone) says.
+If the shipper is mended instead of the file, the field comes back and the rule is judged at once on the records that have it, as [the reference](../docs/reference/rules.md#required-fields) says.
 A rename that [no site can notice](bug-dropped-field-looks-like-ended-errors.md) is not noticed at the edit either.
 
 **Tests.** `a_new_path_for_a_field_that_has_gone_leaves_its_rules_incomplete_for_a_window` fails without the fix. `a_new_path_for_a_field_that_still_comes_keeps_its_history` is its control.

@@ -8,7 +8,7 @@ Found by the outside review of `010f926`.
 
 **Cause.** A site noticed only the absence of the fields in `by`.
 
-**Fix.** It follows every declared field (`window/presence.rs`), and reports one that [has gone](../docs/reference/rules.md#a-field-that-has-gone) just as it reports [records without a key](blind-rules.md). So there are no new
+**Fix.** It follows every declared field (`window/presence.rs`), and reports one that [has gone](../docs/reference/rules.md#required-fields) just as it reports [records without a key](blind-rules.md). So there are no new
 bytes on the wire, and the rule is blind only if no site still has the field. The site speaks as soon as the field has gone, and not when the window is empty, since a count falls back below its limit before that.
 
 **A wrong guess.** The first version took any run of records without the field for evidence. In the plan `old-key-loses-its-turn-after-a-failover` a site takes two kinds of log, and its rule was blind once the busier kind paused.

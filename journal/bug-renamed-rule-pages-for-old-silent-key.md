@@ -1,6 +1,9 @@
 # A renamed rule pages for a key that had long been silent
 
-**Open.** A fix was built, and undone because it lost pages.
+**Fixed.** The reference was wrong, and not the page: the key is silent. Silent keys belong to the sums, so a rule with the same sums has them under any name, and the reference now says so. No code changed.
+The tests are `a_renamed_rule_keeps_the_silent_keys_of_its_sums` and `a_new_rule_knows_the_silent_keys_of_one_with_the_same_sums`.
+
+What follows was written while it was open.
 
 Found by a tester of the core, on real processes. `010f926` has it too.
 

@@ -1,6 +1,10 @@
 # A site that turns half of its records away can make its rules UNCERTAIN when it restarts
 
-**Open.** The plans `restarted-site-is-mostly-late-at-one-half` and `restarted-site-at-one-half-doubts-a-slow-alert` are known failures for lateness. They are seeds 950074005 and 950027826, which fail at `c576ea75` too.
+**Fixed.** The site and the simulator now judge the same ticks, those that a start does not seal among them, and the site saves its spells [as gaps](gaps.md).
+The plans `restarted-site-is-mostly-late-at-one-half`, `restarted-site-at-one-half-doubts-a-slow-alert` and `site-at-one-half-doubts-a-key` pass with no known failure. They are seeds 950074005, 950027826 and 960201164.
+The checker changed at about the same time, and the plans were not run with each change alone.
+
+What follows was written while it was open.
 
 Found by a sweep of the simulator.
 

@@ -17,7 +17,7 @@ Found by a person or a test that was not recorded.
 still logs its health checks.
 
 **Fix.** A rename brings a new name into the records as the old one goes, and the twins do not. Every decoder now counts the records that have a value under each undeclared name (`ingest/src/names.rs`), and the log keeps those counts.
-`window/renames.rs` looks for a name that begins as a field ends and takes over its share of the records. [The reference](../docs/reference/rules.md#a-field-that-has-gone) has the numbers.
+`window/renames.rs` looks for a name that begins as a field ends and takes over its share of the records. [The reference](../docs/reference/rules.md#required-fields) has the numbers.
 The site's report says that the field is renamed, and that makes the rule blind although other sites have the field.
 
 **A wrong guess.** The first version took a new name that had come *beside* an error's code for its successor, once the errors had been over for long enough. The two together must keep the field's old share while both come

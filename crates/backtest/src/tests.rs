@@ -241,7 +241,7 @@ fn a_doubt_that_blames_healthy_records_is_a_broken_promise() {
 fn excused_doubts(rule: &str, fields: [&str; 2]) -> (State, Vec<ReasonCode>) {
     use ReasonCode::{LateRecords, MissingSites, NoKeys, OutOfDomain, TooManyGroups};
     let config = format!(
-        "window = '5s'\n[fields]\nhost = {{ type = 'string' }}\n\
+        "window = '5s'\n[fields]\nhost = {{ type = 'string', required = false }}\n\
          [[rule]]\nname = 'r'\nvalue = 'count()'\nabove = 100\n{rule}"
     );
     let folder = tempfile::tempdir().unwrap();

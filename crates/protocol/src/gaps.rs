@@ -5,7 +5,7 @@
 
 use std::ops::Range;
 
-use safezone_rules::Window;
+use safezone_rules::{Rule, Window};
 use serde::{Deserialize, Serialize};
 
 use crate::Tick;
@@ -95,6 +95,12 @@ impl Gap {
         Self { cause, from: Tick(0), through, is_growing: false }
     }
 
+    /// Whether it is in a rule's window at `tick`. Lost input matters for longer, if it may have held a silent key.
+    pub fn concerns(&self, rule: &Rule, tick: Tick) -> bool {
+        let memory = if self.cause == Caveat::LostInput { rule.key_limits.forget_after_ticks } else { 0 };
+        self.ticks().end > rule.span_at((tick - memory).0).start
+    }
+
     fn ticks(&self) -> Range<u64> {
         self.from.0..if self.is_growing { u64::MAX } else { self.through.0.saturating_add(1) }
     }
@@ -165,7 +171,7 @@ impl Gaps {
     }
 
     /// Those that concern every key of a rule, and not only the keys that a full table has turned away.
-    pub(crate) fn of_every_key(&self) -> Self {
+    pub fn of_every_key(&self) -> Self {
         Self(self.iter().filter(|gap| gap.cause != Caveat::TooManyGroups).cloned().collect())
     }
 
@@ -217,7 +223,8 @@ impl Gaps {
 
     /// The unseen gap that ends last.
     pub fn unseen(&self) -> Option<&Gap> {
-        self.0.iter().rev().filter(|gap| gap.cause.kind() == GapKind::Unseen).max_by_key(|gap| gap.through)
+        let unseen = self.iter().filter(|gap| gap.cause.kind() == GapKind::Unseen);
+        unseen.max_by_key(|gap| (gap.through, gap.cause == Caveat::Filling))
     }
 
     /// The one cause to show where there is room for no more, if any of them stands in the way of SAFE.
@@ -225,9 +232,17 @@ impl Gaps {
         self.unseen().or_else(|| self.iter().find(|gap| gap.is_growing)).map(|gap| &gap.cause)
     }
 
-    /// Whether the same causes have gaps in both, and the same ones grow. Any other difference is not urgent.
+    /// Whether the same causes have gaps in both, and the same ones grow.
     pub fn is_like(&self, other: &Self) -> bool {
         self.outline().eq(other.outline())
+    }
+
+    /// Whether the change from those that a leader knows is worth a message of its own. A refused gap that does not grow
+    /// matters only to a cut, so its beginning can wait for the next sums.
+    pub(crate) fn is_news(&self, known: &Self) -> bool {
+        let prevents_safe = |(cause, grows): &(&Caveat, bool)| *grows || cause.kind() == GapKind::Unseen;
+        self.outline().filter(prevents_safe).ne(known.outline().filter(prevents_safe))
+            || known.causes().any(|cause| !self.has(cause))
     }
 
     fn outline(&self) -> impl Iterator<Item = (&Caveat, bool)> {
@@ -246,6 +261,13 @@ impl Gaps {
     /// Those of one rule, in a list that is in the order of the rules and leaves out those that have none.
     pub fn of_rule(list: &[(usize, Self)], rule: usize) -> &Self {
         list.binary_search_by_key(&rule, |(rule, _)| *rule).map_or(Self::NONE, |place| &list[place].1)
+    }
+
+    /// Whether any rule's [are news](Self::is_news) in one such list.
+    pub(crate) fn have_news(list: &[(usize, Self)], known: &[(usize, Self)]) -> bool {
+        list.iter()
+            .chain(known)
+            .any(|(rule, _)| Self::of_rule(list, *rule).is_news(Self::of_rule(known, *rule)))
     }
 
     /// Whether two such lists are [alike](Self::is_like), rule by rule.

@@ -12,16 +12,18 @@ use std::sync::Arc;
 use anyhow::{Context, ensure};
 use safezone_protocol::LogId;
 use safezone_rules::RuleSet;
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::files;
 use crate::keys::PackedKeys;
 use crate::log::Place;
-use crate::window::{SavedWindow, Window};
+use crate::window::{Format2Window, SavedWindow, Window};
 
 const FILE: &str = "checkpoint";
 /// A mark and the format's version. Change the version with any type that [`Body`] holds.
-const MAGIC: &[u8] = b"\xf5SZC\x02";
+const MAGIC: &[u8] = b"\xf5SZC\x03";
+const FORMAT_2_MAGIC: &[u8] = b"\xf5SZC\x02";
 /// The file is synced as it grows, so that the log's next fsync never queues behind all of it.
 const SYNC_BYTES: usize = 4 << 20;
 
@@ -43,11 +45,11 @@ pub struct Extent {
 }
 
 #[derive(Serialize, Deserialize)]
-struct Body {
+struct Body<Saved> {
     log: LogId,
     segments: Vec<Extent>,
     keys: PackedKeys,
-    window: SavedWindow,
+    window: Saved,
 }
 
 impl Checkpoint {
@@ -91,10 +93,21 @@ impl Checkpoint {
     pub fn decode(bytes: &[u8], known: &Arc<RuleSet>) -> anyhow::Result<Self> {
         let (content, crc) = bytes.split_last_chunk().context("it is cut short")?;
         ensure!(crc32fast::hash(content) == u32::from_le_bytes(*crc), "it is damaged");
+        if let Some(body) = content.strip_prefix(FORMAT_2_MAGIC) {
+            return Self::decode_body(body, known, |window: Format2Window| window.migrate(known));
+        }
         let body = content.strip_prefix(MAGIC).context("another release wrote it in another format")?;
+        Self::decode_body(body, known, Some)
+    }
+
+    fn decode_body<Saved: DeserializeOwned>(
+        body: &[u8],
+        known: &Arc<RuleSet>,
+        migrate: impl FnOnce(Saved) -> Option<SavedWindow>,
+    ) -> anyhow::Result<Self> {
         let Body { log, segments, keys, window } = postcard::from_bytes(body).context("it is malformed")?;
-        let window =
-            Window::restore(window, known, log).context("this release keeps other sums for its rules")?;
+        let window = migrate(window).and_then(|window| Window::restore(window, known, log));
+        let window = window.context("this release keeps other sums for its rules")?;
         Ok(Self { window, keys, segments })
     }
 }

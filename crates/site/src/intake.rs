@@ -2,12 +2,15 @@
 
 use std::collections::VecDeque;
 
-use safezone_protocol::{Caveat, InputHealth, RecentInput, SealedTick, TICK_MS};
+use safezone_protocol::{Caveat, Gap, Gaps, InputHealth, RecentInput, SealedTick, TICK_MS};
 
 use crate::metrics::Metrics;
 
 /// The counters are noted this often.
 const READING_MS: u64 = 1_000;
+
+/// Refusals that last no longer than this leave no gap once a batch is taken, since shippers send theirs again.
+const BRIEF_MS: u64 = 1_000;
 
 /// Follows the site's counters and its refusals, and marks each sealed tick with what they show.
 #[derive(Debug, Default)]
@@ -25,6 +28,8 @@ pub struct Intake {
     /// For how long the site had been refusing them at the last sealed tick, if it still was.
     refused_ms: Option<u64>,
     blocked: bool,
+    /// The stretches in which every batch was refused, apart from brief ones.
+    pub gaps: Gaps,
     /// The counters of [`RecentInput`] as they stood within its span, oldest first, and as they stood before that.
     readings: VecDeque<(u64, [u64; 4])>,
     old_counts: [u64; 4],
@@ -77,9 +82,10 @@ impl Intake {
         self.refusals.as_ref().filter(|_| self.blocked).map(|refusals| &*refusals.reason)
     }
 
-    /// Fills in a tick's input health. While input is blocked, every rule gets a caveat.
+    /// Fills in a tick's input health, and adds the refusals to every rule's gaps.
     pub fn mark(&mut self, now_ms: u64, metrics: &Metrics, sealed: &mut SealedTick) {
         sealed.input = self.update(now_ms, metrics, sealed.rules.lease_ms());
+        self.add_gaps(now_ms, sealed);
         if self.blocked {
             let mut caveats = vec![Caveat::InputBlocked; sealed.rules.rules().len()];
             // The leader must know of a window that is still filling: its sums mean nothing at all.
@@ -89,6 +95,33 @@ impl Intake {
             sealed.caveats.splice(..0, caveats.into_iter().enumerate());
             sealed.caveats.sort_by_key(|(rule, _)| *rule);
         }
+    }
+
+    /// A gap begins with the first refusal, and grows once input is blocked.
+    fn add_gaps(&mut self, now_ms: u64, sealed: &mut SealedTick) {
+        let (tick, rules) = (sealed.tick, &sealed.rules);
+        let current = self.refusals.as_ref().zip(self.refused_ms).map(|(refusals, refused_ms)| {
+            let through = tick - now_ms.saturating_sub(refusals.last_ms) / TICK_MS;
+            Gap {
+                cause: Caveat::InputBlocked,
+                from: through - refused_ms / TICK_MS,
+                through,
+                is_growing: false,
+            }
+        });
+        self.gaps.retain(|gap| tick.since(gap.through) < rules.longest_window_ticks());
+        self.gaps.extend(current.clone().filter(|_| self.refused_ms > Some(BRIEF_MS)));
+        if current.is_none() && self.gaps.is_empty() {
+            return;
+        }
+        let current = current.map(|gap| Gap { through: tick, is_growing: self.blocked, ..gap });
+        let of_rule = |(index, rule)| {
+            let mut gaps = Gaps::of_rule(&sealed.gaps, index).clone();
+            gaps.extend(self.gaps.iter().chain(&current).filter(|gap| gap.concerns(rule, tick)).cloned());
+            gaps.shorten();
+            (!gaps.is_empty()).then_some((index, gaps))
+        };
+        sealed.gaps = rules.rules().iter().enumerate().filter_map(of_rule).collect();
     }
 
     fn update(&mut self, now_ms: u64, metrics: &Metrics, lease_ms: u64) -> InputHealth {

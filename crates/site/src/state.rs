@@ -6,7 +6,7 @@ use std::os::unix::fs::FileExt;
 use std::path::Path;
 
 use safezone_protocol::message::{Predecessor, Start};
-use safezone_protocol::{Edition, Epoch, LogId, Term, Tick};
+use safezone_protocol::{Edition, Epoch, Gaps, LogId, Term, Tick};
 use serde::{Deserialize, Serialize};
 
 use crate::files;
@@ -60,6 +60,9 @@ pub struct State {
     /// For how long it had been refusing every batch, if it was.
     #[serde(default)]
     pub refused_ms: Option<u64>,
+    /// The stretches in which it did so, and which may still be in a window.
+    #[serde(default)]
+    pub refused_gaps: Gaps,
 }
 
 impl State {

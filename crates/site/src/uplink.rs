@@ -8,7 +8,7 @@ use std::time::Duration;
 use safezone_net::link::Dialer;
 use safezone_protocol::message::{Bookmark, FromSite, ToSite};
 use safezone_protocol::site::{Output, Site};
-use safezone_protocol::{CoordinatorId, Now, SealedTick};
+use safezone_protocol::{Caveat, CoordinatorId, Now, SealedTick};
 use safezone_rules::RuleSet;
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
@@ -120,7 +120,7 @@ impl Uplink {
         metrics.sealed_tick.set(gauge_value(sealed.tick.0));
         metrics.seal_delay_seconds.observe(now.unix_ms.saturating_sub(sealed.tick.end_ms()) as f64 / 1000.0);
         metrics.incomplete_rules.set(gauge_value(sealed.incomplete_rules()));
-        if !sealed.caveats.is_empty() {
+        if sealed.gaps.iter().any(|(_, gaps)| gaps.has(&Caveat::Filling)) {
             self.start_fill();
         }
         self.shared.publish(&sealed);
@@ -195,6 +195,7 @@ impl Uplink {
                     self.shared.inbox.ask(|requests| requests.lost_through = Some(tick))
                 }
                 Output::RenewLog(log) => self.shared.inbox.ask(|requests| requests.renew_log = Some(log)),
+                Output::Reserve(rule, keys) => lock(&self.shared.core).sequencer.window().reserve(rule, keys),
                 Output::AllowAudits(rules) => {
                     self.shared.inbox.ask(|requests| requests.auditable.push(rules))
                 }

@@ -2,9 +2,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use safezone_protocol::{NoKeys, Tick};
+use safezone_protocol::Tick;
 use safezone_rules::{GroupBy, Rule, RuleSet};
-use safezone_site::window::Presence;
+use safezone_site::window::Absences;
 
 use super::input::{Arrivals, GroupValues};
 
@@ -13,7 +13,7 @@ type Labels = BTreeMap<String, String>;
 /// What each site's own code makes of the fields that come and go, at each tick that a case asks about.
 pub(super) struct Fields<'a> {
     rules: &'a RuleSet,
-    sites: BTreeMap<&'a Labels, BTreeMap<u64, Presence>>,
+    sites: BTreeMap<&'a Labels, BTreeMap<u64, Absences>>,
 }
 
 pub(super) struct Blindness<'a> {
@@ -42,14 +42,14 @@ impl<'a> Fields<'a> {
             panes.sort_by_key(|(tick, _)| *tick);
             // The records of one tick are one batch, so that the order of the inputs does not matter.
             let mut batches = panes.chunk_by(|a, b| a.0 == b.0).peekable();
-            let mut presence = Presence::default();
+            let mut absences = Absences::new(rules);
             for &now in asked {
                 while let Some([(tick, first), others @ ..]) = batches.next_if(|batch| batch[0].0 <= now) {
                     let mut pane = (*first).clone();
                     others.iter().for_each(|(_, other)| pane.add(other));
-                    presence.push(Tick(*tick), rules, &pane);
+                    absences.push(Tick(*tick), rules, &pane);
                 }
-                sites.entry(site).or_default().insert(now, presence.clone());
+                sites.entry(site).or_default().insert(now, absences.clone());
             }
         }
         Self { rules, sites }
@@ -84,7 +84,7 @@ impl<'a> Blindness<'a> {
     }
 
     /// Why the records in the window show nothing, over the sites of one group or of any.
-    pub fn no_keys(&self, group: Option<&GroupValues>, now: u64) -> Option<&'static str> {
+    pub fn no_keys(&self, group: Option<&GroupValues>, now: u64) -> Option<String> {
         let is_of_group = |labels: &[String]| {
             group.is_none_or(|group| {
                 let of_sites =
@@ -93,28 +93,18 @@ impl<'a> Blindness<'a> {
             })
         };
         let mut scopes = self.scopes.iter().filter(|(labels, _)| is_of_group(labels));
-        scopes.find_map(|(_, sites)| {
-            let said = Vec::from_iter(sites.iter().map(|(site, keys)| self.said_by(site, keys, now)));
-            if said.iter().flatten().any(|it| it.is_renamed) {
-                return Some("a field that it reads has been renamed");
-            }
-            // One site that has the fields is enough.
-            let is_blind = said.iter().all(Option::is_some)
-                && said.iter().flatten().any(|it| it.keyless_since.is_some());
-            is_blind.then_some("no record has the fields in `by`, or a field that it reads has gone")
-        })
-    }
-
-    /// What a site would report. Since when it has been so does not matter here.
-    fn said_by(&self, site: &Labels, keys: &Keys, now: u64) -> Option<NoKeys> {
-        let first = self.rule.span_at(now).start;
+        let (Fields { rules, sites: absences }, first) = (self.fields, self.rule.span_at(now).start);
         let holds = |ticks: &BTreeSet<u64>| ticks.range(first..).next().is_some_and(|tick| *tick <= now);
-        let of_table = (self.rule.is_keyed() && !holds(&keys.keyed)).then(|| NoKeys {
-            since: Tick(now),
-            keyless_since: holds(&keys.keyless).then_some(Tick(now)),
-            is_renamed: false,
-        });
-        self.fields.sites[site][&now].no_keys(self.fields.rules, self.rule, of_table, Tick(now))
+        scopes.find_map(|(_, sites)| {
+            let mut gaps =
+                sites.keys().flat_map(|site| absences[site][&now].gaps(rules, self.rule, Tick(now)));
+            if let Some(gap) = gaps.find(|gap| gap.is_growing) {
+                return Some(format!("records lack the required field `{}`", gap.cause.field()?));
+            }
+            let is_blind =
+                sites.values().any(|it| holds(&it.keyless)) && !sites.values().any(|it| holds(&it.keyed));
+            is_blind.then(|| "no record has the fields in `by`".into())
+        })
     }
 }
 

@@ -101,10 +101,10 @@ impl Found {
     }
 
     /// What a rule cannot see keeps it from being SAFE, and not from firing.
-    fn unless_blind(self, why: Option<&str>) -> Self {
+    fn unless_blind(self, why: Option<String>) -> Self {
         match why {
             Some(why) if self.status == Status::Safe => {
-                Self { pending: self.pending, ..Self::uncertain(why) }
+                Self { pending: self.pending, ..Self::uncertain(&why) }
             }
             _ => self,
         }

@@ -37,7 +37,7 @@ pub(super) struct Arrivals<'a> {
     ticks: Vec<u64>,
     batch: Batch,
     pane: Vec<i128>,
-    /// Which fields and undeclared names the records of one arrival have.
+    /// Which fields the records of one arrival lack.
     pub fields: Pane,
 }
 
@@ -60,9 +60,7 @@ impl Input {
         }
         let mut pane = vec![0; rules.pane_keys().len()];
         rules.accumulate(&decoded.batch, &mut pane);
-        let fields = Pane::of(rules, &decoded.batch)
-            .with_names(decoded.names)
-            .fields_of_copies(self.times.unwrap_or(1));
+        let fields = Pane::of(rules, &decoded.batch).fields_of_copies(self.times.unwrap_or(1));
         Ok(Arrivals { input: self, ticks: self.ticks()?, batch: decoded.batch, pane, fields })
     }
 

@@ -2,8 +2,9 @@ use super::*;
 
 const RULES: &str = r#"
 window = "10s"
-fields.customer = { type = "string" }
-fields.x = { type = "number" }
+fields.customer = { type = "string", required = false }
+fields.path = { type = "string", default = "none" }
+fields.x = { type = "number", required = "path != '/'" }
 rule = [
     { name = "damped", value = "mean(x)", above = 10, recover_at = 5, for = "20s", keep_firing_for = "30s" },
     { name = "silent", value = "count()", below = 1, by = ["customer"], forget_after = "1m" },
@@ -123,7 +124,7 @@ fn a_rule_is_uncertain_once_its_field_is_renamed_or_dropped() {
         ("{ y = 0 }", 0, "UNCERTAIN"),
         ("{ y = 0 }", 50, "UNCERTAIN"),
         ("{}", 0, "UNCERTAIN"),
-        ("{}", 50, "SAFE"),
+        ("{}", 50, "UNCERTAIN"),
         ("{ x = 0, y = 0 }", 0, "SAFE"),
     ] {
         let input = format!(

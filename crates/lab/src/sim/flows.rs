@@ -19,6 +19,18 @@ pub const CUSTOMER: &str = "customer";
 /// The number field that holds its HTTP status.
 pub const STATUS: &str = "status";
 
+/// Declares the fields of a configuration that has customers not to be required, unless it says otherwise. Requests and
+/// the traffic lack each other's fields.
+pub fn for_two_kinds_of_log(source: String) -> String {
+    let mut config: toml::Table = source.parse().expect("a plan's configurations are valid");
+    let fields = config.get_mut("fields").and_then(toml::Value::as_table_mut);
+    let Some(fields) = fields.filter(|fields| fields.contains_key(CUSTOMER)) else { return source };
+    for field in fields.iter_mut().filter_map(|(_, field)| field.as_table_mut()) {
+        field.entry("required").or_insert(false.into());
+    }
+    config.to_string()
+}
+
 /// Requests that each of some customers makes again and again.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]

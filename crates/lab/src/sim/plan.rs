@@ -113,7 +113,10 @@ impl Plan {
         let compile = |source| {
             let source =
                 safezone_rules::with_coordinators_apart(source, self.paths().longest_peer_round_trip_ms());
-            Arc::new(RuleSet::parse(&source).expect("a plan's configurations are valid"))
+            Arc::new(
+                RuleSet::parse(&super::flows::for_two_kinds_of_log(source))
+                    .expect("a plan's configurations are valid"),
+            )
         };
         Configs([self.rules.source()].into_iter().chain(applied).map(compile).collect())
     }

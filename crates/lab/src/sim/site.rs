@@ -221,7 +221,7 @@ impl SiteHost {
         self.log.unheard_start.get_or_insert(Start { tick, position });
         machine.set_bounds(outside.plan.bounds);
         while let Some(sealed) = sequencer.poll_sealed(now, |rule, tick| machine.wants_groups(rule, tick)) {
-            self.log.sealed = sealed.tick;
+            self.log.seal(sealed.tick, self.node, outside);
             machine.handle_sealed(now, sealed);
         }
         for (coordinator, _) in self.links.iter().filter(|(_, (_, is_up))| *is_up) {
@@ -344,10 +344,7 @@ impl SiteHost {
         while let Some(sealed) =
             process.sequencer.poll_sealed(now, |rule, tick| process.machine.wants_groups(rule, tick))
         {
-            self.log.sealed = sealed.tick;
-            if self.node == Node::Site(self.site) && self.log.is_mostly_late() {
-                note_refusing_late(outside, self.site, sealed.tick);
-            }
+            self.log.seal(sealed.tick, self.node, outside);
             if outside.plan.has_checkpoints && sealed.tick.0.is_multiple_of(CHECKPOINT_TICKS) {
                 let older = process.next_checkpoint.replace(process.sequencer.window().clone());
                 self.log.checkpoint = older.or(self.log.checkpoint.take());
@@ -432,6 +429,7 @@ impl SiteHost {
                 Output::Heard(process) => {
                     (self.log.unheard_start, self.log.last_heard) = (None, Some(process))
                 }
+                Output::Reserve(rule, keys) => process.sequencer.window().reserve(rule, keys),
                 Output::AllowAudits(_) => {}
                 Output::Install(rules) => {
                     self.log.rules = rules.clone();
@@ -579,10 +577,20 @@ impl Log {
         Some(sequencer)
     }
 
-    /// Whether most records of the 10 s up to the last sealed tick were late. The site works that out by other code.
-    fn is_mostly_late(&self) -> bool {
-        let recent = self.entries.iter().rev().skip_while(|entry| entry.tick > self.sealed);
-        let recent = recent.take_while(|entry| entry.tick + LATE_SPAN_TICKS > self.sealed);
+    /// Notes each tick up to this one at which most records were late. A start or a pause skips some ticks' seals, but
+    /// what was so at those still counts.
+    fn seal(&mut self, tick: Tick, node: Node, outside: &mut Outside) {
+        let first = (std::mem::replace(&mut self.sealed, tick) + 1).min(tick);
+        let (Node::Site(site), [oldest, ..]) = (node, &self.entries[..]) else { return };
+        for tick in (first.max(oldest.tick).0..=tick.0).map(Tick).filter(|tick| self.is_mostly_late(*tick)) {
+            note_refusing_late(outside, site, tick);
+        }
+    }
+
+    /// Whether most records of the 10 s up to a tick were late. The site works that out by other code.
+    fn is_mostly_late(&self, tick: Tick) -> bool {
+        let recent = self.entries.iter().rev().skip_while(|entry| entry.tick > tick);
+        let recent = recent.take_while(|entry| entry.tick + LATE_SPAN_TICKS > tick);
         recent.map(|entry| i64::from(entry.late) - entry.batch.records as i64).sum::<i64>() > 0
     }
 }

@@ -202,7 +202,7 @@ pub(super) fn gaps(sealed: &SealedTick, index: RuleIndex, rule: &Rule) -> Gaps {
 }
 
 /// The rule's index in the set that the tick was sealed with: nearly always the same set.
-fn find(sealed: &SealedTick, index: RuleIndex, rule: &Rule) -> Option<RuleIndex> {
+pub(super) fn find(sealed: &SealedTick, index: RuleIndex, rule: &Rule) -> Option<RuleIndex> {
     let rules = sealed.rules.rules();
     let same = |other: &Rule| rule.can_use_sums_of(other);
     if rules.get(index).is_some_and(same) { Some(index) } else { rules.iter().position(same) }

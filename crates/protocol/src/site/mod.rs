@@ -19,7 +19,7 @@ mod tests;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
-use safezone_rules::{Rule, RuleSet};
+use safezone_rules::{GroupKey, Rule, RuleSet};
 
 use self::history::History;
 use self::keyed::{KeyedRules, Urgency};
@@ -84,6 +84,8 @@ pub enum Output {
     Install(Arc<RuleSet>),
     /// The leader's statuses name these rules, although this site keeps its own for now. Accept audits by them.
     AllowAudits(Arc<RuleSet>),
+    /// Keep room for these keys of the running rule that has this fingerprint. It is repeated, mostly with the same list.
+    Reserve(u64, Arc<[GroupKey]>),
     /// This log was rolled back. If it is still the current one, give it a new id.
     RenewLog(LogId),
     /// Input up to this tick was lost. Save that, and seal ticks with [`Caveat::LostInput`] while it is in a window.
@@ -194,6 +196,8 @@ impl Site {
     /// A tick has been sealed. Ticks come in order; some may be skipped after a long pause.
     pub fn handle_sealed(&mut self, now: Now, sealed: SealedTick) {
         let tick = sealed.tick;
+        let named = self.keyed.named_keys(&sealed, &self.plan.rules);
+        self.outputs.extend(named.map(|(rule, keys)| Output::Reserve(rule.fingerprint, keys)));
         self.history.push(sealed, self.plan.schedule);
         self.keyed.handle_sealed(tick, &self.history, &self.plan.rules);
         let beat = self.plan.schedule.beat_at(tick);
@@ -288,7 +292,7 @@ impl Site {
         let news = self.plan.anchor(&self.history) | self.plan.check(&self.history)
             || (is_beat && self.caveats() != self.reported_caveats)
             || (is_beat && self.history.uncounted(&self.plan.rules).is_news(&self.reported_uncounted))
-            || (is_beat && !Gaps::are_alike(&self.gaps(), &self.reported_gaps))
+            || (is_beat && Gaps::have_news(&self.gaps(), &self.reported_gaps))
             || self.has_become_whole()
             || self.raises_alarm(tick, beat);
         let keyed = self.keyed.urgency();

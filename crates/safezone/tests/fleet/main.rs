@@ -12,6 +12,7 @@ mod commands;
 mod dashboard;
 mod demo;
 mod failover;
+mod gaps;
 mod harness;
 mod history;
 mod incidents;

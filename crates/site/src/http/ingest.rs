@@ -242,7 +242,7 @@ impl Api {
         // wrong, and a record is late only if it is late by both.
         let now_unix_ms = now.unix_ms.min(safezone_net::now().unix_ms);
         decoded.drop_late(now_unix_ms.cast_signed(), decoders.max_age_ms);
-        let Decoded { batch, flaws, names, .. } = decoded;
+        let Decoded { batch, flaws, .. } = decoded;
         let limit = self.room.max_body_bytes();
         let pane = Pane::within(&rules, &batch, limit);
         let pane =
@@ -269,7 +269,7 @@ impl Api {
             accepted,
             flaws: FlawCounts { rejected: count(rejected), late: count(late), unreadable: count(unreadable) },
             columns,
-            pane: pane.with_late(count(late)).with_names(names),
+            pane: pane.with_late(count(late)),
             reply,
             _room: Box::new((Arc::clone(&upload.room), more_room)),
         };

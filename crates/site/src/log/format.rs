@@ -2,10 +2,9 @@
 //!
 //! A group is written and synced as a whole, so a crash can tear the last frame and no other.
 //!
-//! Before there were checkpoints, a group also held the previous tick's sums, and a header a hash of their layout.
-//! Every release skips those places, so they can read each other's logs. A group's now holds its undeclared names.
+//! A header has a number, and a group a string of bytes, that are not read. Stored logs have other things there than
+//! the zero and the empty string that are written.
 
-use safezone_ingest::Names;
 use safezone_protocol::{Span, Tick};
 use safezone_rules::RuleSet;
 
@@ -15,8 +14,6 @@ use crate::varint::{self, put_bytes, take_bytes};
 
 const HEADER: u8 = b'H';
 const GROUP: u8 = b'G';
-/// Tells a group's names from the sums that were once in their place.
-const NAMES: &[u8] = b"nam1";
 
 /// Says how to read a segment, whatever rules are running by then.
 #[derive(Clone, Copy, Debug)]
@@ -30,8 +27,6 @@ pub struct Header<'a> {
 pub struct BatchGroup<'a> {
     pub tick: Tick,
     pub first: u64,
-    /// Those of all its records.
-    pub names: Names,
     /// Never empty.
     pub batches: Vec<Logged<'a>>,
 }
@@ -99,7 +94,7 @@ impl<'a> BatchGroup<'a> {
             out.push(GROUP);
             varint::put(out, self.tick.0);
             varint::put(out, self.first);
-            put_bytes(out, &pack_names(&self.names));
+            put_bytes(out, &[]);
             for batch in &self.batches {
                 put_bytes(out, batch.key.as_ref().map_or(&[], |key| &key.0));
                 varint::put(out, batch.accepted.into());
@@ -112,8 +107,8 @@ impl<'a> BatchGroup<'a> {
     fn parse(payload: &'a [u8]) -> Option<Self> {
         let bytes = &mut payload.strip_prefix(&[GROUP])?;
         let (tick, first) = (Tick(take_count(bytes)?), take_count(bytes)?);
-        let names = unpack_names(take_bytes(bytes)?).unwrap_or_default();
-        let mut group = Self { tick, first, names, batches: Vec::new() };
+        take_bytes(bytes)?;
+        let mut group = Self { tick, first, batches: Vec::new() };
         while !bytes.is_empty() {
             group.batches.push(Logged {
                 key: take_bytes(bytes)?.try_into().ok().map(Key),
@@ -157,26 +152,6 @@ impl<'a> Contents<'a> {
         };
         contents
     }
-}
-
-fn pack_names(names: &Names) -> Vec<u8> {
-    let Some(counts) = names.counts() else { return Vec::new() };
-    let mut out = NAMES.to_vec();
-    for (name, &records) in counts {
-        out.extend_from_slice(&name.to_le_bytes());
-        varint::put(&mut out, records);
-    }
-    out
-}
-
-fn unpack_names(bytes: &[u8]) -> Option<Names> {
-    let mut bytes = bytes.strip_prefix(NAMES)?;
-    let next = || {
-        let (name, rest) = bytes.split_first_chunk()?;
-        bytes = rest;
-        Some((u32::from_le_bytes(*name), take_count(&mut bytes)?))
-    };
-    Some(std::iter::from_fn(next).collect())
 }
 
 /// Set in the count of rejected records when the other two counts follow, as for most batches they do not.

@@ -17,7 +17,6 @@ use std::path::PathBuf;
 use std::sync::{Arc, Mutex};
 
 use format::{BatchGroup, Header, Logged};
-use safezone_ingest::Names;
 use safezone_protocol::Tick;
 use safezone_rules::RuleSet;
 pub use segment::{Place, Segment};
@@ -119,7 +118,6 @@ impl Log {
         &mut self,
         stamp: &Unsynced,
         rules: &Arc<RuleSet>,
-        names: Names,
         batches: Vec<Logged<'_>>,
     ) -> io::Result<()> {
         assert!(self.spoiled.is_none(), "the log must be repaired first");
@@ -129,7 +127,7 @@ impl Log {
             Some(open) => open,
             None => self.create(Place { tick, position: span.first }, rules)?,
         };
-        BatchGroup { tick, first: span.first, names, batches }.put(&mut self.buffer);
+        BatchGroup { tick, first: span.first, batches }.put(&mut self.buffer);
 
         let is_new = open.segment.bytes == 0;
         let written = open.file.write_all(&self.buffer);

@@ -11,7 +11,7 @@ use safezone_rules::{Batch, RuleSet};
 use super::format::{BatchGroup, Contents};
 use super::translate::Translation;
 use super::{Catalog, Segment, columns};
-use crate::window::{Fill, Gaps, Pane};
+use crate::window::{Fill, Pane, UnseenGaps};
 
 /// Sums the batches of `ticks` for `rules`, and hands each tick's pane to `sink`, perhaps in parts.
 pub fn reread(
@@ -19,13 +19,13 @@ pub fn reread(
     rules: &Arc<RuleSet>,
     ticks: Range<Tick>,
     sink: impl FnMut(Tick, Span, &Pane),
-) -> anyhow::Result<Gaps> {
+) -> anyhow::Result<UnseenGaps> {
     let mut reader = Reader {
         rules,
         logged_rules: Arc::clone(rules),
         ticks: ticks.clone(),
         sink,
-        gaps: Gaps::default(),
+        gaps: UnseenGaps::default(),
         logged: Batch::default(),
         translated: Batch::default(),
     };
@@ -52,8 +52,15 @@ pub fn reread(
 /// Builds a fill that the window asked for.
 pub fn fill(catalog: &Catalog, mut fill: Fill) -> anyhow::Result<Fill> {
     fill.narrow();
+    let filled = build(catalog, fill.clone())?;
+    fill.gaps = filled.gaps.clone();
+    fill.exact_part().map_or(Ok(filled), |exact| build(catalog, exact))
+}
+
+fn build(catalog: &Catalog, mut fill: Fill) -> anyhow::Result<Fill> {
     let rules = Arc::clone(fill.rules());
-    fill.gaps = reread(catalog, &rules, fill.ticks(), |tick, span, pane| fill.push(tick, span, pane))?;
+    let gaps = reread(catalog, &rules, fill.ticks(), |tick, span, pane| fill.push(tick, span, pane))?;
+    fill.gaps.merge(gaps);
     Ok(fill)
 }
 
@@ -62,7 +69,7 @@ struct Reader<'a, Sink> {
     logged_rules: Arc<RuleSet>,
     ticks: Range<Tick>,
     sink: Sink,
-    gaps: Gaps,
+    gaps: UnseenGaps,
     logged: Batch,
     translated: Batch,
 }

@@ -1,9 +1,8 @@
 //! What records that were logged under old fields can say about new ones.
 //!
-//! A value is carried over only if taking the original record again would give exactly that value. The one exception is a
-//! number whose `decimals` alone were edited: see [`keeps_rough_numbers`].
+//! A value is carried over only if taking the original record again would give exactly that value.
 
-use safezone_rules::{Batch, Dictionary, Field, FieldKind, GroupBy, Rule, RuleSet};
+use safezone_rules::{Batch, Dictionary, Field, FieldKind, RuleSet};
 
 /// Turns batches with the columns of one list of fields into batches with those of another.
 #[derive(Debug)]
@@ -18,12 +17,9 @@ enum Conversion {
     /// The new field keeps fewer decimals.
     Round {
         divisor: i64,
-        keeps_rough: bool,
     },
-    /// The new field keeps more decimals than were logged. With no factor, the logged numbers are left out.
-    TooCoarse {
-        factor: Option<i64>,
-    },
+    /// The new field keeps more decimals than were logged.
+    TooCoarse,
     /// The new index for each old one. "Other" has none once the list has gained a value.
     Reindex(Vec<Option<i64>>),
     /// A category with these values has become a string. What "other" stood for is not known.
@@ -34,15 +30,16 @@ enum Conversion {
 
 impl Translation {
     pub fn new(old: &RuleSet, new: &RuleSet) -> Self {
-        let source = |(index, field): (usize, &Field)| {
-            let column = old.fields().iter().position(|old| old.name == field.name)?;
-            let keeps_rough = || keeps_rough_numbers(old, new, index);
-            Some((column, Conversion::between(&old.fields()[column].kind, &field.kind, keeps_rough)?))
+        let source = |field: &Field| {
+            let named = old.fields().iter().enumerate().filter(|(_, old)| old.name == field.name);
+            let able = named
+                .filter_map(|(column, old)| Some((column, Conversion::between(&old.kind, &field.kind)?)));
+            able.min_by_key(|(_, conversion)| !conversion.is_always_exact())
         };
-        Self { columns: new.fields().iter().enumerate().map(source).collect() }
+        Self { columns: new.fields().iter().map(source).collect() }
     }
 
-    /// Fills `new`. A value that cannot be known is absent or rough, and `lacks` is called with its field's index.
+    /// Fills `new`. A value that cannot be known is absent, and `lacks` is called with its field's index.
     pub fn apply(&self, old: &Batch, new: &mut Batch, mut lacks: impl FnMut(usize)) {
         new.records = old.records;
         new.columns.resize_with(self.columns.len(), Vec::new);
@@ -68,30 +65,14 @@ impl Translation {
     }
 }
 
-/// Whether the logged numbers of a new field count as they are, although they may be off in their last place.
-///
-/// To leave them out would shrink a window to the seconds since the edit, and any burst would page. They count if every rule
-/// that reads the field ran on them before, since then they give the value that it had. A new limit or test might lie
-/// within their error, and a key must be exact. See `an_edit_of_decimals_does_not_shrink_the_window_to_a_burst`.
-fn keeps_rough_numbers(old: &RuleSet, new: &RuleSet, field: usize) -> bool {
-    let ran_before = |rule: &Rule| {
-        old.rules().iter().any(|old| {
-            (&old.value, &old.filter, &old.by_names) == (&rule.value, &rule.filter, &rule.by_names)
-                && old.condition.limit == rule.condition.limit
-        })
-    };
-    let mut readers = new.rules().iter().filter(|rule| rule.fields.contains(&field));
-    readers.all(|rule| ran_before(rule) && !rule.by.contains(&GroupBy::Field(field)))
-}
-
 impl Conversion {
-    fn between(old: &FieldKind, new: &FieldKind, keeps_rough: impl Fn() -> bool) -> Option<Self> {
+    fn between(old: &FieldKind, new: &FieldKind) -> Option<Self> {
         match (old, new) {
             _ if old == new => Some(Self::Same),
             (FieldKind::Number { decimals: old }, FieldKind::Number { decimals: new }) => {
                 Some(match 10i64.checked_pow(old.abs_diff(*new).into()) {
-                    Some(divisor) if old > new => Self::Round { divisor, keeps_rough: keeps_rough() },
-                    factor => Self::TooCoarse { factor: factor.filter(|_| keeps_rough()) },
+                    Some(divisor) if old > new => Self::Round { divisor },
+                    _ => Self::TooCoarse,
                 })
             }
             (FieldKind::Category { values: old }, FieldKind::Category { values: new }) => {
@@ -111,6 +92,14 @@ impl Conversion {
         }
     }
 
+    fn is_always_exact(&self) -> bool {
+        match self {
+            Self::Same | Self::ToCategory(_) => true,
+            Self::Reindex(indexes) => indexes.iter().all(Option::is_some),
+            Self::Round { .. } | Self::TooCoarse | Self::ToString(_) => false,
+        }
+    }
+
     /// Converts a column in place, and says whether every value could be.
     fn apply(&self, column: &mut [i64], old_texts: &Dictionary, texts: &mut Dictionary) -> bool {
         match self {
@@ -118,22 +107,12 @@ impl Conversion {
                 texts.clone_from(old_texts);
                 true
             }
-            Self::TooCoarse { factor } => {
-                let is_known = column.iter().all(|value| *value == Batch::ABSENT);
-                convert(column, |value| value.checked_mul((*factor)?));
-                is_known
-            }
+            Self::TooCoarse => convert(column, |_| None),
             // A logged 2.5 may have been 2.46 or 2.54, which round differently. Any other digit settles it.
-            Self::Round { divisor, keeps_rough } => {
-                let is_tie = |value: i64| 2 * value.rem_euclid(*divisor) == *divisor;
-                let is_known = column.iter().all(|value| *value == Batch::ABSENT || !is_tie(*value));
-                convert(column, |value| {
-                    let (quotient, remainder) = (value.div_euclid(*divisor), value.rem_euclid(*divisor));
-                    let is_up = if is_tie(value) { quotient % 2 != 0 } else { 2 * remainder > *divisor };
-                    (*keeps_rough || !is_tie(value)).then_some(quotient + i64::from(is_up))
-                });
-                is_known
-            }
+            Self::Round { divisor } => convert(column, |value| {
+                let (quotient, remainder) = (value.div_euclid(*divisor), value.rem_euclid(*divisor));
+                (2 * remainder != *divisor).then_some(quotient + i64::from(2 * remainder > *divisor))
+            }),
             Self::Reindex(indexes) => convert(column, |value| *indexes.get(usize::try_from(value).ok()?)?),
             Self::ToString(values) => {
                 texts.clone_from(values);

@@ -7,10 +7,10 @@ use safezone_protocol::{Span, Tick};
 use safezone_rules::RuleSet;
 use serde::{Deserialize, Serialize};
 
-use super::generation::{Generation, SavedGeneration};
+use super::generation::{Generation, SavedGeneration, SavedReach};
 use super::keyed::Tables;
 use super::saved_parts::{MAX_COUNT, RuleSets};
-use super::{Gaps, Pane};
+use super::{Pane, UnseenGaps};
 
 /// Asked for by [`Window::wanted_fill`](super::Window::wanted_fill), built at leisure on any thread, and
 /// handed back to [`Window::handle_filled`](super::Window::handle_filled).
@@ -18,21 +18,19 @@ use super::{Gaps, Pane};
 pub struct Fill {
     pub(super) generation: Generation,
     pub(super) tables: Tables,
-    /// The first batch that its tables were given.
-    pub(super) first_position: Option<u64>,
     ticks: Range<Tick>,
     /// The rules that are waiting for it, by index.
     waiting: Vec<usize>,
     /// What the log could not say.
-    pub gaps: Gaps,
+    pub gaps: UnseenGaps,
 }
 
 /// A finished fill as a checkpoint holds it. Its tables have joined the window's by then.
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) struct SavedFill {
-    generation: SavedGeneration,
+    pub generation: SavedGeneration,
     ticks: Range<Tick>,
-    gaps: Gaps,
+    gaps: UnseenGaps,
 }
 
 impl Fill {
@@ -40,10 +38,9 @@ impl Fill {
         Self {
             tables: Tables::new(&rules),
             generation: Generation::new(rules, Tick(0)),
-            first_position: None,
             ticks,
             waiting,
-            gaps: Gaps::default(),
+            gaps: UnseenGaps::default(),
         }
     }
 
@@ -53,6 +50,21 @@ impl Fill {
         self.tables.convert_pasts();
         self.generation = Generation::new(Arc::new(self.generation.rules.only(&self.waiting)), Tick(0));
         self.tables = std::mem::take(&mut self.tables).only(&self.generation.rules);
+    }
+
+    /// The fill to build in place of this empty one, if its gaps say that the log lacks the exact value of a field.
+    ///
+    /// It begins after the last tick of which that is so, and is only for the rules that have the same such tick. The
+    /// others go on waiting, for fills of their own.
+    pub fn exact_part(&self) -> Option<Self> {
+        let rules = self.rules();
+        let inexact = |rule| self.gaps.of(rules, rule).last_of_a_field().map(|(_, through)| *through);
+        let through = rules.rules().iter().find_map(inexact)?;
+        let alike = (0..rules.rules().len()).filter(|&index| inexact(&rules.rules()[index]) == Some(through));
+        let ticks = (through + 1).max(self.ticks.start)..self.ticks.end;
+        let mut exact = Self { waiting: alike.collect(), ticks, ..self.clone() };
+        exact.narrow();
+        Some(exact)
     }
 
     /// The rules that its panes must be made for.
@@ -69,25 +81,23 @@ impl Fill {
     pub fn push(&mut self, tick: Tick, span: Span, pane: &Pane) {
         assert!(self.ticks.contains(&tick), "tick {tick} was not asked for");
         self.generation.push(tick, span, &pane.sums);
-        self.tables.push(tick, pane);
-        self.first_position.get_or_insert(span.first);
+        self.tables.push(tick, span.first, &pane.keyed);
     }
 
-    pub(super) fn save(&self) -> SavedFill {
-        SavedFill { generation: self.generation.save(), ticks: self.ticks(), gaps: self.gaps.clone() }
+    pub(super) fn save(&self) -> (SavedFill, SavedReach) {
+        let (generation, reach) = self.generation.save();
+        (SavedFill { generation, ticks: self.ticks(), gaps: self.gaps.clone() }, reach)
     }
 
-    pub(super) fn restore(saved: SavedFill, sets: &mut RuleSets, tick: Tick, position: u64) -> Option<Self> {
+    pub(super) fn restore(
+        (saved, reach): (SavedFill, SavedReach),
+        sets: &mut RuleSets,
+        tick: Tick,
+        position: u64,
+    ) -> Option<Self> {
         let SavedFill { generation, ticks, gaps } = saved;
-        let generation =
-            Generation::restore(generation, sets, tick, position).filter(|_| ticks.end.0 < MAX_COUNT)?;
-        Some(Self {
-            generation,
-            tables: Tables::default(),
-            first_position: None,
-            ticks,
-            waiting: Vec::new(),
-            gaps,
-        })
+        let generation = Generation::restore((generation, reach), sets, tick, position)
+            .filter(|_| ticks.end.0 < MAX_COUNT)?;
+        Some(Self { generation, tables: Tables::default(), ticks, waiting: Vec::new(), gaps })
     }
 }

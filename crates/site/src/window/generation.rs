@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use super::lookback::in_longest_of;
 use super::saved_parts::{MAX_COUNT, RuleSets, SavedRules};
 use super::track::{SavedPane, SavedSpare, Shortfall, Track};
-use super::{Gaps, Lookback};
+use super::{Lookback, UnseenGaps};
 
 #[derive(Clone, Debug)]
 pub(super) struct Generation {
@@ -19,18 +19,16 @@ pub(super) struct Generation {
     /// The first tick that it speaks for.
     pub from: Tick,
     /// One for each distinct step, which rules share. Then come the spare ones, which no rule reads yet: they keep the
-    /// newer part of long windows in finer steps. See `a_window_that_is_shortened_to_finer_steps_is_never_in_doubt`.
+    /// newer part of long windows in finer steps.
     tracks: Vec<Track>,
     first_spare: usize,
     last_position: u64,
 }
 
-/// Where one rule's sums lie in a generation. A keyed rule has none, but finds its batches here.
+/// Where one rule's sums lie in a generation.
 #[derive(Clone, Debug)]
 pub(super) struct Lookup {
     parts: Vec<Part>,
-    /// See [`Derivation::unsure`]. Such a rule has one part.
-    unsure: Option<(usize, String)>,
 }
 
 /// The sums of a rule that have the same lookback.
@@ -46,10 +44,27 @@ struct Part {
 /// A generation as a checkpoint holds it.
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) struct SavedGeneration {
-    rules: SavedRules,
+    pub rules: SavedRules,
     from: Tick,
     tracks: Vec<Vec<SavedPane>>,
     last_position: u64,
+}
+
+/// What a generation can give to other lookbacks than its own. Without it, that is nothing.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(super) struct SavedReach {
+    /// How far each track's panes are gone.
+    pub released: Vec<Option<Tick>>,
+    pub spares: Vec<SavedSpare>,
+}
+
+impl SavedGeneration {
+    /// The first tick and the first batch of each of its panes.
+    pub fn pane_starts(&self, sets: &mut RuleSets) -> Option<Vec<(Tick, u64)>> {
+        let empty = Generation::new(sets.compile(&self.rules)?.0, self.from);
+        let tracks = empty.tracks.iter().zip(&self.tracks);
+        Some(tracks.flat_map(|(track, panes)| panes.iter().map(|pane| track.start_of(pane))).collect())
+    }
 }
 
 impl Generation {
@@ -85,7 +100,7 @@ impl Generation {
         self.tracks.iter_mut().for_each(|track| track.slide_to(tick));
     }
 
-    /// Finds the sums of a rule of `set`, if this generation has them all, and begins the totals that the rule's lookbacks
+    /// Finds the sums of a rule of `set`, if this generation has them all exactly, and begins the totals that the rule's lookbacks
     /// need. Only an ended generation can lack one. They count from the next slide on.
     pub fn lookup(&mut self, set: &Arc<RuleSet>, rule: &Rule, tick: Tick) -> Option<Lookup> {
         let Derivation { parts: indexes, unsure } = self.derive(set, rule)?;
@@ -98,13 +113,19 @@ impl Generation {
             able.min().map(|(.., track)| (lookback, track))
         };
         let tracks: Vec<_> = lookbacks.iter().map(best_track).collect::<Option<_>>()?;
+        if let Some((other, _)) = unsure {
+            tracks
+                .iter()
+                .all(|&(lookback, track)| self.tracks[track].is_zero(other, lookback, tick))
+                .then_some(())?;
+        }
         let part = |(lookback, track): (Lookback, usize)| Part {
             lookback,
             track,
             total: self.tracks[track].keep(lookback),
             indexes: indexes.iter().copied().filter(|(sum, _)| rule.windows[*sum] == lookback).collect(),
         };
-        Some(Lookup { parts: tracks.into_iter().map(part).collect(), unsure })
+        Some(Lookup { parts: tracks.into_iter().map(part).collect() })
     }
 
     fn derive(&self, set: &Arc<RuleSet>, rule: &Rule) -> Option<Derivation> {
@@ -125,29 +146,14 @@ impl Generation {
             let lacks_through = shortfall.lacks_through.map(|it| in_longest_of(&rule.windows, lookback, it));
             Some(Shortfall { lacks_through, ..shortfall })
         });
-        let is_inexact = self.unsure_field(lookup).is_some();
-        parts.fold(Shortfall { lacks_through: None, is_inexact }, Shortfall::and)
-    }
-
-    /// Whether records have left its part of a rule's sums that may still be in the window at `tick`.
-    pub fn lacks_records(&self, lookup: &Lookup, tick: Tick) -> bool {
-        lookup.parts.iter().any(|it| self.tracks[it.track].lacks_through(it.total, tick).is_some())
+        parts.fold(Shortfall::default(), Shortfall::and)
     }
 
     /// Notes what its part of a rule's sums lacks at `tick`.
-    pub fn note_gaps(&self, lookup: &Lookup, tick: Tick, gaps: &mut Gaps) {
+    pub fn note_gaps(&self, lookup: &Lookup, tick: Tick, gaps: &mut UnseenGaps) {
         let lacking =
             lookup.parts.iter().filter_map(|it| self.tracks[it.track].lacks_through(it.total, tick));
         lacking.for_each(|through| gaps.note(Caveat::ShortLog, through));
-        if let Some(field) = self.unsure_field(lookup) {
-            gaps.note(Caveat::LacksField(field.into()), tick);
-        }
-    }
-
-    /// The field that was "other" in records of the window that may have a newly listed value.
-    fn unsure_field<'a>(&self, lookup: &'a Lookup) -> Option<&'a str> {
-        let ((index, field), part) = lookup.unsure.as_ref().zip(lookup.parts.first())?;
-        (self.tracks[part.track].sum(part.total, *index) != 0).then_some(field)
     }
 
     /// Adds its part of a rule's sums to `sums`, and gives its batches from the oldest that the rule reads.
@@ -162,47 +168,38 @@ impl Generation {
         Some(Span { first, last: self.last_position })
     }
 
-    /// For a checkpoint: how far each track's panes are gone.
-    pub fn save_released(&self) -> Vec<Option<Tick>> {
-        self.tracks[..self.first_spare].iter().map(Track::save_released).collect()
-    }
-
-    /// Takes back what [`Self::save_released`] gave at `tick`, which an older checkpoint lacks.
-    pub fn restore_released(&mut self, saved: &[Option<Tick>], tick: Tick) {
-        for (index, track) in self.tracks[..self.first_spare].iter_mut().enumerate() {
-            track.restore_released(saved.get(index).copied(), tick);
-        }
-    }
-
-    pub fn save_spares(&self) -> Vec<SavedSpare> {
-        self.tracks[self.first_spare..].iter().map(Track::save_spare).collect()
-    }
-
-    /// Takes back what [`Self::save_spares`] gave at `tick`, which an older checkpoint lacks.
-    pub fn restore_spares(&mut self, saved: Vec<SavedSpare>, tick: Tick) -> Option<()> {
-        let mut saved = saved.into_iter();
-        let mut spares = self.tracks[self.first_spare..].iter_mut();
-        spares.try_for_each(|track| track.restore_spare(saved.next(), tick, self.last_position))
-    }
-
-    pub fn save(&self) -> SavedGeneration {
-        let tracks = self.tracks[..self.first_spare].iter().map(Track::save).collect();
-        SavedGeneration {
+    pub fn save(&self) -> (SavedGeneration, SavedReach) {
+        let (tracks, spares) = self.tracks.split_at(self.first_spare);
+        let saved = SavedGeneration {
             rules: SavedRules::of(&self.rules),
             from: self.from,
-            tracks,
+            tracks: tracks.iter().map(Track::save).collect(),
             last_position: self.last_position,
-        }
+        };
+        let released = tracks.iter().map(Track::save_released).collect();
+        (saved, SavedReach { released, spares: spares.iter().map(Track::save_spare).collect() })
     }
 
     /// `None` unless it fits a window that had come to this tick and position.
-    pub fn restore(saved: SavedGeneration, sets: &mut RuleSets, tick: Tick, position: u64) -> Option<Self> {
-        let SavedGeneration { rules, from, tracks, last_position } = saved;
-        let mut generation = Self { last_position, ..Self::new(sets.compile(&rules)?, from) };
-        (tracks.len() == generation.first_spare && last_position <= position && from.0 < MAX_COUNT)
+    pub fn restore(
+        (saved, reach): (SavedGeneration, SavedReach),
+        sets: &mut RuleSets,
+        tick: Tick,
+        position: u64,
+    ) -> Option<Self> {
+        let SavedGeneration { rules, from, tracks: panes, last_position } = saved;
+        let (rules, layout) = sets.compile(&rules)?;
+        let mut generation = Self { last_position, ..Self::new(rules, from) };
+        (panes.len() == generation.first_spare && last_position <= position && from.0 < MAX_COUNT)
             .then_some(())?;
-        for (track, panes) in generation.tracks.iter_mut().zip(tracks) {
-            track.restore(&panes, tick, last_position)?;
+        let (tracks, spares) = generation.tracks.split_at_mut(generation.first_spare);
+        let (mut released, mut saved_spares) = (reach.released.into_iter(), reach.spares.into_iter());
+        for (track, panes) in tracks.iter_mut().zip(panes) {
+            track.restore(&panes, &layout, tick, last_position)?;
+            track.restore_released(released.next(), tick);
+        }
+        for track in spares {
+            track.restore_spare(saved_spares.next(), &layout, tick, last_position)?;
         }
         Some(generation)
     }

@@ -1,8 +1,9 @@
-//! Whether a site is turning most of its records away as late.
+//! The stretches in which a site turned most of its records away as late. Each is a refused gap for every rule.
 
 use std::collections::VecDeque;
 
-use safezone_protocol::{TICK_MS, Tick};
+use safezone_protocol::{Caveat, Gap, Gaps, TICK_MS, Tick};
+use safezone_rules::RuleSet;
 use serde::{Deserialize, Serialize};
 
 /// Records are counted over the last 10 s.
@@ -30,33 +31,73 @@ impl std::ops::AddAssign for Offered {
 pub(super) struct Lateness {
     /// The last 10 s, oldest first.
     recent: VecDeque<(Tick, Offered)>,
-    /// The last tick at which most were late, unless the site has recovered since.
-    mostly_late_at: Option<Tick>,
+    judged: Tick,
+    /// The gap that is growing, and the last tick at which most of 10 s were late.
+    spell: Option<(Gap, Tick)>,
+    ended: Gaps,
 }
 
 impl Lateness {
-    pub fn push(&mut self, tick: Tick, offered: Offered) {
-        self.slide_to(tick);
+    /// That of a site of which only the last 10 s are known.
+    pub fn after(recent: VecDeque<(Tick, Offered)>) -> Self {
+        Self { recent, ..Self::default() }
+    }
+
+    pub fn push(&mut self, tick: Tick, offered: Offered, rules: &RuleSet) {
+        self.catch_up(tick, rules);
         self.recent.push_back((tick, offered));
     }
 
-    /// Whether most are late at `tick`, or were within `hold_ticks` and nearly as many still are.
-    pub fn seal(&mut self, tick: Tick, hold_ticks: u64) -> bool {
-        self.slide_to(tick);
+    pub fn seal(&mut self, tick: Tick, rules: &RuleSet) {
+        self.catch_up(tick, rules);
+        self.judge(tick, rules);
+    }
+
+    /// Judges the last tick before this one that had input, since a start reads the log without sealing its ticks.
+    fn catch_up(&mut self, tick: Tick, rules: &RuleSet) {
+        if let Some(&(last, _)) = self.recent.back().filter(|(last, _)| self.judged < *last && *last < tick) {
+            self.judge(last, rules);
+        }
+    }
+
+    /// A spell begins when most of 10 s are late. It ends a lease after that was last so, or once far fewer are.
+    fn judge(&mut self, tick: Tick, rules: &RuleSet) {
+        self.judged = tick;
+        while self.recent.pop_front_if(|(old, _)| tick.since(*old) >= SPAN_TICKS).is_some() {}
         let sum =
             |of: fn(&Offered) -> u64| self.recent.iter().map(|(_, it)| u128::from(of(it))).sum::<u128>();
         let (accepted, late) = (sum(|it| it.accepted), sum(|it| it.late));
-        if late > accepted {
-            self.mostly_late_at = Some(tick);
+        if late > accepted
+            && let Some(gap) = gap_over(self.recent.iter().rev().filter(is_mostly_late))
+        {
+            let from = self.spell.as_ref().map_or(gap.from, |(known, _)| known.from);
+            self.spell = Some((Gap { from, ..gap }, tick));
         }
         let has_recovered = 100 * late <= u128::from(RECOVERED_PERCENT) * (accepted + late);
-        self.mostly_late_at.take_if(|last| has_recovered || tick.since(*last) >= hold_ticks);
-        self.mostly_late_at.is_some()
+        let is_over = |last: Tick| has_recovered || tick.since(last) >= rules.lease_ms() / TICK_MS;
+        if let Some((gap, _)) = self.spell.take_if(|(_, last)| is_over(*last)) {
+            self.ended.retain(|gap| tick.since(gap.through) < rules.longest_window_ticks());
+            self.ended.add(gap);
+        }
     }
 
-    fn slide_to(&mut self, tick: Tick) {
-        while self.recent.pop_front_if(|(old, _)| tick.since(*old) >= SPAN_TICKS).is_some() {}
+    /// The gaps at the last seal. The latest ticks are one as soon as they are mostly late, since a short window
+    /// would drain, and resolve its page, before most of 10 s are.
+    pub fn gaps(&self) -> impl Iterator<Item = Gap> {
+        let growing = self.spell.clone().map(|(gap, _)| Gap { is_growing: true, ..gap });
+        let latest = || gap_over(self.recent.iter().rev().take_while(is_mostly_late));
+        self.ended.iter().cloned().chain(growing.or_else(latest))
     }
+}
+
+fn is_mostly_late((_, offered): &&(Tick, Offered)) -> bool {
+    offered.late > offered.accepted
+}
+
+fn gap_over<'a>(mut newest_first: impl Iterator<Item = &'a (Tick, Offered)>) -> Option<Gap> {
+    let &(through, _) = newest_first.next()?;
+    let from = newest_first.last().map_or(through, |(tick, _)| *tick);
+    Some(Gap { cause: Caveat::LateRecords, from, through, is_growing: false })
 }
 
 #[cfg(test)]
@@ -66,11 +107,13 @@ mod tests {
     /// The ticks at which the answer changes, if so many of each tick's 100 records are late.
     fn changes(late_at: impl Fn(u64) -> Option<u64>) -> Vec<u64> {
         let (mut lateness, mut was_late) = (Lateness::default(), false);
+        let rules = RuleSet::parse("rule = [{ name = 'r', value = 'count()', above = 1 }]").unwrap();
         let has_changed = |&tick: &u64| {
             if let Some(late) = late_at(tick) {
-                lateness.push(Tick(tick), Offered { accepted: 100 - late, late });
+                lateness.push(Tick(tick), Offered { accepted: 100 - late, late }, &rules);
             }
-            let is_late = lateness.seal(Tick(tick), 100);
+            lateness.seal(Tick(tick), &rules);
+            let is_late = lateness.gaps().any(|gap| gap.is_growing);
             std::mem::replace(&mut was_late, is_late) != is_late
         };
         (0..2000).filter(has_changed).collect()

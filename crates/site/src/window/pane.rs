@@ -1,7 +1,6 @@
 //! What some records add to every rule's sums.
 
-use safezone_ingest::Names;
-use safezone_rules::{Batch, GroupKey, Rule, RuleSet};
+use safezone_rules::{Batch, GroupKey, Lacking, Rule, RuleSet};
 
 use super::lateness::Offered;
 use super::{add, cells};
@@ -15,9 +14,8 @@ pub struct Pane {
     /// One for each keyed rule, in order; or none at all.
     pub(super) keyed: Vec<Rows>,
     pub(super) offered: Offered,
-    /// For each field, how many of the records have it; or nothing, if only the sums are known.
-    pub(super) with_field: Vec<u64>,
-    names: Names,
+    /// One for each required field; or none at all, if only the sums are known.
+    pub(super) lacking: Vec<Lacking>,
 }
 
 /// One keyed rule's sums by key. They are packed, so that a flood of keys takes about the room that it came in.
@@ -42,16 +40,13 @@ impl Pane {
         Some(Self::sum(rules, batch, max_bytes)).filter(|pane| pane.keyed_bytes() <= max_bytes)
     }
 
-    /// So many copies of its records with no sums, which is all that [`Presence`](super::Presence) reads.
+    /// For a pane of one record, all that [`Absences`](super::Absences) reads of so many copies of it.
     #[must_use]
-    pub fn fields_of_copies(&self, copies: u32) -> Self {
-        let times = |records: u64| records.saturating_mul(copies.into());
-        let names =
-            self.names.counts().map(|counts| counts.iter().map(|(&name, &n)| (name, times(n))).collect());
-        let mut pane = Self::default().with_names(names.unwrap_or_default());
-        pane.offered.accepted = times(self.offered.accepted);
-        pane.with_field = self.with_field.iter().copied().map(times).collect();
-        pane
+    pub fn fields_of_copies(mut self, copies: u32) -> Self {
+        for Lacking { required, lacking, leading, trailing, .. } in &mut self.lacking {
+            [required, lacking, leading, trailing].into_iter().for_each(|count| *count *= u64::from(copies));
+        }
+        self
     }
 
     /// Notes that so many more records came with the batch, and were turned away as late.
@@ -61,24 +56,12 @@ impl Pane {
         self
     }
 
-    /// Notes the undeclared names that its records had.
-    #[must_use]
-    pub fn with_names(self, names: Names) -> Self {
-        Self { names, ..self }
-    }
-
-    /// The undeclared names that its records had.
-    pub fn names(&self) -> &Names {
-        &self.names
-    }
-
-    /// Adds another pane that was made for the same rules.
+    /// Adds the pane of later records, which was made for the same rules.
     pub fn add(&mut self, other: &Self) {
         add(&mut self.sums, &other.sums);
         self.offered += other.offered;
-        self.with_field.resize(self.with_field.len().max(other.with_field.len()), 0);
-        self.with_field.iter_mut().zip(&other.with_field).for_each(|(records, more)| *records += more);
-        self.names.add(&other.names);
+        self.lacking.iter_mut().zip(&other.lacking).for_each(|(known, later)| append(known, later));
+        self.lacking.extend(other.lacking.iter().skip(self.lacking.len()));
         self.keyed.resize_with(self.keyed.len().max(other.keyed.len()), Rows::default);
         for (rows, more) in self.keyed.iter_mut().zip(&other.keyed) {
             rows.bytes.extend_from_slice(&more.bytes);
@@ -108,9 +91,7 @@ impl Pane {
     fn sum(rules: &RuleSet, batch: &Batch, max_bytes: usize) -> Self {
         let mut pane = Self::from(vec![0; rules.pane_keys().len()]);
         pane.offered.accepted = batch.records as u64;
-        let present =
-            |column: &Vec<i64>| column.iter().filter(|value| **value != Batch::ABSENT).count() as u64;
-        pane.with_field = batch.columns.iter().map(present).collect();
+        pane.lacking = rules.lacking(batch);
         rules.accumulate(batch, &mut pane.sums);
         for rule in rules.rules().iter().filter(|rule| rule.is_keyed()) {
             let rows = Rows::of(rule, batch, max_bytes.saturating_sub(pane.keyed_bytes()));
@@ -118,6 +99,13 @@ impl Pane {
         }
         pane
     }
+}
+
+fn append(known: &mut Lacking, later: &Lacking) {
+    known.leading += if known.lacking == known.required { later.leading } else { 0 };
+    known.trailing = later.trailing + if later.lacking == later.required { known.trailing } else { 0 };
+    known.required += later.required;
+    known.lacking += later.lacking;
 }
 
 /// A pane that adds nothing to any keyed rule.

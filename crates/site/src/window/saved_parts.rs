@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use safezone_rules::RuleSet;
+use safezone_rules::{Rule, RuleSet};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::Xxh3;
 
@@ -18,13 +18,21 @@ pub(super) struct SavedRules {
     layout: u64,
 }
 
+/// How a saved pane holds its sums.
+pub(super) struct PaneLayout {
+    /// How many it has.
+    pub width: usize,
+    /// For each sum of today's pane, its place among those.
+    pub places: Vec<usize>,
+}
+
 /// Compiles each configuration once.
 pub(super) struct RuleSets(Vec<Arc<RuleSet>>);
 
 impl SavedRules {
     pub fn of(rules: &RuleSet) -> Self {
         let names = rules.rules().iter().map(|rule| rule.name.clone()).collect();
-        Self { source: rules.source().into(), names, layout: layout(rules) }
+        Self { source: rules.source().into(), names, layout: current_layout(rules) }
     }
 }
 
@@ -34,7 +42,8 @@ impl RuleSets {
         Self(vec![Arc::clone(known)])
     }
 
-    pub fn compile(&mut self, saved: &SavedRules) -> Option<Arc<RuleSet>> {
+    /// The rules, and where their saved panes have each sum.
+    pub fn compile(&mut self, saved: &SavedRules) -> Option<(Arc<RuleSet>, PaneLayout)> {
         if self.0.iter().all(|set| set.source() != saved.source) {
             self.0.push(Arc::new(RuleSet::parse(&saved.source).ok()?));
         }
@@ -45,14 +54,24 @@ impl RuleSets {
             let index = |name: &String| all.rules().iter().position(|rule| rule.name == *name);
             Arc::new(all.only(&saved.names.iter().map(index).collect::<Option<Vec<_>>>()?))
         };
-        (layout(&rules) == saved.layout).then_some(rules)
+        if saved.layout == current_layout(&rules) {
+            let width = rules.pane_keys().len();
+            return Some((rules, PaneLayout { width, places: (0..width).collect() }));
+        }
+        let former = rules.format_2_layout()?;
+        (saved.layout == layout(&rules, &former.pane_keys, former.sum_keys.iter().flatten()))
+            .then_some((rules, PaneLayout { width: former.pane_keys.len(), places: former.pane_sources }))
     }
 }
 
-fn layout(rules: &RuleSet) -> u64 {
+fn current_layout(rules: &RuleSet) -> u64 {
+    layout(rules, rules.pane_keys(), rules.rules().iter().flat_map(Rule::sum_keys))
+}
+
+fn layout<'a>(rules: &RuleSet, pane_keys: &[u64], sum_keys: impl Iterator<Item = &'a u64>) -> u64 {
     let mut hash = Xxh3::new();
-    let sums = rules.rules().iter().flat_map(|rule| rule.sum_keys().iter().zip(&rule.windows));
+    let sums = sum_keys.zip(rules.rules().iter().flat_map(|rule| &rule.windows));
     let sums = sums.flat_map(|(&key, window)| [key, window.ticks, window.offset_ticks, window.step_ticks]);
-    rules.pane_keys().iter().copied().chain(sums).for_each(|number| hash.update(&number.to_le_bytes()));
+    pane_keys.iter().copied().chain(sums).for_each(|number| hash.update(&number.to_le_bytes()));
     hash.digest()
 }

@@ -1,4 +1,4 @@
-//! Which generations, and which fill, make up each rule's window.
+//! Which generations, and which fill, make up the window of each rule that is not keyed.
 //!
 //! The sums from before an edit may be in the older generations, in a fill from the log, or in both with a part missing
 //! from each. A rule takes whichever reaches back further, and waits for a fill only if that could do better.
@@ -10,10 +10,10 @@ use safezone_rules::Rule;
 
 use super::generation::{Generation, Lookup};
 use super::track::Shortfall;
-use super::{Gaps, Window};
+use super::{UnseenGaps, Window};
 
 /// How one rule's window is put together.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Default)]
 pub(super) struct Sources {
     /// Its sums in each of the newest generations, newest first.
     generations: Vec<Lookup>,
@@ -21,7 +21,7 @@ pub(super) struct Sources {
     fill: Option<(usize, Lookup)>,
     /// A fill that has all that the log can say. It is kept even if it is not used, so that no other is asked for.
     tried_fill: Option<usize>,
-    gaps: Gaps,
+    gaps: UnseenGaps,
 }
 
 /// Every place that has a rule's sums.
@@ -39,23 +39,8 @@ impl Window {
         spans.reduce(|newer, older| Span { first: older.first, last: newer.last })
     }
 
-    /// A position that no batch in a running rule's window comes before. A table can hold batches that the panes have lost.
-    /// See `a_keyed_rule_names_all_its_batches_after_an_upgrade_and_three_edits`. Panes that are longer than the rule's steps
-    /// leave early, and so lose batches too. See `a_keyed_rule_names_all_its_batches_after_an_edit_while_its_panes_are_too_long`.
-    pub(super) fn first_position(&self, index: usize) -> Option<u64> {
-        let (rule, sources) = (&self.rules().rules()[index], &self.sources[index]);
-        let is_lacking = |(generation, lookup): (&Generation, &Lookup)| {
-            generation.shortfall(rule, lookup, self.tick).lacks_through.is_some()
-                || generation.lacks_records(lookup, self.tick)
-        };
-        match self.parts(sources).any(is_lacking) {
-            true => Some(0),
-            false => self.add_up(sources, &mut []).map(|span| span.first),
-        }
-    }
-
     /// What a rule's sources cannot say at the present tick.
-    pub(super) fn gaps_of(&self, sources: &Sources) -> Gaps {
+    pub(super) fn gaps_of(&self, sources: &Sources) -> UnseenGaps {
         let mut gaps = sources.gaps.clone();
         if !gaps.is_filling() {
             let parts = self.parts(sources);
@@ -74,13 +59,15 @@ impl Window {
     pub(super) fn find_sources(&mut self) {
         let rules = Arc::clone(self.rules());
         // Sliding releases the panes that no total holds, so every rule begins its totals first.
-        let found: Vec<Found> = rules.rules().iter().map(|rule| self.find(rule)).collect();
+        let found =
+            Vec::from_iter(rules.rules().iter().map(|rule| (!rule.is_keyed()).then(|| self.find(rule))));
         self.slide_generations();
-        let choose = |(rule, found)| self.choose(rule, found);
+        let choose =
+            |(rule, found): (_, Option<_>)| found.map(|it| self.choose(rule, it)).unwrap_or_default();
         let mut sources: Vec<Sources> = rules.rules().iter().zip(found).map(choose).collect();
 
         let joints = sources.iter().filter_map(|it| self.generations_after(it.tried_fill?));
-        let needed = sources.iter().map(|it| it.generations.len()).chain(joints).max().unwrap_or(1);
+        let needed = sources.iter().map(|it| it.generations.len()).chain(joints).fold(1, usize::max);
         self.generations.drain(..self.generations.len() - needed);
         for index in (0..self.fills.len()).rev() {
             if !sources.iter_mut().flat_map(Sources::fill_indexes).any(|used| *used == index) {
@@ -130,7 +117,7 @@ impl Window {
     /// Among equals it prefers old fills to new, so that an unchanged rule stays as it was.
     fn choose(&self, rule: &Rule, Found { generations, fills }: Found) -> Sources {
         let lacking_before = |first: Tick| {
-            let mut gaps = Gaps::default();
+            let mut gaps = UnseenGaps::default();
             if first.0 > rule.span_at(self.tick.0).start {
                 gaps.note(Caveat::ShortLog, first - 1);
             }
@@ -140,12 +127,18 @@ impl Window {
         for (index, lookup, after) in fills {
             let (fill, generations) = (&self.fills[index], generations[..after].to_vec());
             // A fill for a short window may also keep the sums over another rule's longer one, but lacks their older part.
-            let gaps = lacking_before(fill.ticks().start);
+            // That calls for another fill, unless the log has nothing older for the rule either.
+            let (first, of_log) = (fill.ticks().start, fill.gaps.of(self.rules(), rule));
+            let gaps = if of_log.last_tick() < Some(first - 1) {
+                lacking_before(first)
+            } else {
+                UnseenGaps::default()
+            };
             let mut sources = Sources { generations, fill: Some((index, lookup)), tried_fill: None, gaps };
             if self.shortfall(rule, &sources) == Shortfall::default() {
                 tried_fill.get_or_insert(index);
             }
-            sources.gaps.merge(fill.gaps.of(self.rules(), rule));
+            sources.gaps.merge(of_log);
             choices.push(sources);
         }
         // The running generation keeps every running rule's sums, so there is at least that one.
@@ -160,7 +153,7 @@ impl Window {
             best.tried_fill = tried_fill;
             if tried_fill.is_none() {
                 let inexact_through = shortfall.is_inexact.then(|| self.running().from - 1);
-                best.gaps = Gaps::default();
+                best.gaps = UnseenGaps::default();
                 best.gaps
                     .note(Caveat::Filling, inexact_through.max(shortfall.lacks_through).unwrap_or_default());
             }

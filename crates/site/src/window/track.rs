@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use super::lookback::{Edges, can_use_panes_of, first_tick, round_up};
 use super::panes::{Cursor, Head, Panes};
+use super::saved_parts::PaneLayout;
 use super::{Lookback, add};
 use crate::varint;
 
@@ -168,19 +169,35 @@ impl Track {
         closed.or(self.open.as_ref().map(|(head, _)| *head)).map(|head| head.position)
     }
 
+    /// Whether one sum is zero in every pane that a lookback has yet to leave behind at `tick`.
+    pub fn is_zero(&self, index: usize, lookback: Lookback, tick: Tick) -> bool {
+        let (edges, mut is_zero) = (Edges::of(lookback, tick), true);
+        self.visit_panes(|head, pane| is_zero &= pane[index] == 0 || edges.has_left(head.tick));
+        is_zero
+    }
+
     pub fn save(&self) -> Vec<SavedPane> {
-        let saved = |head: Head, pane: &[i128]| {
+        let mut panes = Vec::new();
+        self.visit_panes(|head, pane| {
             let mut sums = Vec::new();
             pane.iter().for_each(|&sum| varint::put_signed(&mut sums, sum));
-            SavedPane { until: head.tick, first: head.position, sums: sums.into() }
-        };
-        let (mut panes, mut pane, mut next) = (Vec::new(), self.totals[0].sums.clone(), self.oldest());
+            panes.push(SavedPane { until: head.tick, first: head.position, sums: sums.into() });
+        });
+        panes
+    }
+
+    /// The first tick and the first batch of one of its saved panes.
+    pub fn start_of(&self, pane: &SavedPane) -> (Tick, u64) {
+        (first_tick(pane.until, self.step_ticks), pane.first)
+    }
+
+    fn visit_panes(&self, mut visit: impl FnMut(Head, &[i128])) {
+        let (mut pane, mut next) = (self.totals[0].sums.clone(), self.oldest());
         while let Some((cursor, head)) = next {
             next = self.panes.apply(cursor, &mut pane, |_, sum| sum);
-            panes.push(saved(head, &pane));
+            visit(head, &pane);
         }
-        panes.extend(self.open.as_ref().map(|(head, pane)| saved(*head, pane)));
-        panes
+        self.open.iter().for_each(|(head, pane)| visit(*head, pane));
     }
 
     pub fn save_spare(&self) -> SavedSpare {
@@ -195,7 +212,13 @@ impl Track {
     }
 
     /// As [`Self::restore`]. If nothing was saved, it lacks everything up to `tick`.
-    pub fn restore_spare(&mut self, saved: Option<SavedSpare>, tick: Tick, position: u64) -> Option<()> {
+    pub fn restore_spare(
+        &mut self,
+        saved: Option<SavedSpare>,
+        layout: &PaneLayout,
+        tick: Tick,
+        position: u64,
+    ) -> Option<()> {
         let newest = round_up(tick, self.step_ticks);
         let SavedSpare { panes: bytes, released } =
             saved.unwrap_or(SavedSpare { panes: Bytes::new(), released: Some(newest) });
@@ -204,10 +227,10 @@ impl Track {
             until = Tick(until.0.checked_add(varint::take(&mut rest)?)?);
             first = first.checked_add(varint::take(&mut rest)?)?;
             let start = bytes.len() - rest.len();
-            self.totals[0].sums.iter().try_for_each(|_| varint::take_signed(&mut rest).map(drop))?;
+            (0..layout.width).try_for_each(|_| varint::take_signed(&mut rest).map(drop))?;
             panes.push(SavedPane { until, first, sums: bytes.slice(start..bytes.len() - rest.len()) });
         }
-        self.restore(&panes, tick, position)?;
+        self.restore(&panes, layout, tick, position)?;
         self.set_released(released.min(Some(newest)));
         Some(())
     }
@@ -229,14 +252,21 @@ impl Track {
     }
 
     /// Fills an empty track with what was saved at this tick and position. `None` if that does not fit.
-    pub fn restore(&mut self, panes: &[SavedPane], tick: Tick, position: u64) -> Option<()> {
+    pub fn restore(
+        &mut self,
+        panes: &[SavedPane],
+        layout: &PaneLayout,
+        tick: Tick,
+        position: u64,
+    ) -> Option<()> {
         let newest = round_up(tick, self.step_ticks);
         let in_order = panes.is_sorted_by(|a, b| a.until <= b.until && a.first < b.first);
         (in_order && panes.iter().all(|pane| pane.until <= newest && pane.first <= position)).then_some(())?;
-        let mut sums = self.totals[0].sums.clone();
+        let (mut saved, mut sums) = (vec![0; layout.width], self.totals[0].sums.clone());
         for pane in panes {
             let mut bytes = &pane.sums[..];
-            sums.iter_mut().try_for_each(|sum| varint::take_signed(&mut bytes).map(|read| *sum = read))?;
+            saved.iter_mut().try_for_each(|sum| varint::take_signed(&mut bytes).map(|read| *sum = read))?;
+            sums.iter_mut().zip(&layout.places).for_each(|(sum, &place)| *sum = saved[place]);
             self.push(pane.until, pane.first, &sums);
         }
         Some(())

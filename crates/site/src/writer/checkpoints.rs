@@ -124,8 +124,7 @@ impl Writer {
                 .iter()
                 .any(|rule| rule.span_ticks() > RECORD_TICKS || rule.key_limits.forget_after_ticks > 0)
         };
-        let remembers_fields = lock(&self.shared.core).sequencer.window().must_remember_fields();
-        remembers_fields || outlast(&self.rules) || outlast(&self.shared.rules())
+        outlast(&self.rules) || outlast(&self.shared.rules())
     }
 
     fn is_checkpoint_due(&self) -> bool {

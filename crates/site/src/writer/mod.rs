@@ -14,7 +14,6 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 pub use maintenance::{Retention, STATE_FILE, own_rules};
-use safezone_ingest::Names;
 use safezone_protocol::Epoch;
 use safezone_rules::RuleSet;
 
@@ -53,7 +52,6 @@ pub struct Writer {
 /// Batches that share a stamp, a write and an fsync.
 struct BatchGroup {
     stamp: Unsynced,
-    names: Names,
     batches: Vec<Submission>,
 }
 
@@ -141,14 +139,13 @@ impl Writer {
         }
         let mut pane = std::mem::take(&mut batches.first_mut()?.pane);
         batches[1..].iter().for_each(|batch| pane.add(&batch.pane));
-        let names = pane.names().clone();
-        Some(BatchGroup { stamp: core.sequencer.stamp(now, batches.len() as u64, pane), names, batches })
+        Some(BatchGroup { stamp: core.sequencer.stamp(now, batches.len() as u64, pane), batches })
     }
 
-    fn write(&mut self, BatchGroup { stamp, names, batches }: BatchGroup) {
+    fn write(&mut self, BatchGroup { stamp, batches }: BatchGroup) {
         let started = Instant::now();
         let logged = batches.iter().map(Submission::logged).collect();
-        let synced = match stamp.sync(|stamp| self.log.append(stamp, &batches[0].rules, names, logged)) {
+        let synced = match stamp.sync(|stamp| self.log.append(stamp, &batches[0].rules, logged)) {
             Ok(synced) => synced,
             Err(error) => {
                 // If the repair fails too, the group stays in the sequencer, and holds up its tick's seal.

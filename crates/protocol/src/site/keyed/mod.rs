@@ -6,14 +6,15 @@ mod statements;
 mod stream;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
-use safezone_rules::{Rule, RuleSet};
+use safezone_rules::{GroupKey, Rule, RuleSet};
 
 use self::stream::Stream;
-use super::history::History;
+use super::history::{self, History};
 use crate::message::keyed::{Fetch, KeyedReport, PACKED_BYTES};
 use crate::message::{Order, RuleIndex};
-use crate::{Bounds, CoordinatorId, Tick};
+use crate::{Bounds, CoordinatorId, SealedTick, Tick};
 
 /// All keyed rules together take no more of one report than this. A coordinator closes the link at a message of over
 /// 16 MiB, or one whose lists take more memory than [`PACKED_BYTES`], and a part counts for an eighth of its memory or more.
@@ -117,6 +118,19 @@ impl KeyedRules {
         })
     }
 
+    /// The keys that the leader has named, for each rule that a tick was sealed with and that serves one of `rules`.
+    pub fn named_keys<'a>(
+        &'a self,
+        sealed: &'a SealedTick,
+        rules: &'a RuleSet,
+    ) -> impl Iterator<Item = (&'a Rule, Arc<[GroupKey]>)> {
+        let streams = self.streams.iter().filter(|((asker, _), _)| asker.is_none());
+        streams.filter_map(|(_, stream)| {
+            let (index, keys) = stream.named_keys()?;
+            Some((&sealed.rules.rules()[history::find(sealed, index, &rules.rules()[index])?], keys))
+        })
+    }
+
     /// Whether the leader is owed a report.
     pub fn urgency(&self) -> Urgency {
         let streams = self.streams.iter().filter(|((asker, _), _)| asker.is_none());
@@ -157,15 +171,11 @@ impl KeyedRules {
 
 #[cfg(test)]
 mod tests {
-    use std::sync::Arc;
-
-    use safezone_rules::GroupKey;
-
     use super::*;
     use crate::message::keyed::{Directives, KeyedOrder, Mode, Query};
     use crate::site::tests::order;
     use crate::timing::Schedule;
-    use crate::{GroupSums, LogId, SealedTick};
+    use crate::{GroupSums, LogId};
 
     const RULES: &str = "fields.customer = { type = 'string' }
         rule = [{ name = 'busy', value = 'rate()', above = 1, by = ['customer'] }]";

@@ -4,6 +4,7 @@
 //! least the margin that was last sent, and every other key has a margin of at least 0 or is said to be unwatched.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use safezone_rules::{GroupKey, Rule};
 use safezone_zones::{Condition, DefaultZone};
@@ -44,6 +45,8 @@ pub(super) struct Statements {
     keys: GroupSlots,
     entries: Vec<Entry>,
     serials: BTreeMap<Serial, usize>,
+    /// The keys that had a directive when the last names came.
+    named: Option<Arc<[GroupKey]>>,
     /// The keys that are said to be unwatched, if any are.
     unwatched: Option<KeySet>,
 }
@@ -67,12 +70,17 @@ impl Statements {
             keys: GroupSlots::default(),
             entries: Vec::new(),
             serials: BTreeMap::new(),
+            named: None,
             unwatched: None,
         }
     }
 
     pub fn unwatched(&self) -> Option<&KeySet> {
         self.unwatched.as_ref()
+    }
+
+    pub fn named_keys(&self) -> Option<Arc<[GroupKey]>> {
+        self.named.clone()
     }
 
     pub fn stance(&self) -> Stance {
@@ -120,6 +128,10 @@ impl Statements {
             if let Some(&number) = self.serials.get(serial) {
                 self.entries[number].direct(*mode, now);
             }
+        }
+        if !directives.names.is_empty() {
+            let directed = self.entries.iter().enumerate().filter(|(_, entry)| entry.is_directed());
+            self.named = Some(directed.filter_map(|(number, _)| self.keys.key(number).cloned()).collect());
         }
     }
 

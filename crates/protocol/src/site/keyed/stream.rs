@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::sync::{Arc, OnceLock};
 
-use safezone_rules::{Rule, RuleSet};
+use safezone_rules::{GroupKey, Rule, RuleSet};
 
 use super::Urgency;
 use super::statements::Statements;
@@ -143,6 +143,11 @@ impl Stream {
 
     pub fn number(&self) -> u64 {
         self.number
+    }
+
+    /// If it runs, its rule and the keys that the leader has named for that.
+    pub fn named_keys(&self) -> Option<(RuleIndex, Arc<[GroupKey]>)> {
+        self.session.and(self.statements.named_keys()).map(|keys| (self.index, keys))
     }
 
     pub fn pause(&mut self) {
@@ -292,7 +297,7 @@ impl Stream {
         self.news_rate += NEWS_WEIGHT * (f32::from(update.has_news()) - self.news_rate);
         let is_same = self.updates.back().is_some_and(|(last, ..)| {
             (&last.window.caveat, last.version) == (&update.window.caveat, update.version)
-                && last.window.gaps.is_like(&update.window.gaps)
+                && !update.window.gaps.is_news(&last.window.gaps)
                 && last.size.max(SMALL_SIZE).abs_diff(update.size.max(SMALL_SIZE)) < SIZE_STEP
                 && unwatched.as_ref() == self.statements.unwatched()
         });

@@ -3,6 +3,7 @@
 //! A table is kept as it is if the edited rule would have built just the same one. Otherwise a new one begins, and waits
 //! for its older part. That comes from the log or, for a window that is longer than the log, from an old table.
 
+use std::collections::BTreeMap;
 use std::sync::{Arc, LazyLock};
 
 use safezone_protocol::{Caveat, Tick};
@@ -11,14 +12,13 @@ use safezone_rules::{Rule, RuleSet};
 use super::table::Table;
 use super::{Entry, Shape, Tables};
 use crate::log::RECORD_TICKS;
-use crate::window::Gaps;
+use crate::window::UnseenGaps;
 
 /// The older part of a new table, as far as an old table had it.
 #[derive(Clone, Debug)]
 pub(super) struct Past {
     pub table: Table,
-    pub gaps: Gaps,
-    pub first_position: u64,
+    pub gaps: UnseenGaps,
     /// Whether it names all the keys that its rules had turned away. Another rule's table may have forgotten some.
     pub names_dropped_keys: bool,
 }
@@ -95,35 +95,23 @@ impl<'a> Older<'a> {
         let mut own = sharers.iter().filter_map(|rule| self.own(rule));
         let names_dropped_keys =
             old.turned_away_through.is_none() && own.all(|(_, own)| std::ptr::eq(own, old));
-        let (old_table, old_gaps, first_position) =
-            (old.table.clone(), old.gaps.unfilled(), old.first_position);
+        let (old_table, old_gaps) = (old.table.clone(), old.gaps.unfilled());
         let (old_rule, rule, shape) = (old_rule.clone(), rule.clone(), shape.clone());
         Some(LazyPast::new(move || {
             let conversion = old_table.plan_conversion(&old_rule, &rule, &shape, now);
             let (table, mut gaps) = conversion.expect("it was planned from just these").carry_out(now);
             gaps.merge(old_gaps);
-            Past { table, gaps, first_position, names_dropped_keys }
+            Past { table, gaps, names_dropped_keys }
         }))
     }
 }
 
 impl Tables {
-    /// The tables for `rules`, which replace `old_rules` with the tick `from` and the batch `next_position`.
-    /// `first_position` gives the oldest batch that is then in an old rule's window.
-    pub fn hand_over(
-        mut self,
-        (old_rules, first_position): (&RuleSet, impl Fn(usize) -> Option<u64>),
-        rules: &RuleSet,
-        (from, next_position): (Tick, u64),
-    ) -> Self {
+    /// The tables for `rules`, which replace `old_rules` with the tick `from`.
+    pub fn hand_over(mut self, old_rules: &RuleSet, rules: &RuleSet, from: Tick) -> Self {
         for entry in &mut self.entries {
             if let Some(past) = entry.past.take() {
                 entry.prepend(past.get().clone(), from);
-            }
-            let first = first_position(self.rules[entry.source].0).unwrap_or(next_position);
-            // The batches of a window that is still filling are not all known.
-            if entry.fill_until.is_none() {
-                entry.first_position = entry.first_position.max(first);
             }
         }
         let (older, mut next) = (Older(&self, old_rules), Self::new(rules));
@@ -131,10 +119,10 @@ impl Tables {
             let sharers = next.rules.iter().filter(|(_, its)| *its == place);
             let sharers: Vec<&Rule> = sharers.map(|(index, _)| &rules.rules()[*index]).collect();
             match older.keep(&sharers, &entry.table.shape, from) {
-                Some(kept) => *entry = Entry { source: entry.source, ..kept },
+                Some(kept) => *entry = Entry { source: entry.source, named: BTreeMap::new(), ..kept },
                 None => {
                     entry.past = older.past(&sharers, &entry.table.shape, from);
-                    (entry.fill_until, entry.first_position) = (Some(from), next_position);
+                    entry.fill_until = Some(from);
                     entry.gaps.note(Caveat::Filling, from - 1);
                 }
             }
@@ -166,28 +154,20 @@ impl Tables {
         self.entries.iter().flat_map(|entry| &entry.past).any(|past| LazyLock::get(&past.0).is_none())
     }
 
-    /// Puts the tables of a fill, which ends before `until` and begins with the batch `first`, in front of those that wait for them.
-    pub fn take_older(
-        &mut self,
-        older: Self,
-        (first, until): (Option<u64>, Tick),
-        gaps: impl Fn(usize) -> Gaps,
-        now: Tick,
-    ) {
+    /// Puts the tables of a fill, which ends before `until`, in front of those that wait for them.
+    pub fn take_older(&mut self, older: Self, until: Tick, gaps: impl Fn(usize) -> UnseenGaps, now: Tick) {
         for Entry { table, mut arrivals, .. } in older.entries {
             let waits =
                 |entry: &&mut Entry| entry.fill_until == Some(until) && entry.table.shape == table.shape;
             let Some(entry) = self.entries.iter_mut().find(waits) else { continue };
-            let first_position = first.unwrap_or(entry.first_position);
             let gaps = gaps(self.rules[entry.source].0);
-            let logged = Past { table, first_position, gaps, names_dropped_keys: false };
+            let logged = Past { table, gaps, names_dropped_keys: false };
             let log_gap = logged.gaps.last_tick();
             arrivals.append(&entry.arrivals);
             entry.arrivals = arrivals;
-            // What an old table lacks of a field, the log lacks too.
             let in_window = |gap: Option<Tick>| gap.filter(|gap| now < logged.table.expiry(*gap));
             let past = entry.past.take().map(|past| past.get().clone());
-            match past.filter(|past| in_window(past.gaps.last_missing()) < in_window(log_gap)) {
+            match past.filter(|past| in_window(past.gaps.last_tick()) < in_window(log_gap)) {
                 Some(past) => {
                     let is_named = past.names_dropped_keys;
                     entry.prepend(past, now);
@@ -213,11 +193,11 @@ impl Entry {
         self.fill_until.is_some_and(|until| tick < self.table.forgets_at(until - 1))
     }
 
-    fn prepend(&mut self, Past { mut table, gaps, first_position, .. }: Past, now: Tick) {
+    fn prepend(&mut self, Past { mut table, gaps, .. }: Past, now: Tick) {
         if let Some(last) = table.last_records(now).map(|(_, last)| last).max() {
             self.arrivals.note_key(table.expiry(last));
         }
         table.append(&self.table, now);
-        (self.table, self.gaps, self.first_position) = (table, gaps, first_position);
+        (self.table, self.gaps) = (table, gaps);
     }
 }

@@ -1,7 +1,7 @@
 //! Keeps a silent key from being forgotten when its rule is edited.
 //!
 //! A rule such as `count()` with `below` fires for a key that has no record in the window, so the window's records
-//! cannot bring that key back. An edited rule therefore takes the keys over from its old table. If the edit changes
+//! cannot bring that key back. Silent keys belong to the sums, so any rule that goes on with a table has them. If an edit changes
 //! which records count, only the log can say which of those keys the new rule would have seen.
 
 use std::sync::Arc;
@@ -59,7 +59,7 @@ impl Entry {
     }
 
     /// Stops seeking an old "other" once a key that was part of it has had a record, as it would if "other" itself had.
-    /// True if that was the last key sought. See `listing_the_value_that_was_other_leaves_no_doubt_once_it_has_a_record`.
+    /// True if that was the last key sought.
     fn forget_split_keys(&mut self, now: Tick) -> bool {
         self.split.take_if(|_| self.sought.is_empty());
         let Some(back) = self.split.as_ref().and_then(|split| split.0.translate_keys_of(&split.1)) else {

@@ -5,6 +5,7 @@ use std::ops::RangeInclusive;
 
 use bytes::Bytes;
 use safezone_protocol::Tick;
+use serde::{Deserialize, Serialize};
 
 use crate::window::lookback::{Edges, round_up};
 use crate::window::{Lookback, cells};
@@ -15,15 +16,33 @@ pub(super) struct Queue {
     step_ticks: u64,
     /// Which of the rule's sums these are. `open` and `totals` have a row of them for each slot.
     columns: Vec<usize>,
-    /// The pane that is still growing, and the tick that it ends with.
+    /// The pane that is still growing, the tick that it ends with, and its first batch.
     open: Vec<i128>,
     open_until: Option<Tick>,
-    /// Oldest first, each with the tick that it ends with.
-    panes: VecDeque<(Tick, Bytes)>,
+    open_batch: u64,
+    /// Oldest first.
+    panes: VecDeque<KeyedPane>,
     /// How many of the oldest panes are in `totals`. The others wait for the offset to pass.
     entered: usize,
     totals: Vec<i128>,
     /// The ticks whose records came from an old table with longer panes, and so count as older than they are.
+    pub blurred: Option<RangeInclusive<Tick>>,
+}
+
+/// Every key's sums over one step.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct KeyedPane {
+    /// The tick that it ends with.
+    pub until: Tick,
+    /// The position of its first batch. A cut thus names the batches of the very panes that it adds up.
+    pub first_batch: u64,
+    pub cells: Bytes,
+}
+
+/// A queue as a checkpoint holds it.
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) struct SavedQueue {
+    pub panes: Vec<KeyedPane>,
     pub blurred: Option<RangeInclusive<Tick>>,
 }
 
@@ -38,6 +57,7 @@ impl Queue {
             columns,
             open,
             open_until: None,
+            open_batch: 0,
             panes,
             entered: 0,
             totals,
@@ -51,12 +71,26 @@ impl Queue {
         self.blurred = Some(*ticks.start().min(known.start())..=*ticks.end().max(known.end()));
     }
 
-    /// Whether an end of its window at `tick` lies among records whose ticks are not known well enough to say if they count.
-    pub fn is_blurred(&self, tick: Tick) -> bool {
-        let is_inside =
-            |edge| self.blurred.as_ref().is_some_and(|it| it.start().0 < edge && edge <= it.end().0);
-        let ticks = self.lookback.ticks_at(tick.0);
-        is_inside(ticks.start) || (self.lookback.offset_ticks > 0 && is_inside(ticks.end))
+    /// If an end of its window at `tick` lies among records whose ticks are not known well enough to say if they count,
+    /// the last tick at its start that may lack some.
+    pub fn blurred_through(&self, tick: Tick) -> Option<Tick> {
+        let (blurred, ticks) = (self.blurred.as_ref()?, self.lookback.ticks_at(tick.0));
+        let is_inside = |edge| blurred.start().0 < edge && edge <= blurred.end().0;
+        (is_inside(ticks.start) || (self.lookback.offset_ticks > 0 && is_inside(ticks.end))).then(|| {
+            let before_oldest = self.oldest(tick).map_or(tick, |(until, _)| until - self.step_ticks);
+            before_oldest.min(*blurred.end()).max(Tick(ticks.start))
+        })
+    }
+
+    /// The position of the oldest batch that has not left its window at `tick`.
+    pub fn first_batch(&self, tick: Tick) -> Option<u64> {
+        self.oldest(tick).map(|(_, position)| position)
+    }
+
+    fn oldest(&self, tick: Tick) -> Option<(Tick, u64)> {
+        let (edges, open) = (Edges::of(self.lookback, tick), self.open_until.map(|it| (it, self.open_batch)));
+        let closed = self.panes.iter().map(|pane| (pane.until, pane.first_batch));
+        closed.chain(open).find(|(until, _)| !edges.has_left(*until))
     }
 
     /// How many ticks each of its panes covers.
@@ -71,12 +105,14 @@ impl Queue {
 
     /// The tick that ends the newest pane in which the sum at this place is not zero for every slot.
     pub fn last_pane_with(&self, place: usize) -> Option<Tick> {
-        let has_it = |(_, pane): &(Tick, Bytes)| {
+        let has_it = |pane: &KeyedPane| {
             let mut is_found = false;
-            cells::visit(pane, self.totals.len(), |index, _| is_found |= index % self.width() == place);
+            cells::visit(&pane.cells, self.totals.len(), |index, _| {
+                is_found |= index % self.width() == place
+            });
             is_found
         };
-        self.panes().rfind(has_it).map(|(until, _)| until)
+        self.panes().rfind(has_it).map(|pane| pane.until)
     }
 
     /// The first tick at which a record of `tick` is too old for these sums.
@@ -92,13 +128,14 @@ impl Queue {
         }
     }
 
-    /// Makes [`Self::add`] add to the pane that holds `tick`.
-    pub fn open_at(&mut self, tick: Tick) {
+    /// Makes [`Self::add`] add to the pane that holds `tick`, for batches from this position on.
+    pub fn open_at(&mut self, tick: Tick, position: u64) {
         let until = Some(round_up(tick, self.step_ticks));
         if self.open_until != until {
             self.close();
-            self.open_until = until;
+            (self.open_until, self.open_batch) = (until, position);
         }
+        self.open_batch = self.open_batch.min(position);
     }
 
     /// Adds to the sum at this place among its columns.
@@ -114,12 +151,12 @@ impl Queue {
             self.close();
         }
         let (edges, Self { panes, entered, totals, .. }) = (Edges::of(self.lookback, tick), self);
-        while let Some((_, pane)) = panes.get(*entered).filter(|(until, _)| edges.has_entered(*until)) {
-            apply(pane, totals, i128::wrapping_add);
+        while let Some(pane) = panes.get(*entered).filter(|pane| edges.has_entered(pane.until)) {
+            apply(&pane.cells, totals, i128::wrapping_add);
             *entered += 1;
         }
-        while let Some((_, pane)) = panes.pop_front_if(|(until, _)| edges.has_left(*until)) {
-            apply(&pane, totals, i128::wrapping_sub);
+        while let Some(pane) = panes.pop_front_if(|pane| edges.has_left(pane.until)) {
+            apply(&pane.cells, totals, i128::wrapping_sub);
             *entered -= 1;
         }
     }
@@ -142,9 +179,9 @@ impl Queue {
     /// Takes over the panes of a queue that began where this one ends. `slots` gives the slot here for each there.
     pub fn append(&mut self, newer: &Self, slots: &[Option<usize>]) {
         let width = self.columns.len();
-        for (until, pane) in newer.panes() {
-            self.open_at(until);
-            cells::visit(&pane, newer.totals.len(), |index, value| {
+        for pane in newer.panes() {
+            self.open_at(pane.until, pane.first_batch);
+            cells::visit(&pane.cells, newer.totals.len(), |index, value| {
                 if let Some(slot) = slots[index / width] {
                     self.add(slot, index % width, value);
                 }
@@ -153,31 +190,37 @@ impl Queue {
     }
 
     /// Every pane, the growing one included, oldest first.
-    pub fn panes(&self) -> impl DoubleEndedIterator<Item = (Tick, Bytes)> {
-        let open = self.open_until.map(|until| (until, pack(&self.open)));
-        self.panes.iter().cloned().chain(open)
+    pub fn panes(&self) -> impl DoubleEndedIterator<Item = KeyedPane> {
+        let open = |until| KeyedPane { until, first_batch: self.open_batch, cells: pack(&self.open) };
+        self.panes.iter().cloned().chain(self.open_until.map(open))
     }
 
-    /// Takes back what [`Self::panes`] gave at `tick`, unless it is out of order, malformed, or has sums of a slot
+    pub fn save(&self) -> SavedQueue {
+        SavedQueue { panes: self.panes().collect(), blurred: self.blurred.clone() }
+    }
+
+    /// Takes back what was saved at `tick`, unless it is out of order, malformed, or has sums of a slot
     /// that is not `kept_until` they leave. It counts from the next slide on.
     pub fn restore(
         &mut self,
-        panes: Vec<(Tick, Bytes)>,
+        SavedQueue { panes, blurred }: SavedQueue,
         tick: Tick,
         kept_until: impl Fn(usize) -> Tick,
     ) -> Option<()> {
-        let mut fits = panes.is_sorted_by_key(|(until, _)| *until);
-        for (until, pane) in &panes {
-            (*until <= round_up(tick, self.step_ticks)).then_some(())?;
-            let (expiry, width) = (self.expiry(*until), self.columns.len());
-            cells::visit(pane, self.totals.len(), |index, _| fits &= expiry <= kept_until(index / width))?;
+        let mut fits = panes.is_sorted_by_key(|pane| pane.until);
+        for pane in &panes {
+            (pane.until <= round_up(tick, self.step_ticks)).then_some(())?;
+            let (expiry, width) = (self.expiry(pane.until), self.columns.len());
+            cells::visit(&pane.cells, self.totals.len(), |index, _| {
+                fits &= expiry <= kept_until(index / width)
+            })?;
         }
-        fits.then(|| self.panes = panes.into())
+        fits.then(|| (self.panes, self.blurred) = (panes.into(), blurred))
     }
 
     fn close(&mut self) {
         if let Some(until) = self.open_until.take() {
-            self.panes.push_back((until, pack(&self.open)));
+            self.panes.push_back(KeyedPane { until, first_batch: self.open_batch, cells: pack(&self.open) });
             self.open.fill(0);
         }
     }

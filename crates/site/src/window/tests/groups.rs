@@ -116,14 +116,18 @@ fn a_rule_that_fires_below_a_count_remembers_a_silent_key_for_the_stated_time() 
 }
 
 #[test]
-fn a_window_that_the_release_before_saved_is_restored_with_its_silent_keys() {
-    let mut site = Site::new(rules(&[("count()", 30, "by = ['key']\nbelow = 1")]));
-    site.take("silent", 1);
-    site.tick = site.tick + 300;
-    site.seal();
-    let saved = postcard::from_bytes(&site.window.save().as_the_release_before()).unwrap();
-    site.window = Window::restore(saved, site.window.rules(), LogId(1)).unwrap();
-    assert_eq!(at_next_beat(&mut site), watching(&["silent"], false));
+fn a_full_table_has_room_for_as_many_named_keys_again() {
+    let mut site = Site::new(rules(&[("mean(x)", 60, "by = ['key']\nmax_groups = 2")]));
+    ["a", "b", "early", "flood"].iter().for_each(|key| site.take(key, 1));
+    let named = ["early", "moved", "third"];
+    site.window
+        .reserve(site.window.rules().rules()[0].fingerprint, named.map(|it| GroupKey::new([it])).into());
+    for round in 0..6 {
+        ["a", "b", "flood"].iter().chain(&named).for_each(|key| site.take(key, 1));
+        // The key that lost a record before it was named is exact only once that has left the window.
+        let watched = if round < 4 { &["a", "b", "moved"][..] } else { &["a", "b", "early", "moved"] };
+        assert_eq!(at_next_beat(&mut site), watching(watched, true));
+    }
 }
 
 #[test]

@@ -73,6 +73,13 @@ impl Site {
         self.window = Window::restore(self.window.save(), self.window.rules(), LogId(1)).unwrap();
     }
 
+    /// The same from one of the oldest checkpoints, which do not say how far their panes reach.
+    fn restore_without_reach(&mut self) {
+        let mut saved = self.window.save();
+        saved.generations.iter_mut().for_each(|(_, reach)| *reach = Default::default());
+        self.window = Window::restore(saved, self.window.rules(), LogId(1)).unwrap();
+    }
+
     /// A rule's sums from the log, for each key that has a record in its span. A plain rule has one key.
     fn sum_afresh(&self, rules: &RuleSet, rule: &Rule) -> BTreeMap<GroupKey, Vec<i128>> {
         let mut groups = BTreeMap::new();
@@ -104,7 +111,10 @@ impl Site {
             }
             let start = self.log.partition_point(|(tick, _)| tick.0 < rule.span_at(self.tick.0).start);
             let span = Span { first: start as u64 + 1, last: self.log.len() as u64 };
-            assert_eq!(sealed.spans[index], (start < self.log.len()).then_some(span));
+            // A keyed rule is cut only at the ticks at which its panes end.
+            if !rule.is_keyed() || self.tick.0.is_multiple_of(5) {
+                assert_eq!(sealed.spans[index], (start < self.log.len()).then_some(span));
+            }
 
             let table = sealed.groups.iter().find(|(other, _)| *other == index).map(|(_, table)| table);
             assert_eq!(table.is_some(), rule.is_keyed() && schedule.seals_groups_at(rule, self.tick));

@@ -72,8 +72,7 @@ fn a_window_that_the_release_before_saved_has_no_finer_steps_and_says_so_when_it
     site.take("a", 1);
     site.tick = site.tick + 18_000;
     site.seal();
-    let saved = postcard::from_bytes(&site.window.save().as_the_release_before()).unwrap();
-    site.window = Window::restore(saved, site.window.rules(), LogId(1)).unwrap();
+    site.restore_without_reach();
     site.window.install(over(36_000), site.tick);
     site.seal();
     let fill = site.build_fill_from(site.tick - RECORD_TICKS);
@@ -96,8 +95,7 @@ fn a_keyed_rule_names_all_its_batches_after_an_upgrade_and_three_edits() {
     site.take("a", 1);
     site.tick = site.tick + 4000;
     site.seal();
-    let saved = postcard::from_bytes(&site.window.save().as_the_release_before()).unwrap();
-    site.window = Window::restore(saved, site.window.rules(), LogId(1)).unwrap();
+    site.restore_without_reach();
     let two_hours = ("sum(x)[2h] - sum(x)", 3000, BY);
     for (ticks, edited) in [
         (10_000, rules(&[two_hours])),
@@ -152,9 +150,7 @@ fn a_keyed_rule_names_all_its_batches_after_an_edit_while_its_panes_are_too_long
     }
 }
 
-/// A known issue: the table is filled from the log, but the batches are those of the long panes, which leave early.
 #[test]
-#[should_panic(expected = "it names too few batches")]
 fn a_partial_finding_names_all_its_batches_while_its_panes_are_too_long() {
     let mut site = with_panes_that_are_too_long();
     for _ in 0..200 {
@@ -162,7 +158,7 @@ fn a_partial_finding_names_all_its_batches_while_its_panes_are_too_long() {
         let sealed = site.seal();
         for (_, _, sums) in sealed.groups.iter().flat_map(|(_, table)| table.iter()) {
             let named = sealed.spans[0].map_or(0, |span| span.last + 1 - span.first);
-            assert!(sums[0] <= named.into(), "it names too few batches: {named} for {sums:?}");
+            assert_eq!(sums[0], named.into(), "each batch has one record");
         }
     }
 }

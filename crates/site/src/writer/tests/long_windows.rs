@@ -88,14 +88,14 @@ fn counts_and_groups_of_a_category_follow_their_values_and_only_a_split_of_other
         ("'west', 'east'", "north", "[1, 2, 1]", "east [2] other [1] west [1]", None),
         ("'east'", "north", "[2, 2]", "east [2] other [2]", None),
         ("'north', 'east', 'west'", "west", "[0, 2, 2, 0]", "east [2] west [2]", None),
-        ("'north', 'east', 'west'", "north", "[0, 2, 1, 0]", "east [2] west [1]", Some("origin")),
+        ("'north', 'east', 'west'", "north", "[0, 0, 0, 0]", "", Some(Caveat::ShortLog)),
     ];
-    for (values, last, counts, groups, lacks) in cases {
+    for (values, last, counts, groups, caveat) in cases {
         for (rule, sums) in
             [("value = 'entropy(origin)'", counts), ("value = 'count()'\nby = ['origin']", groups)]
         {
             let mut site = Site::with_old_records(&config(TWO, "1d", rule), &["east", "east", "west", last]);
-            let expected = (sums.into(), lacks.map(|field| Caveat::LacksField(field.into())));
+            let expected = (sums.into(), caveat.clone());
             assert_eq!(site.sums_under(&config(&listing(values), "1d", rule)), expected, "{values}");
         }
     }
@@ -208,6 +208,24 @@ fn a_checkpoint_of_the_last_release_is_read_with_all_of_its_sums_and_can_be_edit
             "only the rule that was still filling lacks any"
         );
         window.install(Arc::new(RuleSet::parse(&edited).unwrap()), window.tick() + 1);
+    }
+}
+
+/// A real site wrote the file in format 2, with the rules that are in it, while it was following a rename.
+#[test]
+fn a_checkpoint_of_format_2_keeps_the_sums_of_rules_that_now_count_more_records() {
+    let none = Arc::new(RuleSet::parse(&config(TWO, "1d", "value = 'count()'")).unwrap());
+    let mut window = Checkpoint::decode(include_bytes!("other-sums.checkpoint"), &none).unwrap().window;
+    let shorter = Arc::new(RuleSet::parse(&window.rules().source().replacen("1d", "1h", 1)).unwrap());
+    for _ in 0..2 {
+        let sealed = window.seal(window.tick() + (5 - window.tick().0 % 5), |_, _| true);
+        let expected =
+            ["[40, 10]", "[40, 11000]", "[40, 17000]", "a [30, 0] b [10, 10]", "a [30, 0] b [10, 10]"];
+        assert_eq!([0, 1, 2, 3, 4].map(|rule| sums_of(&sealed, rule)), expected);
+        assert_eq!(sealed.gaps, []);
+        assert!(sealed.spans.iter().all(|span| span.unwrap().first == 1));
+        // This needs the finer steps, which come last in the file.
+        window.install(Arc::clone(&shorter), window.tick() + 1);
     }
 }
 

@@ -10,10 +10,10 @@ mod full_disk;
 mod keys;
 mod long_windows;
 mod random;
+mod refused;
 mod rules;
 mod seed;
 mod silent_keys;
-mod uncounted;
 
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex};
@@ -80,9 +80,9 @@ impl Site {
     fn submission(&self, key: Option<&str>, ndjson: &str) -> (Submission, oneshot::Receiver<Outcome>) {
         let (rules, (reply, outcome)) = (self.writer.shared.rules(), oneshot::channel());
         let decoder = Decoder::new(&rules, Limits::default());
-        let Decoded { batch, names, .. } =
+        let Decoded { batch, .. } =
             decoder.decode(Format::Ndjson, Encoding::Identity, ndjson.as_bytes()).unwrap();
-        let pane = Pane::of(&rules, &batch).with_names(names);
+        let pane = Pane::of(&rules, &batch);
         let _room = Box::new(());
         let (key, columns) = (key.map(|key| Key::of(key.as_bytes())), columns::pack(&batch));
         let accepted = batch.records as u32;
@@ -149,8 +149,8 @@ impl Site {
     fn window(&mut self) -> (Vec<i128>, Option<Caveat>) {
         self.try_seal();
         let shared = &self.writer.shared;
-        let wanted = lock(&shared.core).sequencer.window().wanted_fill();
-        if let Some(fill) = wanted.map(|fill| reread::fill(&lock(&shared.catalog), fill).unwrap()) {
+        let wanted = || lock(&shared.core).sequencer.window().wanted_fill();
+        while let Some(fill) = wanted().map(|fill| reread::fill(&lock(&shared.catalog), fill).unwrap()) {
             lock(&shared.core).sequencer.window().handle_filled(fill);
         }
         let sealed = self.try_seal().unwrap();

@@ -1,6 +1,6 @@
 use std::sync::Arc;
 
-use safezone_protocol::Caveat;
+use safezone_protocol::{Caveat, Gaps};
 use safezone_rules::RuleSet;
 use safezone_zones::Finding;
 
@@ -72,25 +72,40 @@ fn decimals_can_be_dropped_where_rounding_twice_is_rounding_once() {
     assert_eq!(after_change(&keeping(1), &["2.5"], &keeping(2)).1, lacks("x"));
 }
 
-/// Whether a leader would page for the mean of steady 0.1s and then of `burst` records of 1, around an edit of decimals and limit.
-fn burst_is_across(limit: &str, burst: usize) -> bool {
-    let keeping = |decimals| config(&format!("x = {{ type = 'number', decimals = {decimals} }}"), "mean(x)");
-    let mut site = Site::new(&keeping(2));
-    site.take(&"{\"x\": 0.1}\n".repeat(100));
-    install(&mut site, &keeping(3).replace("0.5", limit));
-    site.take(&"{\"x\": 1}\n".repeat(burst));
-    let (sums, caveat) = site.window();
-    assert_eq!(caveat, lacks("x"));
-    matches!(site.writer.rules.rules()[0].condition.judge(&sums), Finding::Across(_))
+#[test]
+fn after_an_edit_of_decimals_a_burst_does_not_pass_for_the_whole_window() {
+    for limit in ["0.5", "0.6"] {
+        let keeping =
+            |decimals| config(&format!("x = {{ type = 'number', decimals = {decimals} }}"), "mean(x)");
+        let mut site = Site::new(&keeping(2));
+        let rough = site.take(&"{\"x\": 0.1}\n".repeat(100));
+        install(&mut site, &keeping(3).replace("0.5", limit));
+        let burst = site.take(&"{\"x\": 1}\n".repeat(10));
+        assert_eq!(site.window().0, [10, 10_000]);
+        let sealed = site.try_seal().unwrap();
+        assert_eq!(sealed.gaps, [(0, Gaps::up_to(lacks("x").unwrap(), rough.tick))]);
+        assert_eq!(sealed.spans[0].unwrap().first, burst.position);
+    }
 }
 
 #[test]
-fn an_edit_of_decimals_does_not_shrink_the_window_to_a_burst() {
-    assert!(!burst_is_across("0.5", 10));
-    assert!(burst_is_across("0.5", 100), "a true incident is still found");
-    let keeping = |decimals| config(&format!("x = {{ type = 'number', decimals = {decimals} }}"), "mean(x)");
-    assert_eq!(after_change(&keeping(1), &["2.5", "-1"], &keeping(3)), (vec![2, 1500], lacks("x")));
-    assert_eq!(after_change(&keeping(1), &["2.5", "1.2"], &keeping(0)), (vec![2, 3], lacks("x")));
+fn each_new_rule_covers_just_the_ticks_after_the_last_that_the_log_cannot_give_it_exactly() {
+    let fields = |values| {
+        let category = format!("{{ type = 'category', values = {values} }}");
+        format!("fields = {{ x = {category}, y = {category}, z = {{ type = 'number' }} }}\n")
+    };
+    let rule = |(name, value)| format!("[[rule]]\nname = '{name}'\nvalue = '{value}'\nabove = 0.5\n");
+    let mut site = Site::new(&(fields("['a']") + &rule(("old", "count()"))));
+    for (x, y) in [("a", "a"), ("b", "a"), ("a", "b"), ("a", "a")] {
+        site.take(&format!(r#"{{"x": "{x}", "y": "{y}", "z": 1}}"#));
+        site.pass(1000);
+    }
+    let rules = [("x", "entropy(x)"), ("y", "entropy(y)"), ("z", "sum(z)")].map(rule).concat();
+    install(&mut site, &(fields("['a', 'b']") + &rules));
+    assert_eq!(site.window().0, [2, 0, 0, 1, 0, 0, 4, 4]);
+    let sealed = site.try_seal().unwrap();
+    assert_eq!([0, 1, 2].map(|rule| sealed.spans[rule].unwrap().first), [3, 4, 1]);
+    assert_eq!(sealed.caveats, [(0, lacks("x").unwrap()), (1, lacks("y").unwrap())]);
 }
 
 #[test]
@@ -102,16 +117,7 @@ fn rough_numbers_do_not_count_for_a_limit_that_may_lie_within_their_error() {
 }
 
 #[test]
-#[should_panic(expected = "the burst is across")]
-fn an_edit_of_both_decimals_and_limit_does_not_shrink_the_window_to_a_burst() {
-    // Expected to fail: see journal/bug-more-decimals-page-falsely.md.
-    assert!(!burst_is_across("0.6", 10), "the burst is across");
-}
-
-#[test]
-#[should_panic(expected = "steady numbers are across")]
 fn an_edit_of_decimals_gives_steady_numbers_no_spread() {
-    // Expected to fail: see journal/bug-more-decimals-page-falsely.md.
     let keeping = |decimals| {
         config(&format!("x = {{ type = 'number', decimals = {decimals} }}"), "stddev(x)")
             .replace("0.5", "0.15")
@@ -154,101 +160,4 @@ fn a_batch_that_was_summed_for_the_old_rules_is_sent_back() {
     install(&mut site, &config("x = { type = 'number' }", "variance(x)"));
     site.writer.commit_all(vec![batch]);
     assert!(matches!(outcome.try_recv(), Ok(Err(Refusal::RulesChanged))));
-}
-
-/// Two rules, of which only the first reads `x`, at a site whose records have had `x` and then `name`.
-fn after_a_new_path(name: &str, by: &str) -> Site {
-    let with_path = |path| {
-        let fields = format!("x = {{ type = 'number', path = '{path}' }}\ny = {{ type = 'number' }}");
-        config(&fields, "sum(x)") + by + "\n[[rule]]\nname = 'unrelated'\nvalue = 'sum(y)'\nabove = 1\n"
-    };
-    let mut site = Site::new(&with_path("x"));
-    for name in ["x", name] {
-        for _ in 0..5 {
-            site.take(&format!("{{\"{name}\": 1, \"y\": 1}}\n").repeat(40));
-            site.pass(1000);
-            site.try_seal();
-        }
-    }
-    install(&mut site, &with_path("code"));
-    site.take("{\"code\": 1, \"y\": 1}");
-    site
-}
-
-#[test]
-fn a_new_path_for_a_field_that_has_gone_leaves_its_rules_incomplete_for_a_window() {
-    for by in ["", "by = ['y']"] {
-        let mut site = after_a_new_path("code", by);
-        for minutes in [0, 0, 4] {
-            site.idle(minutes);
-            assert_eq!(site.try_seal().unwrap().caveats, [(0, lacks("x").unwrap())], "{by}");
-            site.restart();
-        }
-        site.idle(1);
-        assert_eq!(site.window().1, None);
-    }
-}
-
-#[test]
-fn a_new_path_for_a_field_that_still_comes_keeps_its_history() {
-    assert_eq!(after_a_new_path("x", "").window(), (vec![401, 401, 401, 401], None));
-}
-
-#[test]
-fn a_new_path_keeps_no_rule_from_paging() {
-    for rule in ["'sum(x)'\nbelow = 1", "'sum(x) - sum(x) offset 1m'\nabove = 1", "'9 - sum(x)'\nabove = 1"] {
-        let mut site = after_a_new_path("code", &format!("[[rule]]\nname = 'withheld'\nvalue = {rule}"));
-        assert_eq!(site.try_seal().unwrap().caveats, [(0, lacks("x").unwrap())], "{rule}");
-    }
-}
-
-/// A known issue: see journal/bug-mending-a-rename-resolves-the-page.md.
-#[test]
-#[should_panic(expected = "the hole passes for no failures")]
-fn a_new_path_leaves_a_budget_that_is_used_up_incomplete() {
-    let mut site = after_a_new_path("code", "[[rule]]\nname = 'budget'\nvalue = '300 - sum(x)'\nbelow = 1");
-    assert_eq!(site.try_seal().unwrap().caveats.len(), 2, "the hole passes for no failures");
-}
-
-/// The caveat once the records have followed a `path` that was edited before them.
-fn after_an_early_path(restarts: bool) -> Option<Caveat> {
-    let with_path = |path| config(&format!("x = {{ type = 'number', path = '{path}' }}"), "sum(x)");
-    let mut site = Site::new(&with_path("x"));
-    let send = |site: &mut Site, name| {
-        for _ in 0..15 {
-            site.take(&format!("{{\"{name}\": 1}}\n").repeat(40));
-            site.pass(1000);
-            site.try_seal();
-        }
-    };
-    send(&mut site, "x");
-    install(&mut site, &with_path("code"));
-    send(&mut site, "x");
-    if restarts {
-        site.idle(2);
-        site.restart();
-    }
-    send(&mut site, "code");
-    site.window().1
-}
-
-#[test]
-fn a_new_path_that_comes_before_its_rename_leaves_its_rules_incomplete_too() {
-    assert_eq!(after_an_early_path(false), lacks("x"));
-}
-
-/// A known issue: see journal/bug-mending-a-rename-resolves-the-page.md.
-#[test]
-#[should_panic(expected = "the hole passes for no failures")]
-fn a_new_path_that_comes_before_its_rename_is_remembered_through_a_restart() {
-    assert_eq!(after_an_early_path(true), lacks("x"), "the hole passes for no failures");
-}
-
-#[test]
-fn the_hole_before_a_new_path_needs_a_checkpoint_for_as_long_as_it_is_in_a_window() {
-    let mut site = after_a_new_path("code", "");
-    for (minutes, is_needed) in [(1, true), (5, false)] {
-        site.idle(minutes);
-        assert_eq!(lock(&site.writer.shared.core).sequencer.window().must_remember_fields(), is_needed);
-    }
 }

@@ -7,9 +7,10 @@ use safezone_rules::Rule;
 use safezone_rules::sums::KeyTranslation;
 
 use super::{Shape, Table};
+use crate::window::keyed::queue::KeyedPane;
 use crate::window::lookback::{Edges, can_use_panes_of, first_tick, in_longest_of};
 use crate::window::track::Shortfall;
-use crate::window::{Gaps, cells};
+use crate::window::{UnseenGaps, cells};
 
 /// How an old table would serve an edited rule.
 pub(in crate::window::keyed) struct Conversion<'a> {
@@ -75,23 +76,23 @@ impl Table {
 
 impl Conversion<'_> {
     /// The new table as it is before the tick `now`, and what it cannot say.
-    pub fn carry_out(mut self, now: Tick) -> (Table, Gaps) {
-        let mut gaps = Gaps::default();
+    pub fn carry_out(mut self, now: Tick) -> (Table, UnseenGaps) {
+        let mut gaps = UnseenGaps::default();
         self.shortfall.lacks_through.into_iter().for_each(|gone| gaps.note(Caveat::ShortLog, gone));
         let slots = self.move_keys(now, &mut gaps);
-        (0..self.new.queues.len()).for_each(|queue| self.move_panes(queue, &slots, now));
         if let Some((sum, field)) = &self.unsure {
             let (queue, place) = self.old.places[*sum];
             let last = self.old.queues[queue].last_pane_with(place);
             last.into_iter().for_each(|last| gaps.note(Caveat::LacksField(field.clone()), last.min(now)));
         }
+        (0..self.new.queues.len()).for_each(|queue| self.move_panes(queue, &slots, now, &mut gaps));
         // This adds the panes up, which the first seal would otherwise have to do.
         self.new.slide_to(now - 1);
         (self.new, gaps)
     }
 
     /// Gives the new slot for each old one.
-    fn move_keys(&mut self, now: Tick, gaps: &mut Gaps) -> Vec<Option<usize>> {
+    fn move_keys(&mut self, now: Tick, gaps: &mut UnseenGaps) -> Vec<Option<usize>> {
         let Self { old, new, keys, .. } = self;
         let mut slots = vec![None; old.stays.len()];
         // A tick at which some record leaves the old window, and the tick at which that record leaves the new one.
@@ -136,7 +137,7 @@ impl Conversion<'_> {
     }
 
     /// Fills one of the new queues. An old pane goes where its first tick belongs, so no record counts for too long.
-    fn move_panes(&mut self, queue: usize, slots: &[Option<usize>], now: Tick) {
+    fn move_panes(&mut self, queue: usize, slots: &[Option<usize>], now: Tick, gaps: &mut UnseenGaps) {
         let Self { old, new, parts, .. } = self;
         // For each old queue, and each place in it, the places in the new queue that it adds to.
         let mut targets = BTreeMap::<usize, Vec<Vec<usize>>>::new();
@@ -149,16 +150,22 @@ impl Conversion<'_> {
         for (&from, places) in &targets {
             let (old, step_ticks) = (&old.queues[from], old.queues[from].step_ticks());
             old.blurred.iter().for_each(|ticks| queue.blur(ticks));
-            let wanted = old.panes().filter(|(until, _)| now < queue.expiry(*until).min(old.expiry(*until)));
-            panes.extend(wanted.map(|(until, pane)| (first_tick(until, step_ticks), until, pane, places)));
+            let wanted =
+                old.panes().filter(|pane| now < queue.expiry(pane.until).min(old.expiry(pane.until)));
+            panes.extend(wanted.map(|pane| (first_tick(pane.until, step_ticks), pane, places)));
         }
         panes.sort_by_key(|(first, ..)| *first);
-        for (first, until, pane, places) in panes {
+        let inexact = gaps.last_of_a_field().cloned();
+        for (first, KeyedPane { until, first_batch, cells }, places) in panes {
+            if let Some((cause, _)) = inexact.as_ref().filter(|(_, through)| first <= *through) {
+                gaps.note(cause.clone(), until.min(now));
+                continue;
+            }
             if until.since(first) >= queue.step_ticks() {
                 queue.blur(&(first..=until));
             }
-            queue.open_at(first);
-            cells::visit(&pane, slots.len() * places.len(), |index, value| {
+            queue.open_at(first, first_batch);
+            cells::visit(&cells, slots.len() * places.len(), |index, value| {
                 if let Some(slot) = slots[index / places.len()] {
                     places[index % places.len()].iter().for_each(|&place| queue.add(slot, place, value));
                 }

@@ -1,16 +1,18 @@
 //! One keyed rule's window: which groups are watched, and their sums.
 
 mod convert;
+mod reserve;
+mod saved;
 
 use std::collections::BTreeSet;
-use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use bytes::Bytes;
 use safezone_protocol::{GroupSlots, GroupSums, Tick};
 use safezone_rules::GroupKey;
 use serde::{Deserialize, Serialize};
 
+use self::reserve::Reserve;
+pub(super) use self::saved::SavedTable;
 use super::Shape;
 use super::queue::Queue;
 use super::turned_away::TurnedAway;
@@ -34,13 +36,14 @@ pub(super) struct Table {
     places: Vec<(usize, usize)>,
     dropped: Dropped,
     turned_away: TurnedAway,
+    reserve: Reserve,
     swept: Tick,
     /// For [`Self::add_dense`], the slot that each of the caller's keys had last time.
     hints: Vec<usize>,
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-struct Stay {
+pub(super) struct Stay {
     /// Before this, the window may hold records of the group that were dropped for want of a slot.
     from: Tick,
     /// By this tick the group's last record has left the window, and is no longer remembered.
@@ -49,26 +52,9 @@ struct Stay {
 
 /// For each reason to drop records, the first tick whose window holds none that were dropped for it.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-struct Dropped {
-    no_slot: Tick,
+pub(super) struct Dropped {
+    pub no_slot: Tick,
     key_too_long: Tick,
-}
-
-/// A table as a checkpoint holds it. The totals are left out, and added up again from the panes.
-#[derive(Debug, Serialize, Deserialize)]
-pub(super) struct SavedTable {
-    slots: Vec<Option<(GroupKey, Stay)>>,
-    queues: Vec<Vec<(Tick, Bytes)>>,
-    dropped: Dropped,
-}
-
-/// The rest of a table, which older checkpoints lack. Without it, any key may have been turned away, and all are equally old.
-#[derive(Debug, Serialize, Deserialize)]
-pub(super) struct TableDetails {
-    arrivals: Vec<Tick>,
-    turned_away: TurnedAway,
-    /// One for each queue.
-    blurred: Vec<Option<RangeInclusive<Tick>>>,
 }
 
 impl Table {
@@ -80,13 +66,24 @@ impl Table {
             columns.iter().enumerate().for_each(|(place, &sum)| places[sum] = (queues.len(), place));
             queues.push(Queue::new(lookback, shape.pane_ticks, columns));
         }
-        let (slots, stays, arrivals, dropped, turned_away, swept, hints) = Default::default();
-        Self { shape, slots, stays, arrivals, queues, places, dropped, turned_away, swept, hints }
+        let (slots, stays, arrivals, dropped, turned_away, reserve, swept, hints) = Default::default();
+        Self { shape, slots, stays, arrivals, queues, places, dropped, turned_away, reserve, swept, hints }
     }
 
-    /// Adds rows of sums, all of `tick`.
+    /// Gets ready for the rows of some batches of `tick`, of which the first has this position.
+    pub fn begin(&mut self, tick: Tick, position: u64) {
+        self.slide_to(tick - 1);
+        self.queues.iter_mut().for_each(|queue| queue.open_at(tick, position));
+    }
+
+    /// The position of the oldest batch that its sums at `tick` are of.
+    pub fn first_batch(&self, tick: Tick) -> Option<u64> {
+        self.queues.iter().filter_map(|queue| queue.first_batch(tick)).min()
+    }
+
+    /// Adds rows of sums, all of the `tick` that has begun.
     pub fn add(&mut self, tick: Tick, rows: &Rows) {
-        let until = self.open_at(tick);
+        let until = self.forgets_at(tick);
         if rows.has_long_key {
             self.dropped.key_too_long = self.expiry(tick);
         }
@@ -101,7 +98,7 @@ impl Table {
 
     /// Adds a row for each key, unless it is all zeros. No key is hashed if it has the place that it had last time.
     pub fn add_dense<Sum: Copy + Into<i128>>(&mut self, tick: Tick, keys: &[GroupKey], sums: &[Sum]) {
-        let until = self.open_at(tick);
+        let until = self.forgets_at(tick);
         self.hints.resize(keys.len(), 0);
         for (place, (key, row)) in keys.iter().zip(sums.chunks(self.places.len())).enumerate() {
             if row.iter().all(|&sum| sum.into() == 0) {
@@ -228,9 +225,9 @@ impl Table {
             || self.slots.find(key).is_some_and(|slot| self.stays[slot].until >= self.forgets_at(tick))
     }
 
-    /// See [`Queue::is_blurred`].
-    pub fn is_blurred(&self, tick: Tick) -> bool {
-        self.queues.iter().any(|queue| queue.is_blurred(tick))
+    /// See [`Queue::blurred_through`].
+    pub fn blurred_through(&self, tick: Tick) -> Option<Tick> {
+        self.queues.iter().filter_map(|queue| queue.blurred_through(tick)).max()
     }
 
     /// If records that were dropped matter at `now`, the tick of the last of them, rounded up to the end of a pane.
@@ -243,7 +240,7 @@ impl Table {
     pub fn note_dropped(&mut self, through: Tick) {
         let expiry = self.expiry(through);
         self.dropped.no_slot = self.dropped.no_slot.max(expiry);
-        self.turned_away.merge(&TurnedAway::any_until(expiry));
+        self.add_turned_away(&TurnedAway::any_until(expiry));
     }
 
     /// Whether records that were dropped matter at `tick`: they would be in the window, or their key would be remembered.
@@ -285,6 +282,7 @@ impl Table {
                 stay.from = stay.from.max(newer.turned_away.whole_from(key));
             }
         }
+        self.reserve(newer.reserve.keys());
         let mut slots = vec![None; newer.stays.len()];
         for (theirs, stay) in newer.stays.iter().enumerate() {
             slots[theirs] =
@@ -299,61 +297,9 @@ impl Table {
         for (queue, newer) in self.queues.iter_mut().zip(&newer.queues) {
             queue.append(newer, &slots);
         }
-        self.turned_away.merge(&newer.turned_away);
+        self.add_turned_away(&newer.turned_away);
         self.dropped.no_slot = self.dropped.no_slot.max(newer.dropped.no_slot);
         self.dropped.key_too_long = self.dropped.key_too_long.max(newer.dropped.key_too_long);
-    }
-
-    pub fn save(&self) -> SavedTable {
-        let slot = |(slot, &stay)| Some((self.slots.key(slot)?.clone(), stay));
-        SavedTable {
-            slots: self.stays.iter().enumerate().map(slot).collect(),
-            queues: self.queues.iter().map(|queue| queue.panes().collect()).collect(),
-            dropped: self.dropped,
-        }
-    }
-
-    /// Fills an empty table. `None` if what was saved at `tick` does not fit it.
-    pub fn restore(&mut self, saved: SavedTable, tick: Tick) -> Option<()> {
-        let (keys, stays) = saved
-            .slots
-            .into_iter()
-            .map(Option::unzip)
-            .map(|(key, stay)| (key, stay.unwrap_or_default()))
-            .unzip();
-        (self.stays, self.dropped) = (stays, saved.dropped);
-        self.turned_away = TurnedAway::any_until(saved.dropped.no_slot);
-        self.set_keys(keys);
-        (saved.queues.len() == self.queues.len()).then_some(())?;
-        let mut queues = self.queues.iter_mut().zip(saved.queues);
-        queues.try_for_each(|(queue, panes)| queue.restore(panes, tick, |slot| self.stays[slot].until))
-    }
-
-    pub fn save_details(&self) -> TableDetails {
-        TableDetails {
-            arrivals: self.arrivals.to_vec(),
-            turned_away: self.turned_away.clone(),
-            blurred: self.queues.iter().map(|queue| queue.blurred.clone()).collect(),
-        }
-    }
-
-    /// Goes on from [`Self::restore`]. `None` if these are of another table.
-    pub fn restore_details(
-        &mut self,
-        TableDetails { arrivals, turned_away, blurred }: TableDetails,
-    ) -> Option<()> {
-        (arrivals.len() == self.stays.len()).then_some(())?;
-        (self.arrivals, self.turned_away) = (Arc::new(arrivals), TurnedAway::default());
-        self.queues.iter_mut().zip(blurred).for_each(|(queue, blurred)| queue.blurred = blurred);
-        self.turned_away.merge(&turned_away);
-        Some(())
-    }
-
-    /// Gets ready for rows of `tick`, and says until when they keep a group in the table.
-    fn open_at(&mut self, tick: Tick) -> Tick {
-        self.slide_to(tick - 1);
-        self.queues.iter_mut().for_each(|queue| queue.open_at(tick));
-        self.forgets_at(tick)
     }
 
     #[inline]
@@ -380,13 +326,12 @@ impl Table {
     /// Gives a new key a slot, if there is one.
     ///
     /// A key that was turned away earlier stays out of sight until the records that it lost have left the window.
-    /// See `a_group_admitted_after_an_overflow_is_hidden_until_it_is_exact`.
     fn admit(&mut self, key: &[u8], owned: impl FnOnce() -> Option<GroupKey>, tick: Tick) -> Option<usize> {
         if self.slots.occupied() >= self.shape.limits.max_groups && tick >= self.swept + SWEEP_TICKS {
             self.slide_to(tick - 1);
             self.sweep(tick - 1);
         }
-        if self.slots.occupied() >= self.shape.limits.max_groups {
+        if !self.claim_room(key) {
             let expiry = self.expiry(tick);
             self.dropped.no_slot = self.dropped.no_slot.max(expiry);
             self.turned_away.add(key, expiry);
@@ -394,7 +339,7 @@ impl Table {
         }
         let slot = Arc::make_mut(&mut self.slots).insert(owned()?);
         self.fit_slots();
-        self.stays[slot] = Stay { from: self.turned_away.whole_from(key), until: tick + 1 };
+        self.stays[slot] = Stay { from: self.whole_from(key), until: tick + 1 };
         Arc::make_mut(&mut self.arrivals)[slot] = tick;
         Some(slot)
     }

@@ -1,0 +1,115 @@
+//! Reads the tables in a checkpoint of format 2.
+
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+
+use bytes::Bytes;
+use safezone_protocol::Tick;
+use safezone_rules::{GroupKey, RuleSet};
+use serde::Deserialize;
+
+use super::queue::{KeyedPane, SavedQueue};
+use super::table::{self, Dropped, SavedTable, Stay};
+use super::turned_away::TurnedAway;
+use super::{Arrivals, SavedEntry, Shape, Tables};
+use crate::window::UnseenGaps;
+use crate::window::lookback::first_tick;
+
+#[derive(Clone, Deserialize)]
+pub(in crate::window) struct Entry {
+    table: Table,
+    fill_until: Option<Tick>,
+    gaps: UnseenGaps,
+}
+
+/// The rest of an entry, which the file may lack.
+#[derive(Clone, Deserialize)]
+pub(in crate::window) struct EntryDetails {
+    table: TableDetails,
+    past: Option<(Table, TableDetails, UnseenGaps, u64)>,
+    _first_position: u64,
+    fill_from: Option<Tick>,
+    lacks_keys_through: Option<Tick>,
+    turned_away_through: Option<Tick>,
+    sought: BTreeMap<GroupKey, Tick>,
+}
+
+#[derive(Clone, Deserialize)]
+struct Table {
+    slots: Vec<Option<(GroupKey, Stay)>>,
+    queues: Vec<Vec<(Tick, Bytes)>>,
+    dropped: Dropped,
+}
+
+/// Without these, any key may have been turned away, and all are equally old.
+#[derive(Clone, Deserialize)]
+struct TableDetails {
+    arrivals: Vec<Tick>,
+    turned_away: TurnedAway,
+    /// One for each queue.
+    blurred: Vec<Option<RangeInclusive<Tick>>>,
+}
+
+/// An entry for each of today's tables of `rules`. Rules that shared a table in the file may each have their own now.
+pub(in crate::window) fn migrate(
+    rules: &RuleSet,
+    entries: &[Entry],
+    lacking_keys: &[Option<Tick>],
+    arrivals: &[Arrivals],
+    details: &[EntryDetails],
+    first_batch_from: impl Fn(Tick) -> u64,
+) -> Option<Vec<SavedEntry>> {
+    let (tables, layout) = (Tables::new(rules), rules.format_2_layout()?);
+    let (mut shapes, mut places) = (Vec::new(), Vec::new());
+    for &(rule, _) in &tables.rules {
+        let shape =
+            Shape { sum_keys: layout.sum_keys[rule].clone(), ..Shape::of(rules, &rules.rules()[rule]) };
+        let shared = shapes.iter().position(|known| *known == shape);
+        places.push(shared.unwrap_or(shapes.len()));
+        shapes.extend(shared.is_none().then_some(shape));
+    }
+    (shapes.len() == entries.len()).then_some(())?;
+    let migrate_entry = |today: &super::Entry| {
+        let place = places[today.source];
+        let (Entry { table, fill_until, gaps }, more) = (entries[place].clone(), details.get(place));
+        let migrate = |table: Table, details| table.migrate(details, &today.table, &first_batch_from);
+        let past = more.and_then(|it| it.past.clone());
+        SavedEntry {
+            table: migrate(table, more.map(|it| it.table.clone())),
+            past: past.map(|(table, details, gaps, _)| (migrate(table, Some(details)), gaps)),
+            gaps,
+            fill_until,
+            fill_from: more.and_then(|it| it.fill_from),
+            lacks_keys_through: more
+                .map_or(lacking_keys.get(place).copied().flatten(), |it| it.lacks_keys_through),
+            turned_away_through: more.and_then(|it| it.turned_away_through),
+            arrivals: arrivals.get(place).cloned().unwrap_or_default(),
+            sought: more.map(|it| it.sought.clone()).unwrap_or_default(),
+        }
+    };
+    Some(tables.entries.iter().map(migrate_entry).collect())
+}
+
+impl Table {
+    fn migrate(
+        self,
+        details: Option<TableDetails>,
+        today: &table::Table,
+        first_batch_from: impl Fn(Tick) -> u64,
+    ) -> SavedTable {
+        let Self { slots, queues, dropped } = self;
+        let TableDetails { arrivals, turned_away, blurred } = details.unwrap_or_else(|| TableDetails {
+            arrivals: vec![Tick(0); slots.len()],
+            turned_away: TurnedAway::any_until(dropped.no_slot),
+            blurred: Vec::new(),
+        });
+        let mut blurred = blurred.into_iter();
+        let queue = |(panes, step_ticks): (Vec<(Tick, Bytes)>, u64)| {
+            let first_batch = |until| first_batch_from(first_tick(until, step_ticks));
+            let pane = |(until, cells)| KeyedPane { until, first_batch: first_batch(until), cells };
+            SavedQueue { panes: panes.into_iter().map(pane).collect(), blurred: blurred.next().flatten() }
+        };
+        let queues = queues.into_iter().zip(today.steps()).map(queue).collect();
+        SavedTable { slots, arrivals, queues, dropped, turned_away }
+    }
+}

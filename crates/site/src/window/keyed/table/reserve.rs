@@ -1,0 +1,51 @@
+//! The room that a full table keeps for the keys that the leader has named.
+//!
+//! Their traffic may move to this site at any time, and an alert rests on it. So a table takes as many of them again as
+//! its `max_groups`.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use safezone_protocol::Tick;
+use safezone_rules::GroupKey;
+
+use super::Table;
+use crate::window::keyed::turned_away::TurnedAway;
+
+/// For each key that has lost no record since it was named, the first tick whose window lacks none from before that.
+/// A large flood leaves a table unable to say so of any other key.
+pub(super) type Reserve = Arc<HashMap<GroupKey, Tick>>;
+
+impl Table {
+    /// Keeps room for these keys, in place of those that were named before.
+    pub fn reserve<'a>(&mut self, named: impl Iterator<Item = &'a GroupKey>) {
+        let whole_from = |key: &GroupKey| {
+            let slot = self.slots.find(key.as_bytes());
+            (key.clone(), slot.map_or_else(|| self.whole_from(key.as_bytes()), |slot| self.stays[slot].from))
+        };
+        self.reserve = Arc::new(named.map(whole_from).collect());
+    }
+
+    /// Takes in the keys that have lost records elsewhere than in this table.
+    pub(super) fn add_turned_away(&mut self, more: &TurnedAway) {
+        self.turned_away.merge(more);
+        for (key, whole_from) in Arc::make_mut(&mut self.reserve) {
+            *whole_from = more.whole_from(key.as_bytes()).max(*whole_from);
+        }
+    }
+
+    /// Whether a key that has no slot may have one. If not, it is about to lose a record.
+    pub(super) fn claim_room(&mut self, key: &[u8]) -> bool {
+        let is_named = self.reserve.contains_key(key);
+        let has_room = self.slots.occupied() < self.shape.limits.max_groups * if is_named { 2 } else { 1 };
+        if is_named && !has_room {
+            Arc::make_mut(&mut self.reserve).remove(key);
+        }
+        has_room
+    }
+
+    /// The first tick whose window lacks no record of a key that has no slot.
+    pub(super) fn whole_from(&self, key: &[u8]) -> Tick {
+        self.reserve.get(key).copied().unwrap_or_else(|| self.turned_away.whole_from(key))
+    }
+}
