@@ -76,7 +76,6 @@ impl Decoded {
             let mut are_late = are_late.iter();
             column.retain(|_| are_late.next() == Some(&false));
         }
-        self.names.scale(self.batch.records - late, self.batch.records);
         self.batch.records -= late;
         self.flaws.late += late;
     }

@@ -3,7 +3,6 @@
 use safezone_rules::Batch;
 use serde::{Deserialize, Serialize};
 
-use crate::Names;
 use crate::age::Times;
 
 /// A body's records.
@@ -13,8 +12,6 @@ pub struct Decoded {
     pub batch: Batch,
     /// What was wrong with the others, or with fields of these.
     pub flaws: Flaws,
-    /// The undeclared names that they had.
-    pub names: Names,
     pub(crate) times: Times,
 }
 

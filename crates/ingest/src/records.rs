@@ -2,7 +2,6 @@
 
 use safezone_rules::Batch;
 
-use crate::names::{self, Name, Tally};
 use crate::paths::Place;
 use crate::slot::{self, ABSENT, Cell, Converter};
 use crate::texts::Dictionaries;
@@ -15,23 +14,15 @@ pub(crate) struct Row<'a> {
     pub decoder: &'a Decoder,
     texts: &'a Dictionaries,
     cells: Vec<Cell>,
-    undeclared: Vec<Name>,
 }
 
 impl<'a> Row<'a> {
     pub fn new(decoder: &'a Decoder, texts: &'a Dictionaries) -> Self {
-        Self { decoder, texts, cells: vec![ABSENT; decoder.slots.len()], undeclared: Vec::new() }
+        Self { decoder, texts, cells: vec![ABSENT; decoder.slots.len()] }
     }
 
     pub fn clear(&mut self) {
         self.cells.fill(ABSENT);
-        self.undeclared.clear();
-    }
-
-    /// Notes that the record has a value, neither null nor empty, under a name that leads to no field.
-    #[inline]
-    pub fn note_undeclared(&mut self, name: Name) {
-        names::note(&mut self.undeclared, name);
     }
 
     /// Sets the time of a record whose format has a place of its own for it.
@@ -81,13 +72,12 @@ impl<'a> Row<'a> {
 pub(crate) struct Records<'a> {
     decoder: &'a Decoder,
     decoded: Decoded,
-    names: Tally,
 }
 
 impl<'a> Records<'a> {
     pub fn new(decoder: &'a Decoder) -> Self {
         let batch = Batch { records: 0, columns: vec![Vec::new(); decoder.slots.len()], ..Batch::default() };
-        Self { decoder, decoded: Decoded { batch, ..Decoded::default() }, names: Tally::new() }
+        Self { decoder, decoded: Decoded { batch, ..Decoded::default() } }
     }
 
     /// The number of the record that comes next, counting from 1.
@@ -106,7 +96,6 @@ impl<'a> Records<'a> {
         if self.decoder.time_slot().is_some() {
             times.lines.push(line);
         }
-        self.names.push(&row.undeclared);
         Ok(())
     }
 
@@ -117,6 +106,6 @@ impl<'a> Records<'a> {
     }
 
     pub fn finish(self) -> Decoded {
-        Decoded { names: self.names.finish(), ..self.decoded }
+        self.decoded
     }
 }

@@ -16,7 +16,7 @@ use self::nested::Owners;
 use self::schema::{Column, Source};
 use crate::slot::{self, ABSENT, Cell, Converter};
 use crate::texts::Dictionaries;
-use crate::{DecodeError, Decoded, Decoder, Flaws, Names};
+use crate::{DecodeError, Decoded, Decoder, Flaws};
 
 pub(crate) const CONTINUATION: [u8; 4] = [0xff; 4];
 /// How much larger than its bytes a message may look, with each part counted as often as it is referred to.
@@ -87,7 +87,6 @@ struct Table<'a> {
     dictionaries: Vec<Vec<Cell>>,
     batch: Batch,
     flaws: Flaws,
-    names: Names,
     /// For each slot, the entries of all its dictionaries so far, replaced ones included. A few bytes can define
     /// a million nulls, so it is this total that must be bounded.
     entries_defined: Vec<usize>,
@@ -111,7 +110,6 @@ impl<'a> Table<'a> {
             dictionaries: vec![Vec::new(); slots],
             batch,
             flaws: Flaws::default(),
-            names: Names::from_iter([]),
             entries_defined: vec![0; slots],
         }
     }
@@ -153,11 +151,6 @@ impl<'a> Table<'a> {
             }
             self.batch.columns[slot].resize(records, Batch::ABSENT);
         }
-        for (column, array) in self.columns.iter().zip(&arrays) {
-            if let Some(name) = column.undeclared {
-                self.names.count(name, length.saturating_sub(array.nulls) as u64);
-            }
-        }
         self.batch.records = records;
         Ok(())
     }
@@ -192,7 +185,7 @@ impl<'a> Table<'a> {
     }
 
     fn finish(self) -> Decoded {
-        Decoded { batch: self.batch, flaws: self.flaws, names: self.names, ..Decoded::default() }
+        Decoded { batch: self.batch, flaws: self.flaws, ..Decoded::default() }
     }
 }
 

@@ -3,7 +3,6 @@
 use arrow_ipc::{Endianness, Field, Int, Precision, Schema, Type, UnionMode};
 
 use super::{malformed, unsupported};
-use crate::names::{self, Name};
 use crate::paths::Place;
 use crate::{DecodeError, Decoder};
 
@@ -12,8 +11,6 @@ pub(super) struct Column {
     pub buffers: Buffers,
     /// The declared fields that it holds. A map's values can hold one for each key.
     pub sources: Vec<Source>,
-    /// Its name, if it lies where a declared field could and leads to none.
-    pub undeclared: Option<Name>,
 }
 
 /// How many buffers a column has in a batch.
@@ -145,14 +142,11 @@ struct Flattener<'a> {
 impl<'a> Flattener<'a> {
     /// Adds a column of the schema or of a struct, which lies at `objects`.
     fn add_member(&mut self, field: Field, objects: &[Route<'a>]) -> Result<(), DecodeError> {
-        let (name, column) = (field.name().unwrap_or_default().as_bytes(), self.columns.len());
+        let name = field.name().unwrap_or_default().as_bytes();
         let follow =
             |(object, parents): &Route<'a>| Some((self.decoder.paths.follow(object, name)?, parents.clone()));
         let routes: Vec<_> = objects.iter().filter_map(follow).collect();
-        self.add(field, &routes)?;
-        self.columns[column].undeclared =
-            (!objects.is_empty() && routes.is_empty()).then(|| names::digest(name));
-        Ok(())
+        self.add(field, &routes)
     }
 
     /// Adds a column and those nested in it. The metadata's verifier has bounded their depth and number.
@@ -166,7 +160,7 @@ impl<'a> Flattener<'a> {
             sources.extend(self.source(field, route)?);
         }
         let buffers = if field.dictionary().is_some() { Buffers::Fixed(2) } else { buffers(field)? };
-        self.columns.push(Column { buffers, sources, undeclared: None });
+        self.columns.push(Column { buffers, sources });
         let inside: Vec<_> = (routes.iter())
             .filter_map(|(place, parents)| Some((*place, through(parents, column, nesting.clone()?))))
             .collect();
@@ -200,7 +194,7 @@ impl<'a> Flattener<'a> {
                 routes.extend(paths.follow(map, key).map(|place| (place, parents)));
             }
         }
-        self.columns.push(Column { buffers: buffers(entries)?, sources: Vec::new(), undeclared: None });
+        self.columns.push(Column { buffers: buffers(entries)?, sources: Vec::new() });
         self.add(keys, &[])?;
         self.add(values, &routes)
     }

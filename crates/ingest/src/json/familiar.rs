@@ -8,7 +8,6 @@ use foldhash::HashMap;
 use jiter::Jiter;
 
 use super::{general, skip_space};
-use crate::names::{self, Name};
 use crate::paths::Place;
 use crate::records::Row;
 
@@ -29,8 +28,8 @@ struct Key<'a> {
     spelling: &'a [u8],
     /// The spelling's first 16 bytes, and a mask of as many as it has.
     head: (u128, u128),
-    /// Where it leads, or else its undeclared name.
-    place: Result<&'a Place, Name>,
+    /// Where it leads, if anywhere.
+    place: Option<&'a Place>,
     /// The key that came after it last time.
     next: usize,
 }
@@ -73,7 +72,7 @@ impl<'a> Familiar<'a> {
     fn learn(&mut self, previous: Option<usize>, text: &'a [u8], row: &Row<'a>) -> Option<usize> {
         let (mut json, paths) = (Jiter::new(text), &row.decoder.paths);
         let name = json.next_str().ok()?.as_bytes();
-        let place = paths.follow(paths.root(), name).ok_or_else(|| names::digest(name));
+        let place = paths.follow(paths.root(), name);
         let value = skip_space(skip_space(&text[json.current_index()..]).strip_prefix(b":")?);
         let spelling = &text[..text.len() - value.len()];
         if !self.indexes.contains_key(spelling) && self.keys.len() < MAX_KEYS {
@@ -91,27 +90,26 @@ impl<'a> Familiar<'a> {
 
 /// Reads the value that `text` starts with, and gives what follows it.
 #[inline]
-fn value<'a>(text: &'a [u8], place: Result<&Place, Name>, row: &mut Row) -> Option<&'a [u8]> {
+fn value<'a>(text: &'a [u8], place: Option<&Place>, row: &mut Row) -> Option<&'a [u8]> {
     let plain = match text {
         [b'"', inside @ ..] => plain_string(inside),
         _ => plain_number(text),
     };
     let Some((content, rest)) = plain else { return other_value(text, place, row) };
     match place {
-        Ok(place) if text[0] == b'"' => row.set(place, |slot| slot.text(content)),
-        Ok(place) => row.set(place, |slot| slot.number(content)),
-        Err(_) if content.is_empty() => {}
-        Err(name) => row.note_undeclared(name),
+        Some(place) if text[0] == b'"' => row.set(place, |slot| slot.text(content)),
+        Some(place) => row.set(place, |slot| slot.number(content)),
+        None => {}
     }
     Some(rest)
 }
 
 #[inline(never)]
-fn other_value<'a>(text: &'a [u8], place: Result<&Place, Name>, row: &mut Row) -> Option<&'a [u8]> {
+fn other_value<'a>(text: &'a [u8], place: Option<&Place>, row: &mut Row) -> Option<&'a [u8]> {
     let mut json = Jiter::new(text);
     match place {
-        Ok(place) => general::read_value(&mut json, place, row).ok()?,
-        Err(name) => general::skip_value(&mut json, name, row).ok()?,
+        Some(place) => general::read_value(&mut json, place, row).ok()?,
+        None => json.next_skip().ok()?,
     }
     Some(&text[json.current_index()..])
 }

@@ -4,7 +4,6 @@ use std::borrow::Cow;
 
 use jiter::{Jiter, JiterError, Peek};
 
-use crate::names::{self, Name};
 use crate::paths::Place;
 use crate::records::Row;
 use crate::slot::{ABSENT, Flaw};
@@ -18,26 +17,14 @@ pub(crate) fn read_record(text: &[u8], row: &mut Row) -> Result<(), JiterError> 
 
 pub(super) fn read_object(json: &mut Jiter, object: &Place, row: &mut Row) -> Result<(), JiterError> {
     let paths = &row.decoder.paths;
-    let follow =
-        |key: &str| paths.follow(object, key.as_bytes()).ok_or_else(|| names::digest(key.as_bytes()));
+    let follow = |key: &str| paths.follow(object, key.as_bytes());
     let mut next = json.next_object()?.map(follow);
     while let Some(place) = next {
         match place {
-            Ok(place) => read_value(json, place, row)?,
-            Err(name) => skip_value(json, name, row)?,
+            Some(place) => read_value(json, place, row)?,
+            None => json.next_skip()?,
         }
         next = json.next_key()?.map(follow);
-    }
-    Ok(())
-}
-
-/// Steps over the value of an undeclared name.
-pub(super) fn skip_value(json: &mut Jiter, name: Name, row: &mut Row) -> Result<(), JiterError> {
-    let peek = json.peek()?;
-    let start = json.current_index();
-    json.known_skip(peek)?;
-    if !matches!(json.slice_to_current(start), b"null" | b"\"\"") {
-        row.note_undeclared(name);
     }
     Ok(())
 }

@@ -15,7 +15,7 @@ use crate::paths::Place;
 use crate::records::{Records, Row};
 use crate::slot::{ABSENT, Flaw};
 use crate::texts::Dictionaries;
-use crate::{DecodeError, Decoded, Decoder, Flaws, Format, Problem, names};
+use crate::{DecodeError, Decoded, Decoder, Flaws, Format, Problem};
 
 /// A member of a message: its number in protobuf, and its name in JSON.
 type Member = (u64, &'static str);
@@ -199,19 +199,16 @@ fn entries<S: Syntax>(message: &[u8], member: Member, object: &Place, row: &mut 
         S::visit(entry, &[KEY, VALUE], |member, item| {
             match (member, item) {
                 (KEY, Item::Bytes(key)) => {
-                    place = Some(row.decoder.paths.follow(object, &key).ok_or_else(|| names::digest(&key)));
+                    place = row.decoder.paths.follow(object, &key);
                 }
                 (_, Item::Bytes(value)) => found = value,
                 _ => return Err(malformed("an attribute has the wrong type")),
             }
             Ok(())
         })?;
-        match place.filter(|_| !found.is_empty()) {
-            Some(Ok(place)) => any_value::<S>(&found, place, row, elements::<S>)?,
-            Some(Err(name)) => row.note_undeclared(name),
-            None => {}
-        }
-        Ok(())
+        place
+            .filter(|_| !found.is_empty())
+            .map_or(Ok(()), |place| any_value::<S>(&found, place, row, elements::<S>))
     })
 }
 

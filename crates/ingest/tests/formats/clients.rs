@@ -1,7 +1,6 @@
 //! Bodies that pyarrow and OpenTelemetry's own encoders wrote: see `samples/make.py`.
 
-use safezone_ingest::{Decoder, Encoding, Flaws, Format, Limits, Problem, otlp_response};
-use safezone_rules::RuleSet;
+use safezone_ingest::{Encoding, Flaws, Format, Limits, Problem, otlp_response};
 
 use crate::{ABSENT, OTHER, decoder, records};
 
@@ -72,24 +71,4 @@ fn an_otlp_client_is_told_of_a_partial_success() {
     assert_eq!(otlp_response(Format::OtlpProtobuf, &flaws).1, b"\x0a\x12\x08\xac\x02\x12\x0drecord 2: bad");
     let json: serde_json::Value = serde_json::from_slice(&otlp_response(Format::OtlpJson, &flaws).1).unwrap();
     assert_eq!(json["partialSuccess"]["rejectedLogRecords"], "300");
-}
-
-#[test]
-fn every_format_gives_the_same_undeclared_names() {
-    let rules = include_str!("../samples/rules.toml");
-    let names = |rules: &str, format, name| {
-        let decoder = Decoder::new(&RuleSet::parse(rules).unwrap(), Limits::default());
-        decoder.decode(format, Encoding::Identity, &sample(name)).unwrap().names.counts().unwrap().clone()
-    };
-    let mut newly_undeclared = SAMPLES
-        .map(|(name, format)| {
-            let (before, mut after) =
-                (names(rules, format, name), names(&rules.replace("size", "weight"), format, name));
-            after.retain(|name, _| !before.contains_key(name));
-            after
-        })
-        .to_vec();
-    newly_undeclared.dedup();
-    // Four of the five records have a size.
-    assert!(matches!(&newly_undeclared[..], [only] if only.values().eq(&[4])), "{newly_undeclared:?}");
 }
