@@ -102,7 +102,7 @@ impl Shared {
         *lock(&self.sealed) = Some(Arc::new(sealed.clone()));
         let (rules, mut known) = (sealed.rules.rules(), lock(&self.sealed_groups));
         known.retain(|name, _| rules.iter().any(|rule| rule.is_keyed() && rule.name == *name));
-        for (index, table) in &sealed.groups {
+        for (index, table) in sealed.groups.iter().filter(|(index, _)| !rules[*index].is_incoming) {
             let Rule { name, sum_names, .. } = &rules[*index];
             let caveat =
                 sealed.caveats.iter().find(|(rule, _)| rule == index).map(|(_, caveat)| caveat.clone());

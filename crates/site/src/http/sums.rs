@@ -53,7 +53,7 @@ fn write_sums(text: &mut String, sealed: &SealedTick) -> fmt::Result {
         "One sum over one window, in its fields' smallest units.",
     )?;
     let mut written = BTreeSet::new();
-    for rule in sealed.rules.rules() {
+    for rule in sealed.rules.rules().iter().filter(|rule| !rule.is_incoming) {
         let sums = rule
             .pane_indexes
             .iter()

@@ -109,7 +109,9 @@ impl<Sink: FnMut(Tick, Span, &Pane)> Reader<'_, Sink> {
             let fields = self.logged_rules.fields();
             columns::unpack(batch.columns, batch.accepted as usize, fields, &mut self.logged)?;
             translation.apply(&self.logged, &mut self.translated, |field| {
-                self.gaps.note(Caveat::LacksField(self.rules.fields()[field].name.clone()), group.tick);
+                if self.rules.rules().iter().any(|rule| rule.fields.contains(&field)) {
+                    self.gaps.note(Caveat::LacksField(self.rules.fields()[field].name.clone()), group.tick);
+                }
             });
             pane.add(&Pane::of(self.rules, &self.translated));
         }

@@ -31,7 +31,7 @@ pub(super) struct RuleSets(Vec<Arc<RuleSet>>);
 
 impl SavedRules {
     pub fn of(rules: &RuleSet) -> Self {
-        let names = rules.rules().iter().map(|rule| rule.name.clone()).collect();
+        let names = rules.rules().iter().map(saved_name).collect();
         Self { source: rules.source().into(), names, layout: current_layout(rules) }
     }
 }
@@ -51,7 +51,7 @@ impl RuleSets {
         let rules = if saved.names.len() == all.rules().len() {
             Arc::clone(all)
         } else {
-            let index = |name: &String| all.rules().iter().position(|rule| rule.name == *name);
+            let index = |name: &String| all.rules().iter().position(|rule| saved_name(rule) == *name);
             Arc::new(all.only(&saved.names.iter().map(index).collect::<Option<Vec<_>>>()?))
         };
         if saved.layout == current_layout(&rules) {
@@ -62,6 +62,11 @@ impl RuleSets {
         (saved.layout == layout(&rules, &former.pane_keys, former.sum_keys.iter().flatten()))
             .then_some((rules, PaneLayout { width: former.pane_keys.len(), places: former.pane_sources }))
     }
+}
+
+/// Tells the two versions of an edited rule apart.
+fn saved_name(rule: &Rule) -> String {
+    if rule.is_incoming { format!("{} (incoming)", rule.name) } else { rule.name.clone() }
 }
 
 fn current_layout(rules: &RuleSet) -> u64 {

@@ -53,7 +53,9 @@ impl<'a> Older<'a> {
         fn key_fields(rule: &Rule) -> impl Iterator<Item = &String> {
             rule.by_names.iter().zip(&rule.by).filter_map(|(name, entry)| entry.field().map(|_| name))
         }
-        self.all().find(|(old, _)| rule.name == old.name && key_fields(rule).eq(key_fields(old)))
+        let versions =
+            self.all().filter(|(old, _)| rule.name == old.name && key_fields(rule).eq(key_fields(old)));
+        versions.min_by_key(|(old, _)| old.sum_keys() != rule.sum_keys())
     }
 
     /// The entry that rules of one shape can go on with from `now`, if there is one.
