@@ -15,7 +15,7 @@ use safezone_rules::RuleSet;
 use safezone_simnet::Loss;
 use safezone_zones::Limit;
 
-use crate::trace::{ArrayRule, Layout, Logs, Npy, Statistic, Step, Trace};
+use crate::trace::{ArrayRule, Cells, Layout, Logs, Npy, Statistic, Step, Trace};
 use crate::{Options, Protocol, RoundTrips, RuleSettings, plot, replay, text};
 
 const DEFAULT_LEASE: Duration = Duration::from_secs(10);
@@ -31,6 +31,12 @@ pub struct Replay {
     /// A .npy array of integers shaped (steps, sites, dims) or (steps, sites, keys, 2), or - for standard input
     #[arg(long, value_name = "FILE", group = "input", requires = "statistic", requires = "limit")]
     panes: Option<PathBuf>,
+    /// For many keys: rows of little-endian int32 [step, site, key, n, Σx] in that order, or - for standard input
+    #[arg(long, value_name = "FILE", group = "input", requires_all = ["statistic", "limit", "sites"])]
+    cells: Option<PathBuf>,
+    /// How many sites the cells or the scenario have
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..), conflicts_with_all = ["panes", "records"])]
+    pub sites: Option<u16>,
     /// What the array's sums are for
     #[arg(long, conflicts_with_all = ["records"])]
     statistic: Option<Statistic>,
@@ -47,7 +53,7 @@ pub struct Replay {
     #[command(flatten)]
     layout: Layout,
     /// The fields and rules to try on the records
-    #[arg(long, value_name = "FILE", conflicts_with = "panes")]
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["panes", "cells"])]
     pub config: Option<PathBuf>,
 
     /// What to change in every rule.
@@ -136,17 +142,20 @@ impl Replay {
         let read = |path: &PathBuf| std::fs::read_to_string(path).with_context(|| cannot_read(path));
         let config = self.config.as_ref().map(read).transpose()?;
         let limit = self.above.map(Limit::Above).or(self.below.map(Limit::Below));
-        if let (Some(path), Some(statistic), Some(limit)) = (&self.panes, self.statistic, limit) {
+        if let (Some(path), Some(statistic), Some(limit)) =
+            (self.panes.as_ref().or(self.cells.as_ref()), self.statistic, limit)
+        {
             let input: Box<dyn Read + Send> = if path == Path::new("-") {
                 Box::new(io::stdin())
             } else {
                 Box::new(File::open(path).with_context(|| cannot_read(path))?)
             };
             let (lease, step) = (self.lease.unwrap_or(DEFAULT_LEASE), self.step.unwrap_or(Step::TICK));
-            Ok(Box::new(Npy::open(
-                input,
-                &ArrayRule { statistic, limit, settings: self.settings, lease, step },
-            )?))
+            let rule = ArrayRule { statistic, limit, settings: self.settings, lease, step };
+            Ok(match self.sites {
+                Some(sites) => Box::new(Cells::open(input, sites, &rule)?),
+                None => Box::new(Npy::open(input, &rule)?),
+            })
         } else {
             let rules = RuleSet::parse(&self.settings.apply(&config.context("--records needs --config")?)?)?;
             Ok(Box::new(Logs::open(Arc::new(rules), &self.records, &self.layout)?))

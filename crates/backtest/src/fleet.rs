@@ -10,6 +10,7 @@ use safezone_protocol::{LogId, SealedTick, Span, Tick};
 use safezone_rules::{Rule, RuleSet};
 use safezone_site::window::Window;
 
+use super::totals::Totals;
 use super::trace::Trace;
 use super::truth::{Input, Truth};
 
@@ -51,19 +52,25 @@ impl Fleet {
         let may_want_groups =
             |_: &Rule, tick: Tick| tick.0.is_multiple_of(BEAT_STEP_TICKS) || schedule.beat_at(tick) == tick;
         block.resize(self.windows.len(), Vec::new());
+        let totals = |&rule: &usize| {
+            Totals::new(source.trace.keys(rule).len(), source.trace.rules().rules()[rule].windows.len())
+        };
+        let tables =
+            Vec::from_iter(source.ticks.clone().map(|_| Vec::from_iter(source.keyed.iter().map(totals))));
         let shards =
             self.windows.par_chunks_mut(shard_sites).zip(block.par_chunks_mut(shard_sites)).enumerate();
         let shards = shards.map(|(shard, (windows, block))| {
             let (mut inputs, mut input) = (Inputs::new(source), Input::default());
             for ((site, window), sealed) in (shard * shard_sites..).zip(windows).zip(block) {
                 sealed.clear();
-                for (tick, (total, own)) in source.ticks.clone().zip(&mut inputs.0) {
+                for ((tick, (total, own)), tables) in source.ticks.clone().zip(&mut inputs.0).zip(&tables) {
                     source.read(tick, site, &mut input)?;
                     source.push(tick, site, &input, window);
                     sealed.extend(
                         source.seen.contains(&tick).then(|| window.seal(Tick(tick), may_want_groups)),
                     );
-                    total.add(&input);
+                    add(total, &input.pane);
+                    tables.iter().zip(&input.tables).for_each(|(totals, rows)| totals.add(rows));
                     own.extend(
                         u32::try_from(site)
                             .ok()
@@ -75,7 +82,8 @@ impl Fleet {
             anyhow::Ok(inputs)
         });
         let inputs = shards.try_reduce(|| Inputs::new(source), |some, more| Ok(some.join(more)))?;
-        for (tick, (total, own)) in source.ticks.clone().zip(inputs.0) {
+        for ((tick, (pane, own)), tables) in source.ticks.clone().zip(inputs.0).zip(tables) {
+            let total = Input { pane, tables: tables.into_iter().map(Totals::into_rows).collect() };
             truth.push(source.trace, Tick(tick), &total, &own);
         }
         for (site, sealed) in block.iter().enumerate() {
@@ -105,9 +113,9 @@ impl Source<'_> {
         )]
         let pane = site * (end - start) as usize + (tick - start) as usize;
         self.panes[pane * pane_len..][..pane_len].clone_into(&mut input.pane);
-        input.tables.resize(self.keyed.len(), Vec::new());
-        let mut tables = self.keyed.iter().zip(&mut input.tables);
-        tables.try_for_each(|(&rule, table)| self.trace.read_groups(tick, site, rule, table))
+        input.tables =
+            self.keyed.iter().map(|&rule| self.trace.read_groups(tick, site, rule)).collect::<Result<_>>()?;
+        Ok(())
     }
 
     fn push(&self, tick: u64, site: usize, input: &Input, window: &mut Window) {
@@ -116,14 +124,18 @@ impl Source<'_> {
             return batches.iter().for_each(|pane| window.push_pane(Tick(tick), span, pane));
         }
         window.push(Tick(tick), span, &input.pane);
-        for (&rule, table) in self.keyed.iter().zip(&input.tables).filter(|(_, table)| !table.is_empty()) {
-            window.push_groups(rule, self.trace.keys(rule), table);
+        for (&rule, table) in self.keyed.iter().zip(&input.tables).filter(|(_, table)| !table.keys.is_empty())
+        {
+            let keys = self.trace.keys(rule);
+            window.push_groups(rule, table.iter().map(|(key, sums)| (&keys[key as usize], sums)));
         }
     }
 }
 
-/// For each tick, the input of some sites added up, and that of each fallible one among them.
-struct Inputs(Vec<(Input, Vec<(u32, Input)>)>);
+/// For each tick, the panes of some sites added up, and the input of each fallible one among them.
+struct Inputs(Vec<(Vec<i128>, OwnInputs)>);
+
+type OwnInputs = Vec<(u32, Input)>;
 
 impl Inputs {
     fn new(source: &Source) -> Self {
@@ -132,11 +144,16 @@ impl Inputs {
 
     fn join(mut self, other: Self) -> Self {
         for ((total, own), (more, more_own)) in self.0.iter_mut().zip(other.0) {
-            total.add(&more);
+            add(total, &more);
             own.extend(more_own);
         }
         self
     }
+}
+
+fn add(totals: &mut Vec<i128>, sums: &[i128]) {
+    totals.resize(totals.len().max(sums.len()), 0);
+    totals.iter_mut().zip(sums).for_each(|(total, sum)| *total += sum);
 }
 
 /// Real log ids are random, and so take their full width on the wire.

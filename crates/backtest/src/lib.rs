@@ -18,6 +18,7 @@ mod settings;
 #[cfg(test)]
 mod tests;
 pub mod text;
+mod totals;
 pub mod trace;
 mod truth;
 mod world;
@@ -117,8 +118,6 @@ fn replay_in_pool(trace: &mut dyn Trace, ways: &[Options], progress: impl Fn(u64
         "only the protocol that ships can replay a rule that selects or groups sites by their labels"
     );
     let mut worlds: Vec<_> = ways.iter().flat_map(|options| worlds(&rules, shape, &fleet, options)).collect();
-    // The last tick ends with the replay, so no protocol sees it.
-    let seen = shape.fill_ticks.saturating_sub(WARM_UP_TICKS)..shape.ticks - 1;
     let tick_sums = shape.sites * rules.pane_keys().len();
     // Every site's table of groups is held once for every few ticks of a block.
     #[expect(clippy::cast_possible_truncation, reason = "it is a few ticks")]
@@ -129,13 +128,16 @@ fn replay_in_pool(trace: &mut dyn Trace, ways: &[Options], progress: impl Fn(u64
         worlds.par_iter_mut().for_each(|world| play(world, block, shape, &down));
     };
     // One block is made while the one before it is played.
-    for first in (0..shape.ticks).step_by(block_ticks) {
-        let ticks = first..shape.ticks.min(first + block_ticks as u64);
-        let count = ticks.end - first;
+    let mut done = 0;
+    while done < trace.shape().ticks {
+        let ticks = done..trace.shape().ticks.min(done + block_ticks as u64);
+        let count = ticks.end - std::mem::replace(&mut done, ticks.end);
         let make = || -> Result<()> {
             panes.resize(tick_sums * usize::try_from(count).expect("a block is a few ticks"), 0);
             trace.read(ticks.clone(), &mut panes)?;
-            let source = Source { trace, ticks, panes: &panes, seen: seen.clone(), keyed: &keyed };
+            // The last tick ends with the replay, so no protocol sees it.
+            let seen = shape.fill_ticks.saturating_sub(WARM_UP_TICKS)..trace.shape().ticks - 1;
+            let source = Source { trace, ticks, panes: &panes, seen, keyed: &keyed };
             fleet.push(&source, &mut truth, &mut next)
         };
         rayon::join(make, || play(&mut worlds, &ready)).0?;
@@ -143,6 +145,8 @@ fn replay_in_pool(trace: &mut dyn Trace, ways: &[Options], progress: impl Fn(u64
         progress(count);
     }
     play(&mut worlds, &ready);
+    let shape = trace.shape();
+    truth.end(shape.ticks);
     let mut outcome = Outcome { reports: Vec::new(), rules, shape, origin: trace.origin(), truth };
     outcome.reports = protocols.iter().zip(worlds).map(|(&it, world)| outcome.report(it, world)).collect();
     Ok(outcome)
@@ -174,13 +178,14 @@ fn play(world: &mut World, block: &Block, shape: Shape, down: &[Vec<u32>]) {
         let (tick, end_ms) = (sealed.tick.0, sealed.tick.end_ms());
         world.run_until(end_ms + SEAL_MS);
         world.seal(end_ms + SEAL_MS, block, index);
-        let index = usize::try_from(tick).expect("`down` has an entry for each tick");
-        let now = &down[index];
+        let down_after =
+            |tick: u64| usize::try_from(tick).ok().and_then(|at| down.get(at)).map_or(&[][..], Vec::as_slice);
+        let now = down_after(tick);
         if tick + 1 == shape.fill_ticks {
             let sites = (0..).take(shape.sites).filter(|site| !now.contains(site));
             sites.for_each(|site| world.set_up(SiteId(site), true));
         } else if tick >= shape.fill_ticks {
-            let before = &down[index - 1];
+            let before = down_after(tick - 1);
             now.iter()
                 .filter(|site| !before.contains(site))
                 .for_each(|&site| world.set_up(SiteId(site), false));

@@ -15,19 +15,8 @@ use super::trace::{Shape, Trace};
 #[derive(Clone, Debug, Default)]
 pub(super) struct Input {
     pub pane: Vec<i128>,
-    /// For each keyed rule, a row for every key, or nothing.
-    pub tables: Vec<Vec<i128>>,
-}
-
-impl Input {
-    pub fn add(&mut self, other: &Self) {
-        self.tables.resize(other.tables.len().max(self.tables.len()), Vec::new());
-        let tables = self.tables.iter_mut().zip(&other.tables);
-        for (totals, sums) in tables.chain([(&mut self.pane, &other.pane)]) {
-            totals.resize(totals.len().max(sums.len()), 0);
-            totals.iter_mut().zip(sums).for_each(|(total, sum)| *total += sum);
-        }
-    }
+    /// For each keyed rule.
+    pub tables: Vec<Rows>,
 }
 
 #[derive(Debug)]
@@ -118,21 +107,20 @@ impl Truth {
         self.numbers.resize(input.tables.len().max(self.numbers.len()), Vec::new());
         let keyed = trace.rules().rules().iter().enumerate().filter(|(_, rule)| rule.is_keyed());
         let mut all = Vec::new();
-        for (((index, rule), table), numbers) in keyed.zip(&input.tables).zip(&mut self.numbers) {
+        for (((index, _), table), numbers) in keyed.zip(&input.tables).zip(&mut self.numbers) {
             let new_keys = trace.keys(index)[numbers.len()..]
                 .iter()
                 .map(|key| key.values().map(String::from).collect::<Key>());
             numbers.extend(new_keys.map(|key| self.record.ledger.number(&key)));
-            let mut rows = Rows::default();
-            for (number, sums) in numbers.iter().zip(table.chunks(rule.windows.len())) {
-                if sums.iter().any(|sum| *sum != 0) {
-                    rows.keys.push(*number);
-                    rows.sums.extend(sums);
-                }
-            }
-            all.push(rows);
+            let keys = table.keys.iter().map(|&key| numbers[key as usize]).collect();
+            all.push(Rows { keys, sums: table.sums.clone() });
         }
         all
+    }
+
+    /// The trace has ended, and had so many ticks.
+    pub fn end(&mut self, ticks: u64) {
+        self.record.until_ms = ticks * TICK_MS;
     }
 
     /// The truth about the rule with this index.

@@ -13,7 +13,7 @@ use safezone_rules::{GroupKey, RuleSet};
 use safezone_site::window::Pane;
 
 use super::log_file::{Layout, LogFile};
-use super::{Shape, Trace};
+use super::{Rows, Shape, Trace};
 
 /// Longer than this, a span more likely comes from one wrong time than from real logs.
 const MAX_DAYS: u64 = 7;
@@ -28,13 +28,10 @@ pub struct Logs {
     /// One for each rule.
     keys: Vec<Keys>,
     /// The keyed sums of the ticks that were last read, by tick, site and rule.
-    rows: HashMap<(u64, usize, usize), Vec<Row>>,
+    rows: HashMap<(u64, usize, usize), Rows>,
     /// The batches of those ticks, by tick and site.
     batches: HashMap<(u64, usize), Vec<Pane>>,
 }
-
-/// A key's number, and what some records add to its sums.
-type Row = (usize, Vec<i128>);
 
 /// Numbers keys in the order in which they are met.
 #[derive(Clone, Default)]
@@ -125,7 +122,7 @@ impl Trace for Logs {
             panes[site * own.len()..][..own.len()].copy_from_slice(&own);
             for (tick, rule, key, sums) in rows {
                 let number = self.keys[rule].number(key);
-                self.rows.entry((tick, site, rule)).or_default().push((number, sums));
+                self.rows.entry((tick, site, rule)).or_default().push(number.try_into()?, &sums);
             }
         }
         Ok(())
@@ -135,13 +132,8 @@ impl Trace for Logs {
         &self.keys[rule].keys
     }
 
-    fn read_groups(&self, tick: u64, site: usize, rule: usize, table: &mut Vec<i128>) -> Result<()> {
-        table.clear();
-        for (number, sums) in self.rows.get(&(tick, site, rule)).into_iter().flatten() {
-            table.resize(self.keys(rule).len() * sums.len(), 0);
-            table[number * sums.len()..].iter_mut().zip(sums).for_each(|(total, sum)| *total += sum);
-        }
-        Ok(())
+    fn read_groups(&self, tick: u64, site: usize, rule: usize) -> Result<Rows> {
+        Ok(self.rows.get(&(tick, site, rule)).cloned().unwrap_or_default())
     }
 
     fn batches(&self, tick: u64, site: usize) -> Option<&[Pane]> {

@@ -1,5 +1,7 @@
 //! Where a replay's data come from: each site's sums over each tick.
 
+mod array_rule;
+mod cells;
 mod log_file;
 mod logs;
 mod npy;
@@ -7,13 +9,19 @@ mod npy;
 use std::ops::Range;
 use std::sync::Arc;
 
+pub use safezone_checker::oracle::Rows;
 use safezone_protocol::{TICK_MS, Tick};
 use safezone_rules::{GroupKey, RuleSet};
 use safezone_site::window::Pane;
 
+pub use self::array_rule::{ArrayRule, Statistic};
+pub use self::cells::Cells;
 pub use self::log_file::Layout;
 pub use self::logs::Logs;
-pub use self::npy::{ArrayRule, Npy, Statistic};
+pub use self::npy::Npy;
+
+/// An input that claims more is taken to be damaged.
+const MAX_TICKS: u64 = 1 << 27;
 
 /// The size of a trace.
 #[derive(Clone, Copy, Debug)]
@@ -22,7 +30,7 @@ pub struct Shape {
     pub sites: usize,
     /// The first ticks only fill the window. At least 1.
     pub fill_ticks: u64,
-    /// All ticks, those included.
+    /// All ticks, those included. A stream may raise it with each read, and stays ahead of the reads until it ends.
     pub ticks: u64,
 }
 
@@ -81,15 +89,9 @@ pub trait Trace: Send + Sync {
         &[]
     }
 
-    /// Overwrites `table` with one site's sums for a keyed rule over one of the ticks that were last read: a row
-    /// for each of [`Self::keys`], or nothing if there were no records.
-    fn read_groups(
-        &self,
-        _tick: u64,
-        _site: usize,
-        rule: usize,
-        _table: &mut Vec<i128>,
-    ) -> anyhow::Result<()> {
+    /// One site's sums for a keyed rule over one of the ticks that were last read, by their places in [`Self::keys`].
+    /// A key may have several rows.
+    fn read_groups(&self, _tick: u64, _site: usize, rule: usize) -> anyhow::Result<Rows> {
         anyhow::bail!(
             "`{}` is grouped by a field, and this input has no keys",
             self.rules().rules()[rule].name

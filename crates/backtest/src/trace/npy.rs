@@ -6,51 +6,19 @@ use std::io::{self, Read};
 use std::ops::Range;
 use std::sync::mpsc::{Receiver, sync_channel};
 use std::sync::{Arc, Mutex};
-use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use npyz::{NpyHeader, Order};
 use rayon::prelude::*;
 use safezone_rules::{GroupKey, RuleSet};
-use safezone_zones::Limit;
 
-use super::{Shape, Step, Trace};
-use crate::RuleSettings;
+use super::{ArrayRule, MAX_TICKS, Rows, Shape, Statistic, Step, Trace};
 
 /// How far the reader runs ahead, so that whatever writes the pipe need not wait for the replay.
 const READ_AHEAD_BYTES: usize = 64 << 20;
 const MAX_READ_AHEAD_STEPS: usize = 6_000;
-/// A header that claims more for one step, or more ticks, is taken to be damaged.
+/// A header that claims more for one step is taken to be damaged.
 const MAX_STEP_VALUES: u64 = 1 << 28;
-const MAX_TICKS: u64 = 1 << 27;
-/// A rule watches this many groups unless it is told otherwise.
-const USUAL_MAX_GROUPS: u64 = 120_000;
-
-/// What the array's sums are for.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
-pub enum Statistic {
-    /// The sums are counts per category.
-    Entropy,
-    /// The sums are [n, Σx, Σy, Σxx, Σyy, Σxy].
-    Correlation,
-    /// The sums are [n, Σx], for each key if the array has four axes.
-    Mean,
-}
-
-/// The one rule that an array is replayed under, and how long each of its rows is.
-#[derive(Clone, Copy, Debug)]
-pub struct ArrayRule {
-    /// What the sums are for.
-    pub statistic: Statistic,
-    /// When it fires.
-    pub limit: Limit,
-    /// Its other options.
-    pub settings: RuleSettings,
-    /// How long a site may be silent.
-    pub lease: Duration,
-    /// The time that one row covers.
-    pub step: Step,
-}
 
 /// What an array's header says.
 #[derive(Clone, Copy, Debug)]
@@ -80,11 +48,10 @@ impl Npy {
     /// Reads the header, and compiles the rule.
     #[expect(clippy::cast_possible_truncation, reason = "each size is at most MAX_STEP_VALUES")]
     pub fn open(mut input: impl Read + Send + 'static, rule: &ArrayRule) -> Result<Self> {
-        ensure!(rule.limit.threshold().is_finite(), "the limit must be a finite number");
         let layout = Layout::read(&mut input)?;
-        let rules = RuleSet::parse(&rule.settings.apply(&config(rule, layout)?)?)
-            .context("cannot make a rule of these options")?;
         let Layout { steps, sites, keys, dims, value_bytes } = layout;
+        ensure!(dims <= MAX_STEP_VALUES, "the array claims {dims} categories");
+        let rules = rule.compile(dims, keys)?;
         let (ticks, fill_ticks) = (steps.saturating_mul(rule.step.ticks()), rules.rules()[0].window_ticks);
         ensure!(
             ticks > fill_ticks,
@@ -175,8 +142,10 @@ impl Trace for Npy {
         &self.keys
     }
 
-    fn read_groups(&self, tick: u64, site: usize, _rule: usize, table: &mut Vec<i128>) -> Result<()> {
-        self.decode(tick, site, table)
+    fn read_groups(&self, tick: u64, site: usize, _rule: usize) -> Result<Rows> {
+        let mut table = Vec::new();
+        self.decode(tick, site, &mut table)?;
+        Ok(Rows::of_table(&table, self.layout.dims.try_into()?))
     }
 }
 
@@ -204,41 +173,4 @@ impl Layout {
         ensure!(keys != Some(0), "the array has no keys");
         Ok(Self { steps, sites, keys, dims, value_bytes })
     }
-}
-
-fn config(rule: &ArrayRule, Layout { keys, dims, .. }: Layout) -> Result<String> {
-    let number = |name: &str| format!("{name} = {{ type = \"number\" }}\n");
-    let (name, arguments, mut fields) = match rule.statistic {
-        Statistic::Entropy => {
-            ensure!(dims >= 2, "entropy needs at least 2 categories, and the array has {dims}");
-            ensure!(dims <= MAX_STEP_VALUES, "the array claims {dims} categories");
-            // The last category is "other".
-            let values: Vec<_> = (1..dims).map(|value| value.to_string()).collect();
-            ("entropy", "kind", format!("kind = {{ type = \"category\", values = {values:?} }}\n"))
-        }
-        Statistic::Correlation => {
-            ensure!(
-                dims == 6,
-                "correlation needs the 6 sums [n, Σx, Σy, Σxx, Σyy, Σxy], and the array has {dims}"
-            );
-            ("correlation", "x, y", number("x") + &number("y"))
-        }
-        Statistic::Mean => {
-            ensure!(dims == 2, "a mean needs the 2 sums [n, Σx], and the array has {dims}");
-            ("mean", "x", number("x"))
-        }
-    };
-    let mut options = match rule.limit {
-        Limit::Above(limit) => format!("above = {limit:?}\n"),
-        Limit::Below(limit) => format!("below = {limit:?}\n"),
-    };
-    if let Some(keys) = keys {
-        fields += "key = { type = \"string\" }\n";
-        options += &format!("by = [\"key\"]\nmax_groups = {}\n", keys.max(USUAL_MAX_GROUPS));
-    }
-    Ok(format!(
-        "window = \"10m\"\nlease = \"{}ms\"\n[fields]\n{fields}\
-         [[rule]]\nname = \"{name}\"\nvalue = \"{name}({arguments})\"\n{options}",
-        rule.lease.as_millis()
-    ))
 }

@@ -21,6 +21,19 @@ pub struct Rows {
 }
 
 impl Rows {
+    /// The rows that are not all zeros, of a table that has one for every key.
+    pub fn of_table(table: &[i128], dims: usize) -> Self {
+        let mut rows = Self::default();
+        dense_rows(table, dims).for_each(|(key, sums)| rows.push(key, sums));
+        rows
+    }
+
+    /// Adds a row.
+    pub fn push(&mut self, key: u32, sums: &[i128]) {
+        self.keys.push(key);
+        self.sums.extend_from_slice(sums);
+    }
+
     /// Each key's number and its sums.
     pub fn iter(&self) -> impl Iterator<Item = (u32, &[i128])> {
         let dims = (self.sums.len() / self.keys.len().max(1)).max(1);

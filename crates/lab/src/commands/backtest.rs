@@ -19,11 +19,8 @@ pub struct Args {
     /// A built-in scenario, such as calm, slow-correlation or hover, or a scenario file
     #[arg(long, value_name = "NAME|FILE", group = "input", conflicts_with = "statistic")]
     scenario: Option<String>,
-    /// How many sites the scenario has
-    #[arg(long, value_name = "N", conflicts_with_all = ["panes", "records"])]
-    sites: Option<usize>,
     /// How long the scenario's story takes
-    #[arg(long, value_parser = humantime::parse_duration, conflicts_with_all = ["panes", "records"])]
+    #[arg(long, value_parser = humantime::parse_duration, conflicts_with_all = ["panes", "cells", "records"])]
     duration: Option<Duration>,
 
     /// How many customers the scenario has, if it has any
@@ -35,14 +32,14 @@ pub struct Args {
     #[arg(conflicts_with_all = ["statistic", "config", "RuleSettings", "step", "protocol", "lease", "rtt", "coordinators", "coordinators_apart", "loss", "seed", "plot", "json"])]
     suite: Option<Vec<String>>,
     /// The seeds that the suite plays each scenario with, both ends included
-    #[arg(long, value_name = "A..B", default_value = "1..5", conflicts_with_all = ["panes", "scenario", "records"])]
+    #[arg(long, value_name = "A..B", default_value = "1..5", conflicts_with_all = ["panes", "cells", "scenario", "records"])]
     #[arg(value_parser = |text: &str| parse_range(text, |end| Ok(end.parse()?)))]
     seeds: RangeInclusive<u64>,
     /// Play only part K of N of the suite, counted from 0, and print its runs for --merge
-    #[arg(long, value_name = "K/N", value_parser = parse_shard, conflicts_with_all = ["panes", "scenario", "records"])]
+    #[arg(long, value_name = "K/N", value_parser = parse_shard, conflicts_with_all = ["panes", "cells", "scenario", "records"])]
     shard: Option<Shard>,
     /// Judge the runs that all shards printed, instead of playing the suite
-    #[arg(long, value_name = "FILE", conflicts_with_all = ["panes", "scenario", "records", "shard"])]
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["panes", "cells", "scenario", "records", "shard"])]
     merge: Option<PathBuf>,
 
     #[command(flatten)]
@@ -58,8 +55,9 @@ pub fn run(args: Args) -> Result<()> {
 }
 
 fn run_scenario(args: &Args, name: &str) -> Result<()> {
-    let (&Args { sites, duration, customers, .. }, &Replay { seed, lease, settings, step, .. }) =
+    let (&Args { duration, customers, .. }, &Replay { seed, lease, settings, step, .. }) =
         (args, &args.replay);
+    let sites = args.replay.sites.map(usize::from);
     let config = args.replay.config.as_deref().map(files::read).transpose()?;
     let options =
         scenario::Options { seed, sites, duration, lease, config, settings, customers, ..Default::default() };
@@ -67,7 +65,7 @@ fn run_scenario(args: &Args, name: &str) -> Result<()> {
 }
 
 fn run_suite(args: &Args, rows: &[String]) -> Result<()> {
-    let (sites, duration, compare) = (args.sites, args.duration, args.replay.compare);
+    let (sites, duration, compare) = (args.replay.sites.map(usize::from), args.duration, args.replay.compare);
     let threads = args.replay.threads.map_or_else(cores, usize::from);
     let suite = Suite { rows: rows.into(), seeds: args.seeds.clone(), sites, duration, compare, threads };
     let results = match (args.shard, &args.merge) {

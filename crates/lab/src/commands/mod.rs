@@ -7,6 +7,7 @@ mod bench_pages;
 mod bench_site;
 mod calibrate;
 mod load;
+mod long_tail;
 mod scenario;
 mod sim;
 mod testbed;
@@ -19,6 +20,7 @@ safezone_cli::commands! {
     Backtest => backtest,
     Calibrate => calibrate,
     Scenario => scenario,
+    LongTail => long_tail,
     Load => load,
     Bench => bench,
     BenchLeader => bench_leader,

@@ -51,16 +51,16 @@ fn write_tables(story: &Story, mut out: impl Write) -> io::Result<()> {
     let (keys, dims) = (story.keys(0).len(), story.rules().rules()[0].windows.len());
     write_header(&mut out, "<i4", (ticks / step.ticks(), sites, keys, dims))?;
     for tick in (0..ticks).filter(|tick| step.ends_with(*tick)) {
-        let generate = |table: &mut Vec<i128>, site| {
-            story.read_groups(tick, site, 0, table).map_err(io::Error::other)?;
-            let mut bytes = Vec::with_capacity(table.len() * size_of::<i32>());
-            for sum in table {
-                bytes.extend(i32::try_from(*sum).map_err(io::Error::other)?.to_le_bytes());
+        let generate = |site| {
+            let mut table = vec![[0; 4]; keys * dims];
+            for (key, sums) in story.read_groups(tick, site, 0).map_err(io::Error::other)?.iter() {
+                for (bytes, sum) in table[key as usize * dims..].iter_mut().zip(sums) {
+                    *bytes = i32::try_from(*sum).map_err(io::Error::other)?.to_le_bytes();
+                }
             }
-            Ok(bytes)
+            Ok(table.into_flattened())
         };
-        let rows: Vec<Vec<u8>> =
-            (0..sites).into_par_iter().map_init(Vec::new, generate).collect::<io::Result<_>>()?;
+        let rows: Vec<Vec<u8>> = (0..sites).into_par_iter().map(generate).collect::<io::Result<_>>()?;
         rows.iter().try_for_each(|bytes| out.write_all(bytes))?;
     }
     out.flush()

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use anyhow::Context;
 use rayon::prelude::*;
-use safezone_backtest::trace::{Shape, Step, Trace};
+use safezone_backtest::trace::{Rows, Shape, Step, Trace};
 use safezone_rules::{GroupKey, RuleSet};
 
 use super::{SiteTraffic, Traffic};
@@ -78,16 +78,16 @@ impl Trace for Story {
         self.traffic.keys()
     }
 
-    fn read_groups(&self, tick: u64, site: usize, rule: usize, table: &mut Vec<i128>) -> anyhow::Result<()> {
+    fn read_groups(&self, tick: u64, site: usize, rule: usize) -> anyhow::Result<Rows> {
         let Traffic { stage, customers, rules, rate } = &*self.traffic;
         let customers =
             customers.as_ref().context("only a scenario with customers has input for a keyed rule")?;
-        table.clear();
+        let mut table = Vec::new();
         if self.step.ends_with(tick) {
             let nth = rules.rules()[..rule].iter().filter(|rule| rule.is_keyed()).count();
-            customers.table(stage, site, tick + 1 - self.step.ticks()..tick + 1, *rate, nth, table);
+            customers.table(stage, site, tick + 1 - self.step.ticks()..tick + 1, *rate, nth, &mut table);
         }
-        Ok(())
+        Ok(Rows::of_table(&table, rules.rules()[rule].windows.len()))
     }
 
     fn down(&self, tick: u64) -> Vec<u32> {

@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use anyhow::{Context, ensure};
-use safezone_backtest::trace::{Shape, Trace};
+use safezone_backtest::trace::{Rows, Shape, Trace};
 use safezone_backtest::{
     Options, PACKET_OVERHEAD_BYTES, PACKET_PAYLOAD_BYTES, Protocol, Report, RoundTrips, replay,
 };
@@ -165,14 +165,12 @@ impl Trace for Replay<'_> {
     }
 
     /// A customer's row holds its requests and its errors.
-    fn read_groups(&self, tick: u64, site: usize, _rule: usize, table: &mut Vec<i128>) -> anyhow::Result<()> {
-        table.clear();
+    fn read_groups(&self, tick: u64, site: usize, _rule: usize) -> anyhow::Result<Rows> {
+        let mut rows = Rows::default();
         for request in self.requests(tick, site) {
-            table.resize(2 * CUSTOMERS, 0);
-            table[2 * request.customer] += 1;
-            table[2 * request.customer + 1] += i128::from(request.status >= 500);
+            rows.push(request.customer.try_into()?, &[1, i128::from(request.status >= 500)]);
         }
-        Ok(())
+        Ok(rows)
     }
 
     fn down(&self, tick: u64) -> Vec<u32> {

@@ -97,7 +97,7 @@ fn rows_pushed_by_place_are_summed_by_key_even_if_the_places_change() {
     let steps = [([&a, &b], [1, 5, 0, 0]), ([&a, &b], [2, 7, 1, 1]), ([&b, &a], [1, 20, 1, 30])];
     for ((keys, rows), step) in steps.into_iter().zip(1..) {
         window.push(Tick(15 * step), Span { first: step, last: step }, &[]);
-        window.push_groups(0, &keys.map(GroupKey::clone), &rows);
+        window.push_groups(0, keys.into_iter().zip(rows.chunks(2)));
     }
     let table = window.seal(Tick(45), |_, _| true).groups.remove(0).1;
     assert_eq!([table.get(&a), table.get(&b)], [Some(&[3, 37][..]), Some(&[2, 21][..])]);

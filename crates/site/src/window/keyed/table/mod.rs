@@ -38,8 +38,6 @@ pub(super) struct Table {
     turned_away: TurnedAway,
     reserve: Reserve,
     swept: Tick,
-    /// For [`Self::add_dense`], the slot that each of the caller's keys had last time.
-    hints: Vec<usize>,
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -66,8 +64,8 @@ impl Table {
             columns.iter().enumerate().for_each(|(place, &sum)| places[sum] = (queues.len(), place));
             queues.push(Queue::new(lookback, shape.pane_ticks, columns));
         }
-        let (slots, stays, arrivals, dropped, turned_away, reserve, swept, hints) = Default::default();
-        Self { shape, slots, stays, arrivals, queues, places, dropped, turned_away, reserve, swept, hints }
+        let (slots, stays, arrivals, dropped, turned_away, reserve, swept) = Default::default();
+        Self { shape, slots, stays, arrivals, queues, places, dropped, turned_away, reserve, swept }
     }
 
     /// Gets ready for the rows of some batches of `tick`, of which the first has this position.
@@ -96,25 +94,15 @@ impl Table {
         }
     }
 
-    /// Adds a row for each key, unless it is all zeros. No key is hashed if it has the place that it had last time.
-    pub fn add_dense<Sum: Copy + Into<i128>>(&mut self, tick: Tick, keys: &[GroupKey], sums: &[Sum]) {
+    /// Adds each row that is not all zeros.
+    pub fn add_sums<'a>(&mut self, tick: Tick, rows: impl Iterator<Item = (&'a GroupKey, &'a [i128])>) {
         let until = self.forgets_at(tick);
-        self.hints.resize(keys.len(), 0);
-        for (place, (key, row)) in keys.iter().zip(sums.chunks(self.places.len())).enumerate() {
-            if row.iter().all(|&sum| sum.into() == 0) {
-                continue;
-            }
-            let key = key.as_bytes();
-            let is_there = |known: &GroupKey| std::ptr::eq(known.as_bytes(), key) || known.as_bytes() == key;
-            let hinted = Some(self.hints[place]).filter(|&slot| self.slots.key(slot).is_some_and(is_there));
-            if key.len() > self.shape.limits.max_key_bytes {
+        for (key, row) in rows.filter(|(_, row)| row.iter().any(|&sum| sum != 0)) {
+            if key.as_bytes().len() > self.shape.limits.max_key_bytes {
                 self.dropped.key_too_long = self.expiry(tick);
-            } else if let Some(slot) =
-                hinted.or_else(|| self.slot_for(key, tick, || Some(keys[place].clone())))
-            {
-                self.hints[place] = slot;
+            } else if let Some(slot) = self.slot_for(key.as_bytes(), tick, || Some(key.clone())) {
                 self.stay(slot, tick, until);
-                row.iter().enumerate().for_each(|(sum, &value)| self.add_sum(slot, sum, value.into()));
+                row.iter().enumerate().for_each(|(sum, &value)| self.add_sum(slot, sum, value));
             }
         }
     }
