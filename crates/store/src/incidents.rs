@@ -8,7 +8,7 @@ use safezone_protocol::store::Stored;
 use safezone_protocol::{AlertId, Change, Epoch, Incident, SiteId};
 
 use crate::record::{Record, Stamp};
-use crate::{Retention, json, render};
+use crate::{GroupFilter, Retention, json, render};
 
 /// An incident that is over.
 #[derive(Clone, Debug)]
@@ -77,6 +77,8 @@ pub struct IncidentQuery<'a> {
     pub rule: Option<&'a str>,
     /// Only those that are open, or those that have ended.
     pub state: Option<json::IncidentState>,
+    /// Only those of these groups.
+    pub groups: Option<&'a GroupFilter>,
     /// Only those with a lower id.
     pub before: Option<Epoch>,
     /// The most to give.
@@ -101,22 +103,26 @@ impl Incidents {
     pub fn list(&self, query: IncidentQuery<'_>) -> json::Incidents {
         let is_wanted = |Row { alert, incident, .. }: &Row<'_>| {
             incident.is_numbered()
-                && query.before.is_none_or(|before| incident.id < before)
                 && query.state.is_none_or(|state| state == render::incident_state(**incident))
                 && query.rule.is_none_or(|rule| rule == alert.rule)
+                && query
+                    .groups
+                    .is_none_or(|it| it.takes(&alert.group, query.rule.is_none().then_some(&alert.rule)))
         };
         let mut rows =
             Vec::from_iter(self.rows().filter(is_wanted).map(|row| (Reverse(row.incident.id), row)));
         // A change can end an incident one record before its state follows. The sort is stable, so that end is kept.
         rows.sort_by_key(|(id, _)| *id);
         rows.dedup_by_key(|(id, _)| *id);
+        let total = rows.len();
+        rows.retain(|(Reverse(id), _)| query.before.is_none_or(|before| *id < before));
         let incidents = Vec::from_iter(rows.iter().take(query.limit).map(|(_, row)| json::ListedIncident {
             rule: row.alert.rule.clone(),
             group: render::group(&row.alert.group),
             incident: render::incident(*row.incident, row.holders, row.ended_at_unix_ms, &self.stored.fleet),
         }));
         let last = incidents.last().filter(|_| rows.len() > query.limit);
-        json::Incidents { next: last.map(|last| last.incident.id), incidents }
+        json::Incidents { next: last.map(|last| last.incident.id), incidents, total }
     }
 
     fn rows(&self) -> impl Iterator<Item = Row<'_>> {

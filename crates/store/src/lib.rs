@@ -8,6 +8,7 @@ mod checkpoints;
 mod compose;
 mod copy;
 mod first_waits;
+mod group_filter;
 mod history;
 mod incidents;
 pub mod json;
@@ -22,6 +23,7 @@ mod writer;
 
 pub use compose::{Base, CommitPlan, check_room};
 pub use copy::{LocalCopy, Unpacked};
+pub use group_filter::GroupFilter;
 pub use history::{Gone, History, Published, Retention, with_partial_inputs};
 pub use incidents::{IncidentQuery, Incidents};
 pub use memory::MemoryLog;

@@ -4,7 +4,7 @@ use axum::Json;
 use axum::extract::{Query, State};
 use safezone_net::http::ApiError;
 use safezone_protocol::Epoch;
-use safezone_store::IncidentQuery;
+use safezone_store::{GroupFilter, IncidentQuery};
 use serde::Deserialize;
 use utoipa::IntoParams;
 
@@ -30,17 +30,24 @@ pub struct ListQuery {
 }
 
 /// The open incidents and the retained ones that have ended, newest first.
+///
+/// `search`, `search.NAME` and `group.NAME` narrow them, as they do a rule's groups.
 #[utoipa::path(get, path = "/v1/incidents", operation_id = "list_incidents", params(ListQuery), responses(
     (status = 200, body = Incidents),
     (status = 400, description = "The query cannot be read"),
     (status = 503, description = "This replica has no read lease"),
 ))]
-pub async fn list(State(api): Shared, Query(query): Query<ListQuery>) -> Answer<Incidents> {
+pub async fn list(
+    State(api): Shared,
+    Query(query): Query<ListQuery>,
+    Query(all): Query<Vec<(String, String)>>,
+) -> Answer<Incidents> {
     let limit = query.limit.unwrap_or(LIMIT_DEFAULT).min(LIMIT_MAX);
     if limit == 0 {
         return Err(ApiError::bad_request("limit must be at least 1"));
     }
     let incidents = api.replica.read_linearizable(|leased| Some(leased.copy.incidents())).await?;
     let (rule, before) = (query.rule.as_deref(), query.cursor.map(Epoch));
-    Ok(Json(incidents.list(IncidentQuery { rule, state: query.state, before, limit })))
+    let filter = GroupFilter::of_query(all);
+    Ok(Json(incidents.list(IncidentQuery { rule, groups: Some(&filter), state: query.state, before, limit })))
 }

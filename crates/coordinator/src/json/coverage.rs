@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use super::Point;
+use super::{Point, RuleStatus};
 
 /// What each rule watches, and which sites are running without giving their rules anything to see.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -77,4 +77,23 @@ pub struct GroupSeries {
     pub exact: Vec<Point>,
     /// Those that leave some input out.
     pub partial: Vec<Point>,
+}
+
+/// Some of a rule's groups, with their present values.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct WorstGroups {
+    /// The worst first.
+    pub groups: Vec<WorstGroup>,
+    /// How many there are, whatever the `limit`.
+    pub total: usize,
+}
+
+/// A group's status, and its present value.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct WorstGroup {
+    /// Its status.
+    #[serde(flatten)]
+    pub status: RuleStatus,
+    /// The newest value that the leader has, over the data at hand.
+    pub latest: Option<Point>,
 }

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use super::{Edit, RuleStatus};
+use super::{Edit, ReasonCode, RuleStatus};
 
 /// The fleet, as the leader sees it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -57,6 +57,8 @@ pub struct Site {
     pub maintenance: Option<Maintenance>,
     /// Why its sums cannot be relied on although it answers, for people.
     pub fault: Option<String>,
+    /// The same, for programs.
+    pub fault_code: Option<ReasonCode>,
     /// How its input was faring at its last report, if this leader has had one.
     pub input: Option<Input>,
 }

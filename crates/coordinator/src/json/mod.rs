@@ -6,7 +6,9 @@ mod fleet;
 mod trend;
 
 pub use admin::{Applied, Confirmed, Leader};
-pub use coverage::{Coverage, GroupReading, GroupSeries, GroupValue, Keys, RuleCoverage};
+pub use coverage::{
+    Coverage, GroupReading, GroupSeries, GroupValue, Keys, RuleCoverage, WorstGroup, WorstGroups,
+};
 pub use fleet::{
     FleetChange, FleetVersion, Input, InputState, Leave, Maintenance, RefusedSite, Site, SiteDetail, Sites,
 };

@@ -67,4 +67,6 @@ pub struct Incidents {
     pub incidents: Vec<ListedIncident>,
     /// The `cursor` of the next page. It is null on the last.
     pub next: Option<u64>,
+    /// How many there are on all pages.
+    pub total: usize,
 }

@@ -10,7 +10,8 @@ use super::groups::{customer, turn};
 use super::*;
 use crate::json::{IncidentState, Incidents};
 
-const ALL: IncidentQuery = IncidentQuery { rule: None, state: None, before: None, limit: usize::MAX };
+const ALL: IncidentQuery =
+    IncidentQuery { rule: None, state: None, groups: None, before: None, limit: usize::MAX };
 
 /// These customers' incidents reach a phase. The first of them opened with the change after the term's `opened`th.
 fn reach(after: u64, customers: Range<u64>, opened: u64, phase: Phase) -> Commit {

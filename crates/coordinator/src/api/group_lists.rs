@@ -1,0 +1,173 @@
+//! The groups of a rule that need attention.
+
+use std::cmp::{Ordering, Reverse};
+
+use axum::Json;
+use axum::extract::{Path, Query, State};
+use safezone_net::http::ApiError;
+use safezone_notify::Counts;
+use safezone_protocol::Group;
+use safezone_store::{DetachedRule, GroupFilter, ServedRule};
+use safezone_zones::Limit;
+use serde::Deserialize;
+use utoipa::{IntoParams, ToSchema};
+
+use super::{Answer, Api, Shared};
+use crate::group_values::GroupValues;
+use crate::json::{Groups, Point, WorstGroup, WorstGroups};
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct ListQuery {
+    /// Which groups to give.
+    #[serde(default)]
+    #[param(inline)]
+    show: Show,
+    /// The most groups to give. By default there is no limit.
+    limit: Option<usize>,
+}
+
+#[derive(Clone, Copy, Default, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+enum Show {
+    /// Those that fire, or whose partial finding is across, the worst first.
+    #[default]
+    Firing,
+    /// Those whose page is open: those that fire, and then those that are unresolved.
+    Open,
+    /// Those that are waiting out `for`.
+    Pending,
+    /// Those that fire, those that are pending, and then those that are unresolved or out of their formula's domain.
+    Active,
+    /// Those too, and then the calm groups of site labels. A calm key is never listed: the leader does not know it.
+    All,
+}
+
+/// The statuses of a rule's groups that fire, or whose partial finding is across. `show` asks for others.
+///
+/// `search=TEXT` keeps those with that text in any value, `search.NAME=TEXT` in one, and `group.NAME=VALUE` with just that value.
+#[utoipa::path(get, path = "/v1/rules/{name}/groups", operation_id = "list_groups",
+    params(("name" = String, Path), ListQuery),
+    responses(
+        (status = 200, body = Groups),
+        (status = 404, description = "No such rule is running"),
+        (status = 503, description = "This replica has no read lease"),
+    ),
+)]
+pub async fn list(
+    State(api): Shared,
+    Path(name): Path<String>,
+    Query(query): Query<ListQuery>,
+    Query(all): Query<Vec<(String, String)>>,
+) -> Answer<Groups> {
+    let rule = api.detach(&name, query.show).await?;
+    let served = rule.served();
+    let mut tiers = select(&served, query.show, &GroupFilter::of_query(all));
+    tiers[0].sort_by_cached_key(|group| {
+        Reverse(served.last_of(group).map_or(0, |last| Counts::damage_of(served.rule, last)))
+    });
+    let shown = tiers.iter().flatten().take(query.limit.unwrap_or(usize::MAX));
+    let groups = shown.map(|group| served.group_status(group)).collect();
+    Ok(Json(Groups { groups, total: tiers.iter().map(Vec::len).sum() }))
+}
+
+/// The same groups with their present values, the worst of those first. Only the leader knows them.
+#[utoipa::path(get, path = "/v1/rules/{name}/groups/worst", operation_id = "worst_groups",
+    params(("name" = String, Path), ListQuery),
+    responses(
+        (status = 200, body = WorstGroups),
+        (status = 404, description = "No such rule is running"),
+        (status = 503, description = "The leader cannot be asked"),
+    ),
+)]
+pub async fn worst(
+    State(api): Shared,
+    Path(name): Path<String>,
+    Query(query): Query<ListQuery>,
+    Query(all): Query<Vec<(String, String)>>,
+) -> Answer<WorstGroups> {
+    let rule = api.detach(&name, query.show).await?;
+    let served = rule.served();
+    let tiers = select(&served, query.show, &GroupFilter::of_query(all));
+    let mut groups = Vec::new();
+    for tier in &tiers {
+        let room = query.limit.unwrap_or(usize::MAX) - groups.len();
+        let mut ranks =
+            Vec::from_iter(tier.iter().map(|group| Rank::of(group, &served, &api.replica.group_values)));
+        if room < ranks.len() {
+            ranks.select_nth_unstable_by(room, Rank::worst_first);
+            ranks.truncate(room);
+        }
+        ranks.sort_unstable_by(Rank::worst_first);
+        groups.extend(
+            ranks.iter().map(|it| WorstGroup { status: served.group_status(it.group), latest: it.latest }),
+        );
+    }
+    Ok(Json(WorstGroups { groups, total: tiers.iter().map(Vec::len).sum() }))
+}
+
+impl Api {
+    async fn detach(&self, name: &str, show: Show) -> Result<DetachedRule, ApiError> {
+        let is_known =
+            |served: &ServedRule| matches!(show, Show::Firing | Show::Open) || served.knows_every_group();
+        Ok(self.wait_for_rule(name, |served| is_known(served).then(|| Ok(served.detach()))).await?.0)
+    }
+}
+
+/// One or more lists, of which the more urgent come first. Each is in the order of its groups.
+fn select<'a>(served: &ServedRule<'a>, show: Show, filter: &GroupFilter) -> Vec<Vec<&'a Group>> {
+    let tiers = match show {
+        Show::Firing => vec![served.groups_across()],
+        Show::Open => vec![served.groups_across(), served.groups_unresolved()],
+        Show::Pending => vec![served.groups_pending()],
+        Show::Active | Show::All => {
+            let pending = served.groups_pending();
+            let doubted = &(&served.groups_unresolved() | &served.groups_out_of_domain()) - &pending;
+            let mut tiers = vec![served.groups_across(), pending, doubted];
+            if matches!(show, Show::All) {
+                tiers.push(tiers.iter().fold(served.groups_with_a_status(), |rest, tier| &rest - tier));
+            }
+            tiers
+        }
+    };
+    tiers
+        .into_iter()
+        .map(|tier| tier.into_iter().filter(|group| filter.takes(group, None)).collect())
+        .collect()
+}
+
+/// How badly a group is doing, by its last change or by the leader's sums, whichever is newer.
+struct Rank<'a> {
+    group: &'a Group,
+    latest: Option<Point>,
+    /// The value, with the sign that makes more worse.
+    badness: f64,
+    /// Of two groups with one value, that with more records is the worse.
+    records: u64,
+}
+
+impl<'a> Rank<'a> {
+    fn of(group: &'a Group, served: &ServedRule, values: &GroupValues) -> Self {
+        let condition = &served.rule.condition;
+        let decided = served.last_of(group).and_then(|last| last.status.decision()).map(|found| {
+            let records = (found.sums.len() == condition.dims()).then(|| condition.count(&found.sums));
+            (found.cut.tick, found.value, records.and_then(|it| it.try_into().ok()).unwrap_or(0))
+        });
+        let sampled = values.read(served.rule, group, |line| {
+            (line.latest().tick, line.latest().value(), line.latest().records)
+        });
+        let (tick, value, records) =
+            decided.into_iter().chain(sampled).max_by_key(|(tick, ..)| *tick).unwrap_or_default();
+        let sign = if matches!(condition.limit, Limit::Above(_)) { 1.0 } else { -1.0 };
+        let latest = value.map(|value| Point { tick: tick.0, value });
+        Self { group, latest, badness: value.map_or(f64::NEG_INFINITY, |value| sign * value), records }
+    }
+
+    fn worst_first(&self, other: &Self) -> Ordering {
+        other
+            .badness
+            .total_cmp(&self.badness)
+            .then(other.records.cmp(&self.records))
+            .then_with(|| self.group.cmp(other.group))
+    }
+}

@@ -1,0 +1,41 @@
+//! What a reader searches a list of groups or incidents for.
+
+use safezone_protocol::Group;
+
+/// The parameters `search`, `search.NAME` and `group.NAME` of a query. A group must pass them all.
+#[derive(Clone, Debug, Default)]
+pub struct GroupFilter(Vec<Test>);
+
+/// A text that is searched for is in lower case.
+#[derive(Clone, Debug)]
+enum Test {
+    AnyContains(String),
+    Contains { name: String, text: String },
+    Is { name: String, value: String },
+}
+
+impl GroupFilter {
+    /// Takes its parameters out of a query, and ignores the others.
+    pub fn of_query(query: Vec<(String, String)>) -> Self {
+        let test = |(key, value): (String, String)| match key.split_once('.') {
+            Some(("group", name)) => Some(Test::Is { name: name.into(), value }),
+            _ if value.is_empty() => None,
+            Some(("search", name)) => Some(Test::Contains { name: name.into(), text: value.to_lowercase() }),
+            _ => (key == "search").then(|| Test::AnyContains(value.to_lowercase())),
+        };
+        Self(query.into_iter().filter_map(test).collect())
+    }
+
+    /// Whether a group passes. In a list of several rules, `search` also finds it by the name of its `rule`.
+    pub fn takes(&self, group: &Group, rule: Option<&str>) -> bool {
+        let contains = |value: &str, text: &str| value.to_lowercase().contains(text);
+        let value_of = |wanted: &str| group.0.iter().find(|(name, _)| name == wanted).map(|(_, value)| value);
+        self.0.iter().all(|test| match test {
+            Test::AnyContains(text) => {
+                group.0.iter().map(|(_, value)| &**value).chain(rule).any(|it| contains(it, text))
+            }
+            Test::Contains { name, text } => value_of(name).is_some_and(|value| contains(value, text)),
+            Test::Is { name, value } => value_of(name) == Some(value),
+        })
+    }
+}
