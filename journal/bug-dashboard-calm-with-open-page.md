@@ -1,7 +1,7 @@
 # Under `resolve_on_partial`, the dashboard showed CALM while a page was open
 
-**Open** in part. It is fixed for a rule without keys whose failing site is the first to go, and for any page that `keep_firing_for` has held or a partial finding has raised.
-The page and the status are right. Only the look, and the field `unresolved` behind it, are wrong.
+**Fixed.** Every change of an alert carries its stored incident, and [the dashboard renders that](dashboard-of-incidents.md), so nothing is inferred.
+`nothing_looks_calm_while_a_page_waits_for_its_failing_site` tests a rule and a key in a browser. What follows is the earlier fix, whose code is gone.
 
 Found by a tester of the clients and connectors, on real processes.
 

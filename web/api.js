@@ -17,7 +17,7 @@ export async function call(path, method = "GET") {
   if (response.ok) return response.json();
   if (response.status === 401) throw new Error("it refuses the token; reload the page to log in again");
   const refusal = await response.json().catch(() => ({}));
-  throw new Error(refusal.error ?? `it answers ${response.status}`);
+  throw new Error(refusal.error ?? `it answers ${response.status}`, { cause: response.status });
 }
 
 /**
@@ -72,10 +72,10 @@ export function useAnswer(path, version) {
       if (!wanted) return;
       const outcome = await call(path).then(
         (data) => ({ data }),
-        (error) => ({ problem: error.message }),
+        (error) => ({ problem: error.message, isGone: error.cause === 404 }),
       );
       if (wanted) setLoaded({ path, ...outcome });
-      if (outcome.problem) setTimeout(load, RETRY_MS);
+      if (outcome.problem && !outcome.isGone) setTimeout(load, RETRY_MS);
     };
     load();
     return () => (wanted = false);

@@ -6,6 +6,7 @@ import { EditsView } from "./edits.js";
 import { SiteView } from "./fleet/site.js";
 import { FleetView } from "./fleet/view.js";
 import { count, moment, timeZone } from "./format.js";
+import { IncidentsView } from "./incidents/history.js";
 import { Overview, headline } from "./overview.js";
 import { Notice, Shape } from "./parts.js";
 import { groupQuery, useRoute } from "./routes.js";
@@ -14,7 +15,7 @@ import { RuleView } from "./rule/view.js";
 import { judge, sitesIn } from "./rules.js";
 
 /** The tab that each view belongs to, unless that is the rules'. */
-const TABS = { fleet: "fleet", sites: "fleet", changes: "changes" };
+const TABS = { incidents: "incidents", fleet: "fleet", sites: "fleet", changes: "changes" };
 
 function App() {
   const main = useRef();
@@ -35,6 +36,7 @@ function App() {
       <span class="brand"><img src="web/icon.svg" alt="" /><span>safezone</span></span>
       <nav>
         <a href="#/" aria-current=${mark("rules")}>Rules</a>
+        <a href="#/incidents" aria-current=${mark("incidents")}>Incidents</a>
         <a href="#/fleet" aria-current=${mark("fleet")}>
           Fleet${missing > 0 && html`<span class="pill">${missing}<span> missing</span></span>`}
         </a>
@@ -60,6 +62,7 @@ function View({ route: { view, name, epoch, group }, rules, answer, inContact })
   const known = { rules, inContact, nowMs: answer.now_unix_ms, leaseMs: answer.lease_ms };
   if (view === "fleet") return html`<${FleetView} ...${known} />`;
   if (view === "sites") return html`<${SiteView} key=${name} name=${name} ...${known} />`;
+  if (view === "incidents") return html`<${IncidentsView} ...${known} />`;
   if (view === "changes") return html`<${EditsView} />`;
   if (view !== "rules") return html`<${Overview} ...${known} />`;
   const rule = rules.find((rule) => rule.name === name);

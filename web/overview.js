@@ -1,23 +1,24 @@
 // All rules at a glance, the worst first.
 
-import { html, useState } from "./vendor/preact-htm.js";
+import { html } from "./vendor/preact-htm.js";
 import { usePoll } from "./api.js";
 import { InputNotices, keysWatched, lacksInput, sitesWatched, useCoverage } from "./coverage.js";
 import { count, duration, plain } from "./format.js";
-import { Badge, GroupName, Notice, Search, Shape, SiteNames, Value, matches } from "./parts.js";
+import { OpenIncidents } from "./incidents/open.js";
+import { Badge, Notice, Search, Shape, SiteNames, Value, matches } from "./parts.js";
 import { dots, line, linear, valueRange } from "./plot.js";
-import { ruleLink } from "./routes.js";
+import { ruleLink, useKept } from "./routes.js";
 import { Formula, summaryOf } from "./rule/definition.js";
-import { evidenceAgeMs, lookOf, pendingSinceMs, rulePath, sitesIn } from "./rules.js";
+import { evidenceAgeMs, openIncidentOf, pendingSinceMs, sitesIn } from "./rules.js";
 
 /** Fewer rules than this need no filter. */
 const FILTER_FROM = 8;
 const SPARK = { width: 140, height: 34 };
-const NAMED_GROUPS = 4;
 
 const TROUBLES = {
   FIRING: "firing",
   ACROSS: "firing on incomplete data",
+  OPEN: "still open",
   PENDING: "pending",
   UNCERTAIN: "uncertain",
   NEW: "new",
@@ -33,7 +34,7 @@ export function headline(rules) {
 }
 
 export function Overview({ rules, nowMs, inContact }) {
-  const [query, setQuery] = useState("");
+  const [query, setQuery] = useKept("rules", "");
   const known = useCoverage(rules);
   const coverage = inContact ? known : null;
   const sparklines = usePoll("sparklines", 3000).data ?? [];
@@ -46,6 +47,7 @@ export function Overview({ rules, nowMs, inContact }) {
       <div role="status">${inContact ? html`<${Headline} rules=${rules} coverage=${coverage} />` : html`<h1>Rules</h1>`}</div>
       ${rules.length >= FILTER_FROM && html`<${Search} label="Filter rules" text=${query} onText=${setQuery} />`}
     </div>
+    <${OpenIncidents} rules=${shown} nowMs=${nowMs} />
     <${SitesAway} missing=${sitesIn(rules, "missing_sites")} excluded=${sitesIn(rules, "excluded_sites")} />
     ${coverage && html`<${InputNotices} coverage=${coverage} />`}
     <div class="card rules">
@@ -103,13 +105,11 @@ function Row({ rule, covered, points, nowMs }) {
       <span class="state">
         <${Badge} look=${rule.look} />
         ${rule.was && html`<small>was ${rule.was.toLowerCase()}</small>`}
-        ${current?.unresolved && html`<small>page still open</small>`}
-        ${isPartial && !current.unresolved && rule.look !== "CALM" && html`<small>on incomplete data</small>`}
+        ${isPartial && rule.look !== "CALM" && html`<small>on incomplete data</small>`}
       </span>
       <span class="name">
         <strong>${rule.name}</strong>
         <${Detail} rule=${rule} nowMs=${nowMs} />
-        ${rule.groups && Object.values(rule.groups).some(Boolean) && html`<${FirstGroups} rule=${rule} />`}
       </span>
       <${Sparkline} points=${points} limit=${rule.limit} />
       <span class="value">
@@ -131,12 +131,12 @@ function Detail({ rule, nowMs }) {
   if (look === "UNCERTAIN" || why) {
     return html`<small>${why || `It lacks ${current.missing_sites.length} of its ${count(rule.site_count, "site")}.`}</small>`;
   }
-  if (rule.isGrouped && ["FIRING", "ACROSS", "PENDING"].includes(look)) return html`<small>${what}</small>`;
+  if (rule.isGrouped && ["FIRING", "ACROSS", "OPEN", "PENDING"].includes(look)) return html`<small>${what}</small>`;
   if (look === "PENDING") {
     return html`<small>Across for ${duration(nowMs - pendingSinceMs(current))} · ${what}</small>`;
   }
-  if (look === "FIRING" || look === "ACROSS") {
-    return html`<small>Reported ${duration(nowMs - current.changed_at_unix_ms)} ago · ${what}</small>`;
+  if (openIncidentOf(current)) {
+    return html`<small>Open for ${duration(nowMs - current.incident.started_at_unix_ms)} · ${what}</small>`;
   }
   return html`<small class="brief"><${Formula} rule=${rule} /></small>`;
 }
@@ -148,15 +148,6 @@ function GroupCount({ counts: { firing, partial, pending, unresolved, out_of_dom
   if (across + pending === 0) return html`<small>none firing</small>`;
   const note = across ? `firing${pending ? `, ${plain(pending)} pending` : ""}` : "pending";
   return html`<b>${count(across || pending, "group")}</b><small>${note}</small>`;
-}
-
-function FirstGroups({ rule }) {
-  const { data, problem } = usePoll(`${rulePath(rule.name)}/groups?show=active&limit=${NAMED_GROUPS}`, 2000);
-  if (!data || problem) return null;
-  const others = data.total - data.groups.length;
-  const chip = (status) =>
-    html`<span class="chip ${lookOf(status, rule)}"><${GroupName} group=${status.group} by=${rule.by} /></span>`;
-  return html`<span class="chips">${data.groups.map(chip)}${others > 0 && html`<small>and ${plain(others)} more</small>`}</span>`;
 }
 
 function Sparkline({ points, limit }) {

@@ -12,6 +12,7 @@ const NAMED_SITES = 5;
 const SHAPES = {
   FIRING: WARNING,
   ACROSS: WARNING,
+  OPEN: WARNING,
   PENDING: `${RING}M8 5v3l2 1.5`,
   UNCERTAIN: "M8 1l7 7l-7 7l-7-7zM8 8v.01M5.3 8v.01M10.7 8v.01",
   NEW: `${RING}M8 5.5v5M5.5 8h5`,
@@ -23,6 +24,7 @@ const SHAPES = {
 
 const MEANINGS = {
   ACROSS: "Some data is missing, and the rest is across the limit",
+  OPEN: "Its page has not resolved",
   CALM: "A few sites are missing, and the rest are within the limit",
   PENDING: "Across the limit, and waiting to see whether that lasts",
   NEW: "It has just been applied, and has no status yet",
@@ -56,10 +58,20 @@ export const Fact = ({ name, note, children }) =>
 export const Absent = ({ problem }) =>
   html`<p class="empty">${problem ? `Not known: ${problem}.` : "Loading…"}</p>`;
 
-export const Search = ({ label, text, onText }) => html`
-  <input type="search" aria-label=${label} placeholder=${label} value=${text}
-    onInput=${(event) => onText(event.target.value)} />
+/** The list follows every key. Enter puts a phone's keyboard away, unless there is more for it to do. */
+export const Search = ({ label, text, onText, onEnter = (input) => input.blur() }) => html`
+  <input type="search" aria-label=${label} placeholder=${label} value=${text} autocapitalize="off" spellcheck=${false}
+    onInput=${(event) => onText(event.target.value)} onKeyDown=${(event) => event.key === "Enter" && onEnter(event.target)} />
 `;
+
+/** A command that reaches the coordinator which served this page. */
+export function Command({ words }) {
+  const url = new URL(".", location.origin + location.pathname).href.replace(/\/$/, "").replaceAll("'", "%27");
+  return html`
+    <code class="command">safezone ${words} --url '${url}'</code>
+    ${location.protocol === "https:" && html` <small>with SAFEZONE_CA and SAFEZONE_TOKEN_FILE set</small>`}
+  `;
+}
 
 export const matches = (text, query) => text.toLowerCase().includes(query.trim().toLowerCase());
 

@@ -5,6 +5,10 @@ import { useEffect, useState } from "./vendor/preact-htm.js";
 /** A group is named as in the API: `customer=acme`. */
 export const groupQuery = (group) => new URLSearchParams(group ?? {}).toString();
 
+/** Parameters such as `search.customer`, one for each name in a group. */
+export const withPrefix = (prefix, group) =>
+  Object.fromEntries(Object.entries(group ?? {}).map(([name, value]) => [`${prefix}.${name}`, value]));
+
 export function ruleLink(name, group, epoch) {
   const query = groupQuery(group);
   return `#/rules/${name}${epoch ? `/${epoch}` : ""}${query && `?${query}`}`;
@@ -29,4 +33,17 @@ export function useRoute(main) {
     scrollTo(0, 0);
   }, [route.view, route.name, groupQuery(route.group)]);
   return route;
+}
+
+/** State that stays with the browser's entry for this page, so that Back and a reload keep it. */
+export function useKept(name, initial) {
+  const [value, setValue] = useState(history.state?.[name] ?? initial);
+  const save = (value) => history.replaceState({ ...history.state, [name]: value }, "");
+  // A link to another epoch of the same page makes a new entry.
+  useEffect(() => save(value), [location.hash]);
+  const keep = (value) => {
+    save(value);
+    setValue(value);
+  };
+  return [value, keep];
 }

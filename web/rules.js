@@ -9,21 +9,26 @@ const FRESH_MS = 2000;
 const ORDINARY_MISSING_SHARE = 0.1;
 
 /**
- * A look is a status as on-call needs it, the worst first. ACROSS and CALM are both UNCERTAIN, told apart by the
- * partial finding. PENDING is waiting out `for`. NEW has no status yet, and UNKNOWN none that can be trusted.
+ * A look is a status as on-call needs it, the worst first. ACROSS, OPEN and CALM are all UNCERTAIN, told apart by the
+ * partial finding and the incident. PENDING is waiting out `for`. NEW has no status yet, and UNKNOWN none that can be trusted.
  */
-export const LOOKS = ["FIRING", "ACROSS", "PENDING", "UNCERTAIN", "NEW", "CALM", "SAFE", "UNKNOWN"];
+export const LOOKS = ["FIRING", "ACROSS", "OPEN", "PENDING", "UNCERTAIN", "NEW", "CALM", "SAFE", "UNKNOWN"];
+
+export const openIncidentOf = (status) => (status?.incident?.state === "open" ? status.incident : null);
 
 /** The look of a status, or of a past change, of `rule` or one of its groups. */
-export function lookOf(status, rule) {
+export function lookOf(status, rule, groupCounts) {
   if (!status) return "NEW";
   if (status.status === "FIRING") return "FIRING";
   if (status.partial?.across) return "ACROSS";
+  if (openIncidentOf(status) || groupCounts?.unresolved) return "OPEN";
   if (pendingSinceMs(status)) return "PENDING";
   if (status.status === "SAFE") return "SAFE";
   const lacksOnlyAFew =
     status.reason_code === "missing_sites" && status.missing_sites.length <= mayLack(rule);
-  return status.partial && lacksOnlyAFew && !status.unresolved ? "CALM" : "UNCERTAIN";
+  // A grouped rule's own change does not say whether the page of one of its groups was open.
+  const hasNoPage = status.group || groupCounts || rule?.by.length === 0;
+  return status.partial && lacksOnlyAFew && hasNoPage ? "CALM" : "UNCERTAIN";
 }
 
 const isSiteLabel = (name) => name.startsWith("site.");
@@ -36,7 +41,7 @@ function mayLack(rule) {
 
 /** A grouped rule is UNCERTAIN if one region is, and that must not hide another region that fires. */
 function lookOfRule(rule) {
-  const own = lookOf(rule.current && { unresolved: rule.groups?.unresolved > 0, ...rule.current }, rule);
+  const own = lookOf(rule.current, rule, rule.groups);
   if (rule.groups?.firing) return "FIRING";
   if (rule.groups?.pending && LOOKS.indexOf(own) > LOOKS.indexOf("PENDING")) return "PENDING";
   return own === "CALM" && rule.groups?.out_of_domain ? "UNCERTAIN" : own;

@@ -4,10 +4,10 @@ import { html } from "../vendor/preact-htm.js";
 import { usePoll } from "../api.js";
 import { Edits } from "../edits.js";
 import { duration, plain } from "../format.js";
-import { Absent, Badge, Card, Fact, GroupName, Notice, Shape, Tags } from "../parts.js";
+import { Absent, Badge, Card, Command, Fact, GroupName, Notice, Shape, Tags } from "../parts.js";
 import { ruleLink } from "../routes.js";
 import { Changes } from "../rule/history.js";
-import { hasStopped, isLate, leaveOf, stateOf } from "./state.js";
+import { hasLostInput, hasStopped, isLate, leaveOf, stateOf } from "./state.js";
 
 export function SiteView({ name, rules, inContact, leaseMs }) {
   const { data, problem } = usePoll(`sites/${encodeURIComponent(name)}`, 2000);
@@ -62,7 +62,16 @@ const Troubles = ({ site }) => html`
     html`
     <${Notice} look="UNCERTAIN" title="It is missing, so its rules are UNCERTAIN">
       <p>Check the process and its network. If it will be away for a while, let its rules go on without it:</p>
-      <p><code class="command">safezone sites maintenance ${site.name} --for 2h --reason "…"</code></p>
+      <p><${Command} words="sites maintenance ${site.name} --for 2h" /></p>
+    <//>
+  `
+  }
+  ${
+    site.fault &&
+    html`
+    <${Notice} look="UNCERTAIN" title=${site.fault}>
+      <p>Its log says why.${hasLostInput(site) && " If that input is gone for good, let its rules go on without it:"}</p>
+      ${hasLostInput(site) && html`<p><${Command} words="sites accept-loss ${site.name}" /></p>`}
     <//>
   `
   }

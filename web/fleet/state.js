@@ -27,6 +27,8 @@ export const STATES = [
     look: "UNCERTAIN",
     holds: (site) => !site.maintenance && isLate(site),
   },
+  { name: "lost", words: "lost input", mark: "?", look: "UNCERTAIN", holds: (site) => site.present && hasLostInput(site) },
+  { name: "faulty", words: "input incomplete", mark: "!", look: "UNCERTAIN", holds: (site) => site.present && site.fault },
   {
     name: "excluded",
     words: "away for maintenance",
@@ -58,6 +60,8 @@ export const hasStopped = (site) => site.present && site.input?.state === "stopp
 
 export const isLate = (site) => site.present && site.input?.state === "late";
 
+export const hasLostInput = (site) => site.fault_code === "lost_input";
+
 const rejected = ({ input }) => (input ? input.rejected + input.late : 0);
 
 export const Square = ({ state }) => html`<i class="square ${state.name}">${state.mark}</i>`;
@@ -70,6 +74,7 @@ export function remarks(site) {
   const { maintenance, input, via } = site;
   return [
     maintenance && leaveOf(maintenance),
+    site.fault,
     hasStopped(site) && `no record for ${duration(input.idle_ms)}`,
     input?.rejected > 0 && `${plain(input.rejected)} malformed`,
     input?.late > 0 && `${plain(input.late)} late`,

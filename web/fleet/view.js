@@ -1,10 +1,10 @@
 // Every site, and what listening to them costs.
 
-import { html, useState } from "../vendor/preact-htm.js";
+import { html } from "../vendor/preact-htm.js";
 import { usePoll } from "../api.js";
 import { count, duration, plain, printable } from "../format.js";
 import { Absent, Card, Notice, Search, Shape, matches } from "../parts.js";
-import { siteLink } from "../routes.js";
+import { siteLink, useKept } from "../routes.js";
 import { STATES, Square, remarks, stateOf } from "./state.js";
 import { Traffic } from "./traffic.js";
 
@@ -14,7 +14,7 @@ const SMALL_FLEET = 100;
 const NAMED_REFUSALS = 10;
 
 export function FleetView({ rules, leaseMs, inContact }) {
-  const [query, setQuery] = useState("");
+  const [query, setQuery] = useKept("sites", "");
   const { data, problem } = usePoll("sites", 1000);
   if (!inContact || problem || !data) {
     return html`
@@ -48,6 +48,8 @@ function Headline({ sites }) {
     tally("duplicate") > 0 && `${tally("duplicate")} running twice`,
     tally("stopped") > 0 && `${tally("stopped")} without input`,
     tally("late") > 0 && `${tally("late")} with late input`,
+    tally("lost") > 0 && `${tally("lost")} with lost input`,
+    tally("faulty") > 0 && `${tally("faulty")} with incomplete input`,
   ].filter(Boolean);
   const first = missing ? `${missing} of ${all} missing` : others.length ? all : `${all}, all present`;
   const look = sites.some((site) => site.state.look === "UNCERTAIN") ? "UNCERTAIN" : "SAFE";

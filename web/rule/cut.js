@@ -1,9 +1,9 @@
 // The cut behind a change: the categories, regions and sites that moved the value most.
 
-import { html } from "../vendor/preact-htm.js";
+import { html, useState } from "../vendor/preact-htm.js";
 import { useAnswer } from "../api.js";
-import { count, endOfTickMs, moment, number, percent, signed } from "../format.js";
-import { Absent, Card, SiteNames } from "../parts.js";
+import { count, endOfTickMs, moment, number, percent, plain, signed } from "../format.js";
+import { Absent, Card, Command, SiteNames } from "../parts.js";
 import { ruleLink, siteLink } from "../routes.js";
 
 const ONLY_OUTLIERS =
@@ -90,11 +90,34 @@ const Inputs = ({ cut, rule }) => html`
     <dt>${cut.partial ? "Partial cut" : "Cut"}</dt>
     <dd>
       ${cut.value !== null && `${number(cut.value, rule.limit)} `}at ${moment(endOfTickMs(cut.tick))},${" "}
-      <a href="v1/cuts/${cut.epoch}">from ${count(cut.sites.length, "site")}</a>
+      from ${count(cut.sites.length, "site")}
     </dd>
     ${cut.excluded_sites.length > 0 && html`<dt>Left out</dt><dd><${SiteNames} names=${cut.excluded_sites} />, for maintenance</dd>`}
     ${rule.where && html`<dt>Records</dt><dd>only those where <code>${rule.where}</code></dd>`}
     <dt>Check it</dt>
-    <dd><code>safezone audit ${cut.epoch}</code></dd>
+    <dd><${Command} words="audit ${cut.epoch}" /></dd>
   </dl>
+  <${Batches} cut=${cut} />
 `;
+
+/** A fleet's rows are made only once someone asks for them. */
+function Batches({ cut }) {
+  const [isOpen, setOpen] = useState(false);
+  const row = ({ site, log, first, last }) => html`
+    <tr key=${site}>
+      <th scope="row"><a href=${siteLink(site)}>${site}</a></th>
+      <td><code>${log}</code></td>
+      <td>${first === null ? "none" : `${plain(first)} to ${plain(last)}`}</td>
+    </tr>
+  `;
+  return html`
+    <details class="batches" onToggle=${(event) => setOpen(event.target.open)}>
+      <summary>The batches in this cut</summary>
+      <table class="sites">
+        <thead><tr><th>Site</th><th>Log</th><th>Batches</th></tr></thead>
+        <tbody>${isOpen && cut.sites.map(row)}</tbody>
+      </table>
+      <p class="note"><a href="v1/cuts/${cut.epoch}">The cut as JSON</a></p>
+    </details>
+  `;
+}

@@ -2,6 +2,9 @@
 
 import { html } from "../vendor/preact-htm.js";
 import { useAnswer, usePoll } from "../api.js";
+import { InputNotices, lacksInput, useCoverage } from "../coverage.js";
+import { SilentCulprits, useSilentCulprits } from "../incidents/culprits.js";
+import { Incidents, useChosenIncident, useLastIncident } from "../incidents/history.js";
 import { Absent, Badge, GroupName, Notice } from "../parts.js";
 import { groupQuery, ruleLink } from "../routes.js";
 import { lookOf, rulePath } from "../rules.js";
@@ -20,11 +23,12 @@ export function GroupView({ rule, group, epoch, nowMs, leaseMs }) {
   const silence = usePoll(`${path}/silence?${query}`, 5000).data;
   const latest = value.data?.latest;
   const look = status ? lookOf(status, rule) : "UNKNOWN";
-  // A name that was mistyped is SAFE too, and must not look like a healthy customer.
+  const coverage = useCoverage([]);
+  const covered = coverage?.of(rule);
+  const [lastIncident, chosen] = [useLastIncident(rule, status), useChosenIncident(rule, status, epoch)];
+  const silent = useSilentCulprits(rule, lastIncident, nowMs);
   const badge =
-    look === "SAFE" && latest?.seen === false
-      ? html`<${Badge} look="NOTE">NOT SEEN<//>`
-      : html`<${Badge} look=${look} />`;
+    look === "SAFE" ? html`<${SafeBadge} latest=${latest} covered=${covered} silent=${silent} />` : html`<${Badge} look=${look} />`;
   const heading = html`
     <div class="heading">
       <div>
@@ -42,22 +46,33 @@ export function GroupView({ rule, group, epoch, nowMs, leaseMs }) {
   // A group that has never changed borrows its rule's epoch, whose cut and time may be about other groups.
   const changes = history.data ?? [];
   const own = changes.find((change) => change.epoch <= status.epoch);
-  const isCurrent = own?.status === status.status;
   return html`
     ${heading}
     <${Notices} status=${status} look=${look} rule=${rule} nowMs=${nowMs} />
+    <${SilentCulprits} names=${silent} />
+    ${covered && lacksInput(covered) && html`<${InputNotices} coverage=${coverage} />`}
     ${silence?.silenced && html`<${Notice} look="NOTE" title="Silenced in Alertmanager, so on-call is not notified of it" />`}
     ${latest && html`<${ValueNotices} latest=${latest} status=${status} rule=${rule} />`}
     <dl class="card facts">
       <${ValueFact} answer=${value} rule=${rule} />
       <${Fires} rule=${rule} />
-      <${Since} status=${isCurrent && own} rule=${rule} changes=${changes} nowMs=${nowMs} />
+      <${Since} status=${status} rule=${rule} changes=${changes} lastIncident=${lastIncident} nowMs=${nowMs} />
       <${Evidence} status=${status} rule=${rule} nowMs=${nowMs} leaseMs=${leaseMs} />
     </dl>
-    <${GroupTrend} rule=${rule} answer=${value} changes=${changes} nowMs=${nowMs} />
+    <${GroupTrend} rule=${rule} answer=${value} incident=${chosen} changes=${changes} nowMs=${nowMs} />
     <div class="columns">
-      ${own && html`<${CutCard} rule=${rule} status=${own} epoch=${epoch} />`}
-      <${History} rule=${rule} answer=${history} chosen=${epoch ?? own?.epoch} />
+      ${(own || epoch) && html`<${CutCard} rule=${rule} status=${own ?? status} epoch=${epoch} />`}
+      <div class="stack">
+        <${Incidents} rule=${rule} group=${status.group} chosen=${epoch} nowMs=${nowMs} />
+        ${own && html`<${History} rule=${rule} answer=${history} chosen=${epoch ?? own.epoch} />`}
+      </div>
     </div>
   `;
+}
+
+/** A name that was mistyped is SAFE too, and so is a group whose failures no longer arrive. Neither may look healthy. */
+function SafeBadge({ latest, covered, silent }) {
+  if (latest?.seen === false) return html`<${Badge} look="NOTE">NOT SEEN<//>`;
+  if (silent?.length > 0 || (covered && lacksInput(covered))) return html`<${Badge} look="UNCERTAIN">INPUT MISSING<//>`;
+  return latest && covered && silent ? html`<${Badge} look="SAFE" />` : html`<${Badge} look="NOTE">NOT FIRING<//>`;
 }

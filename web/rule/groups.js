@@ -1,38 +1,52 @@
 // The groups of a rule that need attention, and a way to any other by name.
 
 import { html, useState } from "../vendor/preact-htm.js";
-import { usePoll } from "../api.js";
-import { duration, number, plain } from "../format.js";
-import { Absent, Badge, Card, GroupName, Search } from "../parts.js";
-import { groupQuery, ruleLink } from "../routes.js";
-import { lookOf, pendingSinceMs, rulePath, valueAt } from "../rules.js";
-import { Wait } from "./status.js";
+import { call, usePoll } from "../api.js";
+import { plain } from "../format.js";
+import { GroupRow } from "../incidents/row.js";
+import { Absent, Card, GroupName, Search } from "../parts.js";
+import { groupQuery, ruleLink, useKept, withPrefix } from "../routes.js";
+import { rulePath } from "../rules.js";
 
 const FIRST_ROWS = 25;
 /** Each press of the button shows this many times more. */
 const MORE = 4;
+const ROWS_MAX = 1600;
 
 /** The coordinator knows the calm groups of site labels, so "all" lists those too. */
 const SHOWS = { all: "All", firing: "Firing", pending: "Pending" };
 
+const isSame = (one, other) => Object.keys(one).every((name) => one[name] === other[name]);
+
 export function Groups({ rule, nowMs }) {
-  const [show, setShow] = useState("all");
-  const [typed, setTyped] = useState({});
-  const texts = rule.by.map((name) => typed[name] ?? "");
+  const [{ show, typed }, keep] = useKept(`groups of ${rule.name}`, { show: "all", typed: {} });
+  const texts = Object.fromEntries(rule.by.map((name) => [name, (typed[name] ?? "").trim()]));
+  const named = Object.values(texts).every(Boolean) && texts;
+  const path = `${rulePath(rule.name)}/groups/worst?${groupQuery({ show, ...withPrefix("search", texts) })}`;
+  // The list on the screen may still be that of the text before the last key.
+  const open = async () => {
+    const found = await call(`${path}&limit=${FIRST_ROWS}`).then(
+      ({ groups }) => groups.map((status) => status.group),
+      () => [],
+    );
+    const isMeant = named && (found.length === 0 || found.some((group) => isSame(group, named)));
+    if (isMeant || found.length === 1) location.hash = ruleLink(rule.name, isMeant ? named : found[0]);
+  };
   const choice = ([value, words]) =>
-    html`<button aria-pressed=${`${value === show}`} onClick=${() => setShow(value)}>${words}</button>`;
-  const search = (name, i) =>
-    html`<${Search} label="Find by ${name}" text=${texts[i]} onText=${(text) => setTyped({ ...typed, [name]: text })} />`;
+    html`<button aria-pressed=${`${value === show}`} onClick=${() => keep({ show: value, typed })}>${words}</button>`;
+  const search = (name) => html`
+    <${Search} label="Find by ${name}" text=${typed[name] ?? ""} onEnter=${open}
+      onText=${(text) => keep({ show, typed: { ...typed, [name]: text } })} />
+  `;
   const tools = html`
     ${rule.by.map(search)}
     <div class="choice" role="group" aria-label="Which groups">${Object.entries(SHOWS).map(choice)}</div>
   `;
-  const query = groupQuery({ show, search: texts.find(Boolean) ?? "" });
   return html`
     <${Card} title="Groups" tools=${tools}>
       ${
         rule.current
-          ? html`<${List} key=${query} rule=${rule} query=${query} named=${texts.every(Boolean) && typed} nowMs=${nowMs} />`
+          ? html`<${List} key=${path} rule=${rule} path=${path} named=${named} nowMs=${nowMs} />`
           : html`<${Absent} problem="the rule has no status" />`
       }
     <//>
@@ -40,54 +54,30 @@ export function Groups({ rule, nowMs }) {
 }
 
 /** Only the rows that are shown are asked for, so the answer is as small in a storm as on any other day. */
-function List({ rule, query, named, nowMs }) {
+function List({ rule, path, named, nowMs }) {
   const [limit, setLimit] = useState(FIRST_ROWS);
-  const { data, problem } = usePoll(`${rulePath(rule.name)}/groups?${query}&limit=${limit}`, 1000);
+  const { data, problem } = usePoll(`${path}&limit=${limit}`, 2000);
   if (!data || problem) return html`<${Absent} problem=${problem} />`;
   const { groups, total } = data;
-  const isListed = named && groups.some(({ group }) => rule.by.every((name) => group[name] === named[name]));
   const row = (status) =>
-    html`<${Row} key=${groupQuery(status.group)} rule=${rule} status=${status} nowMs=${nowMs} />`;
+    html`<${GroupRow} key=${groupQuery(status.group)} rule=${rule} status=${status} nowMs=${nowMs} />`;
   return html`
-    <ol class="groups">${groups.map(row)}</ol>
-    ${groups.some((status) => valueAt(status) !== null) && html`<p class="note">Each value is from the group's last change of status. Open a group for its value now.</p>`}
-    ${total === 0 && !named && html`<p class="empty">No such group needs attention. Type a whole name to look up any other.</p>`}
+    <ol class="rows groups">${groups.map(row)}</ol>
+    ${total === 0 && !named && html`<p class="empty">No such group needs attention. Type a whole name${rule.by.length > 1 && " in each box"} to look up any other.</p>`}
     ${
       total > groups.length &&
       html`
       <p class="more">
-        <span class="note">${plain(groups.length)} of ${plain(total)}, the worst first. Search to narrow them.</span>
-        <button onClick=${() => setLimit(limit * MORE)}>Show more</button>
+        <span class="note">${plain(groups.length)} of ${plain(total)}, the worst value first. Search to narrow them.</span>
+        ${limit < ROWS_MAX && html`<button onClick=${() => setLimit(limit * MORE)}>Show more</button>`}
       </p>
     `
     }
-    ${named && !isListed && html`<${LookUp} rule=${rule} group=${named} nowMs=${nowMs} />`}
+    ${named && !groups.some(({ group }) => isSame(group, named)) && html`<${LookUp} rule=${rule} group=${named} />`}
   `;
 }
 
-function LookUp({ rule, group, nowMs }) {
-  const { data, problem } = usePoll(`${rulePath(rule.name)}/group?${groupQuery(group)}`, 1000);
-  if (!data || problem) return html`<${Absent} problem=${problem} />`;
-  return html`
-    <ol class="groups looked-up"><${Row} rule=${rule} status=${data} nowMs=${nowMs} /></ol>
-    <p class="note">Open it for its value and its chart, and to learn whether any site has seen that name.</p>
-  `;
-}
-
-function Row({ rule, status, nowMs }) {
-  const [look, value, sinceMs] = [lookOf(status, rule), valueAt(status), pendingSinceMs(status)];
-  const ago = `${duration(nowMs - status.changed_at_unix_ms)} ago`;
-  return html`
-    <li>
-      <a href=${ruleLink(rule.name, status.group)}>
-        <${Badge} look=${look} />
-        <strong><${GroupName} group=${status.group} by=${rule.by} /></strong>
-        ${
-          look === "PENDING"
-            ? html`<${Wait} sinceMs=${sinceMs} rule=${rule} nowMs=${nowMs} />`
-            : html`<span>${value !== null && html`${number(value, rule.limit)} <small>${ago}</small>`}</span>`
-        }
-      </a>
-    </li>
-  `;
-}
+/** It has no badge, since the status of any text at all is SAFE. Only the sites know whether there is such a group. */
+const LookUp = ({ rule, group }) => html`
+  <p class="looked-up"><a href=${ruleLink(rule.name, group)}>Look up <b><${GroupName} group=${group} by=${rule.by} /></b> at the sites</a></p>
+`;

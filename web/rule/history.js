@@ -2,32 +2,23 @@
 
 import { html } from "../vendor/preact-htm.js";
 import { moment, number } from "../format.js";
-import { Absent, Badge, Card, GroupName } from "../parts.js";
+import { Absent, Badge, Card } from "../parts.js";
 import { ruleLink } from "../routes.js";
 import { lookOf, valueAt } from "../rules.js";
 
 const ROWS_MAX = 100;
 
-export function History({ rule, answer: { data: changes, problem }, chosen, namesGroups }) {
-  const subject = (change) =>
-    namesGroups &&
-    (change.group ? html`<${GroupName} group=${change.group} />` : !change.reason && "the rule");
-  return html`
-    <${Card} title="History">
-      ${
-        changes
-          ? html`<${Changes} changes=${changes} ruleOf=${() => rule} subject=${subject} chosen=${chosen} />`
-          : html`<${Absent} problem=${problem} />`
-      }
-    <//>
-  `;
-}
+export const History = ({ rule, answer: { data: changes, problem }, chosen }) => html`
+  <${Card} title="Changes of status">
+    ${changes ? html`<${Changes} changes=${changes} ruleOf=${() => rule} chosen=${chosen} />` : html`<${Absent} problem=${problem} />`}
+  <//>
+`;
 
 /** `subject(change)` names what changed, where the page around the list does not. */
 export function Changes({ changes, ruleOf, subject, chosen }) {
   if (changes.length === 0) return html`<p class="empty">No change is on record.</p>`;
   const row = (change) => {
-    const [rule, value, name] = [ruleOf(change), valueAt(change), subject(change)];
+    const [rule, value, name] = [ruleOf(change), valueAt(change), subject?.(change)];
     const hasOwnCut = change.cut_tick !== null && (change.group || !rule?.isGrouped);
     const detail = [value !== null && number(value, rule?.limit), !name && change.reason].filter(Boolean);
     return html`
@@ -41,5 +32,8 @@ export function Changes({ changes, ruleOf, subject, chosen }) {
       </li>
     `;
   };
-  return html`<ol class="history">${changes.slice(0, ROWS_MAX).map(row)}</ol>`;
+  return html`
+    <ol class="history">${changes.slice(0, ROWS_MAX).map(row)}</ol>
+    ${changes.length >= ROWS_MAX && html`<p class="note">These are the latest ${ROWS_MAX}. <a href="#/incidents">The incidents</a> go further back.</p>`}
+  `;
 }

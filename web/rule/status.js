@@ -3,7 +3,7 @@
 import { html } from "../vendor/preact-htm.js";
 import { duration, moment } from "../format.js";
 import { Fact, Notice, Shape, SiteNames } from "../parts.js";
-import { evidenceAgeMs, pendingSinceMs } from "../rules.js";
+import { evidenceAgeMs, openIncidentOf, pendingSinceMs } from "../rules.js";
 
 /** The short form of the runbook's table, by `reason_code`. */
 const ADVICE = {
@@ -18,11 +18,11 @@ const ADVICE = {
   store_behind: "See \"The store\" in the runbook. Sites keep their rules and their sums meanwhile.",
   no_sites: "Compare the rule's sites and by with the sites' labels.",
   maintenance: "This clears when one of its sites is back.",
-  no_keys: "Compare a line of that site's log with the names of the fields in the rule's by.",
+  no_keys: "Compare a line of that site's log with the fields that the rule reads.",
   unknown_past: "Treat it as an incident. It fires once its for is over, and this clears if it is back.",
   late_records: "Look at the backlog of that site's shipper, and at the clock that stamps its records.",
   input_blocked: "The site's /readyz and its log say why. This clears when it takes a batch again.",
-  lost_input: "Read the site's log for the cause. This clears when the loss has left the window, or forget_after later if the rule fires for a silent key.",
+  lost_input: "Read the site's log for the cause. This clears when the loss has left the window, or forget_after later if the rule fires for a silent key. The site's page has the command that gives it up sooner.",
   too_few_records: "Check that records are arriving in time, and the rule's filter and fields' names.",
   no_variance: "A shipper may be filling the field with a default, or it needs decimals.",
   out_of_domain: "Mend the formula, as with max(…, 1).",
@@ -49,13 +49,19 @@ export function Notices({ status, look, rule, nowMs }) {
   `;
 }
 
-function WhyUncertain({ status: { reason, reason_code, partial, missing_sites, unresolved }, look }) {
+function WhyUncertain({ status, look }) {
+  const { reason, reason_code, partial, missing_sites } = status;
   const finding = partial?.across
-    ? "The data that is available is across the limit, so on-call is paged just as if it were FIRING."
-    : partial && "It is not firing on the data that is available.";
+    ? "The data that is available is across the limit, so on-call is paged just as if it were FIRING. "
+    : partial && "It is not firing on the data that is available. ";
+  const awaited = openIncidentOf(status)?.waiting_for ?? [];
+  const page =
+    awaited.length > 0
+      ? html`The incident stays open until the data of <${SiteNames} names=${awaited} /> is complete and well.`
+      : "An incident is still open.";
   return html`
-    <${Notice} look=${partial?.across ? "ACROSS" : look === "CALM" ? look : "UNCERTAIN"} title="Uncertain: ${reason}">
-      <p>${finding}${unresolved && " Its page stays open until it is SAFE."}</p>
+    <${Notice} look=${["ACROSS", "OPEN", "CALM"].includes(look) ? look : "UNCERTAIN"} title="Uncertain: ${reason}">
+      <p>${finding}${look === "OPEN" && page}</p>
       <p>${missing_sites.length > 0 && html`Check <${SiteNames} names=${missing_sites} />. `}${ADVICE[reason_code]}</p>
     <//>
   `;
@@ -73,16 +79,26 @@ export function Wait({ sinceMs, rule, nowMs }) {
 }
 
 /** `changes` are the alert's own, newest first. A new leader restates a status, which does not make it younger. An outage does. */
-export function Since({ status, rule, was, changes, nowMs }) {
-  if (!status) {
-    const note = was ? `was ${was.toLowerCase()}` : status === false && "no change is on record";
-    return html`<${Fact} name="In this status" note=${note}>—<//>`;
+export function Since({ status, rule, was, changes, lastIncident, nowMs }) {
+  if (!status) return html`<${Fact} name="In this status" note=${was && `was ${was.toLowerCase()}`}>—<//>`;
+  if (openIncidentOf(status)) {
+    const startMs = status.incident.started_at_unix_ms;
+    return html`<${Fact} name="Incident open for" note="since ${moment(startMs)}">${duration(nowMs - startMs)}<//>`;
+  }
+  // A calm key shares its rule's doubts without a change of its own, so its changes do not say how old its status is.
+  if (rule.isKeyed) {
+    const endMs = lastIncident?.ended_at_unix_ms;
+    const note = endMs ? `it ended at ${moment(endMs)}` : lastIncident === null && "none is on record";
+    return html`<${Fact} name="Last incident" note=${note}>${endMs ? `${duration(nowMs - endMs)} ago` : "—"}<//>`;
   }
   const earlier = [status, ...changes.filter((change) => change.epoch < status.epoch)];
-  const changedMs = earlier.find((_, i) => earlier[i + 1]?.status !== status.status).changed_at_unix_ms;
-  const sinceMs = Math.max(changedMs, rule.outages.at(-1)?.to_unix_ms ?? 0);
+  const first = earlier.find((_, i) => earlier[i + 1]?.status !== status.status);
+  const sinceMs = Math.max(first.changed_at_unix_ms, rule.outages.at(-1)?.to_unix_ms ?? 0);
+  const mayBeOlder = first === earlier.at(-1) && sinceMs === first.changed_at_unix_ms;
   return html`
-    <${Fact} name="In this status" note="${status.status} since ${moment(sinceMs)}">${duration(nowMs - sinceMs)}<//>
+    <${Fact} name="In this status" note="${status.status} since ${moment(sinceMs)}${mayBeOlder ? ", as far as is on record" : ""}">
+      ${duration(nowMs - sinceMs)}
+    <//>
   `;
 }
 

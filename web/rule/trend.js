@@ -1,8 +1,8 @@
 // The card around the chart: its data, its range, and "exact value now".
 
-import { html, useState } from "../vendor/preact-htm.js";
+import { html, useEffect, useRef, useState } from "../vendor/preact-htm.js";
 import { call, usePoll } from "../api.js";
-import { TICK_MS, clock, duration, endOfTickMs, number } from "../format.js";
+import { TICK_MS, clock, duration, endOfTickMs, moment, number } from "../format.js";
 import { Absent, Card } from "../parts.js";
 import { rulePath } from "../rules.js";
 import { Chart } from "./chart.js";
@@ -28,28 +28,47 @@ async function extend(name, earlier) {
   return { ...held, exact: join("exact"), estimates: join("estimates") };
 }
 
-export function Trend({ rule, changes, nowMs }) {
+export function Trend({ rule, incident, changes, nowMs }) {
   const { data, problem } = usePoll(rule.name, 1000, (held) => extend(rule.name, held));
   return html`
     <${TrendCard} rule=${rule} series=${data} problem=${problem} ranges=${RANGES_MS} changes=${changes} nowMs=${nowMs}
-      tools=${html`<${ExactNow} rule=${rule} />`} />
+      incident=${incident} tools=${html`<${ExactNow} rule=${rule} />`} />
   `;
 }
 
-export function TrendCard({ rule, series, problem, ranges, changes, nowMs, tools, children }) {
-  const [rangeMs, setRangeMs] = useState(ranges[1]);
+/** An incident, with some time on either side. */
+function spanAround({ started_at_unix_ms: startMs, ended_at_unix_ms }, nowMs) {
+  const endMs = ended_at_unix_ms ?? nowMs;
+  const marginMs = Math.max((endMs - startMs) / 2, SHORTEST_MS / 2);
+  return [startMs - marginMs, Math.min(endMs + marginMs, nowMs)];
+}
+
+/** It shows `incident` from when that is chosen until a range is. */
+export function TrendCard({ rule, series, problem, ranges, incident, changes, nowMs, tools, children }) {
+  const [pickedMs, setPickedMs] = useState(null);
+  const buttons = useRef();
+  useEffect(() => {
+    setPickedMs(null);
+    if (incident) buttons.current.closest(".card").scrollIntoView({ block: "nearest" });
+  }, [incident?.id]);
+  const rangeMs = pickedMs ?? (incident ? null : ranges[1]);
   const firsts = [series?.exact[0], series?.partial?.[0], series?.estimates[0]];
   const firstMs = Math.min(...firsts.map((point) => (point?.tick ?? Infinity) * TICK_MS));
-  const fromMs = Math.min(Math.max(nowMs - rangeMs, firstMs), nowMs - SHORTEST_MS);
+  const spanMs = rangeMs
+    ? [Math.min(Math.max(nowMs - rangeMs, firstMs), nowMs - SHORTEST_MS), nowMs]
+    : spanAround(incident, nowMs);
   const range = (ms) =>
-    html`<button aria-pressed=${`${ms === rangeMs}`} onClick=${() => setRangeMs(ms)}>${duration(ms)}</button>`;
-  const title = rule.look === "UNKNOWN" ? "Value until contact was lost" : "Value over time";
-  const choice = html`<div class="choice" role="group" aria-label="How far back">${ranges.map(range)}</div>`;
+    html`<button aria-pressed=${`${ms === rangeMs}`} onClick=${() => setPickedMs(ms)}>${ms ? duration(ms) : "Incident"}</button>`;
+  const subject = rangeMs ? "Value over time" : `Value in the incident of ${moment(incident.started_at_unix_ms)}`;
+  const choice = html`
+    <div class="choice" ref=${buttons} role="group" aria-label="How far back">${incident && range(null)}${ranges.map(range)}</div>
+  `;
+  const ticks = spanMs.map((ms) => ms / TICK_MS);
   return html`
-    <${Card} title=${title} tools=${html`${tools}${choice}`}>
+    <${Card} title=${rule.look === "UNKNOWN" ? "Value until contact was lost" : subject} tools=${html`${tools}${choice}`}>
       ${
         series
-          ? html`<${Chart} rule=${rule} series=${series} changes=${changes} ticks=${[fromMs / TICK_MS, nowMs / TICK_MS]} />`
+          ? html`<${Chart} rule=${rule} series=${series} changes=${changes} incident=${incident} ticks=${ticks} nowMs=${nowMs} />`
           : html`<${Absent} problem=${problem} />`
       }
       ${children}

@@ -13,15 +13,17 @@ const KEPT_TICKS = RANGES.at(-1) / TICK_MS;
 
 function joinPoints(...lists) {
   const points = [...new Map(lists.flat().map((point) => [point.tick, point])).values()];
-  return points.sort((a, b) => a.tick - b.tick).filter((p) => p.tick > points.at(-1).tick - KEPT_TICKS);
+  return points.sort((a, b) => a.tick - b.tick);
 }
+
+const lastHour = (points) => points.filter((point) => point.tick > points.at(-1).tick - KEPT_TICKS);
 
 /** A new leader starts with no chart, so the page keeps the points that it has. Nobody is looking at a hidden tab. */
 export function useGroupValue(path) {
   return usePoll(path, 2000, async (held) => {
     if (document.hidden) return held;
     const news = await call(path, "POST");
-    const join = ([kind, points]) => [kind, joinPoints(held?.series[kind] ?? [], points)];
+    const join = ([kind, points]) => [kind, lastHour(joinPoints(held?.series[kind] ?? [], points))];
     return { ...news, series: Object.fromEntries(Object.entries(news.series).map(join)) };
   });
 }
@@ -61,7 +63,7 @@ export function ValueNotices({ latest, status, rule }) {
 }
 
 /** The values at its changes are in the store, so they are on the chart whoever leads. */
-export function GroupTrend({ rule, answer: { data, problem }, changes, nowMs }) {
+export function GroupTrend({ rule, answer: { data, problem }, incident, changes, nowMs }) {
   const atChanges = (isPartial) =>
     changes
       .filter((change) => valueAt(change) !== null && Boolean(change.partial) === isPartial)
@@ -73,7 +75,7 @@ export function GroupTrend({ rule, answer: { data, problem }, changes, nowMs }) 
   };
   if (data?.latest?.seen === false && series.exact.length + series.partial.length === 0) return null;
   return html`
-    <${TrendCard} rule=${rule} series=${series} problem=${problem} ranges=${RANGES} changes=${changes} nowMs=${nowMs}>
+    <${TrendCard} rule=${rule} series=${series} problem=${problem} ranges=${RANGES} incident=${incident} changes=${changes} nowMs=${nowMs}>
       <p class="note">Values are collected while ${rule.isKeyed && "a group fires or is pending, and while "}this page is open.</p>
     <//>
   `;

@@ -1,9 +1,11 @@
 // One rule: how it stands, how it got there, and why.
 
 import { html } from "../vendor/preact-htm.js";
-import { useAnswer, usePoll } from "../api.js";
+import { useAnswer } from "../api.js";
 import { InputNotices, keysWatched, lacksInput, sitesWatched, useCoverage } from "../coverage.js";
 import { clock, plain } from "../format.js";
+import { SilentCulprits, useSilentCulprits } from "../incidents/culprits.js";
+import { Incidents, useChosenIncident, useLastIncident } from "../incidents/history.js";
 import { Badge, Fact, Value } from "../parts.js";
 import { rulePath } from "../rules.js";
 import { CutCard } from "./cut.js";
@@ -38,7 +40,10 @@ function Single({ rule, epoch, nowMs, leaseMs }) {
   const { current, reading } = rule;
   const history = useAnswer(`${rulePath(rule.name)}/history?limit=${CHANGES_MAX}`, current?.epoch);
   const changes = (current && history.data) || [];
+  const chosen = useChosenIncident(rule, current, epoch);
+  const silent = useSilentCulprits(rule, useLastIncident(rule, current), nowMs);
   return html`
+    <${SilentCulprits} names=${silent} />
     <dl class="card facts">
       <${Fact} name="Value" note=${reading && `${reading.kind}${reading.atMs ? `, at ${clock(reading.atMs)}` : ""}`}>
         <${Value} rule=${rule} />
@@ -47,13 +52,16 @@ function Single({ rule, epoch, nowMs, leaseMs }) {
       <${Since} status=${current} rule=${rule} was=${rule.was} changes=${changes} nowMs=${nowMs} />
       <${Evidence} status=${current} rule=${rule} nowMs=${nowMs} leaseMs=${leaseMs} />
     </dl>
-    <${Trend} rule=${rule} changes=${changes} nowMs=${nowMs} />
+    <${Trend} rule=${rule} incident=${chosen} changes=${changes} nowMs=${nowMs} />
     ${
       current &&
       html`
       <div class="columns">
         <${CutCard} rule=${rule} status=${current} epoch=${epoch} />
-        <${History} rule=${rule} answer=${history} chosen=${epoch ?? current.epoch} />
+        <div class="stack">
+          <${Incidents} rule=${rule} chosen=${epoch} nowMs=${nowMs} />
+          <${History} rule=${rule} answer=${history} chosen=${epoch ?? current.epoch} />
+        </div>
       </div>
     `
     }
@@ -63,10 +71,13 @@ function Single({ rule, epoch, nowMs, leaseMs }) {
 /** It has no value of its own, and so no chart and nothing to blame. Its groups have pages for that. */
 function Grouped({ rule, nowMs, leaseMs }) {
   const { current, groups } = rule;
-  const history = usePoll(`${rulePath(rule.name)}/history`, 3000);
+  const notes = [
+    groups?.partial > 0 && `${plain(groups.partial)} on incomplete data`,
+    groups?.unresolved > 0 && `${plain(groups.unresolved)} more still open`,
+  ];
   return html`
     <dl class="card facts">
-      <${Fact} name="Groups firing" note=${groups?.partial > 0 && `${plain(groups.partial)} on incomplete data`}>
+      <${Fact} name="Groups firing" note=${notes.filter(Boolean).join("; ")}>
         ${groups ? plain(groups.firing + groups.partial) : "—"}
       <//>
       <${Fact} name="Groups pending">${groups ? plain(groups.pending) : "—"}<//>
@@ -75,7 +86,7 @@ function Grouped({ rule, nowMs, leaseMs }) {
     </dl>
     <div class="columns wide-first">
       <${Groups} rule=${rule} nowMs=${nowMs} />
-      ${current && html`<${History} rule=${rule} answer=${history} namesGroups />`}
+      ${current && html`<${Incidents} rule=${rule} nowMs=${nowMs} />`}
     </div>
   `;
 }

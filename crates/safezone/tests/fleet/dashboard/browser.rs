@@ -3,10 +3,14 @@
 use std::process::{Command, Stdio};
 use std::time::Duration;
 
+use base64::prelude::*;
 use safezone_lab::cluster::{Cluster, wait_until};
 use serde_json::{Value, json};
 
-const PATIENCE: Duration = Duration::from_secs(30);
+pub const PATIENCE: Duration = Duration::from_secs(30);
+
+/// A laptop's and a phone's.
+pub const WIDTHS: [u32; 2] = [1200, 360];
 
 /// WebDriver's codes for keys.
 const BACKSPACE: &str = "\u{E003}";
@@ -124,8 +128,36 @@ impl Browser {
         panic!("the keyboard does not reach {words:?}");
     }
 
+    /// Whether some element that matches is too narrow for its text, or for a name.
+    pub async fn cuts_short(&self, selector: &str) -> bool {
+        let all = format!("[...document.querySelectorAll({selector:?})]");
+        self.evaluate(&format!("{all}.some(it => it.scrollWidth > it.clientWidth || it.clientWidth < 120)"))
+            .await
+            == true
+    }
+
+    pub async fn back(&self) {
+        self.command("/back", json!({})).await;
+    }
+
+    /// Saves a picture of the whole page in the folder that `SCREENSHOTS` names, if it is set.
+    pub async fn photograph(&self, name: &str) {
+        let Ok(folder) = std::env::var("SCREENSHOTS") else { return };
+        let (width, height) =
+            (self.evaluate("innerWidth").await, self.evaluate("document.body.scrollHeight").await);
+        let page = json!({"captureBeyondViewport": true, "clip": {"x": 0, "y": 0, "width": width, "height": height, "scale": 1}});
+        let picture =
+            self.command("/goog/cdp/execute", json!({"cmd": "Page.captureScreenshot", "params": page})).await;
+        let picture = BASE64_STANDARD.decode(picture["data"].as_str().unwrap()).unwrap();
+        std::fs::write(format!("{folder}/{name}-{width}.png"), picture).unwrap();
+    }
+
     pub async fn become_a_phone(&self) {
-        let screen = json!({"width": 360, "height": 740, "deviceScaleFactor": 1, "mobile": false});
+        self.set_width(WIDTHS[1]).await;
+    }
+
+    pub async fn set_width(&self, width: u32) {
+        let screen = json!({"width": width, "height": 740, "deviceScaleFactor": 1, "mobile": false});
         let command = json!({"cmd": "Emulation.setDeviceMetricsOverride", "params": screen});
         self.command("/goog/cdp/execute", command).await;
     }

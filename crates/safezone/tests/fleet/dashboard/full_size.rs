@@ -106,7 +106,7 @@ async fn open(cluster: &Cluster, browser: &Browser, view: &str) {
 
 async fn the_groups_that_fire_are_listed_and_any_other_is_found(cluster: &Cluster, browser: &Browser) {
     browser.sees("a.rule", "1,000 groups").await;
-    browser.sees("a.rule", "and 996 more").await;
+    browser.sees(".open", "and 992 more").await;
     open(cluster, browser, "rules/customers").await;
     browser.sees(".more", "25 of 1,000").await;
     assert_eq!(browser.count(".groups li").await, 25);
@@ -116,8 +116,9 @@ async fn the_groups_that_fire_are_listed_and_any_other_is_found(cluster: &Cluste
     browser.type_in("input", "-987").await;
     browser.sees(".groups li", "FIRING\ncustomer-987\n500.0").await;
     browser.type_in("input", "well").await;
-    browser.sees(".looked-up", "SAFE\nwell").await;
+    browser.sees(".looked-up", "Look up well").await;
     browser.click(".looked-up a").await;
+    browser.sees("h1", "SAFE\nwell").await;
     browser.sees(".facts", "10.00\n3 records").await;
     assert!(!browser.text(".facts").await.contains("incomplete"), "not all 800 sites answered");
     open(cluster, browser, "rules/customers").await;
@@ -141,7 +142,7 @@ async fn a_key_is_shown_as_text_and_leads_to_its_own_page(cluster: &Cluster, bro
     assert_eq!(browser.count("#planted").await, 0);
 
     browser.become_a_phone().await;
-    for (view, selector) in [("", ".chips"), ("rules/customers", ".groups")] {
+    for (view, selector) in [("", ".open"), ("rules/customers", ".groups")] {
         open(cluster, browser, view).await;
         browser.sees(selector, HOSTILE_KEY_SHOWN).await;
         assert!(browser.fits().await, "#/{view} is wider than a phone");

@@ -4,7 +4,9 @@ mod any_customer;
 mod browser;
 mod coverage;
 mod full_size;
+mod incidents;
 mod storm;
+mod truth;
 
 use std::time::{Duration, Instant};
 

@@ -1,0 +1,44 @@
+// The incidents whose pages are open, with their present values.
+
+import { html } from "../vendor/preact-htm.js";
+import { usePoll } from "../api.js";
+import { count, plain } from "../format.js";
+import { Badge, Card, Value } from "../parts.js";
+import { groupQuery, ruleLink } from "../routes.js";
+import { openIncidentOf, rulePath } from "../rules.js";
+import { GroupRow, Row, openSince } from "./row.js";
+
+/** The rules that have incidents share this many rows, so that one rule's storm hides no other. */
+const ROWS = 8;
+
+const openIn = ({ groups, current }) =>
+  groups ? groups.firing + groups.partial + groups.unresolved : Number(Boolean(openIncidentOf(current)));
+
+export function OpenIncidents({ rules, nowMs }) {
+  const troubled = rules.filter(openIn);
+  if (troubled.length === 0) return null;
+  const shown = troubled.slice(0, ROWS);
+  const rows = Math.floor(ROWS / shown.length);
+  const list = (rule) => html`<${rule.isGrouped ? OfGroups : OfRule} key=${rule.name} rule=${rule} rows=${rows} nowMs=${nowMs} />`;
+  return html`
+    <${Card} title="Open incidents">
+      <ol class="rows open">${shown.map(list)}</ol>
+      ${troubled.length > ROWS && html`<p class="note">And those of ${count(troubled.length - ROWS, "more rule")}, below.</p>`}
+    <//>
+  `;
+}
+
+const OfRule = ({ rule, nowMs }) => html`
+  <${Row} href=${ruleLink(rule.name)} badge=${html`<${Badge} look=${rule.look} />`} name=${rule.name}
+    value=${html`<${Value} rule=${rule} />`}>${openSince(rule.current.incident, nowMs)}<//>
+`;
+
+function OfGroups({ rule, rows, nowMs }) {
+  const { data, problem } = usePoll(`${rulePath(rule.name)}/groups/worst?show=open&limit=${ROWS}`, 2000);
+  const groups = data && !problem ? data.groups.slice(0, rows) : [];
+  const others = (groups.length > 0 ? data.total : openIn(rule)) - groups.length;
+  const row = (status) =>
+    html`<${GroupRow} key=${groupQuery(status.group)} rule=${rule} status=${status} context=${rule.name} nowMs=${nowMs} />`;
+  const rest = groups.length > 0 ? `and ${plain(others)} more` : count(others, "group");
+  return html`${groups.map(row)}${others > 0 && html`<li class="others"><a href=${ruleLink(rule.name)}>${rest} of ${rule.name}</a></li>`}`;
+}
