@@ -30,7 +30,7 @@ async fn an_incident_keeps_its_id_and_start_through_a_missing_site_and_a_new_lea
     let open = fleet.until("/v1/incidents?rule=r&state=open", |_| true).await?;
     let mut listed = opened.clone();
     (listed["rule"], listed["group"]) = (json!("r"), json!({"k": "a"}));
-    assert_eq!(open, json!({"incidents": [listed], "next": null}));
+    assert_eq!(open, json!({"incidents": [listed], "next": null, "total": 1}));
 
     turn(&fleet, "a", -1000, "SAFE").await?;
     let history = fleet.until("/v1/rules/r/group/history?k=a", |_| true).await?;
