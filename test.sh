@@ -12,6 +12,7 @@ scripts/lint.sh
 scripts/check-links.py
 scripts/plant-bugs.py --check
 python3 checks/test_judges.py
+python3 checks/test_judge_week.py
 cargo deny --locked check --hide-inclusion-graph licenses bans sources
 cargo clippy --workspace --all-targets --locked -- -D warnings
 # The fuzz targets are a workspace of their own, which takes its versions from ours.
