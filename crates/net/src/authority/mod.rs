@@ -17,6 +17,8 @@ use base64::Engine;
 use base64::prelude::BASE64_URL_SAFE_NO_PAD;
 pub use register::{Holder, Kind};
 use register::{Register, check_host, check_name};
+use rustls::pki_types::CertificateRevocationListDer;
+use rustls::pki_types::pem::PemObject;
 use signer::{Signer, Subject};
 
 use crate::Scope;
@@ -24,6 +26,8 @@ use crate::link::Role;
 use crate::security::{COORDINATOR_DNS_NAME, files, identity, token_line};
 
 const REGISTER: &str = "register.json";
+/// etcd's list of revoked certificates in DER, which is the only form that it reads from 3.6 on.
+const ETCD_REVOKED_DER: &str = "etcd-revoked.crl";
 const LOOPBACK: [&str; 3] = ["localhost", "127.0.0.1", "::1"];
 
 /// The name and the files of one authority.
@@ -192,6 +196,9 @@ impl Authority {
                 write(&dir.join(shared), &read(&self.dir.join(shared))?)?;
             }
         }
+        if holder.kind == Kind::Etcd {
+            self.write_der_list(name)?;
+        }
         if holder.kind == Kind::Site && !dir.join("ingest.token").exists() {
             write(&dir.join("ingest.token"), &new_token())?;
         }
@@ -218,7 +225,15 @@ impl Authority {
             let copies = self.holders().keys().map(|name| self.node_dir(name).join(domain.revoked));
             copies.filter(|copy| copy.exists()).try_for_each(|copy| write(&copy, &list))?;
         }
-        Ok(())
+        let members =
+            self.holders().iter().filter(|(_, holder)| holder.kind == Kind::Etcd).map(|(name, _)| name);
+        members.filter(|name| self.node_dir(name).exists()).try_for_each(|name| self.write_der_list(name))
+    }
+
+    fn write_der_list(&self, member: &str) -> anyhow::Result<()> {
+        let pem = read(&self.dir.join(ETCD.revoked))?;
+        let list = CertificateRevocationListDer::from_pem_slice(pem.as_bytes()).context(ETCD.revoked)?;
+        write(&self.node_dir(member).join(ETCD_REVOKED_DER), &list)
     }
 
     fn signer(&self, domain: &Domain) -> anyhow::Result<Signer> {
@@ -259,12 +274,12 @@ fn read(path: &Path) -> anyhow::Result<String> {
 }
 
 /// Replaces a file at once, readable by its owner alone, since a running node may be following it.
-fn write(path: &Path, text: &str) -> anyhow::Result<()> {
+fn write(path: &Path, content: &impl AsRef<[u8]>) -> anyhow::Result<()> {
     let replace = || {
         let dir = path.parent().expect("every file is in a directory");
         DirBuilder::new().recursive(true).mode(0o700).create(dir)?;
         let mut file = tempfile::NamedTempFile::new_in(dir)?;
-        file.write_all(text.as_bytes())?;
+        file.write_all(content.as_ref())?;
         file.persist(path).map_err(|error| error.error)
     };
     replace().map(drop).with_context(|| format!("cannot write {}", path.display()))
