@@ -64,6 +64,15 @@ struct Vote {
     until_ms: u64,
 }
 
+impl Vote {
+    /// Whether it wins a tie with this machine's wall clock. Nothing tells which is right, but a site may have sealed the
+    /// ticks between the two, and would have nothing to report for as long as it was set back.
+    fn is_a_little_ahead(&self, machine: Now) -> bool {
+        let leads_by = |ms| self.time.ahead_of(machine.offset_ms() + ms).is_some();
+        leads_by(TOLERANCE_MS) && !leads_by(BORROW_AHEAD_MS)
+    }
+}
+
 /// The fleet's time at one coordinator.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct CoordinatorClock {
@@ -77,8 +86,6 @@ pub(crate) struct CoordinatorClock {
     is_presumed: bool,
     /// The time of the only site, if its own was preferred with nothing to tell which is right.
     overruled_ms: u64,
-    /// How far the wall clock was ahead of the steady one when this process started.
-    first_wall_ms: i64,
     wait_until_ms: u64,
     votes: BTreeMap<Node, Vote>,
     has_new_votes: bool,
@@ -96,7 +103,6 @@ impl CoordinatorClock {
             is_borrowed: false,
             is_presumed: false,
             overruled_ms: 0,
-            first_wall_ms: machine.offset_ms(),
             wait_until_ms: machine.steady_ms + WAIT_MS,
             votes: BTreeMap::new(),
             has_new_votes: true,
@@ -208,17 +214,9 @@ impl CoordinatorClock {
                 time.is_precise() || !time.has_echo() || time.confirms(before) || !is_spare(*time)
             });
         }
-        // A fleet of two has no majority. A site that has kept the fleet's time knows best, and else the coordinator.
+        // A fleet of two has no majority. A site that has kept the fleet's time wins, or one that is a little ahead.
         let is_pair = nodes == 2 && times.len() == 1;
-        // Or the two agree, but for a step back of this wall clock since the start. The site may have sealed those seconds.
-        // See the plan `clock-steps-back-as-a-lone-coordinator-starts`.
-        let undoes_step = is_pair
-            && (TOLERANCE_MS..=BORROW_AHEAD_MS).contains(&(self.first_wall_ms - machine.offset_ms()))
-            && self
-                .votes
-                .values()
-                .all(|it| it.time.confirms(self.first_wall_ms) && it.wall.confirms(self.first_wall_ms));
-        let site_knows = undoes_step || self.votes.values().any(|vote| vote.is_set);
+        let site_knows = self.votes.values().any(|vote| vote.is_set || vote.is_a_little_ahead(machine));
         // Nor does it know best with a wall clock that is behind what the store has seen. See the plan `52013162-shrunk`.
         if is_pair && has_waited && machine.unix_ms >= last_ms && !site_knows {
             if let Some(offset_ms) = times[0].ahead_of(before + TOLERANCE_MS).filter(|_| last_ms == 0) {
@@ -268,11 +266,11 @@ impl CoordinatorClock {
     /// Only one node of a larger fleet has been heard, and it disagrees. It may be a liar, and a time that is too late can
     /// never be taken back once sites follow it. See `the_only_site_that_is_heard_corrects_a_coordinator_but_sets_no_clock`.
     fn break_tie(&mut self, machine: Now, last_ms: u64) {
-        let Some(Vote { time, is_set, .. }) = self.votes.values().next().copied() else { return };
+        let Some(vote @ Vote { time, is_set, .. }) = self.votes.values().next().copied() else { return };
         let (wall_ms, floor_ms) =
             (machine.offset_ms(), last_ms.cast_signed() - machine.steady_ms.cast_signed());
         let is_wall_plausible = wall_ms >= floor_ms;
-        if !is_set {
+        if !is_set && !vote.is_a_little_ahead(machine) {
             self.is_set = is_wall_plausible && !self.is_borrowed && time.ahead_of(wall_ms).is_some();
         } else if time.ahead_of(floor_ms).is_some()
             && !(is_wall_plausible && time.ahead_of(wall_ms + BORROW_AHEAD_MS).is_some())
