@@ -83,7 +83,7 @@ mod tests {
     const BOOKMARK: Bookmark = Bookmark { term: Term(1), at_unix_ms: 5 };
 
     fn with_links_to(sites: &[u32]) -> (Fleet, Outbox) {
-        let links = sites.iter().map(|&site| (SiteId(site), 1)).collect();
+        let links = sites.iter().map(|&site| (SiteId(site), vec![None])).collect();
         let outbox = Outbox { me: CoordinatorId(0), coordinators: 1, links, outputs: Default::default() };
         (Fleet::of((0..6).map(|nth| nth.to_string())), outbox)
     }
@@ -97,7 +97,7 @@ mod tests {
     fn a_bookmark_goes_to_three_sites_once_each_whenever_they_are_linked() {
         let (mut keepers, (fleet, mut outbox)) = (Keepers::default(), with_links_to(&[2, 4]));
         assert!(!keepers.leave(BOOKMARK, &fleet, &mut outbox));
-        outbox.links.extend([(SiteId(3), 1), (SiteId(5), 1)]);
+        outbox.links.extend([(SiteId(3), vec![None]), (SiteId(5), vec![None])]);
         assert!(keepers.leave(BOOKMARK, &fleet, &mut outbox));
         assert_eq!(addressees(&mut outbox), [2, 4, 3]);
     }

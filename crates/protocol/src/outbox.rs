@@ -23,8 +23,8 @@ pub enum Output {
 pub(crate) struct Outbox {
     pub me: CoordinatorId,
     pub coordinators: u8,
-    /// The sites that have a link to this coordinator, and how many each has.
-    pub links: BTreeMap<SiteId, usize>,
+    /// The sites that have a link to this coordinator, and the incarnation that each link greeted with.
+    pub links: BTreeMap<SiteId, Vec<Option<u64>>>,
     pub outputs: VecDeque<Output>,
 }
 

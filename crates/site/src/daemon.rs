@@ -80,12 +80,15 @@ pub fn run(args: &SiteArgs) -> anyhow::Result<()> {
     files::create_dir(&args.data).with_context(cannot_open)?;
     let _lock = files::lock(&args.data.join("lock")).with_context(cannot_open)?;
     let metrics = Metrics::register(&mut registry);
-    let dialers = |url: &str| -> Vec<Dialer> {
-        let dialer = |address| Dialer::new(&security, address, Hello::site(&args.name, url), &traffic);
+    let dialers = |url: &str, incarnation| -> Vec<Dialer> {
+        let dialer = |address| {
+            Dialer::new(&security, address, Hello { incarnation, ..Hello::site(&args.name, url) }, &traffic)
+        };
         args.coordinators.iter().map(dialer).collect()
     };
     let (rules, state_file) = (args.rules()?, args.data.join(STATE_FILE));
-    let clock = runtime.block_on(clock::find_time(&state_file, dialers(""))).with_context(cannot_open)?;
+    let clock =
+        runtime.block_on(clock::find_time(&state_file, dialers("", None))).with_context(cannot_open)?;
     let writer = Writer::open(
         &args.data,
         rules,
@@ -110,7 +113,7 @@ pub fn run(args: &SiteArgs) -> anyhow::Result<()> {
         ..Limits::default()
     };
     let router = http::router(Arc::clone(&shared), &args.data, &security, registry, limits);
-    let dialers = || dialers(&url);
+    let dialers = |incarnation| dialers(&url, Some(incarnation));
     let bookmark = bookmark::read(&args.data);
 
     let uplink_runtime = Builder::new_current_thread().enable_all().build()?;

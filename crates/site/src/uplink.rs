@@ -39,12 +39,12 @@ struct Uplink {
     bookmark: Option<Bookmark>,
 }
 
-/// Runs until it is dropped. `bookmark` is the one that was saved. `dialers` makes one for each coordinator, in their order.
-pub async fn run(shared: Arc<Shared>, mut bookmark: Option<Bookmark>, dialers: impl Fn() -> Vec<Dialer>) {
+/// Runs until it is dropped. `bookmark` is the one that was saved. `dialers` makes one for each coordinator, in their order, for an incarnation.
+pub async fn run(shared: Arc<Shared>, mut bookmark: Option<Bookmark>, dialers: impl Fn(u64) -> Vec<Dialer>) {
     loop {
         let boot = lock(&shared.core).boot.take().expect("a new sequencer comes with its boot");
         let (events, mut inbox) = mpsc::channel(QUEUE_MESSAGES);
-        let links = (0..).map(CoordinatorId).zip(dialers());
+        let links = (0..).map(CoordinatorId).zip(dialers(boot.incarnation));
         let links: JoinSet<()> = links.map(|(id, dialer)| keep_link(id, dialer, events.clone())).collect();
         let mut uplink = Uplink {
             shared: Arc::clone(&shared),

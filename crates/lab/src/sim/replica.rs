@@ -317,7 +317,11 @@ impl Process {
         outside.network.close(&mut outside.agenda, socket);
         let links = self.sites.entry(site).or_default();
         if links.remove(&socket).is_some() {
-            self.machine.handle_links(now, site, links.len());
+            self.machine.handle_links(
+                now,
+                site,
+                links.keys().map(|it| outside.greetings.get(it).copied()).collect(),
+            );
         }
     }
 
@@ -343,7 +347,11 @@ impl Process {
             (Segment::Hello, _) if is_member => {
                 links.insert(socket, Link::new(socket));
                 outside.network.send(&mut outside.agenda, socket, Segment::Welcome);
-                self.machine.handle_links(now, site, links.len());
+                self.machine.handle_links(
+                    now,
+                    site,
+                    links.keys().map(|it| outside.greetings.get(it).copied()).collect(),
+                );
             }
             (Segment::Data(bytes), Some(_)) if bytes.len() > self.max_report_bytes => {
                 outside.agenda.tell(

@@ -98,6 +98,7 @@ struct Entry {
 }
 
 struct Process {
+    incarnation: u64,
     machine: Site,
     sequencer: Sequencer,
     unsynced: VecDeque<(Unsynced, Entry)>,
@@ -206,6 +207,7 @@ impl SiteHost {
         let rules = sequencer.rules(now).clone();
         let (incarnation, tick, position) =
             (outside.agenda.rng.random(), sequencer.open_tick(), sequencer.position());
+        outside.greetings.extend(self.links.values().map(|(link, _)| (link.socket.other(), incarnation)));
         let mut machine = Site::new(Boot {
             incarnation,
             tick,
@@ -229,6 +231,7 @@ impl SiteHost {
         }
         let (unsynced, unanswered) = Default::default();
         self.process = Some(Process {
+            incarnation,
             machine,
             sequencer,
             unsynced,
@@ -322,6 +325,7 @@ impl SiteHost {
             SiteTimer::Dial(coordinator) => {
                 let socket =
                     outside.network.dial(&mut outside.agenda, self.node, Node::Coordinator(coordinator));
+                outside.greetings.extend(self.process.as_ref().map(|it| (socket.other(), it.incarnation)));
                 self.links.insert(coordinator, (Link::new(socket), false));
             }
             _ => {}

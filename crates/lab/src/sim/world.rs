@@ -74,6 +74,8 @@ pub struct Outside<'a> {
     pub deliveries: Vec<Deliveries>,
     /// The name that each site's machine uses.
     pub site_of_host: Vec<usize>,
+    /// The incarnation in each site's greeting, by the coordinator's end of the link.
+    pub greetings: BTreeMap<safezone_simnet::Socket, u64>,
     /// Each time that a coordinator was out of touch with its peers. One that has lost only the store still has a vote.
     pub lost_votes: Vec<(usize, Range<u64>)>,
     /// Each time that a coordinator's process first read a message from a site.
@@ -167,6 +169,7 @@ impl<'a> World<'a> {
             reached: Reached::default(),
             deliveries: vec![Deliveries::default(); sites],
             site_of_host,
+            greetings: BTreeMap::new(),
             lost_votes: Vec::new(),
             first_heard_ms: Vec::new(),
             timeless_starts_ms: Vec::new(),

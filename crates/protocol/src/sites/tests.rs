@@ -97,7 +97,14 @@ impl Coordinator {
 
     fn arrival(&self, ms: u64) -> Arrival {
         let via = (!self.is_direct).then_some(CoordinatorId(1));
-        Arrival { links: self.links, uptime_ms: ms, misses_relays: false, via, sent: Some(at(ms).tick() - 1) }
+        Arrival {
+            links: self.links,
+            own_links: 0,
+            uptime_ms: ms,
+            misses_relays: false,
+            via,
+            sent: Some(at(ms).tick() - 1),
+        }
     }
 
     fn hears(&mut self, ms: u64, process: Process, position: u64) -> bool {

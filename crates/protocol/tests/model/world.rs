@@ -316,7 +316,9 @@ impl World {
                 Message::Peer(from, message) => {
                     replica.machine.handle_peer(machine, CoordinatorId(from), message)
                 }
-                Message::Links(host, open) => replica.machine.handle_links(machine, site(host), open),
+                Message::Links(host, open) => {
+                    replica.machine.handle_links(machine, site(host), vec![None; open])
+                }
                 Message::Down(..) | Message::Link(..) => unreachable!("only sites get these"),
             }
         }

@@ -249,7 +249,7 @@ impl Stage {
         (0..30).rev().for_each(|age| stage.seal(now, now.tick() - 1 - age));
         for (site, id) in (0..3).flat_map(|site| (0..coordinators).map(move |id| (site, id))) {
             stage.sites[site].handle_link(now, CoordinatorId(id), true);
-            stage.coordinators[usize::from(id)].handle_links(now, SiteId(site as u32), 1);
+            stage.coordinators[usize::from(id)].handle_links(now, SiteId(site as u32), vec![None]);
         }
         stage
     }
@@ -342,7 +342,7 @@ impl Stage {
         let now = self.now();
         for up in [false, true] {
             self.sites[site].handle_link(now, CoordinatorId(0), up);
-            self.coordinators[0].handle_links(now, SiteId(site as u32), up.into());
+            self.coordinators[0].handle_links(now, SiteId(site as u32), vec![None; up.into()]);
         }
     }
 
@@ -350,7 +350,7 @@ impl Stage {
     pub fn stop(&mut self, site: usize) {
         let now = self.now();
         self.sites[site].handle_link(now, CoordinatorId(0), false);
-        self.coordinators[0].handle_links(now, SiteId(site as u32), 0);
+        self.coordinators[0].handle_links(now, SiteId(site as u32), Vec::new());
     }
 
     /// A site's process is replaced by one that has all of its records, but remembers no past tick.
@@ -396,7 +396,7 @@ impl Stage {
         for id in 0..count {
             let mut coordinator = Coordinator::new(now, CoordinatorId(id), count, self.store.clone());
             for (site, _) in self.store.fleet.members() {
-                coordinator.handle_links(now, site, 1);
+                coordinator.handle_links(now, site, vec![None]);
                 [false, true]
                     .into_iter()
                     .for_each(|up| self.sites[site.index()].handle_link(now, CoordinatorId(id), up));
