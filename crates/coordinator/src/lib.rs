@@ -33,3 +33,4 @@ pub use daemon::run;
 pub use housekeeping::{CHECK_STORE_EVERY, SWEEP_EVERY};
 pub use links::Peer;
 pub use options::Options;
+pub use store::CopyArgs;

@@ -2,13 +2,14 @@
 
 use std::io::Write;
 
+use safezone_coordinator::CopyArgs;
 use safezone_coordinator::client::Client;
 use safezone_coordinator::json::Confirmed;
 use safezone_net::ClientArgs;
 
 use crate::print;
 
-/// Mend the coordinators' store after it was lost, or restored from a backup
+/// Move the coordinators' store, or mend it after it was lost or restored from a backup
 #[derive(clap::Args)]
 pub struct Args {
     #[command(subcommand)]
@@ -18,7 +19,7 @@ pub struct Args {
 #[derive(clap::Subcommand)]
 enum Action {
     /// Make the store's rules and fleet replace those that the sites run. Put them right first: sites drop the sums and
-    /// the fields that these rules do not need
+    /// the fields that these rules do not need. Alerts whose past is unknown start afresh
     Confirm {
         /// Print JSON
         #[arg(long)]
@@ -26,11 +27,26 @@ enum Action {
         #[command(flatten)]
         client: ClientArgs,
     },
+    /// Copy a stopped lone coordinator's store into an empty etcd, with its history and its pages
+    Copy(CopyArgs),
 }
 
-pub fn run(Args { action: Action::Confirm { json, client } }: Args) -> anyhow::Result<()> {
+pub fn run(args: Args) -> anyhow::Result<()> {
+    match args.action {
+        Action::Confirm { json, client } => confirm(json, &client),
+        Action::Copy(args) => {
+            let (records, notes) = crate::runtime::block_on(args.copy())?;
+            Ok(writeln!(
+                std::io::stdout(),
+                "copied {records} records and {notes} notes; now start the coordinators with --etcd"
+            )?)
+        }
+    }
+}
+
+fn confirm(json: bool, client: &ClientArgs) -> anyhow::Result<()> {
     let confirmed: Confirmed =
-        crate::runtime::block_on(async { Ok(Client::new(&client)?.ask("/v1/store/confirm").await?) })?;
+        crate::runtime::block_on(async { Ok(Client::new(client)?.ask("/v1/store/confirm").await?) })?;
     if json {
         return print::json(&confirmed);
     }

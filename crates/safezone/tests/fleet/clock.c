@@ -2,8 +2,10 @@
 #define _GNU_SOURCE
 #include <dlfcn.h>
 #include <fcntl.h>
+#include <stdarg.h>
 #include <stdint.h>
 #include <stdlib.h>
+#include <string.h>
 #include <sys/mman.h>
 #include <time.h>
 
@@ -22,4 +24,14 @@ int clock_gettime(clockid_t clock, struct timespec *time) {
         *time = (struct timespec){ns / 1000000000, ns % 1000000000};
     }
     return result;
+}
+
+// With HAS_REBOOTED set, the machine's boot has another id, so a site does not go by the time that it kept.
+int open64(const char *path, int flags, ...) {
+    va_list rest;
+    va_start(rest, flags);
+    mode_t mode = va_arg(rest, mode_t);
+    va_end(rest);
+    if (getenv("HAS_REBOOTED") && strstr(path, "/random/boot_id")) path = "/dev/null";
+    return openat(AT_FDCWD, path, flags, mode);
 }

@@ -19,7 +19,7 @@ const HOUR_MS: i64 = 3_600_000;
 const YEAR_MS: i64 = 365 * 24 * HOUR_MS;
 
 /// Lays out a cluster whose sites and coordinators each have a wall clock that [`set_clock`] can move.
-fn lay_out(spec: Spec) -> Cluster {
+pub fn lay_out(spec: Spec) -> Cluster {
     let mut cluster = Cluster::lay_out(spec).unwrap();
     let (source, library) =
         (concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fleet/clock.c"), cluster.dir().join("clock.so"));
@@ -36,7 +36,7 @@ fn lay_out(spec: Spec) -> Cluster {
     cluster
 }
 
-fn set_clock(cluster: &Cluster, node: Node, offset_ms: i64) {
+pub fn set_clock(cluster: &Cluster, node: Node, offset_ms: i64) {
     let path = cluster[node].entry.data.with_extension("clock");
     let file = File::options().create(true).truncate(false).write(true).open(path).unwrap();
     file.write_all_at(&offset_ms.to_ne_bytes(), 0).unwrap();

@@ -150,3 +150,15 @@ pub async fn next_cut(trial: &Trial, what: &str, wanted: impl Fn(&RuleStatus) ->
 pub fn is_certain(status: &RuleStatus) -> bool {
     status.status != State::Uncertain
 }
+
+/// Starts etcd, and copies into it the store that lies in the first coordinator's directory. Gives that command.
+pub async fn copy_store(cluster: &mut Cluster) -> Command {
+    let members = cluster.nodes(Role::Etcd);
+    members.iter().for_each(|&member| cluster.spawn(member).unwrap());
+    cluster.answering(members[0]).await.unwrap();
+    let mut copy = Command::new(BINARY);
+    copy.args(["store", "copy", "--etcd", cluster.url(members[0]), "--data"])
+        .arg(cluster.dir().join("coordinator-0"));
+    assert!(copy.status().unwrap().success());
+    copy
+}

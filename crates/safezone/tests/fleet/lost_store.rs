@@ -7,7 +7,8 @@ use std::time::Duration;
 use safezone_lab::cluster::{Cluster, Node, Role, Spec, wait_until};
 use serde_json::Value;
 
-use crate::harness::{BINARY, any_coordinator, on_etcd, safezone};
+use crate::harness::{BINARY, any_coordinator, copy_store, on_etcd, safezone};
+use crate::pages::chain::start_receiver;
 
 const FIRST: &str = "[[rule]]\nname = 'busy'\nvalue = 'count()'\nabove = 1000\n";
 const ADDED: &str = "[[rule]]\nname = 'errors'\nvalue = 'sum(status >= 500)'\nwindow = '1d'\nabove = 5\n\
@@ -101,6 +102,45 @@ async fn a_fleet_goes_from_one_coordinator_to_three_and_loses_no_record() {
     }
     until(&three, "busy", "status", "SAFE").await;
     assert_eq!(until(&three, "errors", "status", "FIRING").await["value"], 10.0);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_lone_coordinators_page_resolves_under_three_although_a_site_is_away() {
+    let (dir, (receiver, received)) = (tempfile::tempdir().unwrap(), start_receiver().await.unwrap());
+    let rules = "fields = { x.type = 'number' }\nrule = [{ name = 'high', value = 'sum(x)', above = 0 }]";
+    let coordinator_flags = vec!["--webhook".into(), receiver];
+    let spec = Spec { dir: Some(dir.path().into()), coordinator_flags, ..Spec::new(BINARY, rules, 2) };
+    let add_until_paged = async |cluster: &Cluster, x: i32, state: &str| {
+        let post = cluster.http().post(format!("{}/v1/records", cluster.url(Node::Site(0))));
+        post.json(&serde_json::json!([{ "x": x }])).send().await.unwrap().error_for_status().unwrap();
+        let heard = async || {
+            let received = received.lock().unwrap();
+            let pages =
+                received.iter().map(|(_, page)| page).filter(|page| page["alert"]["kind"] == "crossing");
+            let labels = Vec::from_iter(pages.clone().map(|page| page["alert"]["labels"].clone()));
+            pages.clone().any(|page| page["state"] == state).then_some(labels)
+        };
+        wait_until(state, Duration::from_secs(60), heard).await.unwrap()
+    };
+    let one = Cluster::start(spec.clone()).await.unwrap();
+    add_until_paged(&one, 1, "firing").await;
+    one.stop().await;
+
+    let mut three = Cluster::lay_out(on_etcd(spec)).unwrap();
+    let mut copy = copy_store(&mut three).await;
+    assert!(copy.status().unwrap().success(), "a copy cannot be repeated");
+    for node in three.nodes(Role::Coordinator) {
+        three.spawn(node).unwrap();
+    }
+    three.restart(Node::Site(0)).await.unwrap();
+    let is_seen =
+        async || three.get(COORDINATOR, "/v1/rules/high").await.filter(|it| it["partial"]["across"] == true);
+    wait_until("the incident is seen", Duration::from_secs(60), is_seen).await.unwrap();
+    let labels = add_until_paged(&three, -1, "resolved").await;
+    assert!(labels.iter().all(|it| *it == labels[0]), "{labels:?}");
+
+    let refusal = String::from_utf8(copy.output().unwrap().stderr).unwrap();
+    assert!(refusal.contains("already holds"), "{refusal}");
 }
 
 #[tokio::test]

@@ -24,6 +24,7 @@ mod pages;
 mod prometheus;
 mod readers;
 mod regions;
+mod releases;
 mod repeated_edits;
 mod rule_changes;
 mod rule_files;

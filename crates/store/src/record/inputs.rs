@@ -31,7 +31,7 @@ impl PackedInputs {
 /// A cut's inputs, column by column. Cuts over different windows differ only in `lengths`, so
 /// compression stores the other columns once.
 #[derive(Debug, Default, Serialize, Deserialize)]
-struct Columns {
+pub(super) struct Columns {
     site_steps: Vec<u32>,
     logs: Vec<[u8; 8]>,
     lasts: Vec<u64>,

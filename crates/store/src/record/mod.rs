@@ -5,6 +5,7 @@
 
 mod convert;
 mod draft;
+mod format_1;
 mod inputs;
 mod schema;
 mod stamp;
@@ -86,21 +87,15 @@ impl Packed {
 
     /// Reads it, or says why this release cannot.
     pub fn unpack(&self) -> anyhow::Result<Record> {
-        let compressed = match self.0.split_first() {
-            Some((&FORMAT, compressed)) => compressed,
-            Some((&format, _)) if format > FORMAT => {
-                bail!(
-                    "the store has format {format}, and this release reads {FORMAT}; upgrade this coordinator"
-                )
-            }
-            _ => bail!(
-                "the store was written before formats had versions; start with an empty --data or a new \
-                 --etcd-prefix, and give the running rules and fleet as flags"
-            ),
-        };
+        let (&format, compressed) = self.0.split_first().context("a stored record is empty")?;
+        if format > FORMAT {
+            bail!("the store has format {format}, and this release reads {FORMAT}; upgrade this coordinator")
+        }
         let read = || {
             let plain = decompress(compressed)?;
-            convert::record(schema::Record::decode(&plain[..])?, plain.len())
+            let record =
+                if format == 1 { format_1::read(&plain)? } else { schema::Record::decode(&plain[..])? };
+            convert::record(record, plain.len())
         };
         read().context("a stored record is damaged")
     }

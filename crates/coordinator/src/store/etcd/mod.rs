@@ -18,6 +18,7 @@ use self::grpc::{Failure, Member};
 use self::hedge::{GAP, Members, SLOW_GAP};
 use self::messages::{Compare, Is, RangeRequest, RangeResponse, RequestOp, TxnRequest};
 use super::backend::{Backend, Head, Rejected};
+use super::first_note;
 use super::shared_copy::SharedCopy;
 
 /// Under etcd's default limit of 128.
@@ -55,6 +56,10 @@ impl Keys {
     /// Sorts after every record.
     fn records_end(&self) -> String {
         format!("{}~", self.records())
+    }
+
+    fn first_note(&self) -> String {
+        format!("{}note", self.0)
     }
 
     fn note(&self, name: &str) -> String {
@@ -95,10 +100,54 @@ impl Etcd {
         }
     }
 
+    async fn value(&self, key: String) -> Option<Vec<u8>> {
+        let mut found = self.read(GAP, &RangeRequest::of(key), |_, found| Ok(found)).await;
+        found.pairs.pop().map(|pair| pair.value.into())
+    }
+
     /// The time between attempts at a write. Each must be synced, and etcd answers no read meanwhile, so on a slow disk
     /// they would keep it from ever answering.
     fn write_gap(&self, least: Duration) -> Duration {
         least + self.delay() * 3 / 2
+    }
+
+    /// As [`Backend::append`], for as many of these records as one transaction takes. There must be at least one.
+    pub(super) async fn append_some(
+        &self,
+        expected: Stamp,
+        records: &[(Stamp, Packed)],
+    ) -> Result<Stamp, Rejected> {
+        let (mut success, mut stamp, mut bytes) = (Vec::new(), expected, 0);
+        for (next, Packed(record)) in records.iter().take(OPERATIONS_PER_TXN) {
+            if bytes > 0 && bytes + record.len() > REQUEST_BYTES_MAX / 2 {
+                break;
+            }
+            success.push(RequestOp::put(self.keys.record(*next), record.clone()));
+            (stamp, bytes) = (*next, bytes + record.len());
+        }
+        success.push(RequestOp::put(self.keys.head(), stamp.to_string()));
+        let gap = self.write_gap(GAP + Duration::from_millis((bytes / BYTES_PER_EXTRA_MS) as u64));
+        let unchanged = if expected == Stamp::default() {
+            Compare::absent(self.keys.head())
+        } else {
+            Compare::value(self.keys.head(), Is::Equal, expected.to_string())
+        };
+        let request = &TxnRequest {
+            conditions: vec![unchanged],
+            success,
+            failure: vec![RequestOp::get(self.keys.head())],
+        };
+        let append = |member: Member| async move {
+            let mut answer = member.txn(request).await?;
+            if answer.succeeded {
+                return Ok(stamp);
+            }
+            head_in(answer.responses.pop().and_then(|response| response.range).context("etcd gave no head")?)
+        };
+        let began = Instant::now();
+        let head = self.members.hedge(gap, |member| append(member.clone())).await;
+        self.members.delay().note_write(began);
+        head
     }
 
     /// Lets etcd forget old versions of keys. Nothing reads them.
@@ -132,31 +181,7 @@ impl Backend for Etcd {
     }
 
     async fn append(&self, expected: Stamp, stamp: Stamp, record: Packed) -> Result<Stamp, Rejected> {
-        let gap = self.write_gap(GAP + Duration::from_millis((record.0.len() / BYTES_PER_EXTRA_MS) as u64));
-        let unchanged = if expected == Stamp::default() {
-            Compare::absent(self.keys.head())
-        } else {
-            Compare::value(self.keys.head(), Is::Equal, expected.to_string())
-        };
-        let request = &TxnRequest {
-            conditions: vec![unchanged],
-            success: vec![
-                RequestOp::put(self.keys.record(stamp), record.0),
-                RequestOp::put(self.keys.head(), stamp.to_string()),
-            ],
-            failure: vec![RequestOp::get(self.keys.head())],
-        };
-        let append = |member: Member| async move {
-            let mut answer = member.txn(request).await?;
-            if answer.succeeded {
-                return Ok(stamp);
-            }
-            head_in(answer.responses.pop().and_then(|response| response.range).context("etcd gave no head")?)
-        };
-        let began = Instant::now();
-        let head = self.members.hedge(gap, |member| append(member.clone())).await;
-        self.members.delay().note_write(began);
-        head
+        self.append_some(expected, &[(stamp, record)]).await
     }
 
     async fn records_after(&self, stamp: Stamp) -> Vec<Packed> {
@@ -190,8 +215,12 @@ impl Backend for Etcd {
     }
 
     async fn note(&self, name: &str) -> Option<Vec<u8>> {
-        let mut found = self.read(GAP, &RangeRequest::of(self.keys.note(name)), |_, found| Ok(found)).await;
-        found.pairs.pop().map(|pair| pair.value.into())
+        match self.value(self.keys.note(name)).await {
+            None if name == first_note::NAME => {
+                first_note::migrate(&self.value(self.keys.first_note()).await?)
+            }
+            note => note,
+        }
     }
 
     async fn set_note(&self, term: Term, name: &str, note: Vec<u8>) -> bool {

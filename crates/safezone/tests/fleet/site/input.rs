@@ -155,21 +155,6 @@ async fn a_retry_counts_once_although_an_earlier_release_had_the_gzip_headers_ti
     assert_eq!(answer(request().header("content-encoding", "gzip")).await.position, first);
 }
 
-/// A known issue: see journal/bug-key-body-gzip-retry-counts-twice.md.
-#[tokio::test]
-#[should_panic(expected = "it counts twice")]
-async fn an_earlier_release_would_know_the_retry_of_a_gzipped_batch_that_is_keyed_by_its_body() {
-    let cluster = fleet(CONFIG, &[]).await;
-    let mut gzip = flate2::GzBuilder::new().mtime(1).write(Vec::new(), flate2::Compression::default());
-    gzip.write_all(br#"{"x": 1}"#).unwrap();
-    let body = gzip.finish().unwrap();
-    let request = || post(&cluster, "/v1/records?key=body").body(body.clone());
-    let first = answer(request().header("content-encoding", "gzip")).await.accepted;
-    assert_eq!(first, 1);
-    // Taken as plain text, these bytes are looked up as an earlier release would. Only a repeat is answered as accepted.
-    assert_eq!(answer(request()).await.accepted, first, "it counts twice");
-}
-
 #[tokio::test]
 async fn a_batch_whose_columns_could_never_fit_is_too_large_and_not_to_be_tried_again() {
     let config = CONFIG.replace("[fields]", "[fields]\ny = { type = 'number' }");

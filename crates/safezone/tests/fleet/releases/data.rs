@@ -1,0 +1,79 @@
+//! Opens the archives that `scripts/write-fixture.py` made, on clocks that are set back to when it did.
+#![cfg(target_os = "linux")]
+
+use std::process::Command;
+
+use safezone_lab::clock;
+use safezone_lab::cluster::{Cluster, Node, Role, Spec, wait_until};
+use serde_json::Value;
+
+use super::{answer, assert_keeps, send};
+use crate::clocks::{lay_out, set_clock};
+use crate::harness::{BINARY, audit, copy_store, on_etcd};
+use crate::pages::chain::{PATIENCE, start_receiver};
+
+fn spec() -> Spec {
+    Spec::new(BINARY, "rule = [{ name = 'unused', value = 'count()', above = 1 }]", 2)
+}
+
+/// Starts a fleet on a release's data, checks what every release has stored, and gives that release's story.
+async fn open(commit: &str, spec: Spec) -> (Cluster, Value) {
+    let (receiver, received) = start_receiver().await.unwrap();
+    let mut cluster = lay_out(Spec { coordinator_flags: vec!["--webhook".into(), receiver], ..spec });
+    let archive = format!("{}/tests/fleet/releases/{commit}.tar.gz", env!("CARGO_MANIFEST_DIR"));
+    assert!(
+        Command::new("tar").args(["-xzf", &archive, "-C"]).arg(cluster.dir()).status().unwrap().success()
+    );
+    let story: Value =
+        serde_json::from_slice(&std::fs::read(cluster.dir().join("story.json")).unwrap()).unwrap();
+    if !cluster.nodes(Role::Etcd).is_empty() {
+        copy_store(&mut cluster).await;
+    }
+    let offset_ms = story["stopped_unix_ms"].as_i64().unwrap() - clock::unix_ms().cast_signed();
+    for node in [Role::Site, Role::Coordinator].map(|role| cluster.nodes(role)).concat() {
+        set_clock(&cluster, node, offset_ms);
+        cluster[node].entry.argv.insert(1, "HAS_REBOOTED=1".into());
+    }
+    cluster.launch().await.unwrap();
+
+    let status = answer(&cluster, "/v1/rules/errors", |it| it["status"] != "UNCERTAIN").await;
+    assert_eq!((status["status"].as_str(), status["value"].as_f64()), (Some("FIRING"), Some(380.0)));
+    for (path, old) in story["answers"].as_object().unwrap() {
+        assert_keeps(&answer(&cluster, path, |_| true).await, old);
+        path.strip_prefix("/v1/cuts/").into_iter().for_each(|epoch| audit(&cluster, epoch.parse().unwrap()));
+    }
+    let history = answer(&cluster, "/v1/rules/errors/history", |_| true).await;
+    for old in story["history"].as_array().unwrap() {
+        let new = history.as_array().unwrap().iter().find(|it| it["epoch"] == old["epoch"]).unwrap();
+        for field in ["status", "value", "partial", "missing_sites", "changed_at_unix_ms"] {
+            assert_keeps(&new[field], &old[field]);
+        }
+    }
+    for (site, receipt) in story["receipts"].as_array().unwrap().iter().enumerate() {
+        assert_keeps(&send(&cluster, site, "fixture", story["records"].as_str().unwrap()).await, receipt);
+    }
+    // A new webhook is first told of the pages that are open.
+    let is_crossing = |alert: &Value| alert["labels"]["alertname"] == "errors";
+    let page =
+        async || received.lock().unwrap().iter().map(|(_, page)| page["alert"].clone()).find(is_crossing);
+    assert_keeps(&wait_until("the open page is sent", PATIENCE, page).await.unwrap(), &story["alert"]);
+    (cluster, story)
+}
+
+#[tokio::test]
+async fn the_first_formats_of_the_store_and_the_log_open_whole_in_place_and_in_etcd() {
+    for spec in [spec(), on_etcd(spec())] {
+        open("25d0f9c", spec).await;
+    }
+}
+
+#[tokio::test]
+async fn the_last_releases_store_logs_and_checkpoints_open_whole() {
+    let (cluster, story) = open("1a9b12ab", spec()).await;
+    let path = "/v1/rules/customer-errors/group?customer=acme";
+    assert_eq!(answer(&cluster, path, |it| it["status"] == "FIRING").await["value"], 12.0);
+    answer(&cluster, "/v1/rules/slow", |it| it["pending_since_tick"] == story["pending_since_tick"]).await;
+    answer(&cluster, "/v1/sites", |it| it["sites"][0]["labels"]["region"] == "eu").await;
+    let log = cluster[Node::Site(0)].log_tail();
+    assert!(!log.contains("checkpoint"), "{log}");
+}

@@ -1,0 +1,165 @@
+//! Follows the changelog's steps from the last release, whose wire version this one does not speak.
+
+use std::collections::BTreeSet;
+use std::io::Write;
+use std::process::Command;
+
+use safezone_lab::cluster::{Cluster, Node, Role, Spec, wait_until};
+use serde_json::Value;
+
+use super::{answer, assert_keeps, send};
+use crate::harness::{BINARY, audit, on_etcd};
+use crate::pages::chain::{PATIENCE, Received, start_alertmanager, start_receiver};
+
+const LAST_RELEASE: &str = "1a9b12ab";
+const SITES: usize = 3;
+const CONFIG: &str = r#"
+window = "1h"
+fields = { errors.type = "number", customer.type = "string" }
+rule = [
+    { name = "fires", value = "sum(errors)", above = 100, recover_at = 10 },
+    { name = "customers", value = "sum(errors)", by = ["customer"], above = 100, recover_at = 10 },
+    { name = "waits", value = "sum(errors)", above = 10, for = "30s" },
+    { name = "calm", value = "count()", above = 1000 },
+]
+"#;
+
+fn last_release() -> String {
+    let script = concat!(env!("CARGO_MANIFEST_DIR"), "/../../scripts/build-release.sh");
+    let built = Command::new(script).arg(LAST_RELEASE).output().unwrap();
+    assert!(built.status.success(), "{}", String::from_utf8_lossy(&built.stderr));
+    String::from_utf8(built.stdout).unwrap().trim().into()
+}
+
+fn errors(count: i32) -> String {
+    format!("{{\"errors\": {count}, \"customer\": \"acme\"}}\n")
+}
+
+/// Sends one error to the first site, as a shipper does that compresses each attempt anew.
+async fn send_gzipped(cluster: &Cluster, attempt: u32) -> Value {
+    let mut gzip = flate2::GzBuilder::new().mtime(attempt).write(Vec::new(), flate2::Compression::default());
+    gzip.write_all(errors(1).as_bytes()).unwrap();
+    let post = cluster.http().post(format!("{}/v1/records?key=body", cluster.url(Node::Site(0))));
+    let post = post.header("content-type", "application/x-ndjson").header("content-encoding", "gzip");
+    post.body(gzip.finish().unwrap()).send().await.unwrap().json().await.unwrap()
+}
+
+/// How many pages of a rule the webhook has held open, after each change of that number.
+fn open_pages(received: &Received, rule: &str) -> Vec<usize> {
+    let (received, mut open, mut counts) = (received.lock().unwrap(), BTreeSet::new(), Vec::new());
+    for (_, page) in received.iter().filter(|(path, _)| path == "/webhook") {
+        let labels = &page["alert"]["labels"];
+        if labels["rule"] != rule || page["alert"]["kind"] == "uncertain" {
+            continue;
+        }
+        if page["state"] == "firing" {
+            open.insert(labels.to_string());
+        } else {
+            open.remove(&labels.to_string());
+        }
+        counts.push(open.len());
+    }
+    counts.dedup();
+    counts
+}
+
+/// The same for Alertmanager's receiver, as the states that it was told.
+fn notifications(received: &Received, rule: &str) -> Vec<Value> {
+    let received = received.lock().unwrap();
+    let alerts = received.iter().filter_map(|(_, body)| body["alerts"].as_array()).flatten();
+    let mut states =
+        Vec::from_iter(alerts.filter(|it| it["labels"]["alertname"] == rule).map(|it| it["status"].clone()));
+    states.dedup();
+    states
+}
+
+async fn until_paged(received: &Received, rules: &[&str], open: &[usize], states: &[&str]) {
+    for rule in rules {
+        let heard = || (open_pages(received, rule), notifications(received, rule));
+        let is_heard = async || (heard().0 == open && heard().1 == states).then_some(());
+        assert!(wait_until(rule, 3 * PATIENCE, is_heard).await.is_ok(), "{rule} has paged {:?}", heard());
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_running_fleet_is_upgraded_with_no_record_change_or_page_lost() {
+    let mut cluster = Cluster::lay_out(on_etcd(Spec::new(last_release(), CONFIG, SITES))).unwrap();
+    let (receiver, received) = start_receiver().await.unwrap();
+    let alertmanager = start_alertmanager(&mut cluster, &receiver).unwrap();
+    let coordinators = cluster.nodes(Role::Coordinator);
+    for &node in &coordinators {
+        cluster[node].entry.flag("--alertmanager", &alertmanager);
+        cluster[node].entry.flag("--webhook", format!("{receiver}/webhook"));
+    }
+    cluster.launch().await.unwrap();
+
+    // The last site to be upgraded fails. Afterward only `recover_at` keeps the alerts firing.
+    send(&cluster, SITES - 1, "fails", &errors(200)).await;
+    until_paged(&received, &["fires", "customers"], &[1], &["firing"]).await;
+    send(&cluster, SITES - 1, "eases", &errors(-150)).await;
+    let gzipped = send_gzipped(&cluster, 1).await;
+    answer(&cluster, "/v1/rules/waits", |it| it["pending_since_tick"].is_u64()).await;
+    let mut stored = Vec::new();
+    for rule in ["fires", "customers", "waits", "calm"] {
+        let path = format!("/v1/rules/{rule}/history");
+        stored.push((answer(&cluster, &path, |_| true).await, path));
+    }
+
+    coordinators.iter().for_each(|&node| cluster[node].kill());
+    for &node in &coordinators {
+        cluster[node].entry.argv[0] = BINARY.into();
+        cluster.spawn(node).unwrap();
+    }
+    let mut acknowledged = 51;
+    for site in 0..SITES {
+        for rule in ["fires", "customers", "waits", "calm"] {
+            let lacks_the_old = |it: &Value| {
+                assert_eq!(it["status"], "UNCERTAIN");
+                it["missing_sites"].as_array().unwrap().len() == SITES - site
+            };
+            answer(&cluster, &format!("/v1/rules/{rule}"), lacks_the_old).await;
+        }
+        let is_told = async || cluster[Node::Site(site)].log_tail().contains("upgrade site").then_some(());
+        wait_until("the old site is told why it is refused", PATIENCE, is_told).await.unwrap();
+        let receipt = send(&cluster, site, "meanwhile", &errors(1)).await;
+        acknowledged += 1;
+        cluster[Node::Site(site)].entry.argv[0] = BINARY.into();
+        cluster.restart(Node::Site(site)).await.unwrap();
+        assert_keeps(&send(&cluster, site, "meanwhile", &errors(1)).await, &receipt);
+    }
+    assert_keeps(&send_gzipped(&cluster, 2).await, &gzipped);
+
+    for path in ["/v1/rules/fires", "/v1/rules/customers/group?customer=acme"] {
+        assert_eq!(answer(&cluster, path, |it| it["status"] != "UNCERTAIN").await["status"], "FIRING");
+    }
+    until_paged(&received, &["fires", "customers", "waits"], &[1], &["firing"]).await;
+    assert_eq!(answer(&cluster, "/v1/rules/waits", |_| true).await["value"], f64::from(acknowledged));
+    for (old, path) in &stored {
+        let new = answer(&cluster, path, |_| true).await;
+        for change in old.as_array().unwrap() {
+            assert_keeps(
+                new.as_array().unwrap().iter().find(|it| it["epoch"] == change["epoch"]).unwrap(),
+                change,
+            );
+        }
+    }
+    audit(&cluster, stored[0].0[0]["epoch"].as_u64().unwrap());
+
+    send(&cluster, SITES - 1, "ends", &errors(-50)).await;
+    for rule in ["fires", "customers", "waits"] {
+        let is_resolved = async || {
+            let held: Vec<Value> = cluster
+                .http()
+                .get(format!("{alertmanager}/api/v2/alerts"))
+                .send()
+                .await
+                .ok()?
+                .json()
+                .await
+                .ok()?;
+            (open_pages(&received, rule) == [1, 0] && held.iter().all(|it| it["labels"]["alertname"] != rule))
+                .then_some(())
+        };
+        wait_until(&format!("{rule} is resolved"), PATIENCE, is_resolved).await.unwrap();
+    }
+}
