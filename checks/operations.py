@@ -30,10 +30,10 @@ def arguments():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("out", type=Path, help="a new folder for the records and the nodes' logs")
     parser.add_argument("--binary", type=Path, default="target/release/safezone")
-    # Off by default, since it needs a second build. It adds the trials of upgrades and of a rollback, which is a gain
+    # Off by default, since it needs a second build. It adds the trials of upgrades, which is a gain
     # that was not measured. Give it before a release, and after a change to the wire or the store.
     # journal/outside-check-of-every-promise.md records such runs.
-    parser.add_argument("--older", type=Path, help="a build of an earlier release; without it, no upgrade or rollback is tried")
+    parser.add_argument("--older", type=Path, help="a build of an earlier release with the same wire version; without it, no upgrade is tried")
     parser.add_argument("--seed", type=int, default=1, help="chooses the failures and the faults, but not the scheduling")
     parser.add_argument("--trial", action="append", choices=PROCEDURES, help="only these; may be repeated")
     parser.add_argument("--jobs", type=int, default=len(os.sched_getaffinity(0)), help="how many trials run at once; one for each core by default")
@@ -88,7 +88,7 @@ def run_trial(name, args):
 def run_trials(args):
     names = args.trial or [name for name, procedure in PROCEDURES.items() if not procedure.is_long and (args.older or not procedure.needs_older)]
     if not args.older and any(PROCEDURES[name].needs_older for name in names):
-        sys.exit("An upgrade or a rollback needs --older.")
+        sys.exit("An upgrade needs --older.")
     for name in names:
         while len(multiprocessing.active_children()) >= args.jobs:
             time.sleep(0.2)

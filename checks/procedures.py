@@ -218,11 +218,6 @@ def upgrade_sites_first(fleet):
     upgrade(fleet, lambda fleet: runbook_order(fleet)[::-1])
 
 
-def rollback(fleet):
-    time.sleep(SLOW_S - 10)
-    roll(fleet, runbook_order(fleet), fleet.record.setup["older"])
-
-
 @dataclass
 class Procedure:
     play: Callable
@@ -253,5 +248,4 @@ PROCEDURES = {
     "lone-power-losses": Procedure(power_losses, 1, needs_disks=True),
     "upgrade": Procedure(upgrade, starts_older=True, needs_older=True),
     "upgrade-sites-first": Procedure(upgrade_sites_first, starts_older=True, needs_older=True),
-    "rollback": Procedure(rollback, needs_older=True),
 }

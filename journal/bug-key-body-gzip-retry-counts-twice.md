@@ -1,6 +1,12 @@
 # Under `?key=body`, a retry that was compressed anew counted twice
 
-**Open** for a retry across a rollback, which came with the fix. The case that was found is fixed.
+**Fixed.** What was left needed a rollback, and [those are no longer supported](one-wire-version.md). The test that stood for an earlier release is replaced by
+`a_running_fleet_is_upgraded_with_no_record_change_or_page_lost`, in which the real last release takes a gzipped batch, and this one gets its retry with another time in the header.
+The look-up under the old key stays, since a log of the first format holds such keys.
+
+## Before that
+
+**It was open** for a retry across a rollback, which came with the fix. The case that was found is fixed.
 
 Found by a tester of the clients and connectors, on real processes.
 

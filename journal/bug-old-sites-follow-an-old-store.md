@@ -1,6 +1,12 @@
 # Sites of an earlier release follow a store that has lost edits
 
-**Open.** It is what is left of [the empty store](bug-new-store-wipes-rules.md) while sites run a release before wire version 6, or have been upgraded and have heard no leader since.
+**Fixed.** A site of an earlier release [is refused](one-wire-version.md), so it follows no store and counts as missing. The last release already saves editions, so an upgraded site has one.
+The test is `sites_that_have_all_restarted_show_that_the_store_has_lost_an_edit_and_still_page`. A site whose data are from before editions gets one from its first leader, like a new site.
+A store that is lost during that very upgrade would go unnoticed, so the upgrade's steps begin with a backup.
+
+## Before that
+
+**It was open.** It is what is left of [the empty store](bug-new-store-wipes-rules.md) while sites run a release before wire version 6, or have been upgraded and have heard no leader since.
 
 Found by a person or a test that was not recorded.
 

@@ -1,6 +1,11 @@
 # Going from one coordinator to three during an incident left its page open at a webhook
 
-**Open** for an incident that ends while a site is away. It is fixed for one that ends with all of them there. `010f926` has it too.
+**Fixed.** [`safezone store copy`](store-copy.md) carries the records and the pager's notes into etcd, so the three coordinators know the page.
+The test is `a_lone_coordinators_page_resolves_under_three_although_a_site_is_away`, on real processes.
+
+## Before that
+
+**It was open** for an incident that ends while a site is away. It is fixed for one that ends with all of them there. `010f926` has it too.
 
 Found by a tester of the operator's tools, on real processes.
 

@@ -1,6 +1,15 @@
 # A lone coordinator that starts on a slow clock sets back sites that have restarted
 
-**Open.**
+**Fixed.** In a tie between a coordinator and the one site that it hears, the later clock wins if it is at most a minute ahead. In a larger fleet the coordinator only borrows that time, and sets no clock until it has heard a second site.
+The plans `978000389` and `slow-coordinator-sets-back-its-only-site` pass, and so does `90121298`, which the third attempt below broke: that attempt led on the coordinator's own time, on which the site could not report.
+
+This takes back the objection to the second attempt. The two nodes still cannot tell a slow coordinator from a fast site, and either choice leaves the fleet's time 10 s off in one of those worlds, for equally long.
+But only the earlier time also costs 10 s without a report. The special case for a step of the wall clock after the start is covered by the same rule, and is gone.
+A coordinator that is over a minute slow, and yet ahead of its store, still wins the tie.
+
+## Before that
+
+**It was open.**
 
 Found by a sweep of the simulator.
 
