@@ -1,6 +1,7 @@
 # Two dead links keep a restarted site missing
 
 **Fixed.** A site's greeting names its incarnation, and the leader leaves a process's own links out of the count of its rivals. The plan `two-dead-links-keep-a-restarted-site-missing` passes.
+The first try failed it, since the dead link had been made to ask for the time, before the process had an incarnation. Such a link now counts for nobody.
 
 The greeting does not settle the objection below by itself: a paused process beside a clone whose link carries nothing still looks the same. But the leader already believed such a clone if its dial was lost, and now does so if its link dies just after the greeting.
 Both need the way to the leader to stay cut while a probe on every route goes unanswered, and the duplicate shows when the paused process wakes. What the greeting adds to simply allowing two links is that two links of other processes still keep the name.

@@ -281,7 +281,7 @@ impl Hub for ProductHub {
     fn handle_link(&mut self, now: Now, coordinator: CoordinatorId, site: SiteId, up: bool) {
         self.drive(now, coordinator, |replica| {
             replica.ends[site.0 as usize] = End::new();
-            replica.coordinator.handle_links(now, site, vec![None; up.into()]);
+            replica.coordinator.handle_links(now, site, vec![Some(0); up.into()]);
         });
     }
 

@@ -64,6 +64,7 @@ pub struct SiteHost {
     time: SiteClock,
     /// Since when it has been asking for the time. It has no process until it stops.
     asking_since_ms: Option<u64>,
+    incarnation: u64,
     /// By coordinator, with whether it is up. A link is here from when it is dialed.
     links: BTreeMap<usize, (Link<FromSite, ToSite>, bool)>,
     process: Option<Process>,
@@ -98,7 +99,6 @@ struct Entry {
 }
 
 struct Process {
-    incarnation: u64,
     machine: Site,
     sequencer: Sequencer,
     unsynced: VecDeque<(Unsynced, Entry)>,
@@ -125,6 +125,7 @@ impl SiteHost {
             log,
             time: SiteClock::guess(clock::Clock::new(0)),
             asking_since_ms: None,
+            incarnation: 0,
             links: BTreeMap::new(),
             process: None,
         }
@@ -157,6 +158,7 @@ impl SiteHost {
     /// Starts the daemon, which first finds out the time.
     pub fn start(&mut self, outside: &mut Outside) {
         let machine = self.clock.read(&outside.agenda);
+        self.incarnation = outside.agenda.rng.random();
         self.time = SiteClock::guess(self.kept.unwrap_or(clock::Clock::from_wall(machine)));
         // The fleet's first processes have been running since before the story began.
         let is_first = outside.agenda.now_ms == outside.agenda.start_ms;
@@ -205,9 +207,7 @@ impl SiteHost {
         log.lost_through.into_iter().for_each(|tick| sequencer.window().note_loss(tick));
         sequencer.handle_horizon(Horizon::NONE);
         let rules = sequencer.rules(now).clone();
-        let (incarnation, tick, position) =
-            (outside.agenda.rng.random(), sequencer.open_tick(), sequencer.position());
-        outside.greetings.extend(self.links.values().map(|(link, _)| (link.socket.other(), incarnation)));
+        let (incarnation, tick, position) = (self.incarnation, sequencer.open_tick(), sequencer.position());
         let mut machine = Site::new(Boot {
             incarnation,
             tick,
@@ -231,7 +231,6 @@ impl SiteHost {
         }
         let (unsynced, unanswered) = Default::default();
         self.process = Some(Process {
-            incarnation,
             machine,
             sequencer,
             unsynced,
@@ -325,7 +324,7 @@ impl SiteHost {
             SiteTimer::Dial(coordinator) => {
                 let socket =
                     outside.network.dial(&mut outside.agenda, self.node, Node::Coordinator(coordinator));
-                outside.greetings.extend(self.process.as_ref().map(|it| (socket.other(), it.incarnation)));
+                outside.greetings.insert(socket.other(), self.incarnation);
                 self.links.insert(coordinator, (Link::new(socket), false));
             }
             _ => {}

@@ -317,7 +317,7 @@ impl World {
                     replica.machine.handle_peer(machine, CoordinatorId(from), message)
                 }
                 Message::Links(host, open) => {
-                    replica.machine.handle_links(machine, site(host), vec![None; open])
+                    replica.machine.handle_links(machine, site(host), vec![Some(0); open])
                 }
                 Message::Down(..) | Message::Link(..) => unreachable!("only sites get these"),
             }

@@ -249,7 +249,7 @@ impl Stage {
         (0..30).rev().for_each(|age| stage.seal(now, now.tick() - 1 - age));
         for (site, id) in (0..3).flat_map(|site| (0..coordinators).map(move |id| (site, id))) {
             stage.sites[site].handle_link(now, CoordinatorId(id), true);
-            stage.coordinators[usize::from(id)].handle_links(now, SiteId(site as u32), vec![None]);
+            stage.coordinators[usize::from(id)].handle_links(now, SiteId(site as u32), vec![Some(0)]);
         }
         stage
     }
@@ -342,7 +342,7 @@ impl Stage {
         let now = self.now();
         for up in [false, true] {
             self.sites[site].handle_link(now, CoordinatorId(0), up);
-            self.coordinators[0].handle_links(now, SiteId(site as u32), vec![None; up.into()]);
+            self.coordinators[0].handle_links(now, SiteId(site as u32), vec![Some(0); up.into()]);
         }
     }
 
@@ -396,7 +396,7 @@ impl Stage {
         for id in 0..count {
             let mut coordinator = Coordinator::new(now, CoordinatorId(id), count, self.store.clone());
             for (site, _) in self.store.fleet.members() {
-                coordinator.handle_links(now, site, vec![None]);
+                coordinator.handle_links(now, site, vec![Some(0)]);
                 [false, true]
                     .into_iter()
                     .for_each(|up| self.sites[site.index()].handle_link(now, CoordinatorId(id), up));
