@@ -141,3 +141,20 @@ async fn a_stream_ends_when_its_own_token_is_withdrawn() {
     assert!(matches!(timeout(PATIENCE, stolen.chunk()).await, Ok(Err(_))));
     assert!(timeout(Duration::from_millis(100), rightful.chunk()).await.is_err());
 }
+
+#[test]
+fn a_member_of_etcd_has_the_latest_revocation_list_in_der() {
+    use rustls::pki_types::CertificateRevocationListDer;
+    use rustls::pki_types::pem::PemObject;
+    use safezone_net::authority::{Authority, Kind};
+
+    let dir = tempfile::tempdir().unwrap();
+    let mut authority = Authority::init(dir.path()).unwrap();
+    authority.issue(Kind::Etcd, &["kept".into(), "stolen".into()], &[], 1).unwrap();
+    let member = authority.node_dir("kept");
+    let before = std::fs::read(member.join("etcd-revoked.crl")).unwrap();
+    authority.revoke(&["stolen".into()]).unwrap();
+    let after = std::fs::read(member.join("etcd-revoked.crl")).unwrap();
+    assert_ne!(after, before);
+    assert_eq!(after, *CertificateRevocationListDer::from_pem_file(member.join("etcd-revoked.pem")).unwrap());
+}

@@ -137,6 +137,8 @@ pub struct SiteView {
     pub duplicate: bool,
     /// Whether it says that it has lost input, or cannot take any. A rule gives only one reason, which may hide this.
     pub fault: Option<Caveat>,
+    /// The last tick of the input that it is known to have lost.
+    pub lost_through: Option<Tick>,
     /// Whether it has turned away most of the last 10 s's records as late.
     #[serde(default)]
     pub is_mostly_late: bool,

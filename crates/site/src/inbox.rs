@@ -74,6 +74,7 @@ pub struct Requests {
     pub auditable: Vec<Arc<RuleSet>>,
     pub renew_log: Option<LogId>,
     pub lost_through: Option<Tick>,
+    pub accepted_loss: Option<Tick>,
     pub heard: Option<Predecessor>,
     pub stop: bool,
 }

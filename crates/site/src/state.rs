@@ -45,6 +45,8 @@ pub struct State {
     pub removed: Option<Place>,
     /// Input up to here may have been lost, and that has been made known.
     pub lost: Option<Place>,
+    /// An operator has given up the input that was lost up to this tick.
+    pub accepted_loss: Option<Tick>,
     /// The first start since a leader last acknowledged a report.
     pub unheard_start: Option<Start>,
     /// The last process that a leader acknowledged.

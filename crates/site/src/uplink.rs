@@ -194,6 +194,9 @@ impl Uplink {
                 Output::NoteLoss(tick) => {
                     self.shared.inbox.ask(|requests| requests.lost_through = Some(tick))
                 }
+                Output::AcceptLoss(tick) => {
+                    self.shared.inbox.ask(|requests| requests.accepted_loss = Some(tick))
+                }
                 Output::RenewLog(log) => self.shared.inbox.ask(|requests| requests.renew_log = Some(log)),
                 Output::Reserve(rule, keys) => lock(&self.shared.core).sequencer.window().reserve(rule, keys),
                 Output::AllowAudits(rules) => {

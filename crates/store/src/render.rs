@@ -152,6 +152,7 @@ pub(crate) fn cut(change: &Change, cuts: &[Cut], fleet: &Fleet) -> Option<json::
         excluded_sites: names(&Vec::from_iter(excluded), fleet),
         regions: decision.regions.iter().map(region).collect(),
         categories: Vec::new(),
+        accepted_losses: Vec::new(),
         movers: movers
             .map(|mover| json::Mover {
                 site: name(mover.site, fleet),

@@ -7,8 +7,9 @@ use axum::extract::{Path, State};
 use axum::http::StatusCode;
 use safezone_net::http::ApiError;
 use safezone_notify::category_shares;
-use safezone_protocol::{Change, Epoch};
-use safezone_rules::RuleSet;
+use safezone_protocol::store::{Fleet, Member};
+use safezone_protocol::{Caveat, Change, Epoch, Gap, Tick};
+use safezone_rules::{Rule, RuleSet};
 
 use super::{Answer, Shared};
 use crate::json;
@@ -33,19 +34,36 @@ pub async fn cut(State(api): Shared, Path(epoch): Path<u64>) -> Answer<json::Cut
     let cut = cut.map_err(|error| ApiError::new(StatusCode::INTERNAL_SERVER_ERROR, format!("{error:#}")))?;
     let cut =
         cut.ok_or_else(|| ApiError::not_found(format!("the change with the epoch {epoch} has no cut")))?;
-    let categories = categories(store, &published.change).await.unwrap_or_default();
-    Ok(Json(json::Cut { categories, ..cut }))
+    let rules = rules_of(store, &published.change).await;
+    let rule = rules.iter().flat_map(|it| it.rules()).find(|rule| rule.name == cut.rule);
+    let categories = rule.and_then(|rule| categories(rule, &published.change)).unwrap_or_default();
+    let accepted_losses = accepted_losses(&cut, rule, &store.stored().fleet);
+    Ok(Json(json::Cut { categories, accepted_losses, ..cut }))
 }
 
-async fn categories(store: &Store, change: &Change) -> Option<Vec<json::Category>> {
+async fn rules_of(store: &Store, change: &Change) -> Option<Arc<RuleSet>> {
     let running = store.stored().rules;
-    let rules = if running.version == change.rules_version {
-        running.set
-    } else {
-        let source = store.copy().config(change.rules_version)?.source.clone();
-        Arc::new(tokio::task::spawn_blocking(move || RuleSet::parse(&source)).await.ok()?.ok()?)
+    if running.version == change.rules_version {
+        return Some(running.set);
+    }
+    let source = store.copy().config(change.rules_version)?.source.clone();
+    Some(Arc::new(tokio::task::spawn_blocking(move || RuleSet::parse(&source)).await.ok()?.ok()?))
+}
+
+/// The losses that had been accepted by the time of a cut, and that its rule reaches back to, if that is still known.
+fn accepted_losses(cut: &json::Cut, rule: Option<&Rule>, fleet: &Fleet) -> Vec<json::AcceptedLoss> {
+    let loss = |member: &Member| {
+        let gap = Gap::up_to(Caveat::LostInput, member.accepted_loss(cut.fleet_version)?);
+        let matters = rule.is_none_or(|rule| gap.concerns(rule, Tick(cut.tick)))
+            && cut.sites.iter().any(|it| it.site == member.name);
+        matters.then(|| (member.name.clone(), gap.through.0))
     };
-    let rule = rules.rules().iter().find(|rule| rule.name == change.rule)?;
+    // A site that has retired and joined again is in the fleet twice.
+    let losses = std::collections::BTreeMap::from_iter(fleet.sites.iter().filter_map(loss));
+    losses.into_iter().map(|(site, through_tick)| json::AcceptedLoss { site, through_tick }).collect()
+}
+
+fn categories(rule: &Rule, change: &Change) -> Option<Vec<json::Category>> {
     let shares = category_shares(rule, change.status.decision()?).into_iter();
     Some(
         shares

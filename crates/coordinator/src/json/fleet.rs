@@ -128,6 +128,9 @@ pub struct FleetChange {
     /// For each site, the maintenance that begins now. Null ends it.
     #[schema(value_type = BTreeMap<String, Leave>)]
     pub maintenance: BTreeMap<String, Option<Leave>>,
+    /// The sites whose lost input is given up, so that their rules can be SAFE without it.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub accept_loss: Vec<String>,
 }
 
 /// A request for maintenance.

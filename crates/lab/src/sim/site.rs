@@ -445,6 +445,7 @@ impl SiteHost {
                     self.log.lost_through = self.log.lost_through.max(Some(tick));
                 }
                 Output::RenewLog(_) => {}
+                Output::AcceptLoss(tick) => process.sequencer.window().accept_loss(tick),
                 Output::NoteLoss(tick) => {
                     self.log.lost_through = self.log.lost_through.max(Some(tick));
                     process.sequencer.window().note_loss(tick);

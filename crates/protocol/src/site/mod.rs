@@ -90,6 +90,8 @@ pub enum Output {
     RenewLog(LogId),
     /// Input up to this tick was lost. Save that, and seal ticks with [`Caveat::LostInput`] while it is in a window.
     NoteLoss(Tick),
+    /// An operator has given up the input that was lost up to this tick. Save that, and seal ticks without its gap.
+    AcceptLoss(Tick),
 }
 
 /// One site. It keeps a link to every coordinator.
@@ -346,6 +348,7 @@ impl Site {
             self.process.lost_through =
                 self.process.lost_through.max(repair.lost_through.unwrap_or_default());
             self.outputs.extend(repair.lost_through.map(Output::NoteLoss));
+            self.outputs.extend(repair.accepted_through.map(Output::AcceptLoss));
             self.outputs.extend(repair.renew.map(Output::RenewLog));
         }
         if order.rules_digest == self.plan.rules.digest() {

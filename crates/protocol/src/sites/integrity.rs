@@ -13,19 +13,22 @@ pub(super) struct LogIntegrity {
     mark: Option<HighWaterMark>,
     /// A log that is shorter than its mark, and must be given a new id.
     rolled_back: Option<LogId>,
+    /// An operator has given up the input that was lost up to this tick.
+    pub accepted_through: Option<Tick>,
 }
 
 impl LogIntegrity {
     pub fn new(mark: Option<HighWaterMark>) -> Self {
-        Self { mark, rolled_back: None }
+        Self { mark, rolled_back: None, accepted_through: None }
     }
 
     pub fn mark(&self) -> Option<HighWaterMark> {
         self.mark
     }
 
+    /// The last tick of the input that is lost, unless that has been accepted.
     pub fn lost_through(&self) -> Option<Tick> {
-        self.mark?.lost_through
+        self.mark?.lost_through.filter(|tick| Some(*tick) > self.accepted_through)
     }
 
     /// Input up to this tick may be lost.
@@ -66,12 +69,25 @@ impl LogIntegrity {
     }
 
     /// What the process must put right. A loss is passed on unless the site `admits` it or no rule reaches back to it,
-    /// so that it stays known even if the store is lost next.
-    pub fn repair(&self, incarnation: u64, admits: bool, reach_ticks: u64) -> Option<LogRepair> {
+    /// so that it stays known even if the store is lost next. So is the acceptance of a loss that it has `reported`.
+    pub fn repair(
+        &self,
+        incarnation: u64,
+        admits: bool,
+        reported: Option<Tick>,
+        reach_ticks: u64,
+    ) -> Option<LogRepair> {
         let mark = self.mark?;
-        let lost_through = mark.lost_through.filter(|tick| !admits && mark.tick < *tick + reach_ticks);
-        let is_needed = self.rolled_back.is_some() || lost_through.is_some();
-        is_needed.then_some(LogRepair { incarnation, renew: self.rolled_back, lost_through })
+        let lost_through = self.lost_through().filter(|tick| !admits && mark.tick < *tick + reach_ticks);
+        let accepted_through =
+            self.accepted_through.filter(|accepted| reported.is_some_and(|lost| lost <= *accepted));
+        let is_needed = self.rolled_back.is_some() || lost_through.or(accepted_through).is_some();
+        is_needed.then_some(LogRepair {
+            incarnation,
+            renew: self.rolled_back,
+            lost_through,
+            accepted_through,
+        })
     }
 }
 

@@ -201,10 +201,18 @@ impl SiteProgress {
         has_arrived || has_new_caveats
     }
 
+    /// The last tick of the input that the site itself says is lost.
+    pub fn reported_loss(&self) -> Option<Tick> {
+        let gaps = self.gaps.iter().flat_map(|(_, gaps)| gaps.iter());
+        gaps.filter(|gap| gap.cause == Caveat::LostInput).map(|gap| gap.through).max()
+    }
+
     pub fn addressee(&self, expected: &Expected) -> Addressee {
         let rules = &expected.rules;
         let reach_ticks = rules.rules().iter().map(Rule::reach_ticks).max().unwrap_or(0);
-        let repair = |incarnation| self.log.repair(incarnation, !self.caveats.is_empty(), reach_ticks);
+        let repair = |incarnation| {
+            self.log.repair(incarnation, !self.caveats.is_empty(), self.reported_loss(), reach_ticks)
+        };
         let replaces_edition = self.rules_digest.is_some() && self.lost_edition.is_none();
         Addressee {
             via: self.route.via,

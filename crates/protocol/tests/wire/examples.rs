@@ -164,6 +164,7 @@ pub fn to_site() -> Vec<ToSite> {
             asks: vec![Ask { tick: START, rule: 1, aim: Some(aims[1]) }],
             probe: true,
             repair: Some(LogRepair {
+                accepted_through: Some(Tick(3)),
                 incarnation: INCARNATION,
                 renew: Some(LogId(9)),
                 lost_through: Some(START - 7),

@@ -33,6 +33,8 @@ enum Action {
     Label(Labels),
     /// Let sites be away for a time without making any rule UNCERTAIN. They still count whenever they can be reached
     Maintenance(Maintenance),
+    /// Give up the input that sites have lost, as after a new disk. Their rules can then be SAFE, and cuts name the gap
+    AcceptLoss(Named),
     /// Make the members and their labels those of a saved list, in one edit. Sites that it lacks are retired
     Restore(Saved),
 }
@@ -104,6 +106,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             }
             Action::Retire(Named { names, common }) => {
                 change(&common, FleetChange { retire: names, ..FleetChange::default() }).await
+            }
+            Action::AcceptLoss(Named { names, common }) => {
+                change(&common, FleetChange { accept_loss: names, ..FleetChange::default() }).await
             }
             Action::Label(Labels { name, labels, common }) => {
                 let label = [(name, labels.into_iter().collect())].into();

@@ -107,7 +107,7 @@ async fn a_fleet_goes_from_one_coordinator_to_three_and_loses_no_record() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_lone_coordinators_page_resolves_under_three_although_a_site_is_away() {
     let (dir, (receiver, received)) = (tempfile::tempdir().unwrap(), start_receiver().await.unwrap());
-    let rules = "fields = { x.type = 'number' }\nrule = [{ name = 'high', value = 'sum(x)', above = 0 }]";
+    let rules = "fields = { x.type = 'number' }\nrule = [{ name = 'high', value = 'sum(x)', above = 0, resolve_on_partial = true }]";
     let coordinator_flags = vec!["--webhook".into(), receiver];
     let spec = Spec { dir: Some(dir.path().into()), coordinator_flags, ..Spec::new(BINARY, rules, 2) };
     let add_until_paged = async |cluster: &Cluster, x: i32, state: &str| {

@@ -17,6 +17,7 @@ mod harness;
 mod history;
 mod incidents;
 mod labels;
+mod lost_input;
 mod lost_store;
 mod operations;
 mod package;

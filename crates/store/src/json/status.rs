@@ -189,6 +189,9 @@ pub struct Cut {
     /// The sites that it leaves out because they are away for maintenance.
     #[serde(default)]
     pub excluded_sites: Vec<String>,
+    /// The gaps in its inputs that an operator has accepted.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub accepted_losses: Vec<AcceptedLoss>,
     /// The sites that moved the value most, the strongest first.
     pub movers: Vec<Mover>,
     /// The same for regions: the values of the sites' `region` label.
@@ -199,6 +202,15 @@ pub struct Cut {
     pub categories: Vec<Category>,
     /// The earlier cut that movers are measured from. If null, a site is compared with its absence.
     pub moved_since_tick: Option<u64>,
+}
+
+/// Input that a site has lost, and that a cut goes without.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct AcceptedLoss {
+    /// The site's name.
+    pub site: String,
+    /// Any batch that it acknowledged up to this tick may be lacking.
+    pub through_tick: u64,
 }
 
 /// One site's inputs at a cut: its batches `first` to `last`, inclusive.

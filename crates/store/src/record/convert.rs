@@ -318,14 +318,21 @@ impl From<schema::Reason> for Reason {
 
 impl From<&Fleet> for schema::Fleet {
     fn from(fleet: &Fleet) -> Self {
-        let member = |Member { name, retired, labels, maintenance, excused_since }: &Member| schema::Member {
-            name: name.clone(),
-            retired: *retired,
-            labels: labels.iter().map(label).collect(),
-            maintenance_until_unix_ms: maintenance.as_ref().map(|it| it.until_unix_ms),
-            maintenance_reason: maintenance.as_ref().map(|it| it.reason.clone()).unwrap_or_default(),
-            excused_since_tick: excused_since.0,
-        };
+        let member =
+            |Member { name, retired, labels, maintenance, excused_since, accepted_losses }: &Member| {
+                schema::Member {
+                    name: name.clone(),
+                    retired: *retired,
+                    labels: labels.iter().map(label).collect(),
+                    maintenance_until_unix_ms: maintenance.as_ref().map(|it| it.until_unix_ms),
+                    maintenance_reason: maintenance.as_ref().map(|it| it.reason.clone()).unwrap_or_default(),
+                    excused_since_tick: excused_since.0,
+                    accepted_losses: accepted_losses
+                        .iter()
+                        .map(|(version, tick)| (*version, tick.0))
+                        .collect(),
+                }
+            };
         Self {
             version: fleet.version,
             sites: fleet.sites.iter().map(member).collect(),
@@ -346,6 +353,11 @@ impl From<schema::Fleet> for Fleet {
                 .maintenance_until_unix_ms
                 .map(|until_unix_ms| Maintenance { until_unix_ms, reason: stored.maintenance_reason }),
             excused_since: Tick(stored.excused_since_tick),
+            accepted_losses: stored
+                .accepted_losses
+                .into_iter()
+                .map(|(version, tick)| (version, Tick(tick)))
+                .collect(),
         };
         Self {
             version: stored.version,

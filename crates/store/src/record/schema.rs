@@ -275,6 +275,8 @@ pub struct Member {
     pub maintenance_reason: String,
     #[prost(uint64, tag = "6")]
     pub excused_since_tick: u64,
+    #[prost(btree_map = "uint64, uint64", tag = "7")]
+    pub accepted_losses: std::collections::BTreeMap<u64, u64>,
 }
 
 #[derive(Clone, PartialEq, Message)]

@@ -89,6 +89,7 @@ impl Story {
         let oslo = SiteView {
             duplicate: false,
             fault: None,
+            lost_through: None,
             is_mostly_late: false,
             site: SiteId(0),
             present: true,
