@@ -16,8 +16,8 @@ fn spec() -> Spec {
     Spec::new(BINARY, "rule = [{ name = 'unused', value = 'count()', above = 1 }]", 2)
 }
 
-/// Starts a fleet on a release's data, checks what every release has stored, and gives that release's story.
-async fn open(commit: &str, spec: Spec) -> (Cluster, Value) {
+/// Starts a fleet on a release's data, and checks what every release has stored.
+async fn open(commit: &str, spec: Spec) -> Cluster {
     let (receiver, received) = start_receiver().await.unwrap();
     let mut cluster = lay_out(Spec { coordinator_flags: vec!["--webhook".into(), receiver], ..spec });
     let archive = format!("{}/tests/fleet/releases/{commit}.tar.gz", env!("CARGO_MANIFEST_DIR"));
@@ -33,8 +33,13 @@ async fn open(commit: &str, spec: Spec) -> (Cluster, Value) {
     for node in [Role::Site, Role::Coordinator].map(|role| cluster.nodes(role)).concat() {
         set_clock(&cluster, node, offset_ms);
         cluster[node].entry.argv.insert(1, "HAS_REBOOTED=1".into());
+        cluster.spawn(node).unwrap();
     }
-    cluster.launch().await.unwrap();
+    // Sites whose machines have only just rebooted are missing for about a lease, so the stored wait is looked at first.
+    if story["pending_since_tick"].is_u64() {
+        answer(&cluster, "/v1/rules/slow", |it| it["pending_since_tick"] == story["pending_since_tick"])
+            .await;
+    }
 
     let status = answer(&cluster, "/v1/rules/errors", |it| it["status"] != "UNCERTAIN").await;
     assert_eq!((status["status"].as_str(), status["value"].as_f64()), (Some("FIRING"), Some(380.0)));
@@ -57,7 +62,7 @@ async fn open(commit: &str, spec: Spec) -> (Cluster, Value) {
     let page =
         async || received.lock().unwrap().iter().map(|(_, page)| page["alert"].clone()).find(is_crossing);
     assert_keeps(&wait_until("the open page is sent", PATIENCE, page).await.unwrap(), &story["alert"]);
-    (cluster, story)
+    cluster
 }
 
 #[tokio::test]
@@ -69,10 +74,9 @@ async fn the_first_formats_of_the_store_and_the_log_open_whole_in_place_and_in_e
 
 #[tokio::test]
 async fn the_last_releases_store_logs_and_checkpoints_open_whole() {
-    let (cluster, story) = open("1a9b12ab", spec()).await;
+    let cluster = open("1a9b12ab", spec()).await;
     let path = "/v1/rules/customer-errors/group?customer=acme";
     assert_eq!(answer(&cluster, path, |it| it["status"] == "FIRING").await["value"], 12.0);
-    answer(&cluster, "/v1/rules/slow", |it| it["pending_since_tick"] == story["pending_since_tick"]).await;
     answer(&cluster, "/v1/sites", |it| it["sites"][0]["labels"]["region"] == "eu").await;
     let log = cluster[Node::Site(0)].log_tail();
     assert!(!log.contains("checkpoint"), "{log}");
