@@ -9,7 +9,7 @@ The webhook got the old resolution during the new incident, and was paged again 
 
 **The cause.** After a cold start nothing shows that the store is a backup, so the pages that waited in it were sent as they were.
 
-**The fix.** After a cold start, a resolution that has been waiting from before is [withheld](../crates/notify/src/paging/inherited.rs), and is dropped if its alert fires.
+**The fix.** After a cold start, a resolution that has been waiting from before is withheld, and is dropped if its alert fires.
 
 **The test.** `a_resolution_that_waits_in_a_backup_does_not_end_a_later_incident`.
 

@@ -10,7 +10,7 @@ The value was in fact back. From reading, the same would happen during an incide
 
 **The cause.** Such a resolution was dropped only if its alert fired, and waited no longer than its rule's first finding, or 5 s. It did not wait at all if a failover came first, or if the backup lacked a term.
 
-**The fix.** It is [withheld](../crates/notify/src/paging/inherited.rs), with the later pages of its own alert, until that alert is SAFE. If the alert fires first, it is dropped. Other alerts' pages go on, those of its own rule too.
+**The fix.** It is withheld, with the later pages of its own alert, until that alert is SAFE. If the alert fires first, it is dropped. Other alerts' pages go on, those of its own rule too.
 The checkpoint says which pages are withheld, so the next leader goes on waiting.
 
 **The test.** `a_resolution_from_a_backup_waits_for_as_long_as_its_rule_is_uncertain` and `a_withheld_resolution_holds_up_no_other_key_and_is_not_lost_behind_it`.

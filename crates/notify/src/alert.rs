@@ -171,14 +171,11 @@ impl Alert {
         own
     }
 
-    /// Gives it `kind`, if it is a ticket about undelivered pages.
-    ///
-    /// An earlier release drops a whole checkpoint, with every page that waits, for one kind that it does not know. So
-    /// such a ticket is stored as one of the fleet's distance, and its name says what it is.
-    pub(crate) fn recast_undelivered(self: &mut Arc<Self>, kind: Kind) {
+    /// Older checkpoints give a ticket about undelivered pages the kind of another, and only its name says what it is.
+    pub(crate) fn migrate(self: &mut Arc<Self>) {
         let name = self.labels.get("alertname").map(String::as_str);
-        if !self.kind.is_finding() && name == Kind::PagesUndelivered.alertname() {
-            Arc::make_mut(self).kind = kind;
+        if self.kind == Kind::TooFarApart && name == Kind::PagesUndelivered.alertname() {
+            Arc::make_mut(self).kind = Kind::PagesUndelivered;
         }
     }
 

@@ -5,7 +5,6 @@ use std::time::Duration;
 use futures::future::join_all;
 use reqwest::Url;
 use safezone_net::now;
-use safezone_protocol::message::Bookmark;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::task::JoinSet;
@@ -21,9 +20,8 @@ const STORE_RETRY: Duration = Duration::from_millis(50);
 const CHECKPOINT: &str = "pages";
 const RECENT: &str = "pages/recent";
 
-/// The names of a receiver's progress, and of the number of its last page.
-fn names_of(receiver: &str) -> [String; 2] {
-    [format!("delivered/{receiver}/rules"), format!("delivered/{receiver}")]
+fn progress_of(receiver: &str) -> String {
+    format!("delivered/{receiver}/rules")
 }
 
 /// Reads all that the last leader left, but only the head of the checkpoint if that `may_do`.
@@ -38,17 +36,23 @@ pub(crate) async fn load(source: &impl Source, webhooks: &[Url], may_do: bool) -
         load_checkpoint(source).await
     };
     let of_receiver = |receiver: String| async move {
-        let [progress, number] = names_of(&receiver);
-        (receiver, tokio::join!(read(source, &progress), read(source, &number)))
+        let progress = read(source, &progress_of(&receiver)).await;
+        (receiver, progress)
     };
     let progress = |addresses: &[Address]| {
         join_all(Vec::from_iter(addresses.iter().map(|it| of_receiver(it.receiver.clone()))))
     };
     // Nearly always an outbox is named for its webhook's URL, and all the notes can be read at once.
     let expected = Address::all(webhooks, &[]);
-    let (checkpoint, recent, receivers) = tokio::join!(checkpoint, read(source, RECENT), progress(&expected));
+    let (mut checkpoint, recent, receivers) =
+        tokio::join!(checkpoint, read(source, RECENT), progress(&expected));
     let addresses = Address::all(webhooks, checkpoint.addresses());
     let receivers = if addresses == expected { receivers } else { progress(&addresses).await };
+    if checkpoint.has_no_lineage() {
+        for Address { receiver, .. } in &addresses {
+            checkpoint.drop_delivered(receiver, read(source, &format!("delivered/{receiver}")).await);
+        }
+    }
     Notes { checkpoint, recent, receivers: receivers.into_iter().collect(), addresses }
 }
 
@@ -121,15 +125,10 @@ impl<S: Source> Session<'_, S> {
 
     /// Records how far a receiver has got. Saving a checkpoint after each of a thousand pages would be quadratic.
     pub async fn save_progress(&self, receiver: &str) {
-        let (progress, [name, number_name]) = (
-            self.paging.borrow().progress(receiver, Bookmark { term: self.term, at_unix_ms: now().unix_ms }),
-            names_of(receiver),
-        );
-        let (deliveries, through, bookmark) = (progress.deliveries, progress.through, progress.bookmark());
-        tokio::join!(self.save(&name, progress), join_all(through.map(|it| self.save(&number_name, it))));
-        if self.quietly(|paging| paging.progress_saved(receiver, deliveries, bookmark)) {
-            self.bookmark.send_modify(|latest| *latest = Some(bookmark).max(*latest));
-        }
+        let progress = self.paging.borrow().progress(receiver);
+        let deliveries = progress.deliveries;
+        self.save(&progress_of(receiver), progress).await;
+        self.quietly(|paging| paging.progress_saved(receiver, deliveries));
         self.saves.send_replace(());
     }
 

@@ -7,7 +7,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use safezone_net::now;
-use safezone_protocol::message::Bookmark;
 use safezone_protocol::{Epoch, Term};
 use tokio::sync::watch;
 use tokio::time::sleep;
@@ -35,8 +34,6 @@ pub(crate) struct Session<'a, S> {
     pub paging: watch::Sender<PagingState>,
     /// Changes whenever a note has been saved, after which more pages may leave.
     pub saves: watch::Sender<()>,
-    /// The one that sites should have, once a receiver's progress has been saved.
-    pub bookmark: watch::Sender<Option<Bookmark>>,
 }
 
 impl<S: Source> Session<'_, S> {

@@ -32,9 +32,6 @@ const RETRY_STEP: Duration = Duration::from_millis(20);
 /// How long a group's page waits for fresh words about its storm.
 const RANKING_PATIENCE: Duration = Duration::from_millis(100);
 
-/// How often a receiver's progress is saved while it fails. That tells a leader after a restart that the store is no backup.
-const RECORD_FAILURES_EVERY: Duration = Duration::from_secs(1);
-
 const MIN_SECRET_BYTES: usize = 16;
 
 /// The key that pages are signed with.
@@ -86,7 +83,7 @@ impl Webhook {
             (Storms::default(), session.saves.subscribe(), session.paging.subscribe());
         paging.mark_changed();
         let (mut unavailable_for, mut ranking) = (None::<Page>, None);
-        let (patience, mut recorded) = (Mutex::<Patience>::default(), Instant::now());
+        let patience = Mutex::<Patience>::default();
         let mut requests = FuturesUnordered::new();
         loop {
             saves.mark_unchanged();
@@ -103,8 +100,7 @@ impl Webhook {
                     Some(paging.settle(&self.receiver, now().steady_ms, &page, outcome))
                 };
                 let outcome = session.quietly(settle).unwrap_or(outcome);
-                if outcome == Outcome::Taken || recorded.elapsed() >= RECORD_FAILURES_EVERY {
-                    recorded = Instant::now();
+                if outcome == Outcome::Taken {
                     progressed.notify_one();
                 }
                 unavailable_for = (outcome == Outcome::Unavailable).then_some(page);

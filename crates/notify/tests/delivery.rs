@@ -13,9 +13,8 @@ use axum::{Json, Router};
 use prometheus_client::registry::Registry;
 use reqwest::Url;
 use safezone_notify::{Counts, Health, News, Notifier, NotifyArgs, Source};
-use safezone_protocol::message::Bookmark;
 use safezone_protocol::store::{Rules, Stored};
-use safezone_protocol::{Bookmarks, Change, Cut, Decision, Epoch, Group, Reason, SiteId, Status, Term, Tick};
+use safezone_protocol::{Change, Cut, Decision, Epoch, Group, Reason, SiteId, Status, Term, Tick};
 use safezone_rules::{Rule, RuleSet};
 use serde_json::{Value, json};
 use tokio::net::TcpListener;
@@ -56,8 +55,6 @@ struct Store {
     /// Whether it keeps a leader waiting that reads all of a note that is large, or asks for a group's counts.
     holds_large_notes: AtomicBool,
     holds_lookups: AtomicBool,
-    /// The one that the sites keep.
-    bookmark: Mutex<Option<Bookmark>>,
     gave_way: tokio::sync::Notify,
     changes: Mutex<Vec<Arc<Change>>>,
     saved: Mutex<HashMap<String, Vec<u8>>>,
@@ -128,16 +125,6 @@ impl Source for Leader {
 
     async fn give_way(&self) {
         self.store.gave_way.notify_one();
-    }
-
-    async fn leave_bookmark(&self, bookmark: Bookmark) -> bool {
-        *self.store.bookmark.lock().unwrap() = Some(bookmark);
-        true
-    }
-
-    async fn bookmarks(&self, _: bool) -> Bookmarks {
-        let latest = *self.store.bookmark.lock().unwrap();
-        Bookmarks { latest, seconded: latest, are_enough: true }
     }
 
     fn fleet(&self) -> String {
@@ -340,46 +327,6 @@ async fn a_webhook_keeps_the_pages_that_wait_for_it_when_its_password_or_token_i
                 pages.extend(page.filter(|page| page["url"].as_str().unwrap().starts_with(&leader)));
             }
             assert!(lacks(&pages, "slow", "firing"), "a page that was delivered came again");
-        }
-    }
-}
-
-/// See journal/bug-webhook-password-strands-page.md.
-#[tokio::test]
-#[should_panic(expected = "the resolution was dropped")]
-async fn a_rollback_keeps_the_pages_that_wait_for_a_webhook_whose_token_was_once_changed() {
-    let (store, mut webhook) = (Arc::new(Store::default()), Receiver::start().await);
-    let [old, new] = ["?token=old", "?token=new"]
-        .map(|query| NotifyArgs { webhook: vec![webhook.url.join(query).unwrap()], ..NotifyArgs::default() });
-    let checkpoint_with = async |field: &str, value: u64| {
-        let read = || serde_json::from_slice::<Value>(store.saved.lock().unwrap().get("pages")?).ok();
-        for _ in 0..3000 {
-            if let Some(checkpoint) = read().filter(|it| it[field] == value) {
-                return checkpoint;
-            }
-            tokio::time::sleep(Duration::from_millis(10)).await;
-        }
-        panic!("no checkpoint has the {field} {value}");
-    };
-    for (term, args) in [(1, &old), (2, &new)] {
-        store.elect(args);
-        checkpoint_with("term", term).await;
-    }
-    store.flip();
-    webhook.next().await;
-    webhook.broken.store(true, SeqCst);
-    store.flip();
-    let mut checkpoint = checkpoint_with("epoch", 2).await;
-    // An earlier release skips this field.
-    checkpoint.as_object_mut().unwrap().remove("addresses");
-    store.saved.lock().unwrap().insert("pages".into(), serde_json::to_vec(&checkpoint).unwrap());
-    store.elect(&new);
-    checkpoint_with("term", 3).await;
-    loop {
-        let page =
-            timeout(PATIENCE, webhook.bodies.recv()).await.expect("the resolution was dropped").unwrap();
-        if page["state"] == "resolved" && page["url"].as_str().unwrap().starts_with("http://leader-3/") {
-            break;
         }
     }
 }
@@ -853,24 +800,6 @@ async fn a_leader_whose_own_reads_are_slow_sends_nothing_after_a_pause_in_which_
     store.has_unseen_term.store(true, SeqCst);
     store.flip();
     assert!(timeout(Duration::from_millis(500), webhook.bodies.recv()).await.is_err(), "a stale page left");
-}
-
-#[tokio::test]
-async fn the_store_says_until_when_a_page_has_been_failing() {
-    let (store, webhook) = (Arc::new(Store::default()), Receiver::start().await);
-    let args = NotifyArgs { webhook: vec![webhook.url.clone()], ..NotifyArgs::default() };
-    webhook.broken.store(true, SeqCst);
-    store.flip();
-    store.elect(&args);
-    let says_when = |(name, note): (&String, &Vec<u8>)| {
-        name.ends_with("/rules") && serde_json::from_slice::<Value>(note).unwrap()["at_unix_ms"] != 0
-    };
-    let saying = async {
-        while !store.saved.lock().unwrap().iter().any(says_when) {
-            tokio::time::sleep(Duration::from_millis(20)).await;
-        }
-    };
-    timeout(10 * PATIENCE, saying).await.expect("its progress is saved");
 }
 
 const FLOOD: u32 = 2500;

@@ -560,14 +560,4 @@ mod tests {
             assert_eq!(body[0]["endsAt"], timestamp(end_ms));
         }
     }
-
-    /// An earlier release sends the stored labels as they are.
-    #[test]
-    #[should_panic(expected = "Alertmanager has the ticket twice")]
-    fn an_earlier_release_would_repeat_a_ticket_under_the_same_labels() {
-        let ticket =
-            Alert::new(Kind::SiteMissing, crate::labels::of_kind(Kind::SiteMissing), 0, Evidence::default());
-        let ticket = Alert { fleet: Some("ours".into()), ..ticket };
-        assert_eq!(json!(ticket)["labels"], json!(labels_of(&ticket)), "Alertmanager has the ticket twice");
-    }
 }

@@ -220,6 +220,6 @@ impl Book {
         if alert.may_have_ended {
             Arc::make_mut(&mut alert).may_have_ended = false;
         }
-        Page { number: self.last_page, epoch: self.epoch, alert, was_closed: false, is_withheld: false }
+        Page { number: self.last_page, epoch: self.epoch, alert, was_closed: false }
     }
 }

@@ -74,7 +74,7 @@ impl PagingState {
         findings.intake.pause(&rules, book.epoch);
         book.log.go_without(&rules, &notes.recent);
         for (receiver, outbox) in &mut book.outboxes {
-            let progress = notes.receivers.get(receiver).map(|(progress, _)| progress);
+            let progress = notes.receivers.get(receiver);
             outbox.go_without(&rules, progress.filter(|it| it.lineage == book.log.lineage));
             // The last leader may have delivered any of their pages without recording it.
             outbox.raise_to(book.epoch);

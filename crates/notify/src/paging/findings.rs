@@ -66,10 +66,6 @@ impl Findings {
         set.rules().get(*indexes.get(name)?)
     }
 
-    pub fn has_status_since(&self, rule: &str, epoch: Epoch) -> bool {
-        self.last_changes.get(rule).is_some_and(|last| last.epoch >= epoch)
-    }
-
     /// The running rules.
     pub fn rules(&self) -> Option<&Arc<RuleSet>> {
         self.rules.as_ref().map(|(set, _)| set)

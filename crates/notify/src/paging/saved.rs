@@ -3,20 +3,19 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use safezone_protocol::{Bookmarks, Epoch, Reason, SiteId, Term};
+use safezone_protocol::{Epoch, Reason, SiteId, Term};
 use serde::{Deserialize, Serialize};
 
 use super::book::Book;
 use super::crowded::largest;
 use super::findings::Partial;
-use super::inherited::{Inherited, is_backup, may_be_outdated};
 use super::log::{Checkpoint, Entry, Log, Recent};
-use super::outbox::{Outbox, Page, Progress, SavedOutbox};
+use super::outbox::{Outbox, Progress, SavedOutbox};
 use super::{Bounds, PagingState};
 use crate::addresses::Address;
 use crate::alert::Subject;
 use crate::labels::Labels;
-use crate::{Alert, Kind, News};
+use crate::{Alert, News};
 
 /// A resolved alert is saved for this long. A new leader finds older ones by asking Alertmanager what it holds.
 const SAVE_RESOLVED_MS: u64 = 60_000;
@@ -70,6 +69,17 @@ impl Saved {
         &self.addresses
     }
 
+    /// Whether it is of the oldest form, beside which a receiver's progress is only the number of its last page.
+    pub fn has_no_lineage(&self) -> bool {
+        self.lineage == 0 && !self.outboxes.is_empty()
+    }
+
+    /// Takes that page out of the receiver's outbox, with those before it.
+    pub fn drop_delivered(&mut self, receiver: &str, number: u64) {
+        let Some(SavedOutbox { pages }) = self.outboxes.get_mut(receiver) else { return };
+        pages.drain(..pages.iter().position(|page| page.number == number).map_or(0, |nth| nth + 1));
+    }
+
     fn written_in(&self) -> Term {
         self.term.max(self.epoch.term())
     }
@@ -106,11 +116,10 @@ impl Saved {
         }
     }
 
-    /// See [`Alert::recast_undelivered`].
-    fn with_undelivered_as(mut self, kind: Kind) -> Self {
+    fn migrated(mut self) -> Self {
         let pages = self.outboxes.values_mut().flat_map(|outbox| &mut outbox.pages);
         for alert in self.alerts.iter_mut().chain(pages.map(|page| &mut page.alert)) {
-            alert.recast_undelivered(kind);
+            alert.migrate();
         }
         self
     }
@@ -126,8 +135,8 @@ impl Saved {
 pub(crate) struct Notes {
     pub checkpoint: Saved,
     pub recent: Recent,
-    /// For each of this leader's receivers, its progress, and the number of its last page as earlier releases record it.
-    pub receivers: BTreeMap<String, (Progress, u64)>,
+    /// For each of this leader's receivers, its progress.
+    pub receivers: BTreeMap<String, Progress>,
     /// Those receivers' addresses, in the order of the flags.
     pub addresses: Vec<Address>,
 }
@@ -145,25 +154,6 @@ pub(crate) struct Takeover {
     pub mended_in: Term,
     /// A lineage that no leader has used.
     pub lineage: u64,
-    /// What the sites have said, if the notes [are in doubt](Notes::are_in_doubt).
-    pub bookmarks: Bookmarks,
-}
-
-impl Notes {
-    /// Whether they may be a backup's, and a resolution may be waiting in them or among the `news` after an epoch.
-    pub fn are_in_doubt(&self, first_term: Term, news: impl FnOnce(Epoch) -> News) -> bool {
-        let Self { checkpoint, recent, receivers, .. } = self;
-        let is_waiting = |(receiver, SavedOutbox { pages }): (&String, &SavedOutbox)| {
-            let is_delivered = |page| receivers.get(receiver).is_none_or(|(it, _)| it.has_passed(page));
-            pages.iter().any(|page| !page.alert.is_firing() && !is_delivered(page))
-        };
-        // An earlier release leaves no bookmarks.
-        (checkpoint.lineage != 0 && !receivers.is_empty() && checkpoint.written_in() < first_term)
-            && (checkpoint.is_head()
-                || checkpoint.outboxes.iter().any(is_waiting)
-                || (recent.lineage == checkpoint.lineage && recent.last_page > checkpoint.last_page)
-                || news(checkpoint.epoch).changes.iter().any(|change| change.epoch.term() < first_term))
-    }
 }
 
 impl PagingState {
@@ -185,7 +175,7 @@ impl PagingState {
             is_old |= recent.after > last_page;
             last_page = last_page.max(recent.last_page);
         }
-        is_old |= receivers.values().any(|(it, _)| it.lineage == lineage && it.last_page() > last_page);
+        is_old |= receivers.values().any(|it| it.lineage == lineage && it.last_page() > last_page);
         let changed = Vec::from_iter(addresses.iter().filter(|it| it.has_changed(&checkpoint.addresses)));
         let has_same_receivers = checkpoint.outboxes.keys().eq(receivers.keys()) && changed.is_empty();
         recent.rules.retain(|rule, _| rules(rule));
@@ -211,26 +201,7 @@ impl PagingState {
             outbox.keep_last_pages();
             outbox.raise_to(paging.book.epoch);
         }
-        let since = Epoch::start_of(takeover.term);
-        paging.inherited = Inherited::since(since);
         paging.trusted_from = Epoch::start_of(takeover.first_term.max(takeover.mended_in));
-        let is_inherited = |page: &Page| is_cold && page.alert.evidence.epoch < since;
-        let stored_bookmark = receivers.values().map(|(progress, _)| progress.bookmark()).max();
-        let is_backup = is_backup(stored_bookmark.unwrap_or_default(), takeover.bookmarks);
-        for (receiver, outbox) in &mut paging.book.outboxes {
-            outbox.keeps_stored_bookmark = is_cold;
-            let waited_ms = receivers.get(receiver).map_or(0, |(progress, _)| progress.at_unix_ms);
-            outbox.withhold(
-                |page| {
-                    page.is_withheld
-                        || (is_inherited(page)
-                            && may_be_outdated(page, is_backup, waited_ms, takeover.now_ms))
-                },
-                |page| page.is_withheld || is_inherited(page),
-            );
-        }
-        // Some alerts have a later page already, which must not leave before the withheld ones.
-        paging.release_withheld(|_, _| false);
         // With another query it may be another receiver, which has heard of nothing.
         changed.into_iter().for_each(|address| paging.book.repeat_firing(&address.receiver));
         paging.set_receivers(receivers.keys().map(String::as_str));
@@ -239,23 +210,12 @@ impl PagingState {
     }
 
     pub(super) fn restore(
-        mut saved: Saved,
+        saved: Saved,
         mut recent: Recent,
-        receivers: &BTreeMap<String, (Progress, u64)>,
+        receivers: &BTreeMap<String, Progress>,
         bounds: Bounds,
         rules: impl Fn(&str) -> bool,
     ) -> Self {
-        // An earlier release numbers a receiver's progress by a place among the pages of all rules.
-        let delivered = |receiver: &String, pages: &[Page]| {
-            let through = receivers.get(receiver).filter(|_| saved.lineage == 0).map(|(_, number)| *number);
-            pages.iter().position(|page| Some(page.number) == through).map_or(0, |nth| nth + 1)
-        };
-        let mut emptied = BTreeMap::new();
-        for (receiver, SavedOutbox { pages }) in &mut saved.outboxes {
-            let mut outbox = Outbox::default();
-            pages.drain(..delivered(receiver, pages)).for_each(|page| outbox.raise_to(page.epoch));
-            emptied.insert(receiver.clone(), outbox);
-        }
         let saved = saved.of(&rules);
         let (outline, has_gap) = (saved.outline(), saved.has_gap);
         let Saved {
@@ -270,7 +230,7 @@ impl PagingState {
             doubted_before,
             unjudged,
             ..
-        } = saved.with_undelivered_as(Kind::PagesUndelivered);
+        } = saved.migrated();
         if lineage == 0 || recent.lineage != lineage {
             recent = Recent::default();
         }
@@ -282,8 +242,9 @@ impl PagingState {
         findings.partials = partials.into_iter().collect();
         findings.doubted_before = doubted_before.max(recent.doubted_before);
         inherited_waits.extend(if recent.last_page > last_page { recent.waits.clone() } else { waits });
-        book.outboxes = emptied;
-        for (outbox, SavedOutbox { pages }) in book.outboxes.values_mut().zip(outboxes.into_values()) {
+        for (receiver, SavedOutbox { pages }) in outboxes {
+            let outbox = book.outboxes.entry(receiver).or_default();
+            outbox.raise_to(if lineage == 0 { epoch } else { Epoch(0) });
             pages.into_iter().for_each(|page| _ = outbox.push(page, None));
         }
         for (rule, (epoch, entries)) in &recent.rules {
@@ -300,9 +261,9 @@ impl PagingState {
         }
         book.last_page = book.last_page.max(recent.last_page);
         let none = Progress::default();
-        for (receiver, (progress, number)) in receivers {
+        for (receiver, progress) in receivers {
             // The saved pages can be older than the saved deliveries, and a new page must not pass for delivered.
-            book.last_page = book.last_page.max(progress.last_page()).max(*number);
+            book.last_page = book.last_page.max(progress.last_page());
             if let Some(outbox) = book.outboxes.get_mut(receiver) {
                 outbox.resume(if progress.lineage == lineage { progress } else { &none });
             }
@@ -338,8 +299,7 @@ impl PagingState {
             partials: self.findings.partials.clone().into_iter().collect(),
             doubted_before: self.findings.doubted_before,
             unjudged: self.findings.unjudged.clone(),
-        }
-        .with_undelivered_as(Kind::TooFarApart);
+        };
         let sizes = self.book.alerts.counts().chain(self.book.outboxes.values().flat_map(Outbox::sizes));
         let crowded = largest(sizes, self.book.bounds.slice);
         let head = (!crowded.is_empty()).then(|| saved.of(|rule| !crowded.contains(rule)));
@@ -348,14 +308,11 @@ impl PagingState {
 
     /// How long after the last checkpoint the next is due, if anything has changed.
     pub(crate) fn checkpoint_rest_ms(&self) -> u64 {
-        let is_first_after_cold_start =
-            self.book.outboxes.values().any(|outbox| outbox.keeps_stored_bookmark);
-        if is_first_after_cold_start { 0 } else { self.book.log.rest_ms(&self.book.bounds) }
+        self.book.log.rest_ms(&self.book.bounds)
     }
 
     pub(crate) fn checkpoint_saved(&mut self, checkpoint: Checkpoint) {
         self.book.log.checkpointed(checkpoint);
-        self.book.outboxes.values_mut().for_each(|outbox| outbox.keeps_stored_bookmark = false);
     }
 
     /// The changes since the last checkpoint, unless the next is about to save them.

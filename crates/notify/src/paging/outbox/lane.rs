@@ -27,8 +27,6 @@ pub(super) struct Lane {
     /// The numbers of each alert's pages, in order.
     alerts: HashMap<ByLabels, Vec<u64>>,
     bytes: usize,
-    /// Alert by alert, the pages that are [withheld](crate::paging::inherited). They are in none of the other fields.
-    withheld: Vec<Vec<Page>>,
     /// The last page that was tried for the first time. Those up to it that are still here have been set aside.
     passed: u64,
     set_aside: usize,
@@ -89,14 +87,6 @@ impl Hash for ByLabels {
 impl Lane {
     pub fn pages(&self) -> impl Iterator<Item = &Page> {
         self.pages.values()
-    }
-
-    pub fn withheld(&self) -> impl Iterator<Item = &Page> {
-        self.withheld.iter().flatten()
-    }
-
-    pub fn undelivered(&self) -> impl Iterator<Item = &Page> {
-        self.pages().chain(self.withheld())
     }
 
     pub fn len(&self) -> usize {
@@ -215,10 +205,7 @@ impl Lane {
 
     pub fn progress(&self) -> LaneProgress {
         self.before_shedding.clone().unwrap_or_else(|| {
-            let passed_over = self.withheld().filter(|page| page.number <= self.passed);
-            let pages = self.pages().take(self.set_aside).chain(passed_over);
-            let mut set_aside: Vec<_> = pages.map(|page| page.number).collect();
-            set_aside.sort_unstable();
+            let set_aside = self.pages.keys().take(self.set_aside).copied().collect();
             LaneProgress { passed: self.passed, set_aside }
         })
     }
@@ -236,57 +223,6 @@ impl Lane {
             }
             page.was_closed &= !doubted.insert(ByLabels(page.alert.clone()));
         }
-    }
-
-    /// Withholds each alert's pages from the one that `is_first`, for as long as each `follows`.
-    pub fn withhold(&mut self, is_first: impl Fn(&Page) -> bool, follows: impl Fn(&Page) -> bool) {
-        let of_alert = |numbers: &Vec<u64>| {
-            let pages = numbers.iter().map(|number| &self.pages[number]);
-            let withheld = pages.skip_while(|page| !is_first(page)).take_while(|page| follows(page));
-            Vec::from_iter(withheld.map(|page| Page { is_withheld: true, ..page.clone() }))
-        };
-        for pages in Vec::from_iter(self.alerts.values().map(of_alert).filter(|pages| !pages.is_empty())) {
-            pages.iter().for_each(|page| self.remove(page.number));
-            self.withheld.push(pages);
-        }
-    }
-
-    /// Puts back the withheld pages of each alert that `is_judged` or has a later page, but not the resolutions of one
-    /// that `fires`. True if there were any.
-    pub fn release(&mut self, is_judged: impl Fn(&Alert) -> bool, fires: impl Fn(&Alert) -> bool) -> bool {
-        let is_due = |pages: &mut Vec<Page>| {
-            let last = self.alerts.get(&ByLabels(pages[0].alert.clone())).and_then(|numbers| numbers.last());
-            last > Some(&pages[0].number) || is_judged(&pages[0].alert)
-        };
-        let released: Vec<_> = self.withheld.extract_if(.., is_due).collect();
-        let mut dropped = Vec::new();
-        for pages in &released {
-            let fires = fires(&pages[0].alert);
-            for page in pages {
-                if fires && !page.alert.is_firing() {
-                    dropped.push(page.number);
-                    continue;
-                }
-                self.set_aside += usize::from(page.number <= self.passed);
-                self.push(Page { is_withheld: false, ..page.clone() });
-            }
-            if let Some(numbers) = self.alerts.get_mut(&ByLabels(pages[0].alert.clone())) {
-                numbers.sort_unstable();
-                // The receiver may hold it open, so none of these may be given up as unheard of.
-                numbers
-                    .iter()
-                    .for_each(|it| _ = self.pages.entry(*it).and_modify(|page| page.was_closed = false));
-            }
-        }
-        // A new leader that took one for delivered would think that the receiver has closed its alert.
-        // See `a_resolution_that_was_dropped_does_not_pass_for_delivered_under_the_next_leader`.
-        if !dropped.is_empty() {
-            let LaneProgress { passed, mut set_aside } = self.progress();
-            set_aside.extend(dropped.into_iter().filter(|number| *number <= passed));
-            set_aside.sort_unstable();
-            self.before_shedding = Some(LaneProgress { passed, set_aside });
-        }
-        !released.is_empty()
     }
 
     pub fn keep_last_pages(&mut self) {

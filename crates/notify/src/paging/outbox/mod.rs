@@ -10,8 +10,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Bound::{Excluded, Included, Unbounded};
 use std::sync::Arc;
 
-use safezone_protocol::message::Bookmark;
-use safezone_protocol::{Epoch, Term};
+use safezone_protocol::Epoch;
 use serde::{Deserialize, Serialize};
 
 use self::lane::{Lane, LaneProgress};
@@ -34,9 +33,6 @@ pub struct Page {
     /// Whether the receiver is sure not to hold this alert open, once it has the pages before this one.
     #[serde(default)]
     pub(super) was_closed: bool,
-    /// Whether it waits for its alert to be judged, because it may be from a backup.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub(super) is_withheld: bool,
 }
 
 /// What became of a request.
@@ -63,17 +59,9 @@ pub(crate) struct Progress {
     pub lineage: u64,
     epoch: Epoch,
     rules: BTreeMap<String, LaneProgress>,
-    /// In which term, and when, it had got no further than this.
-    #[serde(default)]
-    term: Term,
-    #[serde(default)]
-    pub at_unix_ms: u64,
     /// How many pages this leader had delivered.
     #[serde(skip)]
     pub deliveries: u64,
-    /// The last page delivered, unless an earlier one still waits. Earlier releases can read only this.
-    #[serde(skip)]
-    pub through: Option<u64>,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -95,16 +83,8 @@ pub(super) struct Outbox {
     given_up: BTreeSet<u64>,
     needs_later_epoch: bool,
     deliveries: u64,
-    last_delivered: u64,
     /// The last of the deliveries, which a new leader would repeat.
     unrecorded: VecDeque<Arc<Alert>>,
-    /// That of the progress which this leader found.
-    stored_bookmark: Bookmark,
-    /// Whether its own has that too, until a checkpoint says which pages were withheld after a cold start. Were it renewed,
-    /// the next leader would take a backup for the latest store. See `a_backup_is_doubted_by_a_second_leader_too`.
-    pub keeps_stored_bookmark: bool,
-    /// Whether the sites have a bookmark of this leader's, and it has recorded no resolution since.
-    has_left_bookmark: bool,
     /// The stored progress of the [crowded](super::crowded) rules, while they are being taken over.
     of_crowded: Option<BTreeMap<String, LaneProgress>>,
 }
@@ -112,13 +92,13 @@ pub(super) struct Outbox {
 impl Outbox {
     pub fn pages(&self) -> Vec<Page> {
         let raised = |page: &Page| Page { epoch: page.epoch.max(self.epoch), ..page.clone() };
-        let mut pages: Vec<_> = self.lanes.values().flat_map(Lane::undelivered).map(raised).collect();
+        let mut pages: Vec<_> = self.lanes.values().flat_map(Lane::pages).map(raised).collect();
         pages.sort_by_key(|page| page.number);
         pages
     }
 
     pub fn sizes(&self) -> impl Iterator<Item = (&str, usize)> {
-        self.lanes.iter().map(|(rule, lane)| (rule.as_str(), lane.len() + lane.withheld().count()))
+        self.lanes.iter().map(|(rule, lane)| (rule.as_str(), lane.len()))
     }
 
     /// Until it has [absorbed](Self::absorb) their lanes, its progress has of these rules what the `stored` one does.
@@ -131,22 +111,6 @@ impl Outbox {
         self.of_crowded = None;
         self.raise_to(other.epoch);
         self.lanes.extend(other.lanes);
-    }
-
-    /// See [`Lane::withhold`].
-    pub fn withhold(&mut self, is_first: impl Fn(&Page) -> bool, follows: impl Fn(&Page) -> bool) {
-        self.lanes.values_mut().for_each(|lane| lane.withhold(&is_first, &follows));
-    }
-
-    /// See [`Lane::release`]. Gives the rules that had any pages to let go of.
-    pub fn release(
-        &mut self,
-        is_judged: impl Fn(&Alert) -> bool,
-        fires: impl Fn(&Alert) -> bool,
-    ) -> Vec<String> {
-        let release =
-            |(rule, lane): (&String, &mut Lane)| lane.release(&is_judged, &fires).then(|| rule.clone());
-        self.lanes.iter_mut().filter_map(release).collect()
     }
 
     /// How many pages wait, and how many of those have been set aside.
@@ -205,8 +169,7 @@ impl Outbox {
             (self.given_up, self.needs_later_epoch) = Default::default();
         }
         if outcome == Outcome::Taken {
-            (self.deliveries, self.last_delivered) =
-                (self.deliveries + 1, self.last_delivered.max(page.number));
+            self.deliveries += 1;
             self.unrecorded.push_back(page.alert.clone());
         }
         if let Some(lane) = self.lanes.get_mut(page.alert.rule()) {
@@ -222,35 +185,24 @@ impl Outbox {
         self.lanes.values_mut().for_each(|lane| lane.remove(number));
     }
 
-    pub fn progress(&self, lineage: u64, bookmark: Bookmark) -> Progress {
-        let Bookmark { term, at_unix_ms } =
-            if self.keeps_stored_bookmark { self.stored_bookmark } else { bookmark };
-        let mut firsts = self.lanes.values().flat_map(|lane| lane.pages().take(1).chain(lane.withheld()));
+    pub fn progress(&self, lineage: u64) -> Progress {
         let rules = self.lanes.iter().map(|(rule, lane)| (rule.clone(), lane.progress()));
         Progress {
             lineage,
-            term,
-            at_unix_ms,
             epoch: self.epoch,
             rules: rules.chain(self.of_crowded.clone().into_iter().flatten()).collect(),
             deliveries: self.deliveries,
-            through: Some(self.last_delivered).filter(|last| {
-                *last > 0 && self.of_crowded.is_none() && firsts.all(|page| page.number > *last)
-            }),
         }
     }
 
-    /// The store has this leader's first `deliveries`, with this bookmark. True if the sites should be given it.
-    pub fn recorded(&mut self, deliveries: u64, bookmark: Bookmark) -> bool {
+    /// The store has this leader's first `deliveries`.
+    pub fn recorded(&mut self, deliveries: u64) {
         let later = usize::try_from(self.deliveries - deliveries).unwrap_or(usize::MAX);
-        let mut recorded = self.unrecorded.drain(..self.unrecorded.len().saturating_sub(later));
-        self.has_left_bookmark &= recorded.all(|alert| alert.is_firing());
-        bookmark != self.stored_bookmark && !std::mem::replace(&mut self.has_left_bookmark, true)
+        self.unrecorded.drain(..self.unrecorded.len().saturating_sub(later));
     }
 
     /// Carries on from an earlier leader's progress. That one may also have delivered pages without recording them.
     pub fn resume(&mut self, progress: &Progress) {
-        self.stored_bookmark = progress.bookmark();
         let saved = self.lanes.values().flat_map(Lane::pages).map(|page| page.epoch).max();
         self.raise_to(progress.epoch.max(saved.unwrap_or_default()));
         for (rule, lane) in &mut self.lanes {
@@ -265,15 +217,6 @@ impl Outbox {
 }
 
 impl Progress {
-    pub fn bookmark(&self) -> Bookmark {
-        Bookmark { term: self.term, at_unix_ms: self.at_unix_ms }
-    }
-
-    /// Whether the page has been delivered or given up.
-    pub fn has_passed(&self, page: &Page) -> bool {
-        self.rules.get(page.alert.rule()).is_some_and(|lane| lane.has_passed(page))
-    }
-
     /// The highest number of a page that has been tried.
     pub fn last_page(&self) -> u64 {
         self.rules.values().map(|lane| lane.passed).max().unwrap_or(0)

@@ -84,19 +84,6 @@ fn many_pages_that_are_refused_hold_up_the_next_of_their_rule_for_under_a_second
 }
 
 #[test]
-fn an_earlier_release_can_read_a_checkpoint_with_a_ticket_about_undelivered_pages() {
-    let (mut world, trouble) = (World::new(Bounds::default()), crate::troubles::of_destination(0, "webhook"));
-    for now_ms in [0, trouble.delay_ms] {
-        world.paging.see_troubles(now_ms, [(trouble.alert.labels.clone(), trouble.clone())].into());
-    }
-    let pages = world.paging.undelivered(RECEIVER).unwrap();
-    world.land(world.checkpoint());
-    assert!(!String::from_utf8_lossy(&world.store["pages"]).contains("pages_undelivered"));
-    world.fail_over();
-    assert_eq!(world.paging.undelivered(RECEIVER).unwrap()[0].alert, pages[0].alert);
-}
-
-#[test]
 fn a_store_that_is_put_back_pages_no_finished_incident_and_pages_again_what_fires() {
     let mut world = World::new(Bounds::default());
     world.turn("other", 0..1);

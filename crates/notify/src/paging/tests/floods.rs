@@ -135,28 +135,6 @@ fn a_floods_outdated_pages_are_given_up_a_slice_at_a_time() {
     assert!(backlogs[300] < 1300);
 }
 
-#[test]
-fn a_resolution_that_waits_in_a_backup_does_not_end_a_later_incident() {
-    for (fires_again, is_judged) in [(true, true), (true, false), (false, true), (false, false)] {
-        let mut world = World::new(Bounds::default());
-        (0..2).for_each(|_| world.turn("plain", 0..1));
-        world.land(world.checkpoint());
-        let backup = world.store.clone();
-        world.turn("plain", 0..usize::from(fires_again));
-        world.settle();
-        world.heard.clear();
-
-        world.now_ms += 11_000;
-        world.start_cold(backup, is_judged);
-        world.run(1000, |_| Answer::Takes);
-        if !is_judged {
-            world.restate();
-        }
-        world.settle();
-        assert_eq!(world.heard_of("plain"), [true, fires_again]);
-    }
-}
-
 /// A flood is in the checkpoint, in the recent note and among the changes since, and part of it has been delivered.
 fn in_a_flood() -> World {
     let mut world = World::new(Bounds { slice: 50, small: 10, ..Bounds::default() });
@@ -196,13 +174,6 @@ fn a_new_leader_pages_for_other_rules_before_it_has_taken_over_a_flood() {
     world.settle();
     world.assert_right();
     assert_eq!(world.heard_of("keyed").len(), 503, "a page was lost or repeated");
-}
-
-#[test]
-fn an_earlier_release_finds_every_rule_in_a_checkpoint_that_has_a_head() {
-    let note: serde_json::Value = serde_json::from_slice(&in_a_flood().store["pages"]).unwrap();
-    let alerts = |part: &serde_json::Value| part["alerts"].as_array().unwrap().len();
-    assert_eq!((alerts(&note["head"]), alerts(&note)), (1, 301));
 }
 
 #[test]

@@ -305,8 +305,8 @@ fn a_receiver_that_refuses_the_resolution_of_an_alert_that_it_never_had_is_paged
         let was_open = held.insert(page.alert.labels.clone(), page.alert.is_firing()) == Some(true);
         let outcome = if was_open || page.alert.is_firing() { Outcome::Taken } else { Outcome::Refused(500) };
         if story.paging.settle(RECEIVER, now_ms, &page, outcome) == Outcome::Taken {
-            let progress = story.paging.progress(RECEIVER, Bookmark::default());
-            story.paging.progress_saved(RECEIVER, progress.deliveries, progress.bookmark());
+            let progress = story.paging.progress(RECEIVER);
+            story.paging.progress_saved(RECEIVER, progress.deliveries);
         }
     }
     assert!(held.values().any(|is_open| *is_open) && story.waiting(RECEIVER).is_empty());

@@ -33,7 +33,7 @@ fn run(seed: u64, slice: usize, stops: bool) {
     run_with(seed, slice, stops, None);
 }
 
-/// With an `alertmanager`, a takeover's second part comes later, requests to the webhook overlap, and sites keep bookmarks.
+/// With an `alertmanager`, a takeover's second part comes later, and requests to the webhook overlap.
 fn run_with(seed: u64, slice: usize, stops: bool, mut alertmanager: Option<Alertmanager>) {
     let (mut dice, mut more_dice) = (Dice(seed, 0), Dice(!seed, 0));
     // A store that has gone backward and a history with a gap, together, leave no trace of what was paged.
@@ -47,7 +47,7 @@ fn run_with(seed: u64, slice: usize, stops: bool, mut alertmanager: Option<Alert
     let refusing = |alert: &Alert, or| if is_poison(&id_of(alert).group) { refusal } else { or };
     let (mut answer, mut is_stalled, mut backup) = (Answer::Takes, false, world.store.clone());
     let mut writes: [Option<Write>; 3] = Default::default();
-    world.has_sites = alertmanager.is_some() && more_dice.below(3) > 0;
+    more_dice.below(3);
     let (mut is_up, has_stale_requests) = (true, more_dice.below(4) == 0);
     for _ in 0..STEPS {
         if let Some(alertmanager) = &mut alertmanager {
@@ -138,7 +138,7 @@ fn run_with(seed: u64, slice: usize, stops: bool, mut alertmanager: Option<Alert
         let has_room = 2 * world.incidents.iter().filter(|(other, _)| other.rule == id.rule).count() <= pages;
         assert!(!has_room || paged.contains(incident), "{incident:?} was never paged");
         let is_over = world.firing_since(id) != Some(incident.1);
-        let must_end = has_room && is_over && (!stops || world.has_sites && world.has_had_bookmarks);
+        let must_end = has_room && is_over;
         assert!(!must_end || ended.contains(incident), "the end of {incident:?} was never paged");
     }
 }
@@ -157,7 +157,7 @@ fn whatever_fails_every_incident_is_paged_and_none_resolves_early_or_stays_open(
 }
 
 #[test]
-fn the_same_holds_through_long_stops_after_which_resolutions_are_withheld() {
+fn the_same_holds_through_long_stops_of_every_coordinator() {
     let seeds = std::env::var("PAGER_SEEDS").map_or(30, |seeds| seeds.parse().unwrap());
     for seed in 0..seeds {
         let slice = if seed % 2 == 0 { usize::MAX } else { 4 };

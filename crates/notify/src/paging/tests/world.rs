@@ -3,8 +3,6 @@
 use std::collections::{BTreeSet, HashMap};
 use std::ops::Range;
 
-use safezone_protocol::Bookmarks;
-use safezone_protocol::message::Bookmark;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -44,13 +42,6 @@ pub struct World {
     pub store: Store,
     /// The rules that the leader has yet to take over.
     crowded: Option<Crowded>,
-    /// The sites' latest, and whether they can be asked for it.
-    pub bookmark: Option<Bookmark>,
-    pub has_sites: bool,
-    /// What one of them says instead.
-    pub lie: Option<Bookmark>,
-    /// Whether they had one at each long stop.
-    pub has_had_bookmarks: bool,
     bounds: Bounds,
     takeover: Takeover,
     stored: Stored,
@@ -79,10 +70,6 @@ impl World {
             paging: PagingState::default(),
             store: Store::new(),
             crowded: None,
-            bookmark: None,
-            has_sites: false,
-            lie: None,
-            has_had_bookmarks: true,
             bounds,
             takeover: Takeover::default(),
             stored: Stored::new(rules, Arc::default()),
@@ -192,14 +179,9 @@ impl World {
     }
 
     pub fn progress(&self) -> Write {
-        let progress =
-            self.paging.progress(RECEIVER, Bookmark { term: self.takeover.term, at_unix_ms: self.now_ms });
-        let (deliveries, bookmark) = (progress.deliveries, progress.bookmark());
-        Write::of("progress", &progress, move |world| {
-            if world.paging.progress_saved(RECEIVER, deliveries, bookmark) {
-                world.bookmark = world.bookmark.max(Some(bookmark));
-            }
-        })
+        let progress = self.paging.progress(RECEIVER);
+        let deliveries = progress.deliveries;
+        Write::of("progress", &progress, move |world| world.paging.progress_saved(RECEIVER, deliveries))
     }
 
     pub fn land(&mut self, Write(name, note, then): Write) {
@@ -246,15 +228,14 @@ impl World {
         (self.takeover.lineage, self.takeover.now_ms) = (self.takeover.lineage + 1, self.now_ms);
         self.open.clear();
         let store = &self.store;
-        let receivers = [(RECEIVER.into(), (read(store, "progress"), read(store, "number")))].into();
-        let checkpoint = store.get("pages").map_or_else(Saved::default, |it| Saved::from_start(it).unwrap());
+        let receivers = [(RECEIVER.into(), read(store, "progress"))].into();
+        let mut checkpoint =
+            store.get("pages").map_or_else(Saved::default, |it| Saved::from_start(it).unwrap());
+        if checkpoint.has_no_lineage() {
+            checkpoint.drop_delivered(RECEIVER, read(store, "number"));
+        }
         let news = self.news(checkpoint.epoch());
         let notes = Notes { checkpoint, recent: read(store, "recent"), receivers, addresses: Vec::new() };
-        let are_asked =
-            self.has_sites && notes.are_in_doubt(self.takeover.first_term, |after| self.news(after));
-        let seconded = self.bookmark.filter(|_| are_asked);
-        self.takeover.bookmarks =
-            Bookmarks { latest: seconded.max(self.lie), seconded, are_enough: are_asked };
         (self.paging, self.crowded) =
             PagingState::take_over_uncrowded(notes, self.takeover, self.bounds, news, |_, _| String::new());
     }
@@ -327,7 +308,6 @@ impl World {
 
     /// Every coordinator stops for a minute, and starts on the same store while all rules are UNCERTAIN.
     pub fn stop_for_long(&mut self) {
-        self.has_had_bookmarks &= self.bookmark.is_some();
         self.now_ms += 60_000;
         self.takeover.term.0 += 1;
         self.takeover.first_term = self.takeover.term;
