@@ -1,13 +1,27 @@
-//! The templates in annotations: the part of Prometheus's that alerting rules use in practice.
+//! The templates in labels and annotations: the part of Prometheus's that alerting rules use in practice.
 //!
 //! An action is `$value` or `$labels.NAME`, passed through any number of formatting functions. A file with any
 //! other action is refused, so that the mistake is not first seen in a page.
 
 use std::collections::BTreeMap;
+use std::sync::LazyLock;
+
+use regex::{Captures, Regex};
 
 use crate::error::Mistake;
 
 type Labels = BTreeMap<String, String>;
+
+/// A quoted text, a bracket or a pipe, a word, or a quote that is never closed.
+static TOKEN: LazyLock<Regex> =
+    LazyLock::new(|| Regex::new(r#""(?:[^"\\]|\\.)*"|`[^`]*`|[|()]|[^\s|()"`]+|["`]"#).expect("it is valid"));
+
+/// A verb of `printf`, with its flags, width and precision.
+static VERB: LazyLock<Regex> =
+    LazyLock::new(|| Regex::new(r"%%|%([-+ 0]*)([0-9]*)(?:\.([0-9]*))?([a-zA-Z])").expect("it is valid"));
+
+/// This bounds how deep an action's brackets go.
+const TOKENS_MAX: usize = 256;
 
 #[derive(Clone)]
 enum Value {
@@ -24,13 +38,13 @@ pub(crate) fn check(template: &str, label_names: &[String]) -> Result<(), Mistak
             return Err(Mistake::new(&(start..start + 2), "this `{{` is never closed", "add `}}`"));
         };
         end = start + action.len() + 4;
-        let mut named = action.split([' ', '|']).filter_map(label_name);
+        let mut named = tokens(action).filter_map(label_name);
         if let Some(name) = named.find(|name| !labels.contains_key(*name)) {
             return Err(Mistake::unknown(&(start..end), "label", name, labels.keys().map(String::as_str)));
         }
         if evaluate(action, &labels, 0.0).is_none() {
             let help = "write `$value` or `$labels.NAME`, and pass it to humanize, humanize1024, humanizePercentage, \
-                        humanizeDuration, toUpper, toLower or printf with one verb";
+                        humanizeDuration, toUpper, toLower, title, or printf with the verbs v, s, q, d, f, e and g";
             return Err(Mistake::new(&(start..end), "this template cannot be filled in", help));
         }
     }
@@ -49,35 +63,88 @@ pub fn fill(template: &str, labels: &Labels, value: Option<f64>) -> String {
     while let Some((before, after)) = rest.split_once("{{")
         && let Some((action, after)) = after.split_once("}}")
     {
-        filled += before;
-        filled += &match evaluate(action, labels, value.unwrap_or(f64::NAN)) {
-            Some(result) => result.into_text(),
-            None => format!("{{{{{action}}}}}"),
-        };
         rest = after;
+        let Some(result) = evaluate(action, labels, value.unwrap_or(f64::NAN)) else {
+            filled += &format!("{before}{{{{{action}}}}}");
+            continue;
+        };
+        filled += if action.starts_with("- ") { before.trim_end() } else { before };
+        filled += &result.into_text();
+        if action.ends_with(" -") {
+            rest = rest.trim_start();
+        }
     }
     filled + rest
 }
 
-fn evaluate(action: &str, labels: &Labels, value: f64) -> Option<Value> {
-    let operand = |word: &str| match word {
-        "$value" | ".Value" => Some(Value::Number(value)),
-        _ => Some(Value::Text(labels.get(label_name(word)?).cloned().unwrap_or_default())),
-    };
-    let mut stages = action.split('|').map(str::trim);
-    let first = stages.next()?;
-    // `humanize $value` means the same as `$value | humanize`.
-    let start = match first.rsplit_once(' ') {
-        Some((function, argument)) => call(function.trim(), operand(argument)?)?,
-        None => operand(first)?,
-    };
-    stages.try_fold(start, |argument, function| call(function, argument))
+fn tokens(action: &str) -> impl Iterator<Item = &str> {
+    let action = action.strip_prefix("- ").unwrap_or(action);
+    TOKEN.find_iter(action.strip_suffix(" -").unwrap_or(action)).map(|token| token.as_str())
 }
 
-fn call(function: &str, argument: Value) -> Option<Value> {
+fn evaluate(action: &str, labels: &Labels, value: f64) -> Option<Value> {
+    let tokens = Some(Vec::from_iter(tokens(action))).filter(|tokens| tokens.len() <= TOKENS_MAX)?;
+    let mut action = Action { tokens: &tokens, labels, value };
+    action.pipeline().filter(|_| action.tokens.is_empty())
+}
+
+/// What is left to read of an action, and the alert that it is filled in for.
+struct Action<'a> {
+    tokens: &'a [&'a str],
+    labels: &'a Labels,
+    value: f64,
+}
+
+impl Action<'_> {
+    fn skip(&mut self, token: &str) -> bool {
+        self.tokens.first() == Some(&token) && self.tokens.split_off_first().is_some()
+    }
+
+    fn pipeline(&mut self) -> Option<Value> {
+        let is_call = self.tokens.first()?.starts_with(char::is_alphabetic);
+        let mut result = if is_call { self.call(None)? } else { self.operand()? };
+        while self.skip("|") {
+            result = self.call(Some(result))?;
+        }
+        Some(result)
+    }
+
+    /// What is `piped` into a function is its last argument.
+    fn call(&mut self, piped: Option<Value>) -> Option<Value> {
+        let (function, mut arguments) = (*self.tokens.split_off_first()?, Vec::new());
+        while !matches!(self.tokens.first(), None | Some(&("|" | ")"))) {
+            arguments.push(self.operand()?);
+        }
+        arguments.extend(piped);
+        match (function, &arguments[..]) {
+            ("printf", [Value::Text(format), arguments @ ..]) => printf(format, arguments).map(Value::Text),
+            (_, [argument]) => apply(function, argument.clone()),
+            _ => None,
+        }
+    }
+
+    fn operand(&mut self) -> Option<Value> {
+        let token = *self.tokens.split_off_first()?;
+        let text = match token {
+            "(" => return self.pipeline().filter(|_| self.skip(")")),
+            "$value" | ".Value" => return Some(Value::Number(self.value)),
+            _ if token.starts_with('`') => token[1..].strip_suffix('`')?.to_owned(),
+            // TOML has Go's usual escapes. A text with any other is taken as it is.
+            _ if token.starts_with('"') => match token.parse() {
+                Ok(toml::Value::String(text)) => text,
+                _ => token[1..].strip_suffix('"')?.to_owned(),
+            },
+            _ => self.labels.get(label_name(token)?).cloned().unwrap_or_default(),
+        };
+        Some(Value::Text(text))
+    }
+}
+
+fn apply(function: &str, argument: Value) -> Option<Value> {
     let text = match function {
         "toUpper" => argument.into_text().to_uppercase(),
         "toLower" => argument.into_text().to_lowercase(),
+        "title" => argument.into_text().split_inclusive(' ').map(capitalized).collect(),
         "humanize" => humanize(argument.number()?, ""),
         "humanize1024" => {
             let (number, prefix) =
@@ -86,25 +153,64 @@ fn call(function: &str, argument: Value) -> Option<Value> {
         }
         "humanizePercentage" => format!("{}%", significant(argument.number()? * 100.0, 4)),
         "humanizeDuration" => humanize_duration(argument.number()?),
-        _ => printf(function.strip_prefix("printf")?.trim().strip_prefix('"')?.strip_suffix('"')?, argument)?,
+        _ => return None,
     };
     Some(Value::Text(text))
 }
 
-/// A format with one verb: `%v`, `%s`, `%f` or `%g`, the last two with an optional precision.
-fn printf(format: &str, argument: Value) -> Option<String> {
-    let (before, rest) = format.split_once('%')?;
-    let (precision, rest) = rest.split_at(rest.find(|letter: char| letter.is_ascii_alphabetic())?);
-    let (verb, after) = rest.split_at(1);
-    let digits =
-        if precision.is_empty() { None } else { Some(precision.strip_prefix('.')?.parse::<u8>().ok()?) };
-    let text = match (verb, digits) {
-        ("v" | "s" | "g", None) => argument.into_text(),
-        ("g", Some(digits)) => significant(argument.number()?, digits.into()),
-        ("f", digits) => format!("{:.*}", digits.unwrap_or(6).into(), argument.number()?),
+fn capitalized(word: &str) -> String {
+    word.chars().take(1).flat_map(char::to_uppercase).chain(word.chars().skip(1)).collect()
+}
+
+/// Go's `printf`. None unless each argument has a verb that suits it. Any further verb stays as it was written.
+fn printf(format: &str, arguments: &[Value]) -> Option<String> {
+    let (mut arguments, mut is_sound) = (arguments.iter(), true);
+    let text = VERB.replace_all(format, |verb: &Captures| {
+        if &verb[0] == "%%" {
+            return "%".to_owned();
+        }
+        let text =
+            arguments.next().map_or(Some(verb[0].to_owned()), |argument| print(verb, argument.clone()));
+        is_sound &= text.is_some();
+        text.unwrap_or_default()
+    });
+    (is_sound && arguments.len() == 0).then(|| text.into_owned())
+}
+
+fn print(verb: &Captures, argument: Value) -> Option<String> {
+    let size =
+        |digits: &str| if digits.is_empty() { Some(0) } else { digits.parse::<u8>().ok().map(usize::from) };
+    let (flags, width, letter) = (&verb[1], size(&verb[2])?, &verb[4]);
+    let precision = match verb.get(3) {
+        Some(digits) => Some(size(digits.as_str())?),
+        None => None,
+    };
+    let is_number = matches!(argument, Value::Number(_)) || !matches!(letter, "v" | "s" | "q");
+    let text = match (letter, precision) {
+        ("v" | "s" | "g" | "G", None) => argument.into_text(),
+        ("v" | "g" | "G", Some(digits)) if is_number => significant(argument.number()?, digits),
+        ("v" | "s", Some(letters)) => argument.into_text().chars().take(letters).collect(),
+        ("q", None) => format!("{:?}", argument.into_text()),
+        ("d", None) => format!("{:.0}", argument.number()?),
+        ("f" | "F", digits) => format!("{:.*}", digits.unwrap_or(6), argument.number()?),
+        ("e" | "E", digits) => {
+            let text = format!("{:.*e}", digits.unwrap_or(6), argument.number()?);
+            let parts =
+                text.split_once('e').and_then(|(digits, power)| Some((digits, power.parse::<i32>().ok()?)));
+            parts.map_or(text.clone(), |(digits, power)| format!("{digits}{letter}{power:+03}"))
+        }
         _ => return None,
     };
-    Some(format!("{before}{text}{}", after.replace("%%", "%")))
+    let (sign, rest) = match text.strip_prefix('-') {
+        Some(rest) => ("-", rest),
+        None => (["+", " "].into_iter().find(|sign| is_number && flags.contains(sign)).unwrap_or(""), &*text),
+    };
+    let room = width.saturating_sub(sign.len());
+    Some(match (flags.contains('-'), flags.contains('0')) {
+        (true, _) => format!("{sign}{rest:<room$}"),
+        (false, true) => format!("{sign}{rest:0>room$}"),
+        (false, false) => format!("{:>width$}", format!("{sign}{rest}")),
+    })
 }
 
 fn humanize(number: f64, unit: &str) -> String {
@@ -181,6 +287,12 @@ mod tests {
             ("{{ $value | humanizeDuration }}", 0.25, "250ms"),
             (r#"{{ printf "%.1f%%" $value }}"#, 2.26, "2.3%"),
             (r#"{{ $value | printf "%.3g" }}"#, 1234.0, "1230"),
+            (r#"{{ $value | printf "%0.2f" }}"#, 0.256, "0.26"),
+            (r#"{{ printf "%+07.1f|%6.f|%-5d|" $value $value $value }}"#, 2.26, "+0002.3|     2|2    |"),
+            (r#"{{ printf "%06.1f" $value }}"#, -2.26, "-002.3"),
+            (r#"{{ printf "%% %.2e\n" $value }}"#, 1234.0, "% 1.23e+03\n"),
+            ("{{ printf `%q at %.2s` $labels.absent (humanize $value) }}", 1234.0, r#""" at 1."#),
+            (r#"a {{- "new york" | title -}} !"#, 0.0, "aNew York!"),
             ("[{{ $labels.absent }}]", 0.0, "[]"),
         ];
         for (template, value, expected) in cases {
@@ -199,6 +311,9 @@ mod tests {
             "a {{ range .Alerts }} b",
             "{{ $value | nonsense }}",
             "{{ $value",
+            "{{ ($value }}",
+            r#"{{ printf "%f }}"#,
+            r#"{{ $value | printf "%999999999f" }}"#,
             r#"{{ $value | printf "%é" }}"#,
         ] {
             assert_eq!(filled(template, 1.0), template);
