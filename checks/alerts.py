@@ -13,6 +13,19 @@ def group_of(status):
     return tuple(sorted((status.get("group") or {}).items()))
 
 
+def open_incident(status):
+    """Its id, as a page's label has it."""
+    incident = status.get("incident")
+    return str(incident["id"]) if incident and incident["state"] == "open" else None
+
+
+def owed_pages(events):
+    """Each event that opens or ends an incident, with the event before it, that incident, and whether it fires."""
+    for before, event in zip([None, *events], events):
+        old, new = before and open_incident(before["status"]), open_incident(event["status"])
+        yield from ((before or event, event, incident, fires) for incident, fires in ((new, True), (old, False)) if incident and old != new)
+
+
 def partial_is_across(status):
     return bool((status.get("partial") or {}).get("across"))
 

@@ -6,12 +6,11 @@ Each judge yields one (time, complaint) for each thing that it checks; the compl
 import bisect
 import itertools
 from collections import defaultdict
-from datetime import datetime
 from fractions import Fraction
 
 import options
 import workload
-from alerts import group_of, partial_is_across
+from alerts import group_of, open_incident, owed_pages, partial_is_across
 from lost_edits import is_behind
 from record import PROMISE_MS, TICK_MS
 from truth import SKEW_MS
@@ -340,36 +339,44 @@ def each_change_of_side_is_paged(record, truth):
     for rule in workload.RULES:
         for side, start, deadline in lasting_sides(truth, rule):
             if not truth.webhook_is_held_up(start, deadline):
-                last = next((page for page in reversed(pages_of(record, rule)) if page["at"] <= deadline), None)
-                state = last["page"]["state"] if last else "resolved"
-                holds = state == ("firing" if side == "FIRING" else "resolved") or side == "SAFE" and truth.lost_store(last["at"], deadline)
-                yield verdict(start, holds, f"{rule} is {side}, but its last page said {state}")
+                opened = left_open(webhook_words(pages_of(record, rule)), deadline)
+                holds = bool(opened) if side == "FIRING" else all(truth.lost_store(at, deadline) for at in opened.values())
+                yield verdict(start, holds, f"{rule} is {side}, but its open pages are {opened}")
 
 
-def side_paged_at(alert, status, truth):
-    """After an outage, an open alert is paged again at its next finding that is across, which may be a partial one."""
-    at = status["changed_at_unix_ms"]
-    follows_outage = any(truth.outages(role, at - FINDS_OUT_MS, at) for role in ("coordinator", "etcd"))
-    is_repaged = follows_outage and partial_is_across(status) and alert.was_firing_before(status["epoch"])
-    return "FIRING" if is_repaged else status["status"]
+def webhook_words(pages):
+    return [{"at": page["at"], "labels": page["page"]["alert"]["labels"], "fires": page["page"]["state"] == "firing"} for page in pages]
+
+
+def left_open(words, deadline):
+    """The incidents that a receiver holds open by then, each with the time of its last page."""
+    last = {word["labels"].get("incident"): word for word in words if word["at"] <= deadline}
+    return {incident: word["at"] for incident, word in last.items() if word["fires"]}
+
+
+def pages_follow_incidents(record, truth, alert, pages, statuses):
+    """Each opening and each end has a page that names its change, and no page rests on a change that does not call for it."""
+    said = [(page["page"]["alert"]["evidence"]["epoch"], word["labels"].get("incident"), word["fires"]) for page, word in zip(pages, webhook_words(pages))]
+    for before, event, incident, fires in owed_pages(alert.events):
+        until = max([event["at"], *(r["ended"] for r in record["refusal"] if r["began"] <= event["at"])]) + FINDS_OUT_MS
+        if until < truth.ended and not truth.lost_store(before["at"] - FINDS_OUT_MS, until):
+            yield verdict(event["at"], (event["status"]["epoch"], incident, fires) in said, f"no page for {event['status']}")
+    for page, (epoch, incident, fires) in zip(pages, said):
+        status = statuses.get(epoch)
+        if page["at"] < truth.ended and (status or not truth.lost_store(page["at"], page["at"] + PROMISE_MS)):
+            holds = status and (open_incident(status) == incident) == fires
+            if holds and fires and incident != str(epoch):
+                # After an outage, an open alert is paged again at its next finding that is across.
+                at = status["changed_at_unix_ms"]
+                holds = truth.lost_store(0, at) or any(truth.outages(role, at - FINDS_OUT_MS, at) for role in ("coordinator", "etcd"))
+            yield verdict(page["at"], holds, f"a page rests on the change {status}: {page['page']}")
 
 
 def no_page_is_lost_or_made_up(record, truth):
     """However short the spell, and however long the receiver refused. Only a lost store excuses anything."""
     for rule in workload.RULES:
-        decided = [event for event in truth.alert(rule, ()).events if event["status"]["status"] != "UNCERTAIN"]
-        statuses = {each["status"]["epoch"]: each["status"] for each in sightings(record) if each["status"]["rule"] == rule}
-        sides = {epoch: side_paged_at(truth.alert(rule, ()), status, truth) for epoch, status in statuses.items()}
-        paged = {page["page"]["alert"]["evidence"]["epoch"] for page in pages_of(record, rule)}
-        for before, event in zip(decided, decided[1:]):
-            is_turn = before["status"]["status"] != event["status"]["status"]
-            until = max([event["at"], *(r["ended"] for r in record["refusal"] if r["began"] <= event["at"])]) + FINDS_OUT_MS
-            if is_turn and until < truth.ended and not truth.lost_store(before["at"] - FINDS_OUT_MS, until):
-                yield verdict(event["at"], event["status"]["epoch"] in paged, f"no page for {event['status']}")
-        for page in pages_of(record, rule):
-            side, due = sides.get(page["page"]["alert"]["evidence"]["epoch"]), {"firing": "FIRING", "resolved": "SAFE"}[page["page"]["state"]]
-            if page["at"] < truth.ended and (side or not truth.lost_store(page["at"], page["at"] + PROMISE_MS)):
-                yield verdict(page["at"], side == due, f"a page rests on a change to {side}: {page['page']}")
+        statuses = {each["status"]["epoch"]: each["status"] for each in answered_polls(record) + record["event"] if each["status"]["rule"] == rule}
+        yield from pages_follow_incidents(record, truth, truth.alert(rule, ()), pages_of(record, rule), statuses)
     last_seen, last_of_alert = {}, {}
     for nth, page in enumerate(record["page"]):
         name, labels = page["page"]["id"], frozenset(page["page"]["alert"]["labels"].items())
@@ -385,9 +392,8 @@ def no_page_is_lost_or_made_up(record, truth):
 def alertmanager_is_told_within_3_s(record, truth):
     for rule in workload.RULES:
         for side, start, deadline in lasting_sides(truth, rule):
-            last = next((post for post in reversed(record["alerts"]) if post["at"] <= deadline and rule in post["ends"]), None)
-            fires = bool(last) and datetime.fromisoformat(last["ends"][rule]).timestamp() * 1000 > deadline
-            yield verdict(start, fires == (side == "FIRING"), f"{rule} is {side}, but Alertmanager was last told {last}")
+            opened = left_open((turn for turn in record["alertmanager_turn"] if turn["labels"]["alertname"] == rule), deadline)
+            yield verdict(start, bool(opened) == (side == "FIRING"), f"{rule} is {side}, but Alertmanager holds {opened}")
 
 
 def nodes_keep_running(record, truth):

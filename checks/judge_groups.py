@@ -7,8 +7,9 @@ import json
 import re
 from collections import defaultdict
 
+from alerts import open_incident, owed_pages
+
 TICK_MS, DEADLINE, BEAT, MAX_KEY_BYTES = 100, 30, 15, 256
-PARTIAL = "SafezonePartialFinding"
 
 
 def tick_at(ms):
@@ -251,31 +252,16 @@ def short(which):
     return f"{which[0]} {which[1][:14]} {which[2] or ''}"
 
 
-def incidents(alert, events):
-    """The pages that a group's changes call for, as docs/reference/pages.md has them: (when, is partial, fires)."""
-    own = partial = has_turned = False
-    across_without = None
-    for at, status in events:
-        word, lacking, before = word_of(status), status["without"], (own, partial)
-        # A finding that only `keep_firing_for` holds across begins no incident, and may have lost its failures with a site.
-        tick = status["cut_tick"]
-        is_beyond = word in ("FIRING", "ACROSS") and all(side[1] for side in alert.sides(tick, lacking, alert.scope.limits[tick]))
-        if word in ("FIRING", "SAFE"):
-            own, across_without = word == "FIRING", None
-            partial, has_turned = own and (partial or before[0] and has_turned and is_beyond), own and has_turned and not is_beyond
-        elif word == "ACROSS":
-            partial, has_turned = partial or not own or has_turned, False
-            across_without = lacking if across_without == lacking or is_beyond else None
-        elif word == "BACK" and across_without == lacking and not (alert.scope.memory and status["partial"]["value"] == 0):
-            partial, has_turned = False, True
-        yield from ((at, is_partial, now) for is_partial, now in enumerate((own, partial)) if now != before[is_partial])
+def incidents(events):
+    """The pages that a group's changes call for, as docs/reference/pages.md has them: (when, incident, fires)."""
+    return [(event["at"], incident, fires) for _, event, incident, fires in owed_pages([{"at": at, "status": status} for at, status in events])]
 
 
 def by_alert(pages):
     told = defaultdict(list)
     for page in pages:
         if "customer" in (labels := page["labels"]) and labels["rule"] != "extra":
-            told[labels["rule"], labels["customer"], labels.get("site_region"), labels["alertname"] == PARTIAL].append(page)
+            told[labels["rule"], labels["customer"], labels.get("site_region")].append(page)
     return told
 
 
@@ -283,17 +269,16 @@ def the_webhook_hears_each_incident_once(truth, groups, pages):
     told, is_drained = by_alert(pages), not pages or tick_at(pages[-1]["at"]) < truth.end - DEADLINE
     if truth.has_dropped_pages:
         return
-    for which in groups.keys() | {key[:3] for key in told}:
-        for is_partial in False, True:
-            wanted = [(at, fires) for at, kind, fires in incidents(*groups.get(which, (None, []))) if kind == is_partial]
-            got = [next(same) for _, same in itertools.groupby(told.get((*which, is_partial), []), lambda page: page["id"])]
-            again = [b for a, b in itertools.pairwise(got) if a["fires"] and b["fires"] and any(it["began"] < b["at"] < it["at"] + 60_000 for it in truth.blackouts)]
-            got = [(page["at"], page["fires"]) for page in got if page not in again]
-            for want, have in itertools.zip_longest(wanted, got):
-                is_kept = want and (have[1] == want[1] and have[0] > want[0] - 3000 if have else not is_drained or tick_at(want[0]) > truth.end - DEADLINE)
-                yield (want or have)[0], not is_kept and f"{short(which)}{' partial' * is_partial}: {spell(truth, wanted)} was called for, and {spell(truth, got)} came"
-                if not is_kept:
-                    break
+    for which in groups.keys() | told.keys():
+        wanted = [(at, fires) for at, _, fires in incidents(groups.get(which, (None, []))[1])]
+        got = [next(same) for _, same in itertools.groupby(told.get(which, []), lambda page: page["id"])]
+        again = [b for a, b in itertools.pairwise(got) if a["fires"] and b["fires"] and any(it["began"] < b["at"] < it["at"] + 60_000 for it in truth.blackouts)]
+        got = [(page["at"], page["fires"]) for page in got if page not in again]
+        for want, have in itertools.zip_longest(wanted, got):
+            is_kept = want and (have[1] == want[1] and have[0] > want[0] - 3000 if have else not is_drained or tick_at(want[0]) > truth.end - DEADLINE)
+            yield (want or have)[0], not is_kept and f"{short(which)}: {spell(truth, wanted)} was called for, and {spell(truth, got)} came"
+            if not is_kept:
+                break
 
 
 def spell(truth, pages):
@@ -302,20 +287,20 @@ def spell(truth, pages):
 
 def alertmanager_is_told_within_3_s(truth, groups, turns):
     told = by_alert(turns)
-    for which in groups.keys() | {key[:3] for key in told}:
-        for is_partial in False, True:
-            wanted = [(at, fires) for at, kind, fires in incidents(*groups.get(which, (None, []))) if kind == is_partial]
-            got, states = [], {}
-            for turn in told.get((*which, is_partial), []):
-                states[turn["labels"].get("paged_as")] = turn["fires"]
-                got.append((turn["at"], any(states.values())))
-            for (since, fires), (until, _) in itertools.pairwise([(0, False), *wanted, (truth.end * TICK_MS + 3000, None)]):
-                due = max([since, *(it["at"] for it in truth.blackouts if it["began"] < since + 3000)]) + 3000
-                # The stand-in takes about 2,000 alerts a second, so it cannot time a flood's own.
-                if due < until - 3000 and (wanted or got) and (which[1][0] != "j" or until > truth.end * TICK_MS > due + 20_000):
-                    due += 20_000 * (which[1][0] == "j")
-                    held = [False, *(fires for at, fires in got if at <= due)][-1:] + [fires for at, fires in got if due < at < until - 3000]
-                    yield max(due, truth.begin * TICK_MS), set(held) != {fires} and f"{short(which)}{' partial' * is_partial}: {spell(truth, wanted)} was called for, and {spell(truth, got)} came"
+    for which in groups.keys() | told.keys():
+        sides = [(0, False), *((at, bool(open_incident(status))) for at, status in groups.get(which, (None, []))[1])]
+        wanted = [side for before, side in itertools.pairwise(sides) if side[1] != before[1]]
+        got, states = [], {}
+        for turn in told.get(which, []):
+            states[turn["labels"].get("incident")] = turn["fires"]
+            got.append((turn["at"], any(states.values())))
+        for (since, fires), (until, _) in itertools.pairwise([(0, False), *wanted, (truth.end * TICK_MS + 3000, None)]):
+            due = max([since, *(it["at"] for it in truth.blackouts if it["began"] < since + 3000)]) + 3000
+            # The stand-in takes about 2,000 alerts a second, so it cannot time a flood's own.
+            if due < until - 3000 and (wanted or got) and (which[1][0] != "j" or until > truth.end * TICK_MS > due + 20_000):
+                due += 20_000 * (which[1][0] == "j")
+                held = [False, *(fires for at, fires in got if at <= due)][-1:] + [fires for at, fires in got if due < at < until - 3000]
+                yield max(due, truth.begin * TICK_MS), set(held) != {fires} and f"{short(which)}: {spell(truth, wanted)} was called for, and {spell(truth, got)} came"
 
 
 def verdicts(record, truth):

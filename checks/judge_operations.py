@@ -124,8 +124,8 @@ def told(record, whom):
             ids.add(page["id"])
             entry = {"at": entry["at"], "labels": page["alert"]["labels"], "fires": page["state"] == "firing", "cut_tick": (page["alert"].get("evidence") or {}).get("cut_tick")}
         labels, cut = entry["labels"], entry["cut_tick"] and int(entry["cut_tick"])
-        if labels.get("rule") in RULES and labels["alertname"] in (labels["rule"], "SafezonePartialFinding"):
-            heard[labels["rule"], group_of(labels)].append((entry["at"], (labels["alertname"], labels.get("paged_as")), entry["fires"], cut, "paged_as" not in labels))
+        if labels.get("rule") in RULES and labels["alertname"] == labels["rule"]:
+            heard[labels["rule"], group_of(labels)].append((entry["at"], labels["incident"], entry["fires"], cut, True))
     return heard
 
 

@@ -1,11 +1,10 @@
 """The judges of groups, `sites`, `for`, `keep_firing_for`, `recover_at`, maintenance and duplicate sites. See judge.py."""
 
-import bisect
 from collections import defaultdict
 
 import options
-from alerts import group_of, partial_is_across
-from judge import FINDS_OUT_MS, answered_polls, side_paged_at, sightings, verdict
+from alerts import group_of, open_incident, owed_pages, partial_is_across
+from judge import FINDS_OUT_MS, answered_polls, left_open, pages_follow_incidents, sightings, verdict, webhook_words
 from record import PROMISE_MS, TICK_MS
 from truth import SKEW_MS
 
@@ -202,91 +201,17 @@ def the_wait_of_a_key_shows_as_pending(record, truth):
 
 
 def identity(labels):
-    """A receiver keeps an alert that joined a partial finding's page apart from one that did not, by the label `paged_as`."""
     group = {name: labels.get(name.replace(".", "_")) for name in ("customer", "site.region")}
-    return labels["alertname"], labels.get("rule"), tuple((name, value) for name, value in group.items() if value), labels.get("paged_as")
+    return labels["alertname"], labels.get("rule"), tuple((name, value) for name, value in group.items() if value)
 
 
 def told(record):
-    """For each receiver and alert, the times at which it was told, whether that it fires, and with which `paged_as`."""
+    """What each receiver was told of each alert."""
     words = defaultdict(list)
-    pages = [("the webhook", page["page"]["alert"]["labels"], page["at"], page["page"]["state"] == "firing") for page in record["page"]]
-    turns = [("Alertmanager", turn["labels"], turn["at"], turn["fires"]) for turn in record["alertmanager_turn"]]
-    for receiver, labels, at, fires in pages + turns:
-        *alert, paged_as = identity(labels)
-        words[receiver, *alert].append((at, fires, paged_as))
+    for receiver, all_words in ("the webhook", webhook_words(record["page"])), ("Alertmanager", record["alertmanager_turn"]):
+        for word in all_words:
+            words[receiver, *identity(word["labels"])].append(word)
     return words
-
-
-def left_open(words, deadline):
-    """Since when each of an alert's sets of labels is open, and whether the set that fired last is among them.
-
-    Only that set stands for the present incident. One that an earlier incident left open does not.
-    """
-    opened, latest = {}, None
-    for at, fires, paged_as in words[: bisect.bisect(words, (deadline,))]:
-        if fires:
-            opened[paged_as], latest = at, paged_as
-        else:
-            opened.pop(paged_as, None)
-    return list(opened.values()), latest in opened
-
-
-def open_partial_alerts(alert, cuts):
-    """Whether the partial finding's alert is open after each change, by its epoch. One incident is one page.
-
-    It is None from a cut that could not be fetched until the next SAFE, since a turn depends on that cut's sites.
-    """
-    is_open, is_over, is_known, last_across = False, False, True, None
-    for event in alert.events:
-        status, partial = event["status"], event["status"].get("partial")
-        if status["status"] == "SAFE":
-            is_open, is_over, is_known, last_across = False, False, True, None
-        elif partial or status["status"] == "FIRING":
-            cut = cuts.get(status["epoch"])
-            is_known &= bool(cut or not partial)
-            covers = partial and cut and (status["reason_code"], {(site["site"], site["log"]) for site in cut["sites"]})
-            own_is_open = alert.was_firing_before(status["epoch"])
-            if partial and not partial["across"]:
-                if covers == last_across:
-                    is_open, is_over = False, own_is_open
-                last_across = None
-            else:
-                # `keep_firing_for` holds an alert across after its value is back. That is no finding over new sites, and leaves one over the same.
-                is_held = getattr(alert.rule, "keep_s", 0) and not options.is_beyond(alert.rule, (partial or status)["value"], is_firing=True)
-                is_open |= bool(partial and not own_is_open or is_over and not is_held)
-                is_over, last_across = (is_over, last_across if covers == last_across else None) if is_held else (False, covers)
-        yield status["epoch"], is_open if is_known else None
-
-
-def has_only_joined(alert, epoch):
-    """Whether each partial finding up to this change was across, and came after a FIRING that its store still had.
-
-    None of them can then have opened an alert of its own, so no backup holds one either.
-    """
-    def has_joined(status):
-        before = next((each for each in alert.statuses_before(status["epoch"]) if each["status"] != "UNCERTAIN"), None)
-        span = before and (before["changed_at_unix_ms"], status["changed_at_unix_ms"] + PROMISE_MS)
-        return partial_is_across(status) and before and before["status"] == "FIRING" and not alert.truth.lost_store(*span)
-
-    return all(has_joined(status) for status in alert.statuses_before(epoch + 1) if status.get("partial"))
-
-
-def owed_pages(alert, event, partial_is_open, lost_at):
-    """Lists of the names of alerts, and whether one in each is to be open. A store that was lost at `lost_at` may have forgotten either.
-
-    The rule's own alert is known again from the next SAFE or FIRING, and the partial finding's from the next SAFE, unless it was never open.
-    """
-    status = event["status"]
-    since = {each["status"] for each in alert.statuses_before(status["epoch"] + 1) if each["changed_at_unix_ms"] > lost_at} if lost_at else set(SIDES.values())
-    if since - {"UNCERTAIN"}:
-        yield [alert.name], alert.was_firing_before(status["epoch"] + 1)
-    if "SAFE" in since and partial_is_open is not None:
-        yield ["SafezonePartialFinding"], partial_is_open
-    elif lost_at and since and partial_is_across(status) and not alert.rule.keep_s:
-        yield [alert.name, "SafezonePartialFinding"], True
-        if has_only_joined(alert, status["epoch"]):
-            yield ["SafezonePartialFinding"], False
 
 
 def may_be_removed(record, name, start, end):
@@ -295,12 +220,10 @@ def may_be_removed(record, name, start, end):
 
 
 def each_group_and_partial_finding_is_paged(record, truth):
-    """Whatever clients held for 3 s. Only SAFE resolves an alert, and a partial finding is an alert of its own."""
+    """Whatever clients held for 3 s. A receiver holds open that change's incident, and no other."""
     words = told(record)
-    cuts = {cut["epoch"]: cut["cut"] for cut in record["cut"] if cut["code"] == 200}
     added = [truth.alert(applied["rule"], ()) for applied in record["apply"]]
     for alert in truth.plain_alerts + truth.option_alerts + added:
-        partial_is_open = dict(open_partial_alerts(alert, cuts))
         # A receiver may hear of the next change before a stream does.
         for event, until in zip(alert.events, [*(event["status"]["changed_at_unix_ms"] for event in alert.events[1:]), truth.ended]):
             status, start, deadline = event["status"], event["at"], event["at"] + PROMISE_MS
@@ -309,35 +232,32 @@ def each_group_and_partial_finding_is_paged(record, truth):
             if alert in added and may_be_removed(record, alert.name, status["changed_at_unix_ms"], deadline):
                 continue
             lost_at = max((loss["back"] for loss in truth.store_losses(0, deadline)), default=0)
-            for names, due in owed_pages(alert, event, partial_is_open[status["epoch"]], lost_at):
-                for receiver in ["Alertmanager"] + ([] if truth.webhook_is_held_up(start, deadline) else ["the webhook"]):
-                    said = [left_open(words[receiver, name, alert.name, alert.group], deadline) for name in names]
-                    opened = [at for times, _ in said for at in times]
-                    # Alertmanager can be asked what it holds. A webhook cannot, so it may keep a page that the store has forgotten.
-                    holds = any(is_open for _, is_open in said) if due else all(receiver == "the webhook" and at < lost_at for at in opened)
-                    yield verdict(start, holds, f"{receiver} was not told that {' or '.join(names)} {'fires' if due else 'is over'} for {alert}: {status}")
+            for receiver in ["Alertmanager"] + ([] if truth.webhook_is_held_up(start, deadline) else ["the webhook"]):
+                opened, due = left_open(words[receiver, alert.name, alert.name, alert.group], deadline), open_incident(status)
+                # A page that the store has forgotten stays open at a webhook, and at Alertmanager until it is SAFE.
+                keeps_lost = receiver == "the webhook" or status["status"] != "SAFE"
+                others = [incident for incident, at in opened.items() if incident != due and not (keeps_lost and at < lost_at)]
+                is_owed = due and status["incident"]["phase"] != "unknown"
+                yield verdict(start, not others and (due in opened or not is_owed), f"{receiver} holds {opened} open for {alert}: {status}")
 
 
-def partial_incidents(record, truth):
-    """The changes that open a partial finding's alert. Not those with a store lost since the last SAFE, or before their page could leave."""
-    cuts = {cut["epoch"]: cut["cut"] for cut in record["cut"] if cut["code"] == 200}
+def incidents_follow_the_findings(record, truth):
+    """One opens at a finding that is across, and ends at one that is back. Only one that is held can be replaced."""
     for alert in truth.plain_alerts + truth.option_alerts:
-        was_open, safe_at = False, 0
-        for event, (_, is_open) in zip(alert.events, open_partial_alerts(alert, cuts)):
-            if event["status"]["status"] == "SAFE":
-                safe_at = event["status"]["changed_at_unix_ms"]
-            if is_open and was_open is False:
-                until = max([event["at"], *(each["ended"] for each in record["refusal"] if each["began"] <= event["at"])]) + FINDS_OUT_MS
-                if truth.began < event["at"] and until < truth.ended and not truth.lost_store(safe_at, until):
-                    yield event
-            was_open = is_open
-
-
-def no_page_of_a_partial_finding_is_lost(record, truth):
-    """However short the finding was, and however long the webhook refused."""
-    paged = {page["page"]["alert"]["evidence"]["epoch"] for page in record["page"] if page["page"]["alert"]["kind"] == "partial_finding"}
-    for event in partial_incidents(record, truth):
-        yield verdict(event["at"], event["status"]["epoch"] in paged, f"no page for {event['status']}")
+        for event in alert.events:
+            status = event["status"]
+            if status["status"] != "UNCERTAIN" or partial_is_across(status):
+                yield verdict(event["at"], bool(open_incident(status)) == (status["status"] != "SAFE"), f"its incident does not fit {status}")
+        for before, event, _, fires in owed_pages(alert.events):
+            status = event["status"]
+            if fires:
+                holds = status["status"] == "FIRING" or partial_is_across(status)
+            elif open_incident(status):
+                holds = before["status"]["incident"]["phase"] == "held"
+            else:
+                holds = status["status"] == "SAFE" or bool(status["partial"])
+            if before is not event and not truth.lost_store(before["at"] - PROMISE_MS, event["at"]):
+                yield verdict(event["at"], holds, f"an incident {'opened' if fires else 'ended'} at {status}")
 
 
 def no_page_of_a_group_is_lost_or_made_up(record, truth):
@@ -347,17 +267,8 @@ def no_page_of_a_group_is_lost_or_made_up(record, truth):
         if said["kind"] == "crossing" and said["labels"]["rule"] in truth.option_rules:
             pages[identity(said["labels"])[1:3]].append(page)
     for alert in truth.option_alerts:
-        own = pages.pop((alert.name, alert.group), [])
-        sides = {event["status"]["epoch"]: side_paged_at(alert, event["status"], truth) for event in alert.events}
-        paged = {page["page"]["alert"]["evidence"]["epoch"] for page in own}
-        for event in alert.events:
-            epoch, side = event["status"]["epoch"], event["status"]["status"]
-            if side == SIDES[not alert.was_firing_before(epoch)] and event["at"] + FINDS_OUT_MS < truth.ended:
-                yield verdict(event["at"], epoch in paged, f"no page for {event['status']}")
-        for page in own:
-            side = sides.get(page["page"]["alert"]["evidence"]["epoch"])
-            if page["at"] < truth.ended:
-                yield verdict(page["at"], side == SIDES[page["page"]["state"] == "firing"], f"a page rests on a change to {side}: {page['page']}")
+        statuses = {event["status"]["epoch"]: event["status"] for event in alert.events}
+        yield from pages_follow_incidents(record, truth, alert, pages.pop((alert.name, alert.group), []), statuses)
     for (name, group), stray in pages.items():
         yield stray[0]["at"], f"{name} paged for {group}, which is none of its groups that can cross"
 
@@ -405,6 +316,6 @@ JUDGES = {
     a_lost_disk_may_have_held_a_silent_key: "by",
     each_group_and_partial_finding_is_paged: "page",
     no_page_of_a_group_is_lost_or_made_up: "page",
-    no_page_of_a_partial_finding_is_lost: "page",
+    incidents_follow_the_findings: "page",
     a_missing_site_is_one_alert: "page",
 }

@@ -335,6 +335,12 @@ def a_duplicate_site_goes_unnoticed(record, _):
         status["status"] = "SAFE"
 
 
+def partial_incidents(record, truth):
+    openings = (event for alert in truth.plain_alerts for _, event, _, fires in judge.owed_pages(alert.events) if fires)
+    judged = {at for at, _ in judge.no_page_is_lost_or_made_up(record, truth)}
+    return [event for event in openings if partial_is_across(event["status"]) and event["at"] in judged]
+
+
 def a_partial_finding_is_not_paged(record, truth):
     """To Alertmanager, which is told only what is so now. So it need not hear of a finding that is over within 3 s."""
     def has_lasted(event):
@@ -342,12 +348,12 @@ def a_partial_finding_is_not_paged(record, truth):
         later = (each["status"] for each in truth.alert_of(event["status"]).events if each["status"]["epoch"] > event["status"]["epoch"])
         return all(status["changed_at_unix_ms"] > end for status in later) and truth.coordinators_can_work(event["at"], end)
 
-    middle(filter(has_lasted, judge_options.partial_incidents(record, truth)))
-    record["alertmanager_turn"][:] = [turn for turn in record["alertmanager_turn"] if turn["labels"]["alertname"] != "SafezonePartialFinding"]
+    lost = judge.open_incident(middle(filter(has_lasted, partial_incidents(record, truth)))["status"])
+    record["alertmanager_turn"][:] = [turn for turn in record["alertmanager_turn"] if turn["labels"].get("incident") != lost]
 
 
 def the_page_of_one_partial_finding_is_lost(record, truth):
-    lost = middle(judge_options.partial_incidents(record, truth))["status"]["epoch"]
+    lost = middle(partial_incidents(record, truth))["status"]["epoch"]
     record["page"][:] = [page for page in record["page"] if page["page"]["alert"]["evidence"]["epoch"] != lost]
 
 
@@ -358,26 +364,13 @@ def nothing_is_paged_after_a_lost_store(record, truth):
 
 
 def a_partial_finding_joins_an_open_alert(record, truth):
-    """And is paged all the same. That is no falsehood if the incident began with a partial finding, whose alert is still open."""
-    cuts = {cut["epoch"]: cut["cut"] for cut in record["cut"] if cut["code"] == 200}
-
-    def joins(alert, status, partial_is_open):
-        """A lost store may also bring such an alert back, until the next SAFE."""
-        safe_at = next((each["changed_at_unix_ms"] for each in alert.statuses_before(status["epoch"]) if each["status"] == "SAFE"), 0)
-        is_known = not truth.lost_store(safe_at, status["changed_at_unix_ms"] + PROMISE_MS) or judge_options.has_only_joined(alert, status["epoch"])
-        return partial_is_across(status) and alert.was_firing_before(status["epoch"]) and partial_is_open is False and is_known
-
-    joined = [
-        (alert, event)
-        for alert in truth.plain_alerts + truth.option_alerts
-        for event, (_, is_open) in zip(alert.events, judge_options.open_partial_alerts(alert, cuts))
-        if joins(alert, event["status"], is_open)
-    ]
+    """And is paged all the same, as an incident of its own."""
     judged = {at for at, _ in judge_options.each_group_and_partial_finding_is_paged(record, truth)}
-    middle(event for _, event in joined if event["at"] in judged)
-    for alert, event in joined:
-        labels = {"alertname": "SafezonePartialFinding", "rule": alert.name} | {name.replace(".", "_"): value for name, value in alert.group}
-        record["alertmanager_turn"].append({"at": event["at"], "labels": labels, "fires": True})
+    joins = lambda status: partial_is_across(status) and judge.open_incident(status) != str(status["epoch"])
+    events = ((alert, event) for alert in truth.plain_alerts + truth.option_alerts for event in alert.events)
+    alert, event = middle((alert, event) for alert, event in events if joins(event["status"]) and event["at"] in judged)
+    labels = {"alertname": alert.name, "rule": alert.name, "incident": str(event["status"]["epoch"])}
+    record["alertmanager_turn"].append({"at": event["at"], "labels": labels | {name.replace(".", "_"): value for name, value in alert.group}, "fires": True})
     record["alertmanager_turn"].sort(key=lambda turn: turn["at"])
 
 
@@ -542,7 +535,7 @@ MUTATIONS = {
     maintenance_outlasts_its_time: judge.a_site_past_its_lease_means_uncertain,
     a_duplicate_site_goes_unnoticed: judge_options.a_duplicate_site_means_uncertain,
     a_partial_finding_is_not_paged: judge_options.each_group_and_partial_finding_is_paged,
-    the_page_of_one_partial_finding_is_lost: judge_options.no_page_of_a_partial_finding_is_lost,
+    the_page_of_one_partial_finding_is_lost: judge.no_page_is_lost_or_made_up,
     nothing_is_paged_after_a_lost_store: judge_options.each_group_and_partial_finding_is_paged,
     a_partial_finding_joins_an_open_alert: judge_options.each_group_and_partial_finding_is_paged,
     a_page_comes_again_after_its_resolution: judge.no_page_is_lost_or_made_up,

@@ -1,6 +1,8 @@
 # A restart of Alertmanager just after a resolution swallowed it, and the next page too
 
-**Open** in part. It is fixed for a restart within 15 minutes, under a leader that was there for the resolution. `010f926` has it too.
+**Fixed.** Every page has its incident's id as a label, so Alertmanager takes no incident for a repeat of the last. `the_next_incident_pages_although_alertmanager_missed_the_end_of_the_last` shows that with a real one. A resolution is sent again after a restart for 15 minutes, also by a new or restarted leader, which keeps each rule's last 100. A longer outage of Alertmanager can still lose the resolution, but no page. See [delivery](delivery.md).
+
+The rest of this page describes the bug as it stood at `1a9b12ab`.
 
 Found by a tester of the clients and connectors, with a real Alertmanager.
 

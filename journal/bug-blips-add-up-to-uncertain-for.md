@@ -1,6 +1,8 @@
 # Beside a missing site, two short spells of blindness add up to `uncertain_for`
 
-**Open.**
+**Fixed.** Each cause of a ticket has its own wait, and blindness at a site is hidden only by that site's absence. The tests are `short_spells_of_blindness_beside_a_missing_site_do_not_add_up_to_uncertain_for` and `the_absence_of_the_site_at_which_a_rule_is_blind_does_not_put_off_its_ticket`. See [delivery](delivery.md).
+
+The rest of this page describes the bug as it stood at `1a9b12ab`.
 
 Found by a tester who tried to break the fix for [a blind rule's ticket](bug-missing-site-hides-blind-rule.md), on real processes. It came with that fix, which was kept: a needless ticket is better than a blind rule with none.
 

@@ -1,6 +1,8 @@
 # A lone coordinator's pages link to `0.0.0.0`
 
-**Open.** A fix was built, and undone because it could resolve a page during its incident. No status is wrong.
+**Fixed.** A leader knows its own alerts in Alertmanager by their labels and no longer by their links, so the links have the machine's name again. The test is `a_lone_coordinator_that_listens_on_every_address_links_to_one_that_can_be_reached`. See [delivery](delivery.md).
+
+The rest of this page describes the bug as it stood at `1a9b12ab`.
 
 Found by a tester of the clients and connectors, on real processes.
 

@@ -1,6 +1,8 @@
 # With too many sites away, a long stop still looks like a backup
 
-**Open.** No fix is possible. It is what [bookmarks](bug-long-stop-looks-like-a-backup.md) leave.
+**Fixed.** A resolution names its incident and can close no later one, so it is always sent, and the bookmarks are gone. The test is `a_long_stop_of_every_coordinator_loses_no_resolution_that_was_waiting`, in which no site takes part. See [delivery](delivery.md).
+
+The rest of this page describes the bug as it stood at `1a9b12ab`.
 
 Found by a person or a test that was not recorded. It was written down with the bookmarks, in `1359ed5f`.
 

@@ -1,6 +1,8 @@
 # A restart of Alertmanager can resolve a group in which a slower fleet still fires
 
-**Open.** It came with the fix for [a swallowed resolution](bug-alertmanager-restart-swallows-next-page.md), and no release has it.
+**Fixed.** Every page has `safezone_fleet`, and the example routes group by it, so two fleets share no notification. `a_repeated_resolution_does_not_resolve_the_notification_of_a_slower_fleet` shows that with a real Alertmanager. See [delivery](delivery.md).
+
+The rest of this page describes the bug as it stood at `1a9b12ab`.
 
 Found by a tester who tried to break [the mend of that fix](bug-restart-resolves-group-that-fires.md), with a real Alertmanager.
 

@@ -1,6 +1,8 @@
 # After a restore, Alertmanager is told that a long-finished incident fires
 
-**Open.** A fix was made and undone. `010f926` has it too.
+**Fixed.** After a cold start, an open page that Alertmanager has had waits 5 s for a finding or for the sites to show a restore. An incident that is then unknown is repeated only if Alertmanager lists it. A page that Alertmanager never had does not wait, which the first attempt could not tell. The tests are `a_finished_incident_from_a_backup_is_not_sent_to_alertmanager_while_its_rule_is_uncertain` and `an_open_alert_that_alertmanager_never_got_is_sent_after_a_cold_start_with_no_finding`. A restore that no sites witness in time counts as a long stop. See [delivery](delivery.md).
+
+The rest of this page describes the bug as it stood at `1a9b12ab`.
 
 Found by a tester of the operator's tools, on real processes.
 

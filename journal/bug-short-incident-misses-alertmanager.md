@@ -1,6 +1,8 @@
 # Alertmanager never hears of an incident that ends before it is sent
 
-**Open.** It was found by the last check, too late for a fix to be tested, and none was tried.
+**Fixed.** The store records which incidents Alertmanager has heard of, and a resolution waits until its incident has been shown there for 2 s. The tests are `an_incident_that_ends_before_a_new_leader_pages_still_fires_at_alertmanager` and, with a real one, `an_incident_that_begins_and_ends_while_alertmanager_is_down_still_pages`. See [delivery](delivery.md).
+
+The rest of this page describes the bug as it stood at `1a9b12ab`.
 
 Found by the outside check in `checks/`.
 

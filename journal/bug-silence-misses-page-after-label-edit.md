@@ -1,6 +1,8 @@
 # After an edit of labels, the dashboard's silence missed the open page
 
-**Open.** A fix was tried and undone.
+**Fixed.** A silence matches only the rule, the group and `safezone_fleet`. The test is `a_silence_matches_the_open_page_and_the_next_although_labels_are_edited`. See [delivery](delivery.md).
+
+The rest of this page describes the bug as it stood at `1a9b12ab`.
 
 Found by a tester of the clients and connectors, on real processes. `010f926` has it too.
 

@@ -1,6 +1,8 @@
 # A webhook that takes over a second no longer gets one page at a time
 
-**Open.** No fix is possible. It is the cost of [the fix for a page that hangs](bug-hanging-page-holds-up-others.md), and it narrows a promise: earlier releases said that pages come one at a time, with no exception.
+**Limit.** A request that is unanswered after 1 s looks the same whether it will be answered or hangs. Waiting is right in the first case, and makes another rule's page late in the second. So the promise is that each group's pages come in order and one at a time. The tests are `a_page_that_takes_seconds_comes_once_and_another_rules_goes_past_it_with_the_same_epoch` and the random ones in which requests overlap. See [delivery](delivery.md).
+
+The rest of this page describes the bug as it stood at `1a9b12ab`.
 
 Found by a reviewer who tried to break the fix for [a page that came twice](bug-slow-page-comes-twice.md).
 

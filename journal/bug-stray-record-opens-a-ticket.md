@@ -1,6 +1,8 @@
 # One bad record opens a ticket
 
-**Open.**
+**Fixed.** Each site reports what it accepted in the last five minutes, so the leader estimates nothing. The test is `the_share_of_rejected_records_that_opens_a_ticket_depends_neither_on_the_rules_nor_on_how_often_a_site_reports`. See [delivery](delivery.md).
+
+The rest of this page describes the bug as it stood at `1a9b12ab`.
 
 Found by a tester who tried [variants of the fixed bugs](variants-of-the-fixed-bugs.md) on real processes.
 

@@ -1,6 +1,8 @@
 # Records that are turned away just before a takeover open no ticket
 
-**Open.**
+**Fixed.** Each site reports what it accepted and turned away in the last five minutes, and the ticket follows that level. The test is `records_that_are_turned_away_just_before_a_takeover_open_a_ticket`. See [delivery](delivery.md).
+
+The rest of this page describes the bug as it stood at `1a9b12ab`.
 
 Found by a tester of the clients and connectors, on real processes. `010f926` has it too.
 

@@ -1,6 +1,8 @@
 # Tickets appear twice in Alertmanager after a rollback
 
-**Open.** No fix is possible in this release that does not cost more than the bug.
+**Fixed.** Rollbacks are no longer supported, so no earlier release takes over. In the other direction an open alert keeps its labels, as `they_stay_open_as_they_are_until_their_incident_ends` shows for pages. See [delivery](delivery.md).
+
+The rest of this page describes the bug as it stood at `1a9b12ab`.
 
 Found by a person or a test that was not recorded.
 

@@ -1,6 +1,8 @@
 # Correcting a webhook's password dropped the pages that waited for it
 
-**Open** for a rollback after such a change. The case that was found is fixed.
+**Fixed.** What was left needed a rollback, and rollbacks are no longer supported. `a_webhook_keeps_the_pages_that_wait_for_it_when_its_password_or_token_is_corrected` covers the rest. See [delivery](delivery.md).
+
+The rest of this page describes the bug as it stood at `1a9b12ab`.
 
 Found by a tester of the clients and connectors, on real processes. `010f926` has it too.
 

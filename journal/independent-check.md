@@ -293,7 +293,7 @@ promise that was changed on purpose. Those that were looser without good cause a
 | That rate counts a run for at most ten changes | **Weaker** for keys, each of which has every promise, and changed while sweeps were over the limit. In seeds 8020000..8020600 without bounds, one run had 1,003 of all 2,146 changes late. It now counts as ten. But such a run would outweigh the rest if it were in time, too | Kept. A sweep prints both figures, and both should be quoted |
 | Narrower excuses for duplicates, rollbacks, slow standbys and brief hangs of a disk | Stricter | |
 | The checker takes a rule apart by its definitions | **No.** SAFE past a lease was not judged from when an edit was asked for until it was stored | Tightened in 8514355. No seed of 0..400 had used the gap |
-| A failover may repeat 1,000 pages to a webhook, where it repeated one. Its test allows 250 | **Weaker.** One repeat needs a write to the store between any two pages, and 1,000 writes take 140 s at 70 ms apart. So the old bound and 1,000 pages in 3 s exclude each other. No page is lost, and no repeat undoes a later one | Kept. A receiver must now remember more than the last `id`, and [pages.md](../docs/reference/pages.md#webhooks) says so |
+| A failover may repeat 1,000 pages to a webhook, where it repeated one. Its test allows 250 | **Weaker.** One repeat needs a write to the store between any two pages, and 1,000 writes take 140 s at 70 ms apart. So the old bound and 1,000 pages in 3 s exclude each other. No page is lost, and no repeat undoes a later one | Kept. A receiver must now remember more than the last `id`, and [pages.md](../docs/reference/webhooks.md) says so |
 | `checks/`: the excuse for those repeats | **Wider than needed.** Any alert's last page could come again after any outage, however old it was | Tightened in 280df8c to pages from the 3 s before. A new mutation is caught, which the looser judge missed |
 | `checks/`: `side_paged_at` and `open_partial_alerts` | Yes. They follow "one incident is one page", and also catch a page too many. Cases that could not be judged were counted as kept | They are no longer counted |
 | The tests of paging, for incidents, edits and resolved alerts | Yes, by the new promises. One lost its check that the watchdog is renewed | Put back in c048b3f |

@@ -1,6 +1,7 @@
 route:
   receiver: on-call
-  group_by: [alertname, rule]
+  # Leave out `incident`, or a page that another replaces is notified as resolved while the failure goes on.
+  group_by: [alertname, rule, safezone_fleet]
   # By default Alertmanager sits on a new alert for 30 s, and on its resolution for up to 5 min.
   group_wait: 0s
   group_interval: 1s
@@ -13,22 +14,15 @@ route:
       group_by: [alertname, safezone_fleet]
       group_interval: 30s
       repeat_interval: 30s
-    # This incident has paged already, as a partial finding, and that alert stays open until it is over.
-    - matchers: [paged_as = SafezonePartialFinding]
-      receiver: nobody
     # In a large fleet some site is often away. That is work for the morning, with one ticket for each site.
     - matchers: [alertname =~ "Safezone(SiteMissing|SiteFaulty|InputStopped|RecordsRejected|Uncertain|CoordinatorsTooFarApart|PagesUndelivered)"]
       receiver: tickets
       group_by: [alertname, site, rule, safezone_fleet]
 
-# SafezonePartialFinding goes to on-call with its rule's labels, as the rule would. It fires only for a new incident,
-# so do not let the rule's own alert inhibit it: that one may be open from an earlier incident, waiting for a site.
-
 receivers:
   - name: on-call
     webhook_configs:
       - url: http://pager.example.com/on-call
-  - name: nobody
   - name: tickets
     webhook_configs:
       - url: http://pager.example.com/tickets

@@ -1,23 +1,25 @@
 //! What on-call is told.
 
+use std::borrow::Borrow;
 use std::collections::BTreeMap;
+use std::hash::{Hash, Hasher};
 use std::sync::Arc;
 
-use safezone_protocol::{Change, Group};
+use safezone_protocol::{Epoch, Group, Incident, Phase};
 use safezone_rules::Rule;
 use serde::{Deserialize, Serialize};
 
 use crate::labels::{self, Labels};
+use crate::text::{ANNOTATION_BYTES, clipped};
 use crate::{Counts, Evidence};
 
 /// What an alert is about. Alerts of different kinds fire and resolve apart from each other.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Kind {
-    /// A rule or a group is FIRING.
+    /// A rule or a group has an incident. Older checkpoints have another name for one that began while sites were missing.
+    #[serde(alias = "partial_finding")]
     Crossing,
-    /// A rule or a group is UNCERTAIN, and would fire on the data at hand.
-    PartialFinding,
     /// A rule is UNCERTAIN for a reason of its own, such as too few records.
     Uncertain,
     /// A site is away without maintenance.
@@ -35,21 +37,13 @@ pub enum Kind {
 }
 
 impl Kind {
-    /// The kinds that follow the changes of status.
-    pub(crate) const FINDINGS: [Self; 2] = [Self::Crossing, Self::PartialFinding];
-
     pub(crate) const OF_SITES: [Self; 4] =
         [Self::SiteMissing, Self::SiteFaulty, Self::InputStopped, Self::RecordsRejected];
-
-    pub(crate) fn is_finding(self) -> bool {
-        Self::FINDINGS.contains(&self)
-    }
 
     /// Its `alertname`. A crossing has none of its own, and takes its rule's name.
     pub(crate) fn alertname(self) -> Option<&'static str> {
         match self {
             Self::Crossing => None,
-            Self::PartialFinding => Some("SafezonePartialFinding"),
             Self::Uncertain => Some("SafezoneUncertain"),
             Self::SiteMissing => Some("SafezoneSiteMissing"),
             Self::SiteFaulty => Some("SafezoneSiteFaulty"),
@@ -61,26 +55,12 @@ impl Kind {
     }
 }
 
-/// The rule or group that a finding is about. Unlike an alert's labels, it outlasts an edit of the rule.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub(crate) struct Subject(String, BTreeMap<String, String>);
-
-impl Subject {
-    pub fn rule(&self) -> &str {
-        &self.0
-    }
-
-    pub fn of(change: &Change) -> Self {
-        Self(change.rule.clone(), change.group.0.iter().cloned().collect())
-    }
-}
-
 /// One alert, firing or resolved.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Alert {
     /// What it is about.
     pub kind: Kind,
-    /// Its identity: `alertname`, and perhaps `site`, or `rule` with the labels of the rule and of the group.
+    /// Its identity: `alertname`, and perhaps `site`, or `rule` and `incident` with the labels of the rule and of the group.
     pub labels: BTreeMap<String, String>,
     /// Its group, by the names in the rule's `by`.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
@@ -93,54 +73,59 @@ pub struct Alert {
     pub ends_at_unix_ms: Option<u64>,
     /// The last change that called for it, or the one that resolved it.
     pub evidence: Evidence,
-    /// The fleet's name, if it is about no rule. Alertmanager gets that as a label. A ticket that an earlier release
-    /// opened has none, and stays the same alert there.
+    /// The fleet's name, which Alertmanager gets as a label. An alert that began without one stays so.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub fleet: Option<String>,
-    /// Whether the store has no state for it after a gap in the history, in which it has probably resolved. Alertmanager may
-    /// have been told that, so it is not sent there. No page has this.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub(crate) may_have_ended: bool,
-    /// Whether this partial finding may be of an incident that paged as the rule's own alert before a cold start, on a
-    /// store that has since been replaced. On the rule's own alert, it marks a resolution that may be needless. No request has this.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub(crate) may_have_paged: bool,
+    /// The incident that it is the page of. A page from before incidents were stored gets one at its next change.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub incident: Option<Incident>,
 }
 
 impl Alert {
-    /// A firing alert about a rule, or about one of its groups.
-    pub(crate) fn of_rule(kind: Kind, rule: &Rule, group: &Group, since_ms: u64, evidence: Evidence) -> Self {
-        let labels = labels::of_rule(kind, rule, group);
-        let fill = |(name, text): (&String, &String)| {
-            (name.clone(), safezone_rules::template::fill(text, &labels, evidence.value))
-        };
-        // A rule's own words say that it has crossed its limit, which an UNCERTAIN rule may well not have.
-        let is_true = |(name, _): &(&String, &String)| {
-            kind.is_finding() || !matches!(name.as_str(), "summary" | "description")
-        };
-        let annotations = rule.annotations.iter().filter(is_true).map(fill).collect();
-        Self {
-            group: group.0.iter().cloned().collect(),
-            annotations,
-            ..Self::new(kind, labels, since_ms, evidence)
-        }
+    /// The page of an incident of a rule, or of one of its groups.
+    pub(crate) fn of_incident(rule: &Rule, group: &Group, incident: Incident, evidence: Evidence) -> Self {
+        let mut labels = labels::of_rule(Kind::Crossing, rule, group, evidence.value);
+        labels.insert(labels::INCIDENT.into(), incident.id.to_string());
+        let alert = Self::new(Kind::Crossing, labels, incident.started_at_unix_ms, evidence);
+        Self { group: group.0.iter().cloned().collect(), incident: Some(incident), ..alert }.worded_by(rule)
     }
 
     /// A firing alert with no group and no annotations.
     pub(crate) fn new(kind: Kind, labels: Labels, since_ms: u64, evidence: Evidence) -> Self {
-        let (group, annotations) = Default::default();
+        let (group, annotations, ends_at_unix_ms, fleet, incident) = Default::default();
         Self {
             kind,
             labels,
             group,
             annotations,
             starts_at_unix_ms: since_ms,
-            ends_at_unix_ms: None,
+            ends_at_unix_ms,
             evidence,
-            fleet: None,
-            may_have_ended: false,
-            may_have_paged: false,
+            fleet,
+            incident,
         }
+    }
+
+    /// The same alert with this rule's annotations.
+    pub(crate) fn worded_by(self, rule: &Rule) -> Self {
+        let fill = |(name, text): (&String, &String)| {
+            let text = safezone_rules::template::fill(text, &self.labels, self.evidence.value);
+            (name.clone(), clipped(text, ANNOTATION_BYTES))
+        };
+        // A rule's own words say that it has crossed its limit, which an UNCERTAIN rule may well not have.
+        let is_true = |(name, _): &(&String, &String)| {
+            self.kind == Kind::Crossing || !matches!(name.as_str(), "summary" | "description")
+        };
+        Self { annotations: rule.annotations.iter().filter(is_true).map(fill).collect(), ..self }
+    }
+
+    pub(crate) fn incident_id(&self) -> Option<Epoch> {
+        self.incident.map(|incident| incident.id)
+    }
+
+    /// Whether its incident may have ended long ago, so that a receiver which does not hold it open must not be sent it.
+    pub(crate) fn may_have_ended(&self) -> bool {
+        self.incident.is_some_and(|incident| incident.phase == Phase::Unknown)
     }
 
     pub(crate) fn is_firing(&self) -> bool {
@@ -152,23 +137,9 @@ impl Alert {
         self.labels.get("rule").map_or("", String::as_str)
     }
 
-    /// What it is about, if it is a finding.
-    pub(crate) fn subject(&self) -> Option<Subject> {
-        self.kind.is_finding().then(|| Subject(self.labels["rule"].clone(), self.group.clone()))
-    }
-
-    /// This alert with the words and evidence of a newer one. It keeps its labels, or receivers would take it for another.
-    pub(crate) fn continued_as(&self, newer: Self) -> Self {
-        let (labels, fleet) = (self.labels.clone(), self.fleet.clone());
-        let Self { starts_at_unix_ms, may_have_paged, .. } = *self;
-        Self { labels, fleet, starts_at_unix_ms, may_have_paged, ..newer }
-    }
-
-    /// The rule's own alert, as it would be had it paged in place of this partial finding.
-    pub(crate) fn as_crossing(&self) -> Self {
-        let mut own = Self { kind: Kind::Crossing, ..self.clone() };
-        own.labels.insert("alertname".into(), self.rule().into());
-        own
+    /// What it is about, within its rule: a page's group, or a ticket's labels. The incidents of one group share this.
+    pub(crate) fn subject(&self) -> &Labels {
+        if self.kind == Kind::Crossing { &self.group } else { &self.labels }
     }
 
     /// Older checkpoints give a ticket about undelivered pages the kind of another, and only its name says what it is.
@@ -195,6 +166,55 @@ impl Alert {
 
     pub(crate) fn resolved(&self, now_ms: u64, evidence: Evidence) -> Self {
         // Alertmanager refuses an alert that ends before it starts, and the last leader's clock may have been ahead.
-        Self { ends_at_unix_ms: Some(now_ms.max(self.starts_at_unix_ms)), evidence, ..self.clone() }
+        let ends_at_unix_ms = Some(now_ms.max(self.starts_at_unix_ms));
+        let incident = self.incident.map(|incident| incident.in_phase(Phase::Ended));
+        Self { ends_at_unix_ms, evidence, incident, ..self.clone() }
+    }
+}
+
+/// An alert as the key of a map, by its labels. Copies of those would double the memory that a storm takes.
+pub(crate) type ByLabels = Keyed<false>;
+
+/// The same, by its [subject](Alert::subject).
+pub(crate) type BySubject = Keyed<true>;
+
+#[derive(Clone, Debug)]
+pub(crate) struct Keyed<const BY_SUBJECT: bool>(pub Arc<Alert>);
+
+impl<const BY_SUBJECT: bool> Keyed<BY_SUBJECT> {
+    fn key(&self) -> &Labels {
+        if BY_SUBJECT { self.0.subject() } else { &self.0.labels }
+    }
+}
+
+impl<const BY_SUBJECT: bool> Borrow<Labels> for Keyed<BY_SUBJECT> {
+    fn borrow(&self) -> &Labels {
+        self.key()
+    }
+}
+
+impl<const BY_SUBJECT: bool> PartialEq for Keyed<BY_SUBJECT> {
+    fn eq(&self, other: &Self) -> bool {
+        self.key() == other.key()
+    }
+}
+
+impl<const BY_SUBJECT: bool> Eq for Keyed<BY_SUBJECT> {}
+
+impl<const BY_SUBJECT: bool> PartialOrd for Keyed<BY_SUBJECT> {
+    fn partial_cmp(&self, other: &Self) -> Option<std::cmp::Ordering> {
+        Some(self.cmp(other))
+    }
+}
+
+impl<const BY_SUBJECT: bool> Ord for Keyed<BY_SUBJECT> {
+    fn cmp(&self, other: &Self) -> std::cmp::Ordering {
+        self.key().cmp(other.key())
+    }
+}
+
+impl<const BY_SUBJECT: bool> Hash for Keyed<BY_SUBJECT> {
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        self.key().hash(state);
     }
 }

@@ -7,6 +7,8 @@ use safezone_rules::Rule;
 use safezone_zones::{Limit, Statistic};
 use serde::{Deserialize, Serialize};
 
+use crate::text::{PART_BYTES, clipped};
+
 /// The records in the window at a cut.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Counts {
@@ -27,7 +29,7 @@ impl Counts {
     /// None if these are not this rule's sums.
     pub fn of_sums(rule: &Rule, sums: &[i128]) -> Option<Self> {
         let records = (sums.len() == rule.condition.dims()).then(|| rule.condition.count(sums))?;
-        let (failures, failures_are) = (rule.counted_test())
+        let (failures, failures_are) = (rule.counted_test().map(|test| clipped(test, PART_BYTES)))
             .and_then(|test| {
                 Some(if passes_are_failures(rule, records)? {
                     (sums[1], format!("have {test}"))

@@ -1,12 +1,13 @@
 //! What a page says about why it was sent.
 
 use safezone_protocol::store::Fleet;
-use safezone_protocol::{Change, Decision, Epoch, Mover, RegionMover, SiteId, Status, Tick};
+use safezone_protocol::{Change, Decision, Epoch, Mover, Phase, RegionMover, SiteId, Status, Tick};
 use safezone_rules::Rule;
 use safezone_zones::Limit;
 use serde::{Deserialize, Serialize};
 
 use crate::blame::{Blame, Suspect};
+use crate::text::{PART_BYTES, SUMMARY_BYTES, clipped};
 use crate::{CategoryShare, Counts, category_shares};
 
 /// A page is read on a phone. The cut has the full lists.
@@ -47,6 +48,9 @@ pub struct Evidence {
     pub excluded_sites: Vec<String>,
     /// Why the alert stays open although the data at hand are back, and what can be done about that.
     pub waiting: Option<String>,
+    /// Why the data are incomplete, if they are.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub incomplete: Option<String>,
 }
 
 /// A rule's value over the records of one site or one region alone.
@@ -62,6 +66,8 @@ impl Evidence {
     /// `reason` says why the change is UNCERTAIN, if it is.
     pub(crate) fn of(change: &Change, rule: &Rule, fleet: &Fleet, reason: Option<String>) -> Self {
         let decision = change.status.decision();
+        let incomplete = reason.as_ref().map(|reason| clipped(reason, SUMMARY_BYTES));
+        let reason = reason.map(|reason| clipped(reason, PART_BYTES));
         let (status, missing) = match &change.status {
             Status::Safe(_) => ("SAFE", &[][..]),
             Status::Firing(_) => ("FIRING", &[][..]),
@@ -76,11 +82,20 @@ impl Evidence {
             (Some(detail), None) | (None, Some(detail)) => (format!("{status}: {detail}"), String::new()),
             (None, None) => (status.to_owned(), String::new()),
         };
+        let is_waiting = change.incident.is_some_and(|incident| match incident.phase {
+            Phase::Open | Phase::Unknown => decision.is_some_and(|it| !it.across),
+            Phase::Held => true,
+            Phase::Ended => false,
+        });
         let evidence = Self {
+            waiting: reason
+                .filter(|_| is_waiting)
+                .map(|reason| waiting(&reason, fleet, &change.holders, missing)),
+            incomplete,
             epoch: change.epoch,
             status: Some(status.into()),
-            summary: format!("{} is {state}", change.alert()),
-            filter: rule.filter.clone(),
+            summary: format!("{} is {state}", clipped(change.alert().to_string(), PART_BYTES)),
+            filter: filter_of(rule),
             missing_sites: names(fleet, missing),
             ..Self::default()
         };
@@ -91,9 +106,6 @@ impl Evidence {
             value: decision.value,
             categories: category_shares(rule, decision),
             excluded_sites: names(fleet, &decision.cut.excluded),
-            waiting: reason
-                .filter(|_| !decision.across)
-                .map(|reason| waiting(&reason, &evidence.missing_sites)),
             ..evidence
         };
         if let Some(counts) = counts.filter(|_| decision.value.is_some()) {
@@ -108,7 +120,12 @@ impl Evidence {
             let sites = evidence.excluded_sites.join(", ");
             evidence.summary += &format!(". This leaves out {sites}{others}, away for maintenance");
         }
-        evidence
+        Self { summary: clipped(evidence.summary, SUMMARY_BYTES), ..evidence }
+    }
+
+    /// That of an alert which follows no change.
+    pub(crate) fn in_words(summary: String) -> Self {
+        Self { summary: clipped(summary, SUMMARY_BYTES), ..Self::default() }
     }
 
     fn place_blame(&mut self, rule: &Rule, decision: &Decision, counts: &Counts, fleet: &Fleet) {
@@ -141,12 +158,22 @@ impl Evidence {
     }
 }
 
-fn waiting(reason: &str, missing: &[String]) -> String {
-    let remedy = missing.first().map(|site| {
+pub(crate) fn filter_of(rule: &Rule) -> Option<String> {
+    rule.filter.as_ref().map(|filter| clipped(filter, PART_BYTES))
+}
+
+fn waiting(reason: &str, fleet: &Fleet, holders: &[SiteId], missing: &[SiteId]) -> String {
+    let awaited = names(fleet, if holders.is_empty() { missing } else { holders });
+    let until = match holders.len() {
+        0 => format!("while {reason}"),
+        1..=NAMED_SITES_MAX => format!("until there are complete data from {}", awaited.join(", ")),
+        all => format!("until there are complete data from {all} sites, such as {}", awaited.join(", ")),
+    };
+    let remedy = awaited.first().map(|site| {
         format!(" To go on without a site, excuse it: safezone sites maintenance {site} --for 2h")
     });
     let remedy = remedy.unwrap_or_default();
-    format!("The data at hand are no longer across the limit, but this stays open while {reason}.{remedy}")
+    format!("The data at hand no longer show the failure, but this stays open {until}.{remedy}")
 }
 
 fn finding(rule: &Rule, decision: &Decision) -> Option<String> {
@@ -161,8 +188,8 @@ fn finding(rule: &Rule, decision: &Decision) -> Option<String> {
         (false, true) => format!("no longer {side} {limit}, but not yet recovered"),
         (false, false) => format!("not {side} {limit}"),
     };
-    let filter = rule.filter.as_ref().map_or(String::new(), |filter| format!(" (where {filter})"));
-    Some(format!("{} = {}, {verdict}{filter}", rule.value, beside(value, limit)))
+    let filter = filter_of(rule).map_or(String::new(), |filter| format!(" (where {filter})"));
+    Some(format!("{} = {}, {verdict}{filter}", clipped(&rule.value, PART_BYTES), beside(value, limit)))
 }
 
 /// A value to four digits, or as many more as it takes to show on which side of the limit it is. Its whole part is kept.

@@ -4,24 +4,35 @@ use std::collections::BTreeMap;
 
 use safezone_protocol::Group;
 use safezone_protocol::store::Member;
-use safezone_rules::Rule;
+use safezone_rules::{Rule, template};
 
 use crate::Kind;
+use crate::text::{SUMMARY_BYTES, clipped};
 
 pub(crate) type Labels = BTreeMap<String, String>;
 
-/// Marks a rule's own alert if its incident has already paged, as the alert that this label names.
-pub(crate) const PAGED_AS: &str = "paged_as";
+/// The id of a page's incident. Receivers know an alert by its labels, so no resolution can close a later incident.
+pub(crate) const INCIDENT: &str = "incident";
 
-/// Names the fleet in Alertmanager, on the alerts that are about no rule.
+/// Names the fleet in Alertmanager.
 pub(crate) const FLEET: &str = "safezone_fleet";
 
-pub(crate) fn of_rule(kind: Kind, rule: &Rule, group: &Group) -> Labels {
-    let mut labels = rule.labels.clone();
-    labels.insert("alertname".into(), kind.alertname().unwrap_or(&rule.name).into());
-    labels.insert("rule".into(), rule.name.clone());
-    let values = rule.group_label_names().into_iter().zip(&group.0);
-    labels.extend(values.map(|(name, (_, value))| (name, value.clone())));
+/// The labels that name a rule or one of its groups, whatever the rule's own `labels` are.
+pub(crate) fn of_group(rule: &Rule, group: &Group) -> Labels {
+    let values = group.0.iter().map(|(_, value)| value.clone());
+    rule.group_label_names().into_iter().zip(values).chain([("rule".into(), rule.name.clone())]).collect()
+}
+
+/// All but [`INCIDENT`] and [`FLEET`], for an alert that begins at this `value`.
+pub(crate) fn of_rule(kind: Kind, rule: &Rule, group: &Group, value: Option<f64>) -> Labels {
+    let mut ours = of_group(rule, group);
+    ours.insert("alertname".into(), kind.alertname().unwrap_or(&rule.name).into());
+    let fill = |(name, text): (&String, &String)| {
+        (name.clone(), clipped(template::fill(text, &ours, value), SUMMARY_BYTES.max(text.len())))
+    };
+    let own = rule.labels.iter().filter(|(name, _)| !Rule::TAKEN_LABELS.contains(&name.as_str()));
+    let mut labels = Labels::from_iter(own.map(fill));
+    labels.append(&mut ours);
     // As in Prometheus, a label with an empty value is the same as no label. Alertmanager lists the alert without it.
     labels.retain(|_, value| !value.is_empty());
     labels
@@ -32,6 +43,12 @@ pub(crate) fn group_in(labels: &Labels, rule: &Rule) -> Group {
     let values =
         rule.group_label_names().into_iter().map(|name| labels.get(&name).cloned().unwrap_or_default());
     Group(rule.by_names.iter().cloned().zip(values).collect())
+}
+
+/// The group with these values, unless the rule is now grouped by something else.
+pub(crate) fn group_of(rule: &Rule, values: &Labels) -> Option<Group> {
+    let labels = rule.by_names.iter().map(|name| Some((name.clone(), values.get(name)?.clone())));
+    labels.collect::<Option<Vec<_>>>().filter(|labels| labels.len() == values.len()).map(Group)
 }
 
 pub(crate) fn of_kind(kind: Kind) -> Labels {
@@ -47,6 +64,8 @@ pub(crate) fn of_site(kind: Kind, site: &Member) -> Labels {
 }
 
 /// What a ticket is about. Unlike its labels, that outlasts an edit of its rule's or its site's.
-pub(crate) fn subject_of_ticket(labels: &Labels) -> [Option<&String>; 2] {
-    [labels.get("alertname"), ["rule", "site", "destination"].iter().find_map(|name| labels.get(*name))]
+pub(crate) fn subject_of_ticket(labels: &Labels) -> Labels {
+    let about = ["rule", "site", "destination"].iter().find_map(|name| labels.get_key_value(*name));
+    let both = labels.get_key_value("alertname").into_iter().chain(about);
+    both.map(|(name, value)| (name.clone(), value.clone())).collect()
 }

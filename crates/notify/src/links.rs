@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 
 use reqwest::Url;
 
-use crate::Alert;
-use crate::labels::{FLEET, PAGED_AS};
+use crate::labels::{self, FLEET, Labels};
+use crate::{Alert, Kind};
 
 /// What links begin with.
 #[derive(Clone, Debug)]
@@ -18,11 +18,6 @@ pub(crate) struct Links {
 impl Links {
     pub fn home(&self) -> &str {
         &self.coordinators[0]
-    }
-
-    /// Whether a link leads to the page of one of this fleet's rules, groups or sites.
-    pub fn is_ours(&self, link: &str) -> bool {
-        link.split_once("/#/").is_some_and(|(home, _)| self.coordinators.iter().any(|url| url == home))
     }
 
     /// The dashboard's page for an alert's rule, group or site.
@@ -40,7 +35,7 @@ impl Links {
     }
 
     pub fn silence(&self, alert: &Alert) -> Option<String> {
-        Some(silence_form(self.alertmanager.as_ref()?, alert))
+        Some(silence_form(self.alertmanager.as_ref()?, &lasting_labels(alert)))
     }
 }
 
@@ -57,23 +52,33 @@ fn query(pairs: &BTreeMap<String, String>) -> String {
     form_urlencoded::Serializer::new(String::new()).extend_pairs(pairs).finish()
 }
 
-/// The matchers for a silence of this alert. For a finding, they cover the other kind of finding too.
-pub(crate) fn matchers(alert: &Alert) -> Vec<String> {
-    let mut labels = alert.labels.clone();
-    labels.retain(|name, _| !(alert.kind.is_finding() && ["alertname", PAGED_AS].contains(&name.as_str())));
-    labels.extend(alert.fleet.clone().map(|fleet| (FLEET.to_owned(), fleet)));
-    // The group of the sites that lack a label has no such label itself. Left out, it would match every group.
-    for (name, _) in alert.group.iter().filter(|(_, value)| value.is_empty()) {
-        labels.entry(name.replace(|letter: char| !letter.is_ascii_alphanumeric(), "_")).or_default();
+/// The labels that a silence of an alert matches. They stay the same through edits of labels, and from one incident to the next.
+fn lasting_labels(alert: &Alert) -> Labels {
+    let mut lasting = labels::subject_of_ticket(&alert.labels);
+    lasting.retain(|name, _| name != "alertname" || alert.kind != Kind::Crossing);
+    lasting.extend(alert.fleet.clone().map(|fleet| (FLEET.to_owned(), fleet)));
+    for (written, value) in &alert.group {
+        // The group of the sites that lack a label has no such label itself. Left out, it would match every group.
+        let plain = written.replace(|letter: char| !letter.is_ascii_alphanumeric(), "_");
+        let names = std::iter::successors(Some(plain), |name| Some(format!("group_{name}")));
+        let is_its_label = |name: &String| {
+            !lasting.contains_key(name) && alert.labels.get(name).map_or("", String::as_str) == value
+        };
+        let name = names.take(alert.labels.len() + 1).find(is_its_label);
+        lasting.extend(name.map(|name| (name, value.clone())));
     }
+    lasting
+}
+
+pub(crate) fn matchers(labels: &Labels) -> Vec<String> {
     // A key comes from outside, and must not be able to end its matcher and widen the silence.
     let quote = |value: &str| value.replace('\\', "\\\\").replace('"', "\\\"").replace('\n', "\\n");
     labels.iter().map(|(name, value)| format!("{name}=\"{}\"", quote(value))).collect()
 }
 
-fn silence_form(alertmanager: &Url, alert: &Alert) -> String {
+pub(crate) fn silence_form(alertmanager: &Url, labels: &Labels) -> String {
     let filter: String =
-        form_urlencoded::byte_serialize(format!("{{{}}}", matchers(alert).join(",")).as_bytes()).collect();
+        form_urlencoded::byte_serialize(format!("{{{}}}", matchers(labels).join(",")).as_bytes()).collect();
     // The origin leaves out any password, and Alertmanager's page does not read `+` as a space.
     let (origin, path) =
         (alertmanager.origin().ascii_serialization(), alertmanager.path().trim_end_matches('/'));

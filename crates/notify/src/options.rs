@@ -7,7 +7,7 @@ use anyhow::{Context, ensure};
 use reqwest::{Certificate, Url, redirect};
 
 use crate::links::Links;
-use crate::webhook::Secret;
+use crate::webhook::{Secret, fingerprint};
 
 /// Where pages go. Every coordinator must be given the same.
 #[derive(Clone, Debug, clap::Args)]
@@ -22,6 +22,11 @@ pub struct NotifyArgs {
     /// A receiver to post each page to
     #[arg(long, value_name = "URL")]
     pub webhook: Vec<Url>,
+    // Batches are off by default, since the receiver must read another body. They make a storm's pages arrive many times
+    // sooner. Use them wherever thousands of groups can cross at once. journal/delivery.md has the figures.
+    /// The same, for a receiver that takes up to 500 pages in a request, as {"pages": [...]}
+    #[arg(long, value_name = "URL")]
+    pub batch_webhook: Vec<Url>,
     // Signing is off by default. It lets a receiver tell our pages from forged ones, which is a gain that was not
     // measured. It is off because the receiver must be given the secret too. A webhook beyond loopback is refused
     // without it; turn it on for one on loopback if the machine has other users. No journal entry covers it.
@@ -37,7 +42,7 @@ pub struct NotifyArgs {
     /// Where people reach Alertmanager, for the links that silence an alert. By default it is the first --alertmanager
     #[arg(long, value_name = "URL")]
     pub alertmanager_external_url: Option<Url>,
-    /// Tells this fleet's watchdog and tickets from those of others that share its Alertmanager, as the label
+    /// Tells this fleet's alerts from those of others that share its Alertmanager, as the label
     /// `safezone_fleet`. By default it is a digest of the coordinators' URLs
     #[arg(long, value_name = "NAME", value_parser = clap::builder::NonEmptyStringValueParser::new())]
     pub fleet_name: Option<String>,
@@ -54,6 +59,7 @@ impl Default for NotifyArgs {
         Self {
             alertmanager: Vec::new(),
             webhook: Vec::new(),
+            batch_webhook: Vec::new(),
             webhook_secret_file: None,
             pages_ca: None,
             external_url: None,
@@ -68,7 +74,16 @@ impl Default for NotifyArgs {
 impl NotifyArgs {
     /// Whether there is anywhere to page.
     pub fn has_receivers(&self) -> bool {
-        !(self.alertmanager.is_empty() && self.webhook.is_empty())
+        !self.alertmanager.is_empty() || self.webhooks().next().is_some()
+    }
+
+    pub(crate) fn webhooks(&self) -> impl Iterator<Item = &Url> {
+        self.webhook.iter().chain(&self.batch_webhook)
+    }
+
+    /// The value of the label `safezone_fleet`. `fleet` is what [`crate::Source::fleet`] gives.
+    pub(crate) fn fleet_label(&self, fleet: &str) -> String {
+        self.fleet_name.clone().unwrap_or_else(|| fingerprint(fleet))
     }
 
     /// The links to these coordinators, unless the flags name another place.
@@ -83,7 +98,7 @@ impl NotifyArgs {
     pub(crate) fn secret(&self) -> anyhow::Result<Option<Secret>> {
         let secret = self.webhook_secret_file.as_deref().map(read_secret).transpose()?;
         ensure!(
-            secret.is_some() || self.webhook.iter().all(is_loopback),
+            secret.is_some() || self.webhooks().all(is_loopback),
             "a --webhook beyond loopback must be signed: pass --webhook-secret-file"
         );
         Ok(secret)
@@ -91,9 +106,13 @@ impl NotifyArgs {
 
     /// The client that reaches the destinations.
     pub(crate) fn client(&self) -> anyhow::Result<reqwest::Client> {
-        for url in self.alertmanager.iter().chain(&self.webhook) {
+        for url in self.alertmanager.iter().chain(self.webhooks()) {
             ensure!(["http", "https"].contains(&url.scheme()), "{url} must begin with http:// or https://");
         }
+        ensure!(
+            !self.webhook.iter().any(|url| self.batch_webhook.contains(url)),
+            "one URL is given both as --webhook and as --batch-webhook: choose one"
+        );
         // A redirect would turn the POST into a GET, whose success would pass for a delivery.
         let mut http = reqwest::Client::builder().redirect(redirect::Policy::none()).no_proxy();
         if let Some(path) = &self.pages_ca {

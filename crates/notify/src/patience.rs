@@ -98,14 +98,4 @@ mod tests {
         patience.close(first, Outcome::TimedOut, start + TIMEOUT);
         assert_eq!(patience.deadline(second, start + TIMEOUT), start + ALONE + TIMEOUT);
     }
-
-    /// That cannot be had together with 5 s for each page and 3 s for the next. See journal/bug-slow-webhook-gets-several-requests.md.
-    #[test]
-    #[should_panic(expected = "a second page may leave")]
-    fn pages_come_one_at_a_time_although_one_takes_seconds() {
-        let (start, mut patience) = (Instant::now(), Patience::default());
-        let first = patience.open();
-        patience.deadline(first, start);
-        assert!(!patience.has_room(start + TIMEOUT / 2), "a second page may leave");
-    }
 }

@@ -19,6 +19,11 @@ const STORE_RETRY: Duration = Duration::from_millis(50);
 
 const CHECKPOINT: &str = "pages";
 const RECENT: &str = "pages/recent";
+const HEARD: &str = "heard/alertmanager";
+
+/// An incident is recorded as heard this long after it was, and within twice that. A new leader then resolves none before
+/// Alertmanager has had its second to notify.
+const HEARD_LAG: Duration = Duration::from_millis(500);
 
 fn progress_of(receiver: &str) -> String {
     format!("delivered/{receiver}/rules")
@@ -44,8 +49,8 @@ pub(crate) async fn load(source: &impl Source, webhooks: &[Url], may_do: bool) -
     };
     // Nearly always an outbox is named for its webhook's URL, and all the notes can be read at once.
     let expected = Address::all(webhooks, &[]);
-    let (mut checkpoint, recent, receivers) =
-        tokio::join!(checkpoint, read(source, RECENT), progress(&expected));
+    let (mut checkpoint, recent, heard, receivers) =
+        tokio::join!(checkpoint, read(source, RECENT), read(source, HEARD), progress(&expected));
     let addresses = Address::all(webhooks, checkpoint.addresses());
     let receivers = if addresses == expected { receivers } else { progress(&addresses).await };
     if checkpoint.has_no_lineage() {
@@ -53,7 +58,7 @@ pub(crate) async fn load(source: &impl Source, webhooks: &[Url], may_do: bool) -
             checkpoint.drop_delivered(receiver, read(source, &format!("delivered/{receiver}")).await);
         }
     }
-    Notes { checkpoint, recent, receivers: receivers.into_iter().collect(), addresses }
+    Notes { checkpoint, recent, heard, receivers: receivers.into_iter().collect(), addresses }
 }
 
 pub(crate) async fn load_checkpoint(source: &impl Source) -> Saved {
@@ -119,6 +124,20 @@ impl<S: Source> Session<'_, S> {
             tokio::select! {
                 _ = paging.changed() => {}
                 _ = saves.changed() => {}
+            }
+        }
+    }
+
+    pub async fn keep_saving_what_alertmanager_has_heard(&self) {
+        let mut saved = None;
+        loop {
+            let Some(heard) = self.paging.borrow().heard() else { return };
+            if saved.is_some() {
+                sleep(HEARD_LAG).await;
+            }
+            if saved.as_ref() != Some(&heard) {
+                self.save(HEARD, saved.insert(heard.clone()).clone()).await;
+                self.quietly(|paging| paging.feed().note_saved(heard));
             }
         }
     }

@@ -3,6 +3,7 @@
 //! They share one task, and a page needs about ten turns of it to leave. So work that grows with a flood is done a slice
 //! at a time, or on another thread.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -16,7 +17,7 @@ use crate::fence::Fence;
 use crate::links::Links;
 use crate::paging::Crowded;
 use crate::saving::{load_checkpoint, off_the_runtime};
-use crate::storm::Storms;
+use crate::storm::{Storm, StormCache, Storms};
 use crate::troubles::{self, Inspector};
 use crate::{Alert, NotifyArgs, PagingState, STEP, Source};
 
@@ -32,6 +33,7 @@ pub(crate) struct Session<'a, S> {
     /// The fleet's name in Alertmanager.
     pub fleet: String,
     pub paging: watch::Sender<PagingState>,
+    pub storms: Arc<StormCache>,
     /// Changes whenever a note has been saved, after which more pages may leave.
     pub saves: watch::Sender<()>,
 }
@@ -51,17 +53,15 @@ impl<S: Source> Session<'_, S> {
         outcome
     }
 
-    /// Does `work` on the alerts of these `rules` as they are now, and on their storms, on a thread of its own.
-    pub fn study<T: Send + 'static, W: FnOnce(&[Arc<Alert>], Storms) -> T + Send + 'static>(
-        &self,
-        paging: &mut watch::Receiver<PagingState>,
-        rules: &dyn Fn(&str) -> bool,
-        work: W,
-    ) -> impl Future<Output = T> + use<T, W, S> {
-        let (snapshot, source) = (paging.borrow_and_update().snapshot(rules), self.source.clone());
-        off_the_runtime(move || {
-            work(&snapshot.alerts, snapshot.storms(|rule, group| source.latest_counts(rule, group)))
-        })
+    /// The storms that these alerts are part of.
+    pub fn storms_of<'a>(&self, alerts: impl Iterator<Item = &'a Arc<Alert>>) -> Storms {
+        let rules = BTreeSet::from_iter(alerts.filter(|it| !it.group.is_empty()).map(|it| it.rule()));
+        rules.into_iter().filter_map(|rule| Some((rule.to_owned(), self.storm_of(rule)?))).collect()
+    }
+
+    fn storm_of(&self, rule: &str) -> Option<Storm> {
+        let source = self.source.clone();
+        self.storms.of(&self.paging.borrow(), rule, move |rule, group| source.latest_counts(rule, group))
     }
 
     fn step(&self, paging: &mut PagingState) -> bool {
@@ -103,11 +103,7 @@ impl<S: Source> Session<'_, S> {
                 let explain = |reason: &_, missing: &_| self.source.explain(reason, missing);
                 let mut troubles = inspector.inspect(now_ms, &stored, &health, explain);
                 for failing in destinations.iter().filter(|it| it.has_failed_pages()) {
-                    let trouble = troubles::of_destination(now_ms, &failing.name);
-                    troubles.insert(trouble.alert.labels.clone(), trouble);
-                }
-                for trouble in troubles.values_mut().filter(|it| it.alert.rule().is_empty()) {
-                    trouble.alert.fleet = Some(self.fleet.clone());
+                    troubles.add(troubles::of_destination(now_ms, &failing.name));
                 }
                 // Catching up first gives these pages an epoch of this term.
                 self.paging

@@ -7,34 +7,41 @@ use safezone_protocol::Group;
 use safezone_rules::Rule;
 use serde::de::IgnoredAny;
 
+use crate::labels::{self, FLEET, Labels};
 use crate::links::{self, Links};
-use crate::{Alert, Evidence, Kind, NotifyArgs, alertmanager};
+use crate::{NotifyArgs, alertmanager};
 
 const TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Links to Alertmanager's form for a silence, and asks it what is silenced.
 pub struct Silences {
     links: Links,
+    fleet: String,
     /// Where each replica lists its alerts.
     lists: Vec<Url>,
     http: Option<reqwest::Client>,
 }
 
 impl Silences {
-    /// With flags that a [`crate::Notifier`] would refuse, it knows of no silence.
-    pub fn new(args: &NotifyArgs) -> Self {
+    /// `fleet` is what [`crate::Source::fleet`] gives. With flags that a [`crate::Notifier`] would refuse, it knows of no silence.
+    pub fn new(args: &NotifyArgs, fleet: &str) -> Self {
         let lists = args.alertmanager.iter().map(alertmanager::alerts_url).collect();
-        Self { links: args.links(Vec::new()), lists, http: args.client().ok() }
+        Self {
+            links: args.links(Vec::new()),
+            fleet: args.fleet_label(fleet),
+            lists,
+            http: args.client().ok(),
+        }
     }
 
     /// The form for a silence of a rule's group, if there is an Alertmanager.
     pub fn form_url(&self, rule: &Rule, group: &Group) -> Option<String> {
-        self.links.silence(&alert_of(rule, group))
+        Some(links::silence_form(self.links.alertmanager.as_ref()?, &self.labels(rule, group)))
     }
 
     /// Whether a group has an alert that fires under a silence, if any replica answers.
     pub async fn is_silenced(&self, rule: &Rule, group: &Group) -> Option<bool> {
-        let matchers = links::matchers(&alert_of(rule, group));
+        let matchers = links::matchers(&self.labels(rule, group));
         for mut url in self.lists.clone() {
             url.query_pairs_mut()
                 .extend_pairs([("active", "false"), ("inhibited", "false"), ("unprocessed", "false")])
@@ -47,8 +54,8 @@ impl Silences {
         }
         None
     }
-}
 
-fn alert_of(rule: &Rule, group: &Group) -> Alert {
-    Alert::of_rule(Kind::Crossing, rule, group, 0, Evidence::default())
+    fn labels(&self, rule: &Rule, group: &Group) -> Labels {
+        labels::of_group(rule, group).into_iter().chain([(FLEET.into(), self.fleet.clone())]).collect()
+    }
 }

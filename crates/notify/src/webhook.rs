@@ -4,33 +4,34 @@
 //! later pages leave, and a new leader repeats those that were not. A page waits until its alert's last one is recorded,
 //! so a repeat never undoes a later page.
 
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use base64::Engine;
 use base64::prelude::{BASE64_STANDARD, BASE64_URL_SAFE_NO_PAD};
+use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use futures::{FutureExt, StreamExt};
 use reqwest::header::{HeaderMap, HeaderValue};
 use ring::{digest, hmac};
 use safezone_net::now;
-use serde_json::json;
+use serde_json::{Value, json};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::destination::Destination;
+use crate::links::Links;
 use crate::paging::Outcome;
 use crate::patience::{Patience, TIMEOUT};
 use crate::session::Session;
 use crate::storm::{self, Storms};
-use crate::{Alert, Page, PagingState, Source};
+use crate::{Page, Source};
 
 /// How often it looks whether a page is due to be tried again, and the pause between rules while requests do not get through.
 const RETRY_STEP: Duration = Duration::from_millis(20);
 
-/// How long a group's page waits for fresh words about its storm.
-const RANKING_PATIENCE: Duration = Duration::from_millis(100);
+/// The most pages in a request, for a receiver that takes batches.
+const BATCH_MAX: usize = 500;
 
 const MIN_SECRET_BYTES: usize = 16;
 
@@ -63,6 +64,7 @@ pub(crate) struct Webhook {
     pub receiver: String,
     pub destination: Destination,
     pub secret: Option<Secret>,
+    pub takes_batches: bool,
 }
 
 impl Webhook {
@@ -79,75 +81,51 @@ impl Webhook {
     }
 
     async fn keep_posting(&self, session: &Session<'_, impl Source>, progressed: &Notify) {
-        let (mut storms, mut saves, mut paging) =
-            (Storms::default(), session.saves.subscribe(), session.paging.subscribe());
-        paging.mark_changed();
-        let (mut unavailable_for, mut ranking) = (None::<Page>, None);
-        let patience = Mutex::<Patience>::default();
+        let (mut saves, mut unavailable_for) = (session.saves.subscribe(), None::<Vec<Page>>);
+        let (patience, most) = (Mutex::<Patience>::default(), if self.takes_batches { BATCH_MAX } else { 1 });
         let mut requests = FuturesUnordered::new();
         loop {
             saves.mark_unchanged();
             self.destination.set_backlog(session.paging.borrow().backlog(&self.receiver));
             let has_room = lock(&patience).has_room(Instant::now());
-            let next = || session.quietly(|paging| paging.next_page(&self.receiver, now().steady_ms));
-            let Some(page) = has_room.then(next).flatten() else {
-                let (page, outcome): (Page, Outcome) = tokio::select! {
+            let next = || session.quietly(|paging| paging.next_pages(&self.receiver, now().steady_ms, most));
+            let Some(pages) = has_room.then(next).flatten() else {
+                let (pages, outcome): (Vec<Page>, Outcome) = tokio::select! {
                     biased;
                     Some(ended) = requests.next() => ended,
                     _ = timeout(RETRY_STEP, saves.changed()) => continue,
                 };
-                let settle = |paging: &mut PagingState| {
-                    Some(paging.settle(&self.receiver, now().steady_ms, &page, outcome))
-                };
-                let outcome = session.quietly(settle).unwrap_or(outcome);
+                session.quietly(|paging| paging.settle(&self.receiver, now().steady_ms, &pages, outcome));
                 if outcome == Outcome::Taken {
                     progressed.notify_one();
                 }
-                unavailable_for = (outcome == Outcome::Unavailable).then_some(page);
+                unavailable_for = (outcome == Outcome::Unavailable).then_some(pages);
                 continue;
             };
             // One rule's tries have their own pauses, but there may be a thousand rules.
-            if unavailable_for.take().is_some_and(|last| last.alert.rule() != page.alert.rule()) {
+            if unavailable_for.take().is_some_and(|last| last[0].alert.rule() != pages[0].alert.rule()) {
                 sleep(RETRY_STEP).await;
             }
-            // A flood takes long to rank, and its pages go on with the last words about it meanwhile.
-            let is_due = ranking.is_none() && paging.has_changed().unwrap_or(false);
-            if is_due && storm::key(&page.alert).is_some() {
-                let mut begun = Box::pin(session.study(&mut paging, &|_| true, |_, storms| storms));
-                match timeout(RANKING_PATIENCE, &mut begun).await {
-                    Ok(ranked) => storms = ranked,
-                    Err(_) => ranking = Some(begun),
-                }
-            } else if let Some(ranked) = ranking.as_mut().and_then(FutureExt::now_or_never) {
-                (storms, ranking) = (ranked, None);
-            }
-            let (storm, request) = (storms.of(&page.alert).cloned(), lock(&patience).open());
-            requests.push(self.post(page, storm, request, &patience, session));
+            let request = lock(&patience).open();
+            requests.push(self.post(pages, request, &patience, session));
         }
     }
 
     async fn post(
         &self,
-        page: Page,
-        storm: Option<Arc<str>>,
+        pages: Vec<Page>,
         request: u64,
         patience: &Mutex<Patience>,
         session: &Session<'_, impl Source>,
-    ) -> (Page, Outcome) {
-        let links = session.links();
-        let alert = json!(Alert { may_have_paged: false, ..Alert::clone(&page.alert) });
-        let id = fingerprint(&alert.to_string());
-        let body = json!({
-            "id": id,
-            "state": if page.alert.ends_at_unix_ms.is_some() { "resolved" } else { "firing" },
-            "epoch": page.epoch,
-            "cut": links.cut(&page.alert),
-            "url": links.dashboard(&page.alert),
-            "mirrors": links.mirrors(&page.alert),
-            "silence": links.silence(&page.alert),
-            "storm": storm.as_deref(),
-            "alert": alert,
-        });
+    ) -> (Vec<Page>, Outcome) {
+        let (links, storms) = (session.links(), session.storms_of(pages.iter().map(|page| &page.alert)));
+        let (id, body) = if self.takes_batches {
+            let (ids, bodies): (String, Vec<_>) =
+                pages.iter().map(|page| body_of(page, &links, &storms)).unzip();
+            (fingerprint(&ids), Value::from_iter([("pages", bodies)]))
+        } else {
+            body_of(&pages[0], &links, &storms)
+        };
         let (body, unix_s) = (body.to_string(), now().unix_ms / 1000);
         let header = |text: &str| HeaderValue::from_str(text).expect("base64 is fit for a header");
         let mut headers = HeaderMap::new();
@@ -165,8 +143,26 @@ impl Webhook {
         let outcome =
             self.destination.post(body.into_bytes(), headers, TIMEOUT, &session.fence, waiting).await;
         lock(patience).close(request, outcome, Instant::now());
-        (page, outcome)
+        (pages, outcome)
     }
+}
+
+/// A page's id, which a repeat has too, and its body.
+fn body_of(Page { alert, epoch, .. }: &Page, links: &Links, storms: &Storms) -> (String, Value) {
+    let told = json!(alert);
+    let id = fingerprint(&told.to_string());
+    let mut body = json!({
+        "id": id,
+        "state": if alert.is_firing() { "firing" } else { "resolved" },
+        "epoch": epoch,
+        "cut": links.cut(alert),
+        "url": links.dashboard(alert),
+        "mirrors": links.mirrors(alert),
+        "silence": links.silence(alert),
+        "storm": storm::words_for(alert, storms),
+    });
+    body["alert"] = told;
+    (id, body)
 }
 
 fn lock(patience: &Mutex<Patience>) -> MutexGuard<'_, Patience> {

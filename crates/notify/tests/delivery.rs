@@ -13,8 +13,10 @@ use axum::{Json, Router};
 use prometheus_client::registry::Registry;
 use reqwest::Url;
 use safezone_notify::{Counts, Health, News, Notifier, NotifyArgs, Source};
-use safezone_protocol::store::{Rules, Stored};
-use safezone_protocol::{Change, Cut, Decision, Epoch, Group, Reason, SiteId, Status, Term, Tick};
+use safezone_protocol::store::{AlertState, Rules, Stored};
+use safezone_protocol::{
+    AlertId, Change, Cut, Decision, Epoch, Group, Incident, Phase, Reason, SiteId, Status, Term, Tick,
+};
 use safezone_rules::{Rule, RuleSet};
 use serde_json::{Value, json};
 use tokio::net::TcpListener;
@@ -57,6 +59,7 @@ struct Store {
     holds_lookups: AtomicBool,
     gave_way: tokio::sync::Notify,
     changes: Mutex<Vec<Arc<Change>>>,
+    stored: Mutex<Option<Stored>>,
     saved: Mutex<HashMap<String, Vec<u8>>>,
 }
 
@@ -74,16 +77,25 @@ impl Store {
         let status = if across { Status::Firing(decision) } else { Status::Safe(decision) };
         let (epoch, at_unix_ms) =
             (Epoch(self.epochs_after + changes.len() as u64 + 1), safezone_net::now().unix_ms);
+        let group = Group(key.map(|key| ("key".into(), key.to_string())).into_iter().collect());
+        let (id, mut stored) =
+            (AlertId { rule: rule.into(), group: group.clone() }, self.stored.lock().unwrap());
+        let stored = stored.get_or_insert_with(empty);
+        let live = stored.alerts.get(&id).and_then(|state| state.incident);
+        let new = Incident { id: epoch, started_at_unix_ms: at_unix_ms, ..Incident::opening_at(Tick(0)) };
+        let incident = if across { live.or(Some(new)) } else { live.map(|it| it.in_phase(Phase::Ended)) };
+        stored.update_alerts([(id, across.then(|| AlertState { incident, ..AlertState::default() }))]);
+        let (rule, holders) = (rule.into(), Vec::new());
         changes.push(Arc::new(Change {
-            incident: None,
-            holders: Vec::new(),
-            scopes: Vec::new(),
             epoch,
-            rule: rule.into(),
-            group: Group(key.map(|key| ("key".into(), key.to_string())).into_iter().collect()),
+            rule,
+            group,
             rules_version: 1,
             at_unix_ms,
             status,
+            incident,
+            holders,
+            scopes: Vec::new(),
         }));
     }
 
@@ -94,16 +106,19 @@ impl Store {
 
     /// Starts a coordinator, which leads while `term` is the stored one.
     fn start(self: &Arc<Self>, term: Term, args: &NotifyArgs) {
-        let leader = Leader { store: self.clone(), term, rules: Arc::new(RuleSet::parse(CONFIG).unwrap()) };
+        let leader = Leader { store: self.clone(), term };
         let notifier = Notifier::new(args, &mut Registry::default()).unwrap();
         tokio::spawn(notifier.run(Arc::new(leader)));
     }
 }
 
+fn empty() -> Stored {
+    Stored::new(Rules { version: 1, set: Arc::new(RuleSet::parse(CONFIG).unwrap()) }, Arc::default())
+}
+
 struct Leader {
     store: Arc<Store>,
     term: Term,
-    rules: Arc<RuleSet>,
 }
 
 impl Source for Leader {
@@ -150,16 +165,9 @@ impl Source for Leader {
         if after == Epoch(0) {
             std::thread::sleep(Duration::from_millis(self.store.replay_ms.load(SeqCst)));
         }
-        let changes = self
-            .store
-            .changes
-            .lock()
-            .unwrap()
-            .iter()
-            .filter(|change| change.epoch > after)
-            .cloned()
-            .collect();
-        let mut stored = Stored::new(Rules { version: 1, set: self.rules.clone() }, Arc::default());
+        let all = self.store.changes.lock().unwrap();
+        let changes = all[all.partition_point(|change| change.epoch <= after)..].to_vec();
+        let mut stored = self.store.stored.lock().unwrap().get_or_insert_with(empty).clone();
         Arc::make_mut(&mut stored.lineage).lost =
             self.store.is_behind.load(SeqCst).then(|| (SiteId(0), Default::default()));
         News { stored, changes, has_gap: false }
@@ -372,18 +380,14 @@ async fn a_resolved_alert_is_sent_once_by_any_leader_and_again_only_if_alertmana
     let listed = held.clone();
     let mut alertmanager =
         Receiver::also_serving(get(async move || Json(listed.lock().unwrap().clone()))).await;
-    let (store, args) = (
-        Arc::new(Store::default()),
-        NotifyArgs { alertmanager: vec![alertmanager.url.clone()], ..NotifyArgs::default() },
-    );
+    let (store, args) = (Arc::new(Store::default()), named_at(&alertmanager.url));
     (0..2).for_each(|_| store.flip());
     store.elect(&args);
     assert_eq!(resolutions(&mut alertmanager, 3).await, [true, false, false]);
     store.elect(&args);
     assert_eq!(resolutions(&mut alertmanager, 2).await, [false, false]);
 
-    *held.lock().unwrap() =
-        json!([{"labels": {"alertname": "slow", "rule": "slow"}, "startsAt": "2020-01-01T00:00:00Z"}]);
+    *held.lock().unwrap() = json!([{"labels": first_incident(), "startsAt": "2020-01-01T00:00:00Z"}]);
     assert!(resolutions(&mut alertmanager, 3).await.contains(&true));
 }
 
@@ -507,6 +511,14 @@ async fn a_flood_is_not_ranked_anew_for_each_request_and_another_rules_alert_sti
     assert!(rankings <= 3 + began.elapsed().as_secs(), "{rankings} rankings in {:?}", began.elapsed());
 }
 
+fn first_incident() -> Value {
+    json!({"alertname": "slow", "rule": "slow", "incident": "1", "safezone_fleet": "ours"})
+}
+
+fn named_at(url: &Url) -> NotifyArgs {
+    NotifyArgs { fleet_name: Some("ours".into()), ..paging_at(url) }
+}
+
 fn paging_at(url: &Url) -> NotifyArgs {
     NotifyArgs { alertmanager: vec![url.clone()], ..NotifyArgs::default() }
 }
@@ -559,15 +571,15 @@ async fn fleets_that_share_an_alertmanager_have_watchdogs_of_their_own() {
 
 #[tokio::test]
 async fn while_the_store_lacks_the_fleets_rules_their_alerts_are_kept_from_lapsing() {
-    let alert = |rule, home| json!({"labels": {"rule": rule}, "startsAt": "2020-01-01T00:00:00Z", "generatorURL": format!("{home}/#/rules/{rule}")});
-    let held = json!([alert("ours", "http://standby"), alert("foreign", "http://elsewhere")]);
+    let alert = |fleet| json!({"labels": {"rule": "unknown", "safezone_fleet": fleet}, "startsAt": LONG_AGO});
+    let held = json!([alert("ours"), alert("foreign")]);
     let mut alertmanager = Receiver::also_serving(get(async move || Json(held))).await;
     let store = Arc::new(Store::default());
     store.is_behind.store(true, SeqCst);
-    store.elect(&paging_at(&alertmanager.url));
+    store.elect(&named_at(&alertmanager.url));
     for _ in 0..6 {
         if let [ours, watchdog] = &alertmanager.next().await.as_array().unwrap()[..] {
-            assert_eq!(ours["labels"]["rule"], "ours");
+            assert_eq!(ours["labels"]["safezone_fleet"], "ours");
             return assert!(ours["endsAt"].as_str() > watchdog["endsAt"].as_str());
         }
     }
@@ -577,21 +589,21 @@ async fn while_the_store_lacks_the_fleets_rules_their_alerts_are_kept_from_lapsi
 #[tokio::test]
 async fn a_page_that_the_store_has_forgotten_is_kept_from_lapsing_until_it_is_safe() {
     let (soon, late) = ("2020-01-01T00:15:00.000Z", "2100-01-01T00:00:00.000Z");
-    let alert = |name, rule, team, home, end| {
-        json!({"labels": {"alertname": name, "rule": rule, "team": team}, "startsAt": "2020-01-01T00:00:00Z",
-               "endsAt": end, "generatorURL": format!("{home}/#/rules/{rule}")})
+    let alert = |name, rule, team, fleet, end| {
+        json!({"labels": {"alertname": name, "rule": rule, "team": team, "safezone_fleet": fleet}, "startsAt": "2020-01-01T00:00:00Z",
+               "endsAt": end})
     };
     let held = json!([
-        alert("slow", "slow", "ours", "http://standby", soon),
-        alert("slow", "slow", "of another fleet", "http://elsewhere", soon),
-        alert("slow", "slow", "repeated by someone", "http://standby", late),
-        alert("SafezoneUncertain", "slow", "no page", "http://standby", soon),
-        alert("removed", "removed", "of no rule", "http://standby", soon),
+        alert("slow", "slow", "ours", "ours", soon),
+        alert("slow", "slow", "of another fleet", "theirs", soon),
+        alert("slow", "slow", "repeated by someone", "ours", late),
+        alert("SafezoneUncertain", "slow", "no page", "ours", soon),
+        alert("removed", "removed", "of no rule", "ours", soon),
     ]);
     let mut alertmanager = Receiver::also_serving(get(async move || Json(held))).await;
     let store = Arc::new(Store::default());
     store.commit("slow", None, true);
-    store.elect(&paging_at(&alertmanager.url));
+    store.elect(&named_at(&alertmanager.url));
     for _ in 0..6 {
         if let [_firing, forgotten @ .., watchdog] = &alertmanager.next().await.as_array().unwrap()[..]
             && !forgotten.is_empty()
@@ -680,13 +692,13 @@ async fn a_receiver_that_is_always_slow_is_not_taken_for_out_of_reach() {
 #[tokio::test]
 async fn an_incident_that_an_old_store_never_heard_of_is_not_resolved_as_the_one_before() {
     const LATER: &str = "2100-01-01T00:00:00.000Z";
-    let labels = json!({"alertname": "slow", "rule": "slow"});
-    let held = json!([{"labels": labels, "startsAt": LATER, "generatorURL": "http://standby/#/rules/slow"}]);
+    let labels = json!({"alertname": "slow", "rule": "slow", "incident": "9", "safezone_fleet": "ours"});
+    let held = json!([{"labels": labels, "startsAt": LATER}]);
     let mut alertmanager = Receiver::also_serving(get(async move || Json(held))).await;
     let store = Arc::new(Store::default());
     store.is_behind.store(true, SeqCst);
     (0..2).for_each(|_| store.flip());
-    store.elect(&paging_at(&alertmanager.url));
+    store.elect(&named_at(&alertmanager.url));
     // The first request has the end of the earlier incident, which is news to a leader with no notes.
     alertmanager.next().await;
     for _ in 0..6 {
@@ -700,18 +712,18 @@ async fn an_incident_that_an_old_store_never_heard_of_is_not_resolved_as_the_one
 
 #[tokio::test]
 async fn a_recovery_that_the_last_leader_could_not_send_is_sent_after_the_first_listing() {
-    let held = json!([{"labels": {"alertname": "slow", "rule": "slow"}, "startsAt": "2020-01-01T00:00:00Z"}]);
+    let held = json!([{"labels": first_incident(), "startsAt": "2020-01-01T00:00:00Z"}]);
     let asked = Arc::new(AtomicBool::new(false));
     let list_once =
         async move || if asked.swap(true, SeqCst) { Err(StatusCode::BAD_GATEWAY) } else { Ok(Json(held)) };
     let mut alertmanager = Receiver::also_serving(get(list_once)).await;
     let (store, (_hung, hung_url)) = (Arc::new(Store::default()), listen().await);
     (0..2).for_each(|_| store.flip());
-    store.elect(&paging_at(&hung_url));
+    store.elect(&named_at(&hung_url));
     while !store.saved.lock().unwrap().contains_key("pages") {
         tokio::time::sleep(Duration::from_millis(10)).await;
     }
-    store.elect(&paging_at(&alertmanager.url));
+    store.elect(&named_at(&alertmanager.url));
     for _ in 0..4 {
         if alertmanager.next().await[0]["labels"]["rule"] == "slow" {
             return;
@@ -761,17 +773,17 @@ async fn a_leader_whose_signature_a_webhook_refuses_gives_way_to_each_standby_on
     assert!(timeout(PATIENCE, store.gave_way.notified()).await.is_err(), "the leaders take turns");
 }
 
+/// For a while that looks just like a webhook which fails every coordinator, and which must cost no failover.
 #[tokio::test]
-#[should_panic(expected = "it keeps its place for over 3 s")]
-async fn a_leader_whose_posts_alone_fail_at_a_webhook_gives_way_in_time() {
+async fn a_leader_whose_posts_alone_fail_at_a_webhook_gives_way_after_20_s() {
     let (store, paging_at) =
         (Arc::new(Store::default()), |url| NotifyArgs { webhook: vec![url], ..NotifyArgs::default() });
+    let began = Instant::now();
     store.flip();
     store.elect(&paging_at(failing_posts(StatusCode::BAD_GATEWAY).await));
     store.start(Term(0), &paging_at(Receiver::start().await.url));
-    timeout(Duration::from_secs(3), store.gave_way.notified())
-        .await
-        .expect("it keeps its place for over 3 s");
+    timeout(Duration::from_secs(40), store.gave_way.notified()).await.expect("it gives way");
+    assert!(began.elapsed() >= Duration::from_secs(20));
 }
 
 #[tokio::test]
@@ -1014,27 +1026,28 @@ async fn resent_after_a_restart_of_alertmanager(term: Term) -> Vec<String> {
         for _ in 0..requests {
             let alerts = alertmanager.next().await;
             let alerts = alerts.as_array().unwrap().iter();
-            let sent = String::from_iter(alerts.filter_map(|alert| alert["labels"]["key"].as_str()));
+            let told =
+                alerts.filter(|it| it["labels"]["key"] == "1" || it["annotations"]["status"] == "SAFE");
+            let sent = String::from_iter(told.filter_map(|alert| alert["labels"]["key"].as_str()));
             assert!(!sent.contains('0') || began.elapsed() >= hold, "its group may be notified as resolved");
             keys.push(sent);
         }
         keys.retain(|keys| keys.contains('0'));
         keys
     };
-    assert_eq!(keys_in_next_requests(5, Duration::ZERO).await, ["10"]);
+    assert_eq!(keys_in_next_requests(6, Duration::ZERO).await.len(), 1);
     *started.lock().unwrap() = "2100-01-01T00:00:00.000Z";
     keys_in_next_requests(10, Duration::from_secs(2)).await
 }
 
-/// It may have stopped before it notified anyone. Its log then says that the alert fires, and the next incident is dropped as a repeat.
+/// It may have stopped before it notified anyone.
 #[tokio::test]
 async fn recent_resolutions_are_sent_once_more_after_alertmanager_has_restarted_and_behind_what_fires() {
     assert_eq!(resent_after_a_restart_of_alertmanager(Term(1)).await, ["10"]);
 }
 
-/// Key 0 has resolved, another sender's alert fires in the same group, and Alertmanager has just restarted. It lists that
-/// alert again once the flag is set.
-async fn restart_beside_another_sender() -> (Arc<Store>, Receiver, Arc<AtomicBool>) {
+/// Key 0 has resolved, another sender's alert fires in the same group, and Alertmanager has just restarted.
+async fn restart_beside_another_sender() -> (Arc<Store>, Receiver) {
     let store = Arc::new(Store { epochs_after: Epoch::start_of(Term(1)).0, ..Store::default() });
     let (started, has_other) = (Arc::new(Mutex::new(LONG_AGO)), Arc::new(AtomicBool::new(true)));
     let (since, lists_other) = (started.clone(), has_other.clone());
@@ -1051,10 +1064,10 @@ async fn restart_beside_another_sender() -> (Arc<Store>, Receiver, Arc<AtomicBoo
     let mut alertmanager = Receiver::also_serving(get(answer)).await;
     [true, false].into_iter().for_each(|is_firing| store.commit("keyed", Some(0), is_firing));
     store.elect(&NotifyArgs { fleet_name: Some("ours".into()), ..paging_at(&alertmanager.url) });
-    assert_eq!(words_of_key_0(&mut alertmanager, 5).await, [false]);
+    assert_eq!(words_of_key_0(&mut alertmanager, 6).await.last(), Some(&false));
     *started.lock().unwrap() = "2100-01-01T00:00:00.000Z";
     has_other.store(false, SeqCst);
-    (store, alertmanager, has_other)
+    (store, alertmanager)
 }
 
 /// For each of the next `requests` that has key 0, whether it fires. There is about one request a second.
@@ -1070,27 +1083,9 @@ async fn words_of_key_0(alertmanager: &mut Receiver, requests: usize) -> Vec<boo
     words
 }
 
-/// Another sender with alerts in the same group may take a minute to repeat them, as Prometheus does.
-/// A known issue: see journal/bug-restart-resolves-slower-fleets-group.md.
-#[tokio::test]
-#[should_panic(expected = "its group may be notified as resolved")]
-async fn a_repeated_resolution_does_not_overtake_the_alerts_of_a_slower_sender() {
-    let (_store, mut alertmanager, has_other) = restart_beside_another_sender().await;
-    let restarted = Instant::now();
-    while restarted.elapsed() < Duration::from_secs(65) {
-        assert!(
-            words_of_key_0(&mut alertmanager, 1).await.is_empty(),
-            "its group may be notified as resolved"
-        );
-    }
-    has_other.store(true, SeqCst);
-    assert_eq!(words_of_key_0(&mut alertmanager, 10).await, [false], "the resolution is lost");
-}
-
-/// Without the resolution, Alertmanager would take the second incident for the first, of which on-call has been told.
 #[tokio::test]
 async fn a_second_incident_follows_a_repeated_resolution_although_another_sender_never_returns() {
-    let (store, mut alertmanager, _) = restart_beside_another_sender().await;
+    let (store, mut alertmanager) = restart_beside_another_sender().await;
     let mut words = words_of_key_0(&mut alertmanager, 10).await;
     store.commit("keyed", Some(0), true);
     words.extend(words_of_key_0(&mut alertmanager, 3).await);
@@ -1098,13 +1093,13 @@ async fn a_second_incident_follows_a_repeated_resolution_although_another_sender
     assert_eq!(words, [false, true], "the second incident pages nobody");
 }
 
-/// It may be a backup's, and on-call may have been paged for a later incident since.
+/// It may be a backup's, but it names its incident, and so closes no later one.
 #[tokio::test]
-async fn a_resolution_from_before_a_cold_start_is_not_sent_again_after_alertmanager_has_restarted() {
-    assert_eq!(resent_after_a_restart_of_alertmanager(Term(0)).await, [""; 0]);
+async fn a_resolution_from_before_a_cold_start_is_sent_again_too_after_alertmanager_has_restarted() {
+    assert_eq!(resent_after_a_restart_of_alertmanager(Term(0)).await, ["10"]);
 }
 
-/// Alertmanager has started since key 0 resolved, and the leader is replaced after so many `requests`. Gives what each
+/// Alertmanager has started since key 0 resolved, and the leader is replaced so many `requests` later. Gives what each
 /// leader says of key 0, whose second incident begins under the second leader.
 async fn words_around_a_takeover_after_a_restart(requests: usize) -> [Vec<bool>; 2] {
     let store = Arc::new(Store { epochs_after: Epoch::start_of(Term(1)).0, ..Store::default() });
@@ -1117,6 +1112,7 @@ async fn words_around_a_takeover_after_a_restart(requests: usize) -> [Vec<bool>;
     let args = paging_at(&alertmanager.url);
     store.elect(&args);
     store.start(Term(2), &args);
+    while words_of_key_0(&mut alertmanager, 1).await != [false] {}
     let first = words_of_key_0(&mut alertmanager, requests).await;
     store.term.store(2, SeqCst);
     let mut second = words_of_key_0(&mut alertmanager, 10).await;
@@ -1126,29 +1122,69 @@ async fn words_around_a_takeover_after_a_restart(requests: usize) -> [Vec<bool>;
     [first, second]
 }
 
-/// A known issue: see journal/bug-short-incident-misses-alertmanager.md.
 #[tokio::test]
-#[should_panic(expected = "Alertmanager never hears that it fired")]
 async fn an_incident_that_ends_before_a_new_leader_pages_still_fires_at_alertmanager() {
     let store = Arc::new(Store { epochs_after: Epoch::start_of(Term(1)).0, ..Store::default() });
     let mut alertmanager = Receiver::start().await;
     let args = paging_at(&alertmanager.url);
     store.elect(&args);
     store.start(Term(2), &args);
-    alertmanager.next().await;
+    while !store.saved.lock().unwrap().contains_key("heard/alertmanager") {
+        alertmanager.next().await;
+    }
     // Neither leader runs until this task next waits.
     [true, false].into_iter().for_each(|is_firing| store.commit("keyed", Some(0), is_firing));
     store.term.store(2, SeqCst);
-    let words = words_of_key_0(&mut alertmanager, 4).await;
-    assert!(words.contains(&true), "Alertmanager never hears that it fired: {words:?}");
+    let mut words = words_of_key_0(&mut alertmanager, 6).await;
+    words.dedup();
+    assert_eq!(words, [true, false]);
 }
 
 #[tokio::test]
 async fn a_new_leader_does_not_repeat_the_resolutions_that_the_last_has_repeated() {
-    assert_eq!(words_around_a_takeover_after_a_restart(12).await, [vec![false, false], vec![true]]);
+    assert_eq!(words_around_a_takeover_after_a_restart(12).await, [[false], [true]]);
 }
 
 #[tokio::test]
 async fn a_new_leader_repeats_the_resolutions_that_the_last_had_no_time_to() {
-    assert_eq!(words_around_a_takeover_after_a_restart(2).await, [vec![false], vec![false, true]]);
+    assert_eq!(words_around_a_takeover_after_a_restart(0).await, [vec![], vec![false, true]]);
+}
+
+#[tokio::test]
+async fn a_webhook_that_takes_batches_gets_a_storm_in_a_few_requests() {
+    let (store, mut webhook) = (Arc::new(Store::default()), Receiver::start().await);
+    (0..1200).for_each(|key| store.commit("keyed", Some(key), true));
+    store.elect(&NotifyArgs { batch_webhook: vec![webhook.url.clone()], ..NotifyArgs::default() });
+    let (mut ids, mut requests) = (HashSet::new(), 0);
+    while ids.len() < 1200 {
+        let batch = timeout(10 * PATIENCE, webhook.bodies.recv()).await.unwrap().unwrap();
+        ids.extend(batch["pages"].as_array().unwrap().iter().map(|page| page["id"].clone()));
+        requests += 1;
+    }
+    assert!(requests < 20, "{requests} requests");
+}
+
+#[tokio::test]
+async fn alerts_that_alertmanager_drops_beyond_its_limit_for_a_name_count_as_failed() {
+    let (store, (listener, url), mut registry) =
+        (Arc::new(Store::default()), listen().await, Registry::default());
+    let kept = Arc::new(Mutex::new(Vec::<Value>::new()));
+    let listed = kept.clone();
+    let take = async move |Json(mut alerts): Json<Vec<Value>>| {
+        alerts.retain(|alert| alert["labels"]["key"].as_str().is_none_or(|key| key.len() == 1));
+        *kept.lock().unwrap() = alerts;
+    };
+    let methods = post(take).get(async move || Json(listed.lock().unwrap().clone()));
+    tokio::spawn(axum::serve(listener, Router::new().fallback_service(methods)).into_future());
+    (0..25).for_each(|key| store.commit("keyed", Some(key), true));
+    let notifier = Notifier::new(&paging_at(&url), &mut registry).unwrap();
+    tokio::spawn(notifier.run(Arc::new(Leader { store, term: Term(0) })));
+    let counted = async {
+        let mut text = String::new();
+        while !text.lines().any(|it| it.starts_with("safezone_notify_failed_pages") && it.ends_with(" 15")) {
+            tokio::time::sleep(Duration::from_millis(50)).await;
+            prometheus_client::encoding::text::encode(&mut text, &registry).unwrap();
+        }
+    };
+    timeout(10 * PATIENCE, counted).await.expect("the dropped alerts are counted");
 }

@@ -74,6 +74,13 @@ impl RuleSet {
         set.map_err(|mistakes| ConfigError::new(source, mistakes))
     }
 
+    /// The same for a file that is to be applied. That is held to more than one which an earlier release has stored.
+    pub fn parse_new(source: &str) -> Result<Self, ConfigError> {
+        let set = Self::parse(source)?;
+        file::check_new(&set).map_err(|mistakes| ConfigError::new(source, mistakes))?;
+        Ok(set)
+    }
+
     /// The same rules, as they are to replace `running`: a `by` whose names have only changed places keeps its old order.
     ///
     /// That order means nothing to an operator. But keys, stored alerts and pages are laid out by it, so to change it would

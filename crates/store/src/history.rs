@@ -1,11 +1,11 @@
 //! The most recent changes.
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::VecDeque;
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use safezone_protocol::store::Fleet;
-use safezone_protocol::{Change, Cut, Epoch, Inputs, Status};
+use safezone_protocol::{Change, Cut, Epoch, Inputs};
 
 use crate::record::{ChangeInputs, PackedInputs, Record, Stamp};
 use crate::unpaged::Unpaged;
@@ -67,23 +67,6 @@ impl Published {
         let skipped = cursor.term() >= self.stamp.term || cursor.term().0 == 0;
         self.previous == cursor || (self.previous < cursor && skipped)
     }
-}
-
-/// These changes, with the inputs of their partial findings unpacked. The groups of a storm still share one cut.
-pub fn with_partial_inputs<'a>(all: impl IntoIterator<Item = &'a Arc<Published>>) -> Vec<Arc<Change>> {
-    let mut cuts = HashMap::new();
-    let unpacked = |published: &Arc<Published>| {
-        let mut change = published.change.clone();
-        if matches!(change.status, Status::Uncertain { .. })
-            && let Status::Uncertain { partial: Some(found), .. } = &mut Arc::make_mut(&mut change).status
-        {
-            let unpack =
-                || Arc::new(Cut { inputs: published.inputs().unwrap_or_default(), ..Cut::clone(&found.cut) });
-            found.cut = cuts.entry(Arc::as_ptr(&found.cut)).or_insert_with(unpack).clone();
-        }
-        change
-    };
-    all.into_iter().map(unpacked).collect()
 }
 
 /// Some change after the cursor is no longer held.

@@ -24,7 +24,7 @@ mod writer;
 pub use compose::{Base, CommitPlan, check_room};
 pub use copy::{LocalCopy, Unpacked};
 pub use group_filter::GroupFilter;
-pub use history::{Gone, History, Published, Retention, with_partial_inputs};
+pub use history::{Gone, History, Published, Retention};
 pub use incidents::{IncidentQuery, Incidents};
 pub use memory::MemoryLog;
 pub use serve::{DetachedRule, InForce, Leased, ServedRule};

@@ -81,7 +81,7 @@ pub async fn apply(
         ));
     }
     let (replaces, call) = (version_to_replace(&headers)?, edits::call_of(&headers, &source));
-    let parsed = tokio::task::spawn_blocking(move || RuleSet::parse(&source)).await;
+    let parsed = tokio::task::spawn_blocking(move || RuleSet::parse_new(&source)).await;
     let parsed = parsed.map_err(|_| ApiError::unavailable("this coordinator is stopping"))?;
     let rules = parsed.map_err(|mistake| ApiError::bad_request(mistake.to_string()))?;
     api.administer(move |api, stored| async move {

@@ -41,7 +41,7 @@ pub fn pages(visits: &[Visit]) -> Vec<Page> {
         }
         known = copy.stamp;
         let before = paging.epoch();
-        let changes = safezone_store::with_partial_inputs(copy.history.held_after(before));
+        let changes = copy.history.held_after(before).map(|it| it.change.clone()).collect();
         paging.catch_up(*at_ms, &News { stored: copy.stored.clone(), changes, has_gap: false }, |_, _| {
             String::new()
         });
@@ -50,7 +50,7 @@ pub fn pages(visits: &[Visit]) -> Vec<Page> {
             let alert = page.alert;
             // A page that an edit caused has the evidence of an earlier change.
             let epoch = Some(alert.evidence.epoch).filter(|epoch| *epoch > before).unwrap_or(page.epoch);
-            pages.extend(matches!(alert.kind, Kind::Crossing | Kind::PartialFinding).then(|| Page {
+            pages.extend((alert.kind == Kind::Crossing).then(|| Page {
                 at_ms: *at_ms,
                 epoch: epoch.0,
                 rule: alert.labels["rule"].clone(),

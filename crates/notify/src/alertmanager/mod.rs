@@ -1,48 +1,39 @@
 //! Alertmanager's v2 API. It knows no epochs and the last request wins, so what it believes must be corrected.
 //!
-//! An alert that fires is sent again and again, which notifies nobody. One that has resolved would notify again, so it is
-//! sent once, and after that only if Alertmanager lists it as firing or has restarted.
+//! Each replica has three loops. One sends what the [feed](crate::paging::Feed) has for it, one compares what it lists
+//! with what should fire, and one watches for its restarts.
 
-mod pace;
+mod body;
+mod listing;
 mod restarts;
-mod sent;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::HashMap;
 use std::sync::Arc;
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::Duration;
 
 use reqwest::Url;
 use reqwest::header::HeaderMap;
 use safezone_net::now;
 use safezone_protocol::Epoch;
-use safezone_protocol::store::Stored;
-use serde::Deserialize;
-use serde_json::{Value, json};
-use tokio::sync::{mpsc, watch};
-use tokio::time::{Instant, sleep, timeout, timeout_at};
+use tokio::sync::mpsc;
+use tokio::time::{Instant, sleep};
 
-use self::restarts::{Hold, Repeated, Restart, Restarts};
-pub(crate) use self::sent::Sent;
+pub(crate) use self::body::body;
+pub(crate) use self::listing::{Comparison, Held};
 use crate::destination::Destination;
-use crate::evidence::short;
-use crate::labels::{FLEET, Labels};
-use crate::links::Links;
-use crate::paging::{ALERT_LIFETIME_MS, Outcome};
-use crate::saving::{off_the_runtime, read};
+use crate::paging::{Outcome, REPEAT_MS, Replica};
+use crate::saving::off_the_runtime;
 use crate::session::Session;
 use crate::storm::Storms;
-use crate::{Alert, CategoryShare, OwnValue, PagingState, Source};
-
-/// Up to one request's worth of alerts, what a stale leader said or a restart made Alertmanager forget is wrong for
-/// no longer than this. More alerts than that take turns.
-const RESEND: Duration = Duration::from_secs(1);
-
-const ALERTS_PER_REQUEST: usize = 500;
+use crate::{Alert, Source};
 
 const RETRY: Duration = Duration::from_millis(250);
 
-/// How often it looks for the other rules' news while the crowded rules' alerts are being ranked.
+/// How often it looks whether something that was held back is due.
 const LOOK_EVERY: Duration = Duration::from_millis(50);
+
+/// How often it asks what fires, and whether Alertmanager has restarted.
+const ASK_EVERY: Duration = Duration::from_millis(REPEAT_MS);
 
 /// How many alerts of a listing are compared at one turn of the task that sends pages.
 const COMPARED_AT_ONCE: usize = 2000;
@@ -58,109 +49,11 @@ const LISTING_REST: u32 = 10;
 /// which earns no rest: requests may have been lost or taken out of order in it, and only the next listing shows that.
 const LISTING_ONE_MAX: Duration = Duration::from_micros(200);
 
-/// How far Alertmanager's clock may be behind ours, for an alert that the store has forgotten to resolve there.
-const CLOCK_BEHIND_MS: u64 = 1000;
-
-const WATCHDOG: &str = "SafezoneWatchdog";
-
-/// Far shorter than an alert's lifetime, so that on-call hears of our death before it can look like a recovery.
-const WATCHDOG_LIFETIME_MS: u64 = 30_000;
-
 /// Alerts count as failed for this long after they were refused, since in a storm their next turn is slow to come.
 const REFUSAL_LASTS: Duration = Duration::from_secs(60);
 
-/// An alert that Alertmanager lists as firing.
-#[derive(Deserialize)]
-pub(crate) struct Held {
-    labels: BTreeMap<String, String>,
-    #[serde(rename = "startsAt")]
-    starts_at: String,
-    #[serde(default, rename = "endsAt")]
-    ends_at: String,
-    #[serde(default)]
-    annotations: BTreeMap<String, String>,
-    #[serde(default, rename = "generatorURL")]
-    generator_url: String,
-    /// Whether to tell Alertmanager that it still fires, and not that it is over.
-    #[serde(skip)]
-    goes_on: bool,
-}
-
-impl Held {
-    /// Whether an alert that the paging state lacks must be repeated, or it would lapse during its incident.
-    fn must_go_on(&self, paging: &PagingState, stored: &Stored, links: &Links, now_ms: u64) -> bool {
-        let is_linked = links.is_ours(&self.generator_url);
-        // Nothing is known until the store has the fleet's rules again.
-        if stored.lineage.lost.is_some() {
-            return is_linked;
-        }
-        // One that was repeated lately may be another fleet's, or may have resolved since it was listed.
-        let soon = UNIX_EPOCH + Duration::from_millis(now_ms + ALERT_LIFETIME_MS / 2);
-        humantime::parse_rfc3339(&self.ends_at).is_ok_and(|end| end < soon)
-            && paging.may_go_on(&self.labels, is_linked, stored)
-    }
-
-    /// The end that it is sent with. Alertmanager ignores an earlier end that its own clock has yet to reach, and refuses
-    /// one from before the start.
-    fn end_ms(&self, now_ms: u64) -> u64 {
-        if self.goes_on {
-            return now_ms + ALERT_LIFETIME_MS;
-        }
-        let start = humantime::parse_rfc3339(&self.starts_at).unwrap_or(UNIX_EPOCH);
-        let start_ns = start.duration_since(UNIX_EPOCH).unwrap_or_default().as_nanos();
-        now_ms
-            .saturating_sub(CLOCK_BEHIND_MS)
-            .max(u64::try_from(start_ns.div_ceil(1_000_000)).unwrap_or(now_ms))
-    }
-
-    /// Its labels as the paging state would have them.
-    fn known_as(&self) -> Labels {
-        let mut labels = self.labels.clone();
-        labels.retain(|name, _| name != FLEET || self.labels.contains_key("rule"));
-        labels
-    }
-
-    /// The paging state's alert for it. A store that came back old may have only an earlier incident with these labels,
-    /// whose end says nothing of this one.
-    pub fn alert_in<'a>(&self, paging: &'a PagingState) -> Option<&'a Arc<Alert>> {
-        let start = humantime::parse_rfc3339(&self.starts_at).unwrap_or(UNIX_EPOCH);
-        paging.alert(&self.known_as()).filter(|alert| {
-            labels_of(alert) == self.labels
-                && alert.ends_at_unix_ms.is_none_or(|ms| start <= UNIX_EPOCH + Duration::from_millis(ms))
-        })
-    }
-
-    /// How it differs from what the leader knows.
-    pub fn compare(
-        self,
-        paging: &PagingState,
-        stored: &Stored,
-        links: &Links,
-        fleet: &str,
-        now_ms: u64,
-    ) -> Option<Mismatch> {
-        let labels = self.known_as();
-        let is_ours = labels.contains_key("rule") || self.labels.get(FLEET).is_some_and(|it| it == fleet);
-        match self.alert_in(paging) {
-            Some(alert) => (!alert.is_firing()).then(|| Mismatch::Resolved(alert.clone())),
-            // A store that came back old has forgotten it, and it would go on firing until it lapsed.
-            None if is_ours && paging.is_at_rest(&labels, stored) => Some(Mismatch::Forgotten(self)),
-            None if self.must_go_on(paging, stored, links, now_ms) => {
-                Some(Mismatch::Forgotten(Self { goes_on: true, ..self }))
-            }
-            None => None,
-        }
-    }
-}
-
-/// An alert that Alertmanager lists as firing, and that does not fire in the paging state.
-pub(crate) enum Mismatch {
-    Resolved(Arc<Alert>),
-    Forgotten(Held),
-}
-
-/// All that it lists, when they were asked for, and a restart that may have lost resolutions.
-type Listing = (Instant, Vec<Held>, Option<Restart>);
+/// After a cold start, the sites have this long to show that the store is a backup, before its open pages are sent.
+const BACKUP_SHOWS_WITHIN: Duration = Duration::from_secs(5);
 
 /// Where the Alertmanager at `base` takes alerts and lists them.
 pub(crate) fn alerts_url(base: &Url) -> Url {
@@ -169,227 +62,131 @@ pub(crate) fn alerts_url(base: &Url) -> Url {
     url
 }
 
-/// Keeps one Alertmanager's picture fresh. It never returns.
-pub(crate) async fn keep_informed(to: &Destination, session: &Session<'_, impl Source>) {
-    let (sender, listings) = mpsc::channel(1);
-    let began = Instant::now();
-    let mut informer = Informer { to, session, began, parts: 0, last_refusal: None, uncrowded_due: began };
-    let mut sent = Sent::default();
-    informer.note_resolved_earlier(&mut sent);
-    let (repeated, mut unsaved) = watch::channel(None);
-    let keep_saving = async {
-        while unsaved.changed().await.is_ok() {
-            let note = *unsaved.borrow_and_update();
-            session.save(&Repeated::note_name(to), note).await;
-        }
-    };
+/// Keeps the picture of the `nth` replica fresh. It never returns.
+pub(crate) async fn keep_informed(nth: usize, to: &Destination, session: &Session<'_, impl Source>) {
+    let (informer, (sender, listings)) =
+        (Informer { nth, to, session, began: Instant::now() }, mpsc::channel(1));
     tokio::join!(
-        keep_listing(to, session, sender),
-        informer.keep_sending(sent, listings, repeated),
-        keep_saving
+        informer.keep_sending(listings),
+        informer.keep_listing(sender),
+        informer.keep_watching_for_restarts()
     );
 }
 
-async fn keep_listing(to: &Destination, session: &Session<'_, impl Source>, listings: mpsc::Sender<Listing>) {
-    let (mut listed, mut restarts) = (0, Restarts::default());
-    while let Ok(slot) = listings.reserve().await {
-        let asked = Instant::now();
-        if let Some(answer) = to.get(LISTING_TIMEOUT).await {
-            let held: Vec<Held> =
-                off_the_runtime(move || serde_json::from_slice(&answer).unwrap_or_default()).await;
-            listed = held.len();
-            let mut restart = restarts.notice(to, &held, &session.fleet).await;
-            if restart.is_some_and(|it| it.lost_before == it.started) {
-                // See `a_new_leader_does_not_repeat_the_resolutions_that_the_last_has_repeated`.
-                let name = Repeated::note_name(to);
-                let note = timeout(RETRY, read::<Option<Repeated>>(&**session.source, &name)).await;
-                let trusted_from = session.paging.borrow().trusted_from();
-                restart.take_if(|it| {
-                    note.is_ok_and(|note| note.is_some_and(|note| note.covers(*it, trusted_from)))
-                });
-            }
-            slot.send((asked, held, restart));
-        }
-        // A flood's list may be too long ever to arrive, so the leader's own alerts count too.
-        let alerts = u32::try_from(listed.max(session.paging.borrow().alert_count())).unwrap_or(u32::MAX);
-        sleep(RESEND.max(asked.elapsed().min(LISTING_ONE_MAX * alerts) * LISTING_REST)).await;
-    }
-}
+/// What a listing showed: the alerts that the paging state lacks and that must be sent, and how many of its own were dropped.
+type Listed = (Vec<Held>, usize);
 
-/// Sends to one Alertmanager, one request at a time.
 struct Informer<'a, S> {
+    nth: usize,
     to: &'a Destination,
     session: &'a Session<'a, S>,
     began: Instant,
-    /// How many of the parts of [`PagingState::resolved_earlier`] it has taken in.
-    parts: usize,
-    last_refusal: Option<(Instant, usize)>,
-    /// While some rules are crowded, when the others' alerts are next sent although none has changed.
-    uncrowded_due: Instant,
 }
 
 impl<S: Source> Informer<'_, S> {
-    async fn keep_sending(
-        mut self,
-        mut sent: Sent,
-        mut listings: mpsc::Receiver<Listing>,
-        repeated: watch::Sender<Option<Repeated>>,
-    ) {
-        let session = self.session;
-        let (mut paging, mut forgotten) = (session.paging.subscribe(), Vec::<Held>::new());
-        let (mut storms, mut resend, mut is_in_backlog) = (Storms::default(), Instant::now(), false);
-        let (mut hold, mut repeating) = (Hold::default(), None);
+    fn now_ms(&self) -> u64 {
+        u64::try_from(self.began.elapsed().as_millis()).unwrap_or(u64::MAX)
+    }
+
+    fn with_replica<T: Default>(&self, work: impl FnOnce(&mut Replica) -> T) -> T {
+        self.session.quietly(|paging| work(paging.feed().replica(self.nth)))
+    }
+
+    /// Sends one request at a time.
+    async fn keep_sending(&self, mut listings: mpsc::Receiver<Listed>) {
+        let (session, mut paging) = (self.session, self.session.paging.subscribe());
+        let ((mut forgotten, mut dropped), mut last_refusal) = (Listed::default(), None::<(Instant, usize)>);
+        let mut storm_sizes = HashMap::new();
         loop {
-            // Ranking reads every alert. Doing that for each request of a flood would be quadratic.
-            let is_ranked = is_in_backlog && Instant::now() < resend && !paging.has_changed().unwrap_or(true);
-            let (alerts, has_more_news) = if is_ranked {
-                sent.next_most_urgent()
-            } else {
-                let request;
-                (request, sent, storms) = self.rank(&mut paging, sent).await;
-                resend = Instant::now() + RESEND;
-                resend = sent.next_release().map_or(resend, |release| release.min(resend));
-                request
-            };
-            is_in_backlog = false;
-            let mut over = forgotten.split_off(forgotten.len().saturating_sub(sent.room()));
-            over.retain(|held| held.alert_in(&paging.borrow()).is_none());
-            if !self.tell(&mut sent, alerts, &over, &storms).await {
-                resend = Instant::now() + RETRY;
-                hold.note_failure();
-            } else if has_more_news || !forgotten.is_empty() {
-                is_in_backlog = true;
+            paging.mark_unchanged();
+            if let Ok(listed) = listings.try_recv() {
+                (forgotten, dropped) = listed;
+            }
+            let is_behind = || session.source.news(Epoch(u64::MAX)).stored.lineage.lost.is_some();
+            if self.began.elapsed() >= BACKUP_SHOWS_WITHIN && !is_behind() {
+                self.with_replica(Replica::trust_notes);
+            }
+            let alerts = session.quietly(|paging| paging.feed().next(self.nth, self.now_ms()));
+            if alerts.is_none() && forgotten.is_empty() {
+                let _ = tokio::time::timeout(LOOK_EVERY, paging.changed()).await;
                 continue;
-            } else {
-                hold.note_all_sent();
-                if let Some(note) = repeating.take_if(|_| sent.has_repeated_all()) {
-                    repeated.send_replace(Some(note));
-                }
             }
-            loop {
-                let (asked, held, restart) = tokio::select! {
-                    _ = timeout_at(resend, paging.changed()) => break,
-                    Some(listing) = listings.recv() => listing,
-                };
-                self.note_resolved_earlier(&mut sent);
-                let trusted_from = paging.borrow().trusted_from();
-                let mut is_wrong =
-                    hold.step(restart).is_some_and(|(Restart { started, lost_before }, are_due)| {
-                        let are_any_lost = sent.take_back_before(lost_before, &held, trusted_from, are_due);
-                        repeating = (are_due && are_any_lost).then_some(Repeated { started, trusted_from });
-                        are_any_lost
+            let (alerts, room) = (alerts.unwrap_or_default(), self.with_replica(|replica| replica.room()));
+            let (over, began) = (forgotten.split_off(forgotten.len().saturating_sub(room)), Instant::now());
+            let storms = session.storms_of(alerts.iter());
+            self.reword_storms(&alerts, &storms, &mut storm_sizes);
+            match send(self.to, session, &alerts, &over, &storms).await {
+                Ok(refused) => {
+                    let was_quick = began.elapsed() < TIMEOUT / 2;
+                    session.quietly(|paging| {
+                        paging.feed().note_answer(self.nth, self.now_ms(), &alerts, was_quick)
                     });
-                let mut held = held.into_iter();
-                forgotten.clear();
-                while held.len() > 0 {
-                    self.note_resolved_earlier(&mut sent);
-                    let (stored, links) = (session.source.news(Epoch(u64::MAX)).stored, session.links());
-                    for held in held.by_ref().take(COMPARED_AT_ONCE) {
-                        match held.compare(&paging.borrow(), &stored, &links, &session.fleet, now().unix_ms) {
-                            Some(Mismatch::Resolved(alert)) => is_wrong |= sent.take_back(&alert, asked),
-                            Some(Mismatch::Forgotten(held)) => forgotten.push(held),
-                            None => {}
-                        }
+                    last_refusal = (refused > 0).then(|| (Instant::now(), refused)).or(last_refusal);
+                    last_refusal.take_if(|(at, _)| at.elapsed() > REFUSAL_LASTS);
+                    self.to.set_backlog((0, dropped.max(last_refusal.map_or(0, |(_, refused)| refused))));
+                }
+                Err(outcome) => {
+                    if outcome == Outcome::TimedOut {
+                        self.with_replica(|replica| replica.note_timeout(self.now_ms(), &alerts));
                     }
-                    tokio::task::yield_now().await;
-                }
-                if is_wrong || !forgotten.is_empty() {
-                    break;
+                    self.with_replica(Replica::note_failure);
+                    self.to.set_backlog((0, alerts.len()));
+                    sleep(RETRY).await;
                 }
             }
         }
     }
 
-    /// The last leader may have failed to send these. They count as sent before the first listing, so that it can
-    /// correct that.
-    fn note_resolved_earlier(&mut self, sent: &mut Sent) {
-        for part in &self.session.paging.borrow().resolved_earlier()[self.parts..] {
-            sent.note(self.began, part.clone(), &Storms::default());
-            self.parts += 1;
+    /// A storm's counts change all the time, and can wait for the next repeat. Its size cannot.
+    fn reword_storms(&self, alerts: &[Arc<Alert>], storms: &Storms, sizes: &mut HashMap<String, usize>) {
+        for rule in alerts.iter().filter(|alert| !alert.group.is_empty()).map(|alert| alert.rule()) {
+            let size = storms.get(rule).map_or(0, |storm| storm.size);
+            if sizes.get(rule).copied().unwrap_or(0) != size {
+                sizes.insert(rule.to_owned(), size);
+                self.session.quietly(|paging| paging.reword_storm(self.nth, rule));
+            }
         }
     }
 
-    /// Finds what to send next. A flood takes long to rank, so the other rules' alerts are sent by themselves meanwhile.
-    /// See `another_rules_alert_reaches_alertmanager_while_a_flood_is_being_ranked`.
-    async fn rank(
-        &mut self,
-        paging: &mut watch::Receiver<PagingState>,
-        mut sent: Sent,
-    ) -> ((Vec<Arc<Alert>>, bool), Sent, Storms) {
-        self.note_resolved_earlier(&mut sent);
-        let crowded = paging.borrow().crowded_rules();
-        let uncrowded = (!crowded.is_empty()).then(|| {
-            sent.split_off(&paging.borrow().snapshot(|rule| !crowded.contains(rule)).alerts, &crowded)
-        });
-        let rank = move |alerts: &[Arc<Alert>], storms| {
-            (sent.most_urgent(Instant::now(), alerts.iter(), &storms), sent, storms)
-        };
-        let ranking = self.session.study(paging, &|rule| crowded.is_empty() || crowded.contains(rule), rank);
-        let Some(mut uncrowded) = uncrowded else { return ranking.await };
-        let mut ranking = std::pin::pin!(ranking);
-        loop {
-            let has_more_news = self.tell_of_uncrowded(&mut uncrowded, &crowded).await;
-            if let Ok((request, mut sent, storms)) = timeout(LOOK_EVERY, &mut ranking).await {
-                sent.absorb(uncrowded);
-                if has_more_news {
-                    paging.mark_changed();
+    async fn keep_listing(&self, listings: mpsc::Sender<Listed>) {
+        let (mut comparison, mut listed, mut dropped) = (Comparison::default(), 0, [0; 2]);
+        while let Ok(slot) = listings.reserve().await {
+            let (asked, asked_ms) = (Instant::now(), self.now_ms());
+            if let Some(answer) = self.to.get(LISTING_TIMEOUT).await {
+                let held: Vec<Held> =
+                    off_the_runtime(move || serde_json::from_slice(&answer).unwrap_or_default()).await;
+                listed = held.len();
+                comparison = self.compare(comparison.next(self.nth, asked_ms), held).await;
+                // One listing can also lack alerts because Alertmanager has just restarted.
+                let was_dropping = !dropped.contains(&0);
+                dropped = [dropped[1], self.session.quietly(|paging| comparison.dropped(paging))];
+                if !dropped.contains(&0) && !was_dropping {
+                    tracing::warn!(
+                        destination = self.to.name,
+                        alerts = dropped[1],
+                        "Alertmanager takes alerts and does not keep them; raise its --alerts.per-alertname-limit"
+                    );
                 }
-                return (request, sent, storms);
+                slot.send((std::mem::take(&mut comparison.forgotten), dropped[0].min(dropped[1])));
             }
+            // A flood's list may be too long ever to arrive, so the leader's own alerts count too.
+            let alerts =
+                u32::try_from(listed.max(self.session.paging.borrow().alert_count())).unwrap_or(u32::MAX);
+            sleep(ASK_EVERY.max(asked.elapsed().min(LISTING_ONE_MAX * alerts) * LISTING_REST)).await;
         }
     }
 
-    /// Sends one request of the alerts of the rules that are not `crowded`, if any is due. True if another is.
-    async fn tell_of_uncrowded(&mut self, sent: &mut Sent, crowded: &BTreeSet<String>) -> bool {
-        let session = self.session;
-        let snapshot = {
-            let paging = session.paging.borrow();
-            // Another flood has come, or has been taken over. The next ranking sets it apart.
-            if !paging.crowded_rules().is_subset(crowded) || paging.resolved_earlier().len() > self.parts {
-                return false;
-            }
-            paging.snapshot(|rule| !crowded.contains(rule))
-        };
-        let is_due = Instant::now() >= self.uncrowded_due;
-        if !is_due && !snapshot.alerts.iter().any(|alert| sent.is_news(alert)) {
-            return false;
+    async fn compare(&self, mut comparison: Comparison, held: Vec<Held>) -> Comparison {
+        let (session, mut held) = (self.session, held.into_iter());
+        while held.len() > 0 {
+            let (stored, now_ms) = (session.source.news(Epoch(u64::MAX)).stored, now().unix_ms);
+            let some = held.by_ref().take(COMPARED_AT_ONCE);
+            session.quietly(|paging| {
+                some.for_each(|it| comparison.add(it, paging, &stored, &session.fleet, now_ms))
+            });
+            tokio::task::yield_now().await;
         }
-        let storms = snapshot.storms(|rule, group| session.source.latest_counts(rule, group));
-        let (alerts, has_more_news) = sent.most_urgent(Instant::now(), snapshot.alerts.iter(), &storms);
-        if !alerts.iter().any(|alert| is_due || sent.is_news(alert)) {
-            return false;
-        }
-        self.uncrowded_due = Instant::now() + RESEND;
-        self.tell(sent, alerts, &[], &storms).await && has_more_news
-    }
-
-    /// False if Alertmanager takes nothing just now.
-    async fn tell(
-        &mut self,
-        sent: &mut Sent,
-        alerts: Vec<Arc<Alert>>,
-        over: &[Held],
-        storms: &Storms,
-    ) -> bool {
-        let began = Instant::now();
-        let refused = match send(self.to, self.session, &alerts, over, storms).await {
-            Ok(refused) => refused,
-            Err(outcome) => {
-                if outcome == Outcome::TimedOut {
-                    sent.note_timeout(Instant::now(), &alerts);
-                } else {
-                    sent.note_outage();
-                }
-                self.to.set_backlog((0, alerts.len()));
-                return false;
-            }
-        };
-        sent.note_answer(began.elapsed());
-        self.last_refusal = (refused > 0).then(|| (Instant::now(), refused)).or(self.last_refusal);
-        self.last_refusal.take_if(|(at, _)| at.elapsed() > REFUSAL_LASTS);
-        self.to.set_backlog((0, self.last_refusal.map_or(0, |(_, refused)| refused)));
-        sent.note(Instant::now(), alerts, storms);
-        true
+        comparison
     }
 }
 
@@ -438,126 +235,4 @@ async fn send(
         }
     }
     Ok(refused)
-}
-
-/// An alert's labels in Alertmanager.
-fn labels_of(alert: &Alert) -> Labels {
-    let mut labels = alert.labels.clone();
-    labels.extend(alert.fleet.clone().map(|fleet| (FLEET.to_owned(), fleet)));
-    labels
-}
-
-pub(crate) fn body(
-    alerts: &[Arc<Alert>],
-    forgotten: &[Held],
-    storms: &Storms,
-    links: &Links,
-    fleet: &str,
-    now_ms: u64,
-) -> Value {
-    let watchdog = json!({
-        "labels": {"alertname": WATCHDOG, FLEET: fleet},
-        "annotations": {"summary": "This fires for as long as safezone can page. Be paged when it stops."},
-        "startsAt": timestamp(now_ms),
-        "endsAt": timestamp(now_ms + WATCHDOG_LIFETIME_MS),
-        "generatorURL": links.home(),
-    });
-    let alerts = alerts.iter().map(|alert| {
-        json!({
-            "labels": labels_of(alert),
-            "annotations": annotations(alert, storms, links),
-            "startsAt": timestamp(alert.starts_at_unix_ms),
-            "endsAt": timestamp(alert.ends_at_unix_ms.unwrap_or(now_ms + ALERT_LIFETIME_MS)),
-            "generatorURL": links.dashboard(alert),
-        })
-    });
-    let restated = |held: &Held| {
-        json!({
-            "labels": held.labels,
-            "annotations": held.annotations,
-            "startsAt": held.starts_at,
-            "endsAt": timestamp(held.end_ms(now_ms)),
-            "generatorURL": held.generator_url,
-        })
-    };
-    alerts.chain(forgotten.iter().map(restated)).chain([watchdog]).collect()
-}
-
-/// Labels are identity, so all that changes while an alert fires goes here. A rule's own annotations take the place of ours.
-fn annotations(alert: &Alert, storms: &Storms, links: &Links) -> BTreeMap<String, String> {
-    let evidence = &alert.evidence;
-    let counts = evidence.counts.as_ref();
-    let facts = [
-        // Alertmanager keeps a resolved alert until it next notifies, by when the rest of its storm may be over too.
-        ("storm", storms.of(alert).filter(|_| alert.is_firing()).map(|storm| storm.to_string())),
-        ("waiting", evidence.waiting.clone()),
-        ("epoch", Some(evidence.epoch.to_string())),
-        ("status", evidence.status.clone()),
-        ("value", evidence.value.map(|value| value.to_string())),
-        ("records", counts.map(|counts| counts.records.to_string())),
-        ("failures", counts.and_then(|counts| counts.failures).map(|failures| failures.to_string())),
-        ("where", evidence.filter.clone()),
-        ("dashboard", Some(links.dashboard(alert))),
-        ("mirrors", Some(links.mirrors(alert).join(" ")).filter(|mirrors| !mirrors.is_empty())),
-        ("silence", links.silence(alert)),
-        ("cut", links.cut(alert)),
-        ("cut_tick", evidence.cut_tick.map(|tick| tick.to_string())),
-        ("blame", evidence.blame.clone()),
-        ("movers", list(&evidence.movers, String::clone)),
-        ("sites", list(&evidence.sites, own_value)),
-        ("regions", list(&evidence.regions, own_value)),
-        ("categories", list(&evidence.categories, share)),
-        ("missing_sites", list(&evidence.missing_sites, String::clone)),
-        ("excluded_sites", list(&evidence.excluded_sites, String::clone)),
-    ];
-    let mut annotations = BTreeMap::from([("summary".to_owned(), evidence.summary.clone())]);
-    annotations.extend(facts.into_iter().filter_map(|(name, fact)| Some((name.to_owned(), fact?))));
-    annotations.extend(alert.annotations.clone());
-    annotations
-}
-
-fn list<T>(items: &[T], show: impl Fn(&T) -> String) -> Option<String> {
-    (!items.is_empty()).then(|| items.iter().map(show).collect::<Vec<_>>().join(", "))
-}
-
-fn own_value(OwnValue { name, value }: &OwnValue) -> String {
-    value.map_or_else(|| name.clone(), |value| format!("{name} = {}", short(value)))
-}
-
-fn share(CategoryShare { name, share, earlier_share }: &CategoryShare) -> String {
-    let earlier = earlier_share.map_or(String::new(), |earlier| format!(" (was {:.1}%)", 100.0 * earlier));
-    format!("{name} {:.1}%{earlier}", 100.0 * share)
-}
-
-fn timestamp(unix_ms: u64) -> String {
-    humantime::format_rfc3339_millis(UNIX_EPOCH + Duration::from_millis(unix_ms)).to_string()
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::{Evidence, Kind};
-
-    fn links() -> Links {
-        Links { coordinators: vec!["http://c1".into()], alertmanager: None }
-    }
-
-    #[test]
-    fn a_rules_own_annotation_is_not_replaced_by_a_fact_of_the_same_name() {
-        let alert = Alert {
-            annotations: [("dashboard".into(), "http://grafana".into())].into(),
-            ..Alert::new(Kind::Crossing, Labels::new(), 0, Evidence::default())
-        };
-        assert_eq!(annotations(&alert, &Storms::default(), &links())["dashboard"], "http://grafana");
-    }
-
-    #[test]
-    fn a_forgotten_alert_has_ended_by_a_clock_that_is_behind_but_not_before_it_began() {
-        for (start_ms, end_ms) in [(1_000, 59_000), (59_900, 59_900)] {
-            let held =
-                serde_json::from_value(json!({"labels": {}, "startsAt": timestamp(start_ms)})).unwrap();
-            let body = body(&[], &[held], &Storms::default(), &links(), "ours", 60_000);
-            assert_eq!(body[0]["endsAt"], timestamp(end_ms));
-        }
-    }
 }

@@ -1,105 +1,81 @@
 //! When Alertmanager has restarted. It forgets its alerts then, but not what it has told on-call.
+//!
+//! A resolution that it had taken and not yet notified is lost, and would leave on-call with an open page.
 
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use safezone_net::now;
-use safezone_protocol::Epoch;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep, timeout};
 
-use super::{Held, TIMEOUT, WATCHDOG};
+use super::{ASK_EVERY, Informer, RETRY, TIMEOUT};
+use crate::Source;
 use crate::destination::Destination;
-use crate::labels::FLEET;
+use crate::saving::read;
 
-/// Time for other fleets, which repeat their alerts every second, to tell a restarted Alertmanager what fires.
+/// Time for other fleets, which repeat their alerts every second, to tell a restarted Alertmanager what fires. A group that
+/// got a resolution first would be notified as resolved, although another of its alerts goes on.
 const HOLD: Duration = Duration::from_secs(3);
 
-/// A start of Alertmanager that is news to this leader.
-#[derive(Clone, Copy)]
-pub(super) struct Restart {
-    pub started: SystemTime,
-    /// The time before which resolutions may be lost.
-    pub lost_before: SystemTime,
-}
-
 /// The note by which a leader tells the next that Alertmanager has taken the resolutions that a restart may have lost.
-#[derive(Clone, Copy, Serialize, Deserialize)]
-pub(super) struct Repeated {
-    pub started: SystemTime,
-    /// It left out the resolutions from before this.
-    pub trusted_from: Epoch,
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+struct Repeated {
+    started: SystemTime,
 }
 
-impl Repeated {
-    pub fn note_name(to: &Destination) -> String {
-        format!("repeated/{}", crate::webhook::fingerprint(&to.name))
-    }
-
-    /// Whether a leader that trusts the resolutions from this epoch on has none to add.
-    pub fn covers(self, restart: Restart, trusted_from: Epoch) -> bool {
-        self.started == restart.started && self.trusted_from <= trusted_from
-    }
+/// How far the leader has got in mending a restart, which may have lost the resolutions up to some Unix time.
+#[derive(Clone, Copy)]
+enum Mending {
+    SendingWhatFires(u64),
+    Holding(u64, Instant),
+    SendingResolutions,
+    Done,
 }
 
-/// Keeps the resolutions that a restart may have lost until Alertmanager knows again what fires. A group that got a
-/// resolution first would be notified as resolved, although another of its alerts goes on.
-#[derive(Default)]
-pub(super) struct Hold {
-    restart: Option<Restart>,
-    /// When Alertmanager had first been sent all the news, since it last restarted or failed to take a request.
-    all_sent: Option<Instant>,
-}
-
-impl Hold {
-    pub fn note_all_sent(&mut self) {
-        self.all_sent.get_or_insert_with(Instant::now);
-    }
-
-    pub fn note_failure(&mut self) {
-        self.all_sent = None;
-    }
-
-    /// Takes what [`Restarts::notice`] said of a listing. Gives that restart as the hold begins, with false, and as it ends,
-    /// with true.
-    pub fn step(&mut self, restart: Option<Restart>) -> Option<(Restart, bool)> {
-        if let Some(new) = restart {
-            *self = Self { restart, all_sent: None };
-            return Some((new, false));
+impl<S: Source> Informer<'_, S> {
+    pub(super) async fn keep_watching_for_restarts(&self) {
+        let name = format!("repeated/{}", crate::webhook::fingerprint(&self.to.name));
+        let note = timeout(RETRY, read::<Option<Repeated>>(&**self.session.source, &name)).await;
+        let (note, mut known, mut mending) = (note.unwrap_or_default(), None, Mending::Done);
+        loop {
+            if let Some(started) = start_of(self.to).await {
+                match known.replace(started) {
+                    Some(known) if known != started => {
+                        self.with_replica(|replica| replica.note_restart(self.now_ms()));
+                        mending = Mending::SendingWhatFires(now().unix_ms);
+                    }
+                    None if note != Some(Repeated { started }) => {
+                        mending = Mending::SendingWhatFires(unix_ms(started));
+                    }
+                    Some(_) | None => {}
+                }
+                mending = match mending {
+                    Mending::SendingWhatFires(lost) if self.with_replica(|it| it.has_all_that_fires()) => {
+                        Mending::Holding(lost, Instant::now())
+                    }
+                    Mending::Holding(lost, since) if since.elapsed() >= HOLD => {
+                        let has_any = self.with_replica(|replica| replica.repeat_resolutions(lost));
+                        if has_any { Mending::SendingResolutions } else { Mending::Done }
+                    }
+                    Mending::SendingResolutions if self.with_replica(|it| it.has_all_resolutions()) => {
+                        self.session.save(&name, Repeated { started }).await;
+                        Mending::Done
+                    }
+                    unchanged => unchanged,
+                };
+            }
+            sleep(ASK_EVERY).await;
         }
-        let is_over = self.all_sent.is_some_and(|at| at.elapsed() >= HOLD);
-        self.restart.take_if(|_| is_over).map(|restart| (restart, true))
     }
 }
 
-#[derive(Default)]
-pub(super) struct Restarts {
-    /// When it last said that it had started, and the start of the watchdog in the listing before that.
-    known: Option<(SystemTime, Option<String>)>,
-}
-
-impl Restarts {
-    /// Its start, if it has restarted or this is the first listing. It is asked only when the watchdog has a new
-    /// start in its `listing`, since it keeps the first for as long as it holds that alert.
-    pub async fn notice(&mut self, to: &Destination, listing: &[Held], fleet: &str) -> Option<Restart> {
-        let has = |held: &Held, name: &str, value: &str| held.labels.get(name).is_some_and(|it| it == value);
-        let watchdog =
-            listing.iter().find(|held| has(held, "alertname", WATCHDOG) && has(held, FLEET, fleet));
-        let watchdog = watchdog.map(|held| held.starts_at.clone());
-        if self.known.as_ref().is_some_and(|(_, known)| *known == watchdog) {
-            return None;
-        }
-        let started = start_of(to).await?;
-        let lost_before = match self.known.replace((started, watchdog)) {
-            Some((known, _)) => (known != started).then(|| UNIX_EPOCH + Duration::from_millis(now().unix_ms)),
-            None => Some(started),
-        };
-        Some(Restart { started, lost_before: lost_before? })
-    }
+fn unix_ms(time: SystemTime) -> u64 {
+    u64::try_from(time.duration_since(UNIX_EPOCH).unwrap_or_default().as_millis()).unwrap_or(u64::MAX)
 }
 
 /// When it last started. It keeps no alert through a restart.
-pub(super) async fn start_of(to: &Destination) -> Option<SystemTime> {
+async fn start_of(to: &Destination) -> Option<SystemTime> {
     let status: Value = serde_json::from_slice(&to.get_beside("status", TIMEOUT).await?).ok()?;
     parse_time(status["uptime"].as_str()?)
 }

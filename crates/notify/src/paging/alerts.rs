@@ -1,47 +1,64 @@
-//! The alerts, kept rule by rule, so that one rule's can be read or moved without reading those of another's flood.
+//! The alerts that fire, kept rule by rule, so that one rule's can be read or moved without reading those of another's flood.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 use std::sync::Arc;
 
-use crate::Alert;
+use crate::alert::{ByLabels, BySubject, Keyed};
 use crate::labels::Labels;
+use crate::{Alert, Kind};
 
 /// The alerts about sites count as one rule with no name.
 #[derive(Clone, Debug, Default)]
-pub(super) struct Alerts(BTreeMap<String, BTreeMap<Labels, Arc<Alert>>>);
+pub(super) struct Alerts(BTreeMap<String, OfRule>);
 
-fn rule_in(labels: &Labels) -> &str {
-    labels.get("rule").map_or("", String::as_str)
+#[derive(Clone, Debug, Default)]
+struct OfRule {
+    /// A group has one open page, unless that is being replaced, or a release that stored no incidents left two.
+    pages: BTreeMap<BySubject, Vec<Arc<Alert>>>,
+    tickets: HashSet<ByLabels>,
 }
 
 impl Alerts {
-    pub fn get(&self, labels: &Labels) -> Option<&Arc<Alert>> {
-        self.0.get(rule_in(labels))?.get(labels)
-    }
-
-    pub fn get_mut(&mut self, labels: &Labels) -> Option<&mut Arc<Alert>> {
-        self.0.get_mut(rule_in(labels))?.get_mut(labels)
-    }
-
-    /// Gives the one that had these labels before.
-    pub fn insert(&mut self, alert: Arc<Alert>) -> Option<Arc<Alert>> {
-        self.0.entry(alert.rule().to_owned()).or_default().insert(alert.labels.clone(), alert)
-    }
-
-    pub fn remove(&mut self, labels: &Labels) {
-        let Some(alerts) = self.0.get_mut(rule_in(labels)) else { return };
-        alerts.remove(labels);
-        if alerts.is_empty() {
-            self.0.remove(rule_in(labels));
+    /// Takes in an alert that fires, or takes out one that has resolved. True if it was firing.
+    pub fn set(&mut self, alert: &Arc<Alert>) -> bool {
+        let (rule, firing) =
+            (self.0.entry(alert.rule().to_owned()).or_default(), alert.is_firing().then(|| alert.clone()));
+        if alert.kind != Kind::Crossing {
+            let was_firing = rule.tickets.remove(&alert.labels);
+            rule.tickets.extend(firing.map(Keyed));
+            return was_firing;
         }
+        let mut open = rule.pages.remove(&alert.group).unwrap_or_default();
+        let was_firing = open.extract_if(.., |known| known.labels == alert.labels).count() > 0;
+        open.extend(firing);
+        rule.pages.extend(open.last().cloned().map(|last| (Keyed(last), open)));
+        was_firing
     }
 
-    pub fn of(&self, rules: impl Fn(&str) -> bool) -> impl Iterator<Item = &Arc<Alert>> {
-        self.0.iter().filter(move |(rule, _)| rules(rule)).flat_map(|(_, alerts)| alerts.values())
+    pub fn open_for(&self, rule: &str, group: &Labels) -> &[Arc<Alert>] {
+        self.0.get(rule).and_then(|rule| rule.pages.get(group)).map_or(&[], Vec::as_slice)
+    }
+
+    /// In the order of their groups, which is how Alertmanager lists them in a notification.
+    pub fn open_pages(&self, rule: &str) -> impl Iterator<Item = &Arc<Alert>> + use<'_> {
+        self.0.get(rule).into_iter().flat_map(|rule| rule.pages.values().flatten())
+    }
+
+    /// How many groups of a rule have an open page.
+    pub fn open_count(&self, rule: &str) -> usize {
+        self.0.get(rule).map_or(0, |rule| rule.pages.len())
+    }
+
+    pub fn open_tickets(&self) -> impl Iterator<Item = &Arc<Alert>> {
+        self.0.values().flat_map(|rule| &rule.tickets).map(|ticket| &ticket.0)
+    }
+
+    pub fn all(&self) -> impl Iterator<Item = &Arc<Alert>> {
+        self.0.keys().flat_map(|rule| self.open_pages(rule)).chain(self.open_tickets())
     }
 
     pub fn counts(&self) -> impl Iterator<Item = (&str, usize)> {
-        self.0.iter().map(|(rule, alerts)| (rule.as_str(), alerts.len()))
+        self.0.iter().map(|(name, rule)| (name.as_str(), rule.pages.len() + rule.tickets.len()))
     }
 
     /// Takes in those of other rules.

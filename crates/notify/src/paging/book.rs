@@ -1,75 +1,60 @@
 //! The alerts, and the pages that their firing and resolving makes.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::sync::Arc;
 
 use safezone_protocol::Epoch;
 
 use super::Bounds;
 use super::alerts::Alerts;
+use super::feed::Feed;
 use super::log::{Entry, Log};
-use super::outbox::{Outbox, Page};
+use super::outbox::{Origin, Outbox, Page};
 use super::resolved::Resolved;
-use crate::alert::Subject;
-use crate::labels::Labels;
-use crate::{Alert, Evidence, Kind};
+use crate::{Alert, Evidence};
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Book {
     /// The last change that has been taken in.
     pub epoch: Epoch,
-    /// The alerts that fire, and those that resolved lately.
+    /// The name that new alerts are given.
+    pub fleet: Option<String>,
     pub alerts: Alerts,
-    /// The labels of the findings that fire.
-    findings: HashMap<Subject, BTreeMap<Kind, Labels>>,
-    resolved: Resolved,
+    pub resolved: Resolved,
     /// The last number that a page or an entry of the log was given.
     pub last_page: u64,
     /// By receiver.
     pub outboxes: BTreeMap<String, Outbox>,
+    pub feed: Feed,
     pub log: Log,
     pub bounds: Bounds,
     /// Whether it is replaying changes whose pages the receivers may have had. None of those may be given up as unheard of.
     pub is_replaying: bool,
+    /// How the change that is being taken in came about.
+    pub origin: Origin,
 }
 
 impl Book {
-    pub fn new(epoch: Epoch, alerts: Vec<Arc<Alert>>, last_page: u64, bounds: Bounds) -> Self {
-        let mut book = Self { epoch, last_page, bounds, ..Self::default() };
-        // An alert that has resolved must not hide a later one of the same subject, which has other labels.
-        let (firing, mut resolved): (Vec<_>, Vec<_>) =
-            alerts.into_iter().partition(|alert| alert.is_firing());
-        resolved.sort_by_key(|alert| alert.ends_at_unix_ms);
-        resolved.into_iter().chain(firing).for_each(|alert| book.record(alert));
-        book
+    /// Takes in a checkpoint's alerts, and the finished incidents that Alertmanager was still to be shown as firing.
+    pub fn load(&mut self, mut alerts: Vec<Arc<Alert>>, unshown: Vec<[Arc<Alert>; 2]>) {
+        let ids = HashSet::<_>::from_iter(unshown.iter().filter_map(|[firing, _]| firing.incident_id()));
+        alerts.retain(|alert| alert.incident_id().is_none_or(|id| !ids.contains(&id)));
+        // A ticket that has resolved must not hide a later one with the same labels.
+        alerts.sort_by_key(|alert| (alert.is_firing(), alert.ends_at_unix_ms));
+        unshown.into_iter().flatten().chain(alerts).for_each(|alert| _ = self.record(&alert));
     }
 
     /// Takes in the book of other rules, which was restored from the same notes.
-    pub fn absorb(&mut self, mut other: Self) {
+    pub fn absorb(&mut self, other: Self) {
         self.alerts.absorb(other.alerts);
-        // The other is the larger.
-        other.findings.extend(self.findings.drain());
-        self.findings = other.findings;
+        self.feed.absorb(other.feed);
         self.resolved.absorb(other.resolved);
         self.last_page = self.last_page.max(other.last_page);
         for (receiver, outbox) in other.outboxes {
             self.outboxes.entry(receiver).or_default().absorb(outbox);
         }
         self.log.absorb(other.log);
-    }
-
-    /// A subject's own alert and its partial finding, each if it fires.
-    pub fn open(&self, subject: &Subject) -> [Option<Arc<Alert>>; 2] {
-        Kind::FINDINGS.map(|kind| self.firing_with(self.findings.get(subject)?.get(&kind)?))
-    }
-
-    pub fn firing(&self) -> impl Iterator<Item = &Arc<Alert>> {
-        self.alerts.of(|_| true).filter(|alert| alert.is_firing())
-    }
-
-    pub fn firing_with(&self, labels: &Labels) -> Option<Arc<Alert>> {
-        self.alerts.get(labels).filter(|alert| alert.is_firing()).cloned()
     }
 
     pub fn advance_to(&mut self, epoch: Epoch) {
@@ -80,57 +65,28 @@ impl Book {
         self.epoch = epoch;
     }
 
-    /// Fires an alert. One that fires already gets the new evidence, keeps its start, and makes no page.
-    pub fn fire(&mut self, alert: Alert) {
-        match self.alerts.get_mut(&alert.labels).filter(|known| known.is_firing()) {
-            Some(known) => {
-                let is_indexed =
-                    (known.kind, &known.group) == (alert.kind, &alert.group) && alert.is_firing();
-                let alert = Arc::new(known.continued_as(alert));
-                if is_indexed {
-                    *known = alert.clone()
-                } else {
-                    self.record(alert.clone())
-                }
-                self.note(alert.rule(), Entry::Alert(alert.clone()));
-            }
-            None => self.announce(Arc::new(alert)),
-        }
+    /// Records an alert, and makes no page of it.
+    pub fn update(&mut self, alert: Arc<Alert>) {
+        self.record(&alert);
+        self.last_page += 1;
+        self.log.push(self.last_page, Entry::Alert(alert), &self.bounds);
     }
 
     pub fn resolve(&mut self, alert: &Alert, now_ms: u64, evidence: Evidence) {
         self.announce(Arc::new(alert.resolved(now_ms, evidence)));
     }
 
-    /// Resolves the alert of a trouble that was last seen long enough ago. True if the alert goes on firing.
-    pub fn clear(&mut self, labels: &Labels, now_ms: u64, last_seen_ms: u64) -> bool {
-        let Some(alert) = self.firing_with(labels) else { return false };
-        if now_ms < last_seen_ms + alert.kind.clears_after_ms() {
-            return true;
-        }
-        let summary = format!("This is over: {}", alert.evidence.summary);
-        self.resolve(&alert, now_ms, Evidence { epoch: self.epoch, summary, ..Evidence::default() });
-        false
-    }
-
     /// Records an alert, and makes a page of it for each receiver.
     pub fn announce(&mut self, alert: Arc<Alert>) {
-        let page = Page { was_closed: self.firing_with(&alert.labels).is_none(), ..self.page(&alert) };
-        self.log.push(alert.rule(), page.number, Entry::Page(page.clone()));
-        self.file(page, !self.is_replaying);
-    }
-
-    /// Resolves an alert that only a webhook may hold open. Alertmanager is corrected by what it lists.
-    pub fn resolve_at_webhooks(&mut self, alert: &Alert, now_ms: u64, evidence: Evidence) {
-        let page = self.page(&Arc::new(alert.resolved(now_ms, evidence)));
-        self.log.push(alert.rule(), page.number, Entry::Page(page.clone()));
+        let page = Page { was_closed: !self.record(&alert), origin: self.origin, ..self.page(alert) };
+        self.log.push(page.number, Entry::Page(page.clone()), &self.bounds);
         self.post(&page, !self.is_replaying);
     }
 
-    /// Records a page's alert, and puts the page in each outbox.
-    pub fn file(&mut self, page: Page, may_shed: bool) {
-        self.post(&page, may_shed);
-        self.record(page.alert);
+    /// Records the alert of a page that an earlier leader made, and puts the page in each outbox.
+    pub fn file(&mut self, page: &Page) {
+        self.post(page, false);
+        self.record(&page.alert);
     }
 
     fn post(&mut self, page: &Page, may_shed: bool) {
@@ -148,40 +104,17 @@ impl Book {
         }
     }
 
-    /// Adds to the log a change that makes no page.
-    pub fn note(&mut self, rule: &str, entry: Entry) {
-        self.last_page += 1;
-        self.log.push(rule, self.last_page, entry);
-    }
-
-    pub fn record(&mut self, alert: Arc<Alert>) {
-        if let Some(subject) = alert.subject() {
-            if alert.is_firing() {
-                self.findings.entry(subject).or_default().insert(alert.kind, alert.labels.clone());
-            } else if let Some(open) = self.findings.get_mut(&subject) {
-                open.remove(&alert.kind);
-                if open.is_empty() {
-                    self.findings.remove(&subject);
-                }
-            }
-        }
-        let was_firing = self.alerts.insert(alert.clone()).is_some_and(|it| it.is_firing());
-        let crowded_out = self.resolved.note(&alert, was_firing, self.bounds.resolved);
-        self.forget(crowded_out);
+    /// True if the alert was firing before.
+    pub fn record(&mut self, alert: &Arc<Alert>) -> bool {
+        let was_firing = self.alerts.set(alert);
+        self.feed.push(alert, was_firing, &self.bounds);
+        let crowded_out = self.resolved.note(alert, was_firing, self.bounds.resolved);
+        crowded_out.into_iter().for_each(|alert| self.feed.forget(&alert));
+        was_firing
     }
 
     pub fn forget_lapsed(&mut self, now_ms: u64) {
-        let lapsed = self.resolved.take_lapsed(now_ms);
-        self.forget(lapsed);
-    }
-
-    /// Forgets resolved alerts, but for those that have fired again since.
-    fn forget(&mut self, resolved: impl IntoIterator<Item = Arc<Alert>>) {
-        for alert in resolved {
-            if self.alerts.get(&alert.labels).is_some_and(|known| Arc::ptr_eq(known, &alert)) {
-                self.alerts.remove(&alert.labels);
-            }
-        }
+        self.resolved.take_lapsed(now_ms).iter().for_each(|alert| self.feed.forget(alert));
     }
 
     pub fn set_receivers<'a>(&mut self, receivers: impl IntoIterator<Item = &'a str>) {
@@ -207,19 +140,22 @@ impl Book {
         let Some(mut outbox) = self.outboxes.remove(receiver) else { return };
         let waiting = outbox.pages();
         let last: HashMap<_, _> = waiting.iter().map(|it| (&it.alert.labels, it.alert.is_firing())).collect();
-        let mut firing =
-            Vec::from_iter(self.firing().filter(|it| last.get(&it.labels) != Some(&true)).cloned());
+        let mut firing = Vec::from_iter(
+            self.alerts
+                .all()
+                .filter(|it| !it.may_have_ended() && last.get(&it.labels) != Some(&true))
+                .cloned(),
+        );
         firing.sort_by_key(|alert| Reverse(alert.damage()));
-        firing.iter().for_each(|alert| _ = outbox.push(self.page(alert), None));
+        for alert in firing {
+            let origin = Origin::among(self.alerts.open_count(alert.rule()), &self.bounds);
+            outbox.push(Page { origin, ..self.page(alert) }, None);
+        }
         self.outboxes.insert(receiver.to_owned(), outbox);
     }
 
-    fn page(&mut self, alert: &Arc<Alert>) -> Page {
+    fn page(&mut self, alert: Arc<Alert>) -> Page {
         self.last_page += 1;
-        let mut alert = alert.clone();
-        if alert.may_have_ended {
-            Arc::make_mut(&mut alert).may_have_ended = false;
-        }
-        Page { number: self.last_page, epoch: self.epoch, alert, was_closed: false }
+        Page { number: self.last_page, epoch: self.epoch, alert, was_closed: false, origin: Origin::Few }
     }
 }

@@ -50,7 +50,7 @@ impl Crowded {
         if notes.checkpoint.is_head() {
             notes.checkpoint = checkpoint.filter(|whole| whole.is_whole_of(&notes.checkpoint))?;
         }
-        Some(PagingState::take_over(notes, takeover, bounds, &news, |rule| rules.contains(rule), explain))
+        Some(PagingState::take_over(notes, &takeover, bounds, &news, |rule| rules.contains(rule), explain))
     }
 }
 
@@ -66,12 +66,12 @@ impl PagingState {
         let mut rules = largest(news.changes.iter().map(|change| (change.rule.as_str(), 1)), bounds.slice);
         rules.extend(notes.checkpoint.left_out().cloned());
         if rules.is_empty() {
-            return (Self::take_over(notes, takeover, bounds, &news, |_| true, explain), None);
+            return (Self::take_over(notes, &takeover, bounds, &news, |_| true, explain), None);
         }
         let mut paging =
-            Self::take_over(notes.clone(), takeover, bounds, &news, |rule| !rules.contains(rule), explain);
-        let Self { book, findings, .. } = &mut paging;
-        findings.intake.pause(&rules, book.epoch);
+            Self::take_over(notes.clone(), &takeover, bounds, &news, |rule| !rules.contains(rule), explain);
+        let Self { book, incidents, .. } = &mut paging;
+        incidents.intake.pause(&rules, book.epoch);
         book.log.go_without(&rules, &notes.recent);
         for (receiver, outbox) in &mut book.outboxes {
             let progress = notes.receivers.get(receiver);
@@ -85,12 +85,6 @@ impl PagingState {
     /// Takes in the state of the crowded rules.
     pub(crate) fn join(&mut self, crowded: Self) {
         self.book.absorb(crowded.book);
-        self.findings.absorb(crowded.findings);
-        self.resolved_earlier.extend(crowded.resolved_earlier);
-    }
-
-    /// The rules that have too many alerts to be ranked between two of another rule's.
-    pub(crate) fn crowded_rules(&self) -> BTreeSet<String> {
-        largest(self.book.alerts.counts(), self.book.bounds.slice)
+        self.incidents.absorb(crowded.incidents);
     }
 }

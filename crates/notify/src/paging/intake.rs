@@ -1,58 +1,125 @@
 //! The changes that have been read from the store and not yet taken in.
 //!
 //! Making pages of a flood's changes takes seconds. So a rule that has many gets a queue, which is worked off a slice at
-//! a time, and any other rule's changes go past it.
+//! a time. Any other rule's changes go past it, and so does a new incident of its own that is no part of a storm.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet, VecDeque};
+use std::hash::BuildHasher;
 use std::sync::Arc;
 
 use safezone_protocol::{Change, Epoch};
+use safezone_rules::Rule;
+
+use super::Bounds;
+use super::outbox::Origin;
+use crate::Counts;
 
 /// The queues together get this part of a slice at each step. A page takes about ten steps to leave.
-const QUEUED_PARTS: usize = 8;
+const QUEUED_PARTS: usize = 4;
 
-/// A queue is worked off in about this many steps for each third of it, however long it is.
-const STEPS: usize = 300;
+#[derive(Clone, Debug)]
+pub(super) struct Queued {
+    pub change: Arc<Change>,
+    /// The epoch after which a new leader would have to read again to get this change and all that follow it here.
+    /// Openings are not in the order of their epochs, so some may be taken in twice, which makes no second page.
+    after: Epoch,
+    /// The last epoch of those that it was ranked among.
+    pub through: Epoch,
+    pub origin: Origin,
+}
 
-/// A change, and the epoch after which a new leader would have to read again to get it and all that follow it here.
-///
-/// A storm's changes are not in the order of their epochs, so some may be taken in twice. All of them fire, and an
-/// alert that fires already makes no page.
-pub(super) type Queued = (Epoch, Arc<Change>);
+impl Queued {
+    /// These changes in order, but for the incidents that open together, of which the worst come first.
+    pub fn ranked<'a, 'b>(
+        changes: impl Iterator<Item = &'a Arc<Change>>,
+        rule: impl Fn(&str) -> Option<&'b Rule>,
+        bounds: &Bounds,
+    ) -> Vec<Self> {
+        let (mut changes, mut ranked) = (Vec::from_iter(changes), Vec::new());
+        for round in
+            changes.chunk_by_mut(|one, next| (&one.rule, one.at_unix_ms) == (&next.rule, next.at_unix_ms))
+        {
+            let (origin, rule) = (Origin::among(round.len(), bounds), rule(&round[0].rule));
+            for run in round.chunk_by_mut(|one, next| opens(one) && opens(next)) {
+                let (after, through) = (Epoch(run[0].epoch.0 - 1), run[run.len() - 1].epoch);
+                if let Some(rule) = rule.filter(|_| run.len() > 1) {
+                    // One incident can replace another of its group in the same commit, and those stay in order.
+                    let damage: HashMap<_, _> =
+                        run.iter().map(|&it| (&it.group, Counts::damage_of(rule, it))).collect();
+                    run.sort_by_cached_key(|change| Reverse(damage[&change.group]));
+                }
+                ranked.extend(run.iter().map(|&change| Self {
+                    change: change.clone(),
+                    after,
+                    through,
+                    origin,
+                }));
+            }
+        }
+        ranked
+    }
+}
+
+fn opens(change: &Change) -> bool {
+    change.incident.is_some_and(|incident| incident.id == change.epoch)
+}
+
+#[derive(Clone, Debug, Default)]
+struct Queue {
+    changes: VecDeque<Queued>,
+    /// A hash of each group that has had a change here.
+    groups: HashSet<u64>,
+}
+
+impl Queue {
+    /// True unless its group may have had one here already.
+    fn is_first_of_its_group(&mut self, change: &Change) -> bool {
+        self.groups.insert(self.groups.hasher().hash_one(&change.group))
+    }
+
+    fn push(&mut self, queued: Queued) {
+        self.is_first_of_its_group(&queued.change);
+        self.changes.push_back(queued);
+    }
+}
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Intake {
-    queues: BTreeMap<String, VecDeque<Queued>>,
+    queues: BTreeMap<String, Queue>,
     /// The queues of the rules that are still [being taken over](super::crowded), and the epoch as of which they are.
-    paused: BTreeMap<String, (Epoch, VecDeque<Queued>)>,
+    paused: BTreeMap<String, (Epoch, Queue)>,
 }
 
 impl Intake {
-    /// The changes to take in now: some that were queued, and up to `slice` of the fresh ones of each other rule.
+    /// The changes to take in now: some that were queued, and up to `slice` of the fresh ones of each rule and origin.
     pub fn next(&mut self, fresh: Vec<Queued>, slice: usize) -> Vec<Queued> {
-        let (mut now, share) = (Vec::new(), slice / QUEUED_PARTS / self.queues.len().max(1));
-        for queue in self.queues.values_mut() {
-            now.extend(queue.drain(..queue.len().min(share.max(queue.len().div_ceil(STEPS)))));
+        let (mut now, share) = (Vec::new(), (slice / QUEUED_PARTS / self.queues.len().max(1)).max(1));
+        for Queue { changes, .. } in self.queues.values_mut() {
+            now.extend(changes.drain(..changes.len().min(share)));
         }
-        self.queues.retain(|_, queue| !queue.is_empty());
-        let mut taken = HashMap::<&str, usize>::new();
-        for queued @ (_, change) in &fresh {
-            let taken = taken.entry(&change.rule).or_default();
-            let paused = self.paused.get_mut(&change.rule).map(|(_, queue)| queue);
-            if let Some(queue) = paused.or(self.queues.get_mut(&change.rule)) {
-                queue.push_back(queued.clone());
-            } else if *taken == slice {
-                self.queues.insert(change.rule.clone(), [queued.clone()].into());
-            } else {
+        self.queues.retain(|_, queue| !queue.changes.is_empty());
+        let mut taken = HashMap::<_, usize>::new();
+        for queued in fresh {
+            let Queued { change, origin, .. } = &queued;
+            let taken = taken.entry((change.rule.clone(), *origin)).or_default();
+            let goes_past = |queue: &mut Queue| {
+                *origin == Origin::Few && opens(change) && queue.is_first_of_its_group(change)
+            };
+            if let Some((_, queue)) = self.paused.get_mut(&change.rule) {
+                queue.push(queued);
+            } else if *taken < slice && self.queues.get_mut(&change.rule).is_none_or(goes_past) {
                 *taken += 1;
-                now.push(queued.clone());
+                now.push(queued);
+            } else {
+                self.queues.entry(change.rule.clone()).or_default().push(queued);
             }
         }
         now
     }
 
     pub fn pause(&mut self, rules: &BTreeSet<String>, epoch: Epoch) {
-        self.paused = rules.iter().map(|rule| (rule.clone(), (epoch, VecDeque::new()))).collect();
+        self.paused = rules.iter().map(|rule| (rule.clone(), (epoch, Queue::default()))).collect();
     }
 
     pub fn resume(&mut self) {
@@ -60,17 +127,18 @@ impl Intake {
             .extend(std::mem::take(&mut self.paused).into_iter().map(|(rule, (_, queue))| (rule, queue)));
     }
 
-    pub fn is_idle(&self) -> bool {
-        self.queues.is_empty() && self.paused.is_empty()
-    }
-
     /// The rules whose queues are being worked off.
     pub fn rules(&self) -> impl ExactSizeIterator<Item = &String> {
         self.queues.keys()
     }
 
+    pub fn paused_rules(&self) -> impl Iterator<Item = &String> {
+        self.paused.keys()
+    }
+
     /// The epoch up to which all of a rule's changes have been taken in, if some are queued.
     pub fn behind(&self, rule: &str) -> Option<Epoch> {
-        self.paused.get(rule).map(|(epoch, _)| *epoch).or_else(|| Some(self.queues.get(rule)?.front()?.0))
+        let queued = || Some(self.queues.get(rule)?.changes.front()?.after);
+        self.paused.get(rule).map(|(epoch, _)| *epoch).or_else(queued)
     }
 }

@@ -3,19 +3,19 @@
 //! A **checkpoint** is the whole paging state. While that is small, one is saved at each change. In a storm it takes
 //! megabytes and seconds, so it is saved seldom, and the changes since are saved beside it as the [`Recent`] note.
 //! A rule with too many changes is left in that note as it last was. Its pages then wait for the next checkpoint, and no
-//! other rule's do.
+//! other rule's do. Nor do its new incidents that are no part of a storm, whose pages the note has **early**.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use safezone_protocol::Epoch;
+use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
 
-use super::findings::Partial;
+use super::outbox::URGENT_MAX;
+use super::tickets::SavedWait;
 use super::{Bounds, Page};
 use crate::Alert;
-use crate::alert::Subject;
-use crate::labels::Labels;
 
 /// For each alert and page in a checkpoint, how long the next one waits: while pages are waiting for it, while the recent
 /// note is large, and at most. That keeps what is written in a second from growing with the storm.
@@ -29,7 +29,18 @@ pub(super) enum Entry {
     Page(Page),
     /// An alert has changed, and that made no page.
     Alert(Arc<Alert>),
-    Partial(Subject, Option<Partial>),
+    /// Only older notes have this.
+    #[serde(skip_serializing)]
+    Partial(IgnoredAny),
+}
+
+impl Entry {
+    fn alert(&self) -> Option<&Alert> {
+        match self {
+            Self::Page(Page { alert, .. }) | Self::Alert(alert) => Some(alert),
+            Self::Partial(_) => None,
+        }
+    }
 }
 
 /// Oldest first, each with its number. Pages are numbered in the same sequence.
@@ -46,7 +57,9 @@ pub(crate) struct Recent {
     pub(super) last_page: u64,
     /// Each rule's entries, and the last change of status that they take in.
     pub(super) rules: BTreeMap<String, (Epoch, Entries)>,
-    pub(super) waits: Vec<(Labels, u64)>,
+    /// Urgent pages, each the first entry of its group, that `rules` may lack.
+    pub(super) early: Vec<Page>,
+    pub(super) waits: Vec<SavedWait>,
     pub(super) doubted_before: Epoch,
 }
 
@@ -54,7 +67,8 @@ impl Recent {
     /// Differs between two notes if the later has anything to add.
     pub fn outline(&self) -> (Vec<u64>, Vec<u64>) {
         let last_numbers = self.rules.values().filter_map(|(_, entries)| Some(entries.last()?.0));
-        (last_numbers.collect(), self.waits.iter().map(|(_, since_ms)| *since_ms).collect())
+        let numbers = last_numbers.chain(self.early.iter().map(|page| page.number));
+        (numbers.collect(), self.waits.iter().map(|wait| wait.1).collect())
     }
 }
 
@@ -74,6 +88,8 @@ pub(super) struct Log {
     /// The stored checkpoint, if it is of this lineage.
     checkpoint: Option<Checkpoint>,
     rules: BTreeMap<String, Entries>,
+    /// See [`Recent::early`].
+    early: Vec<Page>,
     /// The rules whose pages wait for a checkpoint that reaches this number.
     held: BTreeMap<String, u64>,
     /// The stored recent note.
@@ -86,7 +102,7 @@ impl Log {
     /// The log of a leader that builds on these notes.
     pub fn following(lineage: u64, checkpoint: Checkpoint, recent: Recent) -> Self {
         let rules = recent.rules.iter().map(|(rule, (_, entries))| (rule.clone(), entries.clone())).collect();
-        let mut log = Self { lineage, rules, recent, ..Self::default() };
+        let mut log = Self { lineage, rules, early: recent.early.clone(), recent, ..Self::default() };
         log.checkpointed(checkpoint);
         log
     }
@@ -100,6 +116,11 @@ impl Log {
     pub fn go_without(&mut self, rules: &BTreeSet<String>, stored: &Recent) {
         let parts =
             stored.rules.iter().filter(|(rule, _)| stored.lineage == self.lineage && rules.contains(*rule));
+        let early = stored
+            .early
+            .iter()
+            .filter(|it| stored.lineage == self.lineage && rules.contains(it.alert.rule()));
+        self.early.extend(early.cloned());
         self.of_crowded = Some(parts.map(|(rule, part)| (rule.clone(), part.clone())).collect());
     }
 
@@ -108,13 +129,23 @@ impl Log {
         self.rules.extend(other.rules);
         self.held.extend(other.held);
         self.recent.rules.extend(other.recent.rules);
+        self.recent.early.extend(other.recent.early);
         if let (Some(own), Some(other)) = (&mut self.checkpoint, other.checkpoint) {
             own.size += other.size;
         }
     }
 
-    pub fn push(&mut self, rule: &str, number: u64, entry: Entry) {
-        self.rules.entry(rule.to_owned()).or_default().push((number, entry));
+    pub fn push(&mut self, number: u64, entry: Entry, bounds: &Bounds) {
+        let entries = self.rules.entry(entry.alert().map_or("", Alert::rule).to_owned()).or_default();
+        if let Entry::Page(page) = &entry
+            && page.is_urgent()
+            && entries.len() >= bounds.recent
+            && self.early.len() < URGENT_MAX
+            && entries.iter().filter_map(|(_, it)| it.alert()).all(|it| it.subject() != page.alert.subject())
+        {
+            self.early.push(page.clone());
+        }
+        entries.push((number, entry));
     }
 
     /// Some of a rule's pages have been given up. Until a checkpoint says so, a new leader would send them, and they
@@ -123,13 +154,15 @@ impl Log {
         self.held.insert(rule.to_owned(), number).is_none()
     }
 
-    /// The number up to which a rule's pages are in the store.
-    pub fn saved_through(&self, rule: &str) -> u64 {
-        if self.held.contains_key(rule) {
-            return 0;
-        }
+    /// Whether a page is in the store.
+    pub fn has_saved(&self, page: &Page) -> bool {
+        let rule = page.alert.rule();
         let recent = self.recent.rules.get(rule).and_then(|(_, entries)| entries.last());
-        recent.map_or(0, |(number, _)| *number).max(self.checkpoint.map_or(0, |it| it.last_page))
+        let through =
+            recent.map_or(0, |(number, _)| *number).max(self.checkpoint.map_or(0, |it| it.last_page));
+        let is_saved = page.number <= through
+            || self.recent.early.iter().any(|it| (it.number, it.alert.rule()) == (page.number, rule));
+        is_saved && !self.held.contains_key(rule)
     }
 
     /// Whether each change should be saved in a checkpoint, and none in the recent note.
@@ -168,11 +201,18 @@ impl Log {
         };
         let rules =
             self.rules.iter().filter_map(part).chain(self.of_crowded.clone().into_iter().flatten()).collect();
-        Some(Recent { lineage: self.lineage, after: checkpoint.last_page, rules, ..Recent::default() })
+        Some(Recent {
+            lineage: self.lineage,
+            after: checkpoint.last_page,
+            rules,
+            early: self.early.clone(),
+            ..Recent::default()
+        })
     }
 
     pub fn checkpointed(&mut self, checkpoint: Checkpoint) {
         self.checkpoint = Some(checkpoint);
+        self.early.retain(|page| page.number > checkpoint.last_page);
         self.held.retain(|_, number| *number > checkpoint.last_page);
         self.rules.retain(|_, entries| {
             entries.retain(|(number, _)| *number > checkpoint.last_page);

@@ -31,6 +31,22 @@ impl Resolved {
         rule.resolved.pop_front_if(|_| is_full)
     }
 
+    pub fn all(&self) -> impl Iterator<Item = &Arc<Alert>> {
+        self.0.values().flat_map(|rule| &rule.resolved)
+    }
+
+    /// Those that ended after a time, and in any case each rule's last `few`.
+    pub fn latest(&self, after_ms: u64, few: usize) -> impl Iterator<Item = &Arc<Alert>> {
+        self.0.values().flat_map(move |OfRule { resolved, .. }| {
+            let old = resolved.iter().take_while(|it| it.ends_at_unix_ms < Some(after_ms)).count();
+            resolved.range(old.min(resolved.len().saturating_sub(few))..)
+        })
+    }
+
+    pub fn counts(&self) -> impl Iterator<Item = (&str, usize)> {
+        self.0.iter().map(|(name, rule)| (name.as_str(), rule.resolved.len()))
+    }
+
     /// Takes in those of other rules.
     pub fn absorb(&mut self, other: Self) {
         self.0.extend(other.0);

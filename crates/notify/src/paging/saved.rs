@@ -8,16 +8,17 @@ use serde::{Deserialize, Serialize};
 
 use super::book::Book;
 use super::crowded::largest;
-use super::findings::Partial;
+use super::feed::{Feed, Heard};
+use super::forgotten::Blanks;
 use super::log::{Checkpoint, Entry, Log, Recent};
 use super::outbox::{Outbox, Progress, SavedOutbox};
+use super::tickets::{SavedWait, Tickets};
 use super::{Bounds, PagingState};
 use crate::addresses::Address;
-use crate::alert::Subject;
-use crate::labels::Labels;
 use crate::{Alert, News};
 
-/// A resolved alert is saved for this long. A new leader finds older ones by asking Alertmanager what it holds.
+/// A resolved alert is saved for this long, unless it is one of its rule's last few.
+/// A new leader finds older ones by asking Alertmanager what it holds.
 const SAVE_RESOLVED_MS: u64 = 60_000;
 
 /// A checkpoint as it is stored. A field that a later release adds is skipped, and one that is absent is empty.
@@ -37,21 +38,19 @@ pub(crate) struct Saved {
     epoch: Epoch,
     /// The rules whose alerts take in later changes than that, and the last of those. There are some only in a flood.
     ahead: BTreeMap<String, Epoch>,
-    /// Whether it has read past a gap in the history, and has yet to look for the alerts that ended there.
-    #[serde(skip_serializing_if = "std::ops::Not::not")]
-    has_gap: bool,
+    /// The history lost some changes after this one before they were read.
+    gap_after: Epoch,
     alerts: Vec<Arc<Alert>>,
+    /// The finished incidents that Alertmanager is still to be shown as firing, each as it fired and as it resolved.
+    unshown: Vec<[Arc<Alert>; 2]>,
     /// The last number that a page or an entry of the log was given.
     last_page: u64,
     outboxes: BTreeMap<String, SavedOutbox>,
     #[serde(skip_serializing_if = "Vec::is_empty")]
     addresses: Vec<Address>,
-    waits: Vec<(Labels, u64)>,
-    partials: Vec<(Subject, Partial)>,
+    waits: Vec<SavedWait>,
     doubted_before: Epoch,
-    /// The rules that have not been certain since a cold start.
-    #[serde(skip_serializing_if = "BTreeSet::is_empty")]
-    unjudged: BTreeSet<String>,
+    blanks: Blanks,
 }
 
 impl Saved {
@@ -77,7 +76,9 @@ impl Saved {
     /// Takes that page out of the receiver's outbox, with those before it.
     pub fn drop_delivered(&mut self, receiver: &str, number: u64) {
         let Some(SavedOutbox { pages }) = self.outboxes.get_mut(receiver) else { return };
-        pages.drain(..pages.iter().position(|page| page.number == number).map_or(0, |nth| nth + 1));
+        let delivered = pages.iter().position(|page| page.number == number).map_or(0, |nth| nth + 1);
+        let seen = pages.drain(..delivered).map(|page| page.epoch).max().unwrap_or_default();
+        pages.iter_mut().for_each(|page| page.epoch = page.epoch.max(seen));
     }
 
     fn written_in(&self) -> Term {
@@ -110,8 +111,8 @@ impl Saved {
             outboxes: self.outboxes.iter().map(outbox).collect(),
             addresses: self.addresses.clone(),
             waits: self.waits.clone(),
-            partials: self.partials.iter().filter(|(subject, _)| rules(subject.rule())).cloned().collect(),
-            unjudged: self.unjudged.iter().filter(|rule| rules(rule)).cloned().collect(),
+            blanks: self.blanks.clone(),
+            unshown: self.unshown.iter().filter(|[alert, _]| rules(alert.rule())).cloned().collect(),
             ..*self
         }
     }
@@ -135,6 +136,8 @@ impl Saved {
 pub(crate) struct Notes {
     pub checkpoint: Saved,
     pub recent: Recent,
+    /// None if no leader has paged an Alertmanager from this store, or none that stored incidents.
+    pub heard: Option<Heard>,
     /// For each of this leader's receivers, its progress.
     pub receivers: BTreeMap<String, Progress>,
     /// Those receivers' addresses, in the order of the flags.
@@ -142,11 +145,9 @@ pub(crate) struct Notes {
 }
 
 /// What a new leader knows of how its term began.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub(crate) struct Takeover {
     pub term: Term,
-    /// Whether there was a spell without a leader, in which the store may have been put back.
-    pub after_outage: bool,
     /// The first term that this process has led or followed. It would have noticed a later one's notes going backward.
     pub first_term: Term,
     pub now_ms: u64,
@@ -154,19 +155,22 @@ pub(crate) struct Takeover {
     pub mended_in: Term,
     /// A lineage that no leader has used.
     pub lineage: u64,
+    /// The fleet's name, and how many replicas of Alertmanager it pages.
+    pub fleet: Option<String>,
+    pub alertmanagers: usize,
 }
 
 impl PagingState {
     /// Carries on from the notes, and from the `news` since their checkpoint, for these `rules`.
     pub(super) fn take_over(
         notes: Notes,
-        takeover: Takeover,
+        takeover: &Takeover,
         bounds: Bounds,
         news: &News,
         rules: impl Fn(&str) -> bool,
         explain: impl Fn(&Reason, &[SiteId]) -> String,
     ) -> Self {
-        let Notes { checkpoint, mut recent, receivers, addresses } = notes;
+        let Notes { checkpoint, mut recent, heard, receivers, addresses } = notes;
         // A write that was given up may land late and put an earlier note back. The other notes are then ahead of it.
         let (lineage, mut last_page) = (checkpoint.lineage, checkpoint.last_page);
         let written_in = checkpoint.written_in();
@@ -179,29 +183,35 @@ impl PagingState {
         let changed = Vec::from_iter(addresses.iter().filter(|it| it.has_changed(&checkpoint.addresses)));
         let has_same_receivers = checkpoint.outboxes.keys().eq(receivers.keys()) && changed.is_empty();
         recent.rules.retain(|rule, _| rules(rule));
-        let mut paging = Self::restore(checkpoint, recent, &receivers, bounds, &rules);
-        paging.resolved_earlier = vec![paging.alerts().filter(|alert| !alert.is_firing()).cloned().collect()];
+        recent.early.retain(|page| rules(page.alert.rule()));
+        let is_hearing_unknown = heard.is_none() || is_old;
+        let feed = Feed::new(takeover.alertmanagers, heard.unwrap_or_default(), takeover.now_ms);
+        let book = Book { bounds, feed, fleet: takeover.fleet.clone(), ..Book::default() };
+        let mut paging = Self::restore(book, checkpoint, recent, &receivers, &rules);
+        paging.book.feed.note_inherited(is_old || is_cold);
         if is_old || !has_same_receivers || paging.book.log.lineage == 0 {
             paging.book.log = Log::starting(takeover.lineage);
         }
-        if is_old || takeover.after_outage {
-            paging.doubt_before(Epoch::start_of(takeover.term));
-        }
-        if is_cold {
-            let names = news.stored.rules.set.rules().iter().map(|rule| &rule.name);
-            paging.findings.unjudged = names.filter(|name| rules(name)).cloned().collect();
-            paging.findings.unjudged_since = Epoch::start_of(takeover.first_term);
+        if is_old || is_cold {
+            let start = Epoch::start_of(takeover.term);
+            paging.doubt_before(start);
+            let read =
+                news.changes.iter().map(|it| it.epoch).filter(|it| (paging.book.epoch..start).contains(it));
+            paging.blanks.add_between(paging.book.epoch, read.chain([start]));
         }
         // The history that is replayed on an old note has incidents that were paged long ago. Only the last page of each
         // alert is still true, and the receiver may hold any of them open.
         paging.book.is_replaying = is_old;
-        paging.findings.catch_up(&mut paging.book, takeover.now_ms, news, usize::MAX, rules, explain);
+        paging.incidents.catch_up(&mut paging.book, takeover.now_ms, news, usize::MAX, rules, explain);
         paging.book.is_replaying = false;
+        if is_hearing_unknown {
+            // A finished incident is then far likelier to have been paged than not.
+            paging.book.feed.skip_finished();
+        }
         for outbox in paging.book.outboxes.values_mut().filter(|_| is_old) {
             outbox.keep_last_pages();
             outbox.raise_to(paging.book.epoch);
         }
-        paging.trusted_from = Epoch::start_of(takeover.first_term.max(takeover.mended_in));
         // With another query it may be another receiver, which has heard of nothing.
         changed.into_iter().for_each(|address| paging.book.repeat_firing(&address.receiver));
         paging.set_receivers(receivers.keys().map(String::as_str));
@@ -209,54 +219,46 @@ impl PagingState {
         paging
     }
 
+    /// Fills an empty `book` from the notes.
     pub(super) fn restore(
+        book: Book,
         saved: Saved,
         mut recent: Recent,
         receivers: &BTreeMap<String, Progress>,
-        bounds: Bounds,
         rules: impl Fn(&str) -> bool,
     ) -> Self {
-        let saved = saved.of(&rules);
-        let (outline, has_gap) = (saved.outline(), saved.has_gap);
-        let Saved {
-            lineage,
-            epoch,
-            ahead,
-            alerts,
-            last_page,
-            outboxes,
-            waits,
-            partials,
-            doubted_before,
-            unjudged,
-            ..
-        } = saved.migrated();
+        let saved = saved.of(&rules).migrated();
+        let (outline, &Saved { lineage, epoch, last_page, .. }) = (saved.outline(), &saved);
         if lineage == 0 || recent.lineage != lineage {
             recent = Recent::default();
         }
-        let mut paging = Self { book: Book::new(epoch, alerts, last_page, bounds), ..Self::default() };
-        let Self { book, findings, inherited_waits, .. } = &mut paging;
-        findings.taken_through = ahead.into_iter().filter(|(rule, _)| rules(rule)).collect();
-        findings.inherits_gap = has_gap;
-        findings.unjudged = unjudged;
-        findings.partials = partials.into_iter().collect();
-        findings.doubted_before = doubted_before.max(recent.doubted_before);
-        inherited_waits.extend(if recent.last_page > last_page { recent.waits.clone() } else { waits });
-        for (receiver, SavedOutbox { pages }) in outboxes {
+        let mut paging =
+            Self { book: Book { epoch, last_page, ..book }, blanks: saved.blanks, ..Self::default() };
+        let Self { book, incidents, tickets, .. } = &mut paging;
+        book.load(saved.alerts, saved.unshown);
+        incidents.taken_through = saved.ahead.into_iter().filter(|(rule, _)| rules(rule)).collect();
+        incidents.gap_after = saved.gap_after;
+        incidents.doubted_before = saved.doubted_before.max(recent.doubted_before);
+        *tickets =
+            Tickets::inherit(if recent.last_page > last_page { recent.waits.clone() } else { saved.waits });
+        for (receiver, SavedOutbox { pages }) in saved.outboxes {
             let outbox = book.outboxes.entry(receiver).or_default();
-            outbox.raise_to(if lineage == 0 { epoch } else { Epoch(0) });
             pages.into_iter().for_each(|page| _ = outbox.push(page, None));
         }
-        for (rule, (epoch, entries)) in &recent.rules {
-            let through = findings.taken_through.entry(rule.clone()).or_default();
+        let mut entries = Vec::from_iter(recent.early.iter().map(|it| (it.number, Entry::Page(it.clone()))));
+        for (rule, (epoch, of_rule)) in &recent.rules {
+            let through = incidents.taken_through.entry(rule.clone()).or_default();
             *through = (*through).max(*epoch);
-            for (_, entry) in entries.iter().filter(|(number, _)| *number > last_page).cloned() {
-                match entry {
-                    Entry::Page(page) => book.file(page, false),
-                    Entry::Alert(alert) => book.record(alert),
-                    Entry::Partial(subject, Some(partial)) => _ = findings.partials.insert(subject, partial),
-                    Entry::Partial(subject, None) => _ = findings.partials.remove(&subject),
-                }
+            let is_early =
+                |number: u64| recent.early.iter().any(|it| (it.number, it.alert.rule()) == (number, rule));
+            entries.extend(of_rule.iter().filter(|(number, _)| !is_early(*number)).cloned());
+        }
+        entries.sort_by_key(|(number, _)| *number);
+        for (_, entry) in entries.iter().filter(|(number, _)| *number > last_page) {
+            match entry {
+                Entry::Page(page) => book.file(page),
+                Entry::Alert(alert) => _ = book.record(alert),
+                Entry::Partial(_) => {}
             }
         }
         book.last_page = book.last_page.max(recent.last_page);
@@ -274,14 +276,14 @@ impl PagingState {
 
     /// A checkpoint, by the leader of `term`.
     pub(crate) fn save(&self, now_ms: u64, term: Term) -> Saved {
-        let is_recent =
-            |alert: &&Arc<Alert>| alert.ends_at_unix_ms.is_none_or(|ms| now_ms < ms + SAVE_RESOLVED_MS);
+        let resolved =
+            self.book.resolved.latest(now_ms.saturating_sub(SAVE_RESOLVED_MS), self.book.bounds.few);
         let outbox = |(receiver, outbox): (&String, &Outbox)| {
             (receiver.clone(), SavedOutbox { pages: outbox.pages() })
         };
-        let behind = self.findings.intake.rules().map(|rule| self.taken_through(rule));
+        let behind = self.incidents.intake.rules().map(|rule| self.taken_through(rule));
         let epoch = behind.min().unwrap_or(self.book.epoch);
-        let rules = self.findings.rules().into_iter().flat_map(|set| set.rules());
+        let rules = self.incidents.rules().iter();
         let through = rules.map(|rule| (rule.name.clone(), self.taken_through(&rule.name)));
         let saved = Saved {
             head: None,
@@ -290,17 +292,22 @@ impl PagingState {
             term,
             epoch,
             ahead: through.filter(|(_, through)| *through > epoch).collect(),
-            has_gap: self.findings.after_gap.is_some(),
-            alerts: self.alerts().filter(is_recent).cloned().collect(),
+            blanks: self.blanks.clone(),
+            gap_after: self.incidents.gap_after,
+            unshown: self.book.feed.unshown(),
+            alerts: self.book.alerts.all().chain(resolved).cloned().collect(),
             last_page: self.book.last_page,
             outboxes: self.book.outboxes.iter().map(outbox).collect(),
             addresses: self.addresses.clone(),
-            waits: self.waits(),
-            partials: self.findings.partials.clone().into_iter().collect(),
-            doubted_before: self.findings.doubted_before,
-            unjudged: self.findings.unjudged.clone(),
+            waits: self.tickets.waits(),
+            doubted_before: self.incidents.doubted_before,
         };
-        let sizes = self.book.alerts.counts().chain(self.book.outboxes.values().flat_map(Outbox::sizes));
+        let sizes = self
+            .book
+            .alerts
+            .counts()
+            .chain(self.book.resolved.counts())
+            .chain(self.book.outboxes.values().flat_map(Outbox::sizes));
         let crowded = largest(sizes, self.book.bounds.slice);
         let head = (!crowded.is_empty()).then(|| saved.of(|rule| !crowded.contains(rule)));
         Saved { head: head.map(|head| Box::new(Saved { left_out: crowded, ..head })), ..saved }
@@ -318,16 +325,11 @@ impl PagingState {
     /// The changes since the last checkpoint, unless the next is about to save them.
     pub(crate) fn recent(&self) -> Option<Recent> {
         let recent = self.book.log.recent(|rule| self.taken_through(rule), &self.book.bounds)?;
-        let (last_page, doubted_before) = (self.book.last_page, self.findings.doubted_before);
-        Some(Recent { last_page, waits: self.waits(), doubted_before, ..recent })
+        let (last_page, doubted_before) = (self.book.last_page, self.incidents.doubted_before);
+        Some(Recent { last_page, waits: self.tickets.waits(), doubted_before, ..recent })
     }
 
     pub(crate) fn recent_saved(&mut self, recent: Recent) {
         self.book.log.recent_saved(recent);
-    }
-
-    fn waits(&self) -> Vec<(Labels, u64)> {
-        let waits = self.troubles.iter().flatten().map(|(labels, seen)| (labels.clone(), seen.first_ms));
-        waits.chain(self.inherited_waits.clone()).collect()
     }
 }

@@ -126,6 +126,13 @@ pub(crate) fn compile_over(
     wanted.map(|entry| compiled.add(entry).ok()).collect()
 }
 
+/// The mistakes for which a file is refused as it is applied, although one that a store holds with them still runs.
+pub(crate) fn check_new(set: &RuleSet) -> Result<(), Vec<Mistake>> {
+    let file: File = toml::from_str(set.source()).map_err(|error| vec![from_toml(&error)])?;
+    let check = |(entry, rule)| rules::check_labels(set.source(), entry, rule);
+    all(file.rule.iter().zip(set.rules()).map(check)).map(drop)
+}
+
 /// A file's text for coordinators that a test has placed this far apart. A file with a setting of its own keeps that.
 pub fn with_coordinators_apart(source: &str, round_trip_ms: u64) -> String {
     let is_unset = toml::from_str::<File>(source).is_ok_and(|file| file.coordinators_apart.is_none());

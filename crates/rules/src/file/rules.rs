@@ -192,7 +192,7 @@ impl<'a> Rules<'a> {
 
     fn check_annotations(&self, entry: &RuleEntry, rule: &Rule) -> Result<(), Mistake> {
         let mut labels = rule.group_label_names();
-        labels.extend(rule.labels.keys().cloned().chain(["alertname".into(), "rule".into()]));
+        labels.extend(rule.labels.keys().cloned().chain(["alertname", "rule", "incident"].map(String::from)));
         entry.annotations.values().try_for_each(|text| {
             template::check(text.get_ref(), &labels).map_err(|mistake| locate(self.source, text, mistake))
         })
@@ -297,6 +297,23 @@ impl RuleEntry {
             .map(|records| records.max(least))
             .map_err(|_| Mistake::new(&written.span(), "`min_records` is negative", "write 0 or more"))
     }
+}
+
+/// What a new file's labels must keep to. A stored file need not: a page's own labels take the place of those of the
+/// same name, and an action that cannot be filled in stays as it was written.
+pub(super) fn check_labels(source: &str, entry: &RuleEntry, rule: &Rule) -> Result<(), Mistake> {
+    let mut known = rule.group_label_names();
+    known.extend(["alertname", "rule"].map(String::from));
+    entry.labels.iter().try_for_each(|(name, text)| match name.get_ref().as_str() {
+        "incident" => {
+            Err(Mistake::new(&name.span(), "`incident` is the id of a page's incident", "rename it"))
+        }
+        "safezone_fleet" => {
+            let help = "remove it, and give the coordinators --fleet-name";
+            Err(Mistake::new(&name.span(), "`safezone_fleet` is the fleet's name", help))
+        }
+        _ => template::check(text.get_ref(), &known).map_err(|mistake| locate(source, text, mistake)),
+    })
 }
 
 /// Labels or annotations, whose names Alertmanager must accept.

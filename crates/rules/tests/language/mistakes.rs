@@ -125,3 +125,22 @@ fn a_mistake_in_an_annotations_template_is_found_before_any_page() {
         assert!(told.contains(expected), "{told}");
     }
 }
+
+#[test]
+fn a_label_that_no_page_can_have_is_refused_in_a_new_file_but_not_in_a_stored_one() {
+    let file = |label: &str| {
+        format!(
+            "fields.host.type = 'string'\n[[rule]]\nname = 'r'\nvalue = 'count()'\nby = ['host']\nabove = 1\nlabels.{label}"
+        )
+    };
+    assert!(safezone_rules::RuleSet::parse_new(&file("route = '{{ $labels.host }}'")).is_ok());
+    for (label, words) in [
+        ("incident = 'a'", "the id of a page's incident"),
+        ("safezone_fleet = 'a'", "--fleet-name"),
+        ("route = '{{ $labels.hots }}'", "`host`"),
+        ("route = '{{ if .Foo }}'", "cannot be filled in"),
+    ] {
+        let error = safezone_rules::RuleSet::parse_new(&file(label)).unwrap_err().to_string();
+        assert!(error.contains(words) && safezone_rules::RuleSet::parse(&file(label)).is_ok(), "{error}");
+    }
+}

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use safezone_notify::{PagingState, Source};
+use safezone_protocol::{Incident, Phase, Tick};
 
 use super::embedded::open;
 use super::*;
@@ -19,6 +20,9 @@ async fn incident_and_flood(author: &mut Author, flood: u64) {
         if count == 2 {
             commit.changes[0].status = Status::Firing(Decision { across: true, ..Decision::default() });
         }
+        let phase = [(2, Phase::Open), (3, Phase::Ended)].into_iter().find(|(nth, _)| *nth == count);
+        commit.changes[0].incident = phase
+            .map(|(_, phase)| Incident { id: epoch(5, 2), ..Incident::opening_at(Tick(0)).in_phase(phase) });
         assert!(author.commits(commit).await);
     }
 }

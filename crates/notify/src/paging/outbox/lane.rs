@@ -1,17 +1,15 @@
 //! One rule's pages for one receiver.
 //!
 //! They leave in order. One that fails is **set aside**, with the later pages of its alert, and is tried again while
-//! those of other alerts go on.
+//! those of other alerts go on. An **urgent** page, which is that of a new incident outside any storm, goes past a storm's.
 
-use std::collections::{BTreeMap, HashMap, HashSet};
-use std::hash::{Hash, Hasher};
-use std::sync::Arc;
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet, VecDeque};
 
 use serde::{Deserialize, Serialize};
 
 use super::retry::{Attempt, Retry, Try};
-use super::{Outcome, Page};
-use crate::Alert;
+use super::{Origin, Outcome, Page, URGENT_MAX};
+use crate::alert::{BySubject, Keyed};
 use crate::paging::Bounds;
 
 /// While a receiver takes nothing, no more pages than this are set aside in search of one that it does take. A page that
@@ -21,12 +19,22 @@ const PROBES_MAX: usize = 1000;
 /// While it gives pages up, it looks at about this many for each new one.
 const LOOKS_PER_PUSH: usize = 16;
 
+/// After an urgent page has failed, the next is tried this much later. One that hangs holds up the storm's for 5 s.
+const URGENT_PAUSE_MS: u64 = 100;
+const URGENT_HANGING_PAUSE_MS: u64 = 10_000;
+
 #[derive(Clone, Debug, Default)]
 pub(super) struct Lane {
     pages: BTreeMap<u64, Page>,
-    /// The numbers of each alert's pages, in order.
-    alerts: HashMap<ByLabels, Vec<u64>>,
+    /// The numbers of each group's or ticket's pages, in order.
+    alerts: HashMap<BySubject, VecDeque<u64>>,
     bytes: usize,
+    /// How many of the pages are a storm's.
+    storm_pages: usize,
+    /// The urgent pages that are behind those, each with when it may be tried.
+    urgent: BTreeMap<u64, u64>,
+    /// The pages after `passed` that have been delivered.
+    ahead: BTreeSet<u64>,
     /// The last page that was tried for the first time. Those up to it that are still here have been set aside.
     passed: u64,
     set_aside: usize,
@@ -42,45 +50,28 @@ pub(super) struct Lane {
     before_shedding: Option<LaneProgress>,
     /// Its pages and bytes after it last gave some up. Waiting for twice as many keeps the cost of that in proportion.
     shed_to: (usize, usize),
-    /// How far it has got in giving pages up, if it is doing that, and how many more pages it takes before it goes on.
-    shedding: Option<Shedding>,
+    /// The last page that it has looked at, if it is giving pages up, and how many more it takes before it goes on.
+    shedding: Option<u64>,
     pushes_to_wait: usize,
 }
 
-/// What is being given up, among the pages after this number.
-#[derive(Clone, Copy, Debug)]
-enum Shedding {
-    Outdated(u64),
-    Unheard(u64),
-}
-
-/// Every page up to `passed` has been delivered or given up, but for those that are set aside.
+/// Every page up to `passed` has been delivered or given up, but for those that are set aside. So have those `ahead`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct LaneProgress {
-    pub passed: u64,
+    passed: u64,
     set_aside: Vec<u64>,
+    #[serde(default)]
+    ahead: BTreeSet<u64>,
 }
 
 impl LaneProgress {
-    pub fn has_passed(&self, page: &Page) -> bool {
-        page.number <= self.passed && self.set_aside.binary_search(&page.number).is_err()
+    fn has_passed(&self, page: &Page) -> bool {
+        (page.number <= self.passed && self.set_aside.binary_search(&page.number).is_err())
+            || self.ahead.contains(&page.number)
     }
-}
 
-#[derive(Clone, Debug)]
-struct ByLabels(Arc<Alert>);
-
-impl PartialEq for ByLabels {
-    fn eq(&self, other: &Self) -> bool {
-        self.0.labels == other.0.labels
-    }
-}
-
-impl Eq for ByLabels {}
-
-impl Hash for ByLabels {
-    fn hash<H: Hasher>(&self, state: &mut H) {
-        self.0.labels.hash(state);
+    pub fn last_page(&self) -> u64 {
+        self.ahead.last().map_or(self.passed, |last| self.passed.max(*last))
     }
 }
 
@@ -93,9 +84,11 @@ impl Lane {
         self.pages.len()
     }
 
-    /// The pages that are set aside, but for one whose first request is still open.
+    /// The pages that are set aside, but for those whose first request is still open.
     pub fn failed(&self) -> usize {
-        self.set_aside.saturating_sub(self.open.iter().filter(|(_, attempt)| !attempt.is_again).count())
+        let first_tries = self.open.iter().filter(|(_, attempt)| !attempt.is_again);
+        let first_open = first_tries.map(|(page, _)| page.number).filter(|it| *it <= self.passed).min();
+        self.set_aside - first_open.map_or(0, |first| self.pages.range(first..=self.passed).count())
     }
 
     pub fn has_oldest_just_failed(&self) -> bool {
@@ -104,31 +97,58 @@ impl Lane {
 
     pub fn push(&mut self, page: Page) {
         self.bytes += page.alert.bytes();
-        self.alerts.entry(ByLabels(page.alert.clone())).or_default().push(page.number);
+        self.storm_pages += usize::from(page.origin == Origin::Storm);
+        if page.is_urgent() && self.storm_pages > 0 && self.urgent.len() < URGENT_MAX {
+            self.urgent.insert(page.number, 0);
+        }
+        self.alerts.entry(Keyed(page.alert.clone())).or_default().push_back(page.number);
         self.pages.insert(page.number, page);
     }
 
     pub fn remove(&mut self, number: u64) {
-        let Some(alert) = self.take_out(number) else { return };
-        if let Some(numbers) = self.alerts.get_mut(&alert) {
-            numbers.retain(|other| *other != number);
+        let Some(Page { alert, origin, .. }) = self.pages.remove(&number) else { return };
+        self.bytes -= alert.bytes();
+        self.storm_pages -= usize::from(origin == Origin::Storm);
+        self.urgent.remove(&number);
+        self.set_aside -= usize::from(number <= self.passed);
+        self.shed_to = (self.shed_to.0.min(self.pages.len()), self.shed_to.1.min(self.bytes));
+        if let Some(numbers) = self.alerts.get_mut(alert.subject()) {
+            numbers.remove(numbers.partition_point(|other| *other < number));
             if numbers.is_empty() {
-                self.alerts.remove(&alert);
+                self.alerts.remove(alert.subject());
             }
         }
     }
 
-    /// Takes a page out of everything but `alerts`, and gives its place there.
-    fn take_out(&mut self, number: u64) -> Option<ByLabels> {
-        let Page { alert, .. } = self.pages.remove(&number)?;
-        self.bytes -= alert.bytes();
-        self.set_aside -= usize::from(number <= self.passed);
-        self.shed_to = (self.shed_to.0.min(self.pages.len()), self.shed_to.1.min(self.bytes));
-        Some(ByLabels(alert))
+    /// The pages to try now, which `may_leave` and are at `most` so many.
+    pub fn next(&mut self, now_ms: u64, most: usize, may_leave: impl Fn(&Page) -> bool) -> Option<Vec<Page>> {
+        let mut pages =
+            vec![self.next_urgent(now_ms, &may_leave).or_else(|| self.next_in_order(now_ms, &may_leave))?];
+        // A page that has been tried goes alone from then on, so that one bad page spoils no second batch.
+        if matches!(self.open[..], [(_, Attempt { is_again: false, .. })]) && pages[0].number == self.passed {
+            let later = self.pages.range(self.passed + 1..).map(|(_, page)| page).take(most - 1);
+            pages.extend(later.take_while(|it| is_first(&self.alerts, it) && may_leave(it)).cloned());
+            (self.set_aside, self.passed) = (self.set_aside + pages.len() - 1, pages[pages.len() - 1].number);
+        }
+        self.before_shedding = None;
+        self.ahead = self.ahead.split_off(&(self.passed + 1));
+        self.urgent = self.urgent.split_off(&(self.passed + 1));
+        pages
+            .iter()
+            .for_each(|page| _ = self.pages.entry(page.number).and_modify(|it| it.was_closed = false));
+        Some(pages)
     }
 
-    /// The page to try now, if it `may_leave`.
-    pub fn next(&mut self, now_ms: u64, may_leave: impl Fn(&Page) -> bool) -> Option<Page> {
+    /// An urgent page, or the first of its group's that are ahead of it.
+    fn next_urgent(&mut self, now_ms: u64, may_leave: impl Fn(&Page) -> bool) -> Option<Page> {
+        let due = self.urgent.iter().filter(|(_, due_ms)| self.open.is_empty() && now_ms >= **due_ms);
+        let firsts = due.map(|(number, _)| &self.pages[&self.alerts[self.pages[number].alert.subject()][0]]);
+        let page = firsts.filter(|page| page.number > self.passed).find(|page| may_leave(page))?.clone();
+        self.open.push((page.clone(), Attempt::default()));
+        Some(page)
+    }
+
+    fn next_in_order(&mut self, now_ms: u64, may_leave: impl Fn(&Page) -> bool) -> Option<Page> {
         if self.set_aside == 0 {
             self.retry = Retry::default();
         }
@@ -140,7 +160,8 @@ impl Lane {
         let follows_oldest = std::mem::take(&mut self.has_oldest_just_failed);
         let mut which = if self.open.is_empty() { self.retry.next(now_ms)? } else { Try::Fresh };
         // The page of an open request may have been given up as outdated, and could still undo the next of its alert.
-        let is_open = |page: &Page| self.open.iter().any(|(open, _)| open.alert.labels == page.alert.labels);
+        let is_open =
+            |page: &Page| self.open.iter().any(|(open, _)| open.alert.subject() == page.alert.subject());
         let may_leave = |page: &Page| may_leave(page) && !is_open(page);
         let first_in = |after: u64, through: u64| {
             self.pages
@@ -165,7 +186,6 @@ impl Lane {
             page = set_aside(0)?;
         }
         let page = page.clone();
-        self.before_shedding = None;
         let attempt = Attempt { is_again: page.number <= self.passed, is_check: which == Try::Check };
         self.open.push((page.clone(), attempt));
         if page.number > self.passed {
@@ -174,28 +194,32 @@ impl Lane {
         } else if which == Try::Another {
             self.retried = page.number;
         }
-        self.pages.entry(page.number).and_modify(|page| page.was_closed = false);
         Some(page)
     }
 
     /// `deliveries` counts the pages of any rule that the receiver has taken.
-    pub fn settle(&mut self, now_ms: u64, page: &Page, outcome: Outcome, deliveries: u64) {
-        let open = self.open.iter().position(|(open, _)| open.number == page.number);
+    pub fn settle(&mut self, now_ms: u64, pages: &[Page], outcome: Outcome, deliveries: u64) {
+        let first = &pages[0];
+        let open = self.open.iter().position(|(open, _)| open.number == first.number);
         let attempt = open.map(|nth| self.open.remove(nth).1).unwrap_or_default();
-        let is_oldest = self.pages.keys().next().is_none_or(|oldest| page.number <= *oldest);
-        self.has_oldest_just_failed = is_oldest && outcome != Outcome::Taken;
-        match outcome {
-            Outcome::Taken => {
-                self.remove(page.number);
-                self.before_shedding
-                    .iter_mut()
-                    .for_each(|it| it.set_aside.retain(|number| *number != page.number));
-            }
-            Outcome::Refused(_) => {
-                _ = self.pages.entry(page.number).and_modify(|it| it.was_closed = page.was_closed)
-            }
-            Outcome::Unavailable | Outcome::TimedOut => {}
+        let is_oldest = self.pages.keys().next().is_none_or(|oldest| first.number <= *oldest);
+        pages.iter().for_each(|page| self.settle_page(page, outcome));
+        if first.number > self.passed {
+            let pause_ms = match outcome {
+                Outcome::Taken => return,
+                Outcome::TimedOut => URGENT_HANGING_PAUSE_MS,
+                Outcome::Refused(_) | Outcome::Unavailable => URGENT_PAUSE_MS,
+            };
+            // However many there are, they are tried no more often than one would be.
+            let due_ms = now_ms + pause_ms * self.urgent.len() as u64;
+            let is_its = |number: &u64| self.pages[number].alert.subject() == first.alert.subject();
+            return self
+                .urgent
+                .iter_mut()
+                .filter(|(number, _)| is_its(number))
+                .for_each(|(_, it)| *it = due_ms);
         }
+        self.has_oldest_just_failed = is_oldest && outcome != Outcome::Taken;
         match outcome {
             Outcome::Taken if is_oldest => self.retry = Retry::default(),
             Outcome::Taken => self.retry.overtaken(now_ms),
@@ -203,36 +227,58 @@ impl Lane {
         }
     }
 
+    fn settle_page(&mut self, page: &Page, outcome: Outcome) {
+        match outcome {
+            Outcome::Taken => {
+                self.remove(page.number);
+                self.ahead.extend((page.number > self.passed).then_some(page.number));
+                if let Some(progress) = &mut self.before_shedding {
+                    progress.set_aside.retain(|number| *number != page.number);
+                    progress.ahead.clone_from(&self.ahead);
+                }
+            }
+            Outcome::Refused(_) => {
+                _ = self.pages.entry(page.number).and_modify(|it| it.was_closed = page.was_closed)
+            }
+            Outcome::Unavailable | Outcome::TimedOut => {}
+        }
+    }
+
     pub fn progress(&self) -> LaneProgress {
         self.before_shedding.clone().unwrap_or_else(|| {
             let set_aside = self.pages.keys().take(self.set_aside).copied().collect();
-            LaneProgress { passed: self.passed, set_aside }
+            LaneProgress { passed: self.passed, set_aside, ahead: self.ahead.clone() }
         })
     }
 
-    /// Drops what was delivered. The pages that were set aside may have been too, and so may the next `unrecorded`.
+    /// Drops what was delivered. The pages that were set aside may have been too, and so may the urgent ones and the next `unrecorded`.
     pub fn resume(&mut self, progress: Option<&LaneProgress>, unrecorded: usize) {
         if let Some(progress) = progress {
-            self.passed = progress.passed;
+            (self.passed, self.ahead) = (progress.passed, progress.ahead.clone());
             self.retain(|page| !progress.has_passed(page));
         }
-        let mut doubted = HashSet::new();
+        let urgent = self.pages.values().filter(|page| page.is_urgent());
+        for first in Vec::from_iter(urgent.map(|page| self.alerts[page.alert.subject()][0])) {
+            self.pages.entry(first).and_modify(|page| page.was_closed = false);
+        }
+        let mut doubted = HashSet::<BySubject>::new();
         for page in self.pages.values_mut() {
             if page.number > self.passed && doubted.len() >= self.set_aside + unrecorded {
                 break;
             }
-            page.was_closed &= !doubted.insert(ByLabels(page.alert.clone()));
+            page.was_closed &= !doubted.insert(Keyed(page.alert.clone()));
         }
     }
 
     pub fn keep_last_pages(&mut self) {
-        let last: HashSet<_> = self.alerts.values().filter_map(|numbers| numbers.last().copied()).collect();
+        let last: HashMap<_, _> = self.pages.values().map(|page| (&page.alert.labels, page.number)).collect();
+        let last = HashSet::<_>::from_iter(last.into_values());
         self.retain(|page| last.contains(&page.number));
         self.pages.values_mut().for_each(|page| page.was_closed = false);
     }
 
-    /// Beyond its bounds, it gives up the pages that later ones outdate, and then the oldest incidents that are over and
-    /// that the receiver has never heard of. What is left is in proportion to the alerts that fire, here or there.
+    /// Beyond its bounds, it gives up the oldest incidents that are over and that the receiver has never heard
+    /// of. What is left is in proportion to the alerts that fire, here or there.
     /// It does that a slice at a time, as further pages come, since no other rule's page leaves meanwhile. True if it
     /// gave any up.
     pub fn keep_within(&mut self, bounds: &Bounds) -> bool {
@@ -240,7 +286,7 @@ impl Lane {
         let is_within = before <= bounds.pages.max(2 * self.shed_to.0)
             && self.bytes <= bounds.bytes.max(2 * self.shed_to.1);
         if self.shedding.is_none() && !is_within {
-            (self.shedding, self.pushes_to_wait) = (Some(Shedding::Outdated(0)), 0);
+            (self.shedding, self.pushes_to_wait) = (Some(0), 0);
         }
         self.pushes_to_wait = self.pushes_to_wait.saturating_sub(1);
         if self.shedding.is_none() || self.pushes_to_wait > 0 {
@@ -249,7 +295,7 @@ impl Lane {
         self.pushes_to_wait = bounds.slice / LOOKS_PER_PUSH;
         let progress = self.progress();
         for _ in 0..bounds.slice.max(LOOKS_PER_PUSH) {
-            self.shedding = self.shedding.and_then(|shedding| self.shed_next(shedding, bounds));
+            self.shedding = self.shedding.and_then(|after| self.shed_next(after, bounds));
             if self.shedding.is_none() {
                 self.shed_to = (self.pages.len(), self.bytes);
                 break;
@@ -261,42 +307,27 @@ impl Lane {
         self.pages.len() < before
     }
 
-    /// Looks at one page, and says how to go on.
-    fn shed_next(&mut self, shedding: Shedding, bounds: &Bounds) -> Option<Shedding> {
-        match shedding {
-            Shedding::Outdated(after) => {
-                let Some((&number, page)) = self.pages.range(after + 1..).next() else {
-                    return Some(Shedding::Unheard(0));
-                };
-                self.drop_outdated(&ByLabels(page.alert.clone()));
-                Some(Shedding::Outdated(number))
-            }
-            Shedding::Unheard(after) => {
-                let is_full = self.pages.len() > bounds.pages / 2 || self.bytes > bounds.bytes / 2;
-                let (&number, page) = self.pages.range(after + 1..).next().filter(|_| is_full)?;
-                if page.was_closed && !page.alert.is_firing() {
-                    self.remove(number);
-                }
-                Some(Shedding::Unheard(number))
-            }
-        }
-    }
-
-    /// Keeps an alert's last page, and the first resolution if the receiver may hold the alert open.
-    fn drop_outdated(&mut self, alert: &ByLabels) {
-        let Some(numbers) = self.alerts.get_mut(alert).filter(|numbers| numbers.len() > 1) else { return };
-        let (first, last) = (&self.pages[&numbers[0]], numbers[numbers.len() - 1]);
-        let closing =
-            numbers.iter().copied().find(|number| !first.was_closed && !self.pages[number].alert.is_firing());
-        let was_closed = first.was_closed || closing.is_some_and(|number| number != last);
-        let outdated: Vec<_> =
-            numbers.extract_if(.., |number| *number != last && Some(*number) != closing).collect();
-        self.pages.entry(last).and_modify(|page| page.was_closed = was_closed);
-        outdated.into_iter().for_each(|number| _ = self.take_out(number));
+    /// Looks at the page `after` a number, unless enough have been given up, and gives its own.
+    fn shed_next(&mut self, after: u64, bounds: &Bounds) -> Option<u64> {
+        let is_full = self.pages.len() > bounds.pages / 2 || self.bytes > bounds.bytes / 2;
+        let (&number, first) = self.pages.range(after + 1..).next().filter(|_| is_full)?;
+        let numbers = &self.alerts[first.alert.subject()];
+        let later =
+            numbers.range(numbers.partition_point(|other| *other < number)..).map(|it| &self.pages[it]);
+        let mut incident = Vec::new();
+        let is_over = later
+            .take_while(|_| first.was_closed)
+            .filter(|page| page.alert.labels == first.alert.labels)
+            .any(|page| {
+                incident.push(page.number);
+                !page.alert.is_firing()
+            });
+        incident.into_iter().filter(|_| is_over).for_each(|number| self.remove(number));
+        Some(number)
     }
 
     fn retain(&mut self, mut keeps: impl FnMut(&Page) -> bool) {
-        (self.alerts, self.bytes) = Default::default();
+        (self.alerts, self.bytes, self.storm_pages, self.urgent) = Default::default();
         std::mem::take(&mut self.pages)
             .into_values()
             .filter(|page| keeps(page))
@@ -306,6 +337,6 @@ impl Lane {
 }
 
 /// Whether no earlier page of its alert waits.
-fn is_first(alerts: &HashMap<ByLabels, Vec<u64>>, page: &Page) -> bool {
-    alerts[&ByLabels(page.alert.clone())][0] == page.number
+fn is_first(alerts: &HashMap<BySubject, VecDeque<u64>>, page: &Page) -> bool {
+    alerts[page.alert.subject()][0] == page.number
 }

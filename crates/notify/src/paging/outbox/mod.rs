@@ -6,7 +6,7 @@
 mod lane;
 mod retry;
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::ops::Bound::{Excluded, Included, Unbounded};
 use std::sync::Arc;
 
@@ -16,9 +16,13 @@ use serde::{Deserialize, Serialize};
 use self::lane::{Lane, LaneProgress};
 use super::Bounds;
 use crate::Alert;
+use crate::alert::{BySubject, Keyed};
 
 /// The most pages that may have been delivered and not yet recorded. A storm of this many never waits for the store.
 const UNRECORDED_MAX: usize = 1000;
+
+/// The most pages of a rule that may be waiting to go past its storm. Any further ones wait their turn.
+pub(super) const URGENT_MAX: usize = 200;
 
 /// The news that an alert has fired or resolved.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -33,6 +37,30 @@ pub struct Page {
     /// Whether the receiver is sure not to hold this alert open, once it has the pages before this one.
     #[serde(default)]
     pub(super) was_closed: bool,
+    #[serde(default)]
+    pub(super) origin: Origin,
+}
+
+impl Page {
+    /// Whether it goes past a storm of its own rule.
+    pub(super) fn is_urgent(&self) -> bool {
+        self.origin == Origin::Few && self.alert.is_firing()
+    }
+}
+
+/// How many of a rule's groups changed at the same moment.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub(super) enum Origin {
+    #[default]
+    Few,
+    Storm,
+}
+
+impl Origin {
+    pub fn among(changes: usize, bounds: &Bounds) -> Self {
+        if changes > bounds.few { Self::Storm } else { Self::Few }
+    }
 }
 
 /// What became of a request.
@@ -75,7 +103,7 @@ pub(super) struct Outbox {
     keeps_turn: bool,
     /// The receiver may have seen this epoch, so no page may leave with a lower one.
     epoch: Epoch,
-    /// How many requests are open, and their epoch. They share one, since the receiver may take them in any order.
+    /// How many pages are in open requests, and their epoch. They share one, since the receiver may take them in any order.
     open: usize,
     open_epoch: Epoch,
     /// The pages whose requests were given up with that epoch, and whether one has been taken since. The request may still
@@ -83,8 +111,8 @@ pub(super) struct Outbox {
     given_up: BTreeSet<u64>,
     needs_later_epoch: bool,
     deliveries: u64,
-    /// The last of the deliveries, which a new leader would repeat.
-    unrecorded: VecDeque<Arc<Alert>>,
+    /// By rule, the last of the deliveries, which a new leader would repeat, each with its count.
+    unrecorded: HashMap<String, HashMap<BySubject, u64>>,
     /// The stored progress of the [crowded](super::crowded) rules, while they are being taken over.
     of_crowded: Option<BTreeMap<String, LaneProgress>>,
 }
@@ -129,21 +157,23 @@ impl Outbox {
         self.epoch = self.epoch.max(epoch);
     }
 
-    /// The page to try now. `saved_through` gives the number up to which a rule's pages are in the store.
-    pub fn next(&mut self, now_ms: u64, saved_through: impl Fn(&str) -> u64) -> Option<Page> {
-        if self.unrecorded.len() + self.open >= UNRECORDED_MAX || self.needs_later_epoch {
+    /// The pages to try now, which are in the store and at `most` so many.
+    pub fn next(&mut self, now_ms: u64, most: usize, is_saved: impl Fn(&Page) -> bool) -> Option<Vec<Page>> {
+        let room = UNRECORDED_MAX
+            .saturating_sub(self.unrecorded.values().map(HashMap::len).sum::<usize>() + self.open);
+        if room == 0 || self.needs_later_epoch {
             return None;
         }
         let (turn, unrecorded) = (self.turn.as_str(), &self.unrecorded);
-        let mut pick = |(rule, lane): (&String, &mut Lane)| {
-            // A page waits until its alert's last one is recorded, so that a repeat never undoes a later page.
-            lane.next(now_ms, |page| {
-                page.number <= saved_through(rule)
-                    && unrecorded.iter().all(|it| it.labels != page.alert.labels)
-            })
+        // A page waits until its alert's last one is recorded, so that a repeat never undoes a later page.
+        let may_leave = |page: &Page| {
+            is_saved(page)
+                && !unrecorded.get(page.alert.rule()).is_some_and(|it| it.contains_key(page.alert.subject()))
         };
+        let mut pick =
+            |(_, lane): (&String, &mut Lane)| lane.next(now_ms, most.min(room.div_ceil(2)), may_leave);
         let kept = std::mem::take(&mut self.keeps_turn).then_some((Included(turn), Included(turn)));
-        let (page, is_kept) = kept
+        let (pages, is_kept) = kept
             .map(|rules| (rules, true))
             .into_iter()
             .chain([(Excluded(turn), Unbounded), (Unbounded, Included(turn))].map(|rules| (rules, false)))
@@ -151,29 +181,33 @@ impl Outbox {
                 Some((self.lanes.range_mut::<str, _>(rules).find_map(&mut pick)?, is_kept))
             })?;
         self.has_kept_turn = is_kept;
-        page.alert.rule().clone_into(&mut self.turn);
-        self.raise_to(page.epoch);
+        pages[0].alert.rule().clone_into(&mut self.turn);
+        pages.iter().for_each(|page| self.raise_to(page.epoch));
         if self.open == 0 {
             self.open_epoch = self.epoch;
         }
-        self.open += 1;
-        Some(Page { epoch: self.open_epoch, ..page })
+        self.open += pages.len();
+        Some(pages.into_iter().map(|page| Page { epoch: self.open_epoch, ..page }).collect())
     }
 
-    /// Takes in what became of a page that [`Self::next`] gave.
-    pub fn settle(&mut self, now_ms: u64, page: &Page, outcome: Outcome) {
-        self.open = self.open.saturating_sub(1);
-        self.given_up.extend((outcome == Outcome::TimedOut).then_some(page.number));
-        self.needs_later_epoch |= outcome == Outcome::Taken && self.given_up.contains(&page.number);
+    /// Takes in what became of the pages that [`Self::next`] gave.
+    pub fn settle(&mut self, now_ms: u64, pages: &[Page], outcome: Outcome) {
+        let (page, mut numbers) = (&pages[0], pages.iter().map(|page| page.number));
+        self.open = self.open.saturating_sub(pages.len());
+        self.given_up.extend(numbers.clone().filter(|_| outcome == Outcome::TimedOut));
+        self.needs_later_epoch |= outcome == Outcome::Taken && numbers.any(|it| self.given_up.contains(&it));
         if self.open == 0 {
             (self.given_up, self.needs_later_epoch) = Default::default();
         }
-        if outcome == Outcome::Taken {
+        for Page { alert, .. } in pages.iter().filter(|_| outcome == Outcome::Taken) {
             self.deliveries += 1;
-            self.unrecorded.push_back(page.alert.clone());
+            self.unrecorded
+                .entry(alert.rule().to_owned())
+                .or_default()
+                .insert(Keyed(alert.clone()), self.deliveries);
         }
         if let Some(lane) = self.lanes.get_mut(page.alert.rule()) {
-            lane.settle(now_ms, page, outcome, self.deliveries);
+            lane.settle(now_ms, pages, outcome, self.deliveries);
             // The sooner a later page follows, the less likely it is that the receiver comes back in between.
             page.alert.rule().clone_into(&mut self.turn);
             self.keeps_turn =
@@ -197,8 +231,10 @@ impl Outbox {
 
     /// The store has this leader's first `deliveries`.
     pub fn recorded(&mut self, deliveries: u64) {
-        let later = usize::try_from(self.deliveries - deliveries).unwrap_or(usize::MAX);
-        self.unrecorded.drain(..self.unrecorded.len().saturating_sub(later));
+        self.unrecorded.retain(|_, of_rule| {
+            of_rule.retain(|_, count| *count > deliveries);
+            !of_rule.is_empty()
+        });
     }
 
     /// Carries on from an earlier leader's progress. That one may also have delivered pages without recording them.
@@ -219,6 +255,6 @@ impl Outbox {
 impl Progress {
     /// The highest number of a page that has been tried.
     pub fn last_page(&self) -> u64 {
-        self.rules.values().map(|lane| lane.passed).max().unwrap_or(0)
+        self.rules.values().map(LaneProgress::last_page).max().unwrap_or(0)
     }
 }

@@ -1,27 +1,29 @@
-//! A model of Alertmanager that checks each alert against what really happened, and the leader's loop that informs it,
+//! A model of Alertmanager that checks each alert against what really happened, and the leader's loops that inform it,
 //! one step at a time.
 
 use std::collections::BTreeSet;
 use std::time::UNIX_EPOCH;
 
 use serde_json::Value;
-use tokio::time::Instant;
 
-use super::world::World;
+use super::world::{World, alert_id};
 use super::*;
-use crate::alertmanager::{Held, Mismatch, Sent, body};
+use crate::alertmanager::{Comparison, Held, body};
 use crate::links::Links;
+use crate::storm::Storms;
 
-/// An alert as it was last posted, from its start to its end.
-struct Kept(Value, u64, u64);
+/// An incident's alert and start.
+type Known = (AlertId, u64);
 
+#[derive(Default)]
 pub struct Alertmanager {
-    zero: Instant,
-    kept: BTreeMap<AlertId, Kept>,
-    /// The incidents that it has been told are over, by their alerts and starts, each with the latest end that it was told.
-    ended: BTreeMap<(AlertId, u64), u64>,
-    /// Whether a request has come from a leader that had been replaced, after which anything may be wrong for a moment.
-    has_had_stale_request: bool,
+    /// Each alert as it was last posted, and its end.
+    kept: BTreeMap<Known, (Value, u64)>,
+    /// The incidents that it has been told fire, and those that it has been told are over.
+    pub fired: BTreeSet<Known>,
+    ended: BTreeSet<Known>,
+    /// Whether a finished incident may be sent as firing, as by a leader that had been replaced.
+    pub allows_repeats: bool,
     informer: Informer,
 }
 
@@ -29,18 +31,9 @@ pub struct Alertmanager {
 #[derive(Default)]
 struct Informer {
     takeovers: u64,
-    parts: usize,
-    began_ms: u64,
-    sent: Sent,
-    /// While the crowded rules are being ranked: those rules, and what has been sent of the others.
-    uncrowded: Option<(BTreeSet<String>, Sent)>,
     request: Option<Vec<Arc<Alert>>>,
     listing: Option<(u64, Vec<Held>)>,
-    forgotten: Vec<Held>,
-}
-
-fn links() -> Links {
-    Links { coordinators: vec!["http://leader".into()], alertmanager: None }
+    comparison: Comparison,
 }
 
 fn unix_ms(time: &Value) -> u64 {
@@ -49,165 +42,166 @@ fn unix_ms(time: &Value) -> u64 {
 }
 
 impl Alertmanager {
-    pub fn new() -> Self {
-        let (kept, ended, informer) = Default::default();
-        Self { zero: Instant::now(), kept, ended, has_had_stale_request: false, informer }
-    }
-
-    fn at(&self, ms: u64) -> Instant {
-        self.zero + Duration::from_millis(ms)
-    }
-
     /// It keeps nothing on disk.
     pub fn restart(&mut self) {
         self.kept.clear();
     }
 
     fn post(&mut self, world: &World, alerts: &[Arc<Alert>], forgotten: &[Held]) {
-        let (now_ms, body) =
-            (world.now_ms, body(alerts, forgotten, &Storms::default(), &links(), "", world.now_ms));
+        let links = Links { coordinators: vec!["http://leader".into()], alertmanager: None };
+        let body = body(alerts, forgotten, &Storms::default(), &links, "ours", world.now_ms);
         for alert in body.as_array().unwrap() {
             let Some(rule) = alert["labels"]["rule"].as_str() else { continue };
-            let group = alert["labels"]["key"].as_str().map(key).unwrap_or_default();
-            let id = AlertId { rule: rule.into(), group };
+            let id = AlertId {
+                rule: rule.into(),
+                group: alert["labels"]["key"].as_str().map(key).unwrap_or_default(),
+            };
             let (start_ms, end_ms) = (unix_ms(&alert["startsAt"]), unix_ms(&alert["endsAt"]));
             assert!(start_ms <= end_ms, "{id} is refused");
-            let (fires, incident) = (end_ms > now_ms, (id.clone(), start_ms));
-            let open = self.kept.get(&id).filter(|Kept(.., end_ms)| *end_ms > now_ms);
-            if !self.has_had_stale_request {
-                // After a gap in the history, an incident's start may be that of a later leader's restatement.
-                let was_paged =
-                    |since_ms| open.is_some_and(|Kept(last, ..)| unix_ms(&last["startsAt"]) >= since_ms);
+            let incident = (id.clone(), start_ms);
+            if end_ms > world.now_ms {
                 assert!(
-                    fires || !world.firing_since(&id).is_some_and(was_paged),
-                    "{id} resolved during its incident"
-                );
-                // A gap can also hide an end, and the next incident then goes on under the start of this one.
-                let is_last = |ended_ms: &u64| {
-                    let mut later = world.incidents.range((id.clone(), ended_ms + 1)..);
-                    later.next().is_none_or(|(next, _)| *next != id)
-                };
-                assert!(
-                    !(fires && self.ended.get(&incident).is_some_and(is_last)),
+                    self.allows_repeats || !self.ended.contains(&incident),
                     "{incident:?} fired again after its end"
                 );
+                self.fired.insert(incident.clone());
+            } else {
+                assert_ne!(world.firing_since(&id), Some(start_ms), "{id} resolved during its incident");
+                self.ended.insert(incident.clone());
             }
-            if !fires && world.firing_since(&id) != Some(start_ms) {
-                self.ended.entry(incident).and_modify(|it| *it = end_ms.max(*it)).or_insert(end_ms);
-            }
-            // It merges an alert with one that it overlaps, and keeps the earlier start.
-            let overlapped = self.kept.get(&id).filter(|it| start_ms < it.2 && end_ms > it.1);
-            let start_ms = overlapped.map_or(start_ms, |it| it.1.min(start_ms));
-            self.kept.insert(id, Kept(alert.clone(), start_ms, end_ms));
+            self.kept.insert(incident, (alert.clone(), end_ms));
         }
     }
 
     /// Call it after each step of the world. A leader that has been replaced may still get its last request through.
-    pub fn follow(&mut self, world: &World, sends_stale_request: bool) {
+    pub fn follow(&mut self, world: &mut World, sends_stale_request: bool) {
         if self.informer.takeovers == world.takeovers() {
             return;
         }
-        let new = Informer { takeovers: world.takeovers(), began_ms: world.now_ms, ..Informer::default() };
+        let new = Informer { takeovers: world.takeovers(), ..Informer::default() };
         if let Some(stale) =
             std::mem::replace(&mut self.informer, new).request.filter(|_| sends_stale_request)
         {
-            self.rank(world);
+            self.choose(world);
             self.send(world, true, true);
-            self.has_had_stale_request = true;
+            self.allows_repeats = true;
             self.post(world, &stale, &[]);
         }
     }
 
-    fn note_resolved_earlier(&mut self, world: &World) {
-        let began = self.at(self.informer.began_ms);
-        for part in &world.paging.resolved_earlier()[self.informer.parts..] {
-            self.informer.sent.note(began, part.clone(), &Storms::default());
-            self.informer.parts += 1;
-        }
-    }
-
-    /// The leader chooses its next request. If it has, it sends the other rules' alerts ahead of the crowded ones'.
-    pub fn rank(&mut self, world: &World) {
-        let (paging, now, storms) = (&world.paging, self.at(world.now_ms), Storms::default());
-        if self.informer.request.is_some() {
-            let Some((crowded, mut sent)) = self.informer.uncrowded.take() else { return };
-            if paging.resolved_earlier().len() == self.informer.parts {
-                let alerts = paging.snapshot(|rule| !crowded.contains(rule)).alerts;
-                let (request, _) = sent.most_urgent(now, alerts.iter(), &storms);
-                self.post(world, &request, &[]);
-                sent.note(now, request, &storms);
-            }
-            self.informer.uncrowded = Some((crowded, sent));
-            return;
-        }
-        self.note_resolved_earlier(world);
-        let (Informer { sent, uncrowded, request, .. }, crowded) =
-            (&mut self.informer, paging.crowded_rules());
-        let alerts = paging.snapshot(|rule| crowded.is_empty() || crowded.contains(rule)).alerts;
-        if !crowded.is_empty() {
-            let apart = sent.split_off(&paging.snapshot(|rule| !crowded.contains(rule)).alerts, &crowded);
-            *uncrowded = Some((crowded, apart));
-        }
-        *request = Some(sent.most_urgent(now, alerts.iter(), &storms).0);
+    /// The leader chooses its next request.
+    pub fn choose(&mut self, world: &mut World) {
+        self.informer.request =
+            self.informer.request.take().or_else(|| world.paging.feed().next(0, world.now_ms));
     }
 
     /// The leader sends that request.
-    pub fn send(&mut self, world: &World, arrives: bool, is_answered: bool) {
+    pub fn send(&mut self, world: &mut World, arrives: bool, is_answered: bool) {
         let Some(request) = self.informer.request.take() else { return };
-        let Informer { sent, uncrowded, forgotten, .. } = &mut self.informer;
-        uncrowded.take().into_iter().for_each(|(_, apart)| sent.absorb(apart));
-        let mut forgotten = std::mem::take(forgotten);
-        forgotten.retain(|held| held.alert_in(&world.paging).is_none());
+        let forgotten = std::mem::take(&mut self.informer.comparison.forgotten);
         if arrives {
             self.post(world, &request, &forgotten);
         }
         if arrives && is_answered {
-            let now = self.at(world.now_ms);
-            self.informer.sent.note(now, request, &Storms::default());
+            world.paging.feed().note_answer(0, world.now_ms, &request, true);
+        } else {
+            world.paging.feed().replica(0).note_timeout(world.now_ms, &request);
         }
     }
 
     /// The leader asks what fires or, if it has, compares the answer with what it knows now.
-    pub fn list(&mut self, world: &World) {
-        if self.informer.listing.is_none() {
-            let listed = |Kept(alert, start_ms, _): &Kept| {
-                let (mut alert, start) = (alert.clone(), UNIX_EPOCH + Duration::from_millis(*start_ms));
-                alert["startsAt"] = humantime::format_rfc3339_millis(start).to_string().into();
-                serde_json::from_value(alert).unwrap()
-            };
-            let firing = self.kept.values().filter(|Kept(.., end_ms)| *end_ms > world.now_ms);
-            self.informer.listing = Some((world.now_ms, firing.map(listed).collect()));
-        } else if let Some((asked_ms, listing)) =
-            self.informer.listing.take_if(|_| self.informer.request.is_none())
-        {
-            self.note_resolved_earlier(world);
-            let asked = self.at(asked_ms);
-            self.informer.forgotten.clear();
-            for held in listing {
-                match held.compare(&world.paging, world.stored(), &links(), "", world.now_ms) {
-                    Some(Mismatch::Resolved(alert)) => _ = self.informer.sent.take_back(&alert, asked),
-                    Some(Mismatch::Forgotten(held)) => self.informer.forgotten.push(held),
-                    None => {}
-                }
-            }
-        }
+    pub fn list(&mut self, world: &mut World) {
+        let Some((asked_ms, listing)) = self.informer.listing.take() else {
+            let firing = self.kept.values().filter(|(_, end_ms)| *end_ms > world.now_ms);
+            let listed = firing.map(|(alert, _)| serde_json::from_value(alert.clone()).unwrap());
+            self.informer.listing = Some((world.now_ms, listed.collect()));
+            return;
+        };
+        let (comparison, stored) = (&mut self.informer.comparison, world.stored().clone());
+        *comparison = std::mem::take(comparison).next(0, asked_ms);
+        listing
+            .into_iter()
+            .for_each(|it| comparison.add(it, &mut world.paging, &stored, "ours", world.now_ms));
     }
 
-    /// Ends all faults. A few seconds later it must hold open exactly what fires.
-    pub fn settle(&mut self, world: &mut World) {
-        for _ in 0..5 {
+    /// Lets the leader work without faults for so many seconds, and gives the incidents that are then open.
+    fn run(&mut self, world: &mut World, seconds: u64) -> BTreeSet<Known> {
+        self.follow(world, false);
+        for _ in 0..seconds {
             world.now_ms += 1000;
-            (0..2).for_each(|_| self.rank(world));
+            world.paging.feed().replica(0).trust_notes();
+            self.choose(world);
             self.send(world, true, true);
             (0..2).for_each(|_| self.list(world));
+            world.land(world.hearing());
         }
-        let open = self.kept.iter().filter(|(_, Kept(.., end_ms))| *end_ms > world.now_ms);
-        let (open, firing): (BTreeSet<_>, _) =
-            (open.map(|(id, _)| id).collect(), world.stored().alerts.keys().collect());
-        assert_eq!(
-            Vec::from_iter(open.symmetric_difference(&firing)),
-            Vec::<&&AlertId>::new(),
-            "at Alertmanager"
-        );
+        self.kept.iter().filter(|(_, (_, end_ms))| *end_ms > world.now_ms).map(|(it, _)| it.clone()).collect()
+    }
+
+    /// Ends all faults. It must hold open all that fires a few seconds later, and nothing else once the incidents that it
+    /// had missed have been shown for as long as any can have lasted.
+    pub fn settle(&mut self, world: &mut World) {
+        let longest_ms = world.now_ms.min(300_000);
+        assert!(self.run(world, 5).is_superset(&world.going_on()), "Alertmanager lacks an incident");
+        world.now_ms += longest_ms;
+        assert_eq!(self.run(world, 5), world.going_on(), "at Alertmanager");
+    }
+}
+
+#[test]
+fn an_incident_that_is_over_at_once_is_shown_for_two_seconds() {
+    let mut world = World::new(Bounds::default());
+    (0..2).for_each(|_| world.turn("plain", 0..1));
+    assert_eq!([0, 1999, 1].map(|ms| world.tell_alertmanager(ms)), [[true], [true], [false]]);
+}
+
+#[test]
+fn an_incident_that_alertmanager_missed_is_shown_for_as_long_as_it_lasted() {
+    let mut world = World::new(Bounds::default());
+    for lasts_ms in [40_000, 3_600_000] {
+        world.turn("plain", 0..1);
+        world.now_ms += lasts_ms;
+    }
+    assert_eq!([0, 39_000, 2000].map(|ms| world.tell_alertmanager(ms)), [[true], [true], [false]]);
+}
+
+#[test]
+fn a_new_leader_shows_the_finished_incidents_that_alertmanager_missed_and_no_others() {
+    let mut world = World::new(Bounds::default());
+    world.turn("keyed", 0..1);
+    world.tell_alertmanager(0);
+    [0..2, 1..2].into_iter().for_each(|keys| world.turn("keyed", keys));
+    world.now_ms += 3_600_000;
+    world.settle();
+    world.fail_over();
+    assert_eq!([0, 2000].map(|ms| world.tell_alertmanager(ms)), [[true], [false]]);
+}
+
+#[test]
+fn a_replica_that_was_away_is_not_shown_an_incident_that_another_has_had() {
+    let mut story = Story::new("");
+    story.paging.book.feed = Feed::new(2, Heard::default(), 0);
+    story.expect(0, "firing", &["+narrow"]);
+    let request = story.paging.feed().next(0, 0).unwrap();
+    story.paging.feed().note_answer(0, 0, &request, true);
+    let heard = story.paging.heard().unwrap();
+    story.paging.feed().note_saved(heard);
+    story.expect(10, "safe", &["-narrow"]);
+    assert!(matches!(&story.paging.feed().next(1, 20_000).unwrap()[..], [only] if !only.is_firing()));
+}
+
+#[test]
+fn a_page_that_a_lost_store_left_open_resolves_with_the_next_incident_although_a_site_stays_away() {
+    let (mut alertmanager, mut lost) = (Alertmanager::default(), World::new(Bounds::default()));
+    lost.turn("plain", 0..1);
+    alertmanager.run(&mut lost, 1);
+
+    let mut world = World::new(Bounds::default());
+    world.stop_for_long();
+    assert_eq!(alertmanager.run(&mut world, 2000).len(), 1, "it has lapsed or resolved");
+    for (step, open) in [("partly-across", 2), ("partly-over", 0)] {
+        world.publish_as(alert_id("plain", 0), step);
+        world.catch_up();
+        assert_eq!(alertmanager.run(&mut world, 5).len(), open);
     }
 }

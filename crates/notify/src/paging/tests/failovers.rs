@@ -95,9 +95,9 @@ fn a_store_that_is_put_back_pages_no_finished_incident_and_pages_again_what_fire
     }
     world.heard.clear();
     world.restore(backup);
-    assert_eq!(world.paging.findings.doubted_before, Epoch::start_of(Term(2)));
+    assert_eq!(world.paging.incidents.doubted_before, Epoch::start_of(Term(2)));
     world.settle();
-    assert_eq!(world.heard_of("keyed"), [false]);
+    assert_eq!(world.heard_of("keyed"), [false; 4]);
 }
 
 #[test]
@@ -111,7 +111,7 @@ fn a_write_that_lands_late_and_puts_an_earlier_note_back_pages_no_finished_incid
     world.store.insert("pages", late);
     world.fail_over();
     world.settle();
-    assert_eq!(world.heard_of("plain"), [true, false, true, false, false]);
+    assert_eq!(world.heard_of("plain"), [true, false, true, false, false, false]);
 }
 
 #[test]
@@ -177,9 +177,22 @@ fn a_site_that_is_away_at_a_takeover_still_restarts_the_wait_for_a_window_to_fil
     story.expect(38, "", &["+SafezoneUncertain"]);
 }
 
-/// See journal/bug-alertmanager-restart-swallows-next-page.md.
 #[test]
-#[should_panic(expected = "it cannot be sent again")]
+fn a_held_page_resolves_only_once_the_receiver_has_taken_its_replacement() {
+    let mut world = World::new(Bounds::default());
+    world.turn("plain", 0..1);
+    world.settle();
+    world.publish_as(AlertId::of_rule("plain"), "replaced");
+    world.run(
+        10_000,
+        |alert| if alert.is_firing() { Answer::Fails(Outcome::Refused(400)) } else { Answer::Takes },
+    );
+    assert_eq!(world.heard_of("plain"), [true]);
+    world.settle();
+    assert_eq!(world.heard_of("plain"), [true, true, false]);
+}
+
+#[test]
 fn a_new_leader_has_the_resolutions_that_alertmanager_may_not_have_notified() {
     let mut story = Story::new("");
     story.expect(0, "firing", &["+narrow"]);

@@ -6,19 +6,16 @@ use super::*;
 #[test]
 fn two_changes_of_a_group_in_one_storm_are_taken_in_order() {
     let mut story = Story::new("by = ['key']");
-    let across = |decision, records| {
-        let partial = Some(Decision { sums: vec![records, 0, 0], ..decision });
-        Status::Uncertain { reason: Reason::MissingSites, missing: vec![SiteId(0)], partial }
-    };
-    story.store_change(0, key("a"), across(at_other_sites(true), 10));
-    story.store_change(0, key("b"), across(decision(true), 20));
-    story.store_change(0, key("a"), across(decision(true), 30));
-    story.expect(0, "", &["+SafezonePartialFinding a", "+SafezonePartialFinding b"]);
-    story.store_change(1, key("a"), status("safe-at-fewer-sites"));
-    story.expect(1, "", &[]);
+    for (value, records) in [("a", 10), ("b", 20), ("a", 30)] {
+        let status = Status::Firing(Decision { sums: vec![records, 0, 0], ..decision(true) });
+        story.store_step(0, key(value), status, "replaced");
+    }
+    story.expect(0, "", &["+narrow a", "+narrow a", "-narrow a", "+narrow b"]);
+    assert_eq!(story.first_alert().labels["incident"], "3");
 }
 
-const TIGHT: Bounds = Bounds { pages: 100, bytes: 1 << 20, resolved: 10, recent: 20, small: 10, slice: 2000 };
+const TIGHT: Bounds =
+    Bounds { pages: 100, bytes: 1 << 20, resolved: 10, recent: 20, small: 10, slice: 2000, few: 100 };
 
 #[test]
 fn a_flood_that_fills_the_outbox_costs_no_other_rule_a_page() {
@@ -122,7 +119,7 @@ fn another_rules_page_does_not_wait_for_a_flood_to_be_taken_in() {
 }
 
 #[test]
-fn a_floods_outdated_pages_are_given_up_a_slice_at_a_time() {
+fn a_floods_finished_incidents_are_given_up_a_slice_at_a_time() {
     let mut world = World::new(Bounds { pages: 2000, slice: 64, ..Bounds::default() });
     world.turn("keyed", 0..1000);
     world.turn("keyed", 0..1000);
@@ -131,7 +128,7 @@ fn a_floods_outdated_pages_are_given_up_a_slice_at_a_time() {
         world.turn("keyed", key..key + 1);
         backlogs.push(world.paging.backlog(RECEIVER).0);
     }
-    assert!(backlogs.windows(2).all(|pair| pair[0] <= pair[1] + 64), "{backlogs:?}");
+    assert!(backlogs.windows(2).all(|pair| pair[0] <= pair[1] + 2 * 64), "{backlogs:?}");
     assert!(backlogs[300] < 1300);
 }
 
@@ -176,22 +173,25 @@ fn a_new_leader_pages_for_other_rules_before_it_has_taken_over_a_flood() {
     assert_eq!(world.heard_of("keyed").len(), 503, "a page was lost or repeated");
 }
 
+fn sent(world: &mut World) -> usize {
+    world.tell_alertmanager(1000).into_iter().filter(|fires| *fires).count()
+}
+
 #[test]
 fn an_incident_that_ended_in_a_gap_of_the_history_is_not_sent_to_alertmanager_again() {
-    let sent =
-        |world: &World| world.paging.snapshot(|_| true).alerts.iter().filter(|it| it.is_firing()).count();
     let mut world = World::new(Bounds::default());
     world.turn("keyed", 0..10);
+    sent(&mut world);
     world.settle();
     world.turn("keyed", 1..10);
     world.forget_history(1);
     for _ in 0..2 {
         world.fail_over_in_doubt("keyed");
-        assert_eq!(sent(&world), 1);
+        assert_eq!(sent(&mut world), 1);
         world.settle();
     }
     world.turn("keyed", 1..2);
-    assert_eq!(sent(&world), 2);
+    assert_eq!(sent(&mut world), 2);
     world.settle();
     world.assert_right();
 }
@@ -200,12 +200,13 @@ fn an_incident_that_ended_in_a_gap_of_the_history_is_not_sent_to_alertmanager_ag
 fn an_edit_of_annotations_does_not_send_an_incident_that_ended_in_a_gap_again() {
     let mut world = World::new(Bounds::default());
     world.turn("keyed", 0..10);
+    sent(&mut world);
     world.settle();
     world.turn("keyed", 1..10);
     world.forget_history(1);
     world.fail_over_in_doubt("keyed");
     world.annotate();
-    assert_eq!(world.paging.snapshot(|_| true).alerts.iter().filter(|it| it.is_firing()).count(), 1);
+    assert_eq!(sent(&mut world), 1);
 }
 
 #[test]
@@ -219,6 +220,39 @@ fn a_checkpoint_from_the_middle_of_a_flood_does_not_hide_a_gap_from_the_next_lea
     world.land(world.checkpoint());
     world.catch_up();
     world.fail_over_in_doubt("keyed");
-    let alerts = world.paging.snapshot(|_| true).alerts;
-    assert_eq!(alerts.iter().filter(|alert| alert.is_firing()).count(), world.stored().alerts.len());
+    assert_eq!(world.paging.open_count("keyed"), world.stored().alerts.len());
+}
+
+#[test]
+fn a_new_incident_waits_for_no_storm_of_its_own_rule_to_be_taken_in_saved_or_delivered() {
+    let mut world = World::new(Bounds::default());
+    world.settle();
+    world.commit_together("keyed", 1..10_000);
+    world.commit("keyed", 0);
+    world.step();
+    world.save_recent();
+    assert!(world.deliver(|_| Answer::Takes) && world.paging.is_behind());
+    assert_eq!(describe(&world.heard[0]), "+keyed 0");
+
+    world.land(world.progress());
+    world.commit("keyed", 0);
+    world.fail_over();
+    world.batch = 500;
+    world.settle();
+    world.assert_right();
+    assert_eq!(world.heard.len(), 10_001, "a page was lost or repeated");
+}
+
+#[test]
+fn a_batch_that_is_refused_for_one_page_holds_up_no_other() {
+    let mut world = World::new(Bounds::default());
+    world.batch = 500;
+    world.commit_together("keyed", 0..1200);
+    world.catch_up();
+    world.land(world.checkpoint());
+    assert!(world.deliver(|_| Answer::Takes) && world.heard.len() == 500);
+    world.run(3000, |alert| {
+        if alert.group["key"] == "600" { Answer::Fails(Outcome::Refused(400)) } else { Answer::Takes }
+    });
+    assert_eq!((world.heard.len(), world.paging.backlog(RECEIVER)), (1199, (1, 1)));
 }

@@ -3,24 +3,27 @@ mod backups;
 mod failovers;
 mod floods;
 mod incidents;
+mod pace;
 mod random;
+mod upgrade;
 mod wording;
 mod world;
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use proptest::prelude::*;
-use safezone_protocol::store::{AlertState, Fleet, Maintenance, Rules, Track};
+use safezone_protocol::store::{AlertState, Fleet, Maintenance, Rules, Stored};
 use safezone_protocol::{
-    AlertId, Caveat, Change, CoordinatorId, Cut, Decision, InputHealth, Inputs, LogId, Mode, RuleView,
-    SiteView, Status, Term, Tick, View,
+    AlertId, Caveat, Change, CoordinatorId, Cut, Decision, Group, Incident, InputHealth, Inputs, LogId, Mode,
+    Phase, RecentInput, RuleView, SiteView, Status, Term, Tick, View,
 };
 use safezone_rules::RuleSet;
 use safezone_zones::Undefined;
 
 use super::*;
 use crate::troubles::Inspector;
-use crate::{Health, NotifyArgs};
+use crate::{Evidence, Health, Kind, NotifyArgs, labels};
 
 const RECEIVER: &str = "pager";
 
@@ -36,28 +39,50 @@ fn decision(across: bool) -> Decision {
     Decision { value: Some(if across { 0.25 } else { 1.0 }), across, cut, ..Decision::default() }
 }
 
-fn at_other_sites(across: bool) -> Decision {
-    let mut decision = decision(across);
-    Arc::make_mut(&mut decision.cut).inputs.pop();
-    decision
-}
-
 fn status(status_name: &str) -> Status {
     let uncertain =
         |partial| Status::Uncertain { reason: Reason::MissingSites, missing: vec![SiteId(0)], partial };
     match status_name {
         "safe" => Status::Safe(decision(false)),
         "firing" => Status::Firing(decision(true)),
-        "uncertain" => uncertain(None),
-        "partly-safe" => uncertain(Some(decision(false))),
-        "partly-across" => uncertain(Some(decision(true))),
-        "safe-at-fewer-sites" => uncertain(Some(at_other_sites(false))),
-        "across-at-fewer-sites" => uncertain(Some(at_other_sites(true))),
-        // The value is back, and `keep_firing_for` is not over.
-        "partly-held" => uncertain(Some(Decision { across: true, ..decision(false) })),
-        "held" => Status::Firing(Decision { across: true, ..decision(false) }),
+        "uncertain" | "unknown" => uncertain(None),
+        "partly-safe" | "held" | "partly-over" => uncertain(Some(decision(false))),
+        "partly-across" | "replaced" => uncertain(Some(decision(true))),
         _ => panic!("no such status: {status_name}"),
     }
+}
+
+/// Stores an alert's next change with its state, as a leader would. An incident opens at a finding that is across, and ends at SAFE,
+/// unless the `step` says otherwise.
+fn commit(stored: &mut Stored, id: AlertId, at_unix_ms: u64, status: Status, step: &str) -> Arc<Change> {
+    stored.epoch.0 += 1;
+    let live = stored.alerts.get(&id).and_then(|state| state.incident);
+    let new = Incident { id: stored.epoch, started_at_unix_ms: at_unix_ms, ..Incident::opening_at(Tick(0)) };
+    let in_phase = |phase| live.map(|it| it.in_phase(phase));
+    let incident = match step {
+        "replaced" => Some(new),
+        "held" => in_phase(Phase::Held),
+        "unknown" => in_phase(Phase::Unknown),
+        _ if step == "partly-over" || matches!(status, Status::Safe(_)) => in_phase(Phase::Ended),
+        _ if status.decision().is_some_and(|it| it.across) => in_phase(Phase::Open).or(Some(new)),
+        _ => live,
+    };
+    let is_summary = |it: &Rule| it.name == id.rule && it.is_grouped() && id.group.is_empty();
+    let incident = incident.filter(|_| !stored.rules.set.rules().iter().any(is_summary));
+    let state = incident.filter(|it| it.is_live()).map(|_| AlertState { incident, ..AlertState::default() });
+    stored.update_alerts([(id.clone(), state)]);
+    let (AlertId { rule, group }, holders) = (id, Vec::from_iter((step == "held").then_some(SiteId(0))));
+    Arc::new(Change {
+        epoch: stored.epoch,
+        rule,
+        group,
+        rules_version: 1,
+        at_unix_ms,
+        status,
+        incident,
+        holders,
+        scopes: Vec::new(),
+    })
 }
 
 fn key(value: &str) -> Group {
@@ -119,7 +144,7 @@ impl Story {
         let saved = serde_json::to_string(&self.paging.save(now_s * 1000, Term(0))).unwrap();
         let saved: Saved = serde_json::from_str(&saved).unwrap();
         let paging =
-            PagingState::restore(saved, Default::default(), &BTreeMap::new(), Bounds::default(), |_| true);
+            PagingState::restore(Book::default(), saved, Default::default(), &BTreeMap::new(), |_| true);
         Self {
             paging,
             news: self.news.clone(),
@@ -130,37 +155,20 @@ impl Story {
     }
 
     fn store(&mut self, at_s: u64, status_name: &str) {
-        self.store_change(at_s, Group::default(), status(status_name));
+        self.store_step(at_s, Group::default(), status(status_name), status_name);
     }
 
     fn store_change(&mut self, at_s: u64, group: Group, status: Status) {
-        let epoch = Epoch(self.news.stored.epoch.0 + self.news.changes.len() as u64 + 1);
-        let change = Change {
-            incident: None,
-            holders: Vec::new(),
-            scopes: Vec::new(),
-            epoch,
-            rule: "narrow".into(),
-            group,
-            rules_version: 1,
-            at_unix_ms: at_s * 1000,
-            status,
-        };
-        self.news.changes.push(Arc::new(change));
+        self.store_step(at_s, group, status, "");
     }
 
-    /// A group's change, with the state that the leader stores beside it.
+    fn store_step(&mut self, at_s: u64, group: Group, status: Status, step: &str) {
+        let id = AlertId { rule: "narrow".into(), group };
+        self.news.changes.push(commit(&mut self.news.stored, id, at_s * 1000, status, step));
+    }
+
     fn store_group(&mut self, at_s: u64, value: &str, status_name: &str) {
-        self.store_change(at_s, key(value), status(status_name));
-        let fingerprint = self.news.stored.rules.set.rules()[0].fingerprint;
-        let firing = Track { firing: true, wait: None };
-        let state = (status_name == "firing").then_some(AlertState {
-            fingerprint,
-            whole: firing,
-            partial: firing,
-            ..AlertState::default()
-        });
-        self.news.stored.update_alerts([(AlertId { rule: "narrow".into(), group: key(value) }, state)]);
+        self.store_step(at_s, key(value), status(status_name), status_name);
     }
 
     fn catch_up(&mut self, now_s: u64) {
@@ -257,16 +265,14 @@ fn a_status_has_its_waits_applied_so_a_page_does_not_wait_again() {
     story.expect(1, "safe", &["-narrow"]);
 }
 
-/// See journal/bug-return-pages-inside-recover-at.md.
 #[test]
-#[should_panic(expected = "nothing has crossed again")]
 fn a_healthy_sites_return_pages_nobody_while_only_recover_at_holds_the_alert() {
     let mut story = Story::new("recover_at = 0.8");
     story.expect(0, "firing", &["+narrow"]);
     story.expect(1, "partly-across", &[]);
     story.expect(2, "partly-safe", &[]);
     story.store_change(3, Group::default(), Status::Firing(Decision { value: Some(0.7), ..decision(true) }));
-    assert!(story.at(3, None).is_empty(), "nothing has crossed again");
+    story.expect(3, "", &[]);
 }
 
 #[test]
@@ -276,7 +282,7 @@ fn each_group_pages_with_its_labels_and_its_rule_does_not() {
     story.expect(0, "firing", &["+narrow acme", "+narrow bolt"]);
     story.store_group(1, "acme", "safe");
     ["bolt", "cork"].into_iter().for_each(|key| story.store_group(1, key, "partly-across"));
-    story.expect(1, "partly-across", &["-narrow acme", "+SafezonePartialFinding cork"]);
+    story.expect(1, "partly-across", &["-narrow acme", "+narrow cork"]);
 }
 
 #[test]
@@ -299,6 +305,7 @@ fn a_group_that_the_leader_has_forgotten_resolves_once_its_rule_is_certain() {
     story.news.stored.rules.set = rules("by = ['key']\nmin_records = 7");
     story.expect(2, "firing", &[]);
     story.news.stored.alerts = Default::default();
+    story = story.successor(3);
     story.expect(3, "uncertain", &[]);
     story.expect(4, "partly-safe", &[]);
     story.expect(5, "safe", &["-narrow acme"]);
@@ -312,8 +319,6 @@ fn a_group_that_recovers_while_its_rule_is_blind_stays_open_when_another_fires()
     let blind =
         Status::Uncertain { reason: Reason::LateRecords(SiteId(0)), missing: Vec::new(), partial: None };
     story.store_change(1, key("acme"), blind);
-    let id = AlertId { rule: "narrow".into(), group: key("acme") };
-    story.news.stored.update_alerts([(id, Some(AlertState::default()))]);
     story.expect(1, "uncertain", &[]);
     story.store_group(2, "other", "firing");
     story.expect(2, "firing", &["+narrow other"]);
@@ -398,11 +403,11 @@ fn another_sites_absence_neither_hides_a_faulty_site_nor_closes_a_rules_ticket()
 fn an_alert_that_the_store_has_forgotten_is_not_at_rest_while_its_rule_waits_out_its_for() {
     let mut story = Story::new("for = '1m'");
     story.expect(0, "safe", &[]);
-    let labels = labels::of_rule(Kind::Crossing, &rules("").rules()[0], &Group::default());
-    assert!(story.paging.is_at_rest(&labels, &story.news.stored));
+    let labels = labels::of_rule(Kind::Crossing, &rules("").rules()[0], &Group::default(), None);
+    assert_eq!(story.paging.fate_of(&labels, false, &story.news.stored), Fate::Over);
     let id = AlertId { rule: "narrow".into(), group: Group::default() };
     story.news.stored.update_alerts([(id, Some(AlertState::default()))]);
-    assert!(!story.paging.is_at_rest(&labels, &story.news.stored));
+    assert_eq!(story.paging.fate_of(&labels, false, &story.news.stored), Fate::MayGoOn);
 }
 
 #[test]
@@ -438,7 +443,7 @@ fn a_rule_that_has_no_status_for_a_while_keeps_its_ticket() {
 fn a_group_of_a_field_that_starts_with_a_digit_has_a_label_that_alertmanager_takes() {
     let config = "fields = { 3ds = { type = 'string' } }\nrule = [{ name = 'r', value = 'count()', above = 1, by = ['3ds'] }]";
     let (set, group) = (RuleSet::parse(config).unwrap(), Group(vec![("3ds".into(), "yes".into())]));
-    let labels = labels::of_rule(Kind::Crossing, &set.rules()[0], &group);
+    let labels = labels::of_rule(Kind::Crossing, &set.rules()[0], &group, None);
     assert_eq!(labels.keys().collect::<Vec<_>>(), ["alertname", "group_3ds", "rule"]);
     assert_eq!(labels::group_in(&labels, &set.rules()[0]), group);
 }
@@ -484,19 +489,33 @@ fn a_rule_that_goes_blind_gets_its_ticket_although_a_sites_trouble_hides_the_rea
     }
 }
 
-/// See journal/bug-blips-add-up-to-uncertain-for.md.
 #[test]
-#[should_panic(expected = "two short spells opened a ticket")]
 fn short_spells_of_blindness_beside_a_missing_site_do_not_add_up_to_uncertain_for() {
     let mut story = Story::new("by = ['key']\nuncertain_for = '20s'");
     story.reason = Some(Reason::MissingSites);
-    for at_s in 0..30 {
+    let at = |at_s| {
         let blind = ("narrow".into(), Reason::Incomplete(SiteId(0), Caveat::TooManyGroups));
-        story.blind_rules = BTreeMap::from_iter((at_s % 25 < 3).then_some(blind));
-        let pages = story.at(at_s, None);
-        assert!(at_s >= 25 || pages.is_empty());
-        assert!(pages.is_empty(), "two short spells opened a ticket");
-    }
+        story.blind_rules = BTreeMap::from_iter((at_s % 25 < 3 || (50..75).contains(&at_s)).then_some(blind));
+        story.at(at_s, None).pop().map(|page| format!("{page} at {at_s}"))
+    };
+    assert_eq!(
+        Vec::from_iter((0..110).filter_map(at)),
+        ["+SafezoneUncertain at 70", "-SafezoneUncertain at 80"]
+    );
+}
+
+#[test]
+fn the_absence_of_the_site_at_which_a_rule_is_blind_does_not_put_off_its_ticket() {
+    let mut story = Story::new("by = ['key']\nuncertain_for = '20s'");
+    let blind = Some(Reason::Incomplete(SiteId(0), Caveat::TooManyGroups));
+    story.reason = blind.clone();
+    story.expect(0, "", &[]);
+    (story.reason, story.oslo.present) = (Some(Reason::MissingSites), false);
+    story.expect(15, "", &[]);
+    story = story.successor(15);
+    [15, 19].into_iter().for_each(|at_s| story.expect(at_s, "", &[]));
+    (story.reason, story.oslo.present) = (blind, true);
+    story.expect(20, "", &["+SafezoneUncertain"]);
 }
 
 #[test]
@@ -511,30 +530,40 @@ fn coordinators_that_stay_too_far_apart_raise_one_ticket() {
     story.expect(30, "", &["-SafezoneCoordinatorsTooFarApart"]);
 }
 
+fn lately(accepted: u64, rejected: u64, late: u64) -> Option<InputHealth> {
+    Some(InputHealth {
+        recent: RecentInput { accepted, rejected, late, unreadable: 0 },
+        ..InputHealth::default()
+    })
+}
+
 #[test]
 fn input_that_stops_or_is_turned_away_is_an_alert_but_a_stray_bad_record_is_not() {
     let mut story = Story::new("");
     let mut report = |at_s, rejected, idle_ticks, pages| {
-        story.oslo.input = Some(InputHealth { rejected, idle_ticks, ..InputHealth::default() });
+        story.oslo.input = lately(3_000_000, rejected, 0).map(|input| InputHealth { idle_ticks, ..input });
         story.oslo.position += u64::from(idle_ticks == 0);
         story.expect(at_s, "", pages);
     };
-    report(0, 9000, 0, &[]);
-    report(10, 9010, 0, &[]);
-    report(20, 20_000, 0, &["+SafezoneRecordsRejected oslo"]);
-    report(319, 20_000, 299, &[]);
-    report(320, 20_000, 300, &["-SafezoneRecordsRejected oslo", "+SafezoneInputStopped oslo"]);
+    report(0, 0, 0, &[]);
+    report(10, 10, 0, &[]);
+    report(20, 11_000, 0, &["+SafezoneRecordsRejected oslo"]);
+    report(317, 11_000, 299, &[]);
+    report(320, 0, 300, &["+SafezoneInputStopped oslo", "-SafezoneRecordsRejected oslo"]);
     report(330, 0, 0, &["-SafezoneInputStopped oslo"]);
 }
 
 #[test]
-fn the_share_of_rejected_records_that_opens_a_ticket_does_not_depend_on_how_often_a_site_reports() {
-    for every_s in [1, 2, 3, 6, 9, 10] {
+fn the_share_of_rejected_records_that_opens_a_ticket_depends_neither_on_the_rules_nor_on_how_often_a_site_reports()
+ {
+    for (every_s, counted_per_s) in [(1, 10_000.0), (1, 2500.0), (3, 0.0), (10, 10_000.0)] {
         // The site takes 10,000 records a second.
-        for (per_s, tickets) in [(9, 0), (12, 1)] {
-            let mut story = Story::new("");
+        for (per_s, tickets) in [(5, 0), (9, 0), (12, 1)] {
+            let mut story =
+                Story::new("[[rule]]\nname = 'budget'\nvalue = 'count()'\nabove = 1\nwindow = '30d'");
+            story.oslo.records_per_s = counted_per_s;
             let report = |at_s| {
-                story.oslo.input = Some(InputHealth { rejected: per_s * at_s, ..InputHealth::default() });
+                story.oslo.input = lately(10_000 * at_s, per_s * at_s, 0);
                 story.at(at_s, None)
             };
             let pages = (0..60).step_by(every_s).flat_map(report);
@@ -543,45 +572,20 @@ fn the_share_of_rejected_records_that_opens_a_ticket_does_not_depend_on_how_ofte
     }
 }
 
-/// See journal/bug-stray-record-opens-a-ticket.md.
 #[test]
-#[should_panic(expected = "0.05% opened a ticket")]
-fn a_few_rejected_records_open_no_ticket_although_the_rules_count_only_a_quarter_of_the_rest() {
-    let mut story = Story::new("");
-    // The site takes 10,000 records a second, but the leader knows only what its busiest rule counts.
-    story.oslo.records_per_s = 10_000.0 / 4.0;
-    for at_s in 0..60 {
-        story.oslo.input = Some(InputHealth { rejected: 5 * at_s, ..InputHealth::default() });
-        assert!(story.at(at_s, None).is_empty(), "0.05% opened a ticket");
-    }
-}
-
-/// See journal/bug-takeover-swallows-rejected-ticket.md.
-#[test]
-#[should_panic(expected = "nobody is told")]
 fn records_that_are_turned_away_just_before_a_takeover_open_a_ticket() {
     let mut story = Story::new("");
     story.expect(0, "", &[]);
     story = story.successor(1);
-    story.oslo.input = Some(InputHealth { late: 30_000, ..InputHealth::default() });
-    assert_eq!(story.at(2, None), ["+SafezoneRecordsRejected oslo"], "nobody is told");
+    story.oslo.input = lately(3_000_000, 0, 30_000);
+    story.expect(2, "", &["+SafezoneRecordsRejected oslo"]);
 }
 
-#[test]
-fn a_stray_bad_record_is_no_alert_although_some_rule_has_a_long_window() {
-    let mut story = Story::new("[[rule]]\nname = 'budget'\nvalue = 'count()'\nabove = 1\nwindow = '30d'");
-    story.expect(0, "", &[]);
-    story.oslo.input = Some(InputHealth { rejected: 1, ..InputHealth::default() });
-    story.expect(10, "", &[]);
-}
-
-/// The leader cannot tell this from a stray record among many that no rule counts.
 #[test]
 fn a_quiet_site_that_turns_away_each_record_as_it_comes_is_an_alert() {
     let mut story = Story::new("");
-    story.oslo.records_per_s = 0.0;
     let mut report = |rejected| {
-        story.oslo.input = Some(InputHealth { rejected, ..InputHealth::default() });
+        story.oslo.input = lately(0, rejected, 0);
         story.at(10 * rejected, None)
     };
     assert_eq!(Vec::from_iter((0..30).flat_map(&mut report)), ["+SafezoneRecordsRejected oslo"]);
@@ -592,7 +596,7 @@ fn a_quiet_site_that_turns_away_each_record_as_it_comes_is_an_alert() {
 fn an_alert_has_no_label_with_an_empty_value() {
     let mut story = Story::new("labels = { team = '' }");
     story.expect(0, "firing", &["+narrow"]);
-    assert_eq!(Vec::from_iter(story.first_alert().labels.keys().cloned()), ["alertname", "rule"]);
+    assert_eq!(Vec::from_iter(story.first_alert().labels.keys().cloned()), ["alertname", "incident", "rule"]);
 }
 
 #[test]
@@ -638,19 +642,21 @@ fn an_alert_keeps_its_labels_through_an_edit_and_resolves_if_its_rule_is_removed
     story.expect(4, "", &["-narrow"]);
 }
 
-/// See journal/bug-silence-misses-page-after-label-edit.md.
 #[test]
-#[should_panic(expected = "the silence misses the open page")]
-fn a_silence_matches_the_labels_that_the_open_page_has_kept() {
+fn a_silence_matches_the_open_page_and_the_next_although_labels_are_edited() {
     let mut story = Story::new("labels = { team = 'old' }");
+    story.paging.book.fleet = Some("ours".into());
     story.expect(0, "firing", &["+narrow"]);
     story.news.stored.rules.set = rules("labels = { team = 'new' }");
     story.expect(1, "firing", &[]);
     assert_eq!(story.first_alert().labels["team"], "old");
-    let args = NotifyArgs { alertmanager: vec!["http://am".parse().unwrap()], ..NotifyArgs::default() };
+    let (alertmanager, fleet_name) = (vec!["http://am".parse().unwrap()], Some("ours".into()));
+    let args = NotifyArgs { alertmanager, fleet_name, ..NotifyArgs::default() };
     let rule = &story.news.stored.rules.set.rules()[0];
-    let form = crate::Silences::new(&args).form_url(rule, &Group::default()).unwrap();
-    assert!(form.contains("old") || !form.contains("team"), "the silence misses the open page: {form}");
+    let form = crate::Silences::new(&args, "").form_url(rule, &Group::default()).unwrap();
+    let (_, filter) = form_urlencoded::parse(form.as_bytes()).next().unwrap();
+    assert_eq!(filter, r#"{rule="narrow",safezone_fleet="ours"}"#);
+    assert_eq!(args.links(Vec::new()).silence(story.first_alert()), Some(form));
 }
 
 #[test]
@@ -694,16 +700,17 @@ fn ten_thousand_groups_that_fire_and_resolve_before_any_page_leaves_lose_none() 
 fn a_dead_receivers_pages_are_bounded_and_still_end_right() {
     let mut story = Story::new("");
     story.store(0, "firing");
-    (0..Bounds::default().pages + 3)
-        .for_each(|nth| story.store(1, ["partly-across", "partly-safe"][nth % 2]));
-    assert_eq!(story.at(1, None), ["+narrow", "-SafezonePartialFinding", "+SafezonePartialFinding"]);
+    (0..Bounds::default().pages + 10_000).for_each(|nth| story.store(1, ["safe", "firing"][nth % 2]));
+    let pages = story.at(1, None);
+    assert!(pages.len() < Bounds::default().pages && pages.len() % 2 == 1);
+    assert!(pages.iter().eq(["+narrow", "-narrow"].iter().cycle().take(pages.len())));
 }
 
 proptest! {
     #[test]
     fn a_new_leader_that_replays_from_any_saved_state_pages_as_the_old_one_would_have(
         status_names in prop::collection::vec(
-            prop::sample::select(&["safe", "firing", "uncertain", "partly-safe", "partly-across", "safe-at-fewer-sites", "held"][..]),
+            prop::sample::select(&["safe", "firing", "uncertain", "partly-safe", "partly-across", "partly-over", "held", "replaced", "unknown"][..]),
             1..40,
         ),
         saved_after in any::<prop::sample::Index>(),

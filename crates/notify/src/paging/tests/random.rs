@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::alertmanager::Alertmanager;
-use super::world::{Answer, World, Write, id_of};
+use super::world::{Answer, World, Write, alert_id, id_of};
 use super::*;
 
 const STEPS: usize = 600;
@@ -30,19 +30,28 @@ fn is_poison(group: &Group) -> bool {
 
 /// If it `stops`, half of the failovers are long stops of every coordinator.
 fn run(seed: u64, slice: usize, stops: bool) {
-    run_with(seed, slice, stops, None);
+    run_with(seed, slice, stops, None, false);
 }
 
-/// With an `alertmanager`, a takeover's second part comes later, and requests to the webhook overlap.
-fn run_with(seed: u64, slice: usize, stops: bool, mut alertmanager: Option<Alertmanager>) {
+/// With an `alertmanager`, a takeover's second part comes later, and requests to the webhook overlap. If it `is_stormy`, many keys
+/// change at one moment, incidents replace each other, and the webhook may take batches.
+fn run_with(seed: u64, slice: usize, stops: bool, mut alertmanager: Option<Alertmanager>, is_stormy: bool) {
     let (mut dice, mut more_dice) = (Dice(seed, 0), Dice(!seed, 0));
     // A store that has gone backward and a history with a gap, together, leave no trace of what was paged.
     let (is_tight, loss) = (dice.below(2) == 0, dice.below(3));
     let (goes_backward, loses_history) = (loss == 1, loss == 2);
     let (recent, small) = (1 + dice.below(20), dice.below(20));
     let pages = if is_tight { 2 + dice.below(30) } else { usize::MAX };
-    let mut world =
-        World::new(Bounds { pages, bytes: usize::MAX, resolved: 1 + dice.below(10), recent, small, slice });
+    let mut world = World::new(Bounds {
+        pages,
+        bytes: usize::MAX,
+        resolved: 1 + dice.below(10),
+        recent,
+        small,
+        slice,
+        few: 3,
+    });
+    world.batch = if is_stormy && !seed.is_multiple_of(3) { 8 } else { 1 };
     let refusal = Answer::Fails(FAILURES[dice.below(FAILURES.len())]);
     let refusing = |alert: &Alert, or| if is_poison(&id_of(alert).group) { refusal } else { or };
     let (mut answer, mut is_stalled, mut backup) = (Answer::Takes, false, world.store.clone());
@@ -51,16 +60,17 @@ fn run_with(seed: u64, slice: usize, stops: bool, mut alertmanager: Option<Alert
     let (mut is_up, has_stale_requests) = (true, more_dice.below(4) == 0);
     for _ in 0..STEPS {
         if let Some(alertmanager) = &mut alertmanager {
-            alertmanager.follow(&world, has_stale_requests);
+            alertmanager.follow(&mut world, has_stale_requests);
             match more_dice.below(100) {
-                0..25 => alertmanager.rank(&world),
-                25..45 => alertmanager.send(&world, is_up, more_dice.below(5) > 0),
-                45..60 if is_up => alertmanager.list(&world),
+                0..25 => alertmanager.choose(&mut world),
+                25..45 => alertmanager.send(&mut world, is_up, more_dice.below(5) > 0),
+                45..60 if is_up => alertmanager.list(&mut world),
                 60..63 => is_up = more_dice.below(3) > 0,
                 63 => alertmanager.restart(),
                 64..70 => world.join(),
                 70..80 => world.begin_to_deliver(),
                 80..95 => _ = world.answer_open(more_dice.below(8), |alert| refusing(alert, answer)),
+                95..100 if !is_stalled => world.land(world.hearing()),
                 _ => {}
             }
         }
@@ -68,7 +78,11 @@ fn run_with(seed: u64, slice: usize, stops: bool, mut alertmanager: Option<Alert
         match dice.below(100) {
             0..3 => world.commit("plain", 0),
             3..8 => world.commit("other", dice.below(4)),
+            8 if is_stormy && world.firing_since(&alert_id("keyed", 0)).is_some() => {
+                world.publish_as(alert_id("keyed", 0), "replaced")
+            }
             8..14 => world.commit("keyed", dice.below(6)),
+            14..16 if is_stormy => world.commit_together("keyed", dice.below(40)..40),
             14..16 => (dice.below(40)..40).for_each(|key| world.commit("keyed", key)),
             16..30 => world.step(),
             30..60 => {
@@ -124,7 +138,7 @@ fn run_with(seed: u64, slice: usize, stops: bool, mut alertmanager: Option<Alert
     world.settle();
     world.assert_right();
     if let Some(alertmanager) = &mut alertmanager {
-        alertmanager.follow(&world, has_stale_requests);
+        alertmanager.follow(&mut world, has_stale_requests);
         alertmanager.settle(&mut world);
     }
 
@@ -137,6 +151,8 @@ fn run_with(seed: u64, slice: usize, stops: bool, mut alertmanager: Option<Alert
     for incident @ (id, _) in world.incidents.iter().filter(|_| loss == 0) {
         let has_room = 2 * world.incidents.iter().filter(|(other, _)| other.rule == id.rule).count() <= pages;
         assert!(!has_room || paged.contains(incident), "{incident:?} was never paged");
+        let has_fired = alertmanager.as_ref().is_none_or(|it| it.fired.contains(incident));
+        assert!(!has_room || has_fired, "Alertmanager never heard of {incident:?}");
         let is_over = world.firing_since(id) != Some(incident.1);
         let must_end = has_room && is_over;
         assert!(!must_end || ended.contains(incident), "the end of {incident:?} was never paged");
@@ -170,9 +186,25 @@ fn the_same_holds_at_alertmanager_and_through_takeovers_in_two_parts_and_request
     let seeds = std::env::var("PAGER_SEEDS").map_or(40, |seeds| seeds.parse().unwrap());
     let fails = |seed: &u64| {
         let slice = [usize::MAX, 2, 8, 32][usize::try_from(seed / 2 % 4).unwrap()];
-        std::panic::catch_unwind(|| run_with(*seed, slice, seed % 2 == 1, Some(Alertmanager::new()))).is_err()
+        std::panic::catch_unwind(|| {
+            run_with(*seed, slice, seed % 2 == 1, Some(Alertmanager::default()), false)
+        })
+        .is_err()
     };
     // In these, an incident goes on under a start that a restatement gave the one before it.
     let saved = [2116, 7723, 7749, 8528];
     assert_eq!(Vec::from_iter((0..seeds).chain(saved).filter(fails)), [0; 0], "these seeds fail");
+}
+
+#[test]
+fn the_same_holds_for_batches_replacements_and_incidents_that_go_past_a_storm() {
+    let seeds = std::env::var("PAGER_SEEDS").map_or(60, |seeds| seeds.parse().unwrap());
+    let fails = |seed: &u64| {
+        let slice = [usize::MAX, 2, 8, 32][usize::try_from(seed / 2 % 4).unwrap()];
+        std::panic::catch_unwind(|| {
+            run_with(*seed, slice, seed % 2 == 1, Some(Alertmanager::default()), true)
+        })
+        .is_err()
+    };
+    assert_eq!(Vec::from_iter((0..seeds).filter(fails)), [0; 0], "these seeds fail");
 }

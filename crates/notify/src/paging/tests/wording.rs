@@ -319,8 +319,8 @@ fn a_storm_is_paged_worst_first_and_leads_with_what_its_groups_share() {
         story.store_change(0, key(&format!("c{nth}")), Status::Firing(decision));
     }
     assert_eq!(story.at(0, None), [6, 5, 4, 3, 2, 1].map(|nth| format!("+narrow c{nth}")));
-    let storms = story.paging.snapshot(|_| true).storms(|_, _| None);
-    let storm = storms.of(story.first_alert()).unwrap();
+    let storm =
+        Arc::<crate::storm::StormCache>::default().of(&story.paging, "narrow", |_, _| None).unwrap().words;
     assert!(
         storm.starts_with("In region eu: 6 groups fire. The worst are c6 (600 of 2000), c5 (500"),
         "{storm}"
@@ -332,10 +332,32 @@ fn a_silence_covers_one_group_whatever_its_key_and_gives_away_no_password() {
     let args =
         NotifyArgs { alertmanager: vec!["http://me:secret@am:9093".parse().unwrap()], ..Default::default() };
     let group = Group(vec![("key".into(), "a \"b\"".into()), ("site.region".into(), String::new())]);
-    let url = crate::Silences::new(&args)
+    let url = crate::Silences::new(&NotifyArgs { fleet_name: Some("ours".into()), ..args }, "")
         .form_url(&rules("by = ['key', 'site.region']").rules()[0], &group)
         .unwrap();
     let query = url.strip_prefix("http://am:9093/#/silences/new?").unwrap();
     let (_, filter) = form_urlencoded::parse(query.as_bytes()).next().unwrap();
-    assert_eq!(filter, r#"{key="a \"b\"",rule="narrow",site_region=""}"#);
+    assert_eq!(filter, r#"{key="a \"b\"",rule="narrow",safezone_fleet="ours",site_region=""}"#);
+}
+
+#[test]
+fn templates_in_labels_are_filled_in_and_a_stored_rule_cannot_replace_a_pages_own() {
+    let mut story =
+        Story::new("by = ['key']\nlabels = { route = '{{ $labels.key | toUpper }}', incident = 'mine' }");
+    story.store_group(0, "acme {{ $value }}", "firing");
+    story.catch_up(0);
+    let labels = &story.first_alert().labels;
+    assert_eq!([&labels["route"], &labels["incident"]], ["ACME {{ $VALUE }}", "1"]);
+}
+
+#[test]
+fn a_long_rule_gives_a_short_page_that_still_has_its_value() {
+    let (long, keys) =
+        ("é".repeat(5000), Vec::from_iter((0..300).map(|nth| format!("'customer-{nth}'"))).join(", "));
+    let mut story = Story::new(&format!("where = \"key in [{keys}]\"\nannotations = {{ note = '{long}' }}"));
+    story.expect(0, "partly-across", &["+narrow"]);
+    let Alert { evidence: Evidence { summary, .. }, annotations, .. } = story.first_alert();
+    assert!(summary.contains("= 0.25, below 0.5") && summary.ends_with("because MissingSites"), "{summary}");
+    assert!(summary.len() <= 1024 && annotations["note"].len() <= 4096 && annotations["note"].ends_with('…'));
+    assert!(serde_json::to_vec(story.first_alert()).unwrap().len() < 6000);
 }

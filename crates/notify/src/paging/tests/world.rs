@@ -51,15 +51,24 @@ pub struct World {
     in_force: BTreeMap<AlertId, Arc<Change>>,
     /// Each incident's alert and start.
     pub incidents: BTreeSet<(AlertId, u64)>,
-    /// The pages whose requests have not ended.
-    open: Vec<Page>,
-    /// What the receiver has taken, and the last of that for each alert.
+    /// The most pages in a request.
+    pub batch: usize,
+    /// The requests that have not ended.
+    open: Vec<Vec<Page>>,
+    /// What the receiver has taken, and for each incident whether the last of that fired.
     pub heard: Vec<Page>,
-    last_heard: BTreeMap<AlertId, Arc<Alert>>,
+    last_heard: BTreeMap<(AlertId, u64), bool>,
 }
 
 pub fn id_of(alert: &Alert) -> AlertId {
     AlertId { rule: alert.rule().into(), group: Group(alert.group.clone().into_iter().collect()) }
+}
+
+pub fn alert_id(rule: &str, nth: usize) -> AlertId {
+    AlertId {
+        rule: rule.into(),
+        group: if rule == "plain" { Group::default() } else { key(&nth.to_string()) },
+    }
 }
 
 impl World {
@@ -71,7 +80,8 @@ impl World {
             store: Store::new(),
             crowded: None,
             bounds,
-            takeover: Takeover::default(),
+            takeover: Takeover { alertmanagers: 1, fleet: Some("ours".into()), ..Takeover::default() },
+            batch: 1,
             stored: Stored::new(rules, Arc::default()),
             history: Vec::new(),
             forgotten: Epoch(0),
@@ -83,17 +93,15 @@ impl World {
         };
         world.fail_over();
         world.land(world.checkpoint());
+        world.land(world.hearing());
         world
     }
 
     /// Stores that a key fires, or that it recovers if it was firing.
     pub fn commit(&mut self, rule: &str, nth: usize) {
-        let group = if rule == "plain" { Group::default() } else { key(&nth.to_string()) };
-        let id = AlertId { rule: rule.into(), group };
+        let id = alert_id(rule, nth);
         let fires = !self.stored.alerts.contains_key(&id);
-        self.stored.update_alerts([(id.clone(), fires.then(AlertState::default))]);
-        self.publish(id.clone(), fires);
-        self.incidents.extend(fires.then_some((id, self.now_ms)));
+        self.publish(id, fires);
         let own = AlertId { rule: rule.into(), group: Group::default() };
         let any_fires = fires || self.stored.alerts.keys().any(|id| id.rule == rule);
         if self.in_force.get(&own).is_none_or(|last| matches!(last.status, Status::Firing(_)) != any_fires) {
@@ -101,24 +109,25 @@ impl World {
         }
     }
 
+    /// The same for keys that all change at one moment.
+    pub fn commit_together(&mut self, rule: &str, keys: Range<usize>) {
+        let now_ms = self.now_ms;
+        for nth in keys {
+            self.now_ms = now_ms;
+            self.publish(alert_id(rule, nth), !self.stored.alerts.contains_key(&alert_id(rule, nth)));
+        }
+        self.publish(AlertId::of_rule(rule), self.stored.alerts.keys().any(|id| id.rule == rule));
+    }
+
     fn publish(&mut self, id: AlertId, fires: bool) {
         self.publish_as(id, if fires { "firing" } else { "safe" });
     }
 
-    fn publish_as(&mut self, id: AlertId, status_name: &str) {
+    pub fn publish_as(&mut self, id: AlertId, status_name: &str) {
         self.now_ms += 1;
-        self.stored.epoch = Epoch(self.stored.epoch.max(Epoch::start_of(self.takeover.term)).0 + 1);
-        let change = Arc::new(Change {
-            incident: None,
-            holders: Vec::new(),
-            scopes: Vec::new(),
-            epoch: self.stored.epoch,
-            rule: id.rule.clone(),
-            group: id.group.clone(),
-            rules_version: 1,
-            at_unix_ms: self.now_ms,
-            status: status(status_name),
-        });
+        self.stored.epoch = self.stored.epoch.max(Epoch::start_of(self.takeover.term));
+        let change = commit(&mut self.stored, id.clone(), self.now_ms, status(status_name), status_name);
+        self.incidents.extend(change.incident.map(|it| (id.clone(), it.started_at_unix_ms)));
         self.history.push(change.clone());
         if status_name != "safe" || id.group.is_empty() {
             self.in_force.insert(id, change)
@@ -184,6 +193,11 @@ impl World {
         Write::of("progress", &progress, move |world| world.paging.progress_saved(RECEIVER, deliveries))
     }
 
+    pub fn hearing(&self) -> Write {
+        let heard = self.paging.heard().unwrap();
+        Write::of("heard", &heard.clone(), |world| world.paging.feed().note_saved(heard))
+    }
+
     pub fn land(&mut self, Write(name, note, then): Write) {
         self.store.insert(name, note);
         then(self);
@@ -235,9 +249,17 @@ impl World {
             checkpoint.drop_delivered(RECEIVER, read(store, "number"));
         }
         let news = self.news(checkpoint.epoch());
-        let notes = Notes { checkpoint, recent: read(store, "recent"), receivers, addresses: Vec::new() };
+        let notes = Notes {
+            checkpoint,
+            recent: read(store, "recent"),
+            heard: read(store, "heard"),
+            receivers,
+            addresses: Vec::new(),
+        };
         (self.paging, self.crowded) =
-            PagingState::take_over_uncrowded(notes, self.takeover, self.bounds, news, |_, _| String::new());
+            PagingState::take_over_uncrowded(notes, self.takeover.clone(), self.bounds, news, |_, _| {
+                String::new()
+            });
     }
 
     pub fn takeovers(&self) -> u64 {
@@ -278,19 +300,13 @@ impl World {
     pub fn start_cold(&mut self, store: Store, is_judged: bool) {
         self.history.clear();
         self.last_heard.clear();
-        (self.store, self.takeover.after_outage) = (store, true);
+        self.store = store;
         self.takeover.term.0 += 1;
         self.takeover.first_term = self.takeover.term;
         if is_judged {
             self.restate();
         }
         self.start_afresh();
-    }
-
-    /// The same coordinators go on after a spell without a leader.
-    pub fn resume_after_outage(&mut self) {
-        self.takeover.after_outage = true;
-        self.fail_over();
     }
 
     /// Stores that a rule is UNCERTAIN, and has the leader take that in.
@@ -318,53 +334,50 @@ impl World {
     }
 
     /// Sends the next page, if one may leave.
-    pub fn deliver(&mut self, answer: impl FnOnce(&Alert) -> Answer) -> bool {
-        let Some(page) = self.paging.next_page(RECEIVER, self.now_ms) else { return false };
-        self.end_request(page, answer)
+    pub fn deliver(&mut self, answer: impl Fn(&Alert) -> Answer) -> bool {
+        let Some(pages) = self.paging.next_pages(RECEIVER, self.now_ms, self.batch) else { return false };
+        self.end_request(pages, answer)
     }
 
     /// The same, but the request stays open.
     pub fn begin_to_deliver(&mut self) {
-        self.open.extend(self.paging.next_page(RECEIVER, self.now_ms));
+        self.open.extend(self.paging.next_pages(RECEIVER, self.now_ms, self.batch));
     }
 
     /// The receiver gets to one of the open requests, if there are any.
-    pub fn answer_open(&mut self, nth: usize, answer: impl FnOnce(&Alert) -> Answer) -> bool {
+    pub fn answer_open(&mut self, nth: usize, answer: impl Fn(&Alert) -> Answer) -> bool {
         let Some(nth) = nth.checked_rem(self.open.len()) else { return false };
-        let page = self.open.remove(nth);
-        self.end_request(page, answer)
+        let pages = self.open.remove(nth);
+        self.end_request(pages, answer)
     }
 
-    fn end_request(&mut self, page: Page, answer: impl FnOnce(&Alert) -> Answer) -> bool {
-        let outcome = match answer(&page.alert) {
+    fn end_request(&mut self, pages: Vec<Page>, answer: impl Fn(&Alert) -> Answer) -> bool {
+        let outcome = match pages
+            .iter()
+            .map(|it| answer(&it.alert))
+            .max_by_key(|it| matches!(it, Answer::Fails(_)))
+            .unwrap()
+        {
             Answer::Takes => Outcome::Taken,
             Answer::TakesSlowly => Outcome::TimedOut,
             Answer::Fails(outcome) => {
-                self.paging.settle(RECEIVER, self.now_ms, &page, outcome);
+                self.paging.settle(RECEIVER, self.now_ms, &pages, outcome);
                 return true;
             }
         };
-        self.paging.settle(RECEIVER, self.now_ms, &page, outcome);
-        self.hear(page);
+        self.paging.settle(RECEIVER, self.now_ms, &pages, outcome);
+        pages.into_iter().for_each(|page| self.hear(page));
         true
     }
 
     fn hear(&mut self, page: Page) {
         let (id, alert) = (id_of(&page.alert), &page.alert);
         assert!(self.heard.last().is_none_or(|last| last.epoch <= page.epoch), "the epoch went back at {id}");
-        let place = |alert: &Alert| (alert.starts_at_unix_ms, !alert.is_firing());
-        if let Some(last) = self.last_heard.insert(id.clone(), alert.clone()) {
-            assert!(
-                place(&last) <= place(alert),
-                "{id} was told {:?} after {:?}",
-                place(alert),
-                place(&last)
-            );
-        }
-        let mut later =
-            self.incidents.range((id.clone(), alert.starts_at_unix_ms + 1)..=(id.clone(), u64::MAX));
-        let is_going_on = self.stored.alerts.contains_key(&id) && later.next().is_none();
-        assert!(alert.is_firing() || !is_going_on, "{id} resolved during its incident");
+        let (incident, fires) = ((id.clone(), alert.starts_at_unix_ms), alert.is_firing());
+        let was_resolved = self.last_heard.insert(incident.clone(), fires) == Some(false);
+        let is_latest = self.last_heard.range(incident.clone()..=(id.clone(), u64::MAX)).count() == 1;
+        assert!(!fires || (is_latest && !was_resolved), "{incident:?} fired after a later page");
+        assert!(fires || self.firing_since(&id) != Some(incident.1), "{id} resolved during its incident");
         self.heard.push(page);
     }
 
@@ -396,9 +409,24 @@ impl World {
 
     /// The alerts that fire and are not open at the receiver, or the reverse.
     pub fn wrong(&self) -> Vec<AlertId> {
-        let open: BTreeSet<_> =
-            self.last_heard.iter().filter(|(_, it)| it.is_firing()).map(|(id, _)| id).collect();
-        open.symmetric_difference(&self.stored.alerts.keys().collect()).map(|id| (*id).clone()).collect()
+        let open = self.last_heard.iter().filter(|(_, fires)| **fires).map(|(incident, _)| incident.clone());
+        self.going_on().symmetric_difference(&open.collect()).map(|(id, _)| id.clone()).collect()
+    }
+
+    pub fn going_on(&self) -> BTreeSet<(AlertId, u64)> {
+        self.stored.alerts.keys().map(|id| (id.clone(), self.firing_since(id).unwrap())).collect()
+    }
+
+    /// Sends Alertmanager all that is due after so long, and gives for each of those alerts whether it fires.
+    pub fn tell_alertmanager(&mut self, after_ms: u64) -> Vec<bool> {
+        self.now_ms += after_ms;
+        let (feed, mut told) = (self.paging.feed(), Vec::new());
+        while let Some(request) = feed.next(0, self.now_ms) {
+            feed.note_answer(0, self.now_ms, &request, true);
+            told.extend(request.iter().map(|alert| alert.is_firing()));
+        }
+        self.land(self.hearing());
+        told
     }
 
     #[track_caller]

@@ -36,7 +36,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 fn read(file: &Path) -> anyhow::Result<RuleSet> {
     let name = file.display().to_string();
     let source = crate::files::read(file)?;
-    RuleSet::parse(&source).map_err(|mistakes| {
+    RuleSet::parse_new(&source).map_err(|mistakes| {
         anyhow!("{name} cannot be used\n{}", mistakes.render(&name, std::io::stderr().is_terminal()))
     })
 }

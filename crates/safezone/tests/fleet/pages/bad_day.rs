@@ -52,7 +52,7 @@ async fn with_a_site_down_throughout_two_incidents_page_twice_and_the_site_opens
     }
     let_alertmanager_settle().await;
 
-    let incident = |status| format!("{status} SafezonePartialFinding high");
+    let incident = |status| format!("{status} high high");
     assert_eq!(fleet.notifications("/on-call", 3).await?, ["firing", "resolved", "firing"].map(incident));
     assert_eq!(fleet.notifications("/tickets", 1).await?, ["firing SafezoneSiteMissing site-2"]);
     fleet.cluster.restart(Node::Site(2)).await?;
@@ -63,29 +63,26 @@ async fn with_a_site_down_throughout_two_incidents_page_twice_and_the_site_opens
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn an_alert_that_cannot_resolve_while_a_site_is_down_does_not_mute_the_next_incident() -> Result<()> {
     let mut fleet = three_sites_and_many_rules().await?;
-    swing(&fleet, 0).await?;
+    fleet.send(2, "{\"x\": 100}\n").await?;
     assert_eq!(fleet.notifications("/on-call", 1).await?, ["firing high high"]);
     fleet.cluster[Node::Site(2)].kill();
-    fleet.until("/v1/rules/high", |status| status["partial"]["across"] == true).await?;
-    swing(&fleet, 1).await?;
-    let waiting =
-        async || fleet.alerts().await?.into_iter().find(|alert| alert["annotations"]["waiting"].is_string());
-    let waiting = wait_until("the open page says what it waits for", PATIENCE, waiting).await?;
-    assert!(
-        waiting["annotations"]["waiting"].as_str().unwrap().contains("safezone sites maintenance site-2")
-    );
-    swing(&fleet, 2).await?;
+    let is_held = |alert: &Value| {
+        let waiting = alert["annotations"]["waiting"].as_str().unwrap_or_default();
+        waiting.contains("complete data from site-2") && waiting.contains("safezone sites maintenance site-2")
+    };
+    let held = async || fleet.alerts().await?.into_iter().find(is_held);
+    let held = wait_until("the open page says what it waits for", PATIENCE, held).await?;
+    swing(&fleet, 0).await?;
     fleet.notifications("/on-call", 2).await?;
     let_alertmanager_settle().await;
-    assert_eq!(fleet.notifications("/on-call", 2).await?[1..], ["firing SafezonePartialFinding high"]);
+    assert_eq!(fleet.notifications("/on-call", 2).await?[1..], ["firing high high"]);
+    for incidents in paged(&fleet, "incident") {
+        assert!(incidents.len() == 2 && incidents.contains(held["labels"]["incident"].as_str().unwrap()));
+    }
 
     fleet.command(&["sites", "maintenance", "site-2", "--for", "2h"]);
-    swing(&fleet, 3).await?;
-    let resolved = BTreeSet::from_iter(fleet.notifications("/on-call", 4).await?.split_off(2));
-    assert_eq!(
-        resolved,
-        ["resolved high high", "resolved SafezonePartialFinding high"].map(String::from).into()
-    );
+    swing(&fleet, 1).await?;
+    assert_eq!(fleet.notifications("/on-call", 3).await?[2..], ["resolved high high"]);
     Ok(())
 }
 
@@ -99,9 +96,9 @@ async fn a_second_incident_pages_although_a_second_site_went_missing_during_the_
         fleet.notifications("/tickets", tickets).await?;
     }
     swing(&fleet, 1).await?;
-    fleet.until("/v1/rules/high", |status| status["partial"]["across"] == false).await?;
+    fleet.notifications("/on-call", 2).await?;
     swing(&fleet, 2).await?;
-    assert_eq!(fleet.notifications("/on-call", 2).await?[1..], ["firing SafezonePartialFinding high"]);
+    assert_eq!(fleet.notifications("/on-call", 3).await?[1..], ["resolved high high", "firing high high"]);
     Ok(())
 }
 
@@ -112,13 +109,14 @@ async fn an_incident_that_paged_while_a_site_was_down_does_not_page_again_when_i
     swing(&fleet, 0).await?;
     fleet.notifications("/on-call", 1).await?;
     fleet.cluster.restart(Node::Site(2)).await?;
-    let own = async || fleet.alerts().await?.into_iter().find(|alert| alert["labels"]["alertname"] == "high");
-    wait_until("the rule's own alert fires", PATIENCE, own).await?;
+    let own =
+        async || fleet.alerts().await?.into_iter().find(|alert| alert["annotations"]["status"] == "FIRING");
+    wait_until("the page has the whole finding", PATIENCE, own).await?;
     let_alertmanager_settle().await;
     swing(&fleet, 1).await?;
     fleet.notifications("/on-call", 2).await?;
     let_alertmanager_settle().await;
-    let incident = |status| format!("{status} SafezonePartialFinding high");
+    let incident = |status| format!("{status} high high");
     assert_eq!(fleet.notifications("/on-call", 2).await?, ["firing", "resolved"].map(incident));
     Ok(())
 }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use safezone_notify::{News, PagingState};
 use safezone_protocol::store::{Rules, Stored};
-use safezone_protocol::{Change, Cut, Decision, Epoch, Status, Tick};
+use safezone_protocol::{Change, Cut, Decision, Epoch, Incident, Phase, Status, Tick};
 use safezone_rules::RuleSet;
 use serde_json::Value;
 
@@ -19,7 +19,11 @@ fn twenty_minutes_of_hover_send_at_most_ten_pages_when_damped() {
             let report =
                 lab(&[&["backtest", "--scenario", scenario, "--json"], &fleet[..], options].concat());
             let report: Value = serde_json::from_str(&report).unwrap();
-            pages(&config, &report["changes"].as_array().unwrap().iter().map(change).collect::<Vec<_>>())
+            let mut live = None;
+            pages(
+                &config,
+                &Vec::from_iter(report["changes"].as_array().unwrap().iter().map(|it| change(it, &mut live))),
+            )
         };
         let (plain, damped) = (pages(&[]), pages(&["--keep-firing-for", "5m"]));
         eprintln!("{scenario}: {plain} pages, and {damped} with keep_firing_for");
@@ -28,17 +32,23 @@ fn twenty_minutes_of_hover_send_at_most_ten_pages_when_damped() {
     }
 }
 
-fn change(reported: &Value) -> Arc<Change> {
+fn change(reported: &Value, live: &mut Option<Incident>) -> Arc<Change> {
     let tick = Tick(reported["cut_tick"].as_u64().unwrap());
     let across = reported["status"] == "FIRING";
     let cut = Arc::new(Cut { tick, fleet_version: 1, ..Cut::default() });
     let value = reported["value"].as_f64().unwrap();
     let decision = Decision { value: Some(value), across, cut, ..Decision::default() };
+    let epoch = Epoch(reported["epoch"].as_u64().unwrap());
+    let incident = if across {
+        Some(*live.get_or_insert(Incident { id: epoch, ..Incident::opening_at(tick) }))
+    } else {
+        live.take().map(|it| it.in_phase(Phase::Ended))
+    };
     Arc::new(Change {
-        incident: None,
+        incident,
         holders: Vec::new(),
+        epoch,
         scopes: Vec::new(),
-        epoch: Epoch(reported["epoch"].as_u64().unwrap()),
         rule: reported["rule"].as_str().unwrap().into(),
         group: Default::default(),
         rules_version: 1,

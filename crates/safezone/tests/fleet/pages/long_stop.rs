@@ -13,11 +13,11 @@ use serde_json::{Value, json};
 use super::chain::PATIENCE;
 use crate::harness::BINARY;
 
-const CONFIG: &str =
+pub const CONFIG: &str =
     "fields = { x.type = 'number' }\nrule = [{ name = 'high', value = 'sum(x)', above = 0 }]";
 const NODES: [Node; 2] = [Node::Site(0), Node::Coordinator(0)];
 
-async fn add(cluster: &Cluster, x: i32) -> Result<()> {
+pub async fn add(cluster: &Cluster, x: i32) -> Result<()> {
     let post = cluster.http().post(format!("{}/v1/records", cluster.url(Node::Site(0))));
     post.json(&json!([{"x": x}])).send().await?.error_for_status()?;
     Ok(())
@@ -48,8 +48,6 @@ async fn stop_with_a_resolution_waiting() -> Result<(Cluster, Requests, Arc<Atom
     cluster.launch().await?;
 
     add(&cluster, 1).await?;
-    let bookmark = cluster[Node::Site(0)].entry.data.join("bookmark.json");
-    wait_until("the site has a bookmark", PATIENCE, async || bookmark.exists().then_some(())).await?;
     hears(&requests, "it pages", (true, true)).await?;
     is_up.store(false, SeqCst);
     add(&cluster, -1).await?;
@@ -62,7 +60,6 @@ async fn stop_with_a_resolution_waiting() -> Result<(Cluster, Requests, Arc<Atom
 async fn a_resolution_outlasts_a_long_stop_although_its_alert_fires_again_meanwhile() -> Result<()> {
     let (mut cluster, requests, is_up) = stop_with_a_resolution_waiting().await?;
     add(&cluster, 1).await?;
-    // A shorter stop passes for a restart whatever the site says.
     tokio::time::sleep(Duration::from_millis(10_500)).await;
 
     requests.lock().unwrap().clear();

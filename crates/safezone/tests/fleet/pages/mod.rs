@@ -5,6 +5,7 @@ pub mod chain;
 mod hover;
 mod long_stop;
 mod open_pages;
+mod restarts;
 mod whole_day;
 
 use std::time::{Duration, Instant};
@@ -122,18 +123,27 @@ async fn a_new_leader_resolves_an_alert_that_the_store_knows_nothing_of_and_leav
 {
     let mut chain = Chain::start("").await?;
     chain.turn(false, Node::Coordinator(0)).await?;
-    // Ours carry the rule's own labels. With others, it is the alert of another fleet's rule of the same name.
-    let firing = |name, severity| json!({"labels": {"alertname": name, "rule": RULE, "severity": severity}});
-    let alerts =
-        [firing("SafezonePartialFinding", "page"), firing("Foreign", "page"), firing(RULE, "staging")];
+    let watchdog = async || chain.alert("SafezoneWatchdog").await.ok()?;
+    let ours = wait_until("it pages", PATIENCE, watchdog).await?["labels"]["safezone_fleet"].take();
+    let firing = |name, severity, fleet: &Value| json!({"labels": {"alertname": name, "rule": RULE, "severity": severity, "safezone_fleet": fleet, "incident": "7"}});
+    // Ours carry the fleet's name and the rule's own labels.
+    let others = [
+        firing("Foreign", "page", &ours),
+        firing(RULE, "staging", &ours),
+        firing(RULE, "page", &json!("theirs")),
+    ];
+    let alerts = [&others[..], &[firing(RULE, "page", &ours)]].concat();
     chain.cluster.http().post(&chain.alerts_url).json(&alerts).send().await?.error_for_status()?;
-    ensure!(chain.alert("SafezonePartialFinding").await?.is_some());
 
     let leader = Node::Coordinator(chain.cluster.leader().await?);
     chain.cluster[leader].kill();
-    let resolved = async || chain.alert("SafezonePartialFinding").await.ok()?.is_none().then_some(());
-    wait_until("the forgotten alert is resolved", PATIENCE, resolved).await?;
-    ensure!(chain.alert("Foreign").await?.is_some() && chain.alert(RULE).await?.is_some());
+    let rest = async || {
+        let listed: Vec<Value> =
+            chain.cluster.http().get(&chain.alerts_url).send().await.ok()?.json().await.ok()?;
+        listed.iter().all(|it| it["labels"] != alerts[3]["labels"]).then_some(listed)
+    };
+    let rest = wait_until("the forgotten alert is resolved", PATIENCE, rest).await?;
+    ensure!(others.iter().all(|other| rest.iter().any(|it| it["labels"] == other["labels"])));
     Ok(())
 }
 

@@ -1,0 +1,108 @@
+//! Comparing what Alertmanager lists as firing with what should fire there.
+
+use std::collections::HashSet;
+use std::time::UNIX_EPOCH;
+
+use safezone_protocol::store::Stored;
+use serde::Deserialize;
+
+use super::body::watchdog_labels;
+use crate::PagingState;
+use crate::labels::Labels;
+use crate::paging::{ALERT_LIFETIME_MS, Fate};
+
+/// How far Alertmanager's clock may be behind ours, for an alert that the store has forgotten to resolve there.
+const CLOCK_BEHIND_MS: u64 = 1000;
+
+/// An alert that Alertmanager lists as firing.
+#[derive(Deserialize)]
+pub(crate) struct Held {
+    pub labels: Labels,
+    #[serde(rename = "startsAt")]
+    pub starts_at: String,
+    #[serde(default, rename = "endsAt")]
+    ends_at: String,
+    #[serde(default)]
+    pub annotations: Labels,
+    #[serde(default, rename = "generatorURL")]
+    pub generator_url: String,
+    /// Whether to tell Alertmanager that it still fires, and not that it is over.
+    #[serde(skip)]
+    goes_on: bool,
+}
+
+impl Held {
+    /// The end that it is sent with. Alertmanager ignores an earlier end that its own clock has yet to reach, and refuses
+    /// one from before the start.
+    pub fn end_ms(&self, now_ms: u64) -> u64 {
+        if self.goes_on {
+            return now_ms + ALERT_LIFETIME_MS;
+        }
+        now_ms.saturating_sub(CLOCK_BEHIND_MS).max(unix_ms(&self.starts_at))
+    }
+}
+
+/// Rounded up, and 0 if it cannot be read.
+fn unix_ms(time: &str) -> u64 {
+    let since = humantime::parse_rfc3339(time).ok().and_then(|it| it.duration_since(UNIX_EPOCH).ok());
+    u64::try_from(since.unwrap_or_default().as_nanos().div_ceil(1_000_000)).unwrap_or(0)
+}
+
+/// One listing of one replica, as far as it has been compared.
+#[derive(Default)]
+pub(crate) struct Comparison {
+    replica: usize,
+    asked_ms: u64,
+    /// Whether it has this fleet's watchdog. If not, it cannot show which alerts Alertmanager has dropped.
+    has_watchdog: bool,
+    /// The alerts that the paging state lacks, and that are to be resolved or kept from lapsing.
+    pub forgotten: Vec<Held>,
+    /// Those that have been [`Fate::Superseded`], in this listing and as of the last.
+    superseded: [HashSet<Labels>; 2],
+}
+
+impl Comparison {
+    /// Begins on the listing that was asked for at this time, after this one.
+    pub fn next(self, replica: usize, asked_ms: u64) -> Self {
+        let [last, _] = self.superseded;
+        Self { replica, asked_ms, superseded: [HashSet::new(), last], ..Self::default() }
+    }
+
+    pub fn add(
+        &mut self,
+        held: Held,
+        paging: &mut PagingState,
+        stored: &Stored,
+        fleet: &str,
+        now_unix_ms: u64,
+    ) {
+        if paging.feed().replica(self.replica).note_listed(
+            self.asked_ms,
+            &held.labels,
+            unix_ms(&held.starts_at),
+        ) {
+            return;
+        }
+        if held.labels == watchdog_labels(fleet) {
+            self.has_watchdog = true;
+            return;
+        }
+        let was_superseded = self.superseded[1].contains(&held.labels);
+        let fate = paging.fate_of(&held.labels, was_superseded, stored);
+        self.superseded[0].extend((was_superseded || fate == Fate::Superseded).then(|| held.labels.clone()));
+        // One that was repeated lately may be another fleet's, or may have resolved since it was listed.
+        let lapses_soon = unix_ms(&held.ends_at) < now_unix_ms + ALERT_LIFETIME_MS / 2;
+        match fate {
+            Fate::Over => self.forgotten.push(held),
+            Fate::MayGoOn | Fate::Superseded if lapses_soon => {
+                self.forgotten.push(Held { goes_on: true, ..held })
+            }
+            Fate::MayGoOn | Fate::Superseded | Fate::Foreign => {}
+        }
+    }
+
+    /// How many alerts Alertmanager has taken and does not hold, as when they are beyond its limit for one name.
+    pub fn dropped(&self, paging: &mut PagingState) -> usize {
+        if self.has_watchdog { paging.feed().replica(self.replica).unlisted(self.asked_ms) } else { 0 }
+    }
+}

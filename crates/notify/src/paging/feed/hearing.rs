@@ -1,0 +1,153 @@
+//! Alertmanager hears that an incident fired before it hears that it ended.
+//!
+//! It notifies nobody of an alert that has resolved by the time its group is next due. So an incident's resolution waits until
+//! Alertmanager has held it as firing for a while, even if it ended before any leader could say that it had begun.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::sync::Arc;
+
+use safezone_protocol::Epoch;
+use serde::{Deserialize, Serialize};
+
+use crate::Alert;
+
+/// Every incident is shown for twice the example routes' `group_interval`.
+const SHOWN_MIN_MS: u64 = 2000;
+
+/// One that ended while Alertmanager was away is shown for as long as it waited, up to Alertmanager's default
+/// `group_interval`. Slower routes then notify of it if they would have done so at the time.
+const SHOWN_MAX_MS: u64 = 300_000;
+
+/// So many incidents are released at one time, so that a storm's end holds up no page.
+const RELEASED_MAX: usize = 2000;
+
+/// How often a resolution looks whether the store has recorded that its incident was heard.
+const RECHECK_MS: u64 = 250;
+
+/// For each rule, the id up to which Alertmanager has heard of all its incidents. It is saved for the next leader.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Heard {
+    /// That of any rule which is not `behind`.
+    through: Epoch,
+    behind: BTreeMap<String, Epoch>,
+}
+
+impl Heard {
+    fn of(&self, rule: &str) -> Epoch {
+        self.behind.get(rule).copied().unwrap_or(self.through)
+    }
+}
+
+/// An incident's page as it last fired, and as it resolved if it has.
+#[derive(Clone, Debug)]
+struct Showing {
+    firing: Arc<Alert>,
+    resolved: Option<Arc<Alert>>,
+}
+
+/// One rule's incidents that no replica has taken.
+#[derive(Clone, Debug, Default)]
+struct Unheard {
+    incidents: BTreeMap<Epoch, Showing>,
+    /// How many of them are over.
+    finished: usize,
+}
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct Hearing {
+    /// What the store has. Only those incidents may resolve, or a new leader would page them again.
+    pub saved: Heard,
+    took_over_unix_ms: u64,
+    unheard: BTreeMap<String, Unheard>,
+    /// The incidents that were first taken a moment ago, and when each will have been shown for long enough.
+    shown: HashMap<Epoch, Showing>,
+    due: BTreeSet<(u64, Epoch)>,
+}
+
+impl Hearing {
+    pub fn new(saved: Heard, took_over_unix_ms: u64) -> Self {
+        Self { saved, took_over_unix_ms, ..Self::default() }
+    }
+
+    /// Takes in an alert's new state. False if it is a resolution that must wait to be [released](Self::release).
+    /// Each rule has `room` for so many finished incidents that are unheard of, and any further ones stay so.
+    pub fn lets_through(&mut self, alert: &Arc<Alert>, was_firing: bool, room: usize) -> bool {
+        let Some(id) = alert.incident_id() else { return true };
+        let unheard = self.unheard.entry(alert.rule().to_owned()).or_default();
+        if alert.may_have_ended() || (!alert.is_firing() && unheard.finished >= room) {
+            unheard.incidents.remove(&id);
+        } else if alert.is_firing() && !was_firing && id > self.saved.of(alert.rule()) {
+            unheard.incidents.entry(id).or_insert(Showing { firing: alert.clone(), resolved: None });
+        }
+        let is_unheard = unheard.incidents.contains_key(&id);
+        let Some(showing) = unheard.incidents.get_mut(&id).or(self.shown.get_mut(&id)) else { return true };
+        unheard.finished -= usize::from(is_unheard && showing.resolved.is_some());
+        if alert.is_firing() {
+            *showing = Showing { firing: alert.clone(), resolved: None };
+        } else {
+            showing.resolved = Some(alert.clone());
+            unheard.finished += usize::from(is_unheard);
+        }
+        alert.is_firing()
+    }
+
+    pub fn is_unheard(&self, alert: &Alert) -> bool {
+        let unheard = self.unheard.get(alert.rule()).zip(alert.incident_id());
+        unheard.is_some_and(|(unheard, id)| unheard.incidents.contains_key(&id))
+    }
+
+    /// Some replica has taken this.
+    pub fn note_heard(&mut self, now_ms: u64, alert: &Alert) {
+        let Some((unheard, id)) = self.unheard.get_mut(alert.rule()).zip(alert.incident_id()) else { return };
+        let Some(showing) = unheard.incidents.remove(&id) else { return };
+        unheard.finished -= usize::from(showing.resolved.is_some());
+        let ended_ms = showing.resolved.as_ref().and_then(|it| it.ends_at_unix_ms).unwrap_or(0);
+        let waited_ms = ended_ms.saturating_sub(alert.starts_at_unix_ms.max(self.took_over_unix_ms));
+        self.due.insert((now_ms + waited_ms.clamp(SHOWN_MIN_MS, SHOWN_MAX_MS), id));
+        self.shown.insert(id, showing);
+    }
+
+    /// The resolutions that have waited for long enough.
+    pub fn release(&mut self, now_ms: u64) -> Vec<Arc<Alert>> {
+        let due = self.due.extract_if(..=(now_ms, Epoch(u64::MAX)), |_| true).take(RELEASED_MAX);
+        let (recorded, unrecorded): (Vec<_>, Vec<_>) = due.map(|(_, id)| id).partition(|id| {
+            self.shown.get(id).is_none_or(|showing| *id <= self.saved.of(showing.firing.rule()))
+        });
+        self.due.extend(unrecorded.into_iter().map(|id| (now_ms + RECHECK_MS, id)));
+        recorded.into_iter().filter_map(|id| self.shown.remove(&id)?.resolved).collect()
+    }
+
+    /// The resolutions of all finished incidents that are unheard of, which then stay so.
+    pub fn skip_finished(&mut self) -> Vec<Arc<Alert>> {
+        let finished = self.unheard.values_mut().flat_map(|unheard| {
+            unheard.finished = 0;
+            unheard.incidents.extract_if(.., |_, showing| showing.resolved.is_some())
+        });
+        finished.filter_map(|(_, showing)| showing.resolved).collect()
+    }
+
+    /// The incidents whose resolutions wait, each as it fired and as it resolved.
+    pub fn unshown(&self) -> impl Iterator<Item = [Arc<Alert>; 2]> {
+        let unheard = self.unheard.values().filter(|it| it.finished > 0).flat_map(|it| it.incidents.values());
+        unheard.chain(self.shown.values()).filter_map(|it| Some([it.firing.clone(), it.resolved.clone()?]))
+    }
+
+    /// What has been heard, by a leader that has `read` so far, but has taken in less of the rules that are `behind`.
+    pub fn heard<'a>(&self, read: Epoch, behind: impl Iterator<Item = (&'a String, Epoch)>) -> Heard {
+        let mut heard = Heard { through: read.max(self.saved.through), behind: BTreeMap::new() };
+        let mut hold_back = |rule: &String, epoch: Epoch| {
+            let epoch = epoch.max(self.saved.of(rule)).min(heard.of(rule));
+            heard.behind.insert(rule.clone(), epoch);
+        };
+        behind.for_each(|(rule, epoch)| hold_back(rule, epoch));
+        for (rule, unheard) in &self.unheard {
+            unheard.incidents.keys().take(1).for_each(|first| hold_back(rule, Epoch(first.0 - 1)));
+        }
+        heard
+    }
+
+    /// Takes in that of other rules, of which nothing has been sent yet.
+    pub fn absorb(&mut self, other: Self) {
+        self.unheard.extend(other.unheard);
+    }
+}

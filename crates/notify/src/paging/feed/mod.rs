@@ -1,0 +1,99 @@
+//! What Alertmanager is to be sent, and when.
+//!
+//! It holds each alert's latest state, and keeps nothing through a restart. So an alert that fires is sent again and again,
+//! which notifies nobody. A resolution would notify again, so it is sent once. Times here are since the takeover.
+
+mod hearing;
+mod pace;
+mod queue;
+mod replica;
+
+use std::sync::Arc;
+
+use safezone_protocol::Epoch;
+
+pub(crate) use self::hearing::Heard;
+use self::hearing::Hearing;
+pub(crate) use self::replica::{REPEAT_MS, Replica};
+use super::Bounds;
+use crate::Alert;
+
+/// Alertmanager's replicas tell each other what they have notified. So they count as one receiver that must hear of each
+/// incident, and yet each is sent every alert.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Feed {
+    hearing: Hearing,
+    replicas: Vec<Replica>,
+}
+
+impl Feed {
+    pub(super) fn new(replicas: usize, heard: Heard, now_unix_ms: u64) -> Self {
+        Self { hearing: Hearing::new(heard, now_unix_ms), replicas: vec![Replica::default(); replicas] }
+    }
+
+    pub fn replica(&mut self, nth: usize) -> &mut Replica {
+        &mut self.replicas[nth]
+    }
+
+    /// The next request to a replica, if one is due.
+    pub fn next(&mut self, nth: usize, now_ms: u64) -> Option<Vec<Arc<Alert>>> {
+        for resolved in self.hearing.release(now_ms) {
+            self.replicas.iter_mut().for_each(|replica| replica.push(&resolved));
+        }
+        self.replicas[nth].next(now_ms)
+    }
+
+    /// A replica has answered that request.
+    pub fn note_answer(&mut self, nth: usize, now_ms: u64, alerts: &[Arc<Alert>], was_quick: bool) {
+        alerts.iter().for_each(|alert| self.hearing.note_heard(now_ms, alert));
+        self.replicas[nth].note_answer(now_ms, alerts, was_quick);
+    }
+
+    /// Takes in an alert's new state.
+    pub(super) fn push(&mut self, alert: &Arc<Alert>, was_firing: bool, bounds: &Bounds) {
+        if !self.replicas.is_empty() && self.hearing.lets_through(alert, was_firing, bounds.pages) {
+            self.replicas.iter_mut().for_each(|replica| replica.push(alert));
+        }
+    }
+
+    pub(super) fn forget(&mut self, resolved: &Arc<Alert>) {
+        self.replicas.iter_mut().for_each(|replica| replica.forget(resolved));
+    }
+
+    /// All that it has taken in so far came from an earlier leader's notes, which `may_be_a_backup`.
+    pub(super) fn note_inherited(&mut self, may_be_a_backup: bool) {
+        let is_doubted = |alert: &Alert| may_be_a_backup && !self.hearing.is_unheard(alert);
+        self.replicas.iter_mut().for_each(|replica| replica.note_inherited(is_doubted));
+    }
+
+    /// See [`Hearing::skip_finished`].
+    pub(super) fn skip_finished(&mut self) {
+        for resolved in self.hearing.skip_finished() {
+            self.replicas.iter_mut().for_each(|replica| replica.push(&resolved));
+        }
+    }
+
+    pub fn note_saved(&mut self, heard: Heard) {
+        self.hearing.saved = heard;
+    }
+
+    /// See [`Hearing::unshown`].
+    pub(super) fn unshown(&self) -> Vec<[Arc<Alert>; 2]> {
+        self.hearing.unshown().collect()
+    }
+
+    /// See [`Hearing::heard`].
+    pub(super) fn heard<'a>(
+        &self,
+        read: Epoch,
+        behind: impl Iterator<Item = (&'a String, Epoch)>,
+    ) -> Option<Heard> {
+        (!self.replicas.is_empty()).then(|| self.hearing.heard(read, behind))
+    }
+
+    /// Takes in the feed of other rules.
+    pub(super) fn absorb(&mut self, other: Self) {
+        self.hearing.absorb(other.hearing);
+        self.replicas.iter_mut().zip(other.replicas).for_each(|(own, other)| own.absorb(other));
+    }
+}

@@ -1,0 +1,197 @@
+//! One rule's alerts, by what one replica of Alertmanager has been told of each.
+
+use std::collections::{BTreeMap, HashMap};
+use std::sync::Arc;
+
+use super::pace::Pace;
+use crate::alert::{ByLabels, Keyed};
+use crate::labels::{FLEET, Labels};
+use crate::{Alert, Kind};
+
+/// Where an alert stands. Those up to `Reworded` are sent in this order, so a replacement goes before the old page's
+/// resolution, and a notification is `resolved` only if nothing in it fires.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Stage {
+    /// It fires, and has not been taken. The newest go first, so a new incident does not wait for a storm.
+    Opening,
+    /// It has been taken, and has changed since.
+    Changed,
+    /// It has resolved, and that has not been taken.
+    Closing,
+    /// It has been taken, and the words about its storm have changed since.
+    Reworded,
+    /// It fires, and was last taken at its rank.
+    Open,
+    /// Its resolution was taken at its rank.
+    Closed,
+    /// Its [`Pace`] holds back its opening or closing.
+    Paced,
+    /// It may have ended long ago, and is sent only if the replica lists it. Its rank is 0 unless its incident says so.
+    Withheld,
+}
+
+/// Openings are ranked by this less their start, and by this plus the time once they have gone unanswered.
+const MIDDLE_RANK: u64 = u64::MAX / 2;
+
+/// A rank, and a number that keeps those of one rank in the order in which they came.
+type Place = (u64, u64);
+
+#[derive(Clone, Copy, Debug)]
+struct Entry {
+    stage: Stage,
+    place: Place,
+    /// When it was first taken as firing, or last listed if that is later.
+    held_ms: Option<u64>,
+}
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct Queue {
+    entries: HashMap<ByLabels, Entry>,
+    stages: [BTreeMap<Place, Arc<Alert>>; Stage::Withheld as usize + 1],
+    moves: u64,
+    pace: Pace,
+}
+
+impl Queue {
+    pub fn is_empty(&self) -> bool {
+        self.entries.is_empty()
+    }
+
+    /// Those of a stage in order, with their ranks.
+    pub fn at(&self, stage: Stage) -> impl Iterator<Item = (u64, &Arc<Alert>)> {
+        self.stages[stage as usize].iter().map(|((rank, _), alert)| (*rank, alert))
+    }
+
+    pub fn count(&self, stages: &[Stage]) -> usize {
+        stages.iter().map(|stage| self.stages[*stage as usize].len()).sum()
+    }
+
+    /// None if the alert has changed since.
+    pub fn stage_of_this(&self, alert: &Arc<Alert>) -> Option<Stage> {
+        let (known, entry) = self.entries.get_key_value(&alert.labels)?;
+        Arc::ptr_eq(&known.0, alert).then_some(entry.stage)
+    }
+
+    /// Takes in an alert's new state.
+    pub fn push(&mut self, alert: &Arc<Alert>) {
+        let known = self.entries.get_key_value(&alert.labels).filter(|(known, _)| known.0.is_firing());
+        let has_new_finding = known.is_none_or(|(known, _)| known.0.evidence.epoch != alert.evidence.epoch);
+        match known.map(|(_, entry)| entry.stage).filter(|_| alert.is_firing()) {
+            Some(Stage::Changed | Stage::Reworded | Stage::Open) => self.put(alert, Stage::Changed, 0),
+            _ if alert.may_have_ended() => self.put(alert, Stage::Withheld, u64::MAX),
+            Some(Stage::Withheld) if !has_new_finding => self.put(alert, Stage::Withheld, 0),
+            Some(Stage::Withheld | Stage::Opening) => self.make_news(alert),
+            Some(Stage::Paced) => self.put(alert, Stage::Paced, 0),
+            _ if self.pace.holds(alert) => self.put(alert, Stage::Paced, 0),
+            _ => self.make_news(alert),
+        }
+    }
+
+    /// Lets go of what its pace no longer holds back.
+    pub fn keep_pace(&mut self, now_ms: u64) {
+        let open = self.count(&[Stage::Changed, Stage::Reworded, Stage::Open]);
+        if self.pace.is_due(now_ms, open, self.count(&[Stage::Opening, Stage::Closing, Stage::Paced])) {
+            self.all_at(Stage::Paced, |_| true).iter().for_each(|alert| self.make_news(alert));
+        }
+    }
+
+    pub fn note_taken(&mut self, now_ms: u64, sent: &Arc<Alert>) {
+        let Some((Keyed(latest), _)) = self.entries.get_key_value(&sent.labels) else { return };
+        match (Arc::ptr_eq(latest, sent), sent.is_firing()) {
+            (true, true) => self.put(sent, Stage::Open, now_ms),
+            (true, false) => self.put(sent, Stage::Closed, now_ms),
+            (false, true) if latest.is_firing() => self.put(&latest.clone(), Stage::Changed, 0),
+            (false, _) => {}
+        }
+        if let Some(entry) = self.entries.get_mut(&sent.labels) {
+            entry.held_ms = entry.held_ms.or(Some(now_ms)).filter(|_| sent.is_firing());
+        }
+    }
+
+    /// Its request has timed out. The replica may have taken it, so the others of its stage go first.
+    pub fn note_unanswered(&mut self, now_ms: u64, sent: &Arc<Alert>) {
+        match self.stage_of_this(sent) {
+            Some(Stage::Opening) => self.put(sent, Stage::Opening, MIDDLE_RANK + now_ms),
+            Some(stage) if stage <= Stage::Open => self.put(sent, stage, now_ms),
+            Some(_) | None => {}
+        }
+    }
+
+    /// The replica listed an alert as firing when it was asked at this time. False if the alert is not known here.
+    pub fn note_listed(&mut self, asked_ms: u64, listed: &Labels, started_unix_ms: u64) -> bool {
+        let mut labels = listed.clone();
+        let fleet = labels.remove(FLEET);
+        let named = self.entries.get_key_value(&labels).filter(|(Keyed(alert), _)| alert.fleet == fleet);
+        let unnamed = || self.entries.get_key_value(listed).filter(|(Keyed(alert), _)| alert.fleet.is_none());
+        let Some((Keyed(alert), &Entry { stage, place, .. })) = named.or_else(unnamed) else { return false };
+        // A store that came back old may have only an earlier ticket with these labels, whose end says nothing of this one.
+        if alert.ends_at_unix_ms.is_some_and(|end_ms| end_ms < started_unix_ms) {
+            return false;
+        }
+        let alert = alert.clone();
+        match stage {
+            Stage::Closed if place.0 <= asked_ms => self.make_news(&alert),
+            Stage::Withheld => self.put(&alert, Stage::Changed, 0),
+            _ => {}
+        }
+        self.entries
+            .get_mut(&alert.labels)
+            .into_iter()
+            .for_each(|it| it.held_ms = it.held_ms.max(Some(asked_ms)));
+        true
+    }
+
+    /// How many that fire had been taken by the time of that listing, and were not in it.
+    pub fn unlisted(&self, asked_ms: u64) -> usize {
+        let is_open = |it: &&Entry| matches!(it.stage, Stage::Changed | Stage::Reworded | Stage::Open);
+        self.entries.values().filter(is_open).filter(|it| it.held_ms.is_some_and(|ms| ms < asked_ms)).count()
+    }
+
+    /// The last leader has probably sent the resolutions, and a listing shows those that it has not.
+    pub fn note_inherited(&mut self, is_doubted: impl Fn(&Alert) -> bool) {
+        for stage in [Stage::Opening, Stage::Closing, Stage::Paced] {
+            let is_moved = |it: &Alert| !it.is_firing() || (it.kind == Kind::Crossing && is_doubted(it));
+            for alert in self.all_at(stage, is_moved) {
+                self.put(&alert, if alert.is_firing() { Stage::Withheld } else { Stage::Closed }, 0);
+            }
+        }
+    }
+
+    /// Makes news of at `most` so many that were withheld only because the notes might have been a backup.
+    pub fn trust_notes(&mut self, most: usize) {
+        let doubted = self.at(Stage::Withheld).take_while(|(rank, _)| *rank == 0).take(most);
+        Vec::from_iter(doubted.map(|(_, it)| it.clone())).iter().for_each(|alert| self.make_news(alert));
+    }
+
+    pub fn forget(&mut self, alert: &Arc<Alert>) {
+        if self.stage_of_this(alert).is_some() {
+            self.take_out(&alert.labels);
+        }
+    }
+
+    /// Those of a stage that pass a test.
+    pub fn all_at(&self, stage: Stage, test: impl Fn(&Alert) -> bool) -> Vec<Arc<Alert>> {
+        self.at(stage).filter(|(_, alert)| test(alert)).map(|(_, alert)| alert.clone()).collect()
+    }
+
+    pub fn make_news(&mut self, alert: &Arc<Alert>) {
+        if alert.is_firing() {
+            self.put(alert, Stage::Opening, MIDDLE_RANK.saturating_sub(alert.starts_at_unix_ms));
+        } else {
+            self.put(alert, Stage::Closing, 0);
+        }
+    }
+
+    pub fn put(&mut self, alert: &Arc<Alert>, stage: Stage, rank: u64) {
+        self.moves += 1;
+        let (place, held_ms) = ((rank, self.moves), self.take_out(&alert.labels).and_then(|it| it.held_ms));
+        self.entries.insert(Keyed(alert.clone()), Entry { stage, place, held_ms });
+        self.stages[stage as usize].insert(place, alert.clone());
+    }
+
+    fn take_out(&mut self, labels: &Labels) -> Option<Entry> {
+        self.entries
+            .remove(labels)
+            .inspect(|entry| _ = self.stages[entry.stage as usize].remove(&entry.place))
+    }
+}

@@ -1,0 +1,96 @@
+//! What to do about an alert that Alertmanager holds open and the paging state does not have.
+//!
+//! It may be of a store that was lost, it may have come in a stale leader's last request, or it may be another fleet's.
+
+use safezone_protocol::store::Stored;
+use safezone_protocol::{AlertId, Epoch, Group};
+use serde::{Deserialize, Serialize};
+
+use super::PagingState;
+use super::incidents::has_incident;
+use crate::Kind;
+use crate::labels::{self, FLEET, INCIDENT, Labels};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Fate {
+    /// It is not known to be ours, and is left alone.
+    Foreign,
+    /// It is ours, and nothing calls for it.
+    Over,
+    /// Its incident may go on, so it must not lapse.
+    MayGoOn,
+    /// The same, and the store has an incident of its group. It is over when that one is.
+    Superseded,
+}
+
+/// The spans of epochs in which a store that is now lost may have opened incidents.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(super) struct Blanks(Vec<(Epoch, Epoch)>);
+
+impl Blanks {
+    /// Beyond so many, the oldest are joined into one.
+    const MAX: usize = 32;
+
+    /// Adds the spans from one term to the next, among the epochs that the store has.
+    pub fn add_between(&mut self, mut last: Epoch, later: impl Iterator<Item = Epoch>) {
+        let pairs = later.map(|next| (std::mem::replace(&mut last, next), next));
+        self.0.extend(pairs.filter(|(after, before)| after.term() != before.term()));
+        if let Some(&(first, _)) = self.0.first() {
+            self.0.drain(..self.0.len().saturating_sub(Self::MAX));
+            self.0[0].0 = first;
+        }
+    }
+
+    fn contain(&self, epoch: Epoch) -> bool {
+        self.0.iter().any(|(after, before)| *after < epoch && epoch < *before)
+    }
+}
+
+impl PagingState {
+    /// `listed` are its labels in Alertmanager. It `was_superseded` if an earlier call said so.
+    pub(crate) fn fate_of(&self, listed: &Labels, was_superseded: bool, stored: &Stored) -> Fate {
+        let mut labels = listed.clone();
+        let (fleet, id) =
+            (labels.remove(FLEET), labels.remove(INCIDENT).and_then(|id| id.parse().ok()).map(Epoch));
+        let has_our_name = fleet.is_some() && fleet == self.book.fleet;
+        // Nothing is known until the store has the fleet's rules again, and the fleet's name may have gone with the store.
+        if stored.lineage.lost.is_some() {
+            return if has_our_name || fleet.and(id).is_some() { Fate::MayGoOn } else { Fate::Foreign };
+        }
+        let ticket =
+            |is_ours| if is_ours && self.tickets.rules_out(&labels) { Fate::Over } else { Fate::Foreign };
+        let Some(rule) = labels.get("rule").and_then(|name| self.rule(name)) else {
+            let mut sites = stored.fleet.sites.iter().filter(|site| Some(&site.name) == labels.get("site"));
+            let is_its = |site| Kind::OF_SITES.iter().any(|&kind| labels == labels::of_site(kind, site));
+            return ticket(has_our_name && sites.any(is_its));
+        };
+        // Two fleets can have one name by default, so only all the labels together show that an alert is ours.
+        let may_have_our_name = has_our_name || fleet.is_none();
+        if labels.get("alertname") != Some(&rule.name) {
+            return ticket(
+                may_have_our_name
+                    && labels == labels::of_rule(Kind::Uncertain, rule, &Group::default(), None),
+            );
+        }
+        let alert = AlertId { rule: rule.name.clone(), group: labels::group_in(&labels, rule) };
+        let has_our_labels = labels == labels::of_rule(Kind::Crossing, rule, &alert.group, None);
+        if !has_our_name && !has_our_labels {
+            return Fate::Foreign;
+        }
+        if self.incidents.intake.behind(&rule.name).is_some() {
+            return Fate::MayGoOn;
+        }
+        // If this store opened the incident, it has also seen it end.
+        let has_ended =
+            may_have_our_name && id.is_some_and(|id| id <= self.book.epoch && !self.blanks.contain(id));
+        if !has_ended && has_incident(stored, &alert) {
+            Fate::Superseded
+        } else if !(has_ended || was_superseded || self.incidents.calm.is_safe(rule, &alert, stored)) {
+            Fate::MayGoOn
+        } else if may_have_our_name && has_our_labels {
+            Fate::Over
+        } else {
+            Fate::Foreign
+        }
+    }
+}

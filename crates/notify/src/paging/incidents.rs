@@ -1,0 +1,250 @@
+//! The pages of the stored incidents. One incident is one page.
+//!
+//! Whether an incident begins, goes on or ends is decided before its change is stored. There are no timers or judgements
+//! here, so replaying the same changes makes the same pages, which is what lets a new leader carry on.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::sync::Arc;
+
+use safezone_protocol::store::Stored;
+use safezone_protocol::{AlertId, Change, Epoch, Incident, Phase, Reason, SiteId, Status};
+use safezone_rules::{Rule, RuleSet};
+
+use super::book::Book;
+use super::calm::Calm;
+use super::intake::{Intake, Queued};
+use super::outbox::Origin;
+use crate::labels::{Labels, group_of};
+use crate::{Alert, Evidence, News};
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct Incidents {
+    /// The running rules, and each one's index by its name.
+    rules: Option<(Arc<RuleSet>, HashMap<String, usize>)>,
+    pub calm: Calm,
+    /// Before this epoch the store may have gone backward, so that receivers were told things of which it knows nothing.
+    pub doubted_before: Epoch,
+    /// The history lost some changes after this one before they were read.
+    pub gap_after: Epoch,
+    /// The rules whose saved alerts are ahead of the rest, and the last change that each takes in.
+    pub taken_through: HashMap<String, Epoch>,
+    pub intake: Intake,
+    /// The rules whose open pages are to be compared with the stored incidents, once their changes are taken in.
+    unchecked: BTreeSet<String>,
+    /// By rule, the groups whose open page was then found to have no stored incident, for no known reason.
+    orphans: BTreeMap<String, Vec<Labels>>,
+}
+
+impl Incidents {
+    pub fn rule(&self, name: &str) -> Option<&Rule> {
+        let (set, indexes) = self.rules.as_ref()?;
+        set.rules().get(*indexes.get(name)?)
+    }
+
+    /// The running rules.
+    pub fn rules(&self) -> &[Rule] {
+        self.rules.as_ref().map_or(&[], |(set, _)| set.rules())
+    }
+
+    /// Takes in what is known of the rules whose intake was paused, as of when it was.
+    pub fn absorb(&mut self, mut other: Self) {
+        self.calm.absorb(other.calm);
+        self.gap_after = self.gap_after.max(other.gap_after);
+        self.taken_through.extend(other.taken_through);
+        self.orphans.append(&mut other.orphans);
+        // Their alerts have yet to follow any edit since.
+        self.rules = other.rules;
+        self.intake.resume();
+    }
+
+    /// Takes in at most a `slice` of the changes of each of the `rules`, and queues the rest. True if anything has changed.
+    pub fn catch_up(
+        &mut self,
+        book: &mut Book,
+        now_ms: u64,
+        news: &News,
+        slice: usize,
+        rules: impl Fn(&str) -> bool,
+        explain: impl Fn(&Reason, &[SiteId]) -> String,
+    ) -> bool {
+        let (set, before) = (&news.stored.rules.set, book.epoch);
+        let (old, fresh) = news.changes.split_at(news.changes.partition_point(|it| it.epoch <= before));
+        let has_gap = news.has_gap && !fresh.is_empty();
+        if has_gap {
+            self.gap_after = self.taken_through.values().copied().fold(before, Epoch::max);
+        }
+        if has_gap || self.rules.is_none() {
+            self.unchecked.extend(set.rules().iter().map(|it| it.name.clone()).filter(|it| rules(it)));
+        }
+        let has_new_rules = self.rules.as_ref().is_none_or(|(known, _)| !Arc::ptr_eq(known, set));
+        if has_new_rules {
+            self.follow_rules(book, now_ms, set);
+        }
+        // A leader that starts afresh within its term has not seen its rules' statuses, and no restatement will come.
+        old.iter().filter(|it| news.has_gap && rules(&it.rule)).for_each(|change| self.calm.note(change));
+        let was_behind = self.intake.rules().len() > 0;
+        let fresh_of_rules = fresh.iter().filter(|change| rules(&change.rule));
+        let ranked = Queued::ranked(fresh_of_rules, |name| self.rule(name), &book.bounds);
+        for Queued { change, through, origin, .. } in self.intake.next(ranked, slice) {
+            book.advance_to(book.epoch.max(through));
+            self.calm.note(&change);
+            // A grouped rule's own status only sums up its groups, each of which pages by itself.
+            let pages = |rule: &&Rule| change.group.0.iter().map(|(name, _)| name).eq(&rule.by_names);
+            let is_new = self.taken_through.get(&change.rule).is_none_or(|epoch| change.epoch > *epoch);
+            let Some(rule) = self.rule(&change.rule).filter(pages).filter(|_| is_new) else { continue };
+            let evidence = || {
+                let reason = match &change.status {
+                    Status::Uncertain { reason, missing, .. } => Some(explain(reason, missing)),
+                    Status::Safe(_) | Status::Firing(_) => None,
+                };
+                Evidence::of(&change, rule, &news.stored.fleet, reason)
+            };
+            book.origin = origin;
+            self.take(book, &change, rule, evidence);
+        }
+        book.origin = Origin::Few;
+        book.advance_to(fresh.last().map_or(before, |last| last.epoch));
+        let last_page = book.last_page;
+        self.resolve_orphans(book, now_ms, &news.stored, !fresh.is_empty() || was_behind);
+        has_new_rules || !fresh.is_empty() || was_behind || book.last_page > last_page
+    }
+
+    fn take(&self, book: &mut Book, change: &Change, rule: &Rule, evidence: impl FnOnce() -> Evidence) {
+        let live = change.incident.filter(|incident| incident.is_live());
+        let open = book.alerts.open_for(&rule.name, &change.group.0.iter().cloned().collect());
+        // A new leader may take in again a change that a later one of its group has followed.
+        if open.iter().any(|page| page.evidence.epoch > change.epoch) || (open.is_empty() && live.is_none()) {
+            return;
+        }
+        let (going_on, over): (Vec<_>, Vec<_>) = open.iter().cloned().partition(|page| goes_on(page, change));
+        let evidence = evidence();
+        if let Some(incident) = live {
+            going_on.iter().for_each(|page| self.carry_on(book, page, change, rule, incident, &evidence));
+            if going_on.is_empty() {
+                let page = Alert::of_incident(rule, &change.group, incident, evidence.clone());
+                let page = Arc::new(Alert { fleet: book.fleet.clone(), ..page });
+                if page.may_have_ended() { book.update(page) } else { book.announce(page) }
+            }
+        }
+        // These come last, so that on-call is never without an open page while one incident replaces another.
+        for page in over {
+            let replaced = live
+                .map(|next| Evidence::in_words(format!("Incident {} takes the place of this one", next.id)));
+            let evidence =
+                replaced.map_or_else(|| evidence.clone(), |words| Evidence { epoch: change.epoch, ..words });
+            book.resolve(&page, change.at_unix_ms, evidence);
+        }
+    }
+
+    /// A page keeps its labels, and the evidence of the last finding that was across.
+    fn carry_on(
+        &self,
+        book: &mut Book,
+        page: &Alert,
+        change: &Change,
+        rule: &Rule,
+        incident: Incident,
+        new: &Evidence,
+    ) {
+        let is_across =
+            change.status.decision().is_some_and(|it| it.across) && incident.phase != Phase::Unknown;
+        let (waiting, incomplete) = (new.waiting.clone(), new.incomplete.clone());
+        let evidence =
+            if is_across { new.clone() } else { Evidence { waiting, incomplete, ..page.evidence.clone() } };
+        let next = Arc::new(Alert { incident: Some(incident), evidence, ..page.clone() }.worded_by(rule));
+        // A receiver may have had its resolution from a store that is gone, and is paged again now that it is found to fire.
+        let is_doubted = page.evidence.epoch < self.doubted_before && change.epoch >= self.doubted_before;
+        if (is_across && is_doubted) || (page.may_have_ended() && !next.may_have_ended()) {
+            book.announce(next);
+        } else if *next != *page {
+            book.update(next);
+        }
+    }
+
+    /// Resolves the open pages whose incidents the store does not have, if their end was lost in a gap of the history. Any
+    /// other such page may have lost its incident with part of the store, and stays open until it is SAFE or replaced.
+    fn resolve_orphans(&mut self, book: &mut Book, now_ms: u64, stored: &Stored, has_news: bool) {
+        // The stored states are ahead of a rule that has queued changes.
+        let is_due = |rule: &String| self.intake.behind(rule).is_none();
+        let mut due = BTreeMap::from_iter(self.orphans.extract_if(.., |rule, _| has_news && is_due(rule)));
+        for rule in self.unchecked.extract_if(.., is_due) {
+            let lacks_incident = |page: &&Arc<Alert>| {
+                let rule = stored.rules.set.rules().iter().find(|it| it.name == rule);
+                rule.and_then(|it| alert_id(it, &page.group)).is_some_and(|id| !has_incident(stored, &id))
+            };
+            let groups =
+                book.alerts.open_pages(&rule).filter(lacks_incident).map(|it| it.group.clone()).collect();
+            due.insert(rule, groups);
+        }
+        for (name, mut groups) in due {
+            let Some(rule) = self.rule(&name) else { continue };
+            groups.retain(|group| {
+                let Some(id) = alert_id(rule, group).filter(|id| !has_incident(stored, id)) else {
+                    return false;
+                };
+                let is_safe = self.calm.is_safe(rule, &id, stored);
+                for page in book.alerts.open_for(&name, group).to_vec() {
+                    if is_safe || page.evidence.epoch <= self.gap_after || page.incident.is_none() {
+                        let words = Evidence::in_words(format!("The incident of {id} is over"));
+                        let status = is_safe.then(|| "SAFE".into());
+                        book.resolve(&page, now_ms, Evidence { epoch: book.epoch, status, ..words });
+                    }
+                }
+                !book.alerts.open_for(&name, group).is_empty()
+            });
+            self.orphans.extend((!groups.is_empty()).then_some((name, groups)));
+        }
+    }
+
+    /// Resolves the pages that the new rules cannot have, and gives the others their new annotations.
+    fn follow_rules(&mut self, book: &mut Book, now_ms: u64, set: &Arc<RuleSet>) {
+        let indexes: HashMap<_, _> = set.rules().iter().map(|rule| rule.name.clone()).zip(0..).collect();
+        for name in Vec::from_iter(book.alerts.counts().map(|(name, _)| name.to_owned())) {
+            let rule: Option<&Rule> = indexes.get(&name).map(|index: &usize| &set.rules()[*index]);
+            let both = self.rule(&name).zip(rule);
+            if both.is_some_and(|(old, new)| {
+                (&old.by_names, &old.annotations) == (&new.by_names, &new.annotations)
+            }) {
+                continue;
+            }
+            for page in Vec::from_iter(book.alerts.open_pages(&name).cloned()) {
+                let why = match rule {
+                    None => "was removed",
+                    Some(rule) if group_of(rule, &page.group).is_none() => "is now grouped by something else",
+                    Some(rule) => {
+                        let edited = Alert::clone(&page).worded_by(rule);
+                        if edited.annotations != page.annotations {
+                            book.update(Arc::new(edited));
+                        }
+                        continue;
+                    }
+                };
+                book.resolve(
+                    &page,
+                    now_ms,
+                    Evidence { summary: format!("{name} {why}"), waiting: None, ..page.evidence.clone() },
+                );
+            }
+        }
+        self.calm.keep_only(|name| indexes.contains_key(name));
+        self.rules = Some((set.clone(), indexes));
+    }
+}
+
+/// Whether an open page stays so after a change of its group.
+fn goes_on(page: &Alert, change: &Change) -> bool {
+    match (page.incident, change.incident) {
+        (Some(own), next) => next.is_some_and(|next| next.id == own.id && next.is_live()),
+        // A page from before incidents were stored belongs to the incident that its stored state was given.
+        (None, Some(next)) => next.is_live(),
+        (None, None) => !matches!(change.status, Status::Safe(_)),
+    }
+}
+
+fn alert_id(rule: &Rule, group: &Labels) -> Option<AlertId> {
+    Some(AlertId { rule: rule.name.clone(), group: group_of(rule, group)? })
+}
+
+pub(super) fn has_incident(stored: &Stored, id: &AlertId) -> bool {
+    stored.alerts.get(id).is_some_and(|state| state.incident.is_some())
+}

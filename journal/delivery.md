@@ -1,0 +1,35 @@
+# Delivery: the pager only renders incidents
+
+## The problem
+
+With one to three of 30 sites always down, 60 of 240 incidents paged nobody. The pager decided for itself when an incident was over: two findings in a row
+had to cover the very same sites. Otherwise the page stayed open. Receivers know an alert by its labels, and the next incident had the same ones, so it notified nobody.
+
+The same labels caused most of the other bugs. An old resolution could close a later incident, so the pager had to know whether its store was a backup, and kept bookmarks at the sites for that.
+A second incident needed a second name, and the first then needed `paged_as` to be dropped.
+
+## What was chosen
+
+The incident is stored, and its id is a label. The pager opens a page for an id that it has not seen, and resolves it when a change no longer carries it.
+
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| Pages left open by `1a9b12ab` | They keep their labels, and belong to the incident that their stored state is given | Replacing them pages on-call once more for each, and under routes that group by fleet the old group says "resolved" during the incident |
+| How a new leader knows what Alertmanager has heard | A stored id for each rule, up to which all were taken | Its listing: it has no resolved alerts, so "never heard" and "heard and resolved" look alike. One id for all rules: a storm that is paced would hold every rule's back for a minute |
+| One such record for each replica? | One for all | A replica that returns after a day would page for that day's incidents, which its peers have notified |
+| For how long a missed incident is shown | As long as it waited under this leader, from 2 s to 5 min | Its whole length: after all coordinators were down for a minute, the resolution would come a minute after its deadline. Always 2 s: routes with a longer `group_wait` would hide every missed incident |
+| The store is lost during an incident | It pages again, and the old page resolves with the new one | Adopting Alertmanager's id: every first page after a cold start would wait for a listing, and the API and webhooks would name another id |
+| A webhook's order | For each group, across its incidents | For each set of labels: a refused replacement would be overtaken by the old page's resolution, and leave on-call with nothing open |
+| When what fires is paged again | After a cold start or a store that went backward | Also after 2 s with no leader, as before: coordinators that kept running notice a restore themselves, so a slow failover paged twice for nothing |
+
+None of the rejected options was built.
+
+## What went wrong on the way
+
+- **A property test failed after the bookmarks were removed.** That change raised the epochs of waiting pages to the checkpoint's whenever the notes were of the oldest form, so a new leader's
+  pages differed from the old one's. They are now raised only to the epoch of what was delivered. The case is kept in `proptest-regressions`.
+- **Page numbers are unique only within a rule**, since the two parts of a takeover number theirs side by side. Merging entries by number lost a page, which the random tests found in their first run.
+- **I guessed that the record of what was heard need not be waited for**, since a page is shown for 2 s anyway. But newer incidents go first, so the record can stay behind one that has already resolved, and a failover
+  paged it again. A resolution now waits for the record.
+- **"An id from before the last cold start may be a lost store's" was too wide.** A page whose resolution was never sent then stayed open for as long as a site was missing. The notes now list the spans of epochs that the store cannot account for.
+- **Treating every `too_many_groups` as blindness that sites report** would have closed a rule's ticket whenever a site went missing, if only the leader lacked room. An older test caught it.
