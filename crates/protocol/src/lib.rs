@@ -35,8 +35,6 @@ mod status;
 pub mod store;
 pub mod timing;
 mod tuning;
-mod unknown_past;
-mod unserved;
 mod view;
 pub mod wire;
 mod witnesses;

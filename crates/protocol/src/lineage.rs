@@ -5,6 +5,7 @@
 //! has followed an edit that the store lacks. Giving it the store's rules would destroy sums, and a status over the
 //! store's fleet could leave out the site that fails.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use safezone_rules::Rule;
@@ -71,6 +72,9 @@ pub struct Lineage {
     pub has_unknown_past: bool,
     /// The epochs that lie between its terms, the oldest first. No site holds one of them unless the store was restored.
     pub skipped: Vec<Range<Epoch>>,
+    /// For a digest of each rule and region, the tick through which its alerts were judged. After a restore, one that has
+    /// none has yet to be judged.
+    pub watermarks: BTreeMap<u64, Tick>,
 }
 
 impl Lineage {
@@ -100,6 +104,7 @@ impl Lineage {
     pub(crate) fn note_restore(&mut self) {
         self.has_unknown_past = true;
         self.skipped.clear();
+        self.watermarks.clear();
     }
 
     /// Adds to `loss` how the fleet of a lost edition differs from the one in force.
@@ -137,6 +142,7 @@ impl Lineage {
     pub(crate) fn note_lost(&mut self, site: SiteId, edition: Edition) {
         if self.lacks(edition) && self.lost.is_none_or(|(_, lost)| lost < edition) {
             (self.lost, self.has_unknown_past) = (Some((site, edition)), true);
+            self.watermarks.clear();
         }
     }
 

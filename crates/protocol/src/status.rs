@@ -86,6 +86,13 @@ pub struct Cut {
     pub excluded: Vec<SiteId>,
 }
 
+impl Cut {
+    /// Whether it has a site's inputs.
+    pub fn covers(&self, site: SiteId) -> bool {
+        self.inputs.binary_search_by_key(&site, |inputs| inputs.site).is_ok()
+    }
+}
+
 /// How far one site moved a value.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Mover {
@@ -194,6 +201,15 @@ impl Reason {
     /// That of a group which has its records and no value, and of its rule. It casts no doubt on any other group.
     pub const OUT_OF_DOMAIN: Self = Self::Undefined(Undefined::OutOfDomain);
 
+    /// That of a gap in a site's sums.
+    pub fn of_gap(site: SiteId, cause: &Caveat) -> Self {
+        match cause {
+            Caveat::LateRecords => Self::LateRecords(site),
+            Caveat::AbsentField(_) => Self::NoKeys(site),
+            cause => Self::Incomplete(site, cause.clone()),
+        }
+    }
+
     /// The site that it names.
     pub fn site(&self) -> Option<SiteId> {
         match self {
@@ -252,48 +268,25 @@ pub enum Status {
     },
 }
 
-impl Cut {
-    /// A digest of its sites and their logs, which is never 0.
-    pub fn digest(&self) -> u64 {
-        let add = |sum: u64, number: u64| sum.wrapping_mul(1_000_003).wrapping_add(number);
-        self.inputs.iter().fold(1, |sum, it| add(add(sum, it.site.0.into()), it.log.0)).max(1)
-    }
-}
-
 /// A status, less the details that may move without a new epoch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Gist {
     Safe,
     Firing,
-    /// With the kind of its reason, and its partial finding if it has one.
-    Uncertain(Discriminant<Reason>, Option<Partial>),
-}
-
-/// A partial finding, less its value.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Partial {
-    Back,
-    /// With a digest of its cut's sites. Pages must know whether it later turns back over the same ones.
-    Across(u64),
+    /// With the kind of its reason, and whether its partial finding is across, if it has one.
+    Uncertain((Discriminant<Reason>, Option<Discriminant<Caveat>>), Option<bool>),
 }
 
 impl Gist {
-    /// That of a status with this reason and finding. There is none with neither.
-    pub fn of(reason: Option<&Reason>, finding: Option<(bool, &Cut)>) -> Option<Self> {
-        let Some(reason) = reason else { return Some(if finding?.0 { Self::Firing } else { Self::Safe }) };
-        let partial =
-            finding.map(|(across, cut)| if across { Partial::Across(cut.digest()) } else { Partial::Back });
-        Some(Self::Uncertain(discriminant(reason), partial))
+    /// That of a status with this reason, and a finding that is across or not. There is none with neither.
+    pub fn of(reason: Option<&Reason>, across: Option<bool>) -> Option<Self> {
+        let certain = across.map(|across| if across { Self::Firing } else { Self::Safe });
+        reason.map(|reason| Self::uncertain(reason, across)).or(certain)
     }
 
-    /// The same, whichever sites its partial finding is over.
-    pub fn over_any_sites(self) -> Self {
-        match self {
-            Self::Uncertain(kind, Some(Partial::Across(_))) => {
-                Self::Uncertain(kind, Some(Partial::Across(0)))
-            }
-            other => other,
-        }
+    fn uncertain(reason: &Reason, across: Option<bool>) -> Self {
+        let cause = if let Reason::Incomplete(_, cause) = reason { Some(discriminant(cause)) } else { None };
+        Self::Uncertain((discriminant(reason), cause), across)
     }
 
     pub fn is_uncertain(self) -> bool {
@@ -307,7 +300,7 @@ impl Gist {
 
     /// Whether it fires, or its partial finding does.
     pub fn is_across(self) -> bool {
-        matches!(self, Self::Firing | Self::Uncertain(_, Some(Partial::Across(_))))
+        matches!(self, Self::Firing | Self::Uncertain(_, Some(true)))
     }
 }
 
@@ -319,6 +312,16 @@ impl Status {
             (None, Some(decision)) if decision.across => Self::Firing(decision),
             (None, decision) => Self::Safe(decision?),
         })
+    }
+
+    pub(crate) fn gist(&self) -> Gist {
+        match self {
+            Self::Safe(_) => Gist::Safe,
+            Self::Firing(_) => Gist::Firing,
+            Self::Uncertain { reason, partial, .. } => {
+                Gist::uncertain(reason, partial.as_ref().map(|it| it.across))
+            }
+        }
     }
 
     /// Whether it is UNCERTAIN for [`Reason::OUT_OF_DOMAIN`].

@@ -128,7 +128,7 @@ fn rule_settings(rule: &Rule) -> Settings {
         ("for", delay(rule.for_ms)),
         ("keep_firing_for", delay(rule.keep_firing_for_ms)),
         ("uncertain_for", delay(rule.uncertain_for_ms)),
-        ("resolve_on_partial", rule.resolve_on_partial.then(|| "true".to_owned())),
+        ("resolve_on_partial", (!rule.resolve_on_partial).then(|| "false".to_owned())),
     ];
     let labels = rule.labels.iter().map(|(name, value)| (format!("labels.{name}"), value.clone()));
     let annotations =

@@ -111,7 +111,7 @@ pub fn add_waits(status: &mut json::RuleStatus, state: &AlertState) {
         status.pending_since_tick = state.pending_since().map(|tick| tick.0);
     }
     if let Some(partial) = status.partial.as_mut().filter(|partial| !partial.across) {
-        partial.pending_since_tick = state.partial.pending_since().map(|tick| tick.0);
+        partial.pending_since_tick = state.pending_since().map(|tick| tick.0);
     }
 }
 

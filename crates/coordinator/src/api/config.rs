@@ -168,8 +168,7 @@ fn has_rules(edition: Edition, rules: &RuleSet) -> bool {
 fn restarted_waits(before: &Stored, rules: &RuleSet) -> Vec<String> {
     let warning = |edited: &Rule| {
         let running = before.rules.set.rules().iter().find(|rule| rule.name == edited.name)?;
-        let is_pending =
-            |state: AlertState| state.pending_since().or(state.partial.pending_since()).is_some();
+        let is_pending = |state: AlertState| state.pending_since().is_some();
         let own = before
             .alerts
             .range(AlertId::of_rule(&edited.name)..)

@@ -135,9 +135,14 @@ impl Reached {
 
     /// The store has gone from `old` to `new`, in a run with this many coordinators.
     pub(super) fn see_commit(&mut self, old: &Stored, new: &Stored, coordinators: usize) {
-        let firing = || old.alerts.iter().filter(|(_, state)| state.whole.firing).map(|(id, _)| &id.rule);
-        let waiting =
-            || old.alerts.iter().filter(|(_, state)| state.whole.wait.is_some()).map(|(id, _)| &id.rule);
+        let firing =
+            || old.alerts.iter().filter(|(_, state)| state.incident.is_some()).map(|(id, _)| &id.rule);
+        let waiting = || {
+            old.alerts
+                .iter()
+                .filter(|(_, state)| state.pending_since().or(state.recovering_since()).is_some())
+                .map(|(id, _)| &id.rule)
+        };
         if old.leader.is_some() && new.leader != old.leader {
             self.note(Sometimes::WaitAcrossFailover, waiting().next().is_some());
             self.note(Sometimes::TakeoverAmongFive, coordinators == 5);
@@ -189,7 +194,9 @@ impl Reached {
                         let mut states = stored.alerts.iter().filter(|(id, _)| id.rule == change.rule);
                         self.note(
                             Sometimes::WaitWithSiteMissing,
-                            states.any(|(_, state)| state.whole.wait.is_some()),
+                            states.any(|(_, state)| {
+                                state.pending_since().or(state.recovering_since()).is_some()
+                            }),
                         );
                     }
                     Reason::DuplicateSite(site) => {

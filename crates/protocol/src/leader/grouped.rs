@@ -102,7 +102,7 @@ impl Own {
             .or(lacks_a_value.then_some(&Reason::OUT_OF_DOMAIN));
         let decisive = summaries().filter(|summary| summary.firing == across);
         let cut = decisive.filter_map(|summary| summary.cut.as_ref()).max_by_key(|cut| cut.tick);
-        let gist = Gist::of(reason, cut.map(|cut| (across, &**cut)))?.over_any_sites();
+        let gist = Gist::of(reason, cut.map(|_| across))?;
         // A key that is not watched may be across.
         let has_no_side = reason.is_some() && !across && summaries().any(|summary| summary.lacks_keys);
         let unseen = has_no_side.then_some(Unseen::UnwatchedKeys);

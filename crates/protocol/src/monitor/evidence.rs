@@ -6,13 +6,11 @@ use safezone_zones::Condition;
 
 use super::Scope;
 use super::cut::{add_up, difference};
+use crate::store::Blame;
 use crate::{Mover, RegionMover, SiteId};
 
 /// The label that says which region a site is in.
 const REGION: &str = "region";
-
-/// How many of the sites or regions that moved a value are named.
-const MOVERS: usize = 10;
 
 /// A value that differs by less than this part of itself may differ only by rounding.
 const ROUNDING: f64 = 1e-12;
@@ -27,38 +25,48 @@ pub(super) struct Comparison<'a> {
     pub rose: bool,
 }
 
+/// Who moved a value most, the strongest first.
+pub(super) struct Explanation {
+    pub movers: Vec<Mover>,
+    pub regions: Vec<RegionMover>,
+    /// The same sites as `movers`.
+    pub blames: Vec<Blame>,
+}
+
 impl Comparison<'_> {
     /// The sites and the regions that moved the value most. A site with no `earlier` sums is compared with its absence.
-    pub fn movers(
-        &self,
-        parts: &SumsBySite<'_>,
-        earlier: &SumsBySite<'_>,
-        scope: &Scope,
-    ) -> (Vec<Mover>, Vec<RegionMover>) {
+    pub fn movers(&self, parts: &SumsBySite<'_>, earlier: &SumsBySite<'_>, scope: &Scope) -> Explanation {
         let mut regions: BTreeMap<&String, Vec<SiteId>> = BTreeMap::new();
         for site in parts.keys() {
             if let Some(region) = scope.fleet.sites[site.index()].labels.get(REGION) {
                 regions.entry(region).or_default().push(*site);
             }
         }
-        let sites = self.strongest(parts, earlier, parts.keys().map(|site| (*site, vec![*site])));
+        let (sites, whole) = self.strongest(parts, earlier, parts.keys().map(|site| (*site, vec![*site])));
         let region = |(region, Mover { moved_by, own_value, rest_value, records, .. }): (&String, _)| {
             RegionMover { region: region.clone(), moved_by, own_value, rest_value, records }
         };
-        (
-            sites.into_iter().map(|(site, mover)| Mover { site, ..mover }).collect(),
-            self.strongest(parts, earlier, regions).into_iter().map(region).collect(),
-        )
+        #[expect(
+            clippy::cast_possible_truncation,
+            clippy::cast_sign_loss,
+            reason = "a part lies from 0 to 1"
+        )]
+        let part = |mover: &Mover| (mover.moved_by / whole * f64::from(Blame::WHOLE)).ceil() as u32;
+        Explanation {
+            blames: sites.iter().map(|(site, mover)| Blame { site: *site, part: part(mover) }).collect(),
+            movers: sites.into_iter().map(|(site, mover)| Mover { site, ..mover }).collect(),
+            regions: self.strongest(parts, earlier, regions).0.into_iter().map(region).collect(),
+        }
     }
 
-    /// The sets of sites that pushed the value furthest. A set that pulled against the way the value went is not to
-    /// blame, and is left out however hard it pulled.
+    /// The sets of sites that pushed the value furthest, and how far all sets did. A set that pulled against the way the
+    /// value went is not to blame, and is left out however hard it pulled.
     fn strongest<K>(
         &self,
         parts: &SumsBySite<'_>,
         earlier: &SumsBySite<'_>,
         sets: impl IntoIterator<Item = (K, Vec<SiteId>)>,
-    ) -> Vec<(K, Mover)> {
+    ) -> (Vec<(K, Mover)>, f64) {
         let (condition, dims) = (Condition { min_records: 0, ..self.condition.clone() }, self.total.len());
         let moved = |(key, sites): (K, Vec<SiteId>)| {
             let sums_in = |parts: &SumsBySite<'_>| {
@@ -83,6 +91,7 @@ impl Comparison<'_> {
             let records = u64::try_from(condition.count(&own)).unwrap_or(0);
             (key, Mover { moved_by, own_value, rest_value, records, ..Mover::default() })
         };
-        sets.into_iter().take(MOVERS).map(describe).collect()
+        let whole = sets.iter().map(|(_, moved_by, _)| moved_by).sum();
+        (sets.into_iter().take(Blame::NAMED).map(describe).collect(), whole)
     }
 }

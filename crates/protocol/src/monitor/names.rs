@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use safezone_rules::{GroupBy, GroupKey, Rule};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::store::AlertState;
 use crate::{AlertId, Group};
@@ -26,6 +27,12 @@ impl Names {
 
     pub fn labels(&self) -> &Group {
         &self.labels
+    }
+
+    /// Names its rule and region in the store.
+    pub fn digest(&self) -> u64 {
+        let texts = self.labels.0.iter().flat_map(|(name, value)| [name, value]).chain([&self.rule.name]);
+        texts.fold(0, |digest, text| xxh3_64_with_seed(text.as_bytes(), digest))
     }
 
     /// Whether an alert is one of these.

@@ -12,6 +12,9 @@ use crate::{SealedTick, Tick};
 /// An ask that comes within this many ticks of an alarm, or of the last such ask, follows up on it.
 const FOLLOWED_TICKS: u64 = 4;
 
+/// A heartbeat carries a rule's sums once the site's own value, or its count of records, has moved by this part.
+const STALE_PART: f64 = 0.05;
+
 #[derive(Clone, Debug)]
 pub(super) struct Constraint {
     local: Local,
@@ -77,19 +80,28 @@ impl Constraint {
     /// States new floors in a report that is going out anyway, if these are unlikely to last until the next one.
     pub fn renew(&mut self, context: Context<'_>, judged: &SealedTick, next_report: Tick) {
         let outlives = next_report.since(self.base.tick) > context.schedule.heartbeat_ticks;
-        // A total that is far from its limit never wears its floors out, and the estimate that people see would keep these
-        // sums for good. See `the_estimate_of_a_total_is_at_most_a_lease_old_and_costs_no_message`.
-        let is_stale = || {
-            outlives
-                && !context.rule.condition.statistic.is_per_record()
-                && context.sample(judged).sums != self.base.sums
-        };
+        let is_stale = || outlives && self.has_moved(context, judged);
         if judged.tick > self.base.tick
             && judged.tick == self.checked
             && (self.shaper.is_worn(self.rooms(context, judged), outlives) || is_stale())
         {
             self.restate(context, judged, Cause::Routine);
         }
+    }
+
+    /// Whether the leader should have newer sums than the base. A value that is far from its limit never wears its floors
+    /// out, and the base is both what people are shown and what stands in for this site if it goes missing.
+    fn has_moved(&self, context: Context<'_>, judged: &SealedTick) -> bool {
+        let (condition, old, new) = (&context.rule.condition, &self.base.sums, context.sample(judged).sums);
+        let differ = |old: f64, new: f64| (new - old).abs() > STALE_PART * old.abs().max(new.abs());
+        let has_other_value = || match (condition.estimate(old), condition.estimate(&new)) {
+            (Some(old), Some(new)) => differ(old, new),
+            (old, new) => old != new,
+        };
+        *old != new
+            && (!condition.statistic.is_per_record()
+                || differ(condition.count(old) as f64, condition.count(&new) as f64)
+                || has_other_value())
     }
 
     /// The floors for a report: if they are new, or if it is to hold them all.

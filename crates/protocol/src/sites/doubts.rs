@@ -46,7 +46,6 @@ impl Doubts {
     /// The present sites whose sums for a rule have gaps at `tick`. Turned-away keys are left out: see [`Self::crowded_site`].
     ///
     /// A site reports at once when a cause begins or ends, but the extent of a gap at a cut is that in its sample.
-    #[allow(dead_code, reason = "the kernel is about to read it")]
     pub fn gaps(&self, index: RuleIndex, rule: &Rule, tick: Tick) -> BTreeMap<SiteId, Gaps> {
         let mut gaps = self.gaps.get(&index).cloned().unwrap_or_default();
         for (site, through) in self.losses.iter().filter(|(_, through)| tick < *through + rule.reach_ticks())
@@ -54,6 +53,14 @@ impl Doubts {
             gaps.entry(*site).or_default().note(Caveat::LostInput, *through);
         }
         gaps
+    }
+
+    /// Some input for a rule that a site is still refusing.
+    pub fn refusal(&self, index: RuleIndex) -> Option<Reason> {
+        let growing = |(site, gaps): (&SiteId, &Gaps)| {
+            gaps.iter().find(|gap| gap.is_growing).map(|gap| Reason::of_gap(*site, &gap.cause))
+        };
+        self.gaps.get(&index)?.iter().find_map(growing)
     }
 
     pub(super) fn add_gaps(

@@ -23,7 +23,7 @@ pub struct Client {
     site_left_ms: Option<u64>,
     /// When that site came back after so long that no finding may have been across for a lease. That ends a wait.
     wait_lost_ms: Option<u64>,
-    /// When it came back after a whole lease away, before the wait was over and with the rest found to be back.
+    /// When it came back after a whole lease away, having left before its sums were across, with the rest found to be back.
     wait_ended_ms: Option<u64>,
     /// Whether FIRING or a partial finding that is across has been served, and whether one that is back has.
     was_paged: bool,
@@ -70,13 +70,13 @@ impl Client {
         *(if can_be_heard { &mut self.site_up_ms } else { &mut self.site_down_ms }) = now_ms;
     }
 
-    /// The other site alone is never across, so only the findings that have this one keep a wait going.
+    /// The other site alone is never across, so only this one's sums keep a wait going. A new leader does not have its last.
     fn note_absence(&mut self, left_ms: u64, now_ms: u64) {
         let last_across = self.rule.last_judged(left_ms);
         if now_ms + CUT_MS >= last_across.end_ms() + LEASE_MS {
             self.wait_lost_ms = Some(now_ms);
         }
-        if self.was_back && now_ms > left_ms + LEASE_MS && left_ms < self.wait_end().end_ms() {
+        if self.was_back && now_ms > left_ms + LEASE_MS && left_ms < self.crossing.end_ms() {
             self.wait_ended_ms = Some(now_ms);
         }
     }

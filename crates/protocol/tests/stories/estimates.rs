@@ -21,9 +21,7 @@ fn the_estimate_of_a_total_is_at_most_a_lease_old_and_costs_no_message() {
     assert_eq!(story.lines().count(), after_a_burst("mean(x > 0)", "0.5").1.lines().count(), "{story}");
 }
 
-/// A known issue: see journal/bug-estimate-is-stale-for-good.md.
 #[test]
-#[should_panic(expected = "the estimate is still")]
 fn the_estimate_of_a_mean_is_at_most_a_lease_old() {
     let (estimate, _) = after_a_burst("mean(x > 0)", "0.5");
     assert!(estimate == 0.0, "the estimate is still {estimate}");

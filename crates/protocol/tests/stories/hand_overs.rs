@@ -217,7 +217,6 @@ fn an_alert_that_a_backup_of_seconds_ago_has_forgotten_is_not_safe() {
 }
 
 #[test]
-#[should_panic(expected = "")] // The kernel has no state for an unknown past yet.
 fn a_forgotten_alert_that_is_short_of_recover_at_is_not_safe() {
     let mut stage = settled(1, &format!("{ERRORS}recover_at = 0.05"));
     let backup = stage.back_up();
@@ -251,10 +250,9 @@ fn a_long_wait_goes_on_from_a_backup_of_seconds_ago() {
     }
 }
 
-/// A known issue: see journal/bug-long-outage-doubts-a-new-wait.md.
+/// No node knows whether it crossed 40 s ago or 70 s ago, when it would be due.
 #[test]
-#[should_panic(expected = "it is not pending")]
-fn a_value_that_crossed_during_a_long_outage_is_pending_if_the_store_is_intact() {
+fn a_value_that_crossed_during_a_long_outage_is_uncertain_until_it_fires() {
     let mut stage = Stage::keyed(1, &format!("{ERRORS}for = '1m'"));
     stage.keeps_marks = true;
     stage.run(5_000);
@@ -266,7 +264,9 @@ fn a_value_that_crossed_during_a_long_outage_is_pending_if_the_store_is_intact()
     stage.dead = None;
     stage.restore(stage.back_up());
     stage.run(6_000);
-    assert_eq!(stage.answer_for("acme"), Some("SAFE"), "it is not pending");
+    assert_eq!(stage.answer_for("acme"), Some("UNCERTAIN"));
+    stage.run(74_000);
+    assert_eq!(stage.answer_for("acme"), Some("FIRING"));
 }
 
 /// A plain rule fires, its first site's window is `then` for a while, and a store from before all that is restored.
@@ -292,7 +292,6 @@ fn assert_unknown(transcript: &str) {
 }
 
 #[test]
-#[should_panic(expected = "")] // The kernel has no state for an unknown past yet.
 fn a_forgotten_alert_is_uncertain_for_as_long_as_it_would_have_fired_and_no_longer() {
     let short_of_recovery = [250_000, 50_000];
     for (options, then) in
@@ -309,7 +308,6 @@ fn a_forgotten_alert_is_uncertain_for_as_long_as_it_would_have_fired_and_no_long
 }
 
 #[test]
-#[should_panic(expected = "")] // The kernel has no state for an unknown past yet.
 fn an_alert_that_fired_and_recovered_since_the_backup_does_not_fire_again() {
     let mut stage = restored_after_firing(1, "recover_at = 0.99", crate::stage::CALM);
     stage.windows[0] = [250_000, 50_000];
@@ -334,7 +332,6 @@ fn a_long_stop_on_an_intact_store_is_no_restore() {
 }
 
 #[test]
-#[should_panic(expected = "")] // The kernel has no state for an unknown past yet.
 fn a_forgotten_alert_is_not_safe_although_the_sites_that_remembered_it_have_restarted() {
     let mut stage = restored_after_firing(1, "recover_at = 0.99", [250_000, 50_000]);
     (0..3).for_each(|site| stage.restart(site));
@@ -342,7 +339,6 @@ fn a_forgotten_alert_is_not_safe_although_the_sites_that_remembered_it_have_rest
 }
 
 #[test]
-#[should_panic(expected = "")] // The kernel has no state for an unknown past yet.
 fn a_forgotten_alert_is_not_safe_although_one_site_has_lost_its_epoch() {
     let mut stage = restored_after_firing(1, "recover_at = 0.99", [250_000, 50_000]);
     stage.witnessed[1] = Epoch(0);
@@ -352,7 +348,6 @@ fn a_forgotten_alert_is_not_safe_although_one_site_has_lost_its_epoch() {
 }
 
 #[test]
-#[should_panic(expected = "")] // The kernel has no state for an unknown past yet.
 fn a_forgotten_alert_is_not_safe_although_its_only_site_is_heard_late() {
     let options = "recover_at = 0.99\n[[rule]]\nname = 'local'\nvalue = 'entropy(origin)'\nbelow = 0.8\n\
                    recover_at = 0.99\nsites = \"name == 'site-0'\"";
@@ -391,7 +386,6 @@ fn one_site_that_makes_up_an_epoch_pages_nobody_and_leaves_no_doubt() {
 }
 
 #[test]
-#[should_panic(expected = "")] // The kernel has no state for an unknown past yet.
 fn a_forgotten_alert_is_not_safe_once_its_lost_rule_is_applied_again() {
     let lost = crate::stage::config("10s", "recover_at = 0.99");
     for first in [crate::stage::config("10s", ""), lost.replace("concentration", "another")] {
@@ -413,7 +407,6 @@ fn a_forgotten_alert_is_not_safe_once_its_lost_rule_is_applied_again() {
 
 /// The first leader hears none of the sites that remember, or only one. The next is a standby, or has started again.
 #[test]
-#[should_panic(expected = "")] // The kernel has no state for an unknown past yet.
 fn a_forgotten_alert_is_not_safe_under_the_second_leader_either() {
     for (coordinators, unheard) in [(1, 0..3), (1, 0..2), (3, 0..3), (3, 0..2)] {
         let mut stage = restored_after_firing(coordinators, "recover_at = 0.99", [250_000, 50_000]);
@@ -438,7 +431,6 @@ fn a_forgotten_alert_is_not_safe_under_the_second_leader_either() {
 }
 
 #[test]
-#[should_panic(expected = "")] // The kernel has no state for an unknown past yet.
 fn a_forgotten_alert_is_not_safe_although_the_leader_restarts_before_its_rule_is_applied_again() {
     let lost = crate::stage::config("10s", "recover_at = 0.99");
     let mut stage = Stage::with_config(1, &lost.replace("concentration", "another"));
@@ -513,7 +505,6 @@ fn two_late_witnesses_do_not_bring_back_an_alert_that_has_been_judged_since() {
 }
 
 #[test]
-#[should_panic(expected = "")] // The kernel has no state for an unknown past yet.
 fn a_second_restore_is_noticed_and_pages_for_no_finished_alert() {
     let options = "keep_firing_for = '8s'\n[[rule]]\nname = 'local'\nvalue = 'entropy(origin)'\nbelow = 0.8\n\
                    sites = \"name == 'site-2'\"";
@@ -551,7 +542,6 @@ fn a_second_restore_is_noticed_and_pages_for_no_finished_alert() {
 
 /// The site that fails is missing for as long as the first leader lasts.
 #[test]
-#[should_panic(expected = "")] // The kernel has no state for an unknown past yet.
 fn the_second_leader_doubts_the_past_that_the_first_had_yet_to_judge() {
     let mut stage = Stage::keyed(1, &format!("{ERRORS}for = '30s'"));
     stage.keeps_marks = true;
@@ -634,7 +624,6 @@ fn a_leader_that_stored_no_status_leaves_no_doubt() {
 }
 
 #[test]
-#[should_panic(expected = "")] // The kernel has no state for an unknown past yet.
 fn none_of_many_forgotten_alerts_is_safe() {
     let mut stage = settled(1, &format!("{ERRORS}recover_at = 0.05"));
     let (backup, names) = (stage.back_up(), Vec::from_iter((0..100).map(|nth| format!("customer-{nth}"))));

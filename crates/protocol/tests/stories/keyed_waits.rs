@@ -173,11 +173,9 @@ fn a_key_that_crossed_at_the_end_of_a_run_of_leaders_is_pending() {
     assert_eq!(answer_after_a_run_of_leaders(1), Some("SAFE"));
 }
 
-/// See journal/bug-long-outage-doubts-a-new-wait.md.
 #[test]
-#[should_panic(expected = "it is not pending")]
-fn a_key_that_crossed_within_a_run_of_leaders_is_pending() {
-    assert_ne!(answer_after_a_run_of_leaders(8), Some("UNCERTAIN"), "it is not pending");
+fn a_key_that_crossed_before_the_last_ticks_that_sites_keep_is_uncertain_after_a_run_of_leaders() {
+    assert_eq!(answer_after_a_run_of_leaders(8), Some("UNCERTAIN"));
 }
 
 /// acme's wait ends on a cut between two beats, which is of acme alone. bolt has crossed since the beat before.

@@ -351,7 +351,6 @@ fn a_rule_whose_sites_a_lost_edit_may_have_changed_pages_only_as_a_partial_findi
 }
 
 #[test]
-#[should_panic(expected = "")] // The kernel has no state for an unknown past yet.
 fn a_backup_from_during_an_incident_does_not_make_the_finished_alert_fire_again() {
     let mut stage = Stage::with_config(1, &config("10s", "recover_at = 0.95"));
     (stage.keeps_marks, stage.windows[1]) = (true, SKEWED);

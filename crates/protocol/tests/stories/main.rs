@@ -12,6 +12,8 @@ mod gone_fields;
 mod groups;
 mod hand_overs;
 mod hostile;
+mod incident_properties;
+mod incidents;
 mod keyed_waits;
 mod listed_values;
 mod lookups;
@@ -29,7 +31,6 @@ mod shorter_beat;
 mod stage;
 mod storms;
 mod tell;
-mod turns;
 mod unknowns;
 mod waits;
 

@@ -8,7 +8,7 @@ use safezone_protocol::advice::{Advice, Advise, Adviser, Situation};
 use safezone_protocol::coordinator::{self, Coordinator, STEP_MS};
 use safezone_protocol::message::{FromSite, PeerMessage, Report, ToSite};
 use safezone_protocol::site::{self, Boot, Site};
-use safezone_protocol::store::{AlertState, Fleet, Reply, Request, Rules, Stored, Track};
+use safezone_protocol::store::{AlertState, Fleet, Reply, Request, Rules, Stored};
 use safezone_protocol::wire::{Codec, Message};
 use safezone_protocol::{
     AlertId, Bounds, Caveat, Change, CoordinatorId, Edition, Epoch, Gap, GapKind, Gaps, Group, GroupSums,
@@ -319,7 +319,10 @@ impl Stage {
 
     /// Has the store say that these customers fire. Call it before the first step.
     pub fn store_firing(&mut self, customers: impl Iterator<Item = String>) {
-        let state = AlertState { whole: Track { firing: true, wait: None }, ..AlertState::default() };
+        let state = AlertState {
+            incident: Some(safezone_protocol::Incident::opening_at(Tick(0))),
+            ..AlertState::default()
+        };
         let id = |name| AlertId { rule: "by-customer".into(), group: Group(vec![("customer".into(), name)]) };
         self.store.alerts = customers.map(|name| (id(name), state.clone())).collect();
         self.records.copy.stored = self.store.clone();

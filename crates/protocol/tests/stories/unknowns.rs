@@ -95,8 +95,10 @@ fn the_first_sites_to_return_do_not_page_by_themselves() {
 }
 
 #[test]
-fn a_site_that_returns_alone_pages_within_3_s() {
+fn a_site_that_returns_alone_and_failing_pages_within_3_s() {
     let mut stage = with_every_link_cut();
+    stage.set(0, "acme", FAILING);
+    stage.run(1_500);
     stage.cut_off.remove(&(0, 0));
     stage.redial(0);
     stage.run(2_000);
@@ -104,10 +106,22 @@ fn a_site_that_returns_alone_pages_within_3_s() {
 }
 
 #[test]
+fn the_floors_of_missing_sites_keep_a_key_from_paging_only_while_they_could_still_hold() {
+    let mut stage = with_every_link_cut();
+    stage.cut_off.remove(&(0, 0));
+    stage.redial(0);
+    stage.run(100_000);
+    assert!(!stage.has_paged());
+    stage.run(500_000);
+    assert!(stage.has_paged());
+}
+
+#[test]
 fn a_finding_that_was_put_off_does_not_wait_for_the_next_beat() {
     for phase in 0..15 {
         let mut stage = with_every_link_cut();
-        stage.run(phase * 100);
+        stage.set(0, "acme", FAILING);
+        stage.run(1_500 + phase * 100);
         stage.cut_off.remove(&(0, 0));
         stage.redial(0);
         let transcript = stage.run(2_200);
@@ -219,9 +233,7 @@ fn pages_across_a_restart(options: &str) -> Vec<Vec<String>> {
     (0..20).filter_map(restart).collect()
 }
 
-/// A known issue: see journal/bug-restart-pages-a-total-that-fires-below.md.
 #[test]
-#[should_panic(expected = "restarts page")]
 fn a_short_restart_of_a_site_pages_nobody_for_a_total_that_fires_below() {
     let pages = pages_across_a_restart("");
     assert!(pages.is_empty(), "{} restarts page: {pages:?}", pages.len());
@@ -247,9 +259,7 @@ fn a_for_keeps_a_short_restart_from_paging_for_a_total_that_fires_below() {
     assert!(pages.is_empty(), "{pages:?}");
 }
 
-/// A known issue: see journal/bug-new-disk-pages-a-total-that-fires-below.md.
 #[test]
-#[should_panic(expected = "it pages, and a new disk is true")]
 fn a_site_on_a_new_disk_pages_nobody_while_its_traffic_is_steady() {
     for is_new in [false, true] {
         let rule = "[[rule]]\nname = 'r'\nvalue = 'rate()'\nwindow = '10s'\nby = ['site.name']\nbelow = 50";

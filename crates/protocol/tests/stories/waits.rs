@@ -54,14 +54,27 @@ fn a_wait_goes_on_through_a_spell_of_uncertain() {
 }
 
 #[test]
-fn a_wait_ends_once_no_finding_has_been_across_for_a_lease() {
-    // Without site 1 the rest are not across, and nobody can tell whether the whole was meanwhile.
+fn a_wait_goes_on_while_the_site_that_fails_is_away() {
+    // Without site 1 the rest are not across, but its last sums count.
     for mut stage in pending(1) {
         stage.run_to(25.0);
         stage.cut_off.insert((1, 0));
         let spell = stage.run_to(50.0);
         assert!(changes(&spell).iter().all(|change| *change == "UNCERTAIN (MissingSites)"), "{spell}");
         assert!(spell.contains("UNCERTAIN (MissingSites): 1.000 over 2 sites"), "{spell}");
+        stage.cut_off.clear();
+        assert_first(&stage.run_to(130.0), "FIRING", ON_TIME);
+    }
+}
+
+#[test]
+fn a_wait_ends_once_no_finding_has_been_across_for_a_lease() {
+    // The next leader has no sums of site 1, so nobody can tell whether the whole was across meanwhile.
+    for mut stage in pending(1) {
+        stage.run_to(25.0);
+        stage.cut_off.insert((1, 0));
+        stage.restore(stage.back_up());
+        stage.run_to(50.0);
         stage.cut_off.clear();
         assert_first(&stage.run_to(130.0), "FIRING", 110.0..=130.0);
     }
@@ -219,7 +232,7 @@ fn a_site_still_has_the_last_judged_tick_late_in_a_long_lease() {
 
 #[test]
 fn a_wait_survives_an_edit_of_a_categorys_other_values_and_an_upgrade() {
-    use safezone_protocol::store::{AlertState, Track, Wait};
+    use safezone_protocol::store::{AlertState, Wait};
 
     let rule = |values: &str, value: &str| {
         let source = format!(
@@ -230,17 +243,17 @@ fn a_wait_survives_an_edit_of_a_categorys_other_values_and_an_upgrade() {
     };
     let old = rule("'east', 'west'", "east");
     let wait = Some(Wait { since: Default::default(), seen: Default::default() });
-    let waiting = AlertState { whole: Track { firing: false, wait }, ..AlertState::default().under(&old) };
-    assert_eq!(waiting.under(&rule("'north', 'east'", "east")).whole.wait, wait);
-    assert_eq!(waiting.under(&rule("'west', 'east'", "west")).whole.wait, None);
+    let waiting = AlertState { opening: wait, ..AlertState::default().under(&old) };
+    assert_eq!(waiting.under(&rule("'north', 'east'", "east")).opening, wait);
+    assert_eq!(waiting.under(&rule("'west', 'east'", "west")).opening, None);
 
     let of_the_last_release = u64::from(old.former_wait_fingerprints[0]) << 32;
-    assert_eq!(AlertState { fingerprint: of_the_last_release, ..waiting }.under(&old).whole.wait, wait);
+    assert_eq!(AlertState { fingerprint: of_the_last_release, ..waiting }.under(&old).opening, wait);
 }
 
 #[test]
 fn a_wait_survives_when_a_category_becomes_a_string_or_a_string_a_category() {
-    use safezone_protocol::store::{AlertState, Track, Wait};
+    use safezone_protocol::store::{AlertState, Recovery, Wait};
 
     const CATEGORY: &str = "type = 'category', values = ['east', 'west']";
     const STRING: &str = "type = 'string'";
@@ -265,11 +278,13 @@ fn a_wait_survives_when_a_category_becomes_a_string_or_a_string_a_category() {
             (STRING, CATEGORY, true),
         ] {
             let state = AlertState {
-                whole: Track { firing, wait },
+                opening: wait.filter(|_| !firing),
+                seen: wait.filter(|_| firing).map(Recovery::Waiting).unwrap_or_default(),
                 ..AlertState::default().under(&rule(from, body))
             };
-            assert_eq!(state.under(&rule(to, body)).whole.wait.is_some(), survives, "{body}, to {to}");
-            assert_eq!(state.under(&rule(to, &format!("{body}\nwindow = '7s'"))).whole.wait, None);
+            let wait_of = |state: AlertState| state.opening.or(state.seen.wait());
+            assert_eq!(wait_of(state.under(&rule(to, body))).is_some(), survives, "{body}, to {to}");
+            assert_eq!(wait_of(state.under(&rule(to, &format!("{body}\nwindow = '7s'")))), None);
         }
         // An earlier release knows what is stored.
         assert_eq!(rule(STRING, body).wait_fingerprints, rule(STRING, body).former_wait_fingerprints);

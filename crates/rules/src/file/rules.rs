@@ -68,12 +68,8 @@ pub(super) struct RuleEntry {
     // are expected, as in the first hour of a rule with `offset 1h` (examples/traffic.toml). No journal entry covers
     // it.
     uncertain_for: Option<Text>,
-    // Off by default. It resolves a page once the sites at hand have recovered, without waiting for a missing one.
-    // That gain was not measured. It is off because the missing site may still be failing, and its return then pages
-    // again. Turn it on if a page that stays open for a missing site is worse for you than that. No journal entry
-    // weighs this setting; journal/one-incident-one-page.md has the design of the pages that it changes.
-    #[serde(default)]
-    resolve_on_partial: bool,
+    // With `false`, an incident stays open until a cut has every site, which a large fleet may never have.
+    resolve_on_partial: Option<bool>,
 }
 
 /// Compiles a file's rules one after another.
@@ -157,7 +153,7 @@ impl<'a> Rules<'a> {
             for_ms: delay_ms(&entry.r#for)?,
             keep_firing_for_ms: delay_ms(&entry.keep_firing_for)?,
             uncertain_for_ms: delay_ms(&entry.uncertain_for)?,
-            resolve_on_partial: entry.resolve_on_partial,
+            resolve_on_partial: entry.resolve_on_partial.unwrap_or(true),
             recipe: Arc::new(recipe),
         };
         self.check_annotations(entry, &rule)?;

@@ -32,7 +32,7 @@ fn a_fingerprint_changes_with_the_meaning_and_not_with_the_paging() {
     {
         assert!(changes("above", &format!("{setting}\nabove")), "{setting}");
     }
-    assert!(!changes("above", "resolve_on_partial = true\nabove"));
+    assert!(!changes("above", "resolve_on_partial = false\nabove"));
     assert!(!changes("above", "uncertain_for = '1m'\nabove") && !changes("mean(y)", "mean( y )"));
 }
 

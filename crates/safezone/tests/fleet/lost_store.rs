@@ -305,7 +305,6 @@ async fn a_lone_coordinator_that_restarts_and_hears_no_site_says_uncertain() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "")] // The kernel has no state for an unknown past yet.
 async fn an_alert_that_the_backup_lacks_is_not_safe_although_every_site_has_restarted() {
     let rule = "[[rule]]\nname = 'errors'\nvalue = 'mean(status >= 500)'\nabove = 0.5\nrecover_at = 0.1\n\
                 window = '1h'\n[fields]\nstatus = { type = 'number' }\n";

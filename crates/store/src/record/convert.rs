@@ -4,10 +4,10 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use anyhow::Context;
-use safezone_protocol::store::{AlertState, Fleet, HighWaterMark, Maintenance, Member, Track, Wait};
+use safezone_protocol::store::{AlertState, Fleet, HighWaterMark, Maintenance, Member};
 use safezone_protocol::{
-    AlertId, BlindSpot, Caveat, Change, Crowding, Cut, Decision, Edition, Epoch, Group, Incident, Lineage,
-    LogId, Mover, Phase, Reason, RegionMover, ScopeStatus, SiteId, Status, Term, Tick, Unseen,
+    AlertId, Caveat, Change, Crowding, Cut, Decision, Edition, Epoch, Group, Incident, Lineage, LogId, Mover,
+    Phase, Reason, RegionMover, ScopeStatus, SiteId, Status, Term, Tick, Unseen,
 };
 use safezone_zones::Undefined;
 
@@ -145,56 +145,11 @@ fn read_group(labels: Vec<schema::Label>) -> Group {
 }
 
 pub fn alert(id: &AlertId, state: Option<&AlertState>) -> schema::Alert {
-    let track = |track: Track| schema::Track {
-        firing: track.firing,
-        wait_since: track.wait.map(|wait| wait.since.0),
-        wait_seen: track.wait.map_or(0, |wait| wait.seen.0),
-    };
-    let state = state.map(|state| schema::AlertState {
-        incident: state.incident.map(Into::into),
-        holders: site_numbers(&state.holders),
-        fingerprint: state.rule_fingerprint,
-        wait_fingerprints: Some(state.fingerprint),
-        whole: track(state.whole),
-        partial: track(state.partial),
-        paged_over: state.paged_over,
-        unconfirmed: state.unconfirmed.map(|blind_spot| (&Reason::from(blind_spot)).into()),
-        changed: state.changed.0,
-        gap: state.gap,
-    });
-    schema::Alert { rule: id.rule.clone(), group: group(&id.group), state }
+    schema::Alert { rule: id.rule.clone(), group: group(&id.group), state: state.map(Into::into) }
 }
 
 fn read_alert(stored: schema::Alert) -> (AlertId, Option<AlertState>) {
-    let track = |track: schema::Track| Track {
-        firing: track.firing,
-        wait: track.wait_since.map(|since| Wait { since: Tick(since), seen: Tick(track.wait_seen) }),
-    };
-    let blind_spot = |stored: schema::Reason| match (SiteId(stored.site), stored.into()) {
-        (site, Reason::LateRecords(_)) => BlindSpot::LateRecords(site),
-        (site, Reason::NoKeys(_)) => BlindSpot::NoKeys(site),
-        (site, Reason::StoreBehind(_)) => BlindSpot::StoreBehind(site),
-        (_, Reason::UnknownPast) => BlindSpot::UnknownPast,
-        (site, _) => BlindSpot::Unwatched(site),
-    };
-    // A state from before incidents were stored has one if it has paged.
-    let incident = |it: &schema::AlertState| {
-        let has_paged = it.whole.firing || it.partial.firing || it.paged_over.is_some();
-        it.incident.clone().map(Into::into).or(has_paged.then(|| Incident::opening_at(Tick(it.changed))))
-    };
-    let state = stored.state.map(|state| AlertState {
-        incident: incident(&state),
-        holders: sites(&state.holders),
-        fingerprint: state.wait_fingerprints.unwrap_or(state.fingerprint),
-        rule_fingerprint: state.fingerprint,
-        whole: track(state.whole),
-        partial: track(state.partial),
-        paged_over: state.paged_over,
-        unconfirmed: state.unconfirmed.map(blind_spot),
-        changed: Tick(state.changed),
-        gap: state.gap,
-    });
-    (AlertId { rule: stored.rule, group: read_group(stored.group) }, state)
+    (AlertId { rule: stored.rule, group: read_group(stored.group) }, stored.state.map(Into::into))
 }
 
 impl From<Incident> for schema::Incident {
@@ -371,7 +326,7 @@ impl From<schema::Fleet> for Fleet {
 
 impl From<&Lineage> for schema::Lineage {
     fn from(
-        Lineage { editions, known_before, lost, maintenance, has_unknown_past, skipped }: &Lineage,
+        Lineage { editions, known_before, lost, maintenance, has_unknown_past, skipped, watermarks }: &Lineage,
     ) -> Self {
         let epochs = skipped.iter().map(|it| schema::Epochs { from: it.start.0, until: it.end.0 });
         let edition = |it: &Edition| schema::Edition {
@@ -390,6 +345,7 @@ impl From<&Lineage> for schema::Lineage {
             maintenance_until_tick: maintenance.end.0,
             skipped_epochs: epochs.collect(),
             recalled: Vec::new(),
+            watermarks: watermarks.iter().map(|(scope, tick)| (*scope, tick.0)).collect(),
         }
     }
 }
@@ -408,6 +364,7 @@ impl From<schema::Lineage> for Lineage {
             lost: stored.lost.map(|lost| (SiteId(stored.lost_site), edition(lost))),
             maintenance: Tick(stored.maintenance_from_tick)..Tick(stored.maintenance_until_tick),
             has_unknown_past: stored.has_unknown_past || !stored.recalled.is_empty(),
+            watermarks: stored.watermarks.into_iter().map(|(scope, tick)| (scope, Tick(tick))).collect(),
             skipped: stored.skipped_epochs.iter().map(|it| Epoch(it.from)..Epoch(it.until)).collect(),
         }
     }

@@ -3,6 +3,7 @@
 //! A record is one byte that names its format, and then a compressed Protocol Buffers message. The messages in
 //! `schema` are apart from the protocol's types, so those can change without changing what is stored.
 
+mod alert_state;
 mod convert;
 mod draft;
 mod format_1;

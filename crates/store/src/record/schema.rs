@@ -74,6 +74,8 @@ pub struct Lineage {
     /// Only read. Each entry is a site's word that the store was restored.
     #[prost(bytes = "vec", repeated, tag = "10")]
     pub recalled: Vec<Vec<u8>>,
+    #[prost(btree_map = "fixed64, uint64", tag = "12")]
+    pub watermarks: std::collections::BTreeMap<u64, u64>,
 }
 
 #[derive(Clone, PartialEq, Message)]
@@ -320,19 +322,20 @@ pub struct Alert {
 
 #[derive(Clone, PartialEq, Message)]
 pub struct AlertState {
+    /// Only read, where there are no `wait_fingerprints`.
     #[prost(fixed64, tag = "1")]
     pub fingerprint: u64,
-    #[prost(message, required, tag = "2")]
-    pub whole: Track,
-    #[prost(message, required, tag = "3")]
-    pub partial: Track,
+    /// Only read. A state has this and the next two in place of an incident and its waits if it is from before those were stored.
+    #[prost(message, optional, tag = "2")]
+    pub whole: Option<Track>,
+    #[prost(message, optional, tag = "3")]
+    pub partial: Option<Track>,
     #[prost(fixed64, optional, tag = "4")]
     pub paged_over: Option<u64>,
     #[prost(message, optional, tag = "5")]
-    pub unconfirmed: Option<Reason>,
+    pub unknown: Option<Reason>,
     #[prost(uint64, tag = "6")]
     pub changed: u64,
-    /// Without it, `fingerprint` may hold these in place of the rule's.
     #[prost(fixed64, optional, tag = "7")]
     pub wait_fingerprints: Option<u64>,
     #[prost(uint64, tag = "8")]
@@ -341,6 +344,31 @@ pub struct AlertState {
     pub incident: Option<Incident>,
     #[prost(uint32, repeated, tag = "10")]
     pub holders: Vec<u32>,
+    #[prost(message, optional, tag = "11")]
+    pub opening: Option<Wait>,
+    #[prost(message, optional, tag = "12")]
+    pub seen: Option<Recovery>,
+    #[prost(message, optional, tag = "13")]
+    pub presumed: Option<Recovery>,
+    #[prost(uint32, repeated, tag = "14")]
+    pub movers: Vec<u32>,
+    #[prost(uint32, repeated, tag = "15")]
+    pub mover_parts: Vec<u32>,
+}
+
+#[derive(Clone, PartialEq, Message)]
+pub struct Wait {
+    #[prost(uint64, tag = "1")]
+    pub since: u64,
+    #[prost(uint64, tag = "2")]
+    pub seen: u64,
+}
+
+/// One with no wait is done.
+#[derive(Clone, PartialEq, Message)]
+pub struct Recovery {
+    #[prost(message, optional, tag = "1")]
+    pub wait: Option<Wait>,
 }
 
 #[derive(Clone, PartialEq, Message)]

@@ -181,7 +181,7 @@ impl<'a> ServedRule<'a> {
 
     /// The stored states that are waiting out `for`, as far as their waits have survived any edit.
     fn waiting(&self) -> impl Iterator<Item = (&'a Group, AlertState)> {
-        let waits = |state: &AlertState| state.pending_since().or(state.partial.pending_since()).is_some();
+        let waits = |state: &AlertState| state.pending_since().is_some();
         let stored = self.stored.alerts.of_rule(&self.rule.name).filter(move |(_, state)| waits(state));
         stored.map(|(id, state)| (&id.group, state.under(self.rule))).filter(move |(_, state)| waits(state))
     }

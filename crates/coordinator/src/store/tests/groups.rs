@@ -2,11 +2,12 @@
 
 use std::time::Instant;
 
-use safezone_protocol::store::{AlertState, Maintenance, Track, Wait};
+use safezone_protocol::store::{AlertState, Blame, Maintenance, Recovery, Wait};
 use safezone_protocol::timing::{CUT_DEADLINE_MS, READ_LEASE_MS};
 use safezone_protocol::{
     AlertId, BlindSpot, Caveat, Group, Mode, Mover, Reason, RegionMover, RuleView, View,
 };
+use safezone_protocol::{Incident, Phase};
 use safezone_store::Leased;
 
 use super::embedded::open;
@@ -43,7 +44,8 @@ pub fn turn(term: u64, after: u64, customers: impl IntoIterator<Item = u64>, fir
             status,
             ..change("a", epoch(term, count), cut.clone())
         });
-        let state = AlertState { whole: Track { firing, wait: None }, ..AlertState::default() };
+        let state =
+            AlertState { incident: firing.then(|| Incident::opening_at(Tick(1))), ..AlertState::default() };
         commit.alerts.push((id, firing.then_some(state)));
     }
     commit
@@ -274,18 +276,12 @@ fn specimen() -> Commit {
     };
     let reason = Reason::Incomplete(SiteId(3), Caveat::LacksField("x".into()));
     commit.changes[0].status = Status::Uncertain { reason, missing: vec![SiteId(0)], partial: Some(partial) };
-    let waiting = Track { firing: false, wait: Some(Wait { since: Tick(5), seen: Tick(8) }) };
     let state = AlertState {
-        incident: Some(safezone_protocol::Incident::opening_at(Tick(0))),
-        holders: Vec::new(),
+        incident: Some(Incident::opening_at(Tick(0)).in_phase(Phase::Held)),
+        opening: Some(Wait { since: Tick(5), seen: Tick(8) }),
+        seen: Recovery::Done,
         fingerprint: 77,
-        rule_fingerprint: 77,
-        whole: Track { firing: true, wait: None },
-        partial: waiting,
-        paged_over: None,
-        unconfirmed: None,
-        changed: Tick(0),
-        gap: 0,
+        ..AlertState::default()
     };
     commit.alerts[0].1 = Some(state);
     let mut fleet = Fleet::of(["oslo".to_owned()]);
@@ -307,14 +303,12 @@ fn a_record_of_an_earlier_release_still_reads_the_same() {
 
 #[test]
 fn why_an_alert_is_not_safe_and_how_the_fleet_last_changed_are_stored() {
-    for blind_spot in
-        [BlindSpot::LateRecords, BlindSpot::NoKeys, BlindSpot::Unwatched, BlindSpot::StoreBehind, |_| {
-            BlindSpot::UnknownPast
-        }]
-    {
+    for unknown in [BlindSpot::Unwatched(SiteId(1)), BlindSpot::UnknownPast] {
         let mut commit = specimen();
         let state = commit.alerts[0].1.as_mut().unwrap();
-        (state.unconfirmed, state.changed, state.gap) = (Some(blind_spot(SiteId(1))), Tick(4), 50);
+        (state.unknown, state.changed, state.gap) = (Some(unknown), Tick(4), 50);
+        state.presumed = Recovery::Waiting(Wait { since: Tick(6), seen: Tick(7) });
+        (state.holders, state.movers) = (vec![SiteId(2)], vec![Blame { site: SiteId(3), part: 900 }]);
         let fleet = Arc::make_mut(commit.fleet.as_mut().unwrap());
         (fleet.regrouped_before, fleet.sites[0].excused_since) = (Tick(3), Tick(4));
         fleet.former.insert(SiteId(0), fleet.sites[0].clone());

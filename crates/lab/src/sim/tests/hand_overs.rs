@@ -67,9 +67,9 @@ fn undone_after_a_partial_finding(options: &str, status: State, ticks_after_the_
 
 #[test]
 fn a_partial_finding_that_is_back_hides_no_cut_that_is_out_of_order() {
-    assert!(undone_after_a_partial_finding("", State::Safe, -1));
+    assert!(undone_after_a_partial_finding("resolve_on_partial = false", State::Safe, -1));
     assert!(undone_after_a_partial_finding("resolve_on_partial = true", State::Firing, 1));
-    assert!(!undone_after_a_partial_finding("", State::Firing, 1));
+    assert!(!undone_after_a_partial_finding("resolve_on_partial = false", State::Firing, 1));
 }
 
 #[test]

@@ -199,10 +199,10 @@ fn a_wait_goes_on_through_a_spell_of_uncertain() {
 }
 
 #[test]
-fn a_wait_that_began_on_a_partial_finding_starts_again_when_the_site_returns() {
+fn a_wait_that_began_on_a_partial_finding_goes_on_when_the_site_returns() {
     let changes = wait_with_a_bystander_away("10s", -12_000..4_000);
     let [.., (State::Safe, whole_ms), (State::Firing, fired_ms)] = changes[..] else { panic!("{changes:?}") };
-    assert!(whole_ms <= 7_000 && (12_000..=15_000).contains(&fired_ms), "{changes:?}");
+    assert!(whole_ms <= 7_000 && (8_000..=11_000).contains(&fired_ms), "{changes:?}");
 }
 
 #[test]

@@ -39,9 +39,7 @@ impl KeyedMonitor {
         let crowding = reason.clone().filter(|_| self.unwatched.is_some() || has_left_out);
         // While keys are open there may be no cut to go by, and the last finding stands until the next has come.
         let standing = shown.filter(|shown| shown.doubt == doubt).and_then(|shown| shown.cut.as_ref());
-        // A key whose total is withheld has no status of its own, and may be across.
-        let is_withheld = self.keys.has_withheld && doubt.is_some();
-        let cut = summary.cut.as_ref().or(standing).filter(|_| !is_withheld).cloned();
+        let cut = summary.cut.as_ref().or(standing).cloned();
         // A doubt ends only on a cut.
         let lasting = || {
             let unjudged =

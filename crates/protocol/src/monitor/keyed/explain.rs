@@ -8,9 +8,12 @@ use safezone_zones::Condition;
 use super::has_records;
 use super::query::Answers;
 use super::streams::Streams;
+use super::table::Table;
 use crate::monitor::Scope;
 use crate::monitor::evidence::Comparison;
 use crate::monitor::prover::{Slot, Source};
+use crate::monitor::stand_ins::Rows;
+use crate::store::Blame;
 use crate::{Cut, Decision, SiteId};
 
 /// Comparing a group's sites takes a judgement for each. One cut gets this many, and further groups go without.
@@ -50,7 +53,7 @@ impl Explainer {
         condition: &Condition,
         streams: &Streams,
         scope: &Scope,
-    ) {
+    ) -> Vec<(Slot, Vec<Blame>)> {
         let firing =
             decisions.into_iter().filter(|(_, decision)| decision.across && decision.value.is_some());
         let firing: Vec<_> = firing.take(COMPARED_SITES / SITES_MIN).collect();
@@ -59,7 +62,7 @@ impl Explainer {
             .iter()
             .filter(|(_, decision)| self.of_round.as_ref().is_some_and(|cut| is_on(decision, cut)));
         let mut stated = stated_parts(pushed.map(|(slot, _)| *slot), condition.dims(), streams);
-        let mut compared = 0;
+        let (mut compared, mut blames) = (0, Vec::new());
         for (slot, decision) in firing {
             let answered = || {
                 self.of_query.as_ref().filter(|(cut, _)| is_on(decision, cut)).map(|(_, it)| it.parts(slot))
@@ -75,13 +78,25 @@ impl Explainer {
                 rose: condition.limit.is_across(f64::INFINITY),
             };
             let by_site = parts.iter().map(|(site, sums)| (*site, &sums[..])).collect();
-            (decision.movers, decision.regions) = comparison.movers(&by_site, &BTreeMap::new(), scope);
-            decision.compares_sites = true;
+            let found = comparison.movers(&by_site, &BTreeMap::new(), scope);
+            (decision.movers, decision.regions, decision.compares_sites) =
+                (found.movers, found.regions, true);
+            blames.push((slot, found.blames));
             compared += parts.len().max(SITES_MIN);
             if compared >= COMPARED_SITES {
                 break;
             }
         }
+        blames
+    }
+
+    /// One site's sums in a cut whose parts are at hand.
+    pub fn part_of(&self, cut: &Arc<Cut>, site: SiteId, streams: &Streams, table: &Table) -> Rows {
+        if let Some((_, answers)) = self.of_query.as_ref().filter(|(it, _)| Arc::ptr_eq(it, cut)) {
+            return answers.part_of(site).map(|(slot, sums)| (table.id(slot), sums)).collect();
+        }
+        let rows = streams.statements_of(site).into_iter().flat_map(|it| it.rows(table.dims()));
+        rows.map(|(slot, sums)| (table.id(slot), sums)).collect()
     }
 }
 

@@ -6,6 +6,7 @@ use super::directory::Directory;
 use super::refused::Refused;
 use super::table::{Naming, Refusal, Slot, Table};
 use crate::message::keyed::{Age, KeyFloor, KeyNumber, Stance, Update, Window};
+use crate::monitor::stand_ins::LastWord;
 use crate::{KeySet, LogId, SiteId, Span, Tick};
 
 /// An update that names no more keys than this is not part of a flood.
@@ -104,6 +105,24 @@ impl Statements {
     pub fn rows(&self, dims: usize) -> impl Iterator<Item = (Slot, &[i128])> {
         let rows = self.pushed.iter().zip(self.sums.chunks_exact(dims));
         rows.filter_map(|(number, row)| Some((self.slot(*number)?, row)))
+    }
+
+    /// All that may stand in for them once they are gone.
+    pub fn last_word(&self, table: &Table, with_totals: bool) -> LastWord {
+        let rows = || self.rows(table.dims());
+        let lent = |named: &Named| Some((table.id(named.slot? as Slot), [named.floor.value()]));
+        LastWord {
+            tick: self.tick,
+            log: self.log,
+            gaps: self.window.gaps.clone(),
+            sums: rows().map(|(slot, sums)| (table.id(slot), sums)).collect(),
+            totals: rows()
+                .filter(|_| with_totals)
+                .map(|(slot, _)| (table.id(slot), table.sums(slot)))
+                .collect(),
+            totals_tick: Tick(u64::MAX),
+            floors: self.by_number.iter().filter(|named| named.floor.units() > 0).filter_map(lent).collect(),
+        }
     }
 
     fn slot(&self, number: KeyNumber) -> Option<Slot> {

@@ -91,6 +91,6 @@ impl KeyedMonitor {
     /// See `the_view_vouches_for_no_key_while_the_past_of_a_rule_that_was_applied_again_is_unknown`.
     pub fn doubts_only_some_keys(&self) -> bool {
         let is_whole = self.summary.as_ref().is_some_and(|summary| summary.is_whole) && self.flaw().is_none();
-        is_whole && self.blindness.is_none() && !self.has_unknown_past && self.prover.left_out.is_some()
+        is_whole && self.blindness.is_none() && self.past.cause().is_none() && self.prover.left_out.is_some()
     }
 }

@@ -8,8 +8,9 @@ use safezone_zones::Condition;
 use crate::message::Sample;
 use crate::monitor::Scope;
 use crate::monitor::cut::{add_up, source_of};
-use crate::monitor::evidence::{Comparison, SumsBySite};
+use crate::monitor::evidence::{Comparison, Explanation, SumsBySite};
 use crate::monitor::prover::Source;
+use crate::store::Blame;
 use crate::{Caveat, Cut, Decision, Inputs, LogId, Reason, SiteId, Tick};
 
 /// One site's part of a cut.
@@ -58,6 +59,19 @@ impl CompletedCut {
         Self { tick, value: condition.judge(&total).value(), total, parts: Arc::new(parts), inputs, flaw }
     }
 
+    /// The sums that were the newest at `tick`, to compare a cut with. It is void, as they are of different ticks.
+    pub(super) fn of_newest(tick: Tick, parts: BTreeMap<SiteId, Part>, condition: &Condition) -> Self {
+        let total = add_up(condition.dims(), parts.values().map(|part| &part.sample.sums[..]));
+        Self {
+            tick,
+            value: condition.estimate(&total),
+            total,
+            parts: Arc::new(parts),
+            inputs: None,
+            flaw: None,
+        }
+    }
+
     /// Whether it says nothing of use, so that another is needed.
     pub fn is_void(&self) -> bool {
         self.inputs.is_none()
@@ -75,23 +89,36 @@ impl CompletedCut {
         Some(narrowed)
     }
 
-    /// Says which sites moved the value of a decision on this cut, since `earlier`.
+    /// Says which sites moved the value of a decision on this cut, since `earlier`. If it is across, gives those to blame.
     pub(super) fn explain(
         &self,
         decision: &mut Decision,
         condition: &Condition,
         scope: &Scope,
         earlier: Option<&Self>,
-    ) {
+    ) -> Vec<Blame> {
         let earlier = earlier.filter(|earlier| earlier.tick < self.tick);
         decision.moved_since = earlier.map(|earlier| earlier.tick);
         decision.earlier_sums = earlier.map(|earlier| earlier.total.clone());
-        let Some(value) = self.value else { return };
-        let rose = value > earlier.and_then(|earlier| earlier.value).unwrap_or(condition.limit.threshold());
-        let earlier = earlier.map(Self::sums_by_site).unwrap_or_default();
-        let comparison = Comparison { condition, total: &self.total, value, rose };
-        (decision.movers, decision.regions) = comparison.movers(&self.sums_by_site(), &earlier, scope);
-        decision.compares_sites = true;
+        let Some(value) = self.value else { return Vec::new() };
+        let compare = |earlier: Option<&Self>| {
+            let rose =
+                value > earlier.and_then(|earlier| earlier.value).unwrap_or(condition.limit.threshold());
+            let earlier = earlier.map(Self::sums_by_site).unwrap_or_default();
+            Comparison { condition, total: &self.total, value, rose }.movers(
+                &self.sums_by_site(),
+                &earlier,
+                scope,
+            )
+        };
+        let Explanation { movers, regions, blames } = compare(earlier);
+        (decision.movers, decision.regions, decision.compares_sites) = (movers, regions, true);
+        match earlier.and_then(|earlier| earlier.value) {
+            _ if !decision.across => Vec::new(),
+            // The move that took the value across came before that cut.
+            Some(value) if condition.limit.is_across(value) => compare(None).blames,
+            _ => blames,
+        }
     }
 
     fn sums_by_site(&self) -> SumsBySite<'_> {

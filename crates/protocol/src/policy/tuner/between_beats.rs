@@ -16,7 +16,7 @@ impl Tuner {
     pub(super) fn hasten_alert(&mut self, facts: Facts<'_>) -> Option<Advice> {
         let is_urgent = facts.monitor.rule().for_ms == 0
             && !matches!(facts.monitor.method(), Method::Push)
-            && !facts.monitor.is_firing()
+            && !facts.monitor.must_recover()
             && !facts.monitor.cut()?.is_void();
         is_urgent.then(|| self.cut_at_crossing(facts).or_else(|| self.follow_leading_sites(facts)))?
     }

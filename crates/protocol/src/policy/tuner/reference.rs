@@ -66,7 +66,7 @@ impl Tuner {
 
 /// What must be proved after a cut that may find either side. With floors for both, that takes no second order.
 fn both_sides(monitor: &PlainMonitor) -> Vec<Goal> {
-    let (rule, firing) = (monitor.rule(), monitor.is_firing());
+    let (rule, firing) = (monitor.rule(), monitor.must_recover());
     let has_wait = if firing { rule.keep_firing_for_ms > 0 } else { rule.for_ms > 0 };
     let fires_after = |across: bool| if has_wait { firing } else { across };
     vec![Goal::new(rule, fires_after(false), Side::Safe), Goal::new(rule, fires_after(true), Side::Across)]

@@ -1,0 +1,66 @@
+//! Tells the monitors how far their alerts were judged before this term, and the store how far they are now.
+
+use std::collections::BTreeMap;
+
+use super::Leader;
+use super::rules::{Monitored, RunningRule};
+use crate::monitor::{Monitor, Prover, Scope};
+use crate::store::Stored;
+use crate::timing::READ_LEASE_MS;
+use crate::witnesses::Restore;
+use crate::{Lineage, Now, TICK_MS, Tick, View};
+
+impl Leader {
+    /// The store's watermarks are written with its marks, and so are seconds old. The last leader's view says that it went on judging.
+    pub(super) fn recall_watermarks(&mut self, now: Now, stored: &Stored, last_view: Option<&View>) {
+        let written = stored.marks.values().map(|mark| mark.tick).max();
+        for (monitor, scope) in self.monitors_mut() {
+            let known = stored.lineage.watermarks.get(&monitor.names().digest()).copied();
+            if known.is_none() && stored.lineage.has_unknown_past {
+                monitor.go_on_from(now, None, scope);
+            } else if let Some(tick) = known.or(written) {
+                let cadence = monitor.cadence();
+                let was_current = Some(tick + cadence.deadline_ms / TICK_MS + cadence.interval) >= written;
+                let serves =
+                    |view: &&View| was_current && view.rules.iter().any(|it| it.name == monitor.rule().name);
+                let served = last_view
+                    .filter(serves)
+                    .map(|view| Tick::at(view.until_unix_ms.saturating_sub(READ_LEASE_MS)));
+                monitor.go_on_from(now, served.max(Some(tick)), scope);
+            }
+        }
+    }
+
+    /// The store has gone backward, so any alert may have fired or recovered without a trace in it.
+    pub(super) fn note_restore(&mut self, now: Now, restore: Restore) {
+        if restore == Restore::Proved {
+            self.publisher.edit_lineage(Lineage::note_restore);
+        }
+        let monitors = self.monitors_mut().filter(|(_, scope)| restore.counts_for(&scope.members));
+        monitors.for_each(|(monitor, scope)| monitor.note_restore(now, scope));
+    }
+
+    /// An operator has given up what the store has lost.
+    pub(super) fn start_afresh(&mut self) {
+        self.monitors_mut().for_each(|(monitor, scope)| monitor.start_afresh(scope));
+    }
+
+    /// The store may have lost the ends of the waits that it holds.
+    pub(crate) fn doubt_waits(&mut self) {
+        self.monitors_mut().for_each(|(monitor, _)| monitor.doubt_waits());
+    }
+
+    fn monitors_mut(&mut self) -> impl Iterator<Item = (&mut Monitor<dyn Prover>, &Scope)> {
+        let monitored = self.running.iter_mut().flat_map(|running| &mut running.monitored);
+        monitored.map(|it| (&self.scopes[it.scope], it)).map(|(scope, it)| (it.monitor_mut(), scope))
+    }
+}
+
+/// See [`Lineage::watermarks`]. The past does not matter to a rule that goes by its latest value alone.
+pub(super) fn watermarks(running: &[RunningRule]) -> BTreeMap<u64, Tick> {
+    let has_memory = |it: &&RunningRule| {
+        it.rule.for_ms > 0 || it.rule.keep_firing_for_ms > 0 || it.rule.recover_at.is_some()
+    };
+    let monitors = running.iter().filter(has_memory).flat_map(|it| &it.monitored).map(Monitored::monitor);
+    monitors.filter_map(|monitor| Some((monitor.names().digest(), monitor.watermark()?))).collect()
+}

@@ -1,0 +1,94 @@
+//! How far one monitor's alerts have been judged. Later ticks are unknown, and an alert that is across after them is too.
+
+use super::Scope;
+use crate::{Cut, SiteId, Tick};
+
+/// Why what is found at a round may have fired already.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Unjudged {
+    /// Nobody judged the ticks before it.
+    Gap,
+    /// The store has lost what became of the alerts, which the leader found out at this tick.
+    Lost(Tick),
+}
+
+#[derive(Clone, Debug, Default)]
+pub(super) enum Past {
+    /// The rule is new, and has yet to be judged.
+    #[default]
+    Empty,
+    /// The last round of all keys was at this tick.
+    Judged(Tick),
+    /// It lasts until all keys have been settled with each site once.
+    Unknown {
+        cause: Unjudged,
+        /// The last round before the gap.
+        judged: Tick,
+        unheard: Vec<SiteId>,
+    },
+}
+
+impl Past {
+    /// A round comes at `tick`. If `is_gap` says so of the last round's tick, the time since is unknown.
+    pub fn advance(
+        &mut self,
+        tick: Tick,
+        is_of_all_keys: bool,
+        scope: &Scope,
+        is_gap: impl Fn(Tick) -> bool,
+    ) {
+        match *self {
+            Self::Judged(last) if is_gap(last) => self.doubt(Unjudged::Gap, last, scope),
+            Self::Judged(last) if is_of_all_keys => *self = Self::Judged(last.max(tick)),
+            Self::Empty if is_of_all_keys => *self = Self::Judged(tick),
+            _ => {}
+        }
+    }
+
+    /// The ticks after `judged` are unknown. A site that was missing already had no part in them.
+    pub fn doubt(&mut self, cause: Unjudged, judged: Tick, scope: &Scope) {
+        let may_know =
+            |site: &SiteId| cause != Unjudged::Gap || scope.missing_since(*site).is_none_or(|it| it > judged);
+        if !matches!((self.cause(), cause), (Some(Unjudged::Lost(_)), Unjudged::Gap)) {
+            *self = Self::Unknown {
+                cause,
+                judged,
+                unheard: scope.members.iter().copied().filter(may_know).collect(),
+            };
+        }
+    }
+
+    /// All keys have been settled at `tick`, with the sites of `cut`.
+    pub fn settle(&mut self, tick: Tick, cut: &Cut, scope: &Scope) {
+        let Self::Unknown { unheard, .. } = self else { return };
+        let is_left_out = |site: &SiteId| scope.present.binary_search(site).is_ok() && !cut.covers(*site);
+        unheard.retain(|site| scope.missing_since(*site).is_some() || is_left_out(site));
+        if unheard.is_empty() {
+            *self = Self::Judged(tick);
+        }
+    }
+
+    pub fn cause(&self) -> Option<Unjudged> {
+        if let Self::Unknown { cause, .. } = self { Some(*cause) } else { None }
+    }
+
+    /// The missing sites that have not been heard since the past became unknown. A store that has lost an edit may lack
+    /// sites too, and one that knows of the edit is named for those.
+    pub fn unheard(&self, scope: &Scope) -> Vec<SiteId> {
+        let Self::Unknown { unheard, .. } = self else { return Vec::new() };
+        unheard
+            .iter()
+            .copied()
+            .filter(|site| scope.missing_since(*site).is_some())
+            .chain(scope.site_ahead())
+            .collect()
+    }
+
+    /// The tick through which the alerts were judged, unless the store has lost that.
+    pub fn watermark(&self) -> Option<Tick> {
+        match *self {
+            Self::Empty | Self::Unknown { cause: Unjudged::Lost(_), .. } => None,
+            Self::Judged(judged) | Self::Unknown { judged, .. } => Some(judged),
+        }
+    }
+}

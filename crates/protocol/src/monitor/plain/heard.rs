@@ -1,0 +1,112 @@
+//! Each site's newest sums for a rule that has no keys. They are of different ticks, so no status rests on them.
+
+use std::collections::BTreeMap;
+
+use safezone_rules::Rule;
+
+use super::{CompletedCut, KEY_ID, Part};
+use crate::monitor::stand_ins::{LastWord, fires_on_silence};
+use crate::monitor::{add_up, difference};
+use crate::{SiteId, Tick};
+
+#[derive(Clone, Debug)]
+struct Newest {
+    part: Part,
+    /// The total of all sites' newest sums when it came.
+    total: Option<Vec<i128>>,
+}
+
+#[derive(Clone, Debug)]
+pub(super) struct Heard {
+    by_site: BTreeMap<SiteId, Newest>,
+    /// Their total, if the rule fires on silence.
+    total: Option<Vec<i128>>,
+    last_words: Vec<(SiteId, LastWord)>,
+    /// For a total, what they were at the last two of some calm ticks that lie a window apart, the older first.
+    earlier: [Option<CompletedCut>; 2],
+}
+
+impl Heard {
+    pub fn new(rule: &Rule) -> Self {
+        let (by_site, last_words, earlier) = Default::default();
+        Self {
+            by_site,
+            total: fires_on_silence(rule).then(|| vec![0; rule.condition.dims()]),
+            last_words,
+            earlier,
+        }
+    }
+
+    /// The same for a rule with the same sums.
+    pub fn under(&self, rule: &Rule) -> Self {
+        let mut heard =
+            Self { earlier: self.earlier.clone(), last_words: self.last_words.clone(), ..Self::new(rule) };
+        self.by_site.iter().for_each(|(site, newest)| heard.take(*site, &newest.part));
+        heard.by_site.values_mut().for_each(|newest| newest.total.clone_from(&heard.total));
+        heard
+    }
+
+    pub fn take(&mut self, site: SiteId, part: &Part) {
+        let old = self.by_site.get(&site).map(|old| &old.part);
+        if !part.has_sums() || old.is_some_and(|old| part.sample.tick < old.sample.tick) {
+            return;
+        }
+        let is_outlived = old.is_some_and(|old| {
+            LastWord::is_outlived((old.log, &old.sample.gaps), (part.log, &part.sample.gaps))
+        });
+        self.remove(site, is_outlived);
+        self.total = self.total.take().map(|total| add_up(total.len(), [&total[..], &part.sample.sums]));
+        self.by_site.insert(site, Newest { part: part.clone(), total: self.total.clone() });
+    }
+
+    /// The parts of a cut come one by one, so only now is the total known that each was a part of.
+    pub fn note_cut(&mut self, cut: &CompletedCut) {
+        let of_cut = self.by_site.values_mut().filter(|newest| newest.part.sample.tick == cut.tick);
+        of_cut.filter_map(|newest| newest.total.as_mut()).for_each(|total| total.clone_from(&cut.total));
+    }
+
+    pub fn keep_only(&mut self, present: &[SiteId]) {
+        let lost = self.by_site.keys().copied().filter(|site| present.binary_search(site).is_err());
+        Vec::from_iter(lost).into_iter().for_each(|site| self.remove(site, true));
+    }
+
+    fn remove(&mut self, site: SiteId, is_last_word: bool) {
+        let Some(Newest { part: Part { log, sample }, total }) = self.by_site.remove(&site) else { return };
+        self.total = self.total.take().map(|total| difference(&total, &sample.sums));
+        self.last_words.extend(is_last_word.then(|| {
+            let sums = [(KEY_ID, &sample.sums)].into_iter().collect();
+            let totals = total.into_iter().map(|total| (KEY_ID, total)).collect();
+            (
+                site,
+                LastWord {
+                    tick: sample.tick,
+                    log,
+                    gaps: sample.gaps.clone(),
+                    sums,
+                    totals,
+                    totals_tick: sample.tick + 1,
+                    ..LastWord::default()
+                },
+            )
+        }));
+    }
+
+    pub fn take_last_words(&mut self) -> Vec<(SiteId, LastWord)> {
+        std::mem::take(&mut self.last_words)
+    }
+
+    /// The alert is calm at `tick`. A calm rule needs no cuts, so its last may be too old to say which sites have changed.
+    pub fn note_calm(&mut self, rule: &Rule, tick: Tick) {
+        let is_due = self.earlier[1].as_ref().is_none_or(|last| tick.since(last.tick) >= rule.span_ticks());
+        if is_due && !rule.condition.statistic.is_per_record() {
+            let parts = self.by_site.iter().map(|(site, newest)| (*site, newest.part.clone())).collect();
+            self.earlier =
+                [self.earlier[1].take(), Some(CompletedCut::of_newest(tick, parts, &rule.condition))];
+        }
+    }
+
+    /// The sums from one or two windows before the alert was last calm.
+    pub fn earlier(&self) -> Option<&CompletedCut> {
+        self.earlier[0].as_ref()
+    }
+}

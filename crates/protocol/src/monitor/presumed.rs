@@ -1,0 +1,264 @@
+//! The presumed sums of a cut: those at hand, with stand-ins in their gaps.
+
+use std::cell::OnceCell;
+use std::iter::repeat;
+
+use safezone_rules::Rule;
+use safezone_zones::DefaultZone;
+
+use super::stand_ins::{KeyId, Rows, StandIn, add_scaled, fires_on_silence, stretch};
+use crate::timing::ABSENCE_TICKS;
+use crate::{Caveat, GapKind, Gaps, SiteId, Tick, Uncovered};
+
+/// Until sums cover [`ABSENCE_TICKS`], the rest of their window may hold this many times what they suggest.
+const UNKNOWN_TIMES: f64 = (1 << 20) as f64;
+
+/// The sites at hand show how a total has fallen only if they had this part of it.
+const TELLING_PART: f64 = 0.1;
+
+/// What the sums of a cut lack of one site.
+#[derive(Clone, Debug)]
+pub(super) enum Lack {
+    /// Everything, since this tick at the first.
+    Missing(Tick),
+    Gaps(Gaps),
+}
+
+/// A site that is missing from a cut, or whose sums have gaps.
+#[derive(Debug)]
+pub(super) struct Absent<'a> {
+    pub site: SiteId,
+    pub lack: Lack,
+    pub stand_in: Option<&'a StandIn>,
+    /// For each sum.
+    uncovered: Vec<Uncovered>,
+}
+
+impl<'a> Absent<'a> {
+    /// `None` if the gaps have left the rule's windows.
+    pub fn new(
+        rule: &Rule,
+        tick: Tick,
+        site: SiteId,
+        lack: Lack,
+        stand_in: Option<&'a StandIn>,
+    ) -> Option<Self> {
+        let of = |window| match &lack {
+            Lack::Missing(_) => Uncovered { unseen: 1.0, refused: 0.0 },
+            Lack::Gaps(gaps) => gaps.uncovered(window, tick),
+        };
+        let alike = rule.windows.chunk_by(PartialEq::eq);
+        let uncovered = Vec::from_iter(alike.flat_map(|it| std::iter::repeat_n(of(it[0]), it.len())));
+        uncovered.iter().any(|it| *it != Uncovered::default()).then_some(Self {
+            site,
+            lack,
+            stand_in,
+            uncovered,
+        })
+    }
+
+    pub fn is_missing(&self) -> bool {
+        matches!(self.lack, Lack::Missing(_))
+    }
+
+    /// The worse kind of gap that it has.
+    pub fn kind(&self) -> GapKind {
+        if self.uncovered.iter().any(|it| it.unseen > 0.0) { GapKind::Unseen } else { GapKind::Refused }
+    }
+
+    /// Whether it could be failing unseen in an incident that opened at `start`. A short gap that is over could not.
+    pub fn may_hide(&self, start: Tick) -> bool {
+        let Lack::Gaps(gaps) = &self.lack else { return true };
+        let is_wide = self.uncovered.iter().any(|it| it.unseen + it.refused >= 0.5);
+        gaps.iter().any(|gap| gap.is_growing || (start <= gap.through && (gap.from <= start || is_wide)))
+    }
+}
+
+/// Which gaps to fill, and with what.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Filling<'a> {
+    /// Stand-ins are as old as they were at this tick.
+    pub aged_at: Tick,
+    /// With [`GapKind::Refused`], gaps of both kinds are filled.
+    pub up_to: GapKind,
+    /// These sites get nothing.
+    pub except: &'a [SiteId],
+}
+
+/// The gaps of one round, for all its keys.
+pub(super) struct Absences<'a> {
+    pub rule: &'a Rule,
+    pub tick: Tick,
+    lease_ticks: u64,
+    /// In order.
+    pub sites: Vec<Absent<'a>>,
+    /// If the sums of every site at hand begin late, as those of a new rule do: the place of a typical one in `sites`.
+    young: Option<usize>,
+    pub fires_on_silence: bool,
+    zone: OnceCell<Option<DefaultZone>>,
+    /// The sites in the cut, in order, each with its own sums once they have been asked for.
+    parts: Vec<(SiteId, OnceCell<Rows>)>,
+    part_of: &'a dyn Fn(SiteId) -> Rows,
+}
+
+impl<'a> Absences<'a> {
+    /// `part_of` gives the sums of one of the sites `at_hand`.
+    pub fn new(
+        rule: &'a Rule,
+        (tick, lease_ticks): (Tick, u64),
+        sites: Vec<Absent<'a>>,
+        at_hand: &[SiteId],
+        part_of: &'a dyn Fn(SiteId) -> Rows,
+    ) -> Self {
+        let is_short = |nth: &usize| !sites[*nth].is_missing() && sites[*nth].kind() == GapKind::Unseen;
+        let mut short = Vec::from_iter((0..sites.len()).filter(is_short));
+        let uncovered = |nth: &usize| sites[*nth].uncovered.iter().map(|it| it.unseen).sum::<f64>();
+        short.sort_by(|a, b| uncovered(a).total_cmp(&uncovered(b)));
+        let was_heard = |it: &Absent<'_>| {
+            it.stand_in.is_some() && matches!(&it.lack, Lack::Gaps(gaps) if gaps.has(&Caveat::LostInput))
+        };
+        let known = short.iter().filter(|nth| was_heard(&sites[**nth])).count();
+        let are_young = short.len() == at_hand.len() && 2 * known < short.len();
+        Self {
+            rule,
+            tick,
+            lease_ticks,
+            young: are_young.then(|| short[short.len() / 2]),
+            fires_on_silence: fires_on_silence(rule),
+            sites,
+            zone: OnceCell::new(),
+            parts: at_hand.iter().map(|site| (*site, OnceCell::new())).collect(),
+            part_of,
+        }
+    }
+
+    pub fn get(&self, site: SiteId) -> Option<&Absent<'a>> {
+        self.sites.binary_search_by_key(&site, |it| it.site).ok().map(|nth| &self.sites[nth])
+    }
+
+    pub fn has_no_site(&self) -> bool {
+        self.parts.is_empty()
+    }
+
+    pub fn at_hand(&self) -> impl Iterator<Item = SiteId> {
+        self.parts.iter().map(|(site, _)| *site)
+    }
+
+    fn is_at_hand(&self, site: SiteId) -> bool {
+        self.parts.binary_search_by_key(&site, |(site, _)| *site).is_ok()
+    }
+
+    fn part(&self, site: SiteId, key: KeyId) -> Option<&[i128]> {
+        let nth = self.parts.binary_search_by_key(&site, |(site, _)| *site).ok()?;
+        self.parts[nth].1.get_or_init(|| (self.part_of)(site)).get(key)
+    }
+
+    /// A key's sums less the parts of some sites. `None` if one of those is at hand, and its part is not known.
+    pub fn without(&self, key: KeyId, sums: &[i128], sites: &[SiteId]) -> Option<Vec<i128>> {
+        let mut at_hand = sites.iter().filter(|site| self.is_at_hand(**site));
+        at_hand.try_fold(sums.to_vec(), |rest, site| Some(super::difference(&rest, self.part(*site, key)?)))
+    }
+
+    /// What stands in for one site's gaps, unless it has no stand-in for the key, or that has run out.
+    pub fn stand_in(&self, absent: &Absent<'_>, key: KeyId, filling: Filling<'_>) -> Option<Vec<i128>> {
+        let (rule, aged_at) = (self.rule, filling.aged_at);
+        let stand_in = absent.stand_in.filter(|stand_in| stand_in.counts_at(rule, aged_at))?;
+        let row = stand_in.word.sums.get(key)?;
+        let refused = |it: &Uncovered| if filling.up_to == GapKind::Refused { it.refused } else { 0.0 };
+        let parts = absent
+            .uncovered
+            .iter()
+            .zip(stand_in.weights_at(rule, aged_at))
+            .map(|(it, most)| most.min(it.unseen + refused(it)));
+        let mut sums = vec![0; row.len()];
+        add_scaled(rule, &mut sums, row, parts);
+        Some(sums)
+    }
+
+    /// A key's presumed sums. Where there is no stand-in, the covered part of a window is stretched over an unseen gap.
+    pub fn presume(&self, key: KeyId, seen: &[i128], filling: Filling<'_>) -> Vec<i128> {
+        let (rule, mut sums) = (self.rule, seen.to_vec());
+        if let Some(typical) = self.young {
+            self.stretch_young(&mut sums, &self.sites[typical]);
+        }
+        let mut filled = vec![0; sums.len()];
+        let is_filled = |it: &&Absent<'_>| {
+            !filling.except.contains(&it.site) && (it.is_missing() || self.young.is_none())
+        };
+        for absent in self.sites.iter().filter(is_filled) {
+            if let Some(stand_in) = self.stand_in(absent, key, filling) {
+                add_scaled(rule, &mut filled, &stand_in, repeat(1.0));
+            } else if absent.kind() == GapKind::Unseen
+                && let Some(part) = self.part(absent.site, key)
+            {
+                add_scaled(rule, &mut sums, part, absent.uncovered.iter().map(|it| stretch(it.unseen)));
+            }
+        }
+        let falls = self.falls(key, &sums, filling.aged_at).unwrap_or_default();
+        add_scaled(rule, &mut sums, &filled, falls.into_iter().chain(repeat(1.0)));
+        sums
+    }
+
+    fn stretch_young(&self, sums: &mut [i128], typical: &Absent<'_>) {
+        let is_total = !self.rule.condition.statistic.is_per_record();
+        let windows = || self.rule.windows.iter().zip(&typical.uncovered);
+        let is_brief = |(window, it): (&safezone_rules::Window, &Uncovered)| {
+            is_total && it.unseen > 0.0 && (1.0 - it.unseen) * (window.ticks as f64) < ABSENCE_TICKS as f64
+        };
+        // Records come in batches, so a sum that is 0 over a few seconds says nothing of the rest.
+        let covered = Vec::from_iter(
+            sums.iter().zip(windows()).map(|(sum, it)| if *sum == 0 && is_brief(it) { 1 } else { *sum }),
+        );
+        let times = windows().map(|it| {
+            if is_brief(it) {
+                UNKNOWN_TIMES / (1.0 - it.1.unseen).max(1.0 / it.0.ticks as f64)
+            } else {
+                stretch(it.1.unseen)
+            }
+        });
+        add_scaled(self.rule, sums, &covered, times);
+    }
+
+    /// For each sum, the part of it that the sites at hand have kept since the stand-ins were heard. A total's
+    /// stand-ins fall as much, or else a site that is restarting would hide an outage everywhere.
+    fn falls(&self, key: KeyId, at_hand: &[i128], aged_at: Tick) -> Option<Vec<f64>> {
+        let unseen = self.sites.iter().filter(|absent| absent.kind() == GapKind::Unseen);
+        let stand_ins = unseen
+            .filter_map(|absent| Some((absent, absent.stand_in?, absent.stand_in?.word.sums.get(key)?)));
+        let counted =
+            stand_ins.clone().map(|(_, stand_in, _)| stand_in).filter(|it| it.counts_at(self.rule, aged_at));
+        let first = counted.min_by_key(|stand_in| stand_in.word.tick)?;
+        let total = first.word.totals.get(key)?;
+        let mut expected = total.to_vec();
+        for (absent, stand_in, sums) in
+            stand_ins.filter(|(_, it, _)| it.since >= first.word.totals_tick.min(first.since))
+        {
+            // Shippers take a while to find a site that has come back on a new disk.
+            let has_just_returned = matches!(&absent.lack, Lack::Gaps(gaps) if gaps.iter().any(|gap| self.tick < gap.through + self.lease_ticks));
+            let least = if stand_in.is_fresh_at(self.tick) || has_just_returned { 1.0 } else { 0.0 };
+            let parts = absent.uncovered.iter().map(|it| -it.unseen.max(least));
+            add_scaled(self.rule, &mut expected, sums, parts);
+        }
+        let kept = |((now, expected), total): ((&i128, i128), &i128)| {
+            let is_telling = expected > 0 && expected as f64 >= TELLING_PART * *total as f64;
+            if is_telling { (*now as f64 / expected as f64).clamp(0.0, 1.0) } else { 1.0 }
+        };
+        Some(at_hand.iter().zip(expected).zip(total).map(kept).collect())
+    }
+
+    /// Whether the floors that absent sites last kept under a key, whose sums they never sent, make up for these sums.
+    pub fn do_floors_cover(&self, key: KeyId, sums: &[i128], except: &[SiteId]) -> bool {
+        let floor = |absent: &Absent<'_>| {
+            let stand_in = absent.stand_in.filter(|_| !except.contains(&absent.site))?;
+            let weight = stand_in.weights_at(self.rule, self.tick).fold(absent.uncovered[0].unseen, f64::min);
+            Some(stand_in.word.floors.get(key)?[0] * weight)
+        };
+        let floors: f64 = self.sites.iter().filter_map(floor).sum();
+        // A floor under a total only hands back the site's share of the limit.
+        let zone = || {
+            self.rule.condition.default_zone().filter(|zone| zone.margin(1.0, &vec![0; sums.len()]) <= 0.0)
+        };
+        floors > 0.0
+            && self.zone.get_or_init(zone).as_ref().is_some_and(|zone| zone.margin(1.0, sums) + floors >= 0.0)
+    }
+}

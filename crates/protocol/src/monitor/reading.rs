@@ -1,0 +1,319 @@
+//! From one key's sums and the gaps of their cut to what the incident machine is told.
+
+use safezone_rules::Rule;
+use safezone_zones::{Condition, Finding, Limit, Undefined};
+
+use super::alert::{CHIEF_PART, HOLDING_PART, Hold, Level, Sides};
+use super::presumed::{Absences, Absent, Filling, Lack};
+use super::stand_ins::KeyId;
+use crate::message::Goal;
+use crate::store::{AlertState, Blame, Recovery};
+use crate::timing::PROMISE_MS;
+use crate::{Cut, GapKind, Phase, Reason, SiteId, TICK_MS, Tick};
+
+/// One key at one round.
+pub(super) struct Reading<'a> {
+    pub absences: &'a Absences<'a>,
+    pub state: &'a AlertState,
+    pub key: KeyId,
+    pub sums: &'a [i128],
+    /// What those say of the rule's limit.
+    pub finding: Finding,
+    /// A key that no site has heard of is not across, whatever its sums are.
+    pub is_known: bool,
+    /// The sites that had no room for it.
+    pub crowded: &'a [SiteId],
+    pub is_whole: bool,
+    /// The sites that have not been heard since the store lost the past.
+    pub unheard: &'a [SiteId],
+}
+
+/// Where sums lie. A rule without groups has no level while it has no value.
+fn level(rule: &Rule, sums: &[i128], finding: Finding, has_incident: bool) -> Option<Level> {
+    let keeps_firing = || matches!(Goal::limit_for(rule, true).judge(sums), Finding::Across(_));
+    match finding {
+        Finding::Across(_) => Some(Level::Across),
+        Finding::Safe(_) if rule.recover_at.is_some() && keeps_firing() => Some(Level::Between),
+        Finding::Safe(_) => Some(Level::Back),
+        Finding::Undefined(_) if !rule.is_grouped() => None,
+        // A group that has its records and loses its value has not been seen to be back. All of its requests may be failing.
+        Finding::Undefined(why) if has_incident && why != Undefined::TooFewRecords => Some(Level::Between),
+        Finding::Undefined(_) => Some(Level::Back),
+    }
+}
+
+impl Reading<'_> {
+    pub fn seen(&self) -> Option<Level> {
+        match self.level(self.sums) {
+            Some(Level::Between | Level::Across) if self.absences.has_no_site() => None,
+            Some(_) if !self.is_known => Some(Level::Back),
+            seen => seen,
+        }
+    }
+
+    pub fn sides(&self) -> Sides {
+        let (state, seen) = (self.state, self.seen());
+        let must_recover = state.incident.is_some() || state.unknown.is_some();
+        let may_open =
+            self.phase() != Some(Phase::Open) && (seen == Some(Level::Across) || state.opening.is_some());
+        let mut sides = Sides::exact(seen);
+        if may_open && !(self.is_whole && state.holders.is_empty()) {
+            sides.opens = self.opens();
+        }
+        if must_recover && !self.is_whole {
+            let awaits_sites = !self.rule().resolve_on_partial
+                || (self.phase() == Some(Phase::Unknown) && !self.unheard.is_empty());
+            sides.is_presumed_back = !(self.absences.has_no_site()
+                || (awaits_sites && state.incident.is_some()))
+                && self.is_over(GapKind::Unseen);
+        }
+        // Input that never counted may hold an incident, and may neither delay nor end one.
+        if state.incident.is_some()
+            && !self.absences.fires_on_silence
+            && sides.is_presumed_back
+            && self.refusal().is_some()
+        {
+            sides.is_presumed_back = self.is_over(GapKind::Refused);
+        }
+        sides
+    }
+
+    /// What the gaps mean for its incident, given its sides and the `last` cut, if this leader has had one.
+    pub fn hold(&self, sides: Sides, last: Option<&Cut>) -> Hold {
+        let (state, is_back) = (self.state, sides.seen == Some(Level::Back));
+        let Some(phase) = self.phase() else { return Hold::default() };
+        let mut hold = Hold::default();
+        if is_back || sides.is_presumed_back || phase == Phase::Held {
+            let named = state.holders.iter().copied().chain(state.movers.iter().map(|it| it.site));
+            hold.complete = named.filter(|site| self.is_complete(*site)).collect();
+        }
+        if phase == Phase::Unknown && !self.unheard.is_empty() {
+            hold.holders = Some(self.unheard.to_vec());
+        } else if phase == Phase::Held {
+            hold.has_returned = !is_back && self.has_returned(last);
+            hold.is_resumed = !is_back && self.is_resumed();
+            // Another site that has a part in the same failure may have left since.
+            let rest = Vec::from_iter(state.holders.iter().copied().filter(|site| !self.is_complete(*site)));
+            let lacks_holders =
+                || (rest.is_empty() && !sides.is_presumed_back) || !self.is_over_without(&rest);
+            if is_back && state.opening.is_none() && lacks_holders() {
+                self.find_holders(is_back, &mut hold);
+            }
+        } else if is_back || sides.is_presumed_back {
+            self.find_holders(is_back, &mut hold);
+        }
+        hold
+    }
+
+    /// The refused input to name, if that is all that keeps an incident from ending.
+    pub fn refusal(&self) -> Option<Reason> {
+        let reason = |absent: &Absent<'_>| {
+            let Lack::Gaps(gaps) = &absent.lack else { return None };
+            let cause = gaps.causes().find(|cause| cause.kind() == GapKind::Refused)?;
+            Some((self.blame_of(absent.site), Reason::of_gap(absent.site, cause)))
+        };
+        self.absences
+            .sites
+            .iter()
+            .rev()
+            .filter_map(reason)
+            .max_by_key(|(part, _)| *part)
+            .map(|(_, reason)| reason)
+    }
+
+    fn rule(&self) -> &Rule {
+        self.absences.rule
+    }
+
+    fn phase(&self) -> Option<Phase> {
+        self.state.incident.map(|incident| incident.phase)
+    }
+
+    fn level(&self, sums: &[i128]) -> Option<Level> {
+        let finding = if sums == self.sums { self.finding } else { self.rule().condition.judge(sums) };
+        level(self.rule(), sums, finding, self.state.incident.is_some())
+    }
+
+    fn blame_of(&self, site: SiteId) -> u32 {
+        self.state.movers.iter().find(|mover| mover.site == site).map_or(0, |mover| mover.part)
+    }
+
+    fn is_complete(&self, site: SiteId) -> bool {
+        self.absences.get(site).is_none() && !self.crowded.contains(&site)
+    }
+
+    /// The tick at which its incident opened. Stand-ins do not age after that, so a failing site that goes dark holds it.
+    fn start(&self) -> Tick {
+        self.state.incident.map_or(self.absences.tick, |it| Tick::at(it.started_at_unix_ms) - 1)
+    }
+
+    /// Whether the presumed value without the holders is across, if that can be told.
+    fn opens(&self) -> Option<bool> {
+        let holders = &self.state.holders[..];
+        // A key that only its holders knew of is silent everywhere else, and that is no new failure.
+        if !self.is_known
+            || (self.absences.fires_on_silence && self.phase() == Some(Phase::Held) && !holders.is_empty())
+        {
+            return (!self.has_lost_sight()).then_some(false).filter(|_| !self.absences.has_no_site());
+        }
+        let holders = if self.phase() == Some(Phase::Held) { holders } else { &[] };
+        let sums = self.elsewhere(holders)?;
+        let opens = self.level(&sums) == Some(Level::Across)
+            && !self.absences.do_floors_cover(self.key, &sums, holders);
+        (opens || !self.has_lost_sight()).then_some(opens)
+    }
+
+    /// Whether a site has gone missing during the wait of `for`, and left nothing to go by.
+    fn has_lost_sight(&self) -> bool {
+        let Some(since) = self.state.pending_since() else { return false };
+        let is_lost = |it: &Absent<'_>| {
+            matches!(it.lack, Lack::Missing(left) if left > since) && !self.has_stand_in(it)
+        };
+        self.absences.sites.iter().any(is_lost)
+    }
+
+    /// The presumed sums without some sites, as a calm alert would have them.
+    fn elsewhere(&self, except: &[SiteId]) -> Option<Vec<i128>> {
+        let filling = Filling { aged_at: self.absences.tick, up_to: GapKind::Unseen, except };
+        Some(self.absences.presume(self.key, &self.absences.without(self.key, self.sums, except)?, filling))
+    }
+
+    fn as_at_start(&self, up_to: GapKind) -> Filling<'static> {
+        Filling { aged_at: self.start(), up_to, except: &[] }
+    }
+
+    fn has_stand_in(&self, absent: &Absent<'_>) -> bool {
+        self.absences.stand_in(absent, self.key, self.as_at_start(GapKind::Refused)).is_some()
+    }
+
+    /// Whether the value is back with these gaps filled, and no site at fault is hidden in one.
+    fn is_over(&self, up_to: GapKind) -> bool {
+        let presumed = || self.absences.presume(self.key, self.sums, self.as_at_start(up_to));
+        (self.is_forgotten() || self.level(&presumed()) == Some(Level::Back))
+            && self.suspects(up_to).is_empty()
+    }
+
+    /// The absent sites that hold its incident whatever the presumed value is.
+    fn suspects(&self, up_to: GapKind) -> Vec<SiteId> {
+        let (state, start) = (self.state, self.start());
+        let counts = |it: &&Absent<'_>| it.kind() == GapKind::Unseen || up_to == GapKind::Refused;
+        let hiding = self
+            .absences
+            .sites
+            .iter()
+            .filter(counts)
+            .filter(|it| state.incident.is_some() && it.may_hide(start));
+        // A held incident from a store that names no holders may be waiting for any site.
+        let names_nobody = self.phase() == Some(Phase::Held)
+            && state.holders.is_empty()
+            && state.movers.is_empty()
+            && state.presumed == Recovery::NotBegun;
+        let was_in_it = |it: &Absent<'_>| {
+            let may_be_unnamed =
+                if let Lack::Missing(left) = it.lack { left >= start } else { state.movers.is_empty() };
+            names_nobody || may_be_unnamed || self.blame_of(it.site) > 0
+        };
+        if self.absences.fires_on_silence {
+            // Absence cannot bring such a value back, but it can take away all the sites that know of a key.
+            let may_know = |it: &&Absent<'_>| {
+                it.stand_in.map_or(was_in_it(it), |it| it.word.sums.get(self.key).is_some())
+            };
+            return hiding.filter(|_| !self.is_known).filter(may_know).map(|it| it.site).collect();
+        }
+        let crowded = || self.crowded.iter().copied().filter(|_| state.incident.is_some());
+        let unheard = hiding.clone().filter(|it| !self.has_stand_in(it) && was_in_it(it));
+        let unheard = Vec::from_iter(unheard.map(|it| it.site).chain(crowded()));
+        let movers = Vec::from_iter(hiding.map(|it| it.site).filter(|site| self.blame_of(*site) > 0));
+        if state.movers.is_empty() || self.part_of(&unheard) >= HOLDING_PART {
+            unheard
+        } else if self.part_of(&movers) >= CHIEF_PART {
+            movers
+        } else {
+            Vec::new()
+        }
+    }
+
+    /// Some sites' part of the move. If they are most of a full list of movers, the unnamed ones are taken to be with them.
+    fn part_of(&self, sites: &[SiteId]) -> u32 {
+        let parts = || sites.iter().map(|site| self.blame_of(*site)).filter(|part| *part > 0);
+        let has_unnamed = self.state.movers.len() >= Blame::NAMED && 2 * parts().count() > Blame::NAMED;
+        let unnamed = Blame::WHOLE.saturating_sub(self.state.movers.iter().map(|mover| mover.part).sum());
+        parts().sum::<u32>() + if has_unnamed { unnamed } else { 0 }
+    }
+
+    fn is_over_without(&self, sites: &[SiteId]) -> bool {
+        self.is_forgotten()
+            || self.elsewhere(sites).is_some_and(|sums| self.level(&sums) <= Some(Level::Back))
+    }
+
+    /// Whether it is back only because no site at hand knows of it.
+    fn is_forgotten(&self) -> bool {
+        !self.is_known && self.absences.fires_on_silence
+    }
+
+    /// Finds the fewest absent sites without which the presumed value is back.
+    fn find_holders(&self, is_back: bool, hold: &mut Hold) {
+        let (moves, suspects) = (self.moves(is_back), self.suspects(GapKind::Refused));
+        let chief = moves.iter().take_while(|(_, moved)| *moved >= moves[0].1 / 10.0).count();
+        let others = self
+            .absences
+            .sites
+            .iter()
+            .map(|it| it.site)
+            .filter(|_| is_back && !self.absences.fires_on_silence);
+        let tries = [(chief, Vec::new()), (moves.len(), Vec::new()), (moves.len(), others.collect())];
+        hold.failing = chief;
+        hold.holders = tries.into_iter().find_map(|(count, others)| {
+            let mut holders = Vec::from_iter(moves[..count].iter().map(|(site, _)| *site));
+            for site in suspects.iter().chain(&others) {
+                holders.extend((!holders.contains(site)).then_some(*site));
+            }
+            self.is_over_without(&holders).then_some(holders)
+        });
+    }
+
+    /// The sites whose stand-ins take the seen value toward the limit, and how far, the furthest first.
+    fn moves(&self, is_back: bool) -> Vec<(SiteId, f64)> {
+        if self.absences.sites.is_empty() {
+            return Vec::new();
+        }
+        let condition = Condition { min_records: 0, ..self.rule().condition.clone() };
+        let sign = if matches!(condition.limit, Limit::Above(_)) { 1.0 } else { -1.0 };
+        let excess = |sums: &[i128]| Some(sign * (condition.estimate(sums)? - condition.limit.threshold()));
+        // A group with too few records is back, whatever their value.
+        let seen = excess(self.sums).map_or(0.0, |excess| if is_back { excess.min(0.0) } else { excess });
+        let moved = |absent: &Absent<'_>| {
+            let stand_in = self.absences.stand_in(absent, self.key, self.as_at_start(GapKind::Refused))?;
+            let moved = excess(&super::add_up(stand_in.len(), [self.sums, &stand_in]))? - seen;
+            (moved > 0.0).then_some((absent.site, moved))
+        };
+        let mut moves = Vec::from_iter(self.absences.sites.iter().filter_map(moved));
+        moves.sort_by(|a, b| b.1.total_cmp(&a.1));
+        moves
+    }
+
+    fn has_returned(&self, last: Option<&Cut>) -> bool {
+        let AlertState { holders, opening, .. } = self.state;
+        let is_new = |site: &SiteId| last.map_or(self.is_complete(*site), |cut| !cut.covers(*site));
+        let was_pending = opening.is_some_and(|wait| {
+            wait.since <= last.map_or(self.absences.tick - PROMISE_MS / TICK_MS, |cut| cut.tick)
+        });
+        let mut awaited = self
+            .absences
+            .at_hand()
+            .filter(|site| holders.binary_search(site).is_ok() || (holders.is_empty() && last.is_some()));
+        !was_pending && awaited.any(|site| is_new(&site) && !self.crowded.contains(&site))
+    }
+
+    /// Whether the seen value, which is not back, is the held incident going on.
+    fn is_resumed(&self) -> bool {
+        let holders = &self.state.holders;
+        let has_no_gaps = self.absences.sites.is_empty() && self.crowded.is_empty();
+        let is_theirs = || {
+            let filling = Filling { aged_at: self.absences.tick, up_to: GapKind::Unseen, except: holders };
+            self.level(&self.absences.presume(self.key, self.sums, filling)) > Some(Level::Back)
+                && self.is_over_without(holders)
+        };
+        has_no_gaps || holders.iter().any(|site| self.is_complete(*site)) || is_theirs()
+    }
+}

@@ -1,0 +1,167 @@
+//! What sites last said before their sums got a gap. Only the leader's memory holds it, and no status rests on it.
+
+use std::collections::BTreeMap;
+
+use safezone_rules::Rule;
+use safezone_zones::Finding;
+
+use crate::timing::ABSENCE_TICKS;
+use crate::{Caveat, Gaps, LogId, SiteId, Tick};
+
+/// Names a key for as long as its rule's sums stay the same, under any prover.
+pub(crate) type KeyId = u64;
+
+/// One row of numbers for each of some keys.
+#[derive(Clone, Debug)]
+pub(crate) struct Rows<Number = i128> {
+    /// In order.
+    keys: Vec<KeyId>,
+    numbers: Vec<Number>,
+}
+
+impl<Number> Default for Rows<Number> {
+    fn default() -> Self {
+        Self { keys: Vec::new(), numbers: Vec::new() }
+    }
+}
+
+impl<Number> Rows<Number> {
+    pub fn get(&self, key: KeyId) -> Option<&[Number]> {
+        let nth = self.keys.binary_search(&key).ok()?;
+        self.numbers.chunks_exact(self.numbers.len() / self.keys.len()).nth(nth)
+    }
+}
+
+/// The rows must have one length.
+impl<Number: Copy, Row: AsRef<[Number]>> FromIterator<(KeyId, Row)> for Rows<Number> {
+    fn from_iter<All: IntoIterator<Item = (KeyId, Row)>>(all: All) -> Self {
+        let mut rows = Vec::from_iter(all);
+        rows.sort_unstable_by_key(|(key, _)| *key);
+        let numbers = rows.iter().flat_map(|(_, row)| row.as_ref()).copied().collect();
+        Self { keys: rows.into_iter().map(|(key, _)| key).collect(), numbers }
+    }
+}
+
+/// The last that a prover had of one site, before that went missing or a gap began in its sums.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct LastWord {
+    pub tick: Tick,
+    pub log: LogId,
+    /// What those sums already lacked.
+    pub gaps: Gaps,
+    pub sums: Rows,
+    /// The same keys' sums over the sites at hand, if the rule [fires on silence](fires_on_silence).
+    pub totals: Rows,
+    /// Those sites include all whose last words came at this tick or later, or together with this one.
+    pub totals_tick: Tick,
+    /// The positive floors under the margins of other keys.
+    pub floors: Rows<f64>,
+}
+
+impl LastWord {
+    /// Whether sums with the `new` log and gaps lack something that those with the `old` had. What a log never
+    /// held, no sums have had.
+    pub fn is_outlived(old: (LogId, &Gaps), new: (LogId, &Gaps)) -> bool {
+        old.0 != new.0
+            || (new.1.is_growing() && !old.1.is_growing())
+            || new
+                .1
+                .causes()
+                .any(|cause| !old.1.has(cause) && !matches!(cause, Caveat::ShortLog | Caveat::LacksField(_)))
+    }
+}
+
+/// A site's last word, with the gaps that it already had filled in.
+#[derive(Clone, Debug)]
+pub(super) struct StandIn {
+    pub word: LastWord,
+    /// When the site was found to be missing, or to have its gap.
+    pub since: Tick,
+}
+
+impl StandIn {
+    /// Whether the site may only be restarting.
+    pub fn is_fresh_at(&self, tick: Tick) -> bool {
+        tick < self.since + ABSENCE_TICKS
+    }
+
+    /// Whether it has not run out.
+    pub fn counts_at(&self, rule: &Rule, tick: Tick) -> bool {
+        self.weights_at(rule, tick).any(|weight| weight > 0.0)
+    }
+
+    /// For each sum, the most of it that may count: all at first, and then what a dead site would still have in the window.
+    pub fn weights_at(&self, rule: &Rule, tick: Tick) -> impl Iterator<Item = f64> {
+        rule.windows.iter().map(move |window| {
+            let ticks = window.ticks_at(tick.0);
+            let left = self.since.0.clamp(ticks.start, ticks.end) - ticks.start;
+            if self.is_fresh_at(tick) { 1.0 } else { left as f64 / (ticks.end - ticks.start).max(1) as f64 }
+        })
+    }
+}
+
+/// The stand-ins of one monitor's sites.
+#[derive(Clone, Debug, Default)]
+pub(super) struct StandIns(BTreeMap<SiteId, StandIn>);
+
+impl StandIns {
+    pub fn of(&self, site: SiteId) -> Option<&StandIn> {
+        self.0.get(&site)
+    }
+
+    /// Makes a site's last word its stand-in from `since` on. An earlier stand-in fills the gaps that the word has.
+    pub fn add(&mut self, rule: &Rule, site: SiteId, mut word: LastWord, since: Tick) {
+        let old = self.of(site).map(|old| &old.word);
+        // A site on a new disk learns of its loss from the leader, and takes its first sums for complete.
+        let says_less = |old: &LastWord| {
+            word.tick <= old.tick || (word.log != old.log && !word.gaps.has(&Caveat::LostInput))
+        };
+        if word.gaps.has(&Caveat::Filling) || old.is_some_and(says_less) {
+            return;
+        }
+        if !word.gaps.is_empty() {
+            let uncovered = Vec::from_iter(rule.windows.iter().map(|it| word.gaps.uncovered(*it, word.tick)));
+            let rows = word.sums.numbers.chunks_exact_mut(rule.condition.dims());
+            for (key, row) in word.sums.keys.iter().zip(rows) {
+                match old.and_then(|old| old.sums.get(*key)) {
+                    Some(old) => {
+                        add_scaled(rule, row, old, uncovered.iter().map(|it| it.unseen + it.refused))
+                    }
+                    None => {
+                        let covered = row.to_vec();
+                        add_scaled(rule, row, &covered, uncovered.iter().map(|it| stretch(it.unseen)));
+                    }
+                }
+            }
+        }
+        self.0.insert(site, StandIn { word, since });
+    }
+
+    /// Keeps those that pass a test.
+    pub fn retain(&mut self, keep: impl Fn(SiteId, &StandIn) -> bool) {
+        self.0.retain(|site, stand_in| keep(*site, stand_in));
+    }
+}
+
+/// Whether a window with no records is across, as for a total with `below`. Only records can bring such a value back.
+pub(crate) fn fires_on_silence(rule: &Rule) -> bool {
+    let condition = safezone_zones::Condition { min_records: 0, ..rule.condition.clone() };
+    matches!(condition.judge(&vec![0; condition.dims()]), Finding::Across(_))
+}
+
+/// How many times the covered part of a window goes into the `uncovered` part. With nothing covered there is no telling.
+pub(super) fn stretch(uncovered: f64) -> f64 {
+    if uncovered < 1.0 { uncovered / (1.0 - uncovered) } else { 0.0 }
+}
+
+/// Adds to each of the `sums` so many times the same sum of `more`.
+#[expect(clippy::cast_possible_truncation, reason = "a guess is rounded to whole units, and saturates")]
+pub(super) fn add_scaled(rule: &Rule, sums: &mut [i128], more: &[i128], times: impl Iterator<Item = f64>) {
+    // A variance is a small difference of large sums, so those must be of a whole number of records.
+    let count = rule.condition.count(more) as f64;
+    let is_per_record = rule.condition.statistic.is_per_record() && count > 0.0;
+    for ((sum, more), times) in sums.iter_mut().zip(more).zip(times) {
+        let times = if is_per_record { (count * times).round() / count } else { times };
+        *sum = sum.saturating_add((*more as f64 * times).round() as i128);
+    }
+}

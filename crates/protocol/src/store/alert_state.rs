@@ -1,0 +1,140 @@
+//! What the store holds of one alert.
+
+use safezone_rules::Rule;
+use serde::{Deserialize, Serialize};
+
+use crate::{BlindSpot, Incident, SiteId, Tick};
+
+/// What a new leader must know about an alert to carry on where the last one stopped. A calm alert has the default.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AlertState {
+    /// Its live incident.
+    pub incident: Option<Incident>,
+    /// Why nobody knows whether it fires. That lasts until it fires, or has been back for `keep_firing_for`.
+    pub unknown: Option<BlindSpot>,
+    /// The wait of `for`.
+    pub opening: Option<Wait>,
+    /// How far the value over the data at hand has recovered.
+    pub seen: Recovery,
+    /// The same for the value with what the absent sites last said.
+    pub presumed: Recovery,
+    /// The sites that a held incident waits for, in order.
+    pub holders: Vec<SiteId>,
+    /// The sites that did most to take the value across. It is empty if they are not known.
+    pub movers: Vec<Blame>,
+    /// The rule's two [`Rule::wait_fingerprints`], side by side.
+    pub fingerprint: u64,
+    /// The tick of the cut at which its incident or its finding last changed, or of a later one between two rounds.
+    /// No older cut may be judged, under any rules or leader. A calm key has one only until the next round of all keys.
+    pub changed: Tick,
+    /// For how many ticks its waits could go without a finding when they last had one. An edit may have shortened the lease since.
+    pub gap: u64,
+}
+
+/// A run of judged ticks at which a value was on the other side of the limit.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Wait {
+    /// The first of them.
+    pub since: Tick,
+    /// The last of them.
+    pub seen: Tick,
+}
+
+/// How far a value has got with `keep_firing_for`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Recovery {
+    /// It is not back past `recover_at`, or the alert is calm.
+    #[default]
+    NotBegun,
+    /// It is back, and has not been for long enough.
+    Waiting(Wait),
+    /// It has been back for long enough.
+    Done,
+}
+
+/// One site's part of a value's move toward its limit.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Blame {
+    /// The site.
+    pub site: SiteId,
+    /// Its part, out of [`Self::WHOLE`].
+    pub part: u32,
+}
+
+impl Blame {
+    /// The parts of all sites add up to this, with those that are too small to be named.
+    pub const WHOLE: u32 = 10_000;
+
+    /// So many sites are named for one move.
+    pub(crate) const NAMED: usize = 10;
+}
+
+impl Recovery {
+    /// Its wait, if one is running.
+    pub fn wait(self) -> Option<Wait> {
+        if let Self::Waiting(wait) = self { Some(wait) } else { None }
+    }
+}
+
+impl AlertState {
+    /// That of a key whose alert was ended at `tick`, since no monitor has it any more. It is kept for a lease.
+    pub(crate) fn ended_at(tick: Tick) -> Self {
+        Self { changed: tick, ..Self::default() }
+    }
+
+    /// Whether it only says when a key's alert was ended, since no monitor had it any more.
+    pub fn has_ended(&self) -> bool {
+        self.changed > Tick(0) && *self == Self::ended_at(self.changed)
+    }
+
+    /// What is left of it under a rule that may have been edited since. An incident goes on, and a wait survives only if
+    /// it is still a wait for the same thing.
+    #[must_use]
+    pub fn under(&self, rule: &Rule) -> Self {
+        let is_same = |nth: usize, stored: u64| {
+            let known = [rule.wait_fingerprints, rule.former_wait_fingerprints];
+            known.iter().chain(&rule.retyped_wait_fingerprints).any(|both| u64::from(both[nth]) == stored)
+                // The oldest stores have the fingerprint of the whole rule.
+                || self.fingerprint == rule.fingerprint
+        };
+        let [to_fire, to_recover] = rule.wait_fingerprints.map(u64::from);
+        let mut state = Self { fingerprint: to_fire << 32 | to_recover, ..self.clone() };
+        state.opening.take_if(|_| !is_same(0, self.fingerprint >> 32));
+        if !is_same(1, self.fingerprint & 0xffff_ffff) {
+            (state.seen, state.presumed) = Default::default();
+        }
+        state
+    }
+
+    /// Ends the waits of `keep_firing_for` that pass a test.
+    pub(crate) fn end_recoveries_if(&mut self, test: impl Fn(Wait) -> bool) {
+        for recovery in [&mut self.seen, &mut self.presumed] {
+            if recovery.wait().is_some_and(&test) {
+                *recovery = Recovery::NotBegun;
+            }
+        }
+    }
+
+    /// The same for all of its waits.
+    pub(crate) fn end_waits_if(&mut self, test: impl Fn(Wait) -> bool) {
+        self.opening.take_if(|wait| test(*wait));
+        self.end_recoveries_if(test);
+    }
+
+    /// Since when the value has been across the limit, if the alert is waiting out its `for`.
+    pub fn pending_since(&self) -> Option<Tick> {
+        self.opening.map(|wait| wait.since)
+    }
+
+    /// Since when both values have been back, if the alert is waiting out its `keep_firing_for`.
+    pub fn recovering_since(&self) -> Option<Tick> {
+        let both = [self.seen, self.presumed];
+        let since = both.iter().filter_map(|recovery| Some(recovery.wait()?.since)).max();
+        since.filter(|_| !both.contains(&Recovery::NotBegun))
+    }
+
+    /// Whether it may have fired or recovered in a time of which the store says nothing.
+    pub fn is_unknown(&self) -> bool {
+        self.unknown == Some(BlindSpot::UnknownPast)
+    }
+}

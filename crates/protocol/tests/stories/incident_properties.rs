@@ -1,0 +1,179 @@
+//! What holds of incidents under random values and faults, with real sites and a real leader.
+
+use proptest::collection::vec;
+use proptest::prelude::*;
+use safezone_protocol::{Caveat, Gap, Gaps, LogId};
+
+use crate::incidents::{pages, told};
+use crate::stage::Stage;
+
+const BEAT_MS: u64 = 1_500;
+const WINDOW_BEATS: i128 = 20;
+
+/// Each site's records in a full window.
+const RECORDS: i128 = 1_000;
+
+/// A rule whose limit lies at a total `x` of 1,500 over three sites.
+#[derive(Clone, Debug)]
+struct Rule {
+    /// Its value, the side on which it fires, and the total `x` that makes one unit of its value.
+    kind: (&'static str, &'static str, f64),
+    is_keyed: bool,
+    /// How far `recover_at` lies from the limit.
+    slack: i128,
+    /// In beats.
+    wait: usize,
+    keep: usize,
+}
+
+fn rules() -> impl Strategy<Value = Rule> {
+    let kinds = vec![("mean(x)", "above", 3_000.0), ("sum(x)", "above", 1.0), ("sum(x)", "below", 1.0)];
+    let waits = || prop_oneof![Just(0_usize), 1..4_usize];
+    (proptest::sample::select(kinds), any::<bool>(), prop_oneof![Just(0), Just(300)], waits(), waits())
+        .prop_map(|(kind, is_keyed, slack, wait, keep)| Rule { kind, is_keyed, slack, wait, keep })
+}
+
+/// Each site's total `x`.
+fn loads() -> impl Strategy<Value = [i128; 3]> {
+    proptest::array::uniform3(0..=RECORDS)
+}
+
+impl Rule {
+    /// How far a total is beyond the limit.
+    fn excess(&self, loads: [i128; 3]) -> i128 {
+        (loads.iter().sum::<i128>() - 1_500) * if self.kind.1 == "above" { 1 } else { -1 }
+    }
+
+    /// A calm fleet, just before a beat is sealed.
+    fn stage(&self) -> Stage {
+        let (Self { wait, keep, .. }, (value, side, unit)) = (self, self.kind);
+        let recover_at = 1_500 + if side == "above" { -self.slack } else { self.slack };
+        let recover_at = (self.slack > 0).then(|| format!("recover_at = {:?}\n", recover_at as f64 / unit));
+        let config = format!(
+            "fields = {{ customer.type = 'string', x.type = 'number' }}\n[[rule]]\nname = 'r'\nwindow = '30s'\n\
+             value = '{value}'\n{side} = {:?}\nfor = '{}ms'\nkeep_firing_for = '{}ms'\n{}{}",
+            1_500.0 / unit,
+            *wait as u64 * BEAT_MS,
+            *keep as u64 * BEAT_MS,
+            recover_at.unwrap_or_default(),
+            if self.is_keyed { "by = ['customer']" } else { "" },
+        );
+        let mut stage = Stage::with_config(1, &config);
+        stage.keeps_marks = true;
+        stage.customers.iter_mut().for_each(|customers| customers.clear());
+        load(&mut stage, [if side == "above" { 100 } else { 900 }; 3]);
+        stage.run_to(15.05);
+        stage.changes.clear();
+        stage
+    }
+}
+
+fn load(stage: &mut Stage, loads: [i128; 3]) {
+    (0..3).for_each(|site| set(stage, site, [RECORDS, loads[site]]));
+}
+
+fn set(stage: &mut Stage, site: usize, sums: [i128; 2]) {
+    stage.windows[site] = sums;
+    stage.set(site, "acme", sums);
+}
+
+/// One site's absence, in beats.
+#[derive(Clone, Copy, Debug)]
+struct Absence {
+    from: i128,
+    length: i128,
+    loses_its_disk: bool,
+}
+
+/// Each is of under two minutes.
+fn absences() -> impl Strategy<Value = [Option<Absence>; 3]> {
+    let absence = (0..30_i128, 1..80_i128, proptest::bool::weighted(0.3))
+        .prop_map(|(from, length, loses_its_disk)| Absence { from, length, loses_its_disk });
+    proptest::array::uniform3(proptest::option::weighted(0.7, absence))
+}
+
+/// Plays some absences to their end, while the sites take the loads in turn, each for ten beats.
+fn play(stage: &mut Stage, loads: &[[i128; 3]], absences: [Option<Absence>; 3]) {
+    let loads = loads.iter().cycle().flat_map(|loads| [*loads; 10]);
+    for (beat, loads) in (0..140).zip(loads) {
+        load(stage, loads);
+        for (site, absence) in absences.into_iter().enumerate() {
+            let Some(Absence { from, length, loses_its_disk }) = absence else { continue };
+            let back_for = beat - from - length;
+            if loses_its_disk && (0..WINDOW_BEATS).contains(&back_for) {
+                set(stage, site, [RECORDS, loads[site]].map(|sum| sum * back_for / WINDOW_BEATS));
+                stage.logs[site] = LogId(8);
+            }
+            if beat == from {
+                stage.cut_off.insert((site, 0));
+            } else if back_for == 0 {
+                stage.cut_off.remove(&(site, 0));
+                stage.restart(site);
+            }
+        }
+        stage.run(BEAT_MS);
+    }
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig { failure_persistence: None, ..ProptestConfig::default() })]
+
+    #[test]
+    fn without_gaps_incidents_follow_the_plain_rule(rule in rules(), spells in vec((loads(), 1..6_usize), 1..15)) {
+        let (mut stage, mut expected, mut run) = (rule.stage(), Vec::new(), 0);
+        for loads in spells.into_iter().flat_map(|(loads, beats)| vec![loads; beats]) {
+            let is_firing = expected.last() == Some(&"firing");
+            let is_across = rule.excess(loads) > if is_firing { -rule.slack } else { 0 };
+            run = if is_across == is_firing { 0 } else { run + 1 };
+            if run > if is_firing { rule.keep } else { rule.wait } {
+                expected.push(if is_firing { "resolved" } else { "firing" });
+                run = 0;
+            }
+            load(&mut stage, loads);
+            stage.run(BEAT_MS);
+            prop_assert_eq!(&told(&stage), &expected);
+        }
+    }
+
+    #[test]
+    fn on_steady_traffic_no_short_absence_opens_closes_or_repeats_a_page(rule in rules(), loads in loads(), absences in absences()) {
+        // The leader has no sums of a calm key that its floors prove.
+        let are_sums_known = !rule.is_keyed || rule.kind.0 == "sum(x)" || rule.excess(loads) > 0;
+        prop_assume!(are_sums_known && rule.excess(loads).abs() > 30);
+        let mut stage = rule.stage();
+        load(&mut stage, loads);
+        stage.run(10 * BEAT_MS);
+        let before = told(&stage);
+        play(&mut stage, &[loads], absences);
+        prop_assert_eq!(told(&stage), before);
+    }
+
+    #[test]
+    fn every_page_and_resolution_names_a_cut_whose_value_is_on_that_side(rule in rules(), loads in vec(loads(), 2..8), absences in absences()) {
+        let mut stage = rule.stage();
+        play(&mut stage, &loads, absences);
+        let rule = &stage.rules().rules()[0];
+        for (_, change) in pages(&stage) {
+            let (sums, is_page) = (&change.status.decision().unwrap().sums, change.incident.unwrap().is_live());
+            let condition = if is_page { rule.condition.clone() } else { rule.recovery() };
+            prop_assert_eq!(condition.judge(sums).side() == Some(safezone_zones::Side::Across), is_page);
+        }
+    }
+
+    #[test]
+    fn refused_input_delays_no_page(rule in rules(), spells in vec((loads(), any::<[bool; 3]>()), 1..20)) {
+        let rule = Rule { wait: 0, ..rule };
+        let mut stage = rule.stage();
+        for (loads, refusing) in spells {
+            let from = stage.first().1.tick();
+            for (gaps, is_growing) in stage.gaps.iter_mut().zip(refusing).filter(|(gaps, now)| gaps.is_growing() != *now) {
+                let began = gaps.iter().map(|gap| gap.from).min().unwrap_or(from);
+                *gaps = Gaps::from_iter([Gap { cause: Caveat::InputBlocked, from: began, through: from, is_growing }]);
+            }
+            load(&mut stage, loads);
+            stage.run(2 * BEAT_MS);
+            let open = pages(&stage).last().is_some_and(|(_, change)| change.incident.unwrap().is_live());
+            prop_assert!(open || rule.excess(loads) <= 0);
+        }
+    }
+}

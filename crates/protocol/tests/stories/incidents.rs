@@ -1,0 +1,352 @@
+//! One incident is one page, whichever sites come and go. Each story is told of plain rules and of a keyed one.
+
+use safezone_protocol::{Caveat, Change, Gap, Gaps, KeySet, LogId, Phase, SiteId, Status};
+
+use crate::groups::{ERRORS, FAILING, HEALTHY};
+use crate::pages::configs;
+use crate::stage::{CALM, SKEWED, Stage};
+use crate::tell::assert_first;
+
+/// What on-call has been told, each with the change behind it. An incident that replaces another pages before that resolves.
+pub fn pages(stage: &Stage) -> Vec<(&'static str, &Change)> {
+    let (mut told, mut open) = (Vec::new(), None);
+    for change in stage.changes.iter().filter(|change| change.incident.is_some()) {
+        let live = change.incident.filter(|it| it.is_live()).map(|it| it.id);
+        told.extend((live.is_some() && live != open).then_some(("firing", change)));
+        told.extend((open.is_some() && live != open).then_some(("resolved", change)));
+        open = live;
+    }
+    told
+}
+
+pub fn told(stage: &Stage) -> Vec<&'static str> {
+    pages(stage).into_iter().map(|(state, _)| state).collect()
+}
+
+fn last_of_incident(stage: &Stage) -> &Change {
+    stage.changes.iter().rfind(|change| change.incident.is_some()).unwrap()
+}
+
+fn assert_held_by(stage: &Stage, site: u32, config: &str) {
+    let last = last_of_incident(stage);
+    assert_eq!(
+        (last.incident.unwrap().phase, &last.holders[..]),
+        (Phase::Held, &[SiteId(site)][..]),
+        "{config}"
+    );
+}
+
+fn set_failing(stage: &mut Stage, site: usize, is_failing: bool) {
+    stage.windows[site] = if is_failing { SKEWED } else { CALM };
+    stage.set(site, "acme", if is_failing { FAILING } else { HEALTHY });
+}
+
+fn bring_back(stage: &mut Stage, site: usize) {
+    stage.cut_off.remove(&(site, 0));
+    stage.redial(site);
+}
+
+fn with_any_waits() -> impl Iterator<Item = String> {
+    ["", "for = '2s'", "keep_firing_for = '2s'"].into_iter().flat_map(configs)
+}
+
+/// By 30 s, site 2 is missing, and site 1 has failed and paged.
+fn paged_beside_a_missing_site(config: &str) -> Stage {
+    let mut stage = Stage::with_config(1, config);
+    stage.keeps_marks = true;
+    stage.run_to(5.0);
+    stage.cut_off.insert((2, 0));
+    stage.run_to(20.0);
+    set_failing(&mut stage, 1, true);
+    stage.run_to(30.0);
+    assert_eq!(told(&stage), ["firing"], "{config}");
+    stage
+}
+
+/// By 50 s, site 1 has gone dark too.
+fn held_by_a_dark_site(config: &str) -> Stage {
+    let mut stage = paged_beside_a_missing_site(config);
+    stage.cut_off.insert((1, 0));
+    stage.run_to(50.0);
+    assert_held_by(&stage, 1, config);
+    stage
+}
+
+/// A gap that begins at 30 s, and grows.
+fn refusal(cause: Caveat) -> Gaps {
+    let from = Stage::tick_ending(30.0);
+    Gaps::from_iter([Gap { cause, from, through: from, is_growing: true }])
+}
+
+fn refusals() -> [Gaps; 3] {
+    [Caveat::InputBlocked, Caveat::LateRecords, Caveat::AbsentField("status".into())].map(refusal)
+}
+
+#[test]
+fn an_incident_resolves_and_the_next_pages_while_a_bystander_is_missing() {
+    for config in with_any_waits() {
+        let mut stage = paged_beside_a_missing_site(&config);
+        set_failing(&mut stage, 1, false);
+        stage.run(5_000);
+        assert_eq!(told(&stage), ["firing", "resolved"], "{config}");
+        set_failing(&mut stage, 0, true);
+        stage.run(5_000);
+        assert_eq!(told(&stage), ["firing", "resolved", "firing"], "{config}");
+    }
+}
+
+#[test]
+fn a_failing_site_that_goes_dark_holds_its_incident_through_a_takeover_until_it_is_back_and_well() {
+    for config in with_any_waits() {
+        let mut stage = held_by_a_dark_site(&config);
+        stage.run_to(200.0);
+        stage.restore(stage.back_up());
+        stage.run_to(220.0);
+        assert_eq!(told(&stage), ["firing"], "{config}");
+        set_failing(&mut stage, 1, false);
+        bring_back(&mut stage, 1);
+        stage.run(15_000);
+        assert_eq!(told(&stage), ["firing", "resolved"], "{config}");
+    }
+}
+
+#[test]
+fn a_failing_site_that_is_lost_together_with_the_leader_holds_its_incident() {
+    for config in with_any_waits() {
+        let mut stage = paged_beside_a_missing_site(&config);
+        stage.cut_off.insert((1, 0));
+        stage.restore(stage.back_up());
+        stage.run_to(60.0);
+        assert_eq!(told(&stage), ["firing"], "{config}");
+        set_failing(&mut stage, 1, false);
+        bring_back(&mut stage, 1);
+        stage.run(15_000);
+        assert_eq!(told(&stage), ["firing", "resolved"], "{config}");
+    }
+}
+
+#[test]
+fn a_holder_that_returns_failing_pages_nobody() {
+    for config in with_any_waits() {
+        let mut stage = held_by_a_dark_site(&config);
+        bring_back(&mut stage, 1);
+        stage.run(10_000);
+        assert_eq!(
+            (told(&stage), last_of_incident(&stage).incident.unwrap().phase),
+            (vec!["firing"], Phase::Open),
+            "{config}"
+        );
+    }
+}
+
+#[test]
+fn a_failure_elsewhere_replaces_a_held_incident() {
+    for config in with_any_waits() {
+        let mut stage = held_by_a_dark_site(&config);
+        set_failing(&mut stage, 0, true);
+        stage.run(5_000);
+        assert_eq!(told(&stage), ["firing", "firing", "resolved"], "{config}");
+    }
+}
+
+#[test]
+fn retiring_the_holder_resolves_an_incident() {
+    for config in with_any_waits() {
+        let mut stage = held_by_a_dark_site(&config);
+        stage.edit_fleet(|fleet| fleet.sites[1].retired = true);
+        stage.run(15_000);
+        assert_eq!(told(&stage), ["firing", "resolved"], "{config}");
+    }
+}
+
+#[test]
+fn a_failing_site_on_a_new_disk_holds_its_incident_until_what_it_lost_has_left_the_window() {
+    for config in configs("window = '30s'") {
+        let mut stage = paged_beside_a_missing_site(&config);
+        set_failing(&mut stage, 1, false);
+        stage.logs[1] = LogId(8);
+        stage.restart(1);
+        stage.run_to(58.0);
+        assert_held_by(&stage, 1, &config);
+        stage.run_to(73.0);
+        assert_eq!(told(&stage), ["firing", "resolved"], "{config}");
+    }
+}
+
+#[test]
+fn a_failing_site_that_refuses_its_input_holds_its_incident() {
+    for (config, gaps) in with_any_waits().flat_map(|it| refusals().map(|gaps| (it.clone(), gaps))) {
+        let mut stage = paged_beside_a_missing_site(&config);
+        stage.gaps[1] = gaps;
+        set_failing(&mut stage, 1, false);
+        stage.run_to(60.0);
+        assert_held_by(&stage, 1, &config);
+        bring_back(&mut stage, 2);
+        assert!(!stage.run_to(70.0).contains("SAFE"), "{config}");
+        stage.gaps[1] = Gaps::default();
+        assert_first(&stage.run_to(85.0), "SAFE", 70.0..=85.0);
+        assert_eq!(told(&stage), ["firing", "resolved"], "{config}");
+    }
+}
+
+#[test]
+fn a_bystander_that_refuses_its_input_holds_no_incident() {
+    for (config, gaps) in with_any_waits().flat_map(|it| refusals().map(|gaps| (it.clone(), gaps))) {
+        let mut stage = paged_beside_a_missing_site(&config);
+        stage.gaps[0] = gaps;
+        stage.run_to(35.0);
+        set_failing(&mut stage, 1, false);
+        stage.run_to(40.0);
+        assert_eq!(told(&stage), ["firing", "resolved"], "{config}");
+    }
+}
+
+#[test]
+fn an_incident_does_not_end_because_the_older_part_of_its_window_is_no_longer_known() {
+    for (config, is_edited) in with_any_waits().flat_map(|it| [(it.clone(), false), (it, true)]) {
+        for caveat in [Caveat::LacksField("x".into()), Caveat::ShortLog] {
+            let mut stage = paged_beside_a_missing_site(&config);
+            stage.caveat = Some(caveat);
+            if is_edited {
+                stage.apply_rules(&format!("{config}\nwindow = '20m'"));
+            }
+            set_failing(&mut stage, 1, false);
+            stage.run_to(60.0);
+            assert_eq!(told(&stage), ["firing"], "{config}");
+            stage.caveat = None;
+            stage.run_to(75.0);
+            assert_eq!(told(&stage), ["firing", "resolved"], "{config}");
+        }
+    }
+}
+
+/// A new rule may lack a field for days, and every disk may stay full as long.
+#[test]
+fn the_next_incident_pages_although_every_site_has_a_gap_and_the_leader_is_replaced() {
+    for config in configs("keep_firing_for = '12s'") {
+        for caveat in [Caveat::LacksField("x".into()), Caveat::InputBlocked] {
+            let mut stage = paged_beside_a_missing_site(&config);
+            stage.caveat = Some(caveat);
+            set_failing(&mut stage, 1, false);
+            stage.run_to(35.0);
+            stage.restore(stage.back_up());
+            stage.run_to(70.0);
+            set_failing(&mut stage, 0, true);
+            let story = stage.run(3_000);
+            assert_eq!(told(&stage).iter().filter(|it| **it == "firing").count(), 2, "{config}: {story}");
+        }
+    }
+}
+
+/// A known issue: see journal/bug-full-site-resolves-page.md. Acme's failures move to site 2, which has no room for it.
+#[test]
+#[should_panic(expected = "it resolves while the failures are hidden")]
+fn an_incident_does_not_end_when_its_failures_move_to_a_full_site() {
+    let mut stage = Stage::keyed(1, ERRORS);
+    stage.customers.iter_mut().for_each(|customers| customers.clear());
+    stage.set(0, "acme", FAILING);
+    stage.run(15_000);
+    (stage.crowded, stage.turned_away) = (Some(2), KeySet::of([KeySet::hash(b"acme")]));
+    stage.run(15_000);
+    assert_eq!((stage.answer_for("acme"), told(&stage)), (Some("UNCERTAIN"), vec!["firing"]));
+    stage.set(0, "acme", HEALTHY);
+    stage.run(15_000);
+    assert_eq!(told(&stage), ["firing"], "it resolves while the failures are hidden");
+}
+
+#[test]
+fn a_bystanders_return_pages_nobody_after_an_incident_has_ended_across_an_edit_or_a_takeover() {
+    for (config, is_edited) in
+        configs("keep_firing_for = '12s'").iter().flat_map(|it| [(it, false), (it, true)])
+    {
+        let mut stage =
+            paged_beside_a_missing_site(&format!("{config}\nresolve_on_partial = {}", !is_edited));
+        set_failing(&mut stage, 1, false);
+        if is_edited {
+            stage.apply_rules(config)
+        } else {
+            stage.restore(stage.back_up())
+        }
+        stage.run_to(60.0);
+        assert_eq!(told(&stage), ["firing", "resolved"], "{config}");
+        bring_back(&mut stage, 2);
+        assert_first(&stage.run_to(80.0), "SAFE", 60.0..=63.0);
+        assert_eq!(told(&stage), ["firing", "resolved"], "{config}");
+    }
+}
+
+#[test]
+fn a_bystanders_return_pages_nobody_while_only_recover_at_keeps_the_incident_open() {
+    let rule =
+        "fields.x.type = 'number'\n[[rule]]\nname = 'r'\nvalue = 'sum(x)'\nabove = 50\nrecover_at = 20";
+    let mut stage = Stage::with_config(1, rule);
+    for (seconds, failures) in [(10.0, 7), (20.0, 100)] {
+        stage.changes.clear();
+        stage.windows = [[100, 7], [100, failures], [100, 7]];
+        stage.run_to(seconds);
+    }
+    stage.cut_off.insert((2, 0));
+    stage.run_to(35.0);
+    stage.windows[1] = [100, 7];
+    stage.run_to(60.0);
+    bring_back(&mut stage, 2);
+    assert_first(&stage.run_to(70.0), "FIRING", 60.0..=63.0);
+    assert_eq!(told(&stage), ["firing"]);
+}
+
+#[test]
+fn without_resolve_on_partial_an_incident_waits_for_a_whole_cut() {
+    for config in configs("resolve_on_partial = false") {
+        let mut stage = paged_beside_a_missing_site(&config);
+        set_failing(&mut stage, 1, false);
+        stage.run_to(60.0);
+        assert_eq!(last_of_incident(&stage).incident.unwrap().phase, Phase::Held, "{config}");
+        bring_back(&mut stage, 2);
+        stage.run(3_000);
+        assert!(matches!(last_of_incident(&stage).status, Status::Safe(_)), "{config}");
+        assert_eq!(told(&stage), ["firing", "resolved"], "{config}");
+    }
+}
+
+#[test]
+fn a_total_pages_two_minutes_after_a_site_that_it_needs_has_died() {
+    let mut stage =
+        Stage::with_config(1, "[[rule]]\nname = 'r'\nvalue = 'count()'\nwindow = '1m'\nbelow = 120000");
+    stage.run_to(10.0);
+    stage.cut_off.insert((0, 0));
+    stage.run_to(130.0);
+    assert_eq!(told(&stage), [""; 0]);
+    stage.run_to(143.0);
+    assert_eq!(told(&stage), ["firing"]);
+    stage.run_to(400.0);
+    bring_back(&mut stage, 0);
+    stage.run(3_000);
+    assert_eq!(told(&stage), ["firing", "resolved"]);
+}
+
+#[test]
+fn a_silent_keys_incident_does_not_end_because_the_site_that_knew_it_is_missing() {
+    let mut stage = Stage::keyed(1, "value = 'sum(status < 500)'\nbelow = 1\n");
+    stage.customers.iter_mut().for_each(|customers| customers.clear());
+    stage.set(0, "cove", [10, 10]);
+    stage.run(15_000);
+    stage.changes.clear();
+    stage.set(0, "cove", [0, 0]);
+    stage.run(5_000);
+    stage.cut_off.insert((0, 0));
+    stage.run(20_000);
+    stage.restore(stage.back_up());
+    stage.run(20_000);
+    bring_back(&mut stage, 0);
+    stage.run(10_000);
+    assert_eq!((told(&stage), stage.answer_for("cove")), (vec!["firing"], Some("FIRING")));
+}
+
+#[test]
+fn a_key_whose_incident_has_ended_is_let_go_although_a_site_stays_missing() {
+    let [.., keyed] = configs("");
+    let mut stage = paged_beside_a_missing_site(&keyed);
+    set_failing(&mut stage, 1, false);
+    stage.run(130_000);
+    assert_eq!((told(&stage), stage.stored_alerts()), (vec!["firing", "resolved"], 0));
+}
