@@ -17,6 +17,8 @@ pub const STREAMS: usize = 2;
 pub const CLIENTS: usize = STREAMS + 2;
 /// A client leaves a stream that has been silent for this long, although it should have a comment every 500 ms.
 const STREAM_SILENCE_MS: u64 = 1000;
+/// If a replica has not opened the stream after this long, the client asks the next, as the API's reference says to.
+const HEAD_START_MS: u64 = 250;
 /// Now and then a client moves for no reason: once in this many looks.
 const RESTLESSNESS: u32 = 500;
 
@@ -36,7 +38,8 @@ struct Stream {
     /// How often it has moved. That and its number decide the replica.
     moves: usize,
     cursor: Option<Epoch>,
-    heard_ms: u64,
+    /// When it gives up on a replica that stays silent.
+    leaves_ms: u64,
     /// Whether the history that it was following has been lost since its last event.
     has_gap: bool,
 }
@@ -135,16 +138,16 @@ impl World<'_> {
             .filter(|process| process.stream_grace.is_running(now_ms))
             .map(|process| process.copy.clone());
         let stays = match copy {
-            _ if is_silent => now_ms < stream.heard_ms + STREAM_SILENCE_MS,
+            _ if is_silent => now_ms < stream.leaves_ms,
             Some(copy) => {
-                stream.heard_ms = now_ms;
+                stream.leaves_ms = now_ms + STREAM_SILENCE_MS;
                 self.read_on(client, &mut stream, &copy);
                 !self.outside.agenda.rng.random_ratio(1, RESTLESSNESS)
             }
             None => false,
         };
         if !stays {
-            (stream.moves, stream.heard_ms) = (stream.moves + 1, now_ms);
+            (stream.moves, stream.leaves_ms) = (stream.moves + 1, now_ms + HEAD_START_MS);
         }
         self.clients.streams[client] = stream;
     }
