@@ -206,7 +206,17 @@ impl World<'_> {
                 self.outside.record.faults.push(FaultSpan { from_ms: heard_ms, until_ms, kind });
             } else {
                 // A site that is told soon afterward to take a new log id is in doubt for a window from then.
-                let soon_ms = heard_ms..heard_ms + self.outside.configs.longest_lease_ms() + RELINK_MS;
+                // It cannot be told while a second process has its name, since neither is believed.
+                let told_ms = heard_ms + self.outside.configs.longest_lease_ms() + RELINK_MS;
+                let told_ms = faults.iter().fold(told_ms, |told_ms, other| match other.kind {
+                    FaultKind::Duplicate { site, .. }
+                        if kind.site() == Some(site) && other.from_ms < told_ms =>
+                    {
+                        told_ms.max(other.until_ms + RELINK_MS)
+                    }
+                    _ => told_ms,
+                });
+                let soon_ms = heard_ms..told_ms;
                 let mut renewals = self.outside.renewals.iter();
                 let renewal = renewals.find(|(site, ms)| kind.site() == Some(*site) && soon_ms.contains(ms));
                 *until_ms += renewal.map_or(0, |(_, ms)| ms - heard_ms);
