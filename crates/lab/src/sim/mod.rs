@@ -25,6 +25,7 @@ mod store;
 mod tests;
 mod text;
 mod visits;
+mod work;
 mod world;
 
 use std::io::Write;
@@ -41,6 +42,7 @@ pub use self::policies::Policy;
 pub use self::saved::{Failure, KnownFailure, Saved};
 pub use self::shrink::shrink;
 pub use self::sometimes::{Coverage, Reached, Sometimes};
+pub use self::work::WorkScale;
 use self::world::World;
 use crate::promises::{self, Record, Severity, Verdict};
 

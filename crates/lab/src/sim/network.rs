@@ -63,9 +63,9 @@ impl Plan {
 }
 
 impl Outside<'_> {
-    /// Until a write to the store takes effect.
-    pub(super) fn store_write_ms(&mut self) -> RangeInclusive<u64> {
-        with_latency(self.network.paths().store_write_ms(&mut self.agenda.rng))
+    /// Until a write to the store takes effect, if it first needs so much work.
+    pub(super) fn store_write_ms(&mut self, work_ms: u64) -> RangeInclusive<u64> {
+        with_latency(work_ms + self.network.paths().store_write_ms(&mut self.agenda.rng))
     }
 
     /// From then until a coordinator knows of it.

@@ -12,7 +12,7 @@ use safezone_rules::RuleSet;
 use safezone_simnet::Links;
 use serde::{Deserialize, Serialize};
 
-use super::{Flow, Input, Lie, Policy, Regions, text};
+use super::{Flow, Input, Lie, Policy, Regions, WorkScale, text};
 
 /// One run. Times count from its start.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -45,6 +45,9 @@ pub struct Plan {
     /// The loss on the sites' paths, the speed of lines, and TCP's settings.
     #[serde(default, skip_serializing_if = "is_default")]
     pub links: Links,
+    /// How long the coordinators' work takes.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub work_scale: WorkScale,
     /// The most that two sound clocks differ by.
     pub skew_ms: u64,
     /// The leader's bounds on keyed rules.
@@ -85,6 +88,7 @@ impl Plan {
             round_trip_ms: 20..=200,
             regions: Regions::default(),
             links: Links::default(),
+            work_scale: WorkScale(1),
             skew_ms: 100,
             bounds: Bounds::default(),
             next_configs: Vec::new(),

@@ -17,6 +17,7 @@ use super::agenda::{Clock, Detail};
 use super::lies::Lie;
 use super::plan::{Cue, Fault, id_of};
 use super::store::{Append, RETRY_MS};
+use super::work::Intake;
 use super::world::{Event, Input, Outside};
 use crate::promises::Oversized;
 
@@ -53,6 +54,7 @@ pub struct Process {
     /// The leader's read lease at the last step.
     pub view: Option<Arc<View>>,
     pub stream_grace: StreamGrace,
+    pub intake: Intake,
     /// The last of the store's elections that it has noticed, and when it did on the steady clock.
     election: (u64, u64),
     /// When it last looked whether the store has gone backward.
@@ -64,6 +66,8 @@ pub struct Process {
     /// The copy as the state machine last heard of it.
     told: Stamp,
     writer: Writer,
+    /// When its latest request is ready to be sent.
+    encoded_ms: u64,
     /// Its latest request, with that one's number and the transaction that was last sent for it.
     request: Option<(u64, Writing, safezone_store::Append)>,
     /// Each process that uses a site's name has a link of its own.
@@ -126,6 +130,8 @@ impl Replica {
             copy: Arc::new(copy),
             view,
             stream_grace,
+            intake: Intake::default(),
+            encoded_ms: 0,
             election: (outside.store.elections, now.steady_ms),
             checked_store_ms: now.steady_ms,
             swept_store_ms: now.steady_ms,
@@ -222,6 +228,7 @@ impl Replica {
                 Output::Store(request) => {
                     self.serial += 1;
                     process.request = None;
+                    process.encoded_ms = outside.agenda.now_ms + outside.plan.work_scale.request_ms(&request);
                     if let Some(writing) = Writing::new(request.into()) {
                         self.write(outside, now, self.serial, writing);
                     }
@@ -246,8 +253,9 @@ impl Replica {
     fn send(&mut self, outside: &mut Outside, serial: u64, writing: Writing, append: safezone_store::Append) {
         let Some(process) = &mut self.process else { return };
         process.request = Some((serial, writing, append.clone()));
-        let (coordinator, expires_ms) = (self.index, outside.agenda.now_ms + APPEND_PATIENCE_MS);
-        let write_ms = outside.store_write_ms();
+        let work_ms = process.encoded_ms.saturating_sub(outside.agenda.now_ms);
+        let (coordinator, expires_ms) = (self.index, outside.agenda.now_ms + work_ms + APPEND_PATIENCE_MS);
+        let write_ms = outside.store_write_ms(work_ms);
         outside.agenda.after(write_ms, Event::Append(Append { coordinator, serial, append, expires_ms }));
     }
 }

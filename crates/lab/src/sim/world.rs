@@ -240,7 +240,11 @@ impl<'a> World<'a> {
     fn handle(&mut self, event: Event) {
         match event {
             Event::Wake(node, deaths, _) if deaths != self.outside.deaths_of(node) => {}
-            Event::Input(node, input) | Event::Wake(node, _, input) => self.deliver(node, input),
+            Event::Input(node, input) => match self.work_ms(node, &input) {
+                None => self.deliver(node, input),
+                Some(ms) => self.outside.wake(node, ms..=ms, input),
+            },
+            Event::Wake(node, _, input) => self.deliver(node, input),
             Event::Network(event) => self.outside.network.handle(&mut self.outside.agenda, event),
             Event::Append(append) => self.outside.append(append),
             Event::Feed(site) => self.feed(site),
@@ -255,6 +259,14 @@ impl<'a> World<'a> {
             Event::End(index) => self.end(index),
             Event::Review => self.review(),
         }
+    }
+
+    /// How long a coordinator takes to get through what a site has sent it.
+    fn work_ms(&mut self, node: Node, input: &Input) -> Option<u64> {
+        let (Node::Coordinator(index), Input::Segment(socket, segment)) = (node, input) else { return None };
+        let Node::Site(_) = self.outside.network.far_node(*socket) else { return None };
+        let intake = &mut self.replicas[index].process.as_mut()?.intake;
+        intake.wait_ms(self.outside.agenda.now_ms, segment, self.outside.plan.work_scale)
     }
 
     fn deliver(&mut self, node: Node, input: Input) {

@@ -20,7 +20,7 @@ use self::config::Config;
 use self::dice::Dice;
 pub(super) use self::scout::scout;
 use self::troubles::Troubles;
-use super::Plan;
+use super::{Plan, WorkScale};
 use crate::scenario::Options;
 
 /// A part of what seeds draw that can be left out of a sweep.
@@ -163,6 +163,7 @@ impl Generator {
         plan.round_trip_ms = dice.pick(&[2..=10, 20..=200, 20..=200, 180..=200]);
         plan.skew_ms = dice.pick(&[0, 100, 100]);
         plan.draw_network(seed);
+        plan.work_scale = if self.is_large { WorkScale(1) } else { WorkScale::draw(seed) };
         plan
     }
 }

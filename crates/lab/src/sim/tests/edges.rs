@@ -145,3 +145,11 @@ fn a_rule_is_not_said_to_be_back_while_a_site_turns_a_failing_key_away() {
     let lent = record.cuts.iter().find(|cut| cut.epoch == own[0].epoch).expect("calm keys name this cut");
     assert_eq!(lent.across, None);
 }
+
+#[test]
+fn work_takes_time_and_too_much_of_it_makes_an_alert_late() {
+    let verdict = |scale| run(&Plan { work_scale: WorkScale(scale), ..plan(1, 5, FLOOD).0 }).verdict;
+    assert_eq!(verdict(1).broken, []);
+    let broken = verdict(6000).broken;
+    assert!(broken.iter().any(|it| it.promise == crate::promises::Promise::AlertInTime), "{broken:#?}");
+}
