@@ -3,10 +3,10 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use safezone_protocol::Tick;
+use safezone_protocol::{TICK_MS, Tick};
 
 use super::leases::missing_sites;
-use super::{Case, DEADLINE_MS, DEADLINE_TICKS, FaultKind, ranges};
+use super::{Case, DEADLINE_MS, DEADLINE_TICKS, FaultKind, SLACK_MS, ranges};
 
 /// What a finding may lack of one site.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -95,6 +95,14 @@ impl Absences {
     /// One site's absences at a tick.
     pub fn at(&self, site: usize, tick: u64) -> impl Iterator<Item = &Absence> + Clone {
         self.by_site.get(&site).into_iter().flatten().filter(move |it| it.ticks.contains(&tick))
+    }
+
+    /// Whether a site could not be heard at any of some ticks.
+    pub fn is_gone(&self, site: usize, ticks: &Range<u64>) -> bool {
+        let mut silences = self.at(site, ticks.start).filter(|it| it.lack == Lack::Silent);
+        silences.any(|it| {
+            it.began + SLACK_MS / TICK_MS < ticks.start && ticks.end + DEADLINE_TICKS <= it.ticks.end
+        })
     }
 
     /// Since when a site may have been absent without a break, up to a tick.

@@ -43,25 +43,36 @@ impl Lean {
     }
 }
 
-/// How much a leader must make of the last sums that it has heard.
+/// How much a leader makes of the last sums that it has heard.
+///
+/// From `alarmed_since` on the alert has been across or firing, so that the leader has followed each site's sums.
 #[derive(Clone, Copy, Debug)]
-pub struct Recall {
-    /// From this tick on the alert has been across or firing, so that the leader has followed each site's sums.
-    pub alarmed_since: u64,
-    /// Whether it must count them in full, wherever it cannot have lost them. Otherwise it may count any part, or none.
-    pub is_full: bool,
+pub enum Recall<'a> {
+    /// It goes by the data at hand.
+    Nothing,
+    /// It may count any part of them, or none.
+    Any { alarmed_since: u64 },
+    /// It counts them in full wherever it cannot have lost them, and those of the sites `at_fault` even where it can.
+    Full { alarmed_since: u64, at_fault: &'a [usize] },
 }
 
-impl Recall {
+impl Recall<'_> {
     /// It may count any part of any sums that it may have heard last.
     pub const LOOSE: Self = Self::loose(u64::MAX);
 
     pub const fn loose(alarmed_since: u64) -> Self {
-        Self { alarmed_since, is_full: false }
+        Self::Any { alarmed_since }
+    }
+
+    fn alarmed_since(self) -> u64 {
+        match self {
+            Self::Nothing => u64::MAX,
+            Self::Any { alarmed_since } | Self::Full { alarmed_since, .. } => alarmed_since,
+        }
     }
 }
 
-type Sums = Vec<i128>;
+pub type Sums = Vec<i128>;
 /// By site, or `None` for the whole fleet, and by key.
 type Histories = HashMap<(Option<usize>, usize), Option<Rc<History>>>;
 
@@ -142,73 +153,91 @@ impl<'a> Guesses<'a> {
         recall: Recall,
         lean: Lean,
     ) -> Option<Vec<Sums>> {
-        let (own, absences) = (self.history(Some(site), alert)?, self.absences().at(site, tick));
-        let (truth, span_ticks) = (own.at(tick), self.case.oracle.rule.span_ticks());
-        let part_after = |ticks: u64| 1.0 - ticks.min(span_ticks) as f64 / span_ticks as f64;
-        let silent_since = absences.clone().find(|it| it.lack == Lack::Silent).map(|it| it.began.min(tick));
-        let began = self.absences().since(site, tick);
-        let heard =
-            self.oldest_heard(alert, site, began, recall)..=silent_since.unwrap_or(tick) + SLACK_MS / TICK_MS;
+        let (own, absences) = (self.history(Some(site), alert)?, self.absences());
+        let has = |lack: Lack| absences.at(site, tick).any(|it| it.lack == lack);
+        let (truth, remains) = (own.at(tick), self.remains(&own, site, tick));
+        let is_gone = absences.is_gone(site, &(tick..tick + self.case.grace_ticks()));
+        let began = absences.since(site, tick);
+        let (is_at_fault, may_forget) = match recall {
+            Recall::Nothing if has(Lack::Unknown) => return None,
+            Recall::Nothing => {
+                return Some(
+                    (!is_gone)
+                        .then_some(truth)
+                        .into_iter()
+                        .chain(remains.into_iter().map(|it| it.0))
+                        .collect(),
+                );
+            }
+            Recall::Any { .. } => (false, true),
+            Recall::Full { .. } if has(Lack::Unknown) || has(Lack::Refused) => (false, true),
+            Recall::Full { at_fault, .. } if at_fault.contains(&site) => (true, false),
+            Recall::Full { .. } => {
+                let may_lack_sums = alert.is_key || tick + self.case.news_ticks() >= began + PATIENCE_TICKS;
+                (
+                    false,
+                    self.may_have_forgotten(began, tick) || may_lack_sums && !self.was_alarmed(began, recall),
+                )
+            }
+        };
+
+        let silent_since =
+            absences.at(site, tick).find(|it| it.lack == Lack::Silent).map(|it| it.began.min(tick));
+        let heard = self.oldest_heard(alert, site, began, recall)
+            ..silent_since.unwrap_or(tick) + SLACK_MS / TICK_MS + 1;
         let mut pasts: Vec<Sums> = heard.clone().rev().map(|tick| own.at(tick)).collect();
         pasts.dedup();
-
-        let may_forget = !recall.is_full
-            || self.may_have_forgotten(began, tick)
-            || absences.clone().any(|it| matches!(it.lack, Lack::Unknown | Lack::Refused))
-            || !self.was_alarmed(began, recall)
-                && (alert.is_key || tick + self.case.news_ticks() >= began + PATIENCE_TICKS);
-        let least = if may_forget {
-            0.0
-        } else {
-            self.shrinkage(alert, site, *heard.start()..*heard.end() + 1, tick)?
-        };
+        let least = if may_forget { 0.0 } else { self.shrinkage(alert, site, heard, tick)? };
         // Only a guess that holds a page back runs out.
-        let overdue_ticks = silent_since.filter(|_| lean == Lean::NotAcross).map_or(0, |since| {
-            let is_silent = self.case.has_fault(Tick(tick).end_ms(), Tick(tick).end_ms(), |it| {
-                *it == FaultKind::Unreachable(site)
-            });
-            if is_silent { tick.saturating_sub(since + PATIENCE_TICKS) } else { 0 }
-        });
-        let most = part_after(overdue_ticks);
+        let overdue_ticks = silent_since
+            .filter(|_| lean == Lean::NotAcross && is_gone)
+            .map_or(0, |since| tick.saturating_sub(since + PATIENCE_TICKS));
+        let most = self.part_left_after(overdue_ticks);
 
-        // Each is what the leader may have of the site, and the least part of its window that this leaves uncovered.
-        let mut bases = vec![];
-        let mut choices = Vec::from_iter((overdue_ticks == 0).then(|| truth.clone()));
-        let lost = ranges::merged(absences.clone().filter_map(|it| match &it.lack {
-            Lack::Lost(ticks) => Some(ticks.clone()),
-            _ => None,
-        }));
-        if absences.clone().any(|it| matches!(it.lack, Lack::Silent | Lack::Unsteady | Lack::Unknown)) {
-            bases.push((vec![0; truth.len()], 1.0));
-        }
-        if overdue_ticks == 0 && absences.clone().any(|it| !matches!(it.lack, Lack::Silent | Lack::Unsteady))
-        {
-            let kept = lost.iter().fold(truth, |kept, ticks| added(&kept, &own.part_at(tick, ticks), -1.0));
-            let window = (tick + 1).saturating_sub(span_ticks)..tick + 1;
-            let uncovered =
-                part_after(ranges::without(vec![window], &lost).iter().map(|it| it.end - it.start).sum());
+        // A site that is at fault and cannot be heard may have recovered, and nobody may count on that.
+        let mut choices = Vec::from_iter((overdue_ticks == 0 && !(is_at_fault && is_gone)).then_some(truth));
+        for (kept, uncovered) in remains.into_iter().filter(|it| overdue_ticks == 0 || it.1 == 1.0) {
             // With nothing to go by, what is left may be stretched over the gap.
-            choices.extend(
-                [0.5, 1.0, 3.0, 9.0, 99.0]
-                    .iter()
-                    .filter(|_| may_forget)
-                    .map(|more| added(&kept, &kept, *more)),
-            );
-            bases.push((kept, uncovered));
-        }
-        for (base, uncovered) in bases {
+            let stretches = [0.5, 1.0, 3.0, 9.0, 99.0].into_iter().filter(|_| may_forget);
+            choices.extend(stretches.map(|more| added(&kept, &kept, more)));
             let least = (least * uncovered).min(most);
             let mut parts = vec![least, most, (least + most) / 2.0];
             parts.dedup();
-            choices.extend(parts.iter().flat_map(|part| pasts.iter().map(|past| added(&base, past, *part))));
+            choices.extend(parts.iter().flat_map(|part| pasts.iter().map(|past| added(&kept, past, *part))));
         }
         choices.dedup();
         Some(choices)
     }
 
+    /// Each thing that a finding may have of an absent site, and the least part of the window that this leaves uncovered.
+    fn remains(&self, own: &History, site: usize, tick: u64) -> Vec<(Sums, f64)> {
+        let (lacks, truth) = (self.absences().at(site, tick).map(|it| &it.lack), own.at(tick));
+        let mut remains = Vec::new();
+        if lacks.clone().any(|lack| matches!(lack, Lack::Silent | Lack::Unsteady | Lack::Unknown)) {
+            remains.push((vec![0; truth.len()], 1.0));
+        }
+        if lacks.clone().any(|lack| !matches!(lack, Lack::Silent | Lack::Unsteady)) {
+            let lost =
+                ranges::merged(lacks.filter_map(|lack| {
+                    if let Lack::Lost(ticks) = lack { Some(ticks.clone()) } else { None }
+                }));
+            let kept = lost.iter().fold(truth, |kept, ticks| added(&kept, &own.part_at(tick, ticks), -1.0));
+            let window = (tick + 1).saturating_sub(self.case.oracle.rule.span_ticks())..tick + 1;
+            let covered_ticks = ranges::without(vec![window], &lost).iter().map(|it| it.end - it.start).sum();
+            remains.push((kept, self.part_left_after(covered_ticks)));
+        }
+        remains
+    }
+
+    /// What is left of the rule's window without so many ticks.
+    fn part_left_after(&self, ticks: u64) -> f64 {
+        let span_ticks = self.case.oracle.rule.span_ticks();
+        1.0 - ticks.min(span_ticks) as f64 / span_ticks as f64
+    }
+
     /// Whether the alert had been across or firing for long enough, when a site went absent, that the leader knew.
     fn was_alarmed(&self, began: u64, recall: Recall) -> bool {
-        recall.alarmed_since.saturating_add(self.case.grace_ticks()) <= began
+        recall.alarmed_since().saturating_add(self.case.grace_ticks()) <= began
     }
 
     /// The oldest tick whose sums may be the last that a leader heard before a site went absent.
@@ -224,7 +253,7 @@ impl<'a> Guesses<'a> {
         };
         let first = Tick::at(case.record.from_ms).0.saturating_sub(case.news_ticks());
         let last_cut = cuts.iter().rfind(is_in).map_or(first, |(cut, _)| *cut);
-        let heartbeat = began.saturating_sub(case.news_ticks()).max(recall.alarmed_since);
+        let heartbeat = began.saturating_sub(case.news_ticks()).max(recall.alarmed_since());
         (if self.was_alarmed(began, recall) { last_cut.max(heartbeat) } else { last_cut }).min(began)
     }
 
@@ -290,7 +319,7 @@ impl<'a> Guesses<'a> {
 
 /// Some sums, and so many times some others.
 #[expect(clippy::cast_possible_truncation, reason = "a part of a sum is rounded to whole units")]
-fn added(sums: &[i128], more: &[i128], times: f64) -> Sums {
+pub fn added(sums: &[i128], more: &[i128], times: f64) -> Sums {
     let part = |more: i128| {
         if times.abs() == 1.0 { more * times as i128 } else { (more as f64 * times).round() as i128 }
     };

@@ -2,7 +2,7 @@
 //!
 //! A broken promise is *wrong* if clients were told something untrue, and otherwise *late*. [`served`], [`findings`],
 //! [`cuts`], [`leases`], [`pages`] and [`epochs`] look for wrong answers, under any fault. [`timing`] looks for late ones,
-//! wherever [`faults`] has no excuse.
+//! wherever [`faults`] has no excuse. [`incidents`] judges what on-call was told, one incident at a time.
 
 mod absences;
 mod blind;
@@ -14,6 +14,7 @@ mod faults;
 mod findings;
 mod groups;
 mod guesses;
+mod incidents;
 mod leases;
 mod lookups;
 mod loss;

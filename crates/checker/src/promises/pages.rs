@@ -1,7 +1,4 @@
-//! What on-call is told: each incident is one page, which is open from when it fires until it is over.
-//!
-//! A page follows a change of status, and the change is judged at its cut. Only a page that follows none is judged by
-//! the truth itself.
+//! Pages follow statuses: on-call is told what the clients are. [`super::incidents`] judges pages by the truth itself.
 
 use std::collections::{BTreeMap, BTreeSet};
 

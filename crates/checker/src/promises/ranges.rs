@@ -33,6 +33,12 @@ pub fn without(ranges: Ranges, holes: &[Range<u64>]) -> Ranges {
     left
 }
 
+/// The parts of some ranges that lie in a span.
+pub fn within(ranges: &[Range<u64>], span: &Range<u64>) -> Ranges {
+    let parts = ranges.iter().map(|range| range.start.max(span.start)..range.end.min(span.end));
+    parts.filter(|part| !part.is_empty()).collect()
+}
+
 /// Where at least `least` of these ranges overlap. `least` must be positive.
 pub fn shared_by(least: usize, ranges: impl IntoIterator<Item = Range<u64>>) -> Ranges {
     weighing(least, ranges.into_iter().map(|range| (range, 1)))
@@ -68,6 +74,7 @@ mod tests {
     fn ranges_are_joined_cut_and_counted() {
         assert_eq!(merged([5..7, 0..2, 2..3, 6..9, 4..4]), [0..3, 5..9]);
         assert_eq!(without(vec![2..10, 12..14], &[0..3, 5..6, 9..13]), [3..5, 6..9, 13..14]);
+        assert_eq!(within(&[0..2, 3..6, 7..9], &(4..8)), [4..6, 7..8]);
         assert_eq!(shared_by(2, [0..4, 2..6, 4..5, 8..9, 8..12]), [2..5, 8..9]);
     }
 }

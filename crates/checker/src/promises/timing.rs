@@ -10,8 +10,7 @@ use super::ranges::{self, Ranges};
 use super::sides::{Side, Sides};
 use super::timeline::Stretch;
 use super::{
-    Alert, Broken, Case, DEADLINE_MS, DEADLINE_TICKS, FaultKind, FaultSpan, Promise, Severity, Sighting,
-    Verdict, fires,
+    Alert, Case, DEADLINE_MS, DEADLINE_TICKS, FaultKind, FaultSpan, Promise, Sighting, Verdict, fires,
 };
 
 /// What the truth calls for. With sites missing, the first two are about the partial finding.
@@ -84,7 +83,7 @@ pub fn report_late(
         |ms: u64| when_ms.end >= ms.saturating_add(case.oracle.lease_ms) && !case.record.has_bad_advice;
     let is_lossy = case.has_fault(since_ms, when_ms.start, |kind| *kind == FaultKind::Lossy);
     if is_lossy && !outlasts(when_ms.start) {
-        verdict.late_under_loss.push(Broken::new(promise, Severity::Late, when_ms, evidence));
+        verdict.late_in_loss(promise, when_ms, evidence);
     } else if outlasts(healed_ms) {
         verdict.wrong(promise, when_ms, format!("{evidence}, for a lease beyond any fault"));
     } else {
@@ -171,6 +170,11 @@ impl<'a> Held<'a> {
             self.expect_either(&[], verdict);
         }
         owed
+    }
+
+    /// When clients have been found to lack something.
+    pub fn late_ms(&self) -> impl Iterator<Item = Range<u64>> {
+        self.missed_ms.iter().map(|(_, when_ms)| when_ms.start..when_ms.end + 1)
     }
 
     /// What is left of a run in which the data at hand are across, without the ticks at which only an absence may take

@@ -40,8 +40,14 @@ pub enum Promise {
     CutsInOrder,
     /// An honest site sends no report that a coordinator must refuse for its size.
     ReportsFit,
-    /// Each incident is paged once, and nothing else is paged.
+    /// Each incident is paged once, and its page follows its status.
     OnePage,
+    /// Nothing pages that is not across, with the missing sites as they were last heard.
+    NoFalsePage,
+    /// Each failure pages by its deadline, whichever sites come and go, and whatever page is still open.
+    PageInTime,
+    /// A page resolves once its failure is over and the sites at fault are back, whichever others are missing.
+    PageResolves,
 }
 
 /// How badly a promise was broken.
@@ -122,6 +128,8 @@ pub struct Counts {
     pub lookups_checked: u64,
     /// The pages that were judged.
     pub pages_checked: u64,
+    /// The incidents that those were about.
+    pub incidents_checked: u64,
 }
 
 impl Counts {
@@ -143,6 +151,7 @@ impl Counts {
         self.owed_under_loss += other.owed_under_loss;
         self.lookups_checked += other.lookups_checked;
         self.pages_checked += other.pages_checked;
+        self.incidents_checked += other.incidents_checked;
     }
 }
 
@@ -150,8 +159,8 @@ impl fmt::Display for Counts {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         writeln!(
             f,
-            "{} alerts were owed during a failover; {} answers about single groups and {} pages were judged",
-            self.alerts_in_failover, self.lookups_checked, self.pages_checked
+            "{} alerts were owed during a failover; {} answers about single groups and {} pages of {} incidents were judged",
+            self.alerts_in_failover, self.lookups_checked, self.pages_checked, self.incidents_checked
         )?;
         write!(
             f,
@@ -219,6 +228,11 @@ impl Verdict {
     /// Notes any other broken promise.
     pub(super) fn late(&mut self, promise: Promise, when_ms: Range<u64>, evidence: String) {
         self.broken.push(Broken::new(promise, Severity::Late, when_ms, evidence));
+    }
+
+    /// Notes a deadline that was missed under random loss.
+    pub(super) fn late_in_loss(&mut self, promise: Promise, when_ms: Range<u64>, evidence: String) {
+        self.late_under_loss.push(Broken::new(promise, Severity::Late, when_ms, evidence));
     }
 
     pub(super) fn sort(&mut self) {

@@ -1,7 +1,8 @@
 //! A whole deployment in simulated time, with faults, judged by the promise checker.
 //!
-//! The state machines, the wire codec, and the site's window and sealing are the product's own. The network,
-//! the disks, the store and the clients are models. One seed decides everything, so any run can be replayed.
+//! The state machines, the wire codec, the store, the pager and the site's window and sealing are the product's own. The
+//! network, the disks, the database, the time that work takes and the clients are models.
+//! One seed decides everything, so any run can be replayed.
 
 mod agenda;
 mod clients;

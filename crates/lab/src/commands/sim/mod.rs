@@ -88,6 +88,11 @@ struct Generator {
     /// Give every seed over 500 keys under a long `for`, with edits, restarts and takeovers
     #[arg(long, conflicts_with = "large")]
     crowded: bool,
+    // Off by default, when one seed in 16 is of this kind and the rest are left for other cases. Turn it on after a
+    // change to incidents. journal/judging-pages-by-incident.md says what it found.
+    /// Give every seed five minutes in which some site is always missing, and one failure follows another
+    #[arg(long, conflicts_with_all = ["large", "crowded"])]
+    never_whole: bool,
     // Off by default; why was not recorded. It brings a site's checkpoints into the simulation. What it finds was not
     // measured. Turn it on after a change to checkpoints, or to how an edit keeps old sums. No journal entry covers
     // it.
@@ -105,6 +110,7 @@ impl Generator {
         sim::Generator {
             is_large: self.large,
             is_crowded: self.crowded,
+            is_never_whole: self.never_whole,
             has_checkpoints: self.checkpoints,
             without: self.without.clone(),
         }
@@ -124,6 +130,8 @@ impl Generator {
             "-large"
         } else if self.crowded {
             "-crowded"
+        } else if self.never_whole {
+            "-never-whole"
         } else {
             ""
         };

@@ -15,12 +15,12 @@ use crate::sim::flows::{CUSTOMER, Flow};
 /// The names of the rules that read only customers' requests begin with this.
 pub const RULE_PREFIX: &str = "customer-";
 /// Flows go on for this long after the story, which is about as long as a run does.
-const AFTERMATH_MS: i64 = 60_000;
+pub const AFTERMATH_MS: i64 = 60_000;
 const CROWD: u32 = 1000;
 /// More keys than the shipped policy cuts at every heartbeat.
 const LASTING_CROWD: u32 = 560;
-const OK: i64 = 200;
-const FAILED: i64 = 502;
+pub const OK: i64 = 200;
+pub const FAILED: i64 = 502;
 
 /// Adds rules about customers to `config`, and their requests to the plan.
 pub fn add(dice: &mut Dice, plan: &mut Plan, config: &mut Config, has_bounds: bool, is_crowded: bool) {
@@ -75,6 +75,11 @@ pub fn add(dice: &mut Dice, plan: &mut Plan, config: &mut Config, has_bounds: bo
         config.rules.push(rule);
     }
     plan.flows = market.flows;
+    declare_fields(config);
+}
+
+/// Adds the fields of requests to those of the story.
+pub fn declare_fields(config: &mut Config) {
     let fields = config.settings["fields"].as_table_mut().expect("the story has fields");
     fields.extend(toml! {
         customer = { type = "string" }

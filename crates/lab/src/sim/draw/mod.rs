@@ -2,6 +2,7 @@
 //!
 //! Each seed leaves out most of what can be drawn, so that the rest meet each other more often.
 
+mod churn;
 mod config;
 mod customers;
 mod dice;
@@ -16,6 +17,7 @@ use std::time::Duration;
 use safezone_protocol::TICK_MS;
 use serde::{Deserialize, Serialize};
 
+use self::churn::Churn;
 use self::config::Config;
 use self::dice::Dice;
 pub(super) use self::scout::scout;
@@ -39,10 +41,14 @@ pub enum Feature {
     Clones,
     /// Over 500 keys under a long `for`, with edits, restarts and takeovers
     Crowds,
+    /// Five minutes in which some site is always missing, and one failure follows another
+    Churn,
 }
 
 /// One seed in so many has [`Feature::Crowds`]. It takes as long as ten others.
 const CROWDS_ONE_IN: u32 = 50;
+/// One in so many of the rest has [`Feature::Churn`].
+const CHURN_ONE_IN: u32 = 16;
 
 /// Which plans seeds stand for.
 #[derive(Clone, Debug, Default)]
@@ -51,6 +57,8 @@ pub struct Generator {
     pub is_large: bool,
     /// Whether every seed has [`Feature::Crowds`].
     pub is_crowded: bool,
+    /// Whether every seed has [`Feature::Churn`].
+    pub is_never_whole: bool,
     /// See [`Plan::has_checkpoints`].
     pub has_checkpoints: bool,
     /// What is never drawn.
@@ -81,6 +89,10 @@ impl Generator {
             || Dice::new(!seed).one_in(CROWDS_ONE_IN)
                 && !self.is_large
                 && [Feature::Crowds, Feature::Customers, Feature::Options].into_iter().all(allows);
+        let may_churn = !is_crowded && !self.is_large && allows(Feature::Churn) && allows(Feature::Customers);
+        if self.is_never_whole || may_churn && Dice::new(seed.rotate_left(32)).one_in(CHURN_ONE_IN) {
+            return self.never_whole(dice, seed, has_options, has_edits);
+        }
         let (has_customers, has_bounds) = (has_customers || is_crowded, has_bounds && !is_crowded);
         let has_edits = has_edits || is_crowded && allows(Feature::Edits);
         let mut plan = self.fleet(&mut dice.fork(), seed, has_customers, is_crowded);
@@ -122,6 +134,44 @@ impl Generator {
         if is_crowded {
             troubles.add_restarts();
         }
+        Plan {
+            episodes: troubles.into_episodes(),
+            next_configs,
+            has_checkpoints: self.has_checkpoints,
+            ..plan
+        }
+    }
+
+    /// The plan of a seed with [`Feature::Churn`]. Few have other faults, most of which would excuse a late page.
+    fn never_whole(&self, mut dice: Dice, seed: u64, has_options: bool, has_edits: bool) -> Plan {
+        let options = Options {
+            seed,
+            sites: Some(dice.pick(&[4, 5, 8, 12])),
+            rate: Some(20.0),
+            duration: Some(Duration::from_secs(300)),
+            window: Some(Duration::from_secs(10)),
+            lease: Some(Duration::from_secs(dice.pick(&[3, 5, 10, 10]))),
+            ..Options::default()
+        };
+        let mut plan = Plan::new(seed, stories::traffic(&mut dice, &options, false));
+        plan.coordinators = dice.pick(&[1, 3, 3]);
+        plan.labels = options::labels(&mut dice, plan.members);
+        plan.draw_network(seed);
+        let mut config = Config::of(&plan.rules);
+        let absences = Churn::add(dice.fork(), &mut plan, &mut config, has_options);
+        plan.rules = config.parse().expect("the drawn rules are valid");
+
+        let crossings = scout::customers(&plan);
+        let mut troubles = Troubles::new(dice.fork(), &plan, &crossings, 0);
+        troubles.add_failover();
+        troubles.add_restarts();
+        troubles.add(absences);
+        if dice.one_in(4) {
+            troubles.add_faults(false);
+            troubles.add_membership();
+            troubles.add_maintenance();
+        }
+        let next_configs = if has_edits { edits::add(&mut dice, &plan, &mut troubles) } else { Vec::new() };
         Plan {
             episodes: troubles.into_episodes(),
             next_configs,

@@ -231,6 +231,10 @@ impl<'a> Troubles<'a> {
         }
     }
 
+    pub fn add(&mut self, episodes: Vec<Episode>) {
+        self.episodes.extend(episodes);
+    }
+
     pub fn add_edit(&mut self, at_ms: u64, fault: Fault) {
         self.episodes.push(Episode { at_ms, cue: None, for_ms: 0, fault });
     }

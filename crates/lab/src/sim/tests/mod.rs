@@ -2,6 +2,7 @@ mod blind;
 mod edges;
 mod excuses;
 mod hand_overs;
+mod incidents;
 mod planted;
 mod saved;
 mod shrinking;

@@ -1,0 +1,192 @@
+//! One incident is one page: each page is judged against the ledger, whatever the statuses said.
+//!
+//! This file asks whether each page had cause to open and to resolve. [`owed`] asks whether one was lacking, or stayed.
+
+mod blame;
+mod owed;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+
+use safezone_protocol::{TICK_MS, Tick};
+
+use self::blame::Blame;
+use super::guesses::{Guesses, Lean, Recall};
+use super::timeline::Timeline;
+use super::{Alert, Case, FaultKind, Page, Promise, SLACK_MS, Sighting, Verdict};
+
+/// With more sites than this absent at once, there are too many ways to choose those that an incident waits for.
+const HOLDERS_MAX: usize = 4;
+
+/// One incident, as on-call knew it.
+struct Paged<'a> {
+    id: &'a str,
+    /// From its page until its resolution, or else `u64::MAX`.
+    open_ms: Range<u64>,
+    /// The ticks at whose cuts it may have opened.
+    opening: Range<u64>,
+}
+
+/// Judges the pages of one alert.
+pub struct Incidents<'a> {
+    pub case: &'a Case<'a>,
+    pub timeline: &'a Timeline<'a>,
+    pub alert: &'a Alert<'a>,
+    /// The ticks at which the alert need not be SAFE, so that its page need not resolve.
+    pub blind: &'a [Range<u64>],
+    /// The answers about its rule. A pager hears of a change no sooner than one of those could.
+    pub polls: &'a [&'a Sighting],
+    /// When its status has been found to be late. A page that is as late is not counted again.
+    pub late_ms: &'a [Range<u64>],
+}
+
+impl Incidents<'_> {
+    /// Checks its pages, which are in order.
+    pub fn check(&self, pages: &[&Page], verdict: &mut Verdict) {
+        let (case, paged) = (self.case, self.paged(pages));
+        let judged = case.judged_ticks();
+        let is_judged = |ticks: &Range<u64>| judged.start <= ticks.start && ticks.end <= judged.end;
+        for (index, it) in paged.iter().enumerate() {
+            let (earlier, until_ms) = (&paged[..index], it.open_ms.end.min(case.record.until_ms));
+            let mut wrong = |promise, when_ms, why: &str| {
+                verdict.wrong(promise, when_ms, format!("{}, incident {}: {why}", self.alert.name, it.id));
+            };
+            if !case.definition.period_ms().contains(&it.open_ms.start) {
+            } else if earlier.iter().any(|other| other.id == it.id && !it.id.is_empty()) {
+                wrong(Promise::OnePage, it.open_ms.start..until_ms, "it paged again after it had resolved");
+            } else if is_judged(&it.opening) && self.is_false(it) {
+                wrong(
+                    Promise::NoFalsePage,
+                    it.open_ms.start..until_ms,
+                    "it paged, and the value was not across",
+                );
+            } else if earlier.last().is_some_and(|last| self.repeats(last, it)) {
+                wrong(Promise::OnePage, it.open_ms.start..until_ms, "it paged for a failure that had paged");
+            }
+            let is_replaced = paged.iter().any(|other| other.open_ms.contains(&it.open_ms.end));
+            if it.open_ms.end < u64::MAX
+                && !is_replaced
+                && is_judged(&self.cuts_behind(it.open_ms.end))
+                && self.resolved_early(it)
+            {
+                wrong(
+                    Promise::IncidentLasts,
+                    until_ms..until_ms,
+                    "it resolved, and its failure was not over",
+                );
+            }
+            verdict.counts.incidents_checked += u64::from(is_judged(&it.opening));
+        }
+        self.check_owed(&paged, verdict);
+    }
+
+    fn guesses(&self) -> &Guesses<'_> {
+        &self.timeline.guesses
+    }
+
+    /// The incidents, in the order in which they paged. An edit of a rule's `labels` swaps one page of an incident for another.
+    fn paged<'p>(&self, pages: &[&'p Page]) -> Vec<Paged<'p>> {
+        let (mut paged, mut open) = (Vec::<Paged>::new(), BTreeMap::new());
+        for batch in pages.chunk_by(|a, b| (a.at_ms, a.epoch) == (b.at_ms, b.epoch)) {
+            let Page { at_ms, epoch, .. } = *batch[0];
+            for page in batch {
+                let id = page.labels.get("incident").map_or("", String::as_str);
+                _ = if page.is_firing { open.insert(&page.labels, id) } else { open.remove(&page.labels) };
+                if page.is_firing && !paged.iter().any(|it| it.id == id && it.open_ms.end == u64::MAX) {
+                    let change = self.alert.sightings.iter().find(|seen| seen.status.epoch == epoch);
+                    let cut = change.and_then(|seen| seen.status.cut_tick);
+                    let likely = self.cuts_behind(at_ms);
+                    let opening = cut.map_or(likely.start, |cut| cut.min(likely.start))..likely.end;
+                    paged.push(Paged { id, open_ms: at_ms..u64::MAX, opening });
+                }
+            }
+            for it in paged.iter_mut().filter(|it| !open.values().any(|id| *id == it.id)) {
+                it.open_ms.end = it.open_ms.end.min(at_ms);
+            }
+        }
+        paged
+    }
+
+    /// When the change behind a page may have been stored, at the soonest.
+    fn soonest_ms(&self, paged_ms: u64) -> u64 {
+        let before = &self.polls[..self.polls.partition_point(|seen| seen.at_ms < paged_ms)];
+        before.last().map_or(0, |seen| seen.at_ms)
+    }
+
+    /// The ticks on whose cuts a page that was in time may rest.
+    fn cuts_behind(&self, paged_ms: u64) -> Range<u64> {
+        let first = Tick::at(self.soonest_ms(paged_ms)).0.saturating_sub(self.case.grace_ticks());
+        first..Tick::at(paged_ms + SLACK_MS).0
+    }
+
+    /// Whether it paged although the value was not across, even with the absent sites as they were last heard.
+    fn is_false(&self, it: &Paged) -> bool {
+        let recall = Recall::Full { alarmed_since: u64::MAX, at_fault: &[] };
+        !it.opening.clone().rev().any(|tick| self.may_be(Lean::Across, tick, recall))
+    }
+
+    /// Whether it resolved although the value was not back, with the sites at fault as they were last heard.
+    fn resolved_early(&self, it: &Paged) -> bool {
+        let (cuts, lease_ticks) = (self.cuts_behind(it.open_ms.end), self.case.oracle.lease_ms / TICK_MS);
+        let may_be_back = |at_fault: &[usize]| {
+            let recall = Recall::Full { alarmed_since: it.opening.end, at_fault };
+            // A cut may wait for a silent site until its lease ends.
+            let first =
+                cuts.start.saturating_sub(lease_ticks).max(Tick::at(it.open_ms.start).0).min(cuts.start);
+            (first..cuts.end).rev().any(|tick| self.may_be(Lean::Back, tick, recall))
+        };
+        let has_absence = self.guesses().absences().sites(cuts.clone()).next().is_some();
+        !may_be_back(&[]) || has_absence && !may_be_back(&Blame::of(self, it).at_fault())
+    }
+
+    /// Whether a page took the place of the last, although nothing had eased and then failed anew.
+    ///
+    /// While an incident waits for absent sites, that is judged without them.
+    fn repeats(&self, last: &Paged, it: &Paged) -> bool {
+        let recall = Recall::loose(last.opening.end);
+        let follows_from = |tick: u64| {
+            let absent: Vec<usize> = self.guesses().absences().sites(tick..tick + 1).collect();
+            absent.len() > HOLDERS_MAX
+                || subsets(&absent).any(|holders| {
+                    let may_be =
+                        |lean, tick| self.guesses().allow_without(&holders, self.alert, tick, recall, lean);
+                    let is_counted = |site: &usize| !holders.contains(site);
+                    let counted: Vec<usize> = absent.iter().copied().filter(is_counted).collect();
+                    let eased = Recall::Full { alarmed_since: last.opening.end, at_fault: &counted };
+                    self.guesses().allow_without(&holders, self.alert, tick, eased, Lean::Back)
+                        && it.opening.clone().rev().any(|cut| tick < cut && may_be(Lean::Across, cut))
+                })
+        };
+        let between = last.opening.end.min(it.opening.start)..it.opening.end;
+        // Under an earlier rule it may have eased at any time that a site was absent.
+        let earlier = between.start..self.case.judged_ticks().start.min(between.end);
+        let may_have_eased = !earlier.is_empty()
+            && self.case.record.faults.iter().any(|fault| {
+                fault.kind.site().is_some()
+                    && !matches!(fault.kind, FaultKind::Filling(_))
+                    && fault.touches(earlier.start * TICK_MS, earlier.end * TICK_MS)
+            });
+        it.open_ms.start <= last.open_ms.end
+            && !self.case.has_rollback(last.open_ms.start, it.open_ms.start)
+            && !may_have_eased
+            && !between.rev().any(follows_from)
+    }
+
+    /// Whether some fair guess at a tick leans one way. With no site absent, the truth is the only one.
+    fn may_be(&self, lean: Lean, tick: u64, recall: Recall) -> bool {
+        let may_have_no_site = || {
+            let health = self.case.health.iter().find(|(ticks, _)| ticks.contains(&tick));
+            health.is_some_and(|(_, health)| self.case.may_be_deserted(health))
+        };
+        match self.guesses().absences().sites(tick..tick + 1).next() {
+            None => lean.fits(self.timeline.whole.at(self.alert.key, tick)),
+            Some(_) => self.guesses().allow(self.alert, tick, recall, lean) || may_have_no_site(),
+        }
+    }
+}
+
+/// Every choice of some sites, from all of them to none.
+fn subsets(sites: &[usize]) -> impl Iterator<Item = BTreeSet<usize>> {
+    let chosen = |bits: usize| sites.iter().enumerate().filter(move |(index, _)| bits >> index & 1 == 1);
+    (0..1 << sites.len()).rev().map(move |bits| chosen(bits).map(|(_, site)| *site).collect())
+}

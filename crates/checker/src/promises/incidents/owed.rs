@@ -1,0 +1,200 @@
+//! Pages that are missed, late or stuck. A wait runs on while sites come and go, and ends wherever a finding is due.
+
+use std::cell::LazyCell;
+use std::ops::Range;
+
+use safezone_protocol::{TICK_MS, Tick};
+
+use super::super::absences::Lack;
+use super::super::guesses::{Lean, Recall};
+use super::super::ranges::{self, Ranges};
+use super::super::sides::Side;
+use super::super::timing::Due;
+use super::super::{DEADLINE_MS, DEADLINE_TICKS, FaultKind, Promise, SLACK_MS, Verdict};
+use super::{Blame, HOLDERS_MAX, Incidents, Paged, subsets};
+
+/// A wait that ends in a page, or in a resolution.
+struct Wait {
+    ticks: u64,
+    /// The ticks by whose ends a leader must have had a finding on the wait's side.
+    shown: Ranges,
+    /// Those at which it may have lapsed, whatever the value was.
+    breaks: Ranges,
+}
+
+/// A wait that was over.
+struct Overdue {
+    /// The tick since which every finding was on its side.
+    began: u64,
+    ticks: Range<u64>,
+}
+
+impl Incidents<'_> {
+    pub(super) fn check_owed(&self, paged: &[Paged], verdict: &mut Verdict) {
+        let rule = self.case.oracle.rule;
+        let firing = self.wait(Due::Firing, rule.for_ms, |_| true);
+        let served = |it: &Paged| {
+            Tick::at(self.soonest_ms(it.open_ms.start)).0..Tick::at(it.open_ms.end.saturating_add(SLACK_MS)).0
+        };
+        let lacking = |paged: &[Paged]| {
+            ranges::without(firing.shown.clone(), &ranges::merged(paged.iter().map(served)))
+        };
+        for ticks in lacking(paged) {
+            let is_across =
+                |tick| !self.may_be(Lean::NotAcross, tick, Recall::LOOSE) && self.is_remembered(tick);
+            if let Some(overdue) = self.overdue(&firing, ticks, is_across) {
+                self.report(
+                    Promise::PageInTime,
+                    overdue,
+                    "it has been across, and nobody was paged",
+                    verdict,
+                );
+            }
+        }
+        for (index, it) in paged.iter().enumerate() {
+            let open = it.opening.end..Tick::at(self.soonest_ms(it.open_ms.end)).0;
+            let alone = ranges::within(&lacking(&paged[index + 1..]), &open);
+            if let Some(overdue) = alone.into_iter().find_map(|ticks| self.swallowed(it, &firing, ticks)) {
+                let why = format!("it has failed anew, and only incident {} was paged", it.id);
+                self.report(Promise::PageInTime, overdue, &why, verdict);
+            }
+            if let Some(overdue) = self.stuck(&paged[..=index], &open) {
+                let why = format!("its failure has been over, and incident {} stayed open", it.id);
+                self.report(Promise::PageResolves, overdue, &why, verdict);
+            }
+        }
+    }
+
+    /// When a failure elsewhere was owed a page of its own, while an incident waited for absent sites.
+    fn swallowed(&self, it: &Paged, firing: &Wait, ticks: Range<u64>) -> Option<Overdue> {
+        let (case, absences) = (self.case, self.guesses().absences());
+        let before = Some(it.opening.end..ticks.start).filter(|before| !before.is_empty())?;
+        let easing_ms = case.oracle.rule.keep_firing_for_ms.max(case.oracle.lease_ms);
+        let easing = self.wait(Due::Safe, easing_ms + case.longest_look_ticks() * TICK_MS, |_| true);
+        let is_back = |tick| tick >= it.opening.end && !self.may_be(Lean::NotBack, tick, Recall::Nothing);
+        let mut calms = ranges::within(&easing.shown, &before).into_iter().rev();
+        let eased = calms.find_map(|ticks| self.overdue(&easing, ticks, is_back))?.ticks.end - 1;
+
+        let absent: Vec<usize> = absences.sites(eased..eased + 1).collect();
+        let is_across = |tick| {
+            let may_not_be = |holders| {
+                self.guesses().allow_without(&holders, self.alert, tick, Recall::LOOSE, Lean::NotAcross)
+            };
+            absent.len() <= HOLDERS_MAX && self.is_remembered(tick) && !subsets(&absent).any(may_not_be)
+        };
+        let overdue = self.overdue(firing, ticks, is_across)?;
+        // A site that returns just as the value rises may be taken to have brought the first failure back.
+        let rising = eased - case.grace_ticks()..overdue.began + case.grace_ticks();
+        absent.iter().all(|site| absences.is_gone(*site, &rising)).then_some(overdue)
+    }
+
+    /// When the last of some incidents was owed its resolution.
+    fn stuck(&self, paged: &[Paged], open: &Range<u64>) -> Option<Overdue> {
+        let (case, guesses, it) = (self.case, self.guesses(), paged.last()?);
+        let rule = case.oracle.rule;
+        let resolves = |is_whole| rule.resolve_on_partial || is_whole == Some(true);
+        let mut recovery = self.wait(Due::Safe, rule.keep_firing_for_ms + case.oracle.lease_ms, resolves);
+        recovery.breaks = ranges::merged(recovery.breaks.iter().chain(self.blind).cloned());
+        // An incident that replaces another goes on waiting for that one's sites.
+        let first = paged.windows(2).rposition(|pair| pair[0].open_ms.end < pair[1].open_ms.start);
+        let blames = LazyCell::new(|| {
+            paged[first.map_or(0, |index| index + 1)..]
+                .iter()
+                .map(|it| Blame::of(self, it))
+                .collect::<Vec<_>>()
+        });
+        let is_over = |tick: u64| {
+            let absent = || guesses.absences().sites(tick..tick + 1);
+            let is_unknown =
+                |site: &usize| guesses.may_have_forgotten(guesses.absences().since(*site, tick), tick);
+            let unknown: Vec<usize> = absent().filter(is_unknown).collect();
+            let is_judged = case.judged_ticks().start <= it.opening.start;
+            tick >= it.opening.end
+                && (rule.resolve_on_partial || absent().next().is_none())
+                && !self.may_be(Lean::NotBack, tick, Recall::loose(it.opening.end))
+                && (unknown.is_empty() || is_judged && blames.iter().all(|blame| blame.clears(&unknown)))
+        };
+        ranges::within(&recovery.shown, open)
+            .into_iter()
+            .find_map(|ticks| self.overdue(&recovery, ticks, is_over))
+    }
+
+    /// A wait for one side, in the stretches that `counts` picks by whether they are whole.
+    fn wait(&self, due: Due, wait_ms: u64, counts: impl Fn(Option<bool>) -> bool) -> Wait {
+        let (case, judged) = (self.case, self.case.judged_ticks());
+        let stretches = self.timeline.stretches.iter().filter(|(stretch, _)| counts(stretch.is_whole));
+        let shown = stretches.flat_map(|(stretch, sides)| {
+            let runs = sides.runs(self.alert.key, |side| due.follows_from(side)).into_iter();
+            runs.map(|run| run.start.max(judged.start) + stretch.deadline_ticks(case, 0)..run.end)
+        });
+        // A failover may take all of a short lease.
+        let stops_findings = |kind: &FaultKind| {
+            kind.is_outside_model()
+                || matches!(kind, FaultKind::CoordinatorLost(_)) && case.oracle.lease_ms <= DEADLINE_MS
+        };
+        let faults = case.faults.iter().filter(|fault| stops_findings(&fault.kind));
+        let outages = faults.map(|fault| match fault.kind {
+            FaultKind::CoordinatorLost(_) => {
+                Tick::at(fault.from_ms).0..Tick::at(fault.from_ms).0 + DEADLINE_TICKS
+            }
+            _ => Tick::at(fault.from_ms).0..Tick::at(fault.until_ms).0 + DEADLINE_TICKS,
+        });
+        let unjudged = [0..judged.start, judged.end..u64::MAX];
+        let breaks = ranges::merged(outages.chain(unjudged).chain(self.alert.unwatched.iter().cloned()));
+        Wait { ticks: wait_ms.div_ceil(TICK_MS), shown: ranges::merged(shown), breaks }
+    }
+
+    /// The last spell of some ticks at which a wait was over, if it goes on at each tick that `holds`.
+    fn overdue(&self, wait: &Wait, ticks: Range<u64>, holds: impl Fn(u64) -> bool) -> Option<Overdue> {
+        let grace_ticks = self.case.grace_ticks();
+        let lapses =
+            |tick: &u64| ranges::holds(&wait.breaks, *tick) || self.may_lack_finding(*tick) || !holds(*tick);
+        let mut end = ticks.end;
+        // The oldest tick is tried first: where a page came in time, the value had not crossed by then.
+        while ticks.start < end {
+            let shown = ranges::within(&wait.shown, &(0..end.saturating_sub(wait.ticks)));
+            let first = (shown.last()?.end - 1).saturating_sub(grace_ticks);
+            if let Some(lapse) = (first..end).find(lapses) {
+                end = lapse;
+                continue;
+            }
+            let began = (0..first).rfind(lapses).map_or(0, |lapse| lapse + 1);
+            let seen = ranges::within(&shown, &(began + grace_ticks..end)).first()?.start;
+            return Some(Overdue { began, ticks: (seen + wait.ticks).max(ticks.start)..end });
+        }
+        None
+    }
+
+    /// Whether a leader may have had no site to go by at a tick, or other sites than before.
+    fn may_lack_finding(&self, tick: u64) -> bool {
+        let (guesses, absences) = (self.guesses(), self.guesses().absences());
+        let absent: Vec<usize> = absences.sites(tick..tick + 1).collect();
+        let is_unknown = |site: &usize| absences.at(*site, tick).any(|it| it.lack == Lack::Unknown);
+        let outsiders = guesses.outsiders(tick);
+        absent.iter().any(is_unknown)
+            || (0..self.case.record.sites).all(|site| absent.contains(&site) || outsiders.contains(&site))
+    }
+
+    /// Whether a key that silence takes across was known to the sites at hand.
+    fn is_remembered(&self, tick: u64) -> bool {
+        let mut stretches = self.timeline.stretches.iter();
+        !Side::rests_on_memory(self.case.oracle.rule, &[])
+            || stretches.any(|(_, sides)| sides.at(self.alert.key, tick).across == Some(true))
+    }
+
+    /// A page that is a lease late is missed, and one that is open a lease too long is stuck. Both are wrong.
+    fn report(&self, promise: Promise, overdue: Overdue, why: &str, verdict: &mut Verdict) {
+        let (case, Overdue { began, ticks }) = (self.case, overdue);
+        let when_ms = Tick(ticks.start).end_ms()..Tick(ticks.end).end_ms();
+        let evidence = format!("{}: since tick {began} {why}", self.alert.name);
+        let is_lossy = case.has_fault(Tick(began).end_ms(), when_ms.start, |kind| *kind == FaultKind::Lossy);
+        if when_ms.end - when_ms.start >= case.oracle.lease_ms && !case.record.has_bad_advice {
+            verdict.wrong(promise, when_ms, evidence);
+        } else if self.late_ms.iter().any(|late_ms| ranges::overlap(late_ms, &when_ms)) {
+        } else if is_lossy {
+            verdict.late_in_loss(promise, when_ms, evidence);
+        } else {
+            verdict.late(promise, when_ms, evidence);
+        }
+    }
+}

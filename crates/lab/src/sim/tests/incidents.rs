@@ -1,0 +1,162 @@
+//! One incident is one page, although some site is always missing.
+//!
+//! Each story says what on-call is told. Its pages are then falsified, and the checker must tell how.
+
+use std::ops::Range;
+
+use safezone_rules::RuleSet;
+
+use super::wrong_or_late::{find, sound};
+use super::*;
+use crate::promises::Severity::{Late, Wrong};
+use crate::promises::{Page, Promise};
+
+const ERRORS: &str = "value = 'mean(status >= 500)', above = 0.1";
+const OUTAGE: &str = "value = 'count()', below = 350";
+const BY: [&str; 2] = ["[]", "['customer']"];
+
+/// Ten requests a second at one site, between two instants in seconds.
+fn requests(site: usize, status: i64, when: Range<i64>) -> Flow {
+    Flow {
+        seed: 0,
+        prefix: "acme".into(),
+        name_bytes: 0,
+        has_random_names: false,
+        customers: 0..1,
+        sites: vec![site],
+        when_ms: 1000 * when.start..1000 * when.end,
+        every_ms: 1000,
+        is_random: false,
+        records: 10,
+        status,
+    }
+}
+
+fn away(site: usize, when: Range<u64>) -> Episode {
+    episode(1000 * when.start, 1000 * (when.end - when.start), Fault::Isolate(Target::Site(site), Way::Both))
+}
+
+fn failover(at: u64) -> Episode {
+    episode(1000 * at, 5000, Fault::Kill(Target::Leader, Disk::Intact))
+}
+
+/// The record of five even sites, at some of which half of all requests fail for a time.
+fn story(rule: &str, by: &str, failures: &[(usize, Range<i64>)], episodes: &[Episode]) -> Record {
+    let rules = format!(
+        "window = '10s'
+         lease = '5s'
+         fields.origin = {{ type = 'category', values = ['east', 'west', 'images'] }}
+         fields.customer = {{ type = 'string', required = false }}
+         fields.status = {{ type = 'number', required = false }}
+         rule = [{{ name = 'errors', where = 'status > 0', by = {by}, {rule} }}]"
+    );
+    let good = (0..5).map(|site| requests(site, 200, 0..400));
+    let bad = failures.iter().map(|(site, when)| requests(*site, 502, when.clone()));
+    let (rules, flows) = (RuleSet::parse(&rules).unwrap().into(), good.chain(bad).collect());
+    sound(&Plan { rules, flows, episodes: episodes.to_vec(), ..plan(1, 5, FLOOD).0 })
+}
+
+/// Asserts that pages fired or resolved in this order, each within some seconds of the run.
+#[track_caller]
+fn assert_pages(record: &Record, expected: &[(bool, Range<u64>)]) {
+    let start_ms = record.from_ms - 33_000;
+    let pages: Vec<_> =
+        record.pages.iter().flatten().map(|it| (it.is_firing, (it.at_ms - start_ms) / 1000)).collect();
+    let fits = |(page, (is_firing, when)): (&(bool, u64), &(bool, Range<u64>))| {
+        page.0 == *is_firing && when.contains(&page.1)
+    };
+    assert!(pages.len() == expected.len() && pages.iter().zip(expected).all(fits), "{pages:?}");
+}
+
+fn falsified(record: &Record, falsify: impl FnOnce(&mut Vec<Page>)) -> Verdict {
+    let mut record = record.clone();
+    let pages = record.pages.as_mut().unwrap();
+    falsify(pages);
+    pages.sort_by_key(|page| page.at_ms);
+    promises::check(&record)
+}
+
+/// The same page for another incident, some seconds later.
+fn another(page: &Page, later: i64) -> Page {
+    let mut other = Page { at_ms: page.at_ms.saturating_add_signed(1000 * later), ..page.clone() };
+    other.labels.insert("incident".into(), "1".into());
+    other
+}
+
+#[test]
+fn an_incident_pages_and_resolves_while_other_sites_come_and_go() {
+    for by in BY {
+        let record = story(ERRORS, by, &[(0, 50..70)], &[away(3, 35..68), away(4, 60..130), failover(72)]);
+        assert_pages(&record, &[(true, 53..58), (false, 75..82)]);
+        find(&falsified(&record, Vec::clear), Promise::PageInTime, Late);
+        find(&falsified(&record, |pages| pages[1].at_ms += 8000), Promise::PageResolves, Late);
+        find(&falsified(&record, |pages| pages[1].at_ms += 50_000), Promise::PageResolves, Wrong);
+    }
+}
+
+#[test]
+fn a_wait_goes_on_while_sites_come_and_go() {
+    for by in BY {
+        let absences = [away(2, 35..62), away(3, 58..75), away(4, 70..130)];
+        let record = story(&format!("{ERRORS}, for = '25s'"), by, &[(0, 50..120)], &absences);
+        assert_pages(&record, &[(true, 78..91), (false, 124..136)]);
+        find(&falsified(&record, |pages| pages[0].at_ms += 20_000), Promise::PageInTime, Wrong);
+    }
+}
+
+#[test]
+fn a_failing_site_that_goes_dark_holds_its_page_through_a_failover() {
+    for by in BY {
+        let record = story(ERRORS, by, &[(0, 50..110)], &[away(4, 35..140), away(0, 70..100), failover(85)]);
+        assert_pages(&record, &[(true, 53..58), (false, 115..122)]);
+        for dark in [25, 35] {
+            let ended =
+                |first: &Page| Page { at_ms: first.at_ms + 1000 * dark, is_firing: false, ..first.clone() };
+            find(&falsified(&record, |pages| pages[1] = ended(&pages[0])), Promise::IncidentLasts, Wrong);
+        }
+        // It pages again, in place of the first, as the site returns.
+        let repeated = falsified(&record, |pages| {
+            let again = another(&pages[0], 48);
+            let replaced = Page { at_ms: again.at_ms, is_firing: false, ..pages[0].clone() };
+            *pages = vec![pages[0].clone(), again, replaced, another(&pages[1], 0)];
+        });
+        assert!(find(&repeated, Promise::OnePage, Wrong).evidence.contains("a failure that had paged"));
+    }
+}
+
+#[test]
+fn a_failure_elsewhere_pages_while_the_first_waits_for_its_site() {
+    for by in BY {
+        let record = story(ERRORS, by, &[(0, 50..80), (1, 100..120)], &[away(0, 70..150)]);
+        assert_pages(&record, &[(true, 54..59), (true, 103..108), (false, 103..108), (false, 150..160)]);
+        let swallowed = falsified(&record, |pages| {
+            *pages = vec![pages[0].clone(), Page { labels: pages[0].labels.clone(), ..pages[3].clone() }];
+        });
+        assert!(find(&swallowed, Promise::PageInTime, Wrong).evidence.contains("failed anew"));
+    }
+}
+
+#[test]
+fn a_total_that_lacks_two_sites_pages_only_after_two_minutes() {
+    let record = story(OUTAGE, BY[0], &[], &[away(3, 50..200), away(4, 50..200)]);
+    assert_pages(&record, &[(true, 160..181), (false, 200..210)]);
+    find(&falsified(&record, |pages| pages[0].at_ms -= 100_000), Promise::NoFalsePage, Wrong);
+    find(&falsified(&record, Vec::clear), Promise::PageInTime, Wrong);
+}
+
+#[test]
+fn restarts_of_under_two_minutes_page_nobody_even_on_empty_disks() {
+    for disk in [Disk::Intact, Disk::Empty] {
+        let restarts = [3, 4].map(|site| episode(50_000, 100_000, Fault::Kill(Target::Site(site), disk)));
+        BY.iter().for_each(|by| assert_pages(&story(OUTAGE, by, &[], &restarts), &[]));
+    }
+}
+
+#[test]
+fn the_first_60_fleets_that_are_never_whole_break_no_promise() {
+    let generator = Generator { is_never_whole: true, ..Generator::default() };
+    (0..60).into_par_iter().for_each(|seed| {
+        let (name, arguments) = (format!("{seed}-never-whole"), format!("--seed {seed} --never-whole"));
+        assert_keeps_the_promises_or_is_known(&generator.draw(seed), &name, &arguments);
+    });
+}
