@@ -8,6 +8,9 @@ use safezone_protocol::{TICK_MS, Tick};
 use super::leases::missing_sites;
 use super::{Case, DEADLINE_MS, DEADLINE_TICKS, FaultKind, SLACK_MS, ranges};
 
+/// A site knows of a refusal only from the records that come, and those may be this far apart.
+const NOTICE_MS: u64 = 1000;
+
 /// What a finding may lack of one site.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Lack {
@@ -19,8 +22,8 @@ pub enum Lack {
     Unknown,
     /// The input of these ticks, which went with a disk. The site cannot tell whether it took more before it returned.
     Lost(Range<u64>),
-    /// Records that it turned away. No ledger has those.
-    Refused,
+    /// Records that it turned away, which at these ticks were all that it got. No ledger has those.
+    Refused(Range<u64>),
 }
 
 /// A spell in which a finding may lack something of one site.
@@ -75,7 +78,13 @@ impl Absences {
         }
         for refusal in case.record.refusals.iter().filter(|it| !case.scope.others.contains(&it.site)) {
             let more_ticks = case.oracle.rule.span_ticks() + case.news_ticks();
-            add(refusal.site, Lack::Refused, refusal.when_ms.clone(), more_ticks);
+            let Range { start, end } = refusal.when_ms;
+            let all = if refusal.is_total {
+                Tick::at(start + NOTICE_MS).0..Tick::at(end - NOTICE_MS).0
+            } else {
+                0..0
+            };
+            add(refusal.site, Lack::Refused(all), refusal.when_ms.clone(), more_ticks);
         }
         by_site.values_mut().for_each(|absences| absences.sort_by_key(|it| it.began));
         Self { by_site, reported_ms }
@@ -89,7 +98,7 @@ impl Absences {
 
     /// The ticks at which findings may lack records that some site turned away.
     pub fn refusals(&self) -> impl Iterator<Item = &Range<u64>> {
-        self.by_site.values().flatten().filter(|it| it.lack == Lack::Refused).map(|it| &it.ticks)
+        self.by_site.values().flatten().filter(|it| matches!(it.lack, Lack::Refused(_))).map(|it| &it.ticks)
     }
 
     /// One site's absences at a tick.

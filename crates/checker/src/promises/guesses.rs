@@ -158,7 +158,15 @@ impl<'a> Guesses<'a> {
         let (truth, remains) = (own.at(tick), self.remains(&own, site, tick));
         let is_gone = absences.is_gone(site, &(tick..tick + self.case.grace_ticks()));
         let began = absences.since(site, tick);
-        let (is_at_fault, may_forget) = match recall {
+        let refused = absences.at(site, tick).find(|it| matches!(it.lack, Lack::Refused(_)));
+        // Records that were turned away during an incident hold its page. They hold no page back.
+        let refusal_holds = || {
+            lean == Lean::Back
+                && absences.at(site, tick).all(|it| it.began == began && matches!(it.lack, Lack::Refused(_)))
+                && self.was_alarmed(began, recall)
+                && !self.may_have_forgotten(began, tick)
+        };
+        let (must_guess, may_forget) = match recall {
             Recall::Nothing if has(Lack::Unknown) => return None,
             Recall::Nothing => {
                 return Some(
@@ -170,8 +178,10 @@ impl<'a> Guesses<'a> {
                 );
             }
             Recall::Any { .. } => (false, true),
-            Recall::Full { .. } if has(Lack::Unknown) || has(Lack::Refused) => (false, true),
-            Recall::Full { at_fault, .. } if at_fault.contains(&site) => (true, false),
+            Recall::Full { .. } if refused.is_some() && refusal_holds() => (true, false),
+            Recall::Full { .. } if refused.is_some() || has(Lack::Unknown) => (false, true),
+            // A site that is at fault and cannot be heard may have recovered, and nobody may count on that.
+            Recall::Full { at_fault, .. } if at_fault.contains(&site) => (is_gone, false),
             Recall::Full { .. } => {
                 let may_lack_sums = alert.is_key || tick + self.case.news_ticks() >= began + PATIENCE_TICKS;
                 (
@@ -183,8 +193,8 @@ impl<'a> Guesses<'a> {
 
         let silent_since =
             absences.at(site, tick).find(|it| it.lack == Lack::Silent).map(|it| it.began.min(tick));
-        let heard = self.oldest_heard(alert, site, began, recall)
-            ..silent_since.unwrap_or(tick) + SLACK_MS / TICK_MS + 1;
+        let newest = silent_since.unwrap_or(if must_guess { began.min(tick) } else { tick });
+        let heard = self.oldest_heard(alert, site, began, recall)..newest + SLACK_MS / TICK_MS + 1;
         let mut pasts: Vec<Sums> = heard.clone().rev().map(|tick| own.at(tick)).collect();
         pasts.dedup();
         let least = if may_forget { 0.0 } else { self.shrinkage(alert, site, heard, tick)? };
@@ -194,8 +204,7 @@ impl<'a> Guesses<'a> {
             .map_or(0, |since| tick.saturating_sub(since + PATIENCE_TICKS));
         let most = self.part_left_after(overdue_ticks);
 
-        // A site that is at fault and cannot be heard may have recovered, and nobody may count on that.
-        let mut choices = Vec::from_iter((overdue_ticks == 0 && !(is_at_fault && is_gone)).then_some(truth));
+        let mut choices = Vec::from_iter((overdue_ticks == 0 && !must_guess).then_some(truth));
         for (kept, uncovered) in remains.into_iter().filter(|it| overdue_ticks == 0 || it.1 == 1.0) {
             // With nothing to go by, what is left may be stretched over the gap.
             let stretches = [0.5, 1.0, 3.0, 9.0, 99.0].into_iter().filter(|_| may_forget);
@@ -222,6 +231,11 @@ impl<'a> Guesses<'a> {
                     if let Lack::Lost(ticks) = lack { Some(ticks.clone()) } else { None }
                 }));
             let kept = lost.iter().fold(truth, |kept, ticks| added(&kept, &own.part_at(tick, ticks), -1.0));
+            let refused = self.absences().at(site, tick).filter_map(|it| match &it.lack {
+                Lack::Refused(ticks) => Some(ticks.clone()),
+                _ => None,
+            });
+            let lost = ranges::merged(lost.into_iter().chain(refused));
             let window = (tick + 1).saturating_sub(self.case.oracle.rule.span_ticks())..tick + 1;
             let covered_ticks = ranges::without(vec![window], &lost).iter().map(|it| it.end - it.start).sum();
             remains.push((kept, self.part_left_after(covered_ticks)));

@@ -117,6 +117,8 @@ pub struct Refusal {
     pub site: usize,
     /// From the first such record to the last.
     pub when_ms: std::ops::Range<u64>,
+    /// Whether it took none at all meanwhile.
+    pub is_total: bool,
 }
 
 /// A report that was larger than its coordinator takes.

@@ -185,7 +185,8 @@ impl World<'_> {
 
     fn hit_fleet(&mut self, index: usize, fault: &Fault, when: Range<u64>) -> Option<Node> {
         if let Fault::FullDisk(site) | Fault::LateInput(site, _) = *fault {
-            self.outside.record.refusals.push(Refusal { site, when_ms: when.clone() });
+            let is_total = !matches!(fault, Fault::LateInput(_, ..100));
+            self.outside.record.refusals.push(Refusal { site, when_ms: when.clone(), is_total });
         }
         match fault {
             Fault::IsolateSites(sites, way) => {

@@ -136,8 +136,15 @@ impl Outside<'_> {
                 format!(", {side} at {seconds:.1} ({:.5})", decision.value.unwrap_or(f64::NAN))
             });
             let reason = status.reason.map_or(String::new(), |reason| format!(": {reason}"));
+            let incident = change
+                .incident
+                .map_or(String::new(), |it| format!(" [incident {} is {:?}]", it.id, it.phase));
             let (rule, state, epoch) = (change.alert(), status.status, change.epoch);
-            self.agenda.tell(Detail::Story, node, format_args!("{epoch} {rule} {state}{finding}{reason}"));
+            self.agenda.tell(
+                Detail::Story,
+                node,
+                format_args!("{epoch} {rule} {state}{finding}{reason}{incident}"),
+            );
         }
     }
 }

@@ -8,15 +8,22 @@ use std::collections::{BTreeMap, BTreeSet};
 use super::super::guesses::added;
 use super::{Incidents, Paged};
 
-/// A site with this part of a failure is at fault.
-const AT_FAULT: f64 = 0.6;
-/// Sites that have less than this part together are not.
-const CLEAR: f64 = 0.02;
-
-/// For each tick that may count as before the failure, each site's part of it. Empty if there is no telling.
-pub struct Blame(Vec<BTreeMap<usize, f64>>);
+/// Each site's part of one failure.
+pub struct Blame {
+    /// For each tick that may count as before it. Empty if there is no telling.
+    parts: Vec<BTreeMap<usize, f64>>,
+    /// The sites that the opening cut may have lacked.
+    absent: Vec<usize>,
+}
 
 impl Blame {
+    /// A site with this part is at fault.
+    const CHIEF: f64 = 0.6;
+    /// Sites with less than this together are not, if the value is back with their last sums.
+    pub const MINOR: f64 = 0.3;
+    /// With less than this they are not, even if their last sums are lost.
+    pub const SLIGHT: f64 = 0.02;
+
     /// Only a site that the opening cut may have covered can have a part.
     pub fn of(incidents: &Incidents, paged: &Paged) -> Self {
         let Incidents { case, timeline, alert, .. } = incidents;
@@ -37,29 +44,34 @@ impl Blame {
             }
             let whole: f64 = parts.values().sum();
             parts.values_mut().for_each(|part| *part /= whole);
-            // A site that was absent at the time is never at fault, since the cut may have lacked it.
-            for site in guesses.absences().sites(paged.opening.clone()) {
-                parts.entry(site).and_modify(|part| *part = part.min(CLEAR));
-            }
             (whole > 0.0).then_some(parts)
         };
         let nows = [paged.opening.start.max(onset), paged.opening.end - 1];
         let befores =
             [span_ticks / 2, span_ticks, span_ticks + case.news_ticks()].map(|ago| onset.saturating_sub(ago));
         let all = nows.into_iter().flat_map(|now| befores.map(|before| parts(now, before)));
-        Self(all.collect::<Option<_>>().unwrap_or_default())
+        let absent = guesses.absences().sites(paged.opening.clone()).collect();
+        Self { parts: all.collect::<Option<_>>().unwrap_or_default(), absent }
     }
 
     /// The sites that are at fault beyond doubt.
     pub fn at_fault(&self) -> Vec<usize> {
-        let sites = self.0.first().into_iter().flat_map(BTreeMap::keys).copied();
-        sites.filter(|site| self.0.iter().all(|parts| parts.get(site) >= Some(&AT_FAULT))).collect()
+        let sites = self
+            .parts
+            .first()
+            .into_iter()
+            .flat_map(BTreeMap::keys)
+            .filter(|site| !self.absent.contains(site));
+        sites
+            .filter(|site| self.parts.iter().all(|parts| parts.get(site) >= Some(&Self::CHIEF)))
+            .copied()
+            .collect()
     }
 
-    /// Whether some sites are beyond doubt not at fault.
-    pub fn clears(&self, sites: &[usize]) -> bool {
-        let part =
+    /// Whether some sites together have less than a part, beyond doubt.
+    pub fn is_under(&self, part: f64, sites: &[usize]) -> bool {
+        let theirs =
             |parts: &BTreeMap<usize, f64>| sites.iter().filter_map(|site| parts.get(site)).sum::<f64>();
-        !self.0.is_empty() && self.0.iter().all(|parts| part(parts) < CLEAR)
+        !self.parts.is_empty() && self.parts.iter().all(|parts| theirs(parts) < part)
     }
 }

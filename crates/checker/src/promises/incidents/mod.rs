@@ -12,8 +12,9 @@ use safezone_protocol::{TICK_MS, Tick};
 
 use self::blame::Blame;
 use super::guesses::{Guesses, Lean, Recall};
+use super::sides::Side;
 use super::timeline::Timeline;
-use super::{Alert, Case, FaultKind, Page, Promise, SLACK_MS, Sighting, Verdict};
+use super::{Alert, Case, FaultKind, Page, Promise, SLACK_MS, Sighting, Verdict, ranges};
 
 /// With more sites than this absent at once, there are too many ways to choose those that an incident waits for.
 const HOLDERS_MAX: usize = 4;
@@ -52,7 +53,7 @@ impl Incidents<'_> {
                 verdict.wrong(promise, when_ms, format!("{}, incident {}: {why}", self.alert.name, it.id));
             };
             if !case.definition.period_ms().contains(&it.open_ms.start) {
-            } else if earlier.iter().any(|other| other.id == it.id && !it.id.is_empty()) {
+            } else if earlier.iter().any(|other| other.id == it.id) {
                 wrong(Promise::OnePage, it.open_ms.start..until_ms, "it paged again after it had resolved");
             } else if is_judged(&it.opening) && self.is_false(it) {
                 wrong(
@@ -125,18 +126,22 @@ impl Incidents<'_> {
         !it.opening.clone().rev().any(|tick| self.may_be(Lean::Across, tick, recall))
     }
 
-    /// Whether it resolved although the value was not back, with the sites at fault as they were last heard.
+    /// Whether it resolved before the value had been back for `keep_firing_for`, with the sites at fault as they were
+    /// last heard.
     fn resolved_early(&self, it: &Paged) -> bool {
-        let (cuts, lease_ticks) = (self.cuts_behind(it.open_ms.end), self.case.oracle.lease_ms / TICK_MS);
-        let may_be_back = |at_fault: &[usize]| {
+        let (cuts, oracle) = (self.cuts_behind(it.open_ms.end), self.case.oracle);
+        // A cut may wait for a silent site until its lease ends.
+        let first = cuts.start.saturating_sub(oracle.lease_ms / TICK_MS).max(it.opening.end).min(cuts.start);
+        let may_be_back = |ticks: Range<u64>, at_fault: &[usize]| {
             let recall = Recall::Full { alarmed_since: it.opening.end, at_fault };
-            // A cut may wait for a silent site until its lease ends.
-            let first =
-                cuts.start.saturating_sub(lease_ticks).max(Tick::at(it.open_ms.start).0).min(cuts.start);
-            (first..cuts.end).rev().any(|tick| self.may_be(Lean::Back, tick, recall))
+            ticks.rev().any(|tick| self.may_be(Lean::Back, tick, recall))
         };
+        let wait_starts = it.opening.start..cuts.end.saturating_sub(oracle.rule.keep_firing_for_ms / TICK_MS);
         let has_absence = self.guesses().absences().sites(cuts.clone()).next().is_some();
-        !may_be_back(&[]) || has_absence && !may_be_back(&Blame::of(self, it).at_fault())
+        let is_its_own = self.case.judged_ticks().start <= it.opening.start;
+        !may_be_back(first..cuts.end, &[])
+            || is_its_own && !may_be_back(wait_starts, &[])
+            || is_its_own && has_absence && !may_be_back(first..cuts.end, &Blame::of(self, it).at_fault())
     }
 
     /// Whether a page took the place of the last, although nothing had eased and then failed anew.
@@ -178,9 +183,16 @@ impl Incidents<'_> {
             let health = self.case.health.iter().find(|(ticks, _)| ticks.contains(&tick));
             health.is_some_and(|(_, health)| self.case.may_be_deserted(health))
         };
+        let is_true = lean.fits(self.timeline.whole.at(self.alert.key, tick));
+        // A silent key is back once it is forgotten, or once the only sites that knew of it no longer count.
+        let may_be_forgotten =
+            lean == Lean::Back && is_true && Side::rests_on_memory(self.case.oracle.rule, &[]);
         match self.guesses().absences().sites(tick..tick + 1).next() {
-            None => lean.fits(self.timeline.whole.at(self.alert.key, tick)),
-            Some(_) => self.guesses().allow(self.alert, tick, recall, lean) || may_have_no_site(),
+            _ if ranges::holds(&self.alert.unwatched, tick) => true,
+            None => is_true,
+            Some(_) => {
+                may_be_forgotten || self.guesses().allow(self.alert, tick, recall, lean) || may_have_no_site()
+            }
         }
     }
 }

@@ -103,16 +103,32 @@ impl Incidents<'_> {
                 .map(|it| Blame::of(self, it))
                 .collect::<Vec<_>>()
         });
+        // A site is back once the failure has been seen to be over with it at hand.
+        let was_back = |site: usize, tick: u64| {
+            let left = guesses.absences().since(site, tick).saturating_sub(case.grace_ticks());
+            let first = left.saturating_sub(rule.keep_firing_for_ms / TICK_MS + case.grace_ticks());
+            let is_seen_well = |tick| {
+                guesses.absences().at(site, tick).next().is_none()
+                    && !ranges::holds(&recovery.breaks, tick)
+                    && !self.may_be(Lean::NotBack, tick, Recall::Nothing)
+            };
+            it.opening.end <= first && ranges::holds(&recovery.shown, left) && (first..left).all(is_seen_well)
+        };
         let is_over = |tick: u64| {
             let absent = || guesses.absences().sites(tick..tick + 1);
-            let is_unknown =
-                |site: &usize| guesses.may_have_forgotten(guesses.absences().since(*site, tick), tick);
-            let unknown: Vec<usize> = absent().filter(is_unknown).collect();
-            let is_judged = case.judged_ticks().start <= it.opening.start;
+            let has_no_suspect = || {
+                let sites: Vec<usize> = absent().filter(|site| !was_back(*site, tick)).collect();
+                let is_forgotten =
+                    |site: &usize| guesses.may_have_forgotten(guesses.absences().since(*site, tick), tick);
+                let part = if sites.iter().any(is_forgotten) { Blame::SLIGHT } else { Blame::MINOR };
+                sites.is_empty()
+                    || case.judged_ticks().start <= it.opening.start
+                        && blames.iter().all(|blame| blame.is_under(part, &sites))
+            };
             tick >= it.opening.end
                 && (rule.resolve_on_partial || absent().next().is_none())
                 && !self.may_be(Lean::NotBack, tick, Recall::loose(it.opening.end))
-                && (unknown.is_empty() || is_judged && blames.iter().all(|blame| blame.clears(&unknown)))
+                && has_no_suspect()
         };
         ranges::within(&recovery.shown, open)
             .into_iter()
