@@ -3,13 +3,14 @@
 use std::ops::Range;
 
 use safezone_coordinator::json::ReasonCode;
-use safezone_protocol::Tick;
+use safezone_protocol::{TICK_MS, Tick};
 
-use super::blind::last_wait;
 use super::ranges::{self, Ranges};
+use super::served::wait_goes_on;
 use super::timeline::Timeline;
 use super::timing::Due;
-use super::{Alert, Case, FaultKind, FaultSpan};
+use super::waits::Past;
+use super::{Alert, Case, DEADLINE_TICKS, FaultKind, FaultSpan};
 
 /// The ticks at which an alert said that its past is unknown, and had cause to.
 pub fn ticks(case: &Case, timeline: &Timeline, alert: &Alert) -> Ranges {
@@ -53,4 +54,39 @@ fn settled(case: &Case, timeline: &Timeline, alert: &Alert, since: u64) -> u64 {
         })
     };
     [Due::Firing, Due::Safe].into_iter().filter_map(first_deadline).min().unwrap_or(timeline.whole.ticks.end)
+}
+
+/// An alert is in doubt from a tick until it is seen to be back or its `for` is over. This runs from the end of the last
+/// fault that may put that off, until it must have happened.
+///
+/// A fault counts only if it comes while the doubt may last, and may break the wait or hide that the value was back.
+fn last_wait(case: &Case, timeline: &Timeline, alert: &Alert, from: u64) -> Range<u64> {
+    let (wait_ticks, grace_ticks) = (case.oracle.rule.for_ms / TICK_MS, case.grace_ticks());
+    let across = timeline.whole.runs(alert.key, |side| side.across != Some(false));
+    // A dip between two looks ends neither the wait nor the doubt.
+    let mut seems_across = across.clone();
+    seems_across.dedup_by(|next, run| {
+        let is_unseen = next.start - run.end < case.longest_look_ticks()
+            && !(run.end..next.start).any(|tick| Past::new(case, timeline).had_to_be_judged(tick));
+        run.end = if is_unseen { next.end } else { run.end };
+        is_unseen
+    });
+    let end_of = |since: u64, seen_by: u64| {
+        let run = seems_across.iter().rfind(|run| run.start < seen_by);
+        run.map_or(0, |run| run.end.min(since + wait_ticks) + grace_ticks)
+    };
+    let mut wait = from..end_of(from, from);
+    for fault in case.faults.iter().filter(|fault| fault.kind.interrupts()) {
+        let (since, until) = (wait.start, Tick::at(fault.until_ms).0.min(case.judged_ticks().end));
+        let is_outlasted = || {
+            let run = across.iter().find(|run| run.start <= since && until < run.end);
+            since + grace_ticks <= Tick::at(fault.from_ms).0
+                && run.is_some_and(|run| wait_goes_on(case, timeline, alert, fault, run))
+        };
+        let due_ms = Tick(wait.end.max(since + grace_ticks)).end_ms();
+        if since < until && fault.touches(Tick(since).end_ms(), due_ms) && !is_outlasted() {
+            wait = until..end_of(until, until + DEADLINE_TICKS);
+        }
+    }
+    wait
 }

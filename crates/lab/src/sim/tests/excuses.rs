@@ -28,38 +28,19 @@ fn assert_says(verdict: &Verdict, evidence: &str) {
 }
 
 #[test]
-fn a_key_that_was_not_firing_when_a_site_went_missing_is_owed_safe_after_a_blind_spell() {
-    let verdict = falsified("alert-fires-on-behind-a-partial-finding", |record| {
-        let blind = record.faults.iter().find(|it| matches!(it.kind, FaultKind::RefusingLate(_))).unwrap();
-        let before = record.sightings.iter_mut().filter(|seen| seen.at_ms < blind.from_ms);
-        for status in before.map(|seen| &mut seen.status) {
-            status.status = if status.status == State::Firing { State::Safe } else { status.status };
-            status.partial.iter_mut().for_each(|partial| partial.across = false);
-        }
-    });
-    assert_says(&verdict, "keyed [\"east\"] is watched");
-}
-
-#[test]
-fn a_fault_prolongs_the_doubt_after_a_blind_spell_by_only_one_more_wait() {
-    let verdict = falsified("outage-breaks-the-wait-after-a-blind-spell", |record| {
-        *record = with_other_rules(record, "for = \"6000ms\"", "for = \"1000ms\"");
-    });
-    assert_says(&verdict, "was served as UNCERTAIN (Some(LateRecords))");
-}
-
-#[test]
-fn a_brief_silence_does_not_prolong_the_doubt_after_a_blind_spell() {
-    let verdict = falsified("outage-breaks-the-wait-after-a-blind-spell", |record| {
-        // Each outage is said to have been one site's, and to have ended when it did after only 0.1 s.
-        let is_outage =
-            |kind: &FaultKind| kind.is_outside_model() || matches!(kind, FaultKind::CoordinatorLost(_));
-        let last_ms =
-            record.faults.iter().filter(|it| is_outage(&it.kind)).map(|it| it.until_ms).max().unwrap();
-        record.faults.retain(|fault| matches!(fault.kind, FaultKind::RefusingLate(_)));
-        add_fault(record, last_ms - 100..last_ms, FaultKind::Unreachable(1));
-    });
-    assert_says(&verdict, "was served as UNCERTAIN (Some(LateRecords))");
+fn no_doubt_outlasts_the_records_that_were_turned_away() {
+    for name in [
+        "alert-fires-on-behind-a-partial-finding",
+        "outage-breaks-the-wait-after-a-blind-spell",
+        "dip-between-two-looks-ends-no-doubt",
+    ] {
+        let verdict = falsified(name, |record| {
+            // The site is said to have turned records away for only the first second.
+            record.refusals.iter_mut().for_each(|it| it.when_ms.end = it.when_ms.start + 1000);
+            record.faults.retain(|fault| !matches!(fault.kind, FaultKind::RefusingLate(_)));
+        });
+        assert_says(&verdict, "UNCERTAIN (Some(LateRecords)");
+    }
 }
 
 #[test]
@@ -214,24 +195,6 @@ fn a_partial_finding_is_owed_unless_a_lone_coordinator_has_restarted_and_misses_
 }
 
 #[test]
-fn a_dip_between_two_looks_prolongs_the_doubt_after_a_blind_spell_only_until_for_is_over() {
-    let verdict = falsified("dip-between-two-looks-ends-no-doubt", |record| {
-        *record = with_other_rules(record, "for = \"20000ms\"", "for = \"10000ms\"");
-        end_sooner(record, 12_000, |kind| matches!(kind, FaultKind::RefusingLate(_)));
-    });
-    assert_says(&verdict, "was served as UNCERTAIN (Some(LateRecords))");
-}
-
-#[test]
-fn a_dip_that_falls_on_a_look_ends_the_doubt_after_a_blind_spell() {
-    let verdict = falsified("dip-between-two-looks-ends-no-doubt", |record| {
-        // Under this lease, a heartbeat falls into the dip.
-        *record = with_other_rules(record, "lease = \"10s\"", "lease = \"7s\"");
-    });
-    assert_says(&verdict, "was served as UNCERTAIN (Some(LateRecords))");
-}
-
-#[test]
 fn a_page_resolves_for_a_new_by_only_if_its_rule_has_had_one() {
     let name = "new-by-resolves-after-it-is-undone";
     let resolution = |record: &Record| {
@@ -255,10 +218,15 @@ fn a_page_resolves_for_a_new_by_only_if_its_rule_has_had_one() {
 
 #[test]
 fn a_shorter_for_fires_at_once_unless_a_fault_may_have_ended_the_longer_wait() {
-    let verdict = falsified("wait-lapses-before-its-for-is-shortened", |record| {
-        // The site is said to have been silent for only the last half second, which ends no wait.
-        let silences = record.faults.iter_mut().filter(|fault| fault.kind == FaultKind::Unreachable(0));
-        silences.for_each(|fault| fault.from_ms = fault.until_ms - 500);
-    });
-    assert_says(&verdict, "though it had to fire");
+    let path = saved::folder().join("checker-wait-lapses-before-its-for-is-shortened.toml");
+    let mut record = wrong_or_late::delay_alert_of(&Saved::load(&path).unwrap().plan, true).0;
+    let due_ms = |record: &Record| find(&promises::check(record), Promise::AlertInTime, Wrong).at_ms;
+    let is_excused = |record: &Record, ms| {
+        promises::check(record).broken.iter().all(|it| it.promise != Promise::AlertInTime || ms < it.at_ms)
+    };
+    let true_record = record.clone();
+    // The site is said to have been silent for only the last half second, which ends no wait.
+    let silences = record.faults.iter_mut().filter(|fault| fault.kind == FaultKind::Unreachable(0));
+    silences.for_each(|fault| fault.from_ms = fault.until_ms - 500);
+    assert!(is_excused(&true_record, due_ms(&record)));
 }

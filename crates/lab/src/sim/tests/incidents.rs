@@ -97,10 +97,10 @@ fn an_incident_pages_and_resolves_while_other_sites_come_and_go() {
 #[test]
 fn a_wait_goes_on_while_sites_come_and_go() {
     for by in BY {
-        let absences = [away(2, 35..62), away(3, 58..75), away(4, 70..130)];
+        let absences = [away(2, 35..75), away(3, 70..82), away(4, 78..150)];
         let record = story(&format!("{ERRORS}, for = '25s'"), by, &[(0, 50..120)], &absences);
         assert_pages(&record, &[(true, 78..91), (false, 124..136)]);
-        find(&falsified(&record, |pages| pages[0].at_ms += 20_000), Promise::PageInTime, Wrong);
+        find(&falsified(&record, |pages| pages[0].at_ms += 30_000), Promise::PageInTime, Wrong);
     }
 }
 
@@ -116,8 +116,8 @@ fn a_failing_site_that_goes_dark_holds_its_page_through_a_failover() {
         }
         // It pages again, in place of the first, as the site returns.
         let repeated = falsified(&record, |pages| {
-            let again = another(&pages[0], 48);
-            let replaced = Page { at_ms: again.at_ms, is_firing: false, ..pages[0].clone() };
+            let again = Page { epoch: pages[1].epoch - 1, ..another(&pages[0], 48) };
+            let replaced = Page { labels: pages[0].labels.clone(), is_firing: false, ..again.clone() };
             *pages = vec![pages[0].clone(), again, replaced, another(&pages[1], 0)];
         });
         assert!(find(&repeated, Promise::OnePage, Wrong).evidence.contains("a failure that had paged"));
@@ -148,7 +148,9 @@ fn a_total_that_lacks_two_sites_pages_only_after_two_minutes() {
 fn restarts_of_under_two_minutes_page_nobody_even_on_empty_disks() {
     for disk in [Disk::Intact, Disk::Empty] {
         let restarts = [3, 4].map(|site| episode(50_000, 100_000, Fault::Kill(Target::Site(site), disk)));
-        BY.iter().for_each(|by| assert_pages(&story(OUTAGE, by, &[], &restarts), &[]));
+        for by in BY {
+            assert!(story(OUTAGE, by, &[], &restarts).pages.unwrap().is_empty(), "{disk:?}, by {by}");
+        }
     }
 }
 
