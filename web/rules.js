@@ -28,7 +28,8 @@ export function lookOf(status, rule, groupCounts) {
     status.reason_code === "missing_sites" && status.missing_sites.length <= mayLack(rule);
   // A grouped rule's own change does not say whether the page of one of its groups was open.
   const hasNoPage = status.group || groupCounts || rule?.by.length === 0;
-  return status.partial && lacksOnlyAFew && hasNoPage ? "CALM" : "UNCERTAIN";
+  const isBlind = status.reasons?.some((it) => it.reason_code !== "missing_sites");
+  return status.partial && lacksOnlyAFew && !isBlind && hasNoPage ? "CALM" : "UNCERTAIN";
 }
 
 const isSiteLabel = (name) => name.startsWith("site.");

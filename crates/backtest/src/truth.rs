@@ -226,6 +226,7 @@ fn outages(down: &[Vec<u32>]) -> Vec<FaultSpan> {
 fn sighting(change: &Change, client: usize, channel: Channel, at_ms: u64) -> Sighting {
     let is_uncertain = change.status == State::Uncertain;
     let status = RuleStatus {
+        reasons: Vec::new(),
         rule: change.rule.clone(),
         group: change.group.clone(),
         status: change.status,

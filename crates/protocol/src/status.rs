@@ -197,6 +197,9 @@ pub enum Reason {
     Unrecognized,
 }
 
+/// A reason, less its site and field.
+type ReasonKind = (Discriminant<Reason>, Option<Discriminant<Caveat>>);
+
 impl Reason {
     /// That of a group which has its records and no value, and of its rule. It casts no doubt on any other group.
     pub const OUT_OF_DOMAIN: Self = Self::Undefined(Undefined::OutOfDomain);
@@ -208,6 +211,24 @@ impl Reason {
             Caveat::AbsentField(_) => Self::NoKeys(site),
             cause => Self::Incomplete(site, cause.clone()),
         }
+    }
+
+    fn kind(&self) -> ReasonKind {
+        (
+            discriminant(self),
+            if let Self::Incomplete(_, cause) = self { Some(discriminant(cause)) } else { None },
+        )
+    }
+
+    /// The first of each kind among some.
+    pub(crate) fn one_of_each_kind(all: impl Iterator<Item = Self>) -> Vec<Self> {
+        let mut first = Vec::<Self>::new();
+        for reason in all {
+            if first.iter().all(|known| known.kind() != reason.kind()) {
+                first.push(reason);
+            }
+        }
+        first
     }
 
     /// The site that it names.
@@ -274,19 +295,14 @@ pub(crate) enum Gist {
     Safe,
     Firing,
     /// With the kind of its reason, and whether its partial finding is across, if it has one.
-    Uncertain((Discriminant<Reason>, Option<Discriminant<Caveat>>), Option<bool>),
+    Uncertain(ReasonKind, Option<bool>),
 }
 
 impl Gist {
     /// That of a status with this reason, and a finding that is across or not. There is none with neither.
     pub fn of(reason: Option<&Reason>, across: Option<bool>) -> Option<Self> {
         let certain = across.map(|across| if across { Self::Firing } else { Self::Safe });
-        reason.map(|reason| Self::uncertain(reason, across)).or(certain)
-    }
-
-    fn uncertain(reason: &Reason, across: Option<bool>) -> Self {
-        let cause = if let Reason::Incomplete(_, cause) = reason { Some(discriminant(cause)) } else { None };
-        Self::Uncertain((discriminant(reason), cause), across)
+        reason.map(|reason| Self::Uncertain(reason.kind(), across)).or(certain)
     }
 
     pub fn is_uncertain(self) -> bool {
@@ -319,7 +335,7 @@ impl Status {
             Self::Safe(_) => Gist::Safe,
             Self::Firing(_) => Gist::Firing,
             Self::Uncertain { reason, partial, .. } => {
-                Gist::uncertain(reason, partial.as_ref().map(|it| it.across))
+                Gist::Uncertain(reason.kind(), partial.as_ref().map(|it| it.across))
             }
         }
     }

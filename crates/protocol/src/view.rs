@@ -64,6 +64,8 @@ pub struct RuleView {
     pub checked_through: Tick,
     /// Why it is uncertain now, which may differ from why it became so.
     pub reason: Option<Reason>,
+    /// Every cause that keeps it from being SAFE, each with one of the sites that have it. No decision reads these.
+    pub reasons: Vec<Reason>,
     /// Those of the rule's own sites that are missing now.
     pub missing: Vec<SiteId>,
     /// Those of the rule's own sites that are away for maintenance now.

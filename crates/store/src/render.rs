@@ -26,6 +26,7 @@ pub fn change(change: &Change, fleet: &Fleet) -> json::RuleStatus {
     let cut_tick = decision.map(|decision| decision.cut.tick.0);
     let (whole, partial) = if why.is_none() { (decision, None) } else { (None, decision) };
     json::RuleStatus {
+        reasons: Vec::new(),
         rule: change.rule.clone(),
         group: group(&change.group),
         status,
@@ -88,6 +89,10 @@ pub fn status(last: &Change, live: &RuleView, view: &View, fleet: &Fleet) -> jso
     }
     status.checked_through_tick = live.checked_through.0.max(status.cut_tick.unwrap_or(0));
     status.excluded_sites = names_in_group(&live.excluded, &last.group, fleet);
+    let doubt = |why| json::Doubt { reason: explain(why, &live.missing, fleet), reason_code: code(why) };
+    if last.group.is_empty() && status.status != State::Safe {
+        status.reasons = live.reasons.iter().map(doubt).collect();
+    }
     // The view can see a site come or go just before the change that follows from it is stored.
     if let (State::Uncertain, Some(why)) = (status.status, &live.reason) {
         let missing: Vec<_> =

@@ -6,7 +6,7 @@ use safezone_rules::Rule;
 
 use crate::lineage::FleetLoss;
 use crate::message::RuleIndex;
-use crate::{Caveat, Edition, Gaps, Lineage, Reason, SiteId, Tick};
+use crate::{Caveat, Edition, GapKind, Gaps, Lineage, Reason, SiteId, Tick};
 
 /// The doubts about one set of sites, gathered once for all the rules over that set.
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -53,6 +53,19 @@ impl Doubts {
             gaps.entry(*site).or_default().note(Caveat::LostInput, *through);
         }
         gaps
+    }
+
+    /// All that is wrong with the sites for a rule, whichever comes first.
+    pub fn reasons(&self, index: RuleIndex) -> impl Iterator<Item = Reason> {
+        let missing = (!self.missing.is_empty()).then_some(Reason::MissingSites);
+        let gaps = self.gaps.get(&index).into_iter().flatten().flat_map(|(site, gaps)| {
+            let lasting = gaps.iter().filter(|gap| gap.is_growing || gap.cause.kind() == GapKind::Unseen);
+            lasting.map(|gap| Reason::of_gap(*site, &gap.cause))
+        });
+        [self.ahead.map(Reason::StoreBehind), self.duplicate.map(Reason::DuplicateSite), missing]
+            .into_iter()
+            .flatten()
+            .chain(gaps)
     }
 
     /// Some input for a rule that a site is still refusing.

@@ -1,4 +1,4 @@
-//! The estimate that people are shown is over sums that are at most a lease old.
+//! What people are shown of a calm rule rests on recent sums.
 
 use crate::stage::Stage;
 
@@ -25,4 +25,19 @@ fn the_estimate_of_a_total_is_at_most_a_lease_old_and_costs_no_message() {
 fn the_estimate_of_a_mean_is_at_most_a_lease_old() {
     let (estimate, _) = after_a_burst("mean(x > 0)", "0.5");
     assert!(estimate == 0.0, "the estimate is still {estimate}");
+}
+
+/// Site 0 was quiet at the last cut, seven windows ago. Since then all have had the same traffic.
+#[test]
+fn a_total_compares_its_sites_with_a_recent_window_and_not_with_an_old_cut() {
+    for (surge, moves) in [([500; 3], vec![400.0; 3]), ([100, 1_000, 100], vec![900.0])] {
+        let mut stage =
+            Stage::with_config(1, "[[rule]]\nname = 'r'\nvalue = 'count()'\nwindow = '10s'\nabove = 1000");
+        for (counts, ms) in [([0, 100, 100], 5_000), ([100; 3], 70_000), (surge, 3_000)] {
+            stage.windows = counts.map(|count| [count, 0]);
+            stage.run(ms);
+        }
+        let found = stage.last_change.as_ref().unwrap().status.decision().unwrap();
+        assert_eq!(Vec::from_iter(found.movers.iter().map(|mover| mover.moved_by)), moves);
+    }
 }

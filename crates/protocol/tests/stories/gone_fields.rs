@@ -148,12 +148,9 @@ fn a_site_that_seldom_has_a_key_is_not_accused_while_the_one_with_the_keys_is_mi
     assert!(stage.first().0.blind_rules().unwrap().is_empty(), "a healthy site is accused");
 }
 
-/// See journal/bug-missing-site-hides-blind-rule.md.
 #[test]
-#[should_panic(expected = "the dashboard calls it CALM")]
 fn the_replicas_learn_that_a_rule_is_blind_beside_a_missing_site() {
     let mut stage = beside_a_missing_site(40.0, true);
     let (leader, now) = stage.first();
-    let reason = leader.view(now).unwrap().rules[0].reason.clone();
-    assert_ne!(reason, Some(Reason::MissingSites), "the dashboard calls it CALM");
+    assert_eq!(leader.view(now).unwrap().rules[0].reasons, [Reason::MissingSites, Reason::NoKeys(SiteId(0))]);
 }

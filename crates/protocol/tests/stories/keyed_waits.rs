@@ -179,9 +179,7 @@ fn a_key_that_crossed_before_the_last_ticks_that_sites_keep_is_uncertain_after_a
 }
 
 /// acme's wait ends on a cut between two beats, which is of acme alone. bolt has crossed since the beat before.
-/// A known issue: see journal/bug-rule-is-safe-on-a-cut-with-a-key-across.md.
 #[test]
-#[should_panic(expected = "bolt is across on the rule's SAFE cut")]
 fn a_keyed_rule_is_not_safe_on_a_cut_between_beats_on_which_another_key_is_across() {
     let mut stage = settled(1, &format!("{ERRORS}keep_firing_for = '2s'"));
     let mut story = String::new();

@@ -191,6 +191,7 @@ pub fn between_peers() -> Vec<PeerMessage> {
         Reason::Unrecognized,
     ];
     let certain = RuleView {
+        reasons: Vec::new(),
         name: "errors".into(),
         checked_through: START,
         reason: None,
@@ -204,6 +205,7 @@ pub fn between_peers() -> Vec<PeerMessage> {
         mode: Mode::Zone,
     };
     let uncertain = |reason| RuleView {
+        reasons: vec![Reason::MissingSites],
         reason: Some(reason),
         exact: None,
         estimate: None,

@@ -7,6 +7,6 @@ mod status;
 pub use edit::{Author, Config, Edit, Subject};
 pub use incident::{Incident, IncidentState, Incidents, ListedIncident, Phase};
 pub use status::{
-    AcceptedLoss, Category, Cut, CutSite, GroupCounts, Groups, Mover, Partial, ReasonCode, Region,
+    AcceptedLoss, Category, Cut, CutSite, Doubt, GroupCounts, Groups, Mover, Partial, ReasonCode, Region,
     RuleStatus, State,
 };

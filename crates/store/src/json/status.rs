@@ -75,6 +75,15 @@ pub enum ReasonCode {
     Unrecognized,
 }
 
+/// One cause that keeps a rule from being SAFE.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Doubt {
+    /// For people.
+    pub reason: String,
+    /// For programs.
+    pub reason_code: ReasonCode,
+}
+
 /// The status of a rule or of a group: the answer to `GET /v1/rules/NAME`, and each event of `GET /v1/events`.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct RuleStatus {
@@ -95,6 +104,9 @@ pub struct RuleStatus {
     pub reason: Option<String>,
     /// Why it is UNCERTAIN, for programs.
     pub reason_code: Option<ReasonCode>,
+    /// Every cause that keeps a rule from being SAFE now. It is left out if there is none, in events, and for a group.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub reasons: Vec<Doubt>,
     /// The sites that are missing.
     pub missing_sites: Vec<String>,
     /// The sites that it leaves out because they are away for maintenance.

@@ -63,6 +63,7 @@ fn in_force(author: &Author) -> (Vec<AlertId>, Vec<AlertId>) {
 /// A read lease that covers these rules.
 pub fn view_of(stored: &Stored, rules: &[&str]) -> View {
     let live = |name: &&str| RuleView {
+        reasons: Vec::new(),
         name: (*name).into(),
         checked_through: Tick(0),
         reason: None,

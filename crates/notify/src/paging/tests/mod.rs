@@ -175,6 +175,7 @@ impl Story {
         let explain = |reason: &Reason, _: &[SiteId]| format!("{reason:?}");
         self.paging.catch_up(now_s * 1000, &self.news, explain);
         let live = |rule: &safezone_rules::Rule| RuleView {
+            reasons: Vec::new(),
             name: rule.name.clone(),
             checked_through: Tick(0),
             reason: self.reason.clone(),

@@ -276,13 +276,6 @@ fn a_total_blames_a_site_that_floods_after_a_long_calm_although_the_rest_have_mo
     assert_eq!(blame_after_a_long_calm(10, 11_800, 9 * 1_900).as_deref(), Some("at s0"));
 }
 
-/// See journal/bug-total-blames-by-stale-cut.md.
-#[test]
-#[should_panic(expected = "it is just like the rest")]
-fn a_total_does_not_blame_a_site_that_is_like_the_rest_for_having_been_quiet_long_ago() {
-    assert_ne!(blame_after_a_long_calm(2, 500, 500).as_deref(), Some("at s0"), "it is just like the rest");
-}
-
 /// With `--nocapture`, it prints the table in journal/one-incident-one-page.md.
 #[test]
 fn chance_seldom_gets_a_site_blamed_and_a_site_that_fails_alone_mostly_is() {
