@@ -1,6 +1,8 @@
 # After a long outage of the coordinators, a value that crossed meanwhile is UNCERTAIN, and not pending
 
-**Open.** It is the cost of [the fix for restores](bug-restore-resolves-a-firing-page.md), which is kept because the old bug resolved a page during its incident. It delays no alert.
+**Limit.** Take two worlds with `for = "1m"` and no leader for 70 s, in which a site restarts and so has no past ticks. In one the value crossed 40 s ago, and in the other 70 s ago. The next leader gets the same sums and the same store. The first alert is pending, and the second is due, so SAFE would hide it. Both are therefore UNCERTAIN with `unknown_past`, by [the one rule for an unknown past](../docs/internals/incidents.md#the-unknown-past). The test is `a_value_that_crossed_during_a_long_outage_is_uncertain_until_it_fires`.
+
+The rest of this page is from before that.
 
 Found by a person or a test that was not recorded.
 
@@ -15,8 +17,6 @@ since that broke a bound on traffic. To drop the doubt without them would bring 
 
 Only the sites could show that no leader ran during the gap, by saying since when they have had no link. One that has restarted cannot, and a leader may have paged a partial finding without those that can.
 That would trade a doubt that delays nothing for a new way to say SAFE wrongly, so it was not built.
-
-**The test.** `a_value_that_crossed_during_a_long_outage_is_pending_if_the_store_is_intact` is expected to fail.
 
 **A sibling.** The same doubt follows [a run of leaders that judged nothing](bug-takeovers-on-a-full-line-restart-waits.md), for a value that crossed before the last ticks that the sites keep. No node knows for how long it has been across.
 `a_key_that_crossed_within_a_run_of_leaders_is_pending` is expected to fail.

@@ -1,6 +1,8 @@
 # A missing site kept a blind rule from getting its ticket
 
-**Open** for the status's reason and the dashboard. It is fixed for the ticket, with the exceptions below.
+**Fixed.** The leader's view lists every reason of a rule, the API gives them as `reasons`, and the dashboard says CALM only if missing sites are the only one. The test is `the_replicas_learn_that_a_rule_is_blind_beside_a_missing_site`.
+
+The rest of this page is from before that.
 
 Found by a tester of the clients and connectors, on real processes. `010f926` has it too.
 
@@ -15,9 +17,3 @@ No status, message or stored record has changed, and no page is held back.
 
 **The cost.** Such a ticket opens up to a second later than it would otherwise, and stays open until the site is back, excused or retired, as any hidden ticket does.
 It can also open needlessly, [after two short spells](bug-blips-add-up-to-uncertain-for.md) or [for a site that seldom has a key](bug-missing-site-with-the-keys-opens-rule-ticket.md). Both are open.
-
-**What is left.** The replicas serve the rule's one reason, so the API says `missing_sites` and the dashboard CALM. To tell them takes a new field between coordinators.
-A missing site also still hides the ticket for too few records, for records without a key that began before it left, and for keys that only the leader gave up. Its absence can cause each of those.
-
-**The tests.** `a_rule_that_goes_blind_gets_its_ticket_although_a_sites_trouble_hides_the_reason` fails without the fix, and `the_pager_learns_that_a_rule_is_blind_beside_a_missing_site_unless_that_took_the_field_with_it` covers the leader's side.
-`the_replicas_learn_that_a_rule_is_blind_beside_a_missing_site` is expected to fail.

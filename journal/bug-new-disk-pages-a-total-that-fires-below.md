@@ -1,6 +1,8 @@
 # A site on an empty disk pages for a total that fires `below`
 
-**Open.**
+**Fixed.** In [the incident machine](incidents.md) the site's last sums stand in for the part of the window that it has lost. The tests are `a_site_on_a_new_disk_pages_nobody_while_its_traffic_is_steady` and the property `on_steady_traffic_no_short_absence_opens_closes_or_repeats_a_page`.
+
+The rest of this page is from before that.
 
 Found by a tester who tried [variants of the fixed bugs](variants-of-the-fixed-bugs.md) on real processes.
 
@@ -11,10 +13,3 @@ But it also paged as a partial finding, until enough of its window had filled ag
 
 **What was tried.** A change made it no finding if the cut has only that site. That ended the page, but a real drop at that site then paged nobody either, and the plan `401135` failed. So it was undone.
 The leader gets the same sums in both cases, and they differ only in the records that are lost.
-
-**What is left to try.** The site could say how much of its window it has, and the leader could page only if that part is under its share of the limit. That was not built.
-It needs more on the wire, and it would be an estimate, where a partial finding is now exact at its cut.
-
-**Until then,** a `for` as long as the window should prevent the page, though that was not tested.
-
-**The test.** The story `a_site_on_a_new_disk_pages_nobody_while_its_traffic_is_steady` is expected to fail.

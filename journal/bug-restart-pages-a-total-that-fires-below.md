@@ -1,6 +1,8 @@
 # A short restart of one site pages for a total that fires `below`
 
-**Open.** A fix was built, and undone because it lost pages.
+**Fixed.** In [the incident machine](incidents.md) a missing site keeps its last share of the total for two minutes, and that falls with the rest. The tests are `a_short_restart_of_a_site_pages_nobody_for_a_total_that_fires_below`, `a_short_drop_beside_a_stopped_site_pages_for_a_total_that_fires_below` and `a_total_pages_two_minutes_after_a_site_that_it_needs_has_died`.
+
+The rest of this page is from before that.
 
 Found by a tester of variants of the fixed bugs, on real processes.
 
@@ -17,9 +19,3 @@ Restarts of 2 s no longer paged. Longer ones still did, and so did a second rest
 **Why it was undone.** A tester who tried to break it found two new bugs on real processes. With one site paused, an outage of 8 s at all the others was never paged, and the rule said meanwhile that it was not across.
 That breaks the promise that one paused site hides no crossing. And a key whose finding was held back was answered as not across, on a cut on which it was.
 For its first seconds a restart looks just like a paused site beside a real drop, so any such wait can hide a drop that is shorter than the wait. A needless page, which says that its data are incomplete, is the smaller harm.
-
-**What is left to try.** A site could say that it is about to restart, or the leader could judge a paused site by the sums that it last reported. Either changes the protocol.
-
-**Until then,** give such a rule a `for` that is longer than a restart takes. The story `a_for_keeps_a_short_restart_from_paging_for_a_total_that_fires_below` shows that this works.
-
-**The test.** The story `a_short_restart_of_a_site_pages_nobody_for_a_total_that_fires_below` is expected to fail. `a_short_drop_beside_a_stopped_site_pages_for_a_total_that_fires_below` guards against the lost page.

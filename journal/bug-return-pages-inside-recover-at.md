@@ -1,6 +1,8 @@
 # Under `recover_at`, a healthy site's return can page a second time
 
-**Open.**
+**Fixed.** In [the incident machine](incidents.md) only a crossing of the limit itself opens a new incident. The test is `a_bystanders_return_pages_nobody_while_only_recover_at_keeps_the_incident_open`.
+
+The rest of this page is from before that.
 
 Found by a tester of the core, on real processes. `010f926` has it too.
 
@@ -9,8 +11,6 @@ On-call got a `SafezonePartialFinding` that said "no longer above 50", although 
 
 **The cause.** The pager takes any finding after a turn for a new incident if its value is beyond `recover_at`.
 
-**Why it is not fixed.** The pager could leave that page out, and that was not built. The status would then stay FIRING with no further change, so a true crossing afterward would page nobody.
+**Why the pager alone could not fix it.** The pager could leave that page out, and that was not built. The status would then stay FIRING with no further change, so a true crossing afterward would page nobody.
 That is the trap of [the same page under `keep_firing_for`](bug-turn-then-return-pages-falsely.md), and a lost page is worse than this one.
 The leader would have to publish a change when such a value crosses the limit again, or judge by the limit itself after a turn. Either changes how statuses are decided, and what the checker must expect.
-
-**The test.** `a_healthy_sites_return_pages_nobody_while_only_recover_at_holds_the_alert` is expected to fail.

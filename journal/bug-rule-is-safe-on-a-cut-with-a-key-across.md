@@ -1,6 +1,8 @@
 # A keyed rule's own SAFE can name a cut on which a key is across
 
-**Open.** `010f926` has it too. It is an untrue cut, against [promise C1](../checks/promises.md), and mirrors [an earlier bug](bug-rule-fires-on-a-cut-with-no-key-across.md).
+**Fixed.** When a `keep_firing_for` ends between two beats, the rule's SAFE names the cut of the beat before. Every key was checked there, and the one that recovers was back already, although its wait had not ended. So no key is across on that cut, and the status comes no later. The test is `a_keyed_rule_is_not_safe_on_a_cut_between_beats_on_which_another_key_is_across`.
+
+The rest of this page is from before that.
 
 Found by a tester who checked a record of clients' requests against the promises.
 
@@ -14,7 +16,3 @@ Calm keys borrow the rule's cut, so the second key too is answered as SAFE on it
 The rule then fires for up to a beat while none of its keys does, which breaks another promise. And by arithmetic, under a `keep_firing_for` of 1.6 s its SAFE can come 2.9 s after it was due, before any delay of the network or the store.
 
 Naming the last cut of a beat is no better, since the first key was still firing there. A true cut needs the sites to check every key at the tick at which a wait ends, which changes the protocol.
-
-**How to avoid it.** Make `for` and `keep_firing_for` multiples of the beat.
-
-**The test.** The story `a_keyed_rule_is_not_safe_on_a_cut_between_beats_on_which_another_key_is_across` is expected to fail.

@@ -1,6 +1,8 @@
 # A total that was withheld was answered as not across
 
-**Open** for one case that was seen only by reading. The case that was found is fixed. It came with [the fix that withholds such totals](bug-new-field-pages-everyone.md), so `010f926` does not have it.
+**Fixed.** In [the incident machine](incidents.md) a key that is across only for what is absent has a change of its own, with no finding, so a replica lends it nothing. The test is `a_rule_is_not_said_to_be_back_while_the_total_of_a_key_is_withheld`.
+
+The rest of this page is from before that.
 
 Found by a tester of the core, on real processes.
 
@@ -13,8 +15,3 @@ Both findings were untrue at their cut. No page was raised or resolved by them.
 A replica does not lend such a finding to a key. Nor does it lend one that is across while a total's reason is `lacks_field` or `short_log`, since that does not show whether another key is withheld. Only answers change: no alert, wait or page goes by these findings.
 
 **Cost.** The calm keys of such a rule have no `partial` meanwhile either, since a replica is not told which keys are withheld. The rule has one more change. No format has changed.
-
-**What is left.** The replica goes by the rule's reason, so it can still lend the finding if another reason, such as a missing site, comes first while a second group is across or a flood goes on. That takes three troubles at once, and was seen only by reading.
-It has no test. A replica is told the same whether or not a total is withheld then, so a test needs a real leader and a replica together, which no story has.
-
-**Tests.** `a_rule_is_not_said_to_be_back_while_the_total_of_a_key_is_withheld` and `a_key_whose_total_may_be_withheld_is_not_answered_as_not_across` fail without the fix. The first also shows that the key fires once its window is whole.

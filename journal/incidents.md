@@ -1,0 +1,79 @@
+# One stored machine for an incident
+
+[The internals page](../docs/internals/incidents.md) has the design as built. This page has why, and what went wrong on the way.
+
+## The problem
+
+In compressed weeks of 30 sites, of which one to three were always down, 60 of 240 incidents paged nobody at `1a9b12ab`.
+The simulator agreed once it had fleets that are never whole and judged pages one incident at a time: that kernel got 71 of 200 seeds wrong.
+
+An alert had two tracks, one over all sites and one over those at hand, and the pager guessed from both whether a page was open. That had two flaws.
+
+1. Records that nobody could see counted as none. So a restart paged for a total with `below`, and a failing site's full disk resolved its page.
+2. An open page could not notify again. Three fixes that held a page open were undone, since each swallowed the next incident.
+
+## Options
+
+A model with no network played 2,163 incidents in 720 random worlds of 5, 40 and 800 sites. In 40% of them a failing site had a fault too.
+
+| Policy | False | Missed | Late | Resolved early | Stuck open |
+|---|--:|--:|--:|--:|--:|
+| Ignore what is missing, as Prometheus does | 108 | 5 | 0 | 348 | 0 |
+| Two tracks, and resolve on a turn over the same sites (`1a9b12ab`) | 27 | 126 | 9 | 28 | 298 |
+| The same with `resolve_on_partial` | 27 | 126 | 9 | 35 | 126 |
+| Leave out any site with a gap, and wait for every failing one | 0 | 321 | 62 | 0 | 487 |
+| **Stand-ins, holders, and a new page for a failure elsewhere** | 0 | 10 | 10 | 0 | 15 |
+
+The last was built. The model let a stand-in count for a window and five minutes, which could hide the death of half the fleet for a quarter of an hour.
+The product cuts that to two minutes. On 811 incidents of totals with `below`, that costs 6 false pages, against 27 at `1a9b12ab`.
+
+## Where the product differs from the model
+
+**A mover with half of the move holds the incident even if it has a stand-in.** Real sites speak only when a floor breaks. A failing site's last sums are
+often those of the cut that paged, when the value had only just crossed, so the least noise elsewhere would take the presumed value back.
+That is an argument, and the model cannot show it, as its sites never drift so. It can show the cost. On 582 fresh incidents of 5 and 40 sites:
+
+| Absent movers hold an incident | False | Missed | Late | Stuck open |
+|---|--:|--:|--:|--:|
+| (`1a9b12ab`) | 10 | 14 | 1 | 95 |
+| only with no stand-in | 2 | 5 | 2 | 8 |
+| **or with half of the move** | 2 | 5 | 2 | 10 |
+| or with a tenth of it | 2 | 5 | 2 | 12 |
+
+A tenth was rejected because a key has no earlier sums to compare with. For a total, a large healthy site then passes for a mover.
+
+**An incident is held at once, and not after a lease.** The lease took a second cut and a second change, and swallowed a failure elsewhere that began within it.
+It now applies only if the holders made under three quarters of the move, when a quick relapse is probably the same failure.
+
+**Shares do not shrink for good.** That needs memory for each key. It guarded against traffic that moves, which can now delay a page by two minutes at most.
+
+**A wait of `for` starts only when the seen value is across.** Floors say nothing of the presumed value, so anything else would take a cut at every beat in calm.
+
+**There are two waits to recover, one for each value,** in place of one for "both back" and one for "either back". The first also gives the partial finding.
+
+## Wrong guesses
+
+- **That a site which has been seen well may leave.** The first draft dropped the movers once the presumed value was back. An old story showed a site that fails again
+  unseen within `keep_firing_for`. Movers are now acquitted only while the incident is held.
+- **That holders need choosing only once.** The property of steady traffic failed at its first run. Two sites share a failure, and the first returns while the second is away.
+  Nobody held the incident then, so the second's return paged again. Holders are now chosen again whenever those that are left no longer explain the presumed value.
+- **That a return is judged like any other cut.** When a whole fleet came back failing, the sites that were not holders were across by themselves, and paged again (plan `90131618`).
+  The first cut with a holder now resumes the incident. So that this swallows nothing, that cut is taken as the holder returns.
+- **That refused input need only block the last step.** `keep_firing_for` then ran while nothing could be seen. Refused gaps now count in the presumed value's wait, and only ever against it.
+- **That any last sums make a stand-in.** Those of a window that had just begun let a total page as soon as its site had restarted.
+- **That a stand-in which has run out can be forgotten.** Another's total still included that site, so the rest seemed to have fallen, and a page came a second early.
+
+## The unknown past
+
+Nine calls guessed which ticks nobody had judged, from process starts, marks, heartbeats and terms. Now each monitor compares its next round with its last,
+and the store keeps that tick as a watermark. One comparison covers a cold start, an outage of the store, a paused leader and a run of leaders that judge nothing.
+
+Watermarks are written with the sites' marks, every 10 s, so calm costs no more commits. That is too old for a `for` of a few seconds, so after an ordinary failover
+the last leader's view stands in. Writing one at every beat would do too, at seven times the commits; it was not built.
+
+The old doubt lasted until a whole cut, which a large fleet never has. It now lasts until each site has been in some cut.
+
+## What it costs
+
+A calm key costs nothing more. A key with an incident stores at most 14 movers when it opens, and its holders. Stand-ins take no more memory than the missing sites' statements did.
+The presumed value is worked out only for keys that are across, pending or open, and only while there is a gap.
