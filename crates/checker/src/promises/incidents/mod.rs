@@ -151,16 +151,21 @@ impl Incidents<'_> {
         let recall = Recall::loose(last.opening.end);
         let follows_from = |tick: u64| {
             let absent: Vec<usize> = self.guesses().absences().sites(tick..tick + 1).collect();
+            // With no site to wait for it must have resolved, which the pager may have read together with the next page.
+            let may_have_resolved = it.opening.start <= tick;
             absent.len() > HOLDERS_MAX
-                || subsets(&absent).any(|holders| {
-                    let may_be =
-                        |lean, tick| self.guesses().allow_without(&holders, self.alert, tick, recall, lean);
-                    let is_counted = |site: &usize| !holders.contains(site);
-                    let counted: Vec<usize> = absent.iter().copied().filter(is_counted).collect();
-                    let eased = Recall::Full { alarmed_since: last.opening.end, at_fault: &counted };
-                    self.guesses().allow_without(&holders, self.alert, tick, eased, Lean::Back)
-                        && it.opening.clone().rev().any(|cut| tick < cut && may_be(Lean::Across, cut))
-                })
+                || subsets(&absent).filter(|holders| !holders.is_empty() || may_have_resolved).any(
+                    |holders| {
+                        let may_be = |lean, tick| {
+                            self.guesses().allow_without(&holders, self.alert, tick, recall, lean)
+                        };
+                        let is_counted = |site: &usize| !holders.contains(site);
+                        let counted: Vec<usize> = absent.iter().copied().filter(is_counted).collect();
+                        let eased = Recall::Full { alarmed_since: last.opening.end, at_fault: &counted };
+                        self.guesses().allow_without(&holders, self.alert, tick, eased, Lean::Back)
+                            && it.opening.clone().rev().any(|cut| tick < cut && may_be(Lean::Across, cut))
+                    },
+                )
         };
         let between = last.opening.end.min(it.opening.start)..it.opening.end;
         // Under an earlier rule it may have eased at any time that a site was absent.

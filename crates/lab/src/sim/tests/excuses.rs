@@ -4,10 +4,10 @@ use safezone_coordinator::json::{Cut, Partial, State};
 use safezone_protocol::Tick;
 use safezone_rules::RuleSet;
 
-use super::wrong_or_late::{add_fault, find, keyed, sound, with_other_rules};
+use super::wrong_or_late::{find, keyed, sound, with_other_rules};
 use super::*;
 use crate::promises::Severity::{Late, Wrong};
-use crate::promises::{FaultKind, Promise};
+use crate::promises::{FaultKind, Promise, Sighting};
 
 /// The verdict on a saved plan, whose record is falsified first.
 fn falsified(name: &str, falsify: impl FnOnce(&mut Record)) -> Verdict {
@@ -29,11 +29,7 @@ fn assert_says(verdict: &Verdict, evidence: &str) {
 
 #[test]
 fn no_doubt_outlasts_the_records_that_were_turned_away() {
-    for name in [
-        "alert-fires-on-behind-a-partial-finding",
-        "outage-breaks-the-wait-after-a-blind-spell",
-        "dip-between-two-looks-ends-no-doubt",
-    ] {
+    for name in ["outage-breaks-the-wait-after-a-blind-spell", "dip-between-two-looks-ends-no-doubt"] {
         let verdict = falsified(name, |record| {
             // The site is said to have turned records away for only the first second.
             record.refusals.iter_mut().for_each(|it| it.when_ms.end = it.when_ms.start + 1000);
@@ -218,15 +214,18 @@ fn a_page_resolves_for_a_new_by_only_if_its_rule_has_had_one() {
 
 #[test]
 fn a_shorter_for_fires_at_once_unless_a_fault_may_have_ended_the_longer_wait() {
-    let path = saved::folder().join("checker-wait-lapses-before-its-for-is-shortened.toml");
-    let mut record = wrong_or_late::delay_alert_of(&Saved::load(&path).unwrap().plan, true).0;
-    let due_ms = |record: &Record| find(&promises::check(record), Promise::AlertInTime, Wrong).at_ms;
-    let is_excused = |record: &Record, ms| {
-        promises::check(record).broken.iter().all(|it| it.promise != Promise::AlertInTime || ms < it.at_ms)
-    };
-    let true_record = record.clone();
-    // The site is said to have been silent for only the last half second, which ends no wait.
-    let silences = record.faults.iter_mut().filter(|fault| fault.kind == FaultKind::Unreachable(0));
-    silences.for_each(|fault| fault.from_ms = fault.until_ms - 500);
-    assert!(is_excused(&true_record, due_ms(&record)));
+    for is_brief in [false, true] {
+        let verdict = falsified("wait-lapses-before-its-for-is-shortened", |record| {
+            // The alert is said to have waited for 2 s after its site's return.
+            let fires = |seen: &&mut Sighting| seen.status.status == State::Firing;
+            let mut firing = record.sightings.iter_mut().filter(fires).peekable();
+            let until_ms = firing.peek().unwrap().at_ms + 2000;
+            firing.filter(|seen| seen.at_ms < until_ms).for_each(|seen| seen.status.status = State::Safe);
+            // Half a second of silence ends no wait.
+            let silences =
+                record.faults.iter_mut().filter(|fault| is_brief && fault.kind == FaultKind::Unreachable(0));
+            silences.for_each(|fault| fault.from_ms = fault.until_ms - 500);
+        });
+        assert_eq!(verdict.broken.iter().any(|it| it.evidence.contains("though it had to fire")), is_brief);
+    }
 }

@@ -147,7 +147,8 @@ fn a_total_that_lacks_two_sites_pages_only_after_two_minutes() {
 #[test]
 fn restarts_of_under_two_minutes_page_nobody_even_on_empty_disks() {
     for disk in [Disk::Intact, Disk::Empty] {
-        let restarts = [3, 4].map(|site| episode(50_000, 100_000, Fault::Kill(Target::Site(site), disk)));
+        let restarts = [(3, 100_000), (4, 115_000)]
+            .map(|(site, for_ms)| episode(50_000, for_ms, Fault::Kill(Target::Site(site), disk)));
         for by in BY {
             assert!(story(OUTAGE, by, &[], &restarts).pages.unwrap().is_empty(), "{disk:?}, by {by}");
         }

@@ -29,7 +29,8 @@ pub(super) fn sound(plan: &Plan) -> Record {
 #[track_caller]
 pub(super) fn find(verdict: &Verdict, promise: Promise, severity: Severity) -> Broken {
     let found = verdict.broken.iter().find(|broken| (broken.promise, broken.severity) == (promise, severity));
-    found.unwrap_or_else(|| panic!("{:#?}", verdict.broken)).clone()
+    let Some(found) = found else { panic!("{:#?}", verdict.broken) };
+    found.clone()
 }
 
 /// When a change was first seen.
