@@ -136,10 +136,6 @@ impl<'a> Absences<'a> {
         self.sites.binary_search_by_key(&site, |it| it.site).ok().map(|nth| &self.sites[nth])
     }
 
-    pub fn has_no_site(&self) -> bool {
-        self.parts.is_empty()
-    }
-
     pub fn at_hand(&self) -> impl Iterator<Item = SiteId> {
         self.parts.iter().map(|(site, _)| *site)
     }

@@ -45,7 +45,7 @@ fn level(rule: &Rule, sums: &[i128], finding: Finding, has_incident: bool) -> Op
 impl Reading<'_> {
     pub fn seen(&self) -> Option<Level> {
         match self.level(self.sums) {
-            Some(Level::Between | Level::Across) if self.absences.has_no_site() => None,
+            Some(Level::Between | Level::Across) if self.has_no_site() => None,
             Some(_) if !self.is_known => Some(Level::Back),
             seen => seen,
         }
@@ -63,8 +63,7 @@ impl Reading<'_> {
         if must_recover && !self.is_whole {
             let awaits_sites = !self.rule().resolve_on_partial
                 || (self.phase() == Some(Phase::Unknown) && !self.unheard.is_empty());
-            sides.is_presumed_back = !(self.absences.has_no_site()
-                || (awaits_sites && state.incident.is_some()))
+            sides.is_presumed_back = !(self.has_no_site() || (awaits_sites && state.incident.is_some()))
                 && self.is_over(GapKind::Unseen);
         }
         // Input that never counted may hold an incident, and may neither delay nor end one.
@@ -73,7 +72,7 @@ impl Reading<'_> {
             && sides.is_presumed_back
             && self.refusal().is_some()
         {
-            sides.is_presumed_back = self.is_over(GapKind::Refused);
+            sides.is_hidden = !self.is_over(GapKind::Refused);
         }
         sides
     }
@@ -138,6 +137,10 @@ impl Reading<'_> {
         self.state.movers.iter().find(|mover| mover.site == site).map_or(0, |mover| mover.part)
     }
 
+    fn has_no_site(&self) -> bool {
+        self.absences.at_hand().all(|site| self.crowded.contains(&site))
+    }
+
     fn is_complete(&self, site: SiteId) -> bool {
         self.absences.get(site).is_none() && !self.crowded.contains(&site)
     }
@@ -154,7 +157,7 @@ impl Reading<'_> {
         if !self.is_known
             || (self.absences.fires_on_silence && self.phase() == Some(Phase::Held) && !holders.is_empty())
         {
-            return (!self.has_lost_sight()).then_some(false).filter(|_| !self.absences.has_no_site());
+            return (!self.has_lost_sight()).then_some(false).filter(|_| !self.has_no_site());
         }
         let holders = if self.phase() == Some(Phase::Held) { holders } else { &[] };
         let sums = self.elsewhere(holders)?;
