@@ -115,6 +115,17 @@ fn play(stage: &mut Stage, loads: &[[i128; 3]], absences: [Option<Absence>; 3]) 
     }
 }
 
+#[test]
+fn a_cut_from_before_a_site_lost_its_disk_gets_no_stand_in_for_that_site() {
+    let rule = Rule { kind: ("sum(x)", "below", 1.0), is_keyed: false, slack: 0, wait: 0, keep: 0 };
+    let (mut stage, loads) = (rule.stage(), [327, 738, 108]);
+    load(&mut stage, loads);
+    stage.run(10 * BEAT_MS);
+    let away = |length, loses_its_disk| Some(Absence { from: 1, length, loses_its_disk });
+    play(&mut stage, &[loads], [away(1, true), away(6, false), None]);
+    assert_eq!(told(&stage), ["firing"]);
+}
+
 proptest! {
     #![proptest_config(ProptestConfig { failure_persistence: None, ..ProptestConfig::default() })]
 
