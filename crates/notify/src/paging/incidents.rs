@@ -116,6 +116,10 @@ impl Incidents {
         if open.iter().any(|page| page.evidence.epoch > change.epoch) || (open.is_empty() && live.is_none()) {
             return;
         }
+        // A store that has forgotten a page's incident has not found that it is over.
+        if change.incident.is_none() && change.status.decision().is_none() {
+            return;
+        }
         let (going_on, over): (Vec<_>, Vec<_>) = open.iter().cloned().partition(|page| goes_on(page, change));
         let evidence = evidence();
         if let Some(incident) = live {
