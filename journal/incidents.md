@@ -59,7 +59,11 @@ It now applies only if the holders made under three quarters of the move, when a
   Nobody held the incident then, so the second's return paged again. Holders are now chosen again whenever those that are left no longer explain the presumed value.
 - **That a return is judged like any other cut.** When a whole fleet came back failing, the sites that were not holders were across by themselves, and paged again (plan `90131618`).
   The first cut with a holder now resumes the incident. So that this swallows nothing, that cut is taken as the holder returns.
-- **That refused input need only block the last step.** `keep_firing_for` then ran while nothing could be seen. Refused gaps now count in the presumed value's wait, and only ever against it.
+- **That refused input should restart `keep_firing_for`.** It was tried when a page resolved behind a gap that sites reported a lease late. The alert was then FIRING on a value
+  that had long been back (seed 36). With gaps that begin at the first refusal, it is enough that they block the last step.
+- **That the movers of the opening cut stay the culprits.** A sparse key's records moved to another site, which a new leader then missed (seed 881000593).
+  A site that leaves just as the value comes back now holds the incident too.
+- **That an unknown incident keeps its id when it fires.** A receiver may have had that id's resolution, so it gets a new one.
 - **That any last sums make a stand-in.** Those of a window that had just begun let a total page as soon as its site had restarted.
 - **That a stand-in which has run out can be forgotten.** Another's total still included that site, so the rest seemed to have fallen, and a page came a second early.
 

@@ -89,7 +89,7 @@ pub(super) struct Filling<'a> {
 pub(super) struct Absences<'a> {
     pub rule: &'a Rule,
     pub tick: Tick,
-    lease_ticks: u64,
+    pub lease_ticks: u64,
     /// In order.
     pub sites: Vec<Absent<'a>>,
     /// If the sums of every site at hand begin late, as those of a new rule do: the place of a typical one in `sites`.

@@ -1,5 +1,7 @@
 //! From one key's sums and the gaps of their cut to what the incident machine is told.
 
+use std::sync::Arc;
+
 use safezone_rules::Rule;
 use safezone_zones::{Condition, Finding, Limit, Undefined};
 
@@ -26,6 +28,8 @@ pub(super) struct Reading<'a> {
     pub is_whole: bool,
     /// The sites that have not been heard since the store lost the past.
     pub unheard: &'a [SiteId],
+    /// Its last cut, and the seen value there, if this leader has had one.
+    pub last: Option<&'a (Arc<Cut>, Option<Level>)>,
 }
 
 /// Where sums lie. A rule without groups has no level while it has no value.
@@ -77,8 +81,8 @@ impl Reading<'_> {
         sides
     }
 
-    /// What the gaps mean for its incident, given its sides and the `last` cut, if this leader has had one.
-    pub fn hold(&self, sides: Sides, last: Option<&Cut>) -> Hold {
+    /// What the gaps mean for its incident, given its sides.
+    pub fn hold(&self, sides: Sides) -> Hold {
         let (state, is_back) = (self.state, sides.seen == Some(Level::Back));
         let Some(phase) = self.phase() else { return Hold::default() };
         let mut hold = Hold::default();
@@ -89,7 +93,7 @@ impl Reading<'_> {
         if phase == Phase::Unknown && !self.unheard.is_empty() {
             hold.holders = Some(self.unheard.to_vec());
         } else if phase == Phase::Held {
-            hold.has_returned = !is_back && self.has_returned(last);
+            hold.has_returned = !is_back && self.has_returned();
             hold.is_resumed = !is_back && self.is_resumed();
             // Another site that has a part in the same failure may have left since.
             let rest = Vec::from_iter(state.holders.iter().copied().filter(|site| !self.is_complete(*site)));
@@ -232,8 +236,19 @@ impl Reading<'_> {
         } else if self.part_of(&movers) >= CHIEF_PART {
             movers
         } else {
-            Vec::new()
+            unheard.into_iter().filter(|site| self.may_have_taken_it_away(*site)).collect()
         }
+    }
+
+    /// Whether a site went missing just as the seen value came back. The failure may have moved there since the incident opened.
+    fn may_have_taken_it_away(&self, site: SiteId) -> bool {
+        let back_since = self.state.seen.wait().map_or(self.absences.tick, |wait| wait.since);
+        let is_near = |it: &Absent<'_>| matches!(it.lack, Lack::Missing(left) if left.0.abs_diff(back_since.0) <= self.absences.lease_ticks);
+        self.phase() == Some(Phase::Open)
+            && self.state.presumed == Recovery::NotBegun
+            && self.state.seen != Recovery::Done
+            && self.absences.get(site).is_some_and(is_near)
+            && self.last.is_none_or(|(cut, seen)| cut.covers(site) || *seen <= Some(Level::Back))
     }
 
     /// Some sites' part of the move. If they are most of a full list of movers, the unnamed ones are taken to be with them.
@@ -265,7 +280,11 @@ impl Reading<'_> {
             .map(|it| it.site)
             .filter(|_| is_back && !self.absences.fires_on_silence);
         let tries = [(chief, Vec::new()), (moves.len(), Vec::new()), (moves.len(), others.collect())];
-        hold.failing = chief;
+        hold.failing = if suspects.iter().any(|site| self.may_have_taken_it_away(*site)) {
+            chief + suspects.len()
+        } else {
+            chief
+        };
         hold.holders = tries.into_iter().find_map(|(count, others)| {
             let mut holders = Vec::from_iter(moves[..count].iter().map(|(site, _)| *site));
             for site in suspects.iter().chain(&others) {
@@ -295,7 +314,8 @@ impl Reading<'_> {
         moves
     }
 
-    fn has_returned(&self, last: Option<&Cut>) -> bool {
+    fn has_returned(&self) -> bool {
+        let last = self.last.map(|(cut, _)| cut);
         let AlertState { holders, opening, .. } = self.state;
         let is_new = |site: &SiteId| last.map_or(self.is_complete(*site), |cut| !cut.covers(*site));
         let was_pending = opening.is_some_and(|wait| {

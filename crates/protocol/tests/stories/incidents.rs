@@ -126,6 +126,20 @@ fn a_failing_site_that_is_lost_together_with_the_leader_holds_its_incident() {
 }
 
 #[test]
+fn a_site_that_the_failure_has_moved_to_holds_the_incident_if_it_is_lost_together_with_the_leader() {
+    for config in with_any_waits() {
+        let mut stage = paged_beside_a_missing_site(&config);
+        set_failing(&mut stage, 0, true);
+        set_failing(&mut stage, 1, false);
+        stage.run_to(45.0);
+        stage.cut_off.insert((0, 0));
+        stage.restore(stage.back_up());
+        stage.run_to(90.0);
+        assert_held_by(&stage, 0, &config);
+    }
+}
+
+#[test]
 fn a_holder_that_returns_failing_pages_nobody() {
     for config in with_any_waits() {
         let mut stage = held_by_a_dark_site(&config);
