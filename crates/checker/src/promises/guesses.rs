@@ -126,6 +126,12 @@ impl<'a> Guesses<'a> {
     fn can_lean(&self, rest: Sums, choices: &[Vec<Sums>], lean: Lean) -> bool {
         let sign = if matches!(lean, Lean::Across | Lean::NotBack) { 1.0 } else { -1.0 };
         let fits = |sums: &Sums| lean.fits(Side::of(self.case.oracle.rule, sums));
+        // With too few records there is no value to lean by.
+        let size = |sums: &&Sums| Truth::size(&self.case.oracle.rule.condition, sums);
+        let smallest = choices.iter().filter_map(|choices| choices.iter().min_by_key(size));
+        if fits(&smallest.fold(rest.clone(), |sums, choice| added(&sums, choice, 1.0))) {
+            return true;
+        }
         let mut chosen: Vec<&Sums> = choices.iter().map(|choices| &choices[0]).collect();
         let mut sums = chosen.iter().fold(rest, |sums, choice| added(&sums, choice, 1.0));
         let rounds = choices.len().min(2);

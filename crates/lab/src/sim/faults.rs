@@ -185,7 +185,8 @@ impl World<'_> {
 
     fn hit_fleet(&mut self, index: usize, fault: &Fault, when: Range<u64>) -> Option<Node> {
         if let Fault::FullDisk(site) | Fault::LateInput(site, _) = *fault {
-            let is_total = !matches!(fault, Fault::LateInput(_, ..100));
+            // A simulated site with a full disk does not say so, as the daemon does.
+            let is_total = matches!(fault, Fault::LateInput(_, 100));
             self.outside.record.refusals.push(Refusal { site, when_ms: when.clone(), is_total });
         }
         match fault {

@@ -14,7 +14,7 @@ use self::blame::Blame;
 use super::guesses::{Guesses, Lean, Recall};
 use super::sides::Side;
 use super::timeline::Timeline;
-use super::{Alert, Case, FaultKind, Page, Promise, SLACK_MS, Sighting, Verdict, ranges};
+use super::{Alert, Case, FaultKind, Page, Promise, SLACK_MS, Sighting, Verdict, pages, ranges};
 
 /// With more sites than this absent at once, there are too many ways to choose those that an incident waits for.
 const HOLDERS_MAX: usize = 4;
@@ -52,10 +52,18 @@ impl Incidents<'_> {
             let mut wrong = |promise, when_ms, why: &str| {
                 verdict.wrong(promise, when_ms, format!("{}, incident {}: {why}", self.alert.name, it.id));
             };
+            // A store that has forgotten an incident's end gives its id to the next failure, which is judged like any other.
+            let had_its_id =
+                |other: &Paged| other.id == it.id && !case.has_rollback(other.open_ms.end, it.open_ms.start);
+            let is_revived = || {
+                pages
+                    .iter()
+                    .any(|page| page.at_ms == it.open_ms.start && pages::is_revived(case, pages, page))
+            };
             if !case.definition.period_ms().contains(&it.open_ms.start) {
-            } else if earlier.iter().any(|other| other.id == it.id) {
+            } else if earlier.iter().any(had_its_id) {
                 wrong(Promise::OnePage, it.open_ms.start..until_ms, "it paged again after it had resolved");
-            } else if is_judged(&it.opening) && self.is_false(it) {
+            } else if is_judged(&it.opening) && self.is_false(it) && !is_revived() {
                 wrong(
                     Promise::NoFalsePage,
                     it.open_ms.start..until_ms,
@@ -130,6 +138,11 @@ impl Incidents<'_> {
     /// last heard.
     fn resolved_early(&self, it: &Paged) -> bool {
         let (cuts, oracle) = (self.cuts_behind(it.open_ms.end), self.case.oracle);
+        // An incident ends at once when its last site is retired or relabelled.
+        let mut healths = self.case.health.iter().filter(|(ticks, _)| ranges::overlap(ticks, &cuts));
+        if healths.any(|(_, health)| self.case.may_be_deserted(health)) {
+            return false;
+        }
         // A cut may wait for a silent site until its lease ends.
         let first = cuts.start.saturating_sub(oracle.lease_ms / TICK_MS).max(it.opening.end).min(cuts.start);
         let may_be_back = |ticks: Range<u64>, at_fault: &[usize]| {
@@ -184,10 +197,6 @@ impl Incidents<'_> {
 
     /// Whether some fair guess at a tick leans one way. With no site absent, the truth is the only one.
     fn may_be(&self, lean: Lean, tick: u64, recall: Recall) -> bool {
-        let may_have_no_site = || {
-            let health = self.case.health.iter().find(|(ticks, _)| ticks.contains(&tick));
-            health.is_some_and(|(_, health)| self.case.may_be_deserted(health))
-        };
         let is_true = lean.fits(self.timeline.whole.at(self.alert.key, tick));
         // A silent key is back once it is forgotten, or once the only sites that knew of it no longer count.
         let may_be_forgotten =
@@ -195,9 +204,7 @@ impl Incidents<'_> {
         match self.guesses().absences().sites(tick..tick + 1).next() {
             _ if ranges::holds(&self.alert.unwatched, tick) => true,
             None => is_true,
-            Some(_) => {
-                may_be_forgotten || self.guesses().allow(self.alert, tick, recall, lean) || may_have_no_site()
-            }
+            Some(_) => may_be_forgotten || self.guesses().allow(self.alert, tick, recall, lean),
         }
     }
 }

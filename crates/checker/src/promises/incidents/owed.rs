@@ -121,8 +121,14 @@ impl Incidents<'_> {
                 let is_forgotten =
                     |site: &usize| guesses.may_have_forgotten(guesses.absences().since(*site, tick), tick);
                 let part = if sites.iter().any(is_forgotten) { Blame::SLIGHT } else { Blame::MINOR };
+                // A store that has gone backward has lost who was at fault.
+                let is_restored = case.has_rollback(
+                    it.opening.start.saturating_sub(case.news_ticks()) * TICK_MS,
+                    tick * TICK_MS,
+                );
                 sites.is_empty()
-                    || case.judged_ticks().start <= it.opening.start
+                    || !is_restored
+                        && case.judged_ticks().start <= it.opening.start
                         && blames.iter().all(|blame| blame.is_under(part, &sites))
             };
             tick >= it.opening.end

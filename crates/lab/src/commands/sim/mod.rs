@@ -174,7 +174,16 @@ fn parse_range(text: &str) -> anyhow::Result<Range<u64>> {
 
 fn replay(saved: &Saved, seed: Option<u64>, detail: Detail) -> anyhow::Result<()> {
     println!("{}", saved.text()?);
-    let run = Run::from(sim::replay(&saved.plan, detail, Box::new(io::stdout())));
+    let outcome = sim::replay(&saved.plan, detail, Box::new(io::stdout()));
+    for page in outcome.record.pages.iter().flatten() {
+        let seconds = (page.at_ms - outcome.start_ms) as f64 / 1000.0;
+        let news = if page.is_firing { "pages" } else { "resolves" };
+        println!(
+            "{seconds:8.3}  on-call        {} {}{:?} {news}",
+            page.labels["incident"], page.rule, page.group
+        );
+    }
+    let run = Run::from(outcome);
     println!("0.000 is Unix millisecond {}", run.start_ms);
     run.verdict.broken.iter().for_each(|broken| println!("{}", describe(broken, run.start_ms)));
     for late in &run.verdict.late_under_loss {
