@@ -45,6 +45,9 @@ A tenth was rejected because a key has no earlier sums to compare with. For a to
 **An incident is held at once, and not after a lease.** The lease took a second cut and a second change, and swallowed a failure elsewhere that began within it.
 It now applies only if the holders made under three quarters of the move, when a quick relapse is probably the same failure.
 
+**Only the seen value's recovery holds an incident.** The model also holds one whose presumed value alone is back. That was built, and paged twice in seeds 810000740 and 810001745,
+where a guess hovered at the limit. It could gain a page only in the two minutes for which a stand-in counts, so it was taken out.
+
 **Shares do not shrink for good.** That needs memory for each key. It guarded against traffic that moves, which can now delay a page by two minutes at most.
 
 **A wait of `for` starts only when the seen value is across.** Floors say nothing of the presumed value, so anything else would take a cut at every beat in calm.

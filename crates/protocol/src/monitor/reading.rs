@@ -86,7 +86,7 @@ impl Reading<'_> {
         let (state, is_back) = (self.state, sides.seen == Some(Level::Back));
         let Some(phase) = self.phase() else { return Hold::default() };
         let mut hold = Hold::default();
-        if is_back || sides.is_presumed_back || phase == Phase::Held {
+        if is_back || phase == Phase::Held {
             let named = state.holders.iter().copied().chain(state.movers.iter().map(|it| it.site));
             hold.complete = named.filter(|site| self.is_complete(*site)).collect();
         }
@@ -100,10 +100,10 @@ impl Reading<'_> {
             let lacks_holders =
                 || (rest.is_empty() && !sides.is_presumed_back) || !self.is_over_without(&rest);
             if is_back && state.opening.is_none() && lacks_holders() {
-                self.find_holders(is_back, &mut hold);
+                self.find_holders(&mut hold);
             }
-        } else if is_back || sides.is_presumed_back {
-            self.find_holders(is_back, &mut hold);
+        } else if is_back && (!sides.is_presumed_back || sides.is_hidden) {
+            self.find_holders(&mut hold);
         }
         hold
     }
@@ -270,15 +270,10 @@ impl Reading<'_> {
     }
 
     /// Finds the fewest absent sites without which the presumed value is back.
-    fn find_holders(&self, is_back: bool, hold: &mut Hold) {
-        let (moves, suspects) = (self.moves(is_back), self.suspects(GapKind::Refused));
+    fn find_holders(&self, hold: &mut Hold) {
+        let (moves, suspects) = (self.moves(), self.suspects(GapKind::Refused));
         let chief = moves.iter().take_while(|(_, moved)| *moved >= moves[0].1 / 10.0).count();
-        let others = self
-            .absences
-            .sites
-            .iter()
-            .map(|it| it.site)
-            .filter(|_| is_back && !self.absences.fires_on_silence);
+        let others = self.absences.sites.iter().map(|it| it.site).filter(|_| !self.absences.fires_on_silence);
         let tries = [(chief, Vec::new()), (moves.len(), Vec::new()), (moves.len(), others.collect())];
         hold.failing = if suspects.iter().any(|site| self.may_have_taken_it_away(*site)) {
             chief + suspects.len()
@@ -295,7 +290,7 @@ impl Reading<'_> {
     }
 
     /// The sites whose stand-ins take the seen value toward the limit, and how far, the furthest first.
-    fn moves(&self, is_back: bool) -> Vec<(SiteId, f64)> {
+    fn moves(&self) -> Vec<(SiteId, f64)> {
         if self.absences.sites.is_empty() {
             return Vec::new();
         }
@@ -303,7 +298,7 @@ impl Reading<'_> {
         let sign = if matches!(condition.limit, Limit::Above(_)) { 1.0 } else { -1.0 };
         let excess = |sums: &[i128]| Some(sign * (condition.estimate(sums)? - condition.limit.threshold()));
         // A group with too few records is back, whatever their value.
-        let seen = excess(self.sums).map_or(0.0, |excess| if is_back { excess.min(0.0) } else { excess });
+        let seen = excess(self.sums).map_or(0.0, |excess| excess.min(0.0));
         let moved = |absent: &Absent<'_>| {
             let stand_in = self.absences.stand_in(absent, self.key, self.as_at_start(GapKind::Refused))?;
             let moved = excess(&super::add_up(stand_in.len(), [self.sums, &stand_in]))? - seen;
