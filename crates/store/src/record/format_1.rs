@@ -121,7 +121,11 @@ impl Change {
             Status::Safe(decision) | Status::Firing(decision) => {
                 // This format has no states of alerts. One fires if its last certain status says so.
                 let whole = schema::Track { firing: true, ..Default::default() };
-                let state = is_firing.then(|| schema::AlertState { whole, ..Default::default() });
+                let state = is_firing.then(|| schema::AlertState {
+                    whole: Some(whole.clone()),
+                    partial: Some(whole),
+                    ..Default::default()
+                });
                 record.alerts.push(schema::Alert { rule: change.rule.clone(), state, ..Default::default() });
                 Some(decision)
             }
