@@ -31,7 +31,7 @@ pub async fn run(replica: Replica, seed: Stored, is_paging: bool) {
     }
     replica.store.confirm().await;
     let Stored { rules, fleet, .. } = replica.store.stored();
-    if rules.set.source() != seed.rules.set.source() {
+    if rules.set.file().source() != seed.rules.set.source() {
         tracing::warn!("--config differs from the stored rules, which run; see `safezone rules apply`");
     }
     if fleet != seed.fleet {

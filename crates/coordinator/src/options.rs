@@ -158,7 +158,7 @@ impl Options {
         let add = numbered.chain(self.site_names.iter().cloned()).collect();
         let fleet =
             membership::changed(&Fleet::default(), &FleetChange { add, ..FleetChange::default() }, 0)?;
-        Ok(Stored::new(Rules { version: 1, set: Arc::new(set) }, Arc::new(fleet)))
+        Ok(Stored::new(Rules { version: 1, set: Arc::new(set).file().clone() }, Arc::new(fleet)))
     }
 
     pub(crate) fn retention(&self) -> Retention {

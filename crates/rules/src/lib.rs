@@ -76,7 +76,7 @@ impl RuleSet {
 
     /// The same for a file that is to be applied. That is held to more than one which an earlier release has stored.
     pub fn parse_new(source: &str) -> Result<Self, ConfigError> {
-        let set = Self::parse(source)?;
+        let set = Self::parse(split_source(source).0)?;
         file::check_new(&set).map_err(|mistakes| ConfigError::new(source, mistakes))?;
         Ok(set)
     }

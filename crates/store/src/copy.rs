@@ -49,7 +49,7 @@ fn compile(config: &Config, running: &Arc<RuleSet>) -> anyhow::Result<Rules> {
     let set = RuleSet::parse(&config.source).with_context(|| {
         format!("this release cannot read stored configuration {}; upgrade it", config.version)
     })?;
-    Ok(Rules { version: config.version, set: Arc::new(set) })
+    Ok(Rules { version: config.version, set: Arc::new(set.deciding()) })
 }
 
 /// What the records add up to.

@@ -1,5 +1,6 @@
 //! Reading and replacing the running configuration.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use axum::Json;
@@ -7,25 +8,31 @@ use axum::extract::{Path, Query, State};
 use axum::http::header::IF_MATCH;
 use axum::http::{HeaderMap, StatusCode};
 use safezone_net::http::ApiError;
+use safezone_protocol::TICK_MS;
+use safezone_protocol::coordinator::Coordinator;
 use safezone_protocol::store::{AlertState, Rules, Stored};
 use safezone_protocol::{AlertId, Edition};
-use safezone_rules::{Difference, Rule, RuleSet};
+use safezone_rules::{Difference, Rule, RuleSet, split_source};
 use serde::Deserialize;
 use utoipa::IntoParams;
 
 use super::edits::Caller;
 use super::{Answer, Api, Shared, edits};
-use crate::json::{Applied, Author, Config, Subject};
+use crate::json::{Applied, Author, Config, RunningConfig, Subject, Switch};
 use crate::unmatched;
 
 /// The running configuration.
 #[utoipa::path(get, path = "/v1/config", operation_id = "running_config", responses(
-    (status = 200, body = Config), (status = 503, description = "This replica cannot read the store"),
+    (status = 200, body = RunningConfig), (status = 503, description = "This replica cannot read the store"),
 ))]
-pub async fn running(State(api): Shared) -> Answer<Config> {
+pub async fn running(State(api): Shared) -> Answer<RunningConfig> {
     api.replica.confirm().await?;
-    let rules = api.replica.store.stored().rules;
-    Ok(Json(Config { version: rules.version, source: rules.set.source().to_owned() }))
+    let Rules { version, set } = api.replica.store.stored().rules;
+    Ok(Json(RunningConfig { version, source: set.file().source().to_owned(), switches: switches(&set) }))
+}
+
+fn switches(rules: &RuleSet) -> Vec<Switch> {
+    rules.switches().map(|(rule, tick)| Switch { rule: rule.into(), at_unix_ms: tick * TICK_MS }).collect()
 }
 
 /// The configuration that a change or a cut names. It is retained as long as they are.
@@ -85,12 +92,12 @@ pub async fn apply(
     let parsed = parsed.map_err(|_| ApiError::unavailable("this coordinator is stopping"))?;
     let rules = parsed.map_err(|mistake| ApiError::bad_request(mistake.to_string()))?;
     api.administer(move |api, stored| async move {
-        let (running, is_running) = (stored.rules.version, stored.rules.set.source() == rules.source());
+        let (running, is_running) = (stored.rules.version, stored.rules.set.file().source() == rules.source());
         if let Some(version) = api.made_by(call).filter(|_| !is_running && !query.dry_run) {
             let warnings = vec![format!("version {running} has replaced this file since; see GET /v1/edits")];
-            return Ok(Applied { version, already_running: false, differences: Vec::new(), warnings });
+            return Ok(Applied { version, already_running: false, differences: Vec::new(), switches: Vec::new(), warnings });
         }
-        if let Some(version) = replaces.filter(|version| *version != running && !is_running) {
+        if let Some(version) = replaces.filter(|version| !is_running && !is_current(&api, &stored.rules, *version)) {
             let why = format!(
                 "somebody has changed the rules from version {version} to {running} meanwhile, so this file was not \
                  applied; add their edit to it, from GET /v1/config, and apply it again"
@@ -100,6 +107,12 @@ pub async fn apply(
         replace(api, stored, rules, (author, call), query.dry_run).await
     })
     .await
+}
+
+/// Whether a version is the running one, or differs from it only by switches, which are nobody's edit.
+fn is_current(api: &Api, running: &Rules, version: u64) -> bool {
+    let has_switched = |config: &Config| matches!(split_source(&config.source), (file, Some(_)) if file == running.set.file().source());
+    version == running.version || api.replica.store.copy().config(version).is_some_and(has_switched)
 }
 
 fn version_to_replace(headers: &HeaderMap) -> Result<Option<u64>, ApiError> {
@@ -119,24 +132,38 @@ async fn replace(
     // A store that has lost edits may have `by` in another order than the sites, and theirs is the one to keep.
     // See `the_saved_rules_mend_a_store_that_began_with_by_in_another_order`.
     let sites_run_them = before.lineage.lost.is_some_and(|(_, lost)| has_rules(lost, &rules));
-    let ordered = move || Arc::new(if sites_run_them { rules } else { rules.with_order_of_by(&set) });
-    let rules = tokio::task::spawn_blocking(ordered).await;
-    let rules = rules.map_err(|_| ApiError::unavailable("this coordinator is stopping"))?;
-    let already_running = running.set.source() == rules.source();
-    let differences = running.set.diff(&rules);
+    let (tick, is_behind) = (api.lead(|_, now| Ok(now.tick())).await?, before.lineage.lost.is_some());
+    // The leader works the same out as it stores the rules, for a tick that may be a little later.
+    let plan = move || {
+        let rules = Arc::new(if sites_run_them { rules } else { rules.with_order_of_by(set.file()) });
+        (rules.replacing(if is_behind { &rules } else { &set }, tick.0), rules)
+    };
+    let planned = tokio::task::spawn_blocking(plan).await;
+    let (deciding, rules) = planned.map_err(|_| ApiError::unavailable("this coordinator is stopping"))?;
+    let already_running = running.set.file().source() == rules.source();
+    let switches = switches(if already_running { &running.set } else { &deciding });
+    let mut differences = running.set.file().diff(&rules);
+    let later = BTreeSet::from_iter(switches.iter().map(|it| safezone_rules::Subject::Rule(it.rule.clone())));
+    differences.iter_mut().for_each(|it| it.needs_new_sums &= !later.contains(&it.subject));
     let mut version = running.version;
     if !already_running {
-        api.check_room(Stored { rules: Rules { version, set: rules.clone() }, ..before.clone() }).await?;
+        api.check_room(Stored { rules: Rules { version, set: deciding }, ..before.clone() }).await?;
     }
     if !dry_run && already_running {
         api.note_idle_call(&before, (Subject::Rules, version), caller).await?;
     } else if !dry_run {
         let clauses = differences.iter().map(|difference| (None, describe(difference))).collect();
-        api.announce(Subject::Rules, version + 1, caller, clauses);
-        let wanted = rules.clone();
-        version = api.edit(&before, |machine, now| machine.apply_rules(now, wanted)).await?;
-        let done =
-            |stored: &Stored| stored.rules.version == version && stored.rules.set.source() == rules.source();
+        let (wanted, announcer) = (rules.clone(), api.clone());
+        // A switch may take the next version, so only the leader knows which this edit gets.
+        let apply = move |machine: &mut Coordinator, now| {
+            let version = machine.apply_rules(now, wanted)?;
+            announcer.announce(Subject::Rules, version, caller, clauses);
+            Ok(version)
+        };
+        version = api.edit(&before, apply).await?;
+        let done = |stored: &Stored| {
+            stored.rules.version >= version && stored.rules.set.file().source() == rules.source()
+        };
         api.stored(&before, done).await?;
     }
     let would_mend = |lost: Edition| {
@@ -153,6 +180,7 @@ async fn replace(
         version,
         already_running,
         differences,
+        switches,
         warnings: [unmatched::warnings(&rules, &before.fleet), restarted_waits(&before, &rules), held_back]
             .concat(),
     })

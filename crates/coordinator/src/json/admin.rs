@@ -13,6 +13,26 @@ pub struct Leader {
     pub term: u64,
 }
 
+/// The answer to `GET /v1/config`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct RunningConfig {
+    /// Rises with each edit, and with each switch.
+    pub version: u64,
+    /// The text of the file that was last applied.
+    pub source: String,
+    /// Its rules that do not decide yet.
+    pub switches: Vec<Switch>,
+}
+
+/// A rule whose earlier version decides until the sites have gathered what the new one needs.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Switch {
+    /// Its name.
+    pub rule: String,
+    /// When the new version takes over. A failover can put that off by the rule's `for` and a lease.
+    pub at_unix_ms: u64,
+}
+
 /// The outcome of `PUT /v1/config`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Applied {
@@ -23,6 +43,9 @@ pub struct Applied {
     /// How the file's meaning differs from what ran before.
     #[schema(value_type = Vec<Object>)]
     pub differences: Vec<Difference>,
+    /// The rules of the file that do not decide yet.
+    #[serde(default)]
+    pub switches: Vec<Switch>,
     /// For people, each label or selector in the file that matches no site, and each rule whose pending waits it restarts.
     #[serde(default)]
     pub warnings: Vec<String>,

@@ -5,7 +5,7 @@ mod coverage;
 mod fleet;
 mod trend;
 
-pub use admin::{Applied, Confirmed, Leader};
+pub use admin::{Applied, Confirmed, Leader, RunningConfig, Switch};
 pub use coverage::{
     Coverage, GroupReading, GroupSeries, GroupValue, Keys, RuleCoverage, WorstGroup, WorstGroups,
 };

@@ -9,17 +9,22 @@ use super::reconcile::{After, Before, Setting, reconcile};
 use super::rules::Monitored;
 use crate::renumbering::Renumbering;
 use crate::store::{Fleet, Rules};
-use crate::timing::{CUT_DEADLINE_MS, PATIENCE_MS, Schedule};
-use crate::{Now, Tick};
+use crate::timing::{CUT_DEADLINE_MS, MAX_ROUND_TRIP_MS, PATIENCE_MS, Schedule};
+use crate::{Now, TICK_MS, Tick};
 
 /// An edit that would replace a monitor which has only just started waits this long for its first statuses. Otherwise a
 /// script that edits a rule without a pause would keep that rule from being judged.
 const START_MS: u64 = CUT_DEADLINE_MS + PATIENCE_MS;
 
+/// A beat has been judged by this long after its end.
+const JUDGED_MS: u64 = MAX_ROUND_TRIP_MS;
+
 /// The edits that have been asked for and have yet to be sent to the store.
 #[derive(Clone, Debug, Default)]
 pub(super) struct Edits {
     rules: Option<Rules>,
+    /// When those may be sent, on the steady clock.
+    rules_due_ms: u64,
     fleet: Option<Arc<Fleet>>,
     /// The last version of the rules that was given out.
     version: u64,
@@ -42,8 +47,9 @@ impl Edits {
 }
 
 impl Leader {
-    pub fn apply_rules(&mut self, set: Arc<RuleSet>) -> u64 {
+    pub fn apply_rules(&mut self, now: Now, set: Arc<RuleSet>) -> u64 {
         self.edits.version += 1;
+        self.edits.rules_due_ms = now.steady_ms + self.wait_for_beat_ms(now, &set);
         self.edits.rules = Some(Rules { version: self.edits.version, set });
         self.edits.version
     }
@@ -61,16 +67,40 @@ impl Leader {
             self.edits.fleet_sent_ms = now.steady_ms;
             self.publisher.set_fleet(fleet);
         }
-        let must_wait =
-            self.edits.rules.as_ref().is_some_and(|next| self.would_cut_a_start_short(now, &next.set));
-        if let Some(rules) = self.edits.rules.take_if(|_| !must_wait) {
-            self.lengthened = self.lengthened_by(&rules.set);
-            self.publisher.set_rules(rules);
+        if self.edits.rules.is_none() && !self.sites.is_store_behind() {
+            if let Some(set) = self.overlaps.switch(now, &self.rules.set) {
+                self.edits.version += 1;
+                self.store_rules(now, Rules { version: self.edits.version, set });
+            }
+            return;
+        }
+        let must_wait = self.edits.rules.as_ref().is_some_and(|next| {
+            now.steady_ms < self.edits.rules_due_ms || self.would_cut_a_start_short(now, &next.set)
+        });
+        if let Some(Rules { version, set }) = self.edits.rules.take_if(|_| !must_wait) {
+            // Sites do not run the rules of a store that has lost edits, so those cannot go on deciding.
+            let running = if self.sites.is_store_behind() { set.file() } else { &self.rules.set };
+            self.store_rules(now, Rules { version, set: set.replacing(running, now.tick().0) });
         }
     }
 
+    /// Waits that are handed over go into the same commit, so that the next leader would have them.
+    fn store_rules(&mut self, now: Now, rules: Rules) {
+        self.queue(now, self.overlaps.hand_over(&self.running, &rules.set, &self.saved));
+        self.lengthened = self.lengthened_by(&rules.set);
+        self.publisher.set_rules(rules);
+    }
+
+    /// Another beat starts every stream again. Just after an old beat has been judged, the statuses can wait longest for that.
+    fn wait_for_beat_ms(&self, now: Now, next: &RuleSet) -> u64 {
+        let beat = self.schedule.beat_at(now.tick() - 1 - JUDGED_MS / TICK_MS) + self.schedule.beat_ticks;
+        let has_same_beat = Schedule::set_by(next).beat_ticks == self.schedule.beat_ticks;
+        if has_same_beat { 0 } else { (beat.end_ms() + JUDGED_MS).saturating_sub(now.unix_ms) }
+    }
+
     fn would_cut_a_start_short(&self, now: Now, next: &RuleSet) -> bool {
-        let (places, has_same_beat) = (Renumbering::between(&self.rules.set, next), self.has_beat_of(next));
+        let places = Renumbering::between(self.rules.set.with_incoming(), next);
+        let has_same_beat = self.has_beat_of(next);
         let is_replaced = |it: &&Monitored| !has_same_beat || places.of(it.monitor().index()).is_none();
         let mut started_ms =
             self.monitored().filter(is_replaced).filter_map(|it| it.monitor().starting_since_ms());
@@ -96,8 +126,10 @@ impl Leader {
         }
         let rules = rules.unwrap_or_else(|| self.rules.clone());
         let may_go_on = may_go_on && self.has_beat_of(&rules.set);
-        let places = Renumbering::between(&self.rules.set, &rules.set);
-        self.sites.set_rules(now, &rules.set);
+        let places = Renumbering::between(self.rules.set.with_incoming(), rules.set.with_incoming());
+        self.queue(now, self.overlaps.hand_over(&self.running, &rules.set, &self.saved));
+        self.overlaps.follow_edit(&rules.set);
+        self.sites.set_rules(now, rules.set.with_incoming());
         (self.schedule, self.rules, self.lengthened) = (Schedule::set_by(&rules.set), rules, 0);
 
         let regions = self.keyless_alerts();
@@ -126,7 +158,17 @@ impl Leader {
         let Self { rules, fleet, bounds, sites, saved, .. } = &*self;
         reconcile(
             before,
-            Setting { now, rules: &rules.set, fleet, session, bounds: *bounds, sites, saved, watched_since },
+            Setting {
+                now,
+                rules: rules.set.with_incoming(),
+                fleet,
+                session,
+                bounds: *bounds,
+                sites,
+                saved,
+                unseen: self.overlaps.states(),
+                watched_since,
+            },
         )
     }
 }

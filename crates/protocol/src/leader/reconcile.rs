@@ -33,6 +33,8 @@ pub(super) struct Setting<'a> {
     pub sites: &'a SiteTracker,
     /// The alerts' states in the store.
     pub saved: &'a BTreeMap<AlertId, AlertState>,
+    /// The same for incoming versions, whose states are not stored.
+    pub unseen: &'a BTreeMap<AlertId, AlertState>,
     /// No new monitor starts a wait before this tick.
     pub watched_since: Tick,
 }
@@ -75,11 +77,16 @@ impl After {
 
 pub(super) fn reconcile(before: Before, setting: Setting<'_>) -> After {
     let Before { running, scopes: old_scopes, places, may_go_on } = before;
-    let mut old_rules: BTreeMap<_, _> = running.into_iter().map(|old| (old.rule.name.clone(), old)).collect();
+    let mut old_rules: BTreeMap<_, _> =
+        running.into_iter().map(|old| ((old.rule.name.clone(), old.rule.is_incoming), old)).collect();
     let (scope_ids, after) = Default::default();
     let mut reconciler = Reconciler { setting, old_scopes, places, may_go_on, scope_ids, after };
     for (index, rule) in setting.rules.rules().iter().enumerate() {
-        reconciler.add_rule(index, Arc::new(rule.clone()), old_rules.remove(&rule.name));
+        reconciler.add_rule(
+            index,
+            Arc::new(rule.clone()),
+            old_rules.remove(&(rule.name.clone(), rule.is_incoming)),
+        );
     }
     reconciler.after
 }
@@ -113,13 +120,13 @@ impl Reconciler<'_> {
             });
         }
         for gone in former.into_values() {
-            self.after.ended.extend(gone.monitor().unresolved());
+            self.after.ended.extend(gone.monitor().unresolved().filter(|_| !rule.is_incoming));
             self.after.moved.extend(self.old_scopes[gone.scope].members.iter().filter(|_| is_same));
         }
         let mut running = RunningRule::new(rule, monitored, &self.after.scopes);
         match old.filter(|_| is_same) {
             Some(old) => (running.own, running.blindness) = (old.own, old.blindness),
-            None => self.after.changed.push(index),
+            None => self.after.changed.extend((!running.rule.is_incoming).then_some(index)),
         }
         running.blindness.renumber(&self.places);
         self.after.running.push(running);
@@ -171,12 +178,7 @@ impl Reconciler<'_> {
             && (change.changes_nothing() || can_regroup()))
         {
             let mut heir = self.start(index, names, scope);
-            heir.monitor_mut().succeed(
-                former.monitor(),
-                &self.after.scopes[scope],
-                change.changes_nothing(),
-                may_stand,
-            );
+            heir.monitor_mut().succeed(former.monitor(), change.changes_nothing(), may_stand);
             inherit_notes(&mut heir, &former, old_scope);
             return heir;
         }
@@ -197,8 +199,9 @@ impl Reconciler<'_> {
     }
 
     fn start(&self, index: RuleIndex, names: Names, scope: usize) -> Monitored {
-        let Setting { now, rules, fleet, session, bounds, saved, watched_since, .. } = self.setting;
+        let Setting { now, rules, fleet, session, bounds, saved, unseen, watched_since, .. } = self.setting;
         let (rule, lease_ms, schedule) = (names.rule().clone(), rules.lease_ms(), Schedule::set_by(rules));
+        let saved = if rule.is_incoming { unseen } else { saved };
         let cadence = Cadence::of(&rule, lease_ms, schedule);
         let watched_since = watched_since.max(fleet.same_sites_since(&rule, names.labels()));
         let subject = Subject { names, index, lease_ms, cadence, watched_since };

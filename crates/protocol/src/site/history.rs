@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use safezone_rules::{Rule, RuleSet};
+use safezone_rules::{KeyLimits, Rule, RuleSet};
 
 use crate::cadence::{Cadence, MISSED_TICKS};
 use crate::message::keyed::Window;
@@ -138,6 +138,14 @@ pub(super) fn groups(sealed: &SealedTick, index: RuleIndex, rule: &Rule) -> Opti
     if rule.key_limits.forget_after_ticks < sealed.rules.rules()[found].key_limits.forget_after_ticks
         && table.iter().any(|(.., sums)| sums.iter().all(|sum| *sum == 0))
     {
+        return None;
+    }
+    let KeyLimits { max_groups, max_key_bytes, .. } = rule.key_limits;
+    let fits = || {
+        table.iter().count() <= max_groups
+            && table.iter().all(|(_, key, _)| key.as_bytes().len() <= max_key_bytes)
+    };
+    if !rule.key_limits.are_as_wide_as(sealed.rules.rules()[found].key_limits) && !fits() {
         return None;
     }
     let caveats = || sealed.caveats.iter().filter(|(index, _)| *index == found).map(|(_, caveat)| caveat);

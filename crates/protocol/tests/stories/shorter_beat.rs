@@ -31,7 +31,6 @@ fn firing_keys_are_not_doubted_after_an_edit_that_leaves_the_beat_alone() {
 }
 
 #[test]
-#[should_panic(expected = "the firing keys are in doubt")]
 fn firing_keys_are_not_doubted_while_the_first_whole_round_of_a_shorter_beat_is_on_its_way() {
     assert!(!is_doubted("30ms", 1_300, 0), "the firing keys are in doubt");
 }

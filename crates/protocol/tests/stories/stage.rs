@@ -1,5 +1,6 @@
 //! Three sites and their coordinators on a network of 50 ms each way, with a transcript of all that is said.
 
+use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::fmt::Write;
 use std::sync::{Arc, Mutex};
@@ -66,6 +67,22 @@ enum Packet {
     Down(u8, usize, ToSite),
     Peer(u8, u8, PeerMessage),
     Store(u8, Reply),
+}
+
+type Customers = BTreeMap<String, [i128; 2]>;
+
+/// A rule that is grouped by a category has the customers which that does not list together, as "other".
+fn as_keys_of<'a>(rule: &Rule, customers: &'a Customers) -> Cow<'a, Customers> {
+    let key = |name: &str| rule.group_value(&rule.by[0], name);
+    if key("unlisted").as_deref() != Some("other") {
+        return Cow::Borrowed(customers);
+    }
+    let mut keys = Customers::new();
+    for (name, [requests, errors]) in customers {
+        let sums = keys.entry(key(name).unwrap()).or_default();
+        *sums = [sums[0] + requests, sums[1] + errors];
+    }
+    Cow::Owned(keys)
 }
 
 /// Gives one piece of advice, and then no more.
@@ -498,7 +515,7 @@ impl Stage {
             if self.stalled == Some(index) {
                 continue;
             }
-            let rules = self.store.rules.set.clone();
+            let rules = self.store.rules.set.with_incoming().clone();
             let mut sums = Vec::new();
             for (rule, window) in rules.rules().iter().zip([*window, self.second_windows[index]]) {
                 sums.extend(window);
@@ -514,14 +531,14 @@ impl Stage {
             }));
             let gaps = Vec::from_iter((!gaps.is_empty()).then_some((0, gaps)));
             let caveats = Vec::from_iter(caveat.map(|caveat| (0, caveat)));
-            let rows = self.customers[index].iter().map(|(name, sums)| (GroupKey::new([name]), sums));
             let table = |(nth, rule): (usize, &Rule)| {
                 // Every keyed rule with two sums is about the same customers. Any other matches no record.
                 let dims = rule.condition.dims();
-                let table = GroupSums::from_rows(dims, rows.clone().filter(|_| dims == 2));
+                let customers = as_keys_of(rule, &self.customers[index]);
+                let rows = customers.iter().map(|(name, sums)| (GroupKey::new([name]), sums));
+                let table = GroupSums::from_rows(dims, rows.filter(|_| dims == 2));
                 let arrival = |name| self.arrivals[index].get(name).copied().unwrap_or_default();
-                let table =
-                    table.with_arrivals(Arc::new(self.customers[index].keys().map(arrival).collect()));
+                let table = table.with_arrivals(Arc::new(customers.keys().map(arrival).collect()));
                 (nth, Arc::new(table.with_turned_away(self.turned_away.clone())))
             };
             let wanted = |(_, rule): &(usize, &Rule)| rule.is_keyed() && site.wants_groups(rule, tick);

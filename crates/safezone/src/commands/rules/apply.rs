@@ -2,9 +2,10 @@
 
 use std::io::Write;
 use std::path::PathBuf;
+use std::time::Duration;
 
 use safezone_coordinator::client::{Client, with_doubt};
-use safezone_coordinator::json::Applied;
+use safezone_coordinator::json::{Applied, Switch};
 use safezone_net::ClientArgs;
 
 use crate::print;
@@ -37,7 +38,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             let done = client.replace(applied.version, rules.source()).await.map_err(with_doubt)?;
             applied.warnings.retain(|warning| !done.warnings.contains(warning));
             applied.warnings.extend(done.warnings);
-            applied.version = done.version;
+            (applied.version, applied.switches) = (done.version, done.switches);
         }
         Ok(applied)
     })?;
@@ -45,7 +46,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 }
 
 fn show(applied: &Applied, dry_run: bool) -> anyhow::Result<()> {
-    let Applied { version, already_running, differences, warnings } = applied;
+    let Applied { version, already_running, differences, switches, warnings } = applied;
     let mut out = std::io::stdout().lock();
     for difference in differences {
         writeln!(out, "{}", difference.to_string().trim_end())?;
@@ -57,6 +58,14 @@ fn show(applied: &Applied, dry_run: bool) -> anyhow::Result<()> {
         (true, _) => writeln!(out, "this file is already running, as version {version}")?,
         (false, true) => writeln!(out, "nothing was changed; version {version} is running")?,
         (false, false) => writeln!(out, "version {version} is running")?,
+    }
+    for Switch { rule, at_unix_ms } in switches {
+        let left = Duration::from_secs(at_unix_ms.saturating_sub(safezone_net::now().unix_ms).div_ceil(1000));
+        let left = humantime::format_duration(left);
+        writeln!(
+            out,
+            "{rule}: its earlier version decides for {left} more, while the sites gather what the new one needs"
+        )?;
     }
     for warning in warnings {
         writeln!(std::io::stderr(), "warning: {warning}")?;

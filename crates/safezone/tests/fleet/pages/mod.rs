@@ -2,6 +2,7 @@
 
 mod bad_day;
 pub mod chain;
+mod edits;
 mod hover;
 mod long_stop;
 mod open_pages;

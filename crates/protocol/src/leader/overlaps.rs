@@ -1,0 +1,89 @@
+//! The leader's part in make before break. The incoming version of a rule has monitors like any other, but nobody is told
+//! what they find. At the switch, their waits go to the monitors that take over the outgoing version's incidents.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use safezone_rules::RuleSet;
+
+use super::rules::RunningRule;
+use crate::monitor::Changes;
+use crate::store::{AlertState, Wait};
+use crate::{AlertId, Now, TICK_MS, Tick};
+
+type States = BTreeMap<AlertId, AlertState>;
+
+/// The rules whose statuses are published.
+pub(super) fn deciding(running: &[RunningRule]) -> &[RunningRule] {
+    &running[..running.partition_point(|it| !it.rule.is_incoming)]
+}
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct Overlaps {
+    /// The alerts of the incoming versions. They are not stored.
+    states: States,
+    /// So a new leader begins their waits again, and puts each of these switches off until they could be over.
+    not_before: BTreeMap<String, Tick>,
+}
+
+impl Overlaps {
+    /// For a new leader.
+    pub fn new(now: Now, rules: &Arc<RuleSet>) -> Self {
+        let waiting = rules.with_incoming().rules().iter().filter(|rule| rule.is_incoming && rule.for_ms > 0);
+        let end = |for_ms: u64| now.tick() + (for_ms + rules.lease_ms()).div_ceil(TICK_MS);
+        let not_before = waiting.map(|rule| (rule.name.clone(), end(rule.for_ms))).collect();
+        Self { states: States::new(), not_before }
+    }
+
+    pub fn states(&self) -> &States {
+        &self.states
+    }
+
+    /// Takes what the incoming versions' monitors have found.
+    pub fn note(&mut self, changes: Changes) {
+        for (id, state) in changes.states {
+            match state {
+                Some(state) => self.states.insert(id, state),
+                None => self.states.remove(&id),
+            };
+        }
+    }
+
+    /// The rules that are to replace these, if a switch is due.
+    pub fn switch(&self, now: Now, rules: &Arc<RuleSet>) -> Option<Arc<RuleSet>> {
+        let is_due = |name: &str, tick: u64| {
+            now.tick() >= Tick(tick) && self.not_before.get(name).is_none_or(|tick| now.tick() >= *tick)
+        };
+        rules.switches().any(|(name, tick)| is_due(name, tick)).then(|| rules.after_switches(is_due))
+    }
+
+    /// The states that give the `saved` alerts the waits of the incoming versions which decide in `next`. An alert that would
+    /// have fired gets a wait that is over, and so opens its incident on the next cut that is across.
+    pub fn hand_over(&self, running: &[RunningRule], next: &RuleSet, saved: &States) -> Changes {
+        let decides = |it: &&RunningRule| {
+            it.rule.is_incoming && next.rules().iter().any(|rule| rule.fingerprint == it.rule.fingerprint)
+        };
+        let mut changes = Changes::default();
+        for monitor in running.iter().filter(decides).flat_map(|it| &it.monitored).map(|it| it.monitor()) {
+            let (rule, Some(validity)) = (monitor.rule(), monitor.validity()) else { continue };
+            let seen = validity.checked_through;
+            let over = Wait { since: seen - rule.for_ms.div_ceil(TICK_MS), seen };
+            let with_wait = |(id, unseen): (&AlertId, &AlertState)| {
+                let state = saved.get(id).cloned().unwrap_or_default().under(rule);
+                let opening = unseen.incident.map(|_| over).or(unseen.opening)?;
+                let has_none = rule.for_ms > 0 && state.incident.is_none() && state.opening.is_none();
+                has_none.then(|| (id.clone(), Some(AlertState { opening: Some(opening), ..state })))
+            };
+            let own = self.states.iter().filter(|(id, _)| monitor.names().include(id));
+            changes.states.extend(own.filter_map(with_wait));
+        }
+        changes
+    }
+
+    /// Forgets the overlaps that have ended.
+    pub fn follow_edit(&mut self, rules: &RuleSet) {
+        let switches = BTreeMap::from_iter(rules.switches());
+        self.states.retain(|id, _| switches.contains_key(id.rule.as_str()));
+        self.not_before.retain(|name, _| switches.contains_key(name.as_str()));
+    }
+}
