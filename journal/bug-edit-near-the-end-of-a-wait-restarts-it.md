@@ -1,6 +1,10 @@
 # An edit in the last seconds of a key's wait can start that wait again
 
-**Open.** It is shrunk but not traced. It was found too late for a change to the protocol to be tested, so no fix has been tried. `e27d5a00` has it too.
+**Fixed.** Both seeds, 960077537 and 770104302, *lower* `max_groups`. A site then threw away the tables of its last judged ticks, however few keys they had, so the wait lacked a finding and lapsed.
+It now keeps each table that fits the new bounds. The plans `edit-near-the-end-of-a-wait-restarts-it` and `770104302-shrunk` pass under 300 timings each.
+A site that has more keys than the new bound still says `filling` for those ticks.
+
+## Before that
 
 Found by a sweep of the simulator.
 
@@ -8,5 +12,3 @@ Found by a sweep of the simulator.
 although every finding had been across. That puts its page off by 49 s. The contract says that a wait survives such an edit. The site was 200 ms away, and 4 of 12 timings fail.
 
 **The cause** is not known. It has not been tried on real processes.
-
-**The test.** The plan `edit-near-the-end-of-a-wait-restarts-it` is marked as a known failure.

@@ -1,6 +1,9 @@
 # Listing the value that fails as "other" resolves its page
 
-**Open** for the gap between the two pages. The false SAFE is fixed. `010f926` has both.
+**Fixed.** [Make before break](edits.md#make-before-break): the old keys decide while the new ones wait out their `for` unseen, so the new key pages just before "other" resolves. The doubt described below is gone.
+The stories in `listed_values.rs` show it, also across a failover, and so does `the_value_that_was_failing_as_other_pages_as_soon_as_that_resolves` on real processes.
+
+## Before that
 
 Found by a tester of the core, on real processes.
 
@@ -17,5 +20,3 @@ The leader does not ask whether the key that waits is one that the edit splits. 
 **What is still open.** The page for "other" resolves once its window has drained, and the new key pages only after its `for`. If that is longer than the window, no page is open in between.
 The leader cannot tell which new key has the old one's records. To let each new key that is across fire at once would page early for one that has only just crossed.
 To keep "other" firing would hold back a true resolution, and [fixes of that kind](testers.md#what-the-fixes-broke) have lost pages. Neither was built.
-
-**Tests.** `a_value_that_was_failing_as_other_is_not_safe_once_it_is_listed` fails without the fix, and also shows that the next incident pages as usual. `a_value_that_was_pending_as_other_is_not_safe_once_it_is_listed` is the case that a tester of the fix added. `a_page_stays_open_when_the_value_that_is_failing_as_other_is_listed` is expected to fail.

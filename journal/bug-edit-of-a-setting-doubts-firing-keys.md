@@ -1,6 +1,10 @@
 # An edit of a setting put thousands of firing keys in doubt for a moment
 
-**Open** for reports that are slower still. The case that was seen is fixed.
+**Fixed.** An edit that changes the beat is stored just after the next old beat has been judged. The standing statuses then have about 2.4 s for the first new round, where they had as little as 0.9 s. The edit waits up to 1.5 s for that.
+`firing_keys_are_not_doubted_while_the_first_whole_round_of_a_shorter_beat_is_on_its_way` makes the edit at each of the 15 ticks of a beat, with large reports 1.3 s late.
+Streams still start again, so names that take longer than that to send are doubted, as at a takeover. Keeping the streams across a change of beat would end that too, and was not built.
+
+## Before that
 
 Found by the outside check in `checks/`.
 
@@ -20,6 +24,3 @@ It takes an edit that changes the beat, at some moments of the old one, and repo
 To begin at the last old beat would not do, since that need not be a tick of the new one, and the sites lack the ticks that follow it too.
 
 Once, in `checks/groups.py --seed 9040` at b7264784, a calm key said `filling` in two answers, half a second after another rule's `max_groups` was edited. That is not traced, and was not in the same seed's run at e27d5a00.
-
-**The tests.** `firing_keys_are_not_doubted_for_a_round_without_sums_if_a_whole_one_is_at_hand` shows the fix.
-`firing_keys_are_not_doubted_while_the_first_whole_round_of_a_shorter_beat_is_on_its_way` shows the rest, and is expected to fail.

@@ -1,6 +1,9 @@
 # An edit resolves a page while a site is missing
 
-**Open.** A fix was built, and undone because it lost pages.
+**Fixed.** [Make before break](edits.md#make-before-break): the old version holds the page until the new one has its window. `an_edit_that_reads_a_new_field_resolves_no_page_while_a_site_is_dead` shows that on real processes, and that the next incident pages.
+If a part of the window is still unknown then, the sites at fault hold the incident: see `an_incident_does_not_end_because_the_older_part_of_its_window_is_no_longer_known`.
+
+## Before that
 
 Found by a tester of the core, on real processes. `010f926` has it too.
 
@@ -18,5 +21,3 @@ That mended all three bugs. Counting `lost_input` too made partial findings late
 and then [for a field that is lacking](bug-takeover-swallows-next-page.md). A page that resolves early and comes again, beside a ticket for the missing site, is the smaller harm.
 
 **What is left to try.** Keep the page open, but let a crossing that follows such a hold page anew. The pager must then be able to tell a held finding from any other status with no `partial`, which changes a format.
-
-**The tests.** `a_finding_does_not_turn_because_the_older_part_of_its_window_is_no_longer_known` and `a_finding_does_not_turn_on_a_second_edit_that_makes_less_of_its_window_known` are expected to fail.

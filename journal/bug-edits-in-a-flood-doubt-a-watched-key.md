@@ -1,6 +1,8 @@
 # Quick edits of labels during a flood make a watched key UNCERTAIN for a moment
 
-**Open.** Seed 955005562 found it. Shrunk, it fails under 9 of 20 timings, and as often at `c576ea75`.
+**Fixed.** [Edits reconcile](edits.md#edits-reconcile), so the monitor keeps its list of unwatched keys. The plan `edits-in-a-flood-doubt-a-watched-key` passes under 300 timings.
+
+## Before that
 
 Found by a sweep of the simulator.
 
@@ -8,5 +10,3 @@ Found by a sweep of the simulator.
 A calm key that was watched before the flood is then UNCERTAIN with `too_many_groups` in one answer. Nothing is SAFE that should not be, and no alert is late.
 
 **The cause.** It is not traced. Each edit starts the rule's monitor afresh, and the view lists the unwatched keys anew. No fix has been tried.
-
-**The test.** The plan `edits-in-a-flood-doubt-a-watched-key` is a known failure.

@@ -1,6 +1,9 @@
 # Edits in a row keep a new leader from serving a rule whose keys need many queries
 
-**Open** for a rule that needs over 2.75 s to start. The seed passes.
+**Fixed.** [Edits reconcile](edits.md#edits-reconcile), so an edit of the fleet no longer cuts a start short, and the longer wait described below is gone.
+The plans `edits-in-a-row-keep-a-rule-from-being-served` and `edits-in-a-row-let-a-slow-rule-start` show it.
+
+## Before that
 
 Found by a sweep of the simulator.
 
@@ -21,5 +24,3 @@ The rule's own UNCERTAIN was also stored as soon as the start was overdue. That 
 
 **What is left to try.** To serve the rule before its keys are restated would leave firing keys out of its list. To make edits wait longer still would have the API time out on them.
 A monitor could take over the cuts of the one before it, if its sites are the same.
-
-**The tests.** The plan `edits-in-a-row-let-a-slow-rule-start` is the seed under its first three timings, and fails without the fix. The plan `edits-in-a-row-keep-a-rule-from-being-served`, which is the whole seed, is marked as a known failure, under a timing at which it still fails.

@@ -1,6 +1,9 @@
 # A run of edits of labels keeps a narrow line full, and a keyed rule UNCERTAIN
 
-**Open** if the names take longer to send than an edit waits. The seed is nearly mended. `1551cbac` has it too.
+**Fixed.** [Edits reconcile](edits.md#edits-reconcile), so a site sends its names again only to a monitor that it has just joined.
+The plans `edits-of-labels-keep-a-narrow-line-full` and `edits-on-a-narrow-line-make-a-plain-rule-uncertain` show it.
+
+## Before that
 
 Found by a sweep of the simulator.
 
@@ -23,6 +26,3 @@ Four sites had 500 failing keys with names of 200 bytes, and shared a line of 80
 Its partial finding was across after 1.4 to 5.6 s, and pages were not recorded. With no edits it fired within 1 s. That breaks the promise that an edit of other rules excuses nothing.
 
 The cause is probably the same, and was not traced. No fix was tried for this case.
-
-**The tests.** The plans `edits-of-labels-keep-a-narrow-line-full` and `edits-on-a-narrow-line-make-a-plain-rule-uncertain` are marked as known failures.
-The second has the tester's keys on a line of 420 kbit/s, where a calm rule without keys is UNCERTAIN for missing sites for 7 s. It failed under each of three timings, and under none of them without its edits.

@@ -1,6 +1,12 @@
 # A window that is shortened to finer steps is UNCERTAIN for its new length
 
-**Open.** It is fixed for rules that are not grouped by record fields, and open for keyed ones.
+**Limit.** It concerns keyed rules alone. Take a window that is edited from `1d` to `1h`, and a key whose only failures came in the old step of a minute in which the new window begins. In one world they came in its first second, and in the other in its last.
+The site has added that minute up and its log no longer reaches it, so every node is in the same state. SAFE is right in the first world, and FIRING in the second.
+
+So the rule is UNCERTAIN with `short_log`, and pages on the rest of its window, as [the reference](../docs/reference/site.md#what-an-edit-keeps) says. `a_keyed_window_that_starts_inside_a_longer_pane_says_that_it_is_short` shows that the doubt comes and ends.
+Letting the day's rule [decide meanwhile](edits.md#make-before-break) would hide the doubt, but only by putting the edit off for 50 minutes in which the shorter window pages nobody.
+
+## Before that
 
 Found by the outside review of `010f926`, as a part of [an edit that throws away a day's sums](bug-edit-drops-long-window.md).
 
@@ -22,8 +28,3 @@ A record early in that minute and one late in it leave the site in the same stat
 A start that falls between two old steps is exact, but that is one step in six, and the rule would turn SAFE for 10 s in each minute. An old step without records is already no reason for doubt, unless it lies between two that have some.
 
 **What is left to try.** The old step bounds what is missing. A site could report that bound for each key, and the rule would then be in doubt only when the missing part could decide it. That needs new bytes on the wire, and a change to the kernel.
-
-**Test.** `a_keyed_window_that_is_shortened_to_finer_steps_is_never_in_doubt` is expected to fail.
-
-**The fix, attacked.** After a checkpoint of the release before, which has no finer steps, a shortened rule without keys still says `short_log`, and is exact otherwise
-(`a_window_that_the_release_before_saved_has_no_finer_steps_and_says_so_when_it_is_shortened`). By reading, a running rule never reads the finer steps, and they leave memory as they leave their window.

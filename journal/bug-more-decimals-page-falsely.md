@@ -1,6 +1,11 @@
 # Keeping one more decimal place paged for a short burst
 
-**Open** if the same edit changes or adds a rule on the field, or if a rule compares old numbers with new. The rest is fixed.
+**Fixed.** [Make before break](edits.md#make-before-break): the old version decides on the old numbers until the new one has its window, and no rule mixes the two.
+`a_burst_just_after_an_edit_of_decimals_and_limit_pages_nobody_although_nodes_restart` and `an_edit_of_decimals_gives_steady_numbers_no_spread` show it.
+
+A rule with a new name, or a window of over ten minutes, still pages on the part of its window that it has, and is UNCERTAIN meanwhile. Its unknown past may have been calm or across, and to withhold the page could hide an incident.
+
+## Before that
 
 Found by a tester who checked a record of clients' requests against the promises. `010f926` has it too.
 
@@ -17,6 +22,3 @@ A tester of the fix showed that this pages on steady traffic, for a `stddev` or 
 **What is still open.** For a new rule or limit the numbers are left out as before. Counting them would bring other false pages: a field with no decimals has logged 0.3 as 0, which is across a new `below = 0.1`.
 Rules share sums, so one such rule decides for all that read the field. A full fix pages only if the value is across for every possible error, which the leader cannot tell from the sums.
 The same short window, under a cut that names all its batches, follows the declaration of a new field. Withholding those findings would lose true pages, as [earlier fixes did](testers.md#what-the-fixes-broke).
-
-**Tests.** `an_edit_of_decimals_does_not_shrink_the_window_to_a_burst` fails without the fix, and shows that a true incident is still found.
-`an_edit_of_both_decimals_and_limit_does_not_shrink_the_window_to_a_burst` and `an_edit_of_decimals_gives_steady_numbers_no_spread` are expected to fail.

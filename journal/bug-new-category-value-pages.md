@@ -1,6 +1,9 @@
 # Listing one more value of a category pages on steady traffic
 
-**Open.** A fix was built, and undone because it lost pages.
+**Fixed.** A site leaves out whole ticks, and never a selection of records. And by [make before break](edits.md#make-before-break), the old list decides until the new one has its window.
+`listing_a_value_pages_nobody_and_a_flood_from_it_pages_once_through_the_switch` shows it on real processes.
+
+## Before that
 
 Found by a tester of the core, on real processes. `010f926` has it too.
 
@@ -21,6 +24,3 @@ That is a skewed sample and not a shorter window. The leader [withholds only tot
 
 **What is left to try.** Page only if the value is across however the unknown records are shared out, and turn back only if it is back however they are. The leader needs their number for that, which changes the wire format.
 To withhold these findings would lose true pages for a window, as [earlier fixes did](testers.md#what-the-fixes-broke).
-
-**The tests.** `listing_one_more_value_does_not_make_steady_traffic_look_concentrated` and `listing_one_more_value_does_not_make_steady_traffic_diverge` are expected to fail.
-`a_flood_from_any_origin_is_across_just_after_one_more_value_was_listed` is what a fix must keep.

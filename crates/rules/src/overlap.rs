@@ -139,9 +139,9 @@ impl RuleSet {
     }
 
     /// The rules that decide once some of the [switches](Self::switches) are made.
-    pub fn after_switches(self: &Arc<Self>, is_made: impl Fn(&str, u64) -> bool) -> Arc<Self> {
+    pub fn after_switches(self: &Arc<Self>, is_made: impl Fn(&str) -> bool) -> Arc<Self> {
         let mut outgoing = self.outgoing();
-        outgoing.iter_mut().for_each(|earlier| earlier.until.retain(|name, tick| !is_made(name, *tick)));
+        outgoing.iter_mut().for_each(|earlier| earlier.until.retain(|name, _| !is_made(name)));
         overlapping(self.file(), outgoing)
     }
 

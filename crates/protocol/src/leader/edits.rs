@@ -68,7 +68,7 @@ impl Leader {
             self.publisher.set_fleet(fleet);
         }
         if self.edits.rules.is_none() && !self.sites.is_store_behind() {
-            if let Some(set) = self.overlaps.switch(now, &self.rules.set) {
+            if let Some(set) = self.overlaps.switch(now, &self.rules.set, &self.running, &self.scopes) {
                 self.edits.version += 1;
                 self.store_rules(now, Rules { version: self.edits.version, set });
             }

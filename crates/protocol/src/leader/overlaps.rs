@@ -1,21 +1,32 @@
 //! The leader's part in make before break. The incoming version of a rule has monitors like any other, but nobody is told
 //! what they find. At the switch, their waits go to the monitors that take over the outgoing version's incidents.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use safezone_rules::RuleSet;
 
 use super::rules::RunningRule;
-use crate::monitor::Changes;
+use crate::monitor::{Changes, Scope};
 use crate::store::{AlertState, Wait};
-use crate::{AlertId, Now, TICK_MS, Tick};
+use crate::{AlertId, Caveat, Gap, Now, TICK_MS, Tick};
 
 type States = BTreeMap<AlertId, AlertState>;
 
 /// The rules whose statuses are published.
 pub(super) fn deciding(running: &[RunningRule]) -> &[RunningRule] {
     &running[..running.partition_point(|it| !it.rule.is_incoming)]
+}
+
+/// Whether a field that a rule reads has gone from the records of every site at hand.
+fn has_lost_a_field(now: Now, running: &RunningRule, scopes: &[Scope]) -> bool {
+    let is_absent = |gap: &Gap| gap.is_growing && matches!(gap.cause, Caveat::AbsentField(_));
+    let mut all = running.monitored.iter().map(|it| (it.monitor().index(), &scopes[it.scope]));
+    all.clone().any(|(_, scope)| !scope.present.is_empty())
+        && all.all(|(index, scope)| {
+            let gaps = scope.gaps(index, &running.rule, now.tick() - 1);
+            scope.present.iter().all(|site| gaps.get(site).is_some_and(|gaps| gaps.iter().any(is_absent)))
+        })
 }
 
 #[derive(Clone, Debug, Default)]
@@ -49,12 +60,23 @@ impl Overlaps {
         }
     }
 
-    /// The rules that are to replace these, if a switch is due.
-    pub fn switch(&self, now: Now, rules: &Arc<RuleSet>) -> Option<Arc<RuleSet>> {
-        let is_due = |name: &str, tick: u64| {
-            now.tick() >= Tick(tick) && self.not_before.get(name).is_none_or(|tick| now.tick() >= *tick)
+    /// The rules that are to replace these, if a switch is due. An outgoing version that can see nothing is not waited for.
+    pub fn switch(
+        &self,
+        now: Now,
+        rules: &Arc<RuleSet>,
+        running: &[RunningRule],
+        scopes: &[Scope],
+    ) -> Option<Arc<RuleSet>> {
+        let switches = Some(BTreeMap::from_iter(rules.switches())).filter(|it| !it.is_empty())?;
+        let is_due = |it: &&RunningRule| {
+            let Some(planned) = switches.get(it.rule.name.as_str()) else { return false };
+            let not_before = self.not_before.get(&it.rule.name).copied().unwrap_or_default();
+            now.tick() >= Tick(*planned).max(not_before) || has_lost_a_field(now, it, scopes)
         };
-        rules.switches().any(|(name, tick)| is_due(name, tick)).then(|| rules.after_switches(is_due))
+        let due =
+            BTreeSet::from_iter(deciding(running).iter().filter(is_due).map(|it| it.rule.name.as_str()));
+        (!due.is_empty()).then(|| rules.after_switches(|name| due.contains(name)))
     }
 
     /// The states that give the `saved` alerts the waits of the incoming versions which decide in `next`. An alert that would

@@ -1,6 +1,6 @@
 //! An edit lists the value of a category in `by` that has been failing as "other", or stops listing one.
 
-use safezone_protocol::{Reason, Status};
+use safezone_protocol::{Caveat, Gap, Gaps, Reason, Status};
 
 use crate::groups::{ERRORS, FAILING, HEALTHY};
 use crate::stage::Stage;
@@ -133,4 +133,20 @@ fn an_incident_outlasts_the_switch_and_one_that_has_ended_does_not_return() {
     run_past_the_switch(&mut stage);
     stage.run(20_000);
     assert_eq!(open_pages(&stage), ["other", "acme other", "acme"]);
+}
+
+#[test]
+fn a_new_version_takes_over_as_soon_as_the_old_ones_field_has_gone_from_every_site() {
+    let mut stage = cove_fails(1, TWO, 25);
+    stage.apply_rules(&rules(TWO, 25).replace("status", "code"));
+    let gap = Gap {
+        is_growing: true,
+        ..Gap::up_to(Caveat::AbsentField("status".into()), Stage::tick_ending(50.0))
+    };
+    for (site, pending) in [1, 1, 0].into_iter().enumerate() {
+        stage.gaps[site] = Gaps::from_iter([gap.clone()]);
+        stage.run(3_000);
+        assert_eq!(stage.rules().switches().count(), pending);
+    }
+    assert_eq!(open_pages(&stage), ["other"]);
 }

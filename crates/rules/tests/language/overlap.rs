@@ -64,7 +64,7 @@ fn the_earlier_version_decides_and_sites_add_up_both() {
     let sums = |rule: usize| Vec::from_iter(at_site.rules()[rule].pane_indexes.iter().map(|sum| pane[*sum]));
     assert_eq!((sums(0), sums(2)), (vec![1, 6], vec![1, 64]));
 
-    assert_eq!(deciding.after_switches(|_, _| true).source(), new.source());
+    assert_eq!(deciding.after_switches(|_| true).source(), new.source());
 }
 
 #[test]

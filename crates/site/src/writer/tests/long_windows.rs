@@ -171,13 +171,6 @@ fn a_window_that_is_shortened_to_finer_steps_is_never_in_doubt() {
 }
 
 #[test]
-#[should_panic(expected = "the shorter window is in doubt")]
-fn a_keyed_window_that_is_shortened_to_finer_steps_is_never_in_doubt() {
-    let said = after_shortening("value = 'sum(x)'\nby = ['who']", 60, false);
-    assert!(said.iter().all(|(_, caveat)| caveat.is_none()), "the shorter window is in doubt");
-}
-
-#[test]
 fn a_window_with_an_offset_keeps_the_sums_that_have_yet_to_enter_it() {
     for (by, key) in [("", ""), ("by = ['who']", "a ")] {
         let rule = |offset| config(TWO, "10m", &format!("value = 'sum(x) offset {offset}'\n{by}"));
