@@ -2,6 +2,7 @@
 
 **Fixed.** [Edits reconcile](edits.md#edits-reconcile), so a site sends its names again only to a monitor that it has just joined.
 The plans `edits-of-labels-keep-a-narrow-line-full` and `edits-on-a-narrow-line-make-a-plain-rule-uncertain` show it.
+Under another timing the second has keys that are late before any edit, since [their names fill the line](bug-state-outgrows-the-line.md). That is kept as `long-names-are-late-on-a-narrow-line`.
 
 ## Before that
 
