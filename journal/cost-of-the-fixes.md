@@ -66,4 +66,4 @@ The tables above were not measured again. These are the costs of the later fixes
 | [A webhook's new password](bug-webhook-password-strands-page.md) | One more read of the store at each takeover. A later rollback drops the pages that wait |
 | [Repeated resolutions](bug-takeovers-repeat-resolution.md) | One more note in the store for each Alertmanager that has restarted |
 
-No wire version is new. [The changelog](../CHANGELOG.md#changed) lists the new fields in the store and in `tail`'s state.
+No wire version is new. [The changelog](../CHANGELOG.md) lists the new fields in the store and in `tail`'s state.
