@@ -1,0 +1,162 @@
+//! How long a storm takes to reach each kind of receiver, and how long a new incident of the same rule takes meanwhile.
+//!
+//!     cargo bench -p safezone-notify --bench storm -- 100000
+//!
+//! The store is in memory and commits 50,000 changes a second. The receivers only count, and answer at once.
+
+#![allow(clippy::unwrap_used, reason = "a benchmark makes its own data")]
+
+use std::collections::HashSet;
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
+
+use axum::extract::DefaultBodyLimit;
+use reqwest::Url;
+use safezone_notify::{Health, News, Notifier, NotifyArgs, Source};
+use safezone_protocol::store::{Rules, Stored};
+use safezone_protocol::{Change, Decision, Epoch, Group, Incident, Reason, SiteId, Status, Term, Tick};
+use safezone_rules::RuleSet;
+
+const CONFIG: &str = "fields = { status.type = 'number', key.type = 'string' }
+rule = [{ name = 'errors', value = 'mean(status >= 500)', above = 0.05, by = ['key'] }]";
+
+const COMMIT_EVERY: Duration = Duration::from_millis(100);
+const CHANGES_PER_COMMIT: usize = 5000;
+const GIVE_UP_AFTER: Duration = Duration::from_secs(120);
+
+struct Leader {
+    stored: Stored,
+    changes: Mutex<Vec<Arc<Change>>>,
+}
+
+impl Leader {
+    fn open_incidents(&self, keys: impl Iterator<Item = usize>, at_unix_ms: u64) {
+        let mut changes = self.changes.lock().unwrap();
+        let found = Decision { value: Some(0.5), across: true, sums: vec![100, 50], ..Decision::default() };
+        for key in keys {
+            let epoch = Epoch(Epoch::start_of(Term(1)).0 + changes.len() as u64 + 1);
+            changes.push(Arc::new(Change {
+                epoch,
+                rule: "errors".into(),
+                group: Group(vec![("key".into(), key.to_string())]),
+                rules_version: 1,
+                at_unix_ms,
+                status: Status::Firing(found.clone()),
+                incident: Some(Incident { id: epoch, ..Incident::opening_at(Tick::at(at_unix_ms)) }),
+                holders: Vec::new(),
+                scopes: Vec::new(),
+            }));
+        }
+    }
+}
+
+impl Source for Leader {
+    fn leading(&self) -> Option<Term> {
+        Some(Term(1))
+    }
+
+    fn following(&self) -> Option<Term> {
+        None
+    }
+
+    fn mended_in(&self) -> Term {
+        Term(0)
+    }
+
+    async fn give_way(&self) {}
+
+    fn fleet(&self) -> String {
+        String::new()
+    }
+
+    async fn confirm(&self) {}
+
+    fn extra_round_trip_ms(&self) -> u64 {
+        0
+    }
+
+    fn news(&self, after: Epoch) -> News {
+        let all = self.changes.lock().unwrap();
+        let changes = all[all.partition_point(|change| change.epoch <= after)..].to_vec();
+        News { stored: self.stored.clone(), changes, has_gap: false }
+    }
+
+    fn health(&self) -> Option<Health> {
+        None
+    }
+
+    fn urls(&self) -> Vec<String> {
+        vec!["http://leader".into()]
+    }
+
+    fn explain(&self, _: &Reason, _: &[SiteId]) -> String {
+        String::new()
+    }
+
+    async fn load(&self, _: &str) -> Option<Vec<u8>> {
+        None
+    }
+
+    async fn save(&self, _: Term, _: &str, _: Vec<u8>) -> bool {
+        true
+    }
+}
+
+/// The keys that a receiver has heard of, and when it first heard of each.
+type Arrivals = Arc<Mutex<(HashSet<usize>, Vec<(usize, Instant)>)>>;
+
+async fn receiver() -> (Url, Arrivals) {
+    let (listener, arrivals) =
+        (tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap(), Arrivals::default());
+    let (url, shared) = (format!("http://{}", listener.local_addr().unwrap()), arrivals.clone());
+    let take = async move |body: String| {
+        let keys = body.split(r#""key":""#).filter_map(|rest| rest.split_once('"')?.0.parse().ok());
+        let (heard, times) = &mut *shared.lock().unwrap();
+        times.extend(keys.filter(|key| heard.insert(*key)).map(|key| (key, Instant::now())));
+    };
+    let router = axum::Router::new().fallback(take).layer(DefaultBodyLimit::disable());
+    tokio::spawn(axum::serve(listener, router).into_future());
+    (url.parse().unwrap(), arrivals)
+}
+
+async fn measure(name: &str, keys: usize, args: impl FnOnce(Vec<Url>) -> NotifyArgs) {
+    let rules = Rules { version: 1, set: Arc::new(RuleSet::parse(CONFIG).unwrap()) };
+    let leader = Arc::new(Leader { stored: Stored::new(rules, Arc::default()), changes: Mutex::default() });
+    let (url, arrivals) = receiver().await;
+    let notifier = Notifier::new(&args(vec![url]), &mut Default::default()).unwrap();
+    let paging = tokio::spawn(notifier.run(leader.clone()));
+    tokio::time::sleep(Duration::from_secs(1)).await;
+
+    let (began, began_ms, mut later) = (Instant::now(), safezone_net::now().unix_ms, Vec::new());
+    let (mut storm, mut pace) = (0..keys, tokio::time::interval(COMMIT_EVERY));
+    let heard = || arrivals.lock().unwrap().0.len();
+    for nth in (1..).take_while(|_| began.elapsed() < GIVE_UP_AFTER) {
+        pace.tick().await;
+        leader.open_incidents(storm.by_ref().take(CHANGES_PER_COMMIT), began_ms);
+        if heard() == keys + later.len() {
+            break;
+        } else if nth % 5 == 0 && heard() < keys {
+            leader.open_incidents([keys + later.len()].into_iter(), safezone_net::now().unix_ms);
+            later.push(Instant::now());
+        }
+    }
+    paging.abort();
+    let _ = paging.await;
+    let (_, times) = &*arrivals.lock().unwrap();
+    let (of_storm, of_later): (Vec<(_, _)>, Vec<_>) = times.iter().partition(|(key, _)| *key < keys);
+    let last = of_storm.last().map(|(_, at)| *at - began).unwrap_or_default();
+    let worst = of_later.iter().map(|(key, at)| *at - later[key - keys]).max().unwrap_or_default();
+    let counts = [of_storm.len(), of_later.len(), later.len()];
+    println!(
+        "{name}: {} of {keys} in {last:.2?}; {} of {} later incidents, within {worst:.2?}",
+        counts[0], counts[1], counts[2]
+    );
+}
+
+#[tokio::main]
+async fn main() {
+    let keys = std::env::args().find_map(|word| word.parse().ok()).unwrap_or(100_000);
+    measure("Alertmanager", keys, |alertmanager| NotifyArgs { alertmanager, ..Default::default() }).await;
+    measure("batches", keys, |batch_webhook| NotifyArgs { batch_webhook, ..Default::default() }).await;
+    measure("webhook", keys, |webhook| NotifyArgs { webhook, ..Default::default() }).await;
+}
