@@ -23,6 +23,10 @@ const URGENT_REST_US: u64 = 100;
 const BUSY_REST_US: u64 = 2000;
 const IDLE_REST_US: u64 = 10_000;
 
+/// Each entry pays for writing so many alerts and pages. Pages do not wait out the rest before a checkpoint that is paid for.
+/// That lets a storm be saved each time that it has doubled, and once more at its end.
+const CREDIT_PER_ENTRY: usize = 10;
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub(super) enum Entry {
@@ -88,6 +92,8 @@ pub(super) struct Log {
     /// The stored checkpoint, if it is of this lineage.
     checkpoint: Option<Checkpoint>,
     rules: BTreeMap<String, Entries>,
+    /// What the entries before that checkpoint have paid for, beyond what has been written.
+    credit: usize,
     /// See [`Recent::early`].
     early: Vec<Page>,
     /// The rules whose pages wait for a checkpoint that reaches this number.
@@ -175,17 +181,19 @@ impl Log {
     }
 
     /// How long after the last checkpoint the next is due, if anything has changed.
-    pub fn rest_ms(&self, bounds: &Bounds) -> u64 {
+    pub fn rest_ms(&self, bounds: &Bounds, are_more_coming: bool) -> u64 {
+        let size = self.checkpoint.map_or(0, |it| it.size);
         let rest_us = if self.is_small(bounds) {
             0
         } else if !self.held.is_empty() || self.rules.values().any(|entries| entries.len() > bounds.recent) {
-            URGENT_REST_US
+            let is_paid = self.credit + CREDIT_PER_ENTRY * self.len() >= size;
+            if is_paid && (!are_more_coming || 2 * self.len() >= size) { 0 } else { URGENT_REST_US }
         } else if self.len() > bounds.small {
             BUSY_REST_US
         } else {
             IDLE_REST_US
         };
-        self.checkpoint.map_or(0, |it| it.size as u64) * rest_us / 1000
+        size as u64 * rest_us / 1000
     }
 
     /// The recent note, unless a checkpoint is about to do its work. `epoch` gives the last change that a rule takes in.
@@ -212,12 +220,15 @@ impl Log {
 
     pub fn checkpointed(&mut self, checkpoint: Checkpoint) {
         self.checkpoint = Some(checkpoint);
+        let before = self.len();
         self.early.retain(|page| page.number > checkpoint.last_page);
         self.held.retain(|_, number| *number > checkpoint.last_page);
         self.rules.retain(|_, entries| {
             entries.retain(|(number, _)| *number > checkpoint.last_page);
             !entries.is_empty()
         });
+        let credit = self.credit + CREDIT_PER_ENTRY * (before - self.len());
+        self.credit = credit.saturating_sub(checkpoint.size).min(CREDIT_PER_ENTRY * checkpoint.size);
     }
 
     pub fn recent_saved(&mut self, recent: Recent) {

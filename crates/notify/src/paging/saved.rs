@@ -315,7 +315,7 @@ impl PagingState {
 
     /// How long after the last checkpoint the next is due, if anything has changed.
     pub(crate) fn checkpoint_rest_ms(&self) -> u64 {
-        self.book.log.rest_ms(&self.book.bounds)
+        self.book.log.rest_ms(&self.book.bounds, self.is_behind())
     }
 
     pub(crate) fn checkpoint_saved(&mut self, checkpoint: Checkpoint) {

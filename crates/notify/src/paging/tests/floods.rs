@@ -256,3 +256,16 @@ fn a_batch_that_is_refused_for_one_page_holds_up_no_other() {
     });
     assert_eq!((world.heard.len(), world.paging.backlog(RECEIVER)), (1199, (1, 1)));
 }
+
+#[test]
+fn the_end_of_a_storm_is_saved_at_once_but_steady_changes_within_it_are_not() {
+    let mut world = World::new(Bounds { recent: 10, ..Bounds::default() });
+    world.turn("keyed", 0..2000);
+    let rest_ms = |_| {
+        world.land(world.checkpoint());
+        world.turn("keyed", 2000..2020);
+        world.paging.checkpoint_rest_ms()
+    };
+    let rests_ms = Vec::from_iter((0..8).map(rest_ms));
+    assert!(rests_ms[0] == 0 && rests_ms[7] >= 400, "{rests_ms:?}");
+}
