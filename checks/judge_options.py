@@ -166,8 +166,9 @@ def a_grouped_rule_is_true_at_its_own_cut(record, truth):
     for entry in (entry for entry in record["cut"] if entry["code"] == 200 and entry["cut"]["tick"] in truth.ticks[:-10]):
         cut, own = entry["cut"], truth.alert_of(entry["cut"])
         sites = {part["site"] for part in cut["sites"]}
-        if own.is_summary and not own.rule.for_s and not own.rule.keep_s and sites and (bodies := batches_named_by(cut, truth)) is not None:
-            values = {str(alert): alert.value_of_bodies(bodies) for alert in truth.alerts_of(own.name) if sites <= alert.sites}
+        if own.is_summary and not own.rule.for_s and not own.rule.keep_s and sites and batches_named_by(cut, truth) is not None:
+            part_of = lambda alert: cut | {"sites": [part for part in cut["sites"] if part["site"] in alert.sites]}
+            values = {str(alert): alert.value_of_bodies(batches_named_by(part_of(alert), truth)) for alert in truth.alerts_of(own.name) if sites & alert.sites}
             # A key that no site of the cut remembers does not fire by its silence.
             is_across = any(options.is_beyond(own.rule, value, cut["across"]) for value in values.values() if value or cut["across"])
             yield verdict(entry["at"], is_across == cut["across"], f"{cut['epoch']} says across is {cut['across']} at {values}, over {sorted(sites)}")

@@ -152,7 +152,7 @@ def a_page_is_made_up(record, _):
 
 
 def alertmanager_is_told_3_s_late(record, _):
-    for post in record["alerts"]:
+    for post in record["alertmanager_turn"]:
         post["at"] += 3100
 
 

@@ -51,7 +51,6 @@ class Receiver:
 
     def take(self, path, body):
         if path == "/api/v2/alerts":
-            self.record.add("alerts", at=now_ms(), ends={alert["labels"]["alertname"]: alert["endsAt"] for alert in body})
             for alert in body:
                 key = frozenset(alert["labels"].items())
                 before, self.alerts[key] = self.alerts.get(key), alert

@@ -48,8 +48,7 @@ async fn a_page_that_waits_for_a_site_is_listed_and_excusing_that_site_says_what
     Ok(())
 }
 
-/// Site 1 has the failures of a rule with `resolve_on_partial` and these further settings, and dies. It takes them with it,
-/// so the finding has not turned back over the same sites.
+/// Site 1 has the failures of a rule with `resolve_on_partial` and these further settings, and dies. It then holds the page.
 async fn lose_the_failing_site(settings: &str, path: &str) {
     let config = CONFIG.replace("by = ['customer']", &format!("resolve_on_partial = true{settings}"));
     let mut fleet = SmallFleet::start(Spec::new(BINARY, &config, 2), &[]).await.unwrap();
@@ -68,9 +67,7 @@ async fn a_page_that_resolve_on_partial_has_left_open_is_listed_as_open() {
     lose_the_failing_site(", keep_firing_for = '1s'", "/v1/rules/errors").await;
 }
 
-/// A known issue: see journal/bug-dashboard-calm-with-open-page.md.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "its page is open")]
 async fn a_keys_page_that_resolve_on_partial_has_left_open_is_listed_as_open() {
     lose_the_failing_site(", by = ['customer']", "/v1/rules/errors/group?customer=acme").await;
 }
@@ -92,29 +89,24 @@ async fn a_page_that_resolve_on_partial_has_resolved_is_not_listed_as_open() -> 
     Ok(())
 }
 
-/// A known issue: see journal/bug-dashboard-calm-with-open-page.md.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "its page has resolved")]
-async fn a_page_that_an_edit_has_resolved_is_not_listed_as_open() {
+async fn a_page_that_an_edit_has_resolved_is_not_listed_as_open() -> Result<()> {
     const RULE: &str = "/v1/rules/errors";
-    let config = CONFIG.replace("by = ['customer']", "keep_firing_for = '8s'");
-    let mut fleet = SmallFleet::start(Spec::new(BINARY, &config, 3), &[]).await.unwrap();
-    fleet.send(0, requests("acme", 502, 10)).await.unwrap();
-    fleet.until(RULE, |rule| rule["status"] == "FIRING").await.unwrap();
+    let config = CONFIG.replace("by = ['customer']", "keep_firing_for = '2s', resolve_on_partial = false");
+    let mut fleet = SmallFleet::start(Spec::new(BINARY, &config, 3), &[]).await?;
+    fleet.send(0, requests("acme", 502, 10)).await?;
+    fleet.until(RULE, |rule| rule["status"] == "FIRING").await?;
     fleet.cluster[Node::Site(2)].kill();
-    fleet.until(RULE, |rule| rule["partial"]["across"] == true).await.unwrap();
-    fleet.send(0, requests("acme", 200, 1000)).await.unwrap();
-    fleet.until(RULE, |rule| rule["partial"]["across"] == false).await.unwrap();
-    fleet.cluster.restart(Node::Site(2)).await.unwrap();
-    fleet.until(RULE, |rule| rule["status"] == "FIRING").await.unwrap();
-    fleet.cluster[Node::Site(1)].kill();
-    fleet.until(RULE, |rule| rule["partial"]["across"] == false).await.unwrap();
+    fleet.until(RULE, |rule| rule["partial"]["across"] == true).await?;
+    fleet.send(0, requests("acme", 200, 1000)).await?;
+    assert_eq!(fleet.until(RULE, |rule| rule["partial"]["across"] == false).await?["unresolved"], true);
 
     let file = fleet.cluster.dir().join("edited.toml");
-    std::fs::write(&file, config.replace("above", "resolve_on_partial = true, above")).unwrap();
-    warnings(&fleet, &["rules", "apply", file.to_str().unwrap()]).unwrap();
-    let rule = fleet.until(RULE, |rule| rule["partial"]["across"] == false).await.unwrap();
-    assert!(rule["unresolved"].is_null(), "its page has resolved");
+    std::fs::write(&file, config.replace("partial = false", "partial = true"))?;
+    warnings(&fleet, &["rules", "apply", file.to_str().unwrap()])?;
+    assert!(fleet.notifications("/on-call", 2).await?[1].starts_with("resolved"));
+    assert!(fleet.until(RULE, |_| true).await?["unresolved"].is_null(), "its page has resolved");
+    Ok(())
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

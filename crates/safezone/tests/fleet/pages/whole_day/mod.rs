@@ -152,10 +152,11 @@ async fn play_the_rest(mut day: Day, config: &str) -> Result<()> {
     day.until_late_is(|late| late["epoch"] != before["epoch"] && late["partial"]["across"] == true).await?;
     day.is_quiet("a failover").await;
 
-    // The customer recovers, even with the failures that the lost site last had, and then fails again.
+    // The customer recovers, but the lost site had failures too and holds its page. It then fails again.
     day.send(&[0, 1, 2], &late, 200, 2000).await?;
     day.until_late_is(|late| late["partial"]["across"] == false).await?;
-    day.is_told("resolved", &late).await?;
+    day.until_late_is(|late| late["incident"]["phase"] == "held").await?;
+    day.is_quiet("a recovery without one site").await;
     day.send(&[0, 1, 2], &late, 502, 2000).await?;
     day.is_told("firing", &late).await?;
 
