@@ -33,7 +33,8 @@ impl Calm {
         // A SAFE that waits out its `for` has a state too. After a restore, its incident may have paged already.
         let has_state = stored.alerts.get(id).is_some_and(|state| !state.has_ended());
         let is_group = rule.is_grouped() && !id.group.is_empty();
-        let is_certain = self.last_changes.get(&rule.name).is_some_and(|last| match last.status {
+        let last = self.last_changes.get(&rule.name).filter(|last| last.epoch.term() >= stored.term);
+        let is_certain = last.is_some_and(|last| match last.status {
             Status::Safe(_) => true,
             Status::Firing(_) => is_group,
             // A group that has no value has a state, and casts no doubt on the others.

@@ -71,9 +71,13 @@ impl Incidents {
         let (old, fresh) = news.changes.split_at(news.changes.partition_point(|it| it.epoch <= before));
         let has_gap = news.has_gap && !fresh.is_empty();
         if has_gap {
-            self.gap_after = self.taken_through.values().copied().fold(before, Epoch::max);
+            // The notes of a flood can have pages of later changes than they take in.
+            let inherited =
+                book.alerts.all().take_while(|_| self.rules.is_none()).map(|it| it.evidence.epoch);
+            self.gap_after = inherited.fold(before.max(self.gap_after), Epoch::max);
         }
-        if has_gap || self.rules.is_none() {
+        let has_new_term = fresh.last().is_some_and(|last| last.epoch.term() > before.term());
+        if has_gap || has_new_term || self.rules.is_none() {
             self.unchecked.extend(set.rules().iter().map(|it| it.name.clone()).filter(|it| rules(it)));
         }
         let has_new_rules = self.rules.as_ref().is_none_or(|(known, _)| !Arc::ptr_eq(known, set));

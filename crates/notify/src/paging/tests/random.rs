@@ -191,8 +191,8 @@ fn the_same_holds_at_alertmanager_and_through_takeovers_in_two_parts_and_request
         })
         .is_err()
     };
-    // In these, an incident goes on under a start that a restatement gave the one before it.
-    let saved = [2116, 7723, 7749, 8528];
+    // Each of these has shown a bug.
+    let saved = [47, 51, 137, 182, 241, 2116, 7723, 7749, 8528];
     assert_eq!(Vec::from_iter((0..seeds).chain(saved).filter(fails)), [0; 0], "these seeds fail");
 }
 
@@ -206,5 +206,5 @@ fn the_same_holds_for_batches_replacements_and_incidents_that_go_past_a_storm() 
         })
         .is_err()
     };
-    assert_eq!(Vec::from_iter((0..seeds).filter(fails)), [0; 0], "these seeds fail");
+    assert_eq!(Vec::from_iter((0..seeds).chain([137, 235]).filter(fails)), [0; 0], "these seeds fail");
 }
