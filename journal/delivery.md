@@ -33,3 +33,26 @@ None of the rejected options was built.
   paged it again. A resolution now waits for the record.
 - **"An id from before the last cold start may be a lost store's" was too wide.** A page whose resolution was never sent then stayed open for as long as a site was missing. The notes now list the spans of epochs that the store cannot account for.
 - **Treating every `too_many_groups` as blindness that sites report** would have closed a rule's ticket whenever a site went missing, if only the leader lacked room. An older test caught it.
+- **Seven of 600 further random runs sent a finished incident as firing.** Of three that I traced, two were beyond the bound on unheard incidents: the resolution went out unrecorded, and the next leader
+  had room to show the incident. Nothing is now sent of one that is given up. In the third, an old listing was judged by the present time.
+
+## Storms
+
+Alertmanager's next request came from a ranking of all alerts, made again at every change. It took so long in a storm that it ran on another thread, with a second path for the other rules meanwhile.
+Each rule now has queues, and a request costs what it holds. A new incident of the storm's own rule waited in three places: behind the changes that were not yet taken in, for the checkpoint,
+and in the webhook's outbox. It now goes past each. Sending it before it is saved would have been simpler, but a new leader could then drop it as never sent, and leave it open at the receiver for good.
+
+`cargo bench --profile dev -p safezone-notify --bench storm -- KEYS`, once each, on three cores of a busy machine. That profile is only lightly optimized. The store is in memory and takes 2 s for each 100,000 changes,
+and the receivers answer at once. A new incident of the same rule opens every half second. The old code was not run on this benchmark.
+
+| Keys | Receiver | The whole storm | The slowest new incident |
+|--:|---|--:|--:|
+| 100,000 | Alertmanager | 4.5 s | 79 ms |
+| 100,000 | webhook | 23.1 s | 58 ms |
+| 100,000 | webhook with batches | 9.7 s | 57 ms |
+| 700,000 | Alertmanager | 41.6 s | 758 ms |
+
+Batches were then held up by the rest between checkpoints. Saving a storm each time that it has doubled, and at its end, took them from 9.7 s to 5.3 s by itself.
+In that run Alertmanager took 5.1 s, with 653 ms for the slowest new incident.
+
+The process reached 3.2 GB with 700,000 keys. The checkpoint is still all alerts as JSON, which is the next thing to replace.

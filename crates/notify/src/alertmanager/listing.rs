@@ -74,7 +74,7 @@ impl Comparison {
         paging: &mut PagingState,
         stored: &Stored,
         fleet: &str,
-        now_unix_ms: u64,
+        asked_unix_ms: u64,
     ) {
         if paging.feed().replica(self.replica).note_listed(
             self.asked_ms,
@@ -91,7 +91,7 @@ impl Comparison {
         let fate = paging.fate_of(&held.labels, was_superseded, stored);
         self.superseded[0].extend((was_superseded || fate == Fate::Superseded).then(|| held.labels.clone()));
         // One that was repeated lately may be another fleet's, or may have resolved since it was listed.
-        let lapses_soon = unix_ms(&held.ends_at) < now_unix_ms + ALERT_LIFETIME_MS / 2;
+        let lapses_soon = unix_ms(&held.ends_at) < asked_unix_ms + ALERT_LIFETIME_MS / 2;
         match fate {
             Fate::Over => self.forgotten.push(held),
             Fate::MayGoOn | Fate::Superseded if lapses_soon => {

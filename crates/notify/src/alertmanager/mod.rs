@@ -151,12 +151,12 @@ impl<S: Source> Informer<'_, S> {
     async fn keep_listing(&self, listings: mpsc::Sender<Listed>) {
         let (mut comparison, mut listed, mut dropped) = (Comparison::default(), 0, [0; 2]);
         while let Ok(slot) = listings.reserve().await {
-            let (asked, asked_ms) = (Instant::now(), self.now_ms());
+            let (asked, asked_ms, asked_unix_ms) = (Instant::now(), self.now_ms(), now().unix_ms);
             if let Some(answer) = self.to.get(LISTING_TIMEOUT).await {
                 let held: Vec<Held> =
                     off_the_runtime(move || serde_json::from_slice(&answer).unwrap_or_default()).await;
                 listed = held.len();
-                comparison = self.compare(comparison.next(self.nth, asked_ms), held).await;
+                comparison = self.compare(comparison.next(self.nth, asked_ms), held, asked_unix_ms).await;
                 // One listing can also lack alerts because Alertmanager has just restarted.
                 let was_dropping = !dropped.contains(&0);
                 dropped = [dropped[1], self.session.quietly(|paging| comparison.dropped(paging))];
@@ -176,13 +176,13 @@ impl<S: Source> Informer<'_, S> {
         }
     }
 
-    async fn compare(&self, mut comparison: Comparison, held: Vec<Held>) -> Comparison {
+    async fn compare(&self, mut comparison: Comparison, held: Vec<Held>, asked_unix_ms: u64) -> Comparison {
         let (session, mut held) = (self.session, held.into_iter());
         while held.len() > 0 {
-            let (stored, now_ms) = (session.source.news(Epoch(u64::MAX)).stored, now().unix_ms);
+            let stored = session.source.news(Epoch(u64::MAX)).stored;
             let some = held.by_ref().take(COMPARED_AT_ONCE);
             session.quietly(|paging| {
-                some.for_each(|it| comparison.add(it, paging, &stored, &session.fleet, now_ms))
+                some.for_each(|it| comparison.add(it, paging, &stored, &session.fleet, asked_unix_ms))
             });
             tokio::task::yield_now().await;
         }

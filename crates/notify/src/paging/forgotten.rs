@@ -77,12 +77,14 @@ impl PagingState {
         if !has_our_name && !has_our_labels {
             return Fate::Foreign;
         }
-        if self.incidents.intake.behind(&rule.name).is_some() {
+        let opened_here =
+            id.filter(|id| may_have_our_name && *id <= self.book.epoch && !self.blanks.contain(*id));
+        let is_unrecorded = opened_here.is_some_and(|id| !self.book.feed.has_recorded(&rule.name, id));
+        if is_unrecorded || self.incidents.intake.behind(&rule.name).is_some() {
             return Fate::MayGoOn;
         }
         // If this store opened the incident, it has also seen it end.
-        let has_ended =
-            may_have_our_name && id.is_some_and(|id| id <= self.book.epoch && !self.blanks.contain(id));
+        let has_ended = opened_here.is_some();
         if !has_ended && has_incident(stored, &alert) {
             Fate::Superseded
         } else if !(has_ended || was_superseded || self.incidents.calm.is_safe(rule, &alert, stored)) {

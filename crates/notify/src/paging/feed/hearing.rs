@@ -33,7 +33,7 @@ pub(crate) struct Heard {
 }
 
 impl Heard {
-    fn of(&self, rule: &str) -> Epoch {
+    pub fn of(&self, rule: &str) -> Epoch {
         self.behind.get(rule).copied().unwrap_or(self.through)
     }
 }
@@ -70,11 +70,10 @@ impl Hearing {
     }
 
     /// Takes in an alert's new state. False if it is a resolution that must wait to be [released](Self::release).
-    /// Each rule has `room` for so many finished incidents that are unheard of, and any further ones stay so.
-    pub fn lets_through(&mut self, alert: &Arc<Alert>, was_firing: bool, room: usize) -> bool {
+    pub fn lets_through(&mut self, alert: &Arc<Alert>, was_firing: bool) -> bool {
         let Some(id) = alert.incident_id() else { return true };
         let unheard = self.unheard.entry(alert.rule().to_owned()).or_default();
-        if alert.may_have_ended() || (!alert.is_firing() && unheard.finished >= room) {
+        if alert.may_have_ended() {
             unheard.incidents.remove(&id);
         } else if alert.is_firing() && !was_firing && id > self.saved.of(alert.rule()) {
             unheard.incidents.entry(id).or_insert(Showing { firing: alert.clone(), resolved: None });
@@ -89,6 +88,12 @@ impl Hearing {
             unheard.finished += usize::from(is_unheard);
         }
         alert.is_firing()
+    }
+
+    /// Forgets an unheard incident as it resolves, if its rule has no `room` for more of those. True if it did.
+    pub fn gives_up(&mut self, alert: &Alert, room: usize) -> bool {
+        let full = self.unheard.get_mut(alert.rule()).filter(|it| !alert.is_firing() && it.finished >= room);
+        full.zip(alert.incident_id()).is_some_and(|(unheard, id)| unheard.incidents.remove(&id).is_some())
     }
 
     pub fn is_unheard(&self, alert: &Alert) -> bool {

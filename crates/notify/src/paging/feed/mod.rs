@@ -51,7 +51,10 @@ impl Feed {
 
     /// Takes in an alert's new state.
     pub(super) fn push(&mut self, alert: &Arc<Alert>, was_firing: bool, bounds: &Bounds) {
-        if !self.replicas.is_empty() && self.hearing.lets_through(alert, was_firing, bounds.pages) {
+        if self.hearing.gives_up(alert, bounds.pages) {
+            self.replicas.iter_mut().for_each(|replica| replica.push(alert));
+            self.forget(alert);
+        } else if !self.replicas.is_empty() && self.hearing.lets_through(alert, was_firing) {
             self.replicas.iter_mut().for_each(|replica| replica.push(alert));
         }
     }
@@ -71,6 +74,11 @@ impl Feed {
         for resolved in self.hearing.skip_finished() {
             self.replicas.iter_mut().for_each(|replica| replica.push(&resolved));
         }
+    }
+
+    /// Whether no later leader can take this incident for one that Alertmanager has yet to hear of.
+    pub(super) fn has_recorded(&self, rule: &str, id: Epoch) -> bool {
+        id <= self.hearing.saved.of(rule)
     }
 
     pub fn note_saved(&mut self, heard: Heard) {

@@ -119,9 +119,7 @@ impl Alertmanager {
         };
         let (comparison, stored) = (&mut self.informer.comparison, world.stored().clone());
         *comparison = std::mem::take(comparison).next(0, asked_ms);
-        listing
-            .into_iter()
-            .for_each(|it| comparison.add(it, &mut world.paging, &stored, "ours", world.now_ms));
+        listing.into_iter().for_each(|it| comparison.add(it, &mut world.paging, &stored, "ours", asked_ms));
     }
 
     /// Lets the leader work without faults for so many seconds, and gives the incidents that are then open.
