@@ -162,7 +162,7 @@ impl Incidents {
         let next = Arc::new(Alert { incident: Some(incident), evidence, ..page.clone() }.worded_by(rule));
         // A receiver may have had its resolution from a store that is gone, and is paged again now that it is found to fire.
         let is_doubted = page.evidence.epoch < self.doubted_before && change.epoch >= self.doubted_before;
-        if (is_across && is_doubted) || (page.may_have_ended() && !next.may_have_ended()) {
+        if is_across && (is_doubted || page.may_have_ended()) {
             book.announce(next);
         } else if *next != *page {
             book.update(next);

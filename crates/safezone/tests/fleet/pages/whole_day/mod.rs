@@ -65,9 +65,20 @@ impl Day {
     /// Waits until on-call has been told that these customers have this status. It must be told of no other change.
     async fn is_told(&mut self, status: &str, customers: &BTreeSet<String>) -> Result<Vec<Value>> {
         let told = |notifications: &[Value], status: &str| -> BTreeSet<String> {
-            let alerts = notifications.iter().flat_map(|it| it["alerts"].as_array().unwrap());
-            let alerts = alerts.filter(|alert| alert["status"] == status);
-            alerts.map(|alert| alert["labels"]["customer"].as_str().unwrap().to_owned()).collect()
+            let customers = |notification: &Value, status: &str| -> BTreeSet<String> {
+                let alerts =
+                    notification["alerts"].as_array().unwrap().iter().filter(|it| it["status"] == status);
+                alerts.map(|alert| alert["labels"]["customer"].as_str().unwrap().to_owned()).collect()
+            };
+            // A customer whose page is replaced by another in the same notification has not resolved.
+            let of = |it| {
+                if status == "firing" {
+                    customers(it, status)
+                } else {
+                    &customers(it, status) - &customers(it, "firing")
+                }
+            };
+            notifications.iter().flat_map(of).collect()
         };
         let news = || self.fleet.received("/on-call").split_off(self.read);
         let has_all = async || Some(news()).filter(|news| told(news, status).is_superset(customers));
