@@ -1,6 +1,9 @@
 # When the site with the keys is missing, a healthy one is accused of lacking a field
 
-**Open.**
+**Fixed.** While a site is missing, only a [required field](gaps.md) opens the ticket, so the rule file says whether health checks may lack the key, and no dates are compared. The tests are
+`a_site_that_seldom_has_a_key_is_not_accused_while_the_one_with_the_keys_is_missing` and `the_pager_learns_that_a_rule_is_blind_beside_a_missing_site_if_its_field_is_required`.
+
+What follows was written while it was open.
 
 Found by a tester who tried to break the fix for [a blind rule's ticket](bug-missing-site-hides-blind-rule.md), on real processes. It came with that fix, which was kept: a needless ticket is better than a blind rule with none.
 

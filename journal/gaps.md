@@ -37,7 +37,7 @@ one batch counts only if the window has no record with the field.
 ## Where the plan was not followed
 
 **Records without a key are still judged over the whole fleet.** The first version let `required` replace that too, with one
-keyless record enough at a site whose window had no key. Five tests of the backtest and the simulator failed, and they were right:
+keyless record enough at a site whose window had no key. Tests of the backtest and the simulator showed the first fault below, and reading the second:
 
 - A site that is idle apart from a health check made the rule UNCERTAIN, although every other site had keys.
 - If only the failing requests lack the key, under `where = "status >= 500"`, the good ones end every run. The rule was SAFE with no group at all.

@@ -6,7 +6,7 @@ use anyhow::Result;
 use safezone_checker::oracle::{Ack, Key, Ledger, Oracle, Rows};
 use safezone_checker::promises::{self, Applied, Channel, FaultKind, FaultSpan, Record, Sighting, Verdict};
 use safezone_coordinator::json::{Partial, ReasonCode, RuleStatus};
-use safezone_protocol::{LogId, SealedTick, TICK_MS, Tick};
+use safezone_protocol::{Caveat, Gaps, LogId, SealedTick, TICK_MS, Tick};
 
 use super::report::{Change, State};
 use super::trace::{Shape, Trace};
@@ -84,15 +84,17 @@ impl Truth {
         let (tick, uncounted) = (sealed.tick.0, &sealed.uncounted);
         for (index, rule) in sealed.rules.rules().iter().enumerate() {
             let no_keys = uncounted.no_keys.iter().find(|(of, _)| *of == index).map(|(_, it)| it);
-            if no_keys.is_none() && !uncounted.is_mostly_late {
+            let gaps = Gaps::of_rule(&sealed.gaps, index);
+            let growing = || gaps.iter().filter(|gap| gap.is_growing).map(|gap| &gap.cause);
+            if no_keys.is_none() && !gaps.is_growing() {
                 continue;
             }
             let said = self.record.uncounted.entry(rule.name.clone()).or_default().entry(site).or_default();
             let all = [
-                (&mut said.late, uncounted.is_mostly_late),
+                (&mut said.late, growing().any(|cause| *cause == Caveat::LateRecords)),
                 (&mut said.empty, no_keys.is_some()),
                 (&mut said.keyless, no_keys.is_some_and(|it| it.keyless_since.is_some())),
-                (&mut said.renamed, no_keys.is_some_and(|it| it.is_renamed)),
+                (&mut said.absent, growing().any(|cause| cause.field().is_some())),
             ];
             for (spells, _) in all.into_iter().filter(|(_, is_so)| *is_so) {
                 match spells.last_mut().filter(|last| tick <= last.end) {

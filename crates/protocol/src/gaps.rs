@@ -171,7 +171,7 @@ impl Gaps {
     }
 
     /// Those that concern every key of a rule, and not only the keys that a full table has turned away.
-    pub fn of_every_key(&self) -> Self {
+    pub(crate) fn of_every_key(&self) -> Self {
         Self(self.iter().filter(|gap| gap.cause != Caveat::TooManyGroups).cloned().collect())
     }
 
@@ -203,7 +203,7 @@ impl Gaps {
 
     /// Whether acknowledged input is lacking, so that the status is UNCERTAIN.
     pub fn has_unseen(&self) -> bool {
-        self.unseen().is_some()
+        self.iter().any(|gap| gap.cause.kind() == GapKind::Unseen)
     }
 
     /// Whether input is still being refused, so that the status is not SAFE.
@@ -221,15 +221,12 @@ impl Gaps {
         self.outline().map(|(cause, _)| cause)
     }
 
-    /// The unseen gap that ends last.
-    pub fn unseen(&self) -> Option<&Gap> {
-        let unseen = self.iter().filter(|gap| gap.cause.kind() == GapKind::Unseen);
-        unseen.max_by_key(|gap| (gap.through, gap.cause == Caveat::Filling))
-    }
-
-    /// The one cause to show where there is room for no more, if any of them stands in the way of SAFE.
-    pub fn chief_cause(&self) -> Option<&Caveat> {
-        self.unseen().or_else(|| self.iter().find(|gap| gap.is_growing)).map(|gap| &gap.cause)
+    /// Why the sums are not whole, if they are not: the unseen gap that ends last. Keys that were turned away leave
+    /// those of the others whole.
+    pub fn flaw(&self) -> Option<&Caveat> {
+        let unseen =
+            self.iter().filter(|it| it.cause.kind() == GapKind::Unseen && it.cause != Caveat::TooManyGroups);
+        unseen.max_by_key(|gap| (gap.cause == Caveat::Filling, gap.through)).map(|gap| &gap.cause)
     }
 
     /// Whether the same causes have gaps in both, and the same ones grow.

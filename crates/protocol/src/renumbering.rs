@@ -38,7 +38,6 @@ impl Renumbering {
 
     /// Makes a report say of the newer rules what it says of the older.
     pub fn apply_to_report(&self, report: &mut Report) {
-        self.apply(&mut report.caveats);
         self.apply(&mut report.gaps);
         self.apply(&mut report.uncounted.no_keys);
         self.apply(&mut report.keyed);

@@ -51,24 +51,20 @@ impl RecentInput {
     pub const SPAN_MS: u64 = 300_000;
 }
 
-/// What reaches a site and is not counted. Unlike a [`Caveat`] it leaves the sums exact, so a rule still fires on them.
+/// The keyed rules that a site counts no record for. That is no [gap](Gaps), since it matters only if no other site does either.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Uncounted {
-    /// Whether the site has turned away most of the last 10 s's records as late.
-    pub is_mostly_late: bool,
-    /// The rules whose window holds no record with a key or with their other fields, or whose field has gone, by index and in order.
+    /// The rules whose window holds no record with a key, by index and in order.
     pub no_keys: Vec<(usize, NoKeys)>,
 }
 
-/// A rule for which a site has no record with the fields that it reads.
+/// A rule for which a site has no record with a key.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct NoKeys {
     /// Since when it has held none.
     pub since: Tick,
-    /// Since when it would have held records, had those had those fields. It is `None` if it is just empty.
+    /// Since when it would have held records, had those had a key. It is `None` if it is just empty.
     pub keyless_since: Option<Tick>,
-    /// Whether those records have a new name in place of a field. Then the rule is blind although other sites have it.
-    pub is_renamed: bool,
 }
 
 impl Uncounted {
@@ -82,17 +78,10 @@ impl Uncounted {
         self.no_keys.iter().filter_map(|(rule, it)| Some((*rule, it.keyless_since?)))
     }
 
-    /// The rules that read a field which this site's records have under another name.
-    pub(crate) fn renamed(&self) -> impl Iterator<Item = usize> {
-        self.no_keys.iter().filter(|(_, it)| it.is_renamed).map(|(rule, _)| *rule)
-    }
-
     /// Whether the change from `reported` is worth a report of its own. A quiet site's window empties and fills all
     /// the time, so that waits for a heartbeat.
     pub(crate) fn is_news(&self, reported: &Self) -> bool {
-        self.is_mostly_late != reported.is_mostly_late
-            || self.keyless().ne(reported.keyless())
-            || self.renamed().ne(reported.renamed())
+        self.keyless().ne(reported.keyless())
     }
 }
 
@@ -110,8 +99,6 @@ pub struct SealedTick {
     pub groups: Vec<(usize, Arc<GroupSums>)>,
     /// For each rule, the batches in its window.
     pub spans: Vec<Option<Span>>,
-    /// The rules, by index, whose sums are incomplete. A rule may have [`Caveat::TooManyGroups`] after another.
-    pub caveats: Vec<(usize, Caveat)>,
     /// What the sums do not cover, for each rule that has gaps, by index and in order.
     pub gaps: Vec<(usize, Gaps)>,
     /// What has reached the site and is not counted.
@@ -125,8 +112,18 @@ pub struct SealedTick {
 }
 
 impl SealedTick {
-    /// How many rules have a caveat.
+    /// The rules whose sums lack acknowledged input, by index, each with its [flaw](Gaps::flaw) and then
+    /// [`Caveat::TooManyGroups`] if it has those.
+    pub fn caveats(&self) -> Vec<(usize, Caveat)> {
+        let of_rule = |(rule, gaps): &(usize, Gaps)| {
+            [gaps.flaw().cloned(), Some(Caveat::TooManyGroups).filter(|it| gaps.has(it))]
+                .map(|it| Some((*rule, it?)))
+        };
+        self.gaps.iter().flat_map(of_rule).flatten().collect()
+    }
+
+    /// How many such rules there are.
     pub fn incomplete_rules(&self) -> usize {
-        self.caveats.chunk_by(|a, b| a.0 == b.0).count()
+        self.gaps.iter().filter(|(_, gaps)| gaps.has_unseen()).count()
     }
 }

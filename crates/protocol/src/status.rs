@@ -208,7 +208,7 @@ impl Reason {
     pub fn of_gap(site: SiteId, cause: &Caveat) -> Self {
         match cause {
             Caveat::LateRecords => Self::LateRecords(site),
-            Caveat::AbsentField(_) => Self::NoKeys(site),
+            Caveat::AbsentField(name) if name.is_empty() => Self::NoKeys(site),
             cause => Self::Incomplete(site, cause.clone()),
         }
     }
@@ -247,10 +247,6 @@ impl Reason {
 /// Why an alert may have missed what would make it fire, although none of its sites is in doubt.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum BlindSpot {
-    /// See [`Reason::LateRecords`].
-    LateRecords(SiteId),
-    /// See [`Reason::NoKeys`].
-    NoKeys(SiteId),
     /// There was no room for its key, which this site is named for.
     Unwatched(SiteId),
     /// See [`Reason::UnknownPast`].
@@ -262,8 +258,6 @@ pub enum BlindSpot {
 impl From<BlindSpot> for Reason {
     fn from(blind_spot: BlindSpot) -> Self {
         match blind_spot {
-            BlindSpot::LateRecords(site) => Self::LateRecords(site),
-            BlindSpot::NoKeys(site) => Self::NoKeys(site),
             BlindSpot::Unwatched(site) => Self::Incomplete(site, Caveat::TooManyGroups),
             BlindSpot::UnknownPast => Self::UnknownPast,
             BlindSpot::StoreBehind(site) => Self::StoreBehind(site),

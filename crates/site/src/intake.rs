@@ -86,15 +86,6 @@ impl Intake {
     pub fn mark(&mut self, now_ms: u64, metrics: &Metrics, sealed: &mut SealedTick) {
         sealed.input = self.update(now_ms, metrics, sealed.rules.lease_ms());
         self.add_gaps(now_ms, sealed);
-        if self.blocked {
-            let mut caveats = vec![Caveat::InputBlocked; sealed.rules.rules().len()];
-            // The leader must know of a window that is still filling: its sums mean nothing at all.
-            let filling = sealed.caveats.iter().filter(|(_, caveat)| *caveat == Caveat::Filling);
-            filling.for_each(|(rule, _)| caveats[*rule] = Caveat::Filling);
-            sealed.caveats.retain(|(_, caveat)| *caveat == Caveat::TooManyGroups);
-            sealed.caveats.splice(..0, caveats.into_iter().enumerate());
-            sealed.caveats.sort_by_key(|(rule, _)| *rule);
-        }
     }
 
     /// A gap begins with the first refusal, and grows once input is blocked.

@@ -105,7 +105,7 @@ impl Shared {
         for (index, table) in sealed.groups.iter().filter(|(index, _)| !rules[*index].is_incoming) {
             let Rule { name, sum_names, .. } = &rules[*index];
             let caveat =
-                sealed.caveats.iter().find(|(rule, _)| rule == index).map(|(_, caveat)| caveat.clone());
+                sealed.caveats().into_iter().find(|(rule, _)| rule == index).map(|(_, caveat)| caveat);
             let (tick, sum_names, table) = (sealed.tick, sum_names.clone(), Arc::clone(table));
             known.insert(name.clone(), SealedGroups { tick, caveat, sum_names, table });
         }

@@ -77,8 +77,8 @@ pub struct Uncounted {
     pub empty: Vec<std::ops::Range<u64>>,
     /// It had records, and all lacked those fields.
     pub keyless: Vec<std::ops::Range<u64>>,
-    /// Its records had a new name in place of one of them.
-    pub renamed: Vec<std::ops::Range<u64>>,
+    /// Its records steadily lacked a required field.
+    pub absent: Vec<std::ops::Range<u64>>,
 }
 
 impl Record {

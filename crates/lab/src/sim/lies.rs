@@ -2,7 +2,7 @@
 
 use safezone_protocol::clock::{Purpose, Reading};
 use safezone_protocol::message::{FromSite, Report};
-use safezone_protocol::{Caveat, LogId, Now, Term, Tick};
+use safezone_protocol::{Caveat, Gaps, LogId, Now, Term, Tick};
 use serde::{Deserialize, Serialize};
 
 /// A way to falsify every report. None of them may do more than make the site missing.
@@ -32,7 +32,9 @@ impl Lie {
             Self::RisingTerm => (report.term, report.through) = (Term(now.unix_ms / 1000 + 10), Tick(1)),
             Self::HugeTerm => (report.term, report.through) = (Term(9_006_199_254), Tick(1)),
             Self::FutureStart => (report.process.boot_tick, report.log) = (Tick(1 << 50), LogId(99)),
-            Self::HugeCaveat => report.caveats = vec![(0, Caveat::LacksField("x".repeat(4096)))],
+            Self::HugeCaveat => {
+                report.gaps = vec![(0, Gaps::up_to(Caveat::LacksField("x".repeat(4096)), Tick(0)))]
+            }
             Self::FutureTime => {
                 report.through = Tick::at(now.unix_ms + YEAR_MS);
                 let reading = Reading {

@@ -506,7 +506,9 @@ impl Process {
             let mut trial = window.clone();
             trial.handle_filled(short.clone());
             let mut ticks = (0..RUN_TICKS).step_by(7).map(|later| window.tick() + later);
-            ticks.all(|tick| trial.seal(tick, |_, _| false).caveats.iter().all(|it| it.1 != Caveat::ShortLog))
+            ticks.all(|tick| {
+                trial.seal(tick, |_, _| false).caveats().iter().all(|it| it.1 != Caveat::ShortLog)
+            })
         };
         let short = has_checkpoints.then(|| {
             let mut short = fill.clone();

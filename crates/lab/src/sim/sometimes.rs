@@ -115,7 +115,7 @@ impl Reached {
 
     pub(super) fn see_report(&mut self, site: SiteId, message: &FromSite) {
         let (FromSite::Report(report) | FromSite::Clock(_, Some(report))) = message else { return };
-        if report.caveats.iter().any(|(_, caveat)| *caveat == Caveat::TooManyGroups)
+        if report.gaps.iter().any(|(_, gaps)| gaps.has(&Caveat::TooManyGroups))
             || report.keyed.iter().any(|(_, keyed)| keyed.windows().any(|window| window.crowded))
         {
             self.crowded.insert(site);

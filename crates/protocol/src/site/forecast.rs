@@ -39,7 +39,7 @@ impl Forecast {
             let earlier =
                 context.history.at(later.tick - ticks).filter(|earlier| earlier.tick < later.tick)?;
             let (from, to) = (context.sample(earlier), context.sample(later));
-            (from.caveat == to.caveat).then(|| difference(&to.sums, &from.sums))
+            (from.gaps.flaw() == to.gaps.flaw()).then(|| difference(&to.sums, &from.sums))
         };
 
         let ticks = if is_sudden { 1 } else { beat_ticks };

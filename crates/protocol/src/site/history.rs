@@ -99,7 +99,7 @@ impl History {
         let no_keys = rules.rules().iter().enumerate().filter_map(|(index, rule)| {
             Some((index, latest.uncounted.without_keys(find(latest, index, rule)?)?))
         });
-        Uncounted { is_mostly_late: latest.uncounted.is_mostly_late, no_keys: no_keys.collect() }
+        Uncounted { no_keys: no_keys.collect() }
     }
 
     /// The sums that were asked for. For a tick that is not at hand it gives zeros, and says that they are no use.
@@ -113,11 +113,7 @@ impl History {
     pub fn groups_at(&self, tick: Tick, index: RuleIndex, rule: &Rule) -> Snapshot {
         self.at(tick).and_then(|sealed| groups(sealed, index, rule)).unwrap_or_else(|| Snapshot {
             tick,
-            window: Window {
-                caveat: Some(Caveat::Filling),
-                gaps: Gaps::up_to(Caveat::Filling, tick),
-                ..Window::default()
-            },
+            window: Window { gaps: Gaps::up_to(Caveat::Filling, tick), ..Window::default() },
             table: Arc::default(),
         })
     }
@@ -148,14 +144,9 @@ pub(super) fn groups(sealed: &SealedTick, index: RuleIndex, rule: &Rule) -> Opti
     if !rule.key_limits.are_as_wide_as(sealed.rules.rules()[found].key_limits) && !fits() {
         return None;
     }
-    let caveats = || sealed.caveats.iter().filter(|(index, _)| *index == found).map(|(_, caveat)| caveat);
-    let mut window = Window {
-        span: sealed.spans[found],
-        gaps: Gaps::of_rule(&sealed.gaps, found).of_every_key(),
-        caveat: caveats().find(|caveat| **caveat != Caveat::TooManyGroups).cloned(),
-        ..Window::default()
-    };
-    if caveats().any(|caveat| *caveat == Caveat::TooManyGroups) {
+    let gaps = Gaps::of_rule(&sealed.gaps, found);
+    let mut window = Window { span: sealed.spans[found], gaps: gaps.of_every_key(), ..Window::default() };
+    if gaps.has(&Caveat::TooManyGroups) {
         // A table that overflowed narrower bounds lacks keys that the rule now watches, and does not list the long ones.
         let bounds = |rule: &Rule| (rule.key_limits.max_groups, rule.key_limits.max_key_bytes);
         if bounds(&sealed.rules.rules()[found]) != bounds(rule) {
@@ -163,7 +154,7 @@ pub(super) fn groups(sealed: &SealedTick, index: RuleIndex, rule: &Rule) -> Opti
         }
         window.leave_unwatched(table.turned_away());
     }
-    let is_filled = caveats().all(|caveat| *caveat != Caveat::Filling);
+    let is_filled = !gaps.has(&Caveat::Filling);
     is_filled.then(|| Snapshot { tick: sealed.tick, window, table: Arc::clone(table) })
 }
 
@@ -171,34 +162,12 @@ pub(super) fn groups(sealed: &SealedTick, index: RuleIndex, rule: &Rule) -> Opti
 pub(super) fn sample(sealed: &SealedTick, index: RuleIndex, rule: &Rule) -> Sample {
     let Some(found) = find(sealed, index, rule) else { return unknown(sealed.tick, index, rule) };
     let (span, sums) = (sealed.spans[found], sealed.sums[sealed.rules.rules()[found].range.clone()].to_vec());
-    Sample {
-        rule: index,
-        tick: sealed.tick,
-        span,
-        sums,
-        caveat: caveat(sealed, index, rule),
-        gaps: gaps(sealed, index, rule),
-        promise: None,
-    }
+    Sample { rule: index, tick: sealed.tick, span, sums, gaps: gaps(sealed, index, rule), promise: None }
 }
 
 fn unknown(tick: Tick, index: RuleIndex, rule: &Rule) -> Sample {
     let sums = vec![0; rule.range.len()];
-    Sample {
-        rule: index,
-        tick,
-        span: None,
-        sums,
-        caveat: Some(Caveat::Filling),
-        gaps: Gaps::up_to(Caveat::Filling, tick),
-        promise: None,
-    }
-}
-
-/// Why a rule's sums at a sealed tick are incomplete, if they are.
-pub(super) fn caveat(sealed: &SealedTick, index: RuleIndex, rule: &Rule) -> Option<Caveat> {
-    let Some(found) = find(sealed, index, rule) else { return Some(Caveat::Filling) };
-    sealed.caveats.iter().find(|(index, _)| *index == found).map(|(_, caveat)| caveat.clone())
+    Sample { rule: index, tick, span: None, sums, gaps: Gaps::up_to(Caveat::Filling, tick), promise: None }
 }
 
 /// What a rule's sums at a sealed tick do not cover.

@@ -32,14 +32,14 @@ impl Site {
         let snapshot = history::groups(self.history.at(tick)?, index, rule)?;
         let sums = snapshot.table.get(key).map(Vec::from);
         let may_be_unwatched = sums.is_none() && snapshot.window.may_lack(key, rule.key_limits);
-        Some(SiteSums { sums, is_whole: snapshot.window.caveat.is_none() && !may_be_unwatched })
+        Some(SiteSums { sums, is_whole: snapshot.window.gaps.flaw().is_none() && !may_be_unwatched })
     }
 
     fn sums_of_rule(&self, fingerprint: u64, tick: Tick) -> Option<SiteSums> {
         let (index, rule) = self.rule(fingerprint)?;
         let sample = history::sample(self.history.at(tick)?, index, rule);
-        (sample.caveat != Some(Caveat::Filling))
-            .then(|| SiteSums { is_whole: sample.caveat.is_none(), sums: Some(sample.sums) })
+        (!sample.gaps.has(&Caveat::Filling))
+            .then(|| SiteSums { is_whole: sample.gaps.flaw().is_none(), sums: Some(sample.sums) })
     }
 
     fn keys_of(&self, fingerprint: u64) -> Option<KeySample> {

@@ -119,7 +119,6 @@ pub struct Site {
     last_alarm: Tick,
     /// The number of the last report.
     number: u64,
-    reported_caveats: Vec<(RuleIndex, Caveat)>,
     reported_gaps: Vec<(RuleIndex, Gaps)>,
     reported_uncounted: Uncounted,
     outputs: VecDeque<Output>,
@@ -168,7 +167,6 @@ impl Site {
             alarms_repaid: Tick(0),
             last_alarm: Tick(0),
             number: 0,
-            reported_caveats: Vec::new(),
             reported_gaps: Vec::new(),
             reported_uncounted: Uncounted::default(),
             outputs: VecDeque::new(),
@@ -292,7 +290,6 @@ impl Site {
     fn check(&mut self, tick: Tick, beat: Tick) -> Option<Occasion> {
         let is_beat = std::mem::replace(&mut self.checked, beat) < beat;
         let news = self.plan.anchor(&self.history) | self.plan.check(&self.history)
-            || (is_beat && self.caveats() != self.reported_caveats)
             || (is_beat && self.history.uncounted(&self.plan.rules).is_news(&self.reported_uncounted))
             || (is_beat && Gaps::have_news(&self.gaps(), &self.reported_gaps))
             || self.has_become_whole()
@@ -479,7 +476,6 @@ impl Site {
         let Some(mut report) = self.facts(samples) else { return };
         report.keyed = self.keyed.take_reports(None, occasion == Occasion::Doubt, links.len());
         self.number += 1;
-        self.reported_caveats.clone_from(&report.caveats);
         self.reported_gaps.clone_from(&report.gaps);
         self.reported_uncounted.clone_from(&report.uncounted);
         report.standing = Some(Standing {
@@ -510,7 +506,6 @@ impl Site {
             log: latest.log,
             position: latest.position,
             input: latest.input,
-            caveats: self.caveats(),
             gaps: self.gaps(),
             uncounted: self.history.uncounted(&self.plan.rules),
             samples,
@@ -528,8 +523,11 @@ impl Site {
     /// Whether lost input has just left a window, or one has just been filled. That is rare and a finding waits for it, so
     /// it does not wait for the beat. See the plan `empty-disk-delays-an-added-rules-finding`.
     fn has_become_whole(&self) -> bool {
-        let passes = |(_, caveat): &&(_, Caveat)| matches!(caveat, Caveat::LostInput | Caveat::Filling);
-        self.reported_caveats.iter().filter(passes).any(|reported| !self.caveats().contains(reported))
+        let has_ended = |cause: &Caveat| {
+            let mut reported = self.reported_gaps.iter().filter(|(_, gaps)| gaps.has(cause));
+            reported.any(|(rule, _)| !self.gaps_of(*rule).has(cause))
+        };
+        [Caveat::LostInput, Caveat::Filling].iter().any(has_ended)
     }
 
     /// Whether ticks are sealed for a rule of the plan. One that a lost edit has redefined must not page on its old limit.
@@ -539,20 +537,15 @@ impl Site {
     }
 
     fn gaps(&self) -> Vec<(RuleIndex, Gaps)> {
-        let Some(latest) = self.history.latest() else { return Vec::new() };
-        let of_rule = |(index, rule)| match self.is_running(rule) {
-            true => (index, history::gaps(latest, index, rule)),
-            false => (index, Gaps::up_to(Caveat::Filling, latest.tick)),
-        };
-        self.plan.rules.rules().iter().enumerate().map(of_rule).filter(|(_, gaps)| !gaps.is_empty()).collect()
+        let all = (0..self.plan.rules.rules().len()).map(|rule| (rule, self.gaps_of(rule)));
+        all.filter(|(_, gaps)| !gaps.is_empty()).collect()
     }
 
-    fn caveats(&self) -> Vec<(RuleIndex, Caveat)> {
-        let Some(latest) = self.history.latest() else { return Vec::new() };
-        let rules = self.plan.rules.rules().iter().enumerate();
-        let caveat = |index, rule| {
-            if self.is_running(rule) { history::caveat(latest, index, rule) } else { Some(Caveat::Filling) }
-        };
-        rules.filter_map(|(index, rule)| Some((index, caveat(index, rule)?))).collect()
+    fn gaps_of(&self, index: RuleIndex) -> Gaps {
+        match self.history.latest().zip(self.plan.rules.rules().get(index)) {
+            Some((latest, rule)) if self.is_running(rule) => history::gaps(latest, index, rule),
+            Some((latest, _)) => Gaps::up_to(Caveat::Filling, latest.tick),
+            None => Gaps::default(),
+        }
     }
 }

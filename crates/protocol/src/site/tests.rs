@@ -118,7 +118,6 @@ impl Rig {
                 sums: sums[..rule.range.len()].to_vec(),
                 groups,
                 spans: vec![None],
-                caveats: Vec::from_iter(self.caveat.clone().map(|caveat| (0, caveat))),
                 gaps: Vec::from_iter(self.caveat.clone().map(|cause| (0, crate::Gaps::up_to(cause, tick)))),
                 log: LogId(7),
                 position: 0,
@@ -156,9 +155,9 @@ impl Rig {
             let Output::Send(_, report) = output else { return None };
             let plain = report.samples.iter().find(|sample| sample.tick == tick);
             let keyed = report.keyed.iter().find_map(|(_, keyed)| keyed.answer.as_ref());
-            let (caveat, sums) = (plain.map(|sample| (&sample.caveat, &sample.sums)))
-                .or(keyed.map(|answer| (&answer.windows[0].caveat, &answer.sums)))?;
-            Some(caveat.clone().map_or_else(|| Ok(sums[0]), Err))
+            let (caveat, sums) = (plain.map(|sample| (sample.gaps.flaw(), &sample.sums)))
+                .or(keyed.map(|answer| (answer.windows[0].gaps.flaw(), &answer.sums)))?;
+            Some(caveat.cloned().map_or_else(|| Ok(sums[0]), Err))
         })
     }
 }
@@ -252,6 +251,6 @@ fn tables_of_groups_are_kept_as_far_back_as_a_wait_can_be_dated_and_no_further()
     let (mut rig, last) = (Rig::new(KEYED), START + 20 * HEARTBEAT_TICKS);
     rig.seal_through(last);
     let rule = &rig.rules.rules()[0];
-    let has_table = |tick: &&Tick| rig.site.history.groups_at(**tick, 0, rule).window.caveat.is_none();
+    let has_table = |tick: &&Tick| rig.site.history.groups_at(**tick, 0, rule).window.gaps.is_empty();
     assert_eq!(rig.tables_sealed.iter().find(has_table), Some(&(last - 8 * HEARTBEAT_TICKS)));
 }

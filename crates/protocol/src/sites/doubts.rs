@@ -22,7 +22,8 @@ pub(crate) struct Doubts {
     pub(super) duplicate: Option<SiteId>,
     /// The latest loss of input.
     pub(super) loss: Option<(Tick, SiteId)>,
-    pub(super) caveats: BTreeMap<RuleIndex, (SiteId, Caveat)>,
+    /// One site whose sums are not whole, for each rule that has any.
+    flaws: BTreeMap<RuleIndex, (SiteId, Caveat)>,
     crowded: BTreeMap<RuleIndex, SiteId>,
     /// What the present sites have said that their sums do not cover, by rule and site.
     gaps: BTreeMap<RuleIndex, BTreeMap<SiteId, Gaps>>,
@@ -35,10 +36,9 @@ impl Doubts {
     pub fn reason(&self, rule: RuleIndex, reach_ticks: u64, tick: Tick) -> Option<Reason> {
         let missing = (!self.missing.is_empty()).then_some(Reason::MissingSites);
         let lost = self.lost_input(reach_ticks, tick).map(|site| Reason::Incomplete(site, Caveat::LostInput));
-        let caveat =
-            || self.caveats.get(&rule).map(|(site, caveat)| Reason::Incomplete(*site, caveat.clone()));
+        let flaw = || self.flaws.get(&rule).map(|(site, caveat)| Reason::Incomplete(*site, caveat.clone()));
         let duplicate = self.duplicate.map(Reason::DuplicateSite);
-        let reason = duplicate.or(missing).or(lost).or_else(caveat)?;
+        let reason = duplicate.or(missing).or(lost).or_else(flaw)?;
         // A store that is behind may be the cause: a site says that it is filling a rule which it defines otherwise.
         Some(self.ahead.map_or(reason, Reason::StoreBehind))
     }
@@ -70,8 +70,18 @@ impl Doubts {
 
     /// Some input for a rule that a site is still refusing.
     pub fn refusal(&self, index: RuleIndex) -> Option<Reason> {
+        self.growing(index, |_| true)
+    }
+
+    /// A required field of a rule's that some site's records still lack.
+    pub fn absent_field(&self, index: RuleIndex) -> Option<Reason> {
+        self.growing(index, |cause| cause.field().is_some())
+    }
+
+    fn growing(&self, index: RuleIndex, is_wanted: impl Fn(&Caveat) -> bool) -> Option<Reason> {
         let growing = |(site, gaps): (&SiteId, &Gaps)| {
-            gaps.iter().find(|gap| gap.is_growing).map(|gap| Reason::of_gap(*site, &gap.cause))
+            let gap = gaps.iter().find(|gap| gap.is_growing && is_wanted(&gap.cause))?;
+            Some(Reason::of_gap(*site, &gap.cause))
         };
         self.gaps.get(&index)?.iter().find_map(growing)
     }
@@ -83,7 +93,17 @@ impl Doubts {
         lost_through: Option<Tick>,
     ) {
         self.losses.extend(lost_through.map(|tick| (site, tick)));
-        for (rule, gaps) in reported.iter().map(|(rule, gaps)| (*rule, gaps.of_every_key())) {
+        for &(rule, ref gaps) in reported {
+            if gaps.has(&Caveat::TooManyGroups) {
+                self.crowded.entry(rule).or_insert(site);
+            }
+            // `Filling` hides other flaws, because it makes even a partial finding useless.
+            if let Some(flaw) =
+                gaps.flaw().filter(|it| **it == Caveat::Filling || !self.flaws.contains_key(&rule))
+            {
+                self.flaws.insert(rule, (site, flaw.clone()));
+            }
+            let gaps = gaps.of_every_key();
             if !gaps.is_empty() {
                 self.gaps.entry(rule).or_default().insert(site, gaps);
             }
@@ -102,20 +122,11 @@ impl Doubts {
 
     /// Whether some site is still filling the rule's window from its log.
     pub fn is_filling(&self, rule: RuleIndex) -> bool {
-        matches!(self.caveats.get(&rule), Some((_, Caveat::Filling)))
+        matches!(self.flaws.get(&rule), Some((_, Caveat::Filling)))
     }
 
     /// A site that has no room for some of the rule's keys.
     pub fn crowded_site(&self, rule: RuleIndex) -> Option<SiteId> {
         self.crowded.get(&rule).copied()
-    }
-
-    /// Keeps one caveat for each rule. `Filling` hides the others, because it makes even a partial finding useless.
-    pub(super) fn add_caveat(&mut self, site: SiteId, rule: RuleIndex, caveat: &Caveat) {
-        if *caveat == Caveat::TooManyGroups {
-            self.crowded.entry(rule).or_insert(site);
-        } else if *caveat == Caveat::Filling || !self.caveats.contains_key(&rule) {
-            self.caveats.insert(rule, (site, caveat.clone()));
-        }
     }
 }

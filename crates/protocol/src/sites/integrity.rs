@@ -68,17 +68,12 @@ impl LogIntegrity {
         (mark.incarnation, mark.log, mark.lost_through) != (known.incarnation, known.log, known.lost_through)
     }
 
-    /// What the process must put right. A loss is passed on unless the site `admits` it or no rule reaches back to it,
-    /// so that it stays known even if the store is lost next. So is the acceptance of a loss that it has `reported`.
-    pub fn repair(
-        &self,
-        incarnation: u64,
-        admits: bool,
-        reported: Option<Tick>,
-        reach_ticks: u64,
-    ) -> Option<LogRepair> {
+    /// What the process must put right. A loss is passed on unless the site has `reported` one or no rule reaches back to it,
+    /// so that it stays known even if the store is lost next. So is the acceptance of a loss that it has reported.
+    pub fn repair(&self, incarnation: u64, reported: Option<Tick>, reach_ticks: u64) -> Option<LogRepair> {
         let mark = self.mark?;
-        let lost_through = self.lost_through().filter(|tick| !admits && mark.tick < *tick + reach_ticks);
+        let lost_through =
+            self.lost_through().filter(|tick| reported.is_none() && mark.tick < *tick + reach_ticks);
         let accepted_through =
             self.accepted_through.filter(|accepted| reported.is_some_and(|lost| lost <= *accepted));
         let is_needed = self.rolled_back.is_some() || lost_through.or(accepted_through).is_some();

@@ -15,7 +15,7 @@ use crate::message::{LogRepair, Report, RuleIndex, ToSite};
 use crate::route::Route;
 use crate::store::HighWaterMark;
 use crate::timing::PATIENCE_MS;
-use crate::{Caveat, CoordinatorId, Edition, Gaps, InputHealth, Lineage, Now, Term, Tick};
+use crate::{Caveat, CoordinatorId, Edition, GapKind, Gaps, InputHealth, Lineage, Now, Term, Tick};
 
 /// An absent site that answers, but not in time, is asked again after this long. It has no way to tell that it is late.
 const RECHECK_MS: u64 = 800;
@@ -65,7 +65,7 @@ pub(crate) struct Accepted {
     pub ack: Option<ToSite>,
     /// Whether the site should be brought up to date now, without waiting for it to be overdue.
     pub wants_probe: bool,
-    /// Whether the site's presence or caveats have changed.
+    /// Whether the site's presence or gaps have changed.
     pub(super) is_news: bool,
 }
 
@@ -92,7 +92,6 @@ pub(super) struct SiteProgress {
     edition: Option<Edition>,
     /// Its edition, if the store lacks that.
     pub lost_edition: Option<Edition>,
-    pub caveats: Vec<(RuleIndex, Caveat)>,
     /// What its sums did not cover when it last spoke, for each rule that has gaps.
     pub gaps: Vec<(RuleIndex, Gaps)>,
     pub reported: Reported,
@@ -122,12 +121,7 @@ impl SiteProgress {
         (self.lag_ms, self.was_late) = (Some(lag_ms), !timely);
         let same_rules = expected.knows(report.rules_digest);
         let standing = report.standing.as_ref().filter(|_| same_rules && expected.term == Some(report.term));
-        let last_rule = report
-            .caveats
-            .last()
-            .map(|it| it.0)
-            .max(report.uncounted.no_keys.last().map(|it| it.0))
-            .max(report.gaps.last().map(|it| it.0));
+        let last_rule = report.uncounted.no_keys.last().map(|it| it.0).max(report.gaps.last().map(|it| it.0));
         let is_impossible = standing.is_some_and(|standing| standing.version > expected.newest_version)
             || (same_rules && last_rule >= Some(rules.rules().len()))
             || lag_ms < -MAX_LEAD_MS;
@@ -142,19 +136,10 @@ impl SiteProgress {
         if via.is_none() || report.standing.as_ref().is_none_or(|sent| sent.complete || sent.wants_ack) {
             self.route.heard(now, via);
         }
-        // The sums in a late report still go into cuts, so what they leave uncounted must be known too.
-        let mut is_news = false;
+        let (mut is_news, known_through) = (false, self.reported.through);
         if same_rules && (timely || report.through >= self.reported.through) {
-            is_news =
-                self.reported.uncounted != report.uncounted || !Gaps::are_alike(&self.gaps, &report.gaps);
-            self.gaps.clone_from(&report.gaps);
+            is_news = self.reported.uncounted != report.uncounted;
             self.reported = Reported { uncounted: report.uncounted.clone(), through: report.through };
-        }
-        // Only its caveats say which rules it defines otherwise, so they must be known before any of its sums are judged.
-        let is_unknown = |it: &(RuleIndex, Caveat)| it.1 == Caveat::Filling && !self.caveats.contains(it);
-        if same_rules && self.lost_edition.is_some() && report.caveats.iter().any(is_unknown) {
-            self.caveats.clone_from(&report.caveats);
-            is_news = true;
         }
         let lacks_rules = !same_rules && self.rules_digest != Some(report.rules_digest);
         self.rules_digest = Some(report.rules_digest);
@@ -176,17 +161,22 @@ impl SiteProgress {
         }
         if timely && in_step {
             is_news |= self.attend(now, report, expected);
-        } else if in_step && standing.is_some() && self.caveats != report.caveats {
-            // Only a report in time sets the caveats, and the site will not repeat news that has been acknowledged.
-            // See `a_site_whose_late_report_has_other_caveats_is_asked_again_at_once`.
-            self.confirmed.ask_again();
+        }
+        // The sums in a late report still go into cuts, so its gaps count too, unless a later report has overtaken it.
+        let is_latest = match in_step {
+            true => timely || report.through >= known_through,
+            false => standing.is_some() && report.through > known_through,
+        };
+        if same_rules && (is_latest || self.disowns_more_rules(report)) {
+            is_news |= !Gaps::are_alike(&self.gaps, &report.gaps);
+            self.gaps.clone_from(&report.gaps);
         }
         let samples = same_rules && self.lease.heard_ms.is_some();
         let wants_probe = timely && expected.term.is_some() && self.is_unsettled(now, expected);
         Some(Accepted { samples, floors, ack, wants_probe, is_news })
     }
 
-    /// Renews the lease of a site that is in step. True if that makes it present, or its caveats have changed.
+    /// Renews the lease of a site that is in step. True if that makes it present.
     fn attend(&mut self, now: Now, report: &Report, expected: &Expected) -> bool {
         self.lease.renew(now, lag_ms(now, report), expected.rules.lease_ms());
         self.through = self.through.max(report.through);
@@ -194,11 +184,21 @@ impl SiteProgress {
         if has_arrived {
             self.lease.presence = Presence::Present;
         }
-        let has_new_caveats = expected.knows(report.rules_digest) && self.caveats != report.caveats;
-        if has_new_caveats {
-            self.caveats.clone_from(&report.caveats);
-        }
-        has_arrived || has_new_caveats
+        has_arrived
+    }
+
+    /// A site that has followed a lost edit says that it is filling the rules which it defines otherwise. That must be
+    /// known before any of its sums are judged.
+    fn disowns_more_rules(&self, report: &Report) -> bool {
+        let mut filling = report.gaps.iter().filter(|(_, gaps)| gaps.has(&Caveat::Filling));
+        self.lost_edition.is_some()
+            && filling.any(|(rule, _)| !Gaps::of_rule(&self.gaps, *rule).has(&Caveat::Filling))
+    }
+
+    /// Whether it has said that this is wrong with its input, and that it still stands in the way of SAFE.
+    pub fn suffers_from(&self, cause: &Caveat) -> bool {
+        let mut gaps = self.gaps.iter().flat_map(|(_, gaps)| gaps.iter());
+        gaps.any(|gap| gap.cause == *cause && (gap.is_growing || cause.kind() == GapKind::Unseen))
     }
 
     /// The last tick of the input that the site itself says is lost.
@@ -210,9 +210,7 @@ impl SiteProgress {
     pub fn addressee(&self, expected: &Expected) -> Addressee {
         let rules = &expected.rules;
         let reach_ticks = rules.rules().iter().map(Rule::reach_ticks).max().unwrap_or(0);
-        let repair = |incarnation| {
-            self.log.repair(incarnation, !self.caveats.is_empty(), self.reported_loss(), reach_ticks)
-        };
+        let repair = |incarnation| self.log.repair(incarnation, self.reported_loss(), reach_ticks);
         let replaces_edition = self.rules_digest.is_some() && self.lost_edition.is_none();
         Addressee {
             via: self.route.via,

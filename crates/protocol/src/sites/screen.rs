@@ -8,7 +8,7 @@ use super::MAX_LEAD_MS;
 use crate::message::Report;
 use crate::message::keyed::KeyedReport;
 use crate::store::Stored;
-use crate::{Caveat, Epoch, Now, SiteId, Term, Tick};
+use crate::{Epoch, Now, SiteId, Term, Tick};
 
 /// Above this, a term's epochs would pass 2^53. No honest site holds such a term before the year 2255.
 const MAX_TERM: Term = Term((1 << 53) / Epoch::PER_TERM - 1_000_000);
@@ -18,9 +18,6 @@ const MAX_TERM_LEAD_S: u64 = 60;
 
 /// One site's report alone ends a term at most once in this long.
 const DEPOSE_GAP_MS: u64 = 600_000;
-
-/// A caveat's text goes into the store and into pages.
-const MAX_CAVEAT_BYTES: usize = 256;
 
 /// A promise has a floor for each goal, which is one of three sides of one of two limits. The leader keeps each rule's last.
 const MAX_FLOORS: usize = 6;
@@ -39,14 +36,9 @@ struct Witness {
     deposed_ms: Option<u64>,
 }
 
-fn is_short(caveat: &Caveat) -> bool {
-    !matches!(caveat, Caveat::LacksField(name) if name.len() > MAX_CAVEAT_BYTES)
-}
-
 impl Screen {
     /// Whether a report is within the bounds that any honest one keeps. Only such a report is relayed.
     pub fn is_well_formed(now: Now, report: &Report) -> bool {
-        let samples = report.samples.iter().filter_map(|sample| sample.caveat.as_ref());
         // A loss of input is dated by the start of the process that shows it, so that may not lie in the future.
         let latest_start = Tick::at(now.unix_ms + 2 * MAX_LEAD_MS.unsigned_abs()).max(report.through + 1);
         report.process.boot_tick <= latest_start
@@ -55,9 +47,7 @@ impl Screen {
             && report.gaps.is_sorted_by(|a, b| a.0 < b.0)
             && report.gaps.iter().all(|(_, gaps)| gaps.fits())
             && report.samples.iter().all(|sample| sample.gaps.fits())
-            && report.caveats.is_sorted_by(|a, b| a.0 < b.0)
             && report.uncounted.no_keys.is_sorted_by(|a, b| a.0 < b.0)
-            && report.caveats.iter().map(|(_, caveat)| caveat).chain(samples).all(is_short)
     }
 
     /// The same for a keyed rule's section, from a site that has sealed the tick `through`.
@@ -65,7 +55,6 @@ impl Screen {
         // An update's ticks count from the update before it, or from 0, so they never reach past the last sealed tick.
         section.updates.iter().all(|update| update.ticks <= through.0)
             && section.windows().all(|window| window.gaps.fits())
-            && section.windows().filter_map(|window| window.caveat.as_ref()).all(is_short)
     }
 
     /// Whether this process has had any report of a site.

@@ -6,7 +6,7 @@ use super::*;
 use crate::message::{Predecessor, Process, Standing, Start};
 use crate::store::{Fleet, HighWaterMark, Member, Rules, Stored};
 use crate::timing::PATIENCE_MS;
-use crate::{Caveat, CoordinatorId, InputHealth, LogId, Reason, SiteId, Term, Tick};
+use crate::{Caveat, CoordinatorId, Gaps, InputHealth, LogId, Reason, SiteId, Term, Tick};
 
 const START_MS: u64 = 1_800_000_000_000;
 const TERM: Term = Term(START_MS / 1000 - 500);
@@ -79,7 +79,6 @@ impl Coordinator {
             log: LogId(7),
             position,
             input: InputHealth::default(),
-            caveats: Vec::new(),
             samples: Vec::new(),
             keyed: Vec::new(),
             standing: Some(Standing { number, complete: true, wants_ack: false, version: 1, next_due }),
@@ -296,9 +295,9 @@ fn a_report_that_no_honest_site_sends_renews_no_lease() {
     let lies: [fn(&mut Report); 6] = [
         |report| report.process.boot_tick = Tick(1 << 50),
         |report| report.through = Tick(u64::MAX),
-        |report| report.caveats = vec![(0, Caveat::LacksField("x".repeat(2 << 20)))],
-        |report| report.caveats = vec![(0, Caveat::ShortLog); 2],
-        |report| report.caveats = vec![(1, Caveat::ShortLog)],
+        |report| report.gaps = vec![(0, Gaps::up_to(Caveat::LacksField("x".repeat(2 << 20)), Tick(0)))],
+        |report| report.gaps = vec![(0, Gaps::up_to(Caveat::ShortLog, Tick(0))); 2],
+        |report| report.gaps = vec![(1, Gaps::up_to(Caveat::ShortLog, Tick(0)))],
         |report| report.standing.as_mut().unwrap().version = u64::MAX,
     ];
     for lie in lies {
@@ -441,14 +440,16 @@ fn the_input_of_a_process_that_is_not_believed_again_is_lost_although_it_knows_o
 }
 
 #[test]
-fn a_site_whose_late_report_has_other_caveats_is_asked_again_at_once() {
-    for caveats in [Vec::new(), vec![(0, Caveat::InputBlocked)]] {
-        let (mut coordinator, site) = (Coordinator::new(), process(1, 0, 0));
-        assert!(coordinator.hears(1000, site, 0));
-        let late = Report { caveats, ..coordinator.report(2000, site, 0) };
-        coordinator.takes(3500, &late);
-        let is_asked = |it: &Coordinator, ms| it.tracker.due_probes(at(ms), []).contains(&SITE);
-        assert_eq!(is_asked(&coordinator, 3500), !late.caveats.is_empty());
-        assert!(coordinator.hears(3600, site, 0) && !is_asked(&coordinator, 4000));
-    }
+fn the_gaps_in_a_late_report_count_and_those_in_an_overtaken_one_do_not() {
+    let (mut coordinator, site) = (Coordinator::new(), process(1, 0, 0));
+    assert!(coordinator.hears(1000, site, 0));
+    let is_filling = |it: &Coordinator, ms| it.tracker.doubts(at(ms), [SITE]).is_filling(0);
+    let gaps = vec![(0, Gaps::up_to(Caveat::Filling, at(2000).tick()))];
+    let late = Report { gaps: gaps.clone(), ..coordinator.report(2000, site, 0) };
+    coordinator.takes(3500, &late);
+    assert!(is_filling(&coordinator, 3500));
+    let overtaken = Report { gaps, ..coordinator.report(3500, site, 0) };
+    assert!(coordinator.hears(3600, site, 0));
+    coordinator.takes(3650, &overtaken);
+    assert!(!is_filling(&coordinator, 3650));
 }

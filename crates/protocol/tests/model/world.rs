@@ -218,7 +218,6 @@ impl World {
                 groups: Vec::from_iter(has_groups.then(|| (0, Rule::groups(is_across, host, &self.faults)))),
                 rules,
                 spans: vec![None],
-                caveats: Vec::from_iter(is_crowded.then_some((0, Caveat::TooManyGroups))),
                 log: LogId(7),
                 position: 0,
                 input: Default::default(),

@@ -1,6 +1,6 @@
 //! A field that has gone resolves no page.
 
-use safezone_protocol::{NoKeys, Reason, SiteId, Status, Tick};
+use safezone_protocol::{Caveat, Gap, Gaps, NoKeys, Reason, SiteId, Status, Tick};
 
 use crate::stage::{CALM, SKEWED, Stage, config};
 
@@ -15,16 +15,26 @@ const EVENTS: [fn(&mut Stage); 4] = [
 /// The rule fires. At `seconds` its field goes from the one site that has it, and the value is back at once.
 fn with_field_gone_at(seconds: f64, options: &str) -> Stage {
     let mut stage = Stage::with_config(3, &config("10s", options));
-    let empty = NoKeys { since: Tick(0), keyless_since: None, is_renamed: false };
+    let empty = NoKeys { since: Tick(0), keyless_since: None };
     stage.uncounted.iter_mut().skip(1).for_each(|idle| idle.no_keys.push((0, empty)));
     stage.windows[0] = SKEWED;
     stage.run_to(seconds);
     assert!(matches!(stage.last_change.as_ref().unwrap().status, Status::Firing(_)));
     let since = Stage::tick_ending(seconds);
-    stage.uncounted[0].no_keys.push((0, NoKeys { since, keyless_since: Some(since), is_renamed: false }));
+    stage.uncounted[0].no_keys.push((0, NoKeys { since, keyless_since: Some(since) }));
     stage.windows[0] = CALM;
     stage.changes.clear();
     stage
+}
+
+fn absent_from(seconds: f64) -> Gaps {
+    let from = Stage::tick_ending(seconds);
+    Gaps::from_iter([Gap {
+        cause: Caveat::AbsentField("origin".into()),
+        from,
+        through: from,
+        is_growing: true,
+    }])
 }
 
 #[track_caller]
@@ -62,7 +72,7 @@ fn a_plain_rule_stays_blind_through_a_takeover_an_edit_and_a_restart() {
 #[test]
 fn a_page_does_not_resolve_because_one_site_of_several_renames_a_field() {
     let mut stage = with_field_gone_at(30.0, "");
-    stage.uncounted[0].no_keys[0].1.is_renamed = true;
+    stage.gaps[0] = absent_from(30.0);
     stage.uncounted[1].no_keys.clear();
     stage.run(30_000);
     assert_never_safe(&stage, "another site still has the field");
@@ -74,13 +84,13 @@ fn one_sites_rename_keeps_a_rule_blind_through_a_takeover_an_edit_and_a_restart_
         for (nth, event) in EVENTS.iter().enumerate() {
             for after_ms in [100, 1_000, 5_000] {
                 let mut stage = with_field_gone_at(30.0, options);
-                stage.uncounted[0].no_keys[0].1.is_renamed = true;
+                stage.gaps[0] = absent_from(30.0);
                 stage.uncounted[1].no_keys.clear();
                 stage.run(after_ms);
                 event(&mut stage);
                 stage.run(30_000);
                 assert_never_safe(&stage, &format!("{options}, event {nth} after {after_ms} ms"));
-                stage.uncounted[0].no_keys.clear();
+                stage.gaps[0] = Gaps::default();
                 stage.run(15_000);
                 assert!(matches!(stage.last_change.as_ref().unwrap().status, Status::Safe(..)));
             }
@@ -97,11 +107,12 @@ fn a_drained_site_that_logs_only_its_health_checks_makes_no_rule_blind() {
 }
 
 /// The second site is missing from 30 s on. The others' records have lacked the rule's field since `seconds`.
-fn beside_a_missing_site(seconds: f64, is_renamed: bool) -> Stage {
+fn beside_a_missing_site(seconds: f64, is_required: bool) -> Stage {
     let (mut stage, since) = (Stage::with_config(1, &config("3s", "")), Stage::tick_ending(seconds));
     let lose_field = |stage: &mut Stage| {
-        for (_, site) in stage.uncounted.iter_mut().enumerate().filter(|(site, _)| *site != 1) {
-            site.no_keys = vec![(0, NoKeys { since, keyless_since: Some(since), is_renamed })];
+        for site in [0, 2] {
+            stage.uncounted[site].no_keys = vec![(0, NoKeys { since, keyless_since: Some(since) })];
+            stage.gaps[site] = if is_required { absent_from(seconds) } else { Gaps::default() };
         }
     };
     stage.run_to(seconds.min(29.0));
@@ -117,24 +128,20 @@ fn beside_a_missing_site(seconds: f64, is_renamed: bool) -> Stage {
 }
 
 #[test]
-fn the_pager_learns_that_a_rule_is_blind_beside_a_missing_site_unless_that_took_the_field_with_it() {
-    for (seconds, is_renamed, is_blind) in
-        [(40.0, true, true), (40.0, false, true), (10.0, true, true), (10.0, false, false)]
-    {
-        let blind = beside_a_missing_site(seconds, is_renamed).first().0.blind_rules().unwrap();
-        let expected = Vec::from_iter(is_blind.then_some(Reason::NoKeys(SiteId(0))));
-        assert_eq!(Vec::from_iter(blind.into_values()), expected, "since {seconds}, renamed: {is_renamed}");
+fn the_pager_learns_that_a_rule_is_blind_beside_a_missing_site_if_its_field_is_required() {
+    for (seconds, is_required) in [(40.0, true), (40.0, false), (10.0, true), (10.0, false)] {
+        let blind = beside_a_missing_site(seconds, is_required).first().0.blind_rules().unwrap();
+        let expected =
+            is_required.then(|| Reason::Incomplete(SiteId(0), Caveat::AbsentField("origin".into())));
+        assert_eq!(blind.into_values().next(), expected, "since {seconds}");
     }
 }
 
-/// See journal/bug-missing-site-with-the-keys-opens-rule-ticket.md.
 #[test]
-#[should_panic(expected = "a healthy site is accused")]
 fn a_site_that_seldom_has_a_key_is_not_accused_while_the_one_with_the_keys_is_missing() {
     let mut stage = Stage::with_config(1, &config("3s", ""));
     let keyless_since = Some(Stage::tick_ending(10.0));
-    let without_keys_from =
-        |seconds| vec![(0, NoKeys { since: Stage::tick_ending(seconds), keyless_since, is_renamed: false })];
+    let without_keys_from = |seconds| vec![(0, NoKeys { since: Stage::tick_ending(seconds), keyless_since })];
     stage.run_to(10.0);
     for site in stage.uncounted.iter_mut().skip(2) {
         site.no_keys = without_keys_from(10.0);
@@ -152,5 +159,8 @@ fn a_site_that_seldom_has_a_key_is_not_accused_while_the_one_with_the_keys_is_mi
 fn the_replicas_learn_that_a_rule_is_blind_beside_a_missing_site() {
     let mut stage = beside_a_missing_site(40.0, true);
     let (leader, now) = stage.first();
-    assert_eq!(leader.view(now).unwrap().rules[0].reasons, [Reason::MissingSites, Reason::NoKeys(SiteId(0))]);
+    assert_eq!(
+        leader.view(now).unwrap().rules[0].reasons,
+        [Reason::MissingSites, Reason::Incomplete(SiteId(0), Caveat::AbsentField("origin".into()))]
+    );
 }

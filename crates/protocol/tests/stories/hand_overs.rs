@@ -178,7 +178,7 @@ fn a_new_leader_does_not_go_back_to_the_heartbeat_before_a_key_recovered() {
     stage.run_to(49.0);
     assert!(stage.has_paged());
     stage.set(1, "acme", HEALTHY);
-    stage.caveat = Some(Caveat::InputBlocked);
+    stage.caveat = Some(Caveat::LostInput);
     stage.run(1_000);
     stage.caveat = None;
     assert!(stage.run(3_000).contains("acme\"} SAFE"));

@@ -207,7 +207,7 @@ fn a_rule_stays_blind_while_its_records_without_a_field_move_between_regions() {
         let since = Stage::tick_ending(5.0 + 3.0 * f64::from(turn));
         for (site, uncounted) in (0..).zip(&mut stage.uncounted) {
             let keyless_since = (site == turn % 2 * 2).then_some(since);
-            uncounted.no_keys = vec![(0, NoKeys { since: Tick(0), keyless_since, is_renamed: false })];
+            uncounted.no_keys = vec![(0, NoKeys { since: Tick(0), keyless_since })];
         }
         if turn == 10 {
             stage.edit_fleet(|fleet| _ = fleet.sites[0].labels.insert("rack".into(), "7".into()));

@@ -530,7 +530,6 @@ impl Stage {
                 ..Gap::up_to(cause, tick)
             }));
             let gaps = Vec::from_iter((!gaps.is_empty()).then_some((0, gaps)));
-            let caveats = Vec::from_iter(caveat.map(|caveat| (0, caveat)));
             let table = |(nth, rule): (usize, &Rule)| {
                 // Every keyed rule with two sums is about the same customers. Any other matches no record.
                 let dims = rule.condition.dims();
@@ -551,7 +550,6 @@ impl Stage {
                     rules,
                     sums,
                     spans,
-                    caveats,
                     gaps,
                     log: self.logs[index],
                     position: 0,

@@ -384,14 +384,7 @@ fn pages_for_silence_beside_a_full_site() -> bool {
     stage.has_paged()
 }
 
-/// A known issue: see journal/bug-flood-pages-a-healthy-key.md. Acme's traffic has moved to the full site.
-#[test]
-#[should_panic(expected = "a healthy key pages")]
-fn a_key_whose_traffic_moves_to_a_full_site_is_not_paged_for_silence() {
-    assert!(!pages_for_silence_beside_a_full_site(), "a healthy key pages");
-}
-
-/// The full site turned one of acme's records away, and then acme fell silent. The leader hears just what it does above.
+/// The full site turned one of acme's records away, and then acme fell silent.
 #[test]
 fn a_key_that_a_full_site_once_turned_away_is_paged_for_silence() {
     assert!(pages_for_silence_beside_a_full_site());

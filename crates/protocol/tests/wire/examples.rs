@@ -38,16 +38,7 @@ pub fn pushed(nth: u64, sums: Vec<i128>) -> Report {
         uncounted: Default::default(),
         gaps: Vec::new(),
         input: InputHealth { rejected: 11, late: 22, unreadable: 33, ..InputHealth::default() },
-        caveats: Vec::new(),
-        samples: vec![Sample {
-            rule: 0,
-            tick,
-            span,
-            sums,
-            caveat: None,
-            gaps: Default::default(),
-            promise: None,
-        }],
+        samples: vec![Sample { rule: 0, tick, span, sums, gaps: Default::default(), promise: None }],
         keyed: Vec::new(),
         standing: Some(Standing {
             number: nth + 1,
@@ -89,10 +80,10 @@ pub fn caveats() -> [Caveat; 6] {
 pub fn from_site() -> Vec<FromSite> {
     let sums = |nth: i128| vec![90_000_000 + 700 * nth * nth, -(1 << 80) - (nth << 30), 0];
     let mut troubled = pushed(6, sums(6));
-    troubled.caveats = (1..).zip(caveats()).collect();
     let refused = [Caveat::LateRecords, Caveat::AbsentField("status".into())];
     let growing = |cause| Gap { cause, from: START - 40, through: START, is_growing: true };
     troubled.gaps = vec![(1, refused.map(growing).into_iter().collect())];
+    troubled.gaps.extend((2..).zip(caveats().map(|cause| Gaps::up_to(cause, START))));
     troubled.input.idle_ticks = 44;
     troubled.input.recent = RecentInput { accepted: 9_000, rejected: 5, late: 6, unreadable: 7 };
     troubled.standing = troubled.standing.map(|standing| Standing { wants_ack: true, ..standing });
@@ -100,13 +91,11 @@ pub fn from_site() -> Vec<FromSite> {
         goals().into_iter().zip([0.0, -0.5, 1e-3]).map(|(goal, slope)| Floor { goal, level: 123.456, slope });
     troubled.samples[0].promise =
         Some(Promise { reference: 2, floors: floors.collect(), trend: 0.25, broke: true });
-    let caveat = Some(Caveat::Filling);
     troubled.samples.push(Sample {
         rule: 1,
         tick: START,
         span: None,
         sums: vec![i128::MIN, i128::MAX],
-        caveat,
         gaps: Gaps::up_to(Caveat::Filling, START),
         promise: None,
     });
@@ -268,10 +257,10 @@ pub fn heartbeat_with(reason: Reason) -> PeerMessage {
 
 pub fn blind_report() -> Report {
     let no_keys = vec![
-        (1, NoKeys { since: START - 50, keyless_since: None, is_renamed: false }),
-        (2, NoKeys { since: Tick(0), keyless_since: Some(START - 7), is_renamed: false }),
+        (1, NoKeys { since: START - 50, keyless_since: None }),
+        (2, NoKeys { since: Tick(0), keyless_since: Some(START - 7) }),
     ];
-    Report { uncounted: Uncounted { is_mostly_late: true, no_keys }, ..pushed(0, Vec::new()) }
+    Report { uncounted: Uncounted { no_keys }, ..pushed(0, Vec::new()) }
 }
 
 /// A report of a process that follows one which no leader has heard.

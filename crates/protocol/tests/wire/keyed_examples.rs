@@ -45,7 +45,9 @@ pub fn report() -> FromSite {
         aged: Vec::new(),
         ages: Vec::new(),
     };
-    let windows = caveats().map(|caveat| Window { caveat: Some(caveat), ..Window::default() }).into();
+    let windows = caveats()
+        .map(|cause| Window { gaps: safezone_protocol::Gaps::up_to(cause, Tick(9)), ..Window::default() })
+        .into();
     let answer = Some(Arc::new(Answer { id: 9, windows, sums: vec![1 << 40, 0, -3] }));
     let keyed = vec![(
         2,

@@ -72,3 +72,18 @@ async fn a_key_whose_failures_move_to_a_full_site_is_resolved_only_once_they_end
     assert_eq!(pages(&fleet), ["firing", "resolved"]);
     Ok(())
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_page_stays_open_while_the_failing_site_lacks_a_field_that_the_other_has() -> Result<()> {
+    let fleet = start(ERRORS).await?;
+    let failing = acme(500).repeat(3);
+    send_for(&fleet, 6, [&acme(200), &failing]).await?;
+    send_for(&fleet, 10, [&acme(200), &failing.replace("status", "code")]).await?;
+    let status = fleet.until("/v1/rules/r", |status| status["reason_code"] == "no_keys").await?;
+    assert!(status["reason"].to_string().contains("site-1 lack the field status"), "{status}");
+    send_for(&fleet, 6, [&acme(200), &failing]).await?;
+    assert_eq!(pages(&fleet), ["firing"]);
+    send_for(&fleet, 9, [&acme(200), &acme(200)]).await?;
+    assert_eq!(pages(&fleet), ["firing", "resolved"]);
+    Ok(())
+}

@@ -10,7 +10,7 @@ use safezone_lab::cluster::{Cluster, Node, Role, Spec, wait_until};
 use safezone_net::Security;
 use safezone_net::link::{Dialer, Hello, Link};
 use safezone_protocol::message::{FromSite, Process, Report, ToSite};
-use safezone_protocol::{Caveat, InputHealth, LogId, Term, Tick};
+use safezone_protocol::{Caveat, Gaps, InputHealth, LogId, Term, Tick};
 use tokio::task::JoinSet;
 use tokio::time::Instant;
 
@@ -228,7 +228,6 @@ async fn flood(address: String, falsify: fn(&mut Report)) {
                 log: LogId(99),
                 position: 0,
                 input: InputHealth::default(),
-                caveats: Vec::new(),
                 samples: Vec::new(),
                 standing: None,
                 keyed: Vec::new(),
@@ -289,13 +288,18 @@ async fn a_site_that_starts_in_the_far_future_only_makes_itself_missing() {
 
 #[tokio::test]
 async fn a_site_with_a_huge_caveat_only_makes_itself_missing() {
-    only_makes_itself_missing(|report| report.caveats = vec![(0, Caveat::LacksField("x".repeat(2 << 20)))])
-        .await;
+    only_makes_itself_missing(|report| {
+        report.gaps = vec![(0, Gaps::up_to(Caveat::LacksField("x".repeat(2 << 20)), Tick(0)))]
+    })
+    .await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_site_that_floods_huge_reports_only_makes_itself_missing() {
-    only_makes_itself_missing(|report| report.caveats = vec![(5, Caveat::ShortLog); 8_000_000]).await;
+    only_makes_itself_missing(|report| {
+        report.gaps = vec![(5, Gaps::up_to(Caveat::ShortLog, Tick(0))); 8_000_000]
+    })
+    .await;
 }
 
 #[tokio::test]

@@ -187,9 +187,7 @@ impl Sequencer {
         }
         self.unsealed = tick + 1;
         self.feed_window(tick);
-        let mut sealed = self.window.seal(tick, wants_groups);
-        self.window.withhold_short_totals(&mut sealed);
-        Some(sealed)
+        Some(self.window.seal(tick, wants_groups))
     }
 
     /// The earliest tick that a batch may still be stamped with.

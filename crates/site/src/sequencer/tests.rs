@@ -44,8 +44,8 @@ fn a_batch_from_before_the_log_got_a_new_id_is_in_no_whole_window() {
     sequencer.renew_log(LogId(2));
     let sealed: Vec<_> = std::iter::from_fn(|| sequencer.poll_sealed(at(612_000), |_, _| true)).collect();
     let mut with_the_batch = sealed.iter().filter(|sealed| sealed.sums[0] == 1).peekable();
-    assert!(with_the_batch.peek().is_some() && with_the_batch.all(|sealed| !sealed.caveats.is_empty()));
-    assert!(sealed.last().unwrap().caveats.is_empty());
+    assert!(with_the_batch.peek().is_some() && with_the_batch.all(|sealed| !sealed.caveats().is_empty()));
+    assert!(sealed.last().unwrap().caveats().is_empty());
 }
 
 #[test]

@@ -19,7 +19,7 @@ pub use self::floor::KeyFloor;
 pub(crate) use self::packed::PACKED_BYTES;
 pub(crate) use self::piece::PACKET_BYTES;
 pub use self::piece::{Fetch, Part, Piece};
-use crate::{Caveat, Gaps, KeySet, Span, Tick};
+use crate::{Gaps, KeySet, Span, Tick};
 
 /// A site's number for a key in its stream. It is free again once the key has been dropped.
 pub type KeyNumber = u32;
@@ -257,9 +257,7 @@ impl Update {
 pub struct Window {
     /// The batches.
     pub span: Option<Span>,
-    /// Why the sums are incomplete. With [`Caveat::Filling`] the site has none, and states zeros.
-    pub caveat: Option<Caveat>,
-    /// The ticks that the sums of no key cover.
+    /// The ticks that the sums of no key cover. A site that is still filling has no sums, and states zeros.
     pub gaps: Gaps,
     /// Whether it leaves some keys unwatched. If it gives the sums of one of those as zeros, they are unknown.
     pub crowded: bool,
@@ -269,7 +267,7 @@ pub struct Window {
 }
 
 impl Window {
-    /// Whether it may lack records of a key, although it has no caveat.
+    /// Whether it may lack records of a key, although it has no gap.
     pub(crate) fn may_lack(&self, key: &GroupKey, limits: KeyLimits) -> bool {
         self.crowded
             && (key.as_bytes().len() > limits.max_key_bytes || self.unwatched.contains(key.as_bytes()))
@@ -277,9 +275,7 @@ impl Window {
 
     /// Whether it differs from another in no more than how far both have slid.
     pub(crate) fn is_like(&self, other: &Self) -> bool {
-        self.caveat == other.caveat
-            && self.gaps.is_like(&other.gaps)
-            && (self.crowded, &self.unwatched) == (other.crowded, &other.unwatched)
+        self.gaps.is_like(&other.gaps) && (self.crowded, &self.unwatched) == (other.crowded, &other.unwatched)
     }
 
     /// Adds to the keys that it leaves unwatched.

@@ -246,8 +246,8 @@ mod tests {
             let names = names.iter().map(|name| GroupKey::new([name, "b"])).collect();
             let update = Update { moved: moved.into_iter().collect(), differences, names, ..Update::default() };
             let bytes = postcard::to_extend(&update, Vec::new()).unwrap();
-            let (caveat, packed) = postcard::from_bytes(&bytes).unwrap();
-            prop_assert_eq!(Update::unpack(caveat, packed, &mut 1_000_000), Some(update));
+            let (gaps, packed) = postcard::from_bytes(&bytes).unwrap();
+            prop_assert_eq!(Update::unpack(gaps, packed, &mut 1_000_000), Some(update));
         }
 
         #[test]

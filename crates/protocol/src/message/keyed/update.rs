@@ -4,7 +4,7 @@ use serde::{Serialize, Serializer};
 
 use super::packed::{KEY_OVERHEAD, Reader, Writer};
 use super::{Age, KeyFloor, Stance, Update, Window, bytes_of};
-use crate::{Caveat, Gaps, Span};
+use crate::{Gaps, Span};
 
 const STANCES: [Stance; 3] = [Stance::Exceptions, Stance::Lend, Stance::Push];
 
@@ -38,18 +38,14 @@ impl Serialize for Update {
             let step = |age: &Age| i128::from(age.0) - std::mem::replace(&mut last, age.0.into());
             writer.signed(&Vec::from_iter(self.ages.iter().map(step)));
         }
-        ((&self.window.caveat, &self.window.gaps), writer.finish()).serialize(serializer)
+        (&self.window.gaps, writer.finish()).serialize(serializer)
     }
 }
 
 impl Update {
-    /// Reads what follows the caveat, and takes the memory of its lists from `allowance`.
-    pub(crate) fn unpack(
-        caveat: (Option<Caveat>, Gaps),
-        bytes: &[u8],
-        allowance: &mut usize,
-    ) -> Option<Self> {
-        read(caveat, &mut Reader::new(bytes, allowance))
+    /// Reads what follows the gaps, and takes the memory of its lists from `allowance`.
+    pub(crate) fn unpack(gaps: Gaps, bytes: &[u8], allowance: &mut usize) -> Option<Self> {
+        read(gaps, &mut Reader::new(bytes, allowance))
     }
 
     /// The memory that its lists take.
@@ -78,7 +74,7 @@ impl Update {
     }
 }
 
-fn read((caveat, gaps): (Option<Caveat>, Gaps), reader: &mut Reader<'_>) -> Option<Update> {
+fn read(gaps: Gaps, reader: &mut Reader<'_>) -> Option<Update> {
     let (number, ticks, version) = (reader.small()?, reader.small()?, reader.small()?);
     let stance = *STANCES.get(reader.small::<usize>()?)?;
     let (again, crowded, size) = (reader.bits(1)? == 1, reader.bits(1)? == 1, reader.byte()?);
@@ -88,7 +84,7 @@ fn read((caveat, gaps): (Option<Caveat>, Gaps), reader: &mut Reader<'_>) -> Opti
         number,
         start,
         ticks,
-        window: Window { span, caveat, gaps, crowded, ..Window::default() },
+        window: Window { span, gaps, crowded, ..Window::default() },
         amends_unwatched: false,
         again,
         version,
@@ -130,7 +126,7 @@ mod tests {
     #[test]
     fn ages_of_no_key_are_refused() {
         let bytes = postcard::to_extend(&Update::default(), Vec::new()).unwrap();
-        let (_, packed): ((Option<Caveat>, Gaps), &[u8]) = postcard::from_bytes(&bytes).unwrap();
+        let (_, packed): (Gaps, &[u8]) = postcard::from_bytes(&bytes).unwrap();
         // The last bit that is set ends the update, and the ages follow it.
         let mut writer = Writer::default();
         let (last, others) = packed.split_last().unwrap();

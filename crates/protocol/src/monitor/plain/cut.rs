@@ -23,7 +23,7 @@ pub(crate) struct Part {
 impl Part {
     /// False if the site did not have the sums that it was asked for, and sent zeros in their place.
     pub(super) fn has_sums(&self) -> bool {
-        self.sample.caveat != Some(Caveat::Filling)
+        !self.sample.gaps.has(&Caveat::Filling)
     }
 }
 
@@ -52,7 +52,7 @@ impl CompletedCut {
         let sums = parts.values().filter(|part| part.has_sums()).map(|part| &part.sample.sums[..]);
         let total = add_up(condition.dims(), sums);
         let inputs = parts.iter().map(|(site, Part { log, sample })| {
-            (Inputs { site: *site, log: *log, span: sample.span }, sample.caveat.as_ref())
+            (Inputs { site: *site, log: *log, span: sample.span }, sample.gaps.flaw())
         });
         let (source, flaw) = source_of(tick, inputs, scope);
         let inputs = if let Source::Cut(inputs) = source { Some(inputs) } else { None };

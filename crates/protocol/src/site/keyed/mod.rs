@@ -235,7 +235,6 @@ mod tests {
             sums: Vec::new(),
             groups: (0..5).map(|rule| (rule, table.clone())).collect(),
             spans: vec![None; 5],
-            caveats: Vec::new(),
             log: LogId(7),
             position: 0,
             input: Default::default(),

@@ -296,7 +296,7 @@ impl Stream {
         let tick = self.checked.insert(snapshot).tick;
         self.news_rate += NEWS_WEIGHT * (f32::from(update.has_news()) - self.news_rate);
         let is_same = self.updates.back().is_some_and(|(last, ..)| {
-            (&last.window.caveat, last.version) == (&update.window.caveat, update.version)
+            last.version == update.version
                 && !update.window.gaps.is_news(&last.window.gaps)
                 && last.size.max(SMALL_SIZE).abs_diff(update.size.max(SMALL_SIZE)) < SIZE_STEP
                 && unwatched.as_ref() == self.statements.unwatched()

@@ -34,10 +34,6 @@ impl Arrivals {
     /// `None` if the window at `tick` holds a record with a key.
     pub fn no_keys(&self, tick: Tick) -> Option<NoKeys> {
         let keyless_since = self.keyless.contains(&tick).then_some(self.keyless.start);
-        (tick >= self.keys_until).then_some(NoKeys {
-            since: self.keys_until,
-            keyless_since,
-            is_renamed: false,
-        })
+        (tick >= self.keys_until).then_some(NoKeys { since: self.keys_until, keyless_since })
     }
 }

@@ -6,7 +6,7 @@ fn at_next_beat(site: &mut Site) -> (Vec<String>, Vec<(usize, Caveat)>) {
     let sealed = site.seal();
     let mut keys: Vec<String> = sealed.groups[0].1.iter().map(|(_, key, _)| key.values().collect()).collect();
     keys.sort();
-    (keys, sealed.caveats)
+    (keys, sealed.caveats())
 }
 
 fn watching(keys: &[&str], is_overflowing: bool) -> (Vec<String>, Vec<(usize, Caveat)>) {
@@ -137,7 +137,7 @@ fn a_higher_bound_keeps_a_table_that_is_whole_and_fills_again_one_that_has_overf
         keys.iter().for_each(|key| site.take(key, 1));
         site.seal();
         site.window.install(rules(&[("mean(x)", 60, "by = ['key']\nmax_groups = 2")]), site.tick);
-        assert_eq!(site.seal().caveats, caveats);
+        assert_eq!(site.seal().caveats(), caveats);
         site.fill();
         assert_eq!(at_next_beat(&mut site), watching(keys, false));
     }

@@ -104,8 +104,9 @@ impl Site {
     fn seal(&mut self) -> SealedTick {
         let schedule = Schedule::for_lease(self.window.rules().lease_ms());
         let sealed = self.window.seal(self.tick, |rule, tick| schedule.seals_groups_at(rule, tick));
+        let caveats = sealed.caveats();
         for (index, rule) in sealed.rules.rules().iter().enumerate() {
-            let caveat = sealed.caveats.iter().find(|(other, _)| *other == index).map(|(_, caveat)| caveat);
+            let caveat = caveats.iter().find(|(other, _)| *other == index).map(|(_, caveat)| caveat);
             if caveat.is_some_and(|caveat| *caveat != Caveat::TooManyGroups) {
                 continue;
             }
@@ -196,7 +197,7 @@ proptest! {
             }
         }
         site.fill();
-        prop_assert!(site.seal().caveats.iter().all(|(_, caveat)| *caveat == Caveat::TooManyGroups));
+        prop_assert!(site.seal().caveats().iter().all(|(_, caveat)| *caveat == Caveat::TooManyGroups));
     }
 }
 
@@ -208,15 +209,15 @@ fn a_new_rule_is_filling_and_an_unchanged_one_is_not_even_if_the_log_falls_short
         site.take("a", 5);
         site.seal();
         site.window.install(rules(&[("mean(x)", 10, by), ("mean(y)", 10, by)]), site.tick);
-        assert_eq!(site.seal().caveats, [(1, Caveat::Filling)]);
+        assert_eq!(site.seal().caveats(), [(1, Caveat::Filling)]);
 
         let mut fill = site.build_fill().unwrap();
         fill.gaps.note(Caveat::LacksField("y".into()), start);
         site.window.handle_filled(fill);
         while site.tick < start + 10 {
-            assert_eq!(site.seal().caveats, [(1, Caveat::LacksField("y".into()))]);
+            assert_eq!(site.seal().caveats(), [(1, Caveat::LacksField("y".into()))]);
         }
-        assert_eq!(site.seal().caveats, []);
+        assert_eq!(site.seal().caveats(), []);
     }
 }
 
@@ -224,7 +225,7 @@ fn a_new_rule_is_filling_and_an_unchanged_one_is_not_even_if_the_log_falls_short
 fn a_loss_is_a_caveat_for_each_rule_until_it_leaves_that_rules_window() {
     let mut site = Site::new(rules(&[("mean(x)", 1, ""), ("mean(x)", 2, "")]));
     site.window.note_loss(site.tick);
-    assert_eq!([(); 3].map(|()| site.seal().caveats.len()), [2, 1, 0]);
+    assert_eq!([(); 3].map(|()| site.seal().caveats().len()), [2, 1, 0]);
 }
 
 #[test]
@@ -235,7 +236,7 @@ fn old_generations_and_fills_are_freed() {
         site.window.install(rules(&[("mean(x)", 5, ""), (changing, 5, "")]), site.tick);
         site.take("a", 1);
         site.fill();
-        assert_eq!(site.seal().caveats, []);
+        assert_eq!(site.seal().caveats(), []);
         assert!(site.window.generations.len() <= 6 && site.window.fills.len() <= 5);
     }
 }
@@ -246,7 +247,7 @@ fn two_hours_of_long_windows_and_offsets_are_exact_and_take_a_pane_for_each_step
     let mut site = Site::new(rules(&settings));
     while site.tick < Tick(972_000) {
         site.take(["a", "b", "c"][site.log.len() % 3], site.tick.0.cast_signed() % 1000);
-        assert_eq!(site.seal().caveats, []);
+        assert_eq!(site.seal().caveats(), []);
         site.tick = site.tick + [44, 4, 84][site.log.len() % 3];
     }
     let mut busy = Window::new(rules(&settings), LogId(1));

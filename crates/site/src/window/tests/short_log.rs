@@ -79,7 +79,7 @@ fn a_window_that_the_release_before_saved_has_no_finer_steps_and_says_so_when_it
     fill.into_iter().for_each(|fill| site.window.handle_filled(fill));
     let step = |_| {
         site.tick = site.tick + 50;
-        site.seal().caveats
+        site.seal().caveats()
     };
     let mut caveats: Vec<_> = (0..400).map(step).collect();
     caveats.dedup();
@@ -111,7 +111,7 @@ fn a_keyed_rule_names_all_its_batches_after_an_upgrade_and_three_edits() {
         fill.into_iter().for_each(|fill| site.window.handle_filled(fill));
     }
     let sealed = site.seal();
-    assert_eq!((sealed.spans[0].map(|span| span.first), sealed.caveats), (Some(1), vec![]));
+    assert_eq!((sealed.spans[0].map(|span| span.first), sealed.caveats()), (Some(1), vec![]));
 }
 
 fn take_one_each_tick(site: &mut Site, ticks: u64) {
@@ -146,7 +146,7 @@ fn a_keyed_rule_names_all_its_batches_after_an_edit_while_its_panes_are_too_long
         site.window.install(Arc::clone(site.window.rules()), site.tick);
         site.fill();
         take_one_each_tick(&mut site, 300);
-        assert_eq!(site.seal().caveats, []);
+        assert_eq!(site.seal().caveats(), []);
     }
 }
 

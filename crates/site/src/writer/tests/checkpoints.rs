@@ -34,7 +34,7 @@ impl Site {
         let sealed = self.seal_groups();
         let sums = |xs: Vec<u64>| [xs.len() as i128, xs.iter().sum::<u64>().into()];
         assert_eq!(
-            (&sealed.sums[..], &sealed.caveats[..]),
+            (&sealed.sums[..], &sealed.caveats()[..]),
             (&sums((1..=last).collect())[..], &[][..]),
             "{when}"
         );
@@ -204,7 +204,7 @@ fn a_filled_rule_is_not_filled_again_after_a_restart() {
     (0..20).for_each(|_| site.seal_after(MINUTE_MS));
     site.restart();
     let sealed = site.try_seal().unwrap();
-    assert_eq!((site.segments().len(), sealed.sums, sealed.caveats), (0, vec![10, 55, 385], vec![]));
+    assert_eq!((site.segments().len(), sealed.sums, sealed.gaps), (0, vec![10, 55, 385], vec![]));
 }
 
 #[test]
@@ -229,5 +229,5 @@ fn a_checkpoint_follows_an_edit_and_its_fill_within_seconds() {
     site.window();
     (0..12).for_each(|_| site.seal_after(1000));
     site.restart();
-    assert_eq!(site.try_seal().unwrap().caveats, []);
+    assert_eq!(site.try_seal().unwrap().caveats(), []);
 }

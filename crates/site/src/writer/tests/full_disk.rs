@@ -58,7 +58,7 @@ impl Site {
             }
             lock(&shared.intake).mark(now_ms, &shared.metrics, &mut sealed);
             self.pass(900);
-            sealed.caveats == [(0, Caveat::InputBlocked)]
+            sealed.gaps.iter().any(|(_, gaps)| gaps.has(&Caveat::InputBlocked) && gaps.is_growing())
         };
         (0..seconds).filter(is_blocked).count()
     }

@@ -197,7 +197,7 @@ fn a_checkpoint_of_the_last_release_is_read_with_all_of_its_sums_and_can_be_edit
         let expected = ["[2, 6]", mix, "aeast [2, 6] bwest [1, 5]", "a [0] b [0]"];
         assert_eq!([0, 1, 2, 3].map(|rule| sums_of(&sealed, rule)), expected);
         assert!(
-            sealed.caveats.iter().all(|(rule, _)| *rule == 4),
+            sealed.caveats().iter().all(|(rule, _)| *rule == 4),
             "only the rule that was still filling lacks any"
         );
         window.install(Arc::new(RuleSet::parse(&edited).unwrap()), window.tick() + 1);

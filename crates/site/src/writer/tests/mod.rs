@@ -154,7 +154,7 @@ impl Site {
             lock(&shared.core).sequencer.window().handle_filled(fill);
         }
         let sealed = self.try_seal().unwrap();
-        (sealed.sums, sealed.caveats.first().map(|(_, caveat)| caveat.clone()))
+        (sealed.sums.clone(), sealed.caveats().first().map(|(_, caveat)| caveat.clone()))
     }
 
     fn segments(&self) -> Vec<PathBuf> {

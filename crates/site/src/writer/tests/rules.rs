@@ -105,7 +105,7 @@ fn each_new_rule_covers_just_the_ticks_after_the_last_that_the_log_cannot_give_i
     assert_eq!(site.window().0, [2, 0, 0, 1, 0, 0, 4, 4]);
     let sealed = site.try_seal().unwrap();
     assert_eq!([0, 1, 2].map(|rule| sealed.spans[rule].unwrap().first), [3, 4, 1]);
-    assert_eq!(sealed.caveats, [(0, lacks("x").unwrap()), (1, lacks("y").unwrap())]);
+    assert_eq!(sealed.caveats(), [(0, lacks("x").unwrap()), (1, lacks("y").unwrap())]);
 }
 
 #[test]

@@ -112,7 +112,7 @@ impl Run {
         let sealed = self.site.seal_groups();
         for (index, rule) in self.config.rules.iter_mut().enumerate() {
             rule.forget(sealed.tick.0);
-            if sealed.caveats.iter().all(|it| it.0 != index || it.1 == Caveat::TooManyGroups) {
+            if sealed.caveats().iter().all(|it| it.0 != index || it.1 == Caveat::TooManyGroups) {
                 let first = self.records.iter().find(|it| it.tick >= rule.start(sealed.tick.0));
                 assert_eq!(sealed.spans[index].map(|span| span.first), first.map(|it| it.position));
             }
@@ -123,7 +123,8 @@ impl Run {
 
 fn check(sealed: &SealedTick, index: usize, rule: &Rule, truth: BTreeMap<String, Vec<i128>>) {
     let (now, context) = (sealed.tick.0, Rule { remembered: BTreeMap::new(), ..rule.clone() });
-    let caveats: Vec<&Caveat> = sealed.caveats.iter().filter(|it| it.0 == index).map(|it| &it.1).collect();
+    let all = sealed.caveats();
+    let caveats: Vec<&Caveat> = all.iter().filter(|it| it.0 == index).map(|it| &it.1).collect();
     let is_crowded = caveats.contains(&&Caveat::TooManyGroups);
     if let Some(caveat) = caveats.iter().find(|caveat| ***caveat != Caveat::TooManyGroups) {
         let may_lack = rule.start(now - rule.forget_after) < rule.whole_from;
