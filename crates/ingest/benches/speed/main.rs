@@ -23,7 +23,7 @@ use serde_json::Value;
 /// One tick of a site at 150,000 records a second.
 const RECORDS: usize = 15_000;
 const BATCH: usize = 1500;
-const RUN_TIME: Duration = Duration::from_millis(500);
+const RUN_TIME: Duration = Duration::from_secs(1);
 
 const TWO_RULES: &str = include_str!("../../../../examples/kestrel.toml");
 const COMBINED: &str = r#"$remote_addr - $remote_user [$time_local] "$request" $status $body_bytes_sent "$http_referer" "$http_user_agent""#;
@@ -75,7 +75,7 @@ fn main() {
         let decoded =
             Decoder::new(&rules, Limits::default()).decode(Format::Arrow, plain, &bodies::arrow(&flat));
         let (batch, mut pane) = (decoded.unwrap().batch, vec![0; rules.pane_keys().len()]);
-        report(name, 0, || rules.accumulate(black_box(&batch), black_box(&mut pane)));
+        report(name, 0, &[batch], |batch| rules.accumulate(batch, black_box(&mut pane)));
     }
 }
 
@@ -88,24 +88,38 @@ fn errors_by(customer: &str, status: &str) -> Decoder {
 }
 
 fn measure(name: &str, bodies: &[Vec<u8>], decode: impl Fn(&[u8]) -> Decoded) {
+    if !is_wanted(name) {
+        return;
+    }
     let statuses = bodies.iter().flat_map(|body| decode(body).batch.columns.remove(1));
     assert_eq!(statuses.filter(|status| [200, 502].contains(status)).count(), RECORDS, "{name}");
     let bytes = bodies.iter().map(Vec::len).sum::<usize>() / RECORDS;
-    report(name, bytes, || bodies.iter().for_each(|body| black_box(decode(black_box(body))).drop_late(0, 0)));
+    let runs = Vec::from_iter(bodies.chunks(bodies.len() * BATCH / RECORDS).map(<[_]>::to_vec));
+    report(name, bytes, &runs, |bodies| {
+        bodies.iter().for_each(|body| black_box(decode(body)).drop_late(0, 0))
+    });
 }
 
 /// An argument keeps only the rows that have it in their names.
-fn report(name: &str, bytes: usize, mut work: impl FnMut()) {
-    if std::env::args().skip(1).any(|wanted| wanted != "--bench" && !name.contains(&wanted)) {
+fn is_wanted(name: &str) -> bool {
+    std::env::args().skip(1).all(|wanted| wanted == "--bench" || name.contains(&wanted))
+}
+
+/// The `inputs` have all the records between them. Each is copied before it is timed, as a site has just received it.
+fn report<T: Clone>(name: &str, bytes: usize, inputs: &[T], mut work: impl FnMut(&T)) {
+    if !is_wanted(name) {
         return;
     }
-    let (began, mut best) = (Instant::now(), Duration::MAX);
+    let (began, mut best, mut copy) = (Instant::now(), vec![Duration::MAX; inputs.len()], inputs[0].clone());
     while began.elapsed() < RUN_TIME {
-        let start = Instant::now();
-        work();
-        best = best.min(start.elapsed());
+        for (input, best) in inputs.iter().zip(&mut best) {
+            copy.clone_from(input);
+            let start = Instant::now();
+            work(black_box(&copy));
+            *best = start.elapsed().min(*best);
+        }
     }
-    println!("{name:<34}{bytes:>8}{:>8.0}", best.as_nanos() as f64 / RECORDS as f64);
+    println!("{name:<34}{bytes:>8}{:>8.0}", best.iter().sum::<Duration>().as_nanos() as f64 / RECORDS as f64);
 }
 
 /// Entropies, quantiles, correlations and formulas, under filters both narrow and wide.
