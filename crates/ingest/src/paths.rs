@@ -1,6 +1,7 @@
 //! Where in a record the declared fields are.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Index;
 
 use crate::slot::Slot;
 
@@ -10,12 +11,22 @@ pub(crate) struct Place {
     /// The columns that take the value found here.
     pub slots: Vec<usize>,
     /// The keys that lead further, and to which place.
-    keys: Vec<(Box<[u8]>, usize)>,
+    keys: Vec<(Box<[u8]>, PlaceId)>,
 }
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct PlaceId(usize);
 
 impl Place {
     pub fn leads_further(&self) -> bool {
         !self.keys.is_empty()
+    }
+
+    /// Where `key` leads from an object that is here, if anywhere that matters.
+    #[inline]
+    pub fn follow(&self, key: &[u8]) -> Option<PlaceId> {
+        let is_key = |known: &[u8]| known.len() == key.len() && known.last() == key.last() && known == key;
+        self.keys.iter().find(|(known, _)| is_key(known)).map(|&(_, place)| place)
     }
 
     pub fn next_keys(&self) -> impl Iterator<Item = &[u8]> {
@@ -30,15 +41,19 @@ pub(crate) struct Paths {
 }
 
 impl Paths {
+    pub const ROOT: PlaceId = PlaceId(0);
+
     pub fn new(slots: &[Slot]) -> Self {
         let all: BTreeSet<&str> =
             slots.iter().flat_map(|slot| ancestors(slot.path()).chain([slot.path()])).collect();
         let numbers: BTreeMap<&str, usize> = all.into_iter().zip(1..).collect();
         let mut places: Vec<Place> = (0..=numbers.len()).map(|_| Place::default()).collect();
         for (&path, &number) in &numbers {
-            places[0].keys.push((path.as_bytes().into(), number));
+            places[0].keys.push((path.as_bytes().into(), PlaceId(number)));
             for ancestor in ancestors(path) {
-                places[numbers[ancestor]].keys.push((path.as_bytes()[ancestor.len() + 1..].into(), number));
+                places[numbers[ancestor]]
+                    .keys
+                    .push((path.as_bytes()[ancestor.len() + 1..].into(), PlaceId(number)));
             }
         }
         for (index, slot) in slots.iter().enumerate() {
@@ -49,13 +64,22 @@ impl Paths {
 
     /// The record itself.
     pub fn root(&self) -> &Place {
-        &self.places[0]
+        &self[Self::ROOT]
     }
 
     /// Where `key` leads from an object at `from`, if anywhere that matters.
     #[inline]
     pub fn follow(&self, from: &Place, key: &[u8]) -> Option<&Place> {
-        from.keys.iter().find(|(known, _)| **known == *key).map(|&(_, number)| &self.places[number])
+        from.follow(key).map(|place| &self[place])
+    }
+}
+
+impl Index<PlaceId> for Paths {
+    type Output = Place;
+
+    #[inline]
+    fn index(&self, place: PlaceId) -> &Place {
+        &self.places[place.0]
     }
 }
 

@@ -21,8 +21,9 @@ impl<'a> Row<'a> {
         Self { decoder, texts, cells: vec![ABSENT; decoder.slots.len()] }
     }
 
-    pub fn clear(&mut self) {
-        self.cells.fill(ABSENT);
+    #[inline]
+    pub fn reset(&mut self, to: &Self) {
+        self.cells.copy_from_slice(&to.cells);
     }
 
     /// Sets the time of a record whose format has a place of its own for it.

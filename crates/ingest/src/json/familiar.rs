@@ -1,152 +1,189 @@
-//! A short cut for records whose keys have been seen before.
+//! A short cut for records whose shape has been seen before.
 //!
-//! A log's lines have the same keys in the same order, so each key is parsed once for a body. After that it
-//! is guessed from the key before it, and confirmed by comparing bytes. Only plain strings and numbers are
-//! scanned here. Any other value goes to the general reader, and so does the whole record at any surprise.
+//! A record is its scalar values and the *links* between them, such as `},"response":{"status":`. A log has few
+//! different links, so each is parsed once. After that it is guessed from the link before it, and confirmed by comparing
+//! bytes. At any surprise, the whole record is left to the general reader.
 
-use foldhash::HashMap;
+use std::sync::{Mutex, MutexGuard, PoisonError};
+
 use jiter::Jiter;
 
-use super::{general, skip_space};
-use crate::paths::Place;
+use super::general;
+use super::link::{self, Leads, Nest};
+use super::scalar::Scalar;
+use crate::paths::Paths;
 use crate::records::Row;
+use crate::scan::Literal;
 
-/// Bounds the memory for a body in which every key is new.
-const MAX_KEYS: usize = 1024;
+/// These bound the memory, and the time to find a link, for records in which every key is new.
+const MAX_LINKS: usize = 1024;
+const MAX_LINKS_IN_NEST: usize = 128;
 
-#[derive(Default)]
-pub(super) struct Familiar<'a> {
-    keys: Vec<Key<'a>>,
-    /// Each key's index, by its spelling.
-    indexes: HashMap<&'a [u8], usize>,
-    /// The key that the last record began with.
-    first: usize,
+const NO_LINK: usize = usize::MAX;
+
+/// What has been learnt of records. It holds for one decoder's paths.
+#[derive(Debug, Default)]
+struct Familiar {
+    /// The first stands for the start of a record.
+    links: Vec<Link>,
+    /// Each nest in which a value has lain, with the links that have followed one there.
+    nests: Vec<(Nest, Vec<usize>)>,
 }
 
-struct Key<'a> {
-    /// The bytes from after a `{` or `,` up to the value, such as `"status": `.
-    spelling: &'a [u8],
-    /// The spelling's first 16 bytes, and a mask of as many as it has.
-    head: (u128, u128),
-    /// Where it leads, if anywhere.
-    place: Option<&'a Place>,
-    /// The key that came after it last time.
-    next: usize,
+#[derive(Debug)]
+struct Link {
+    spelling: Literal,
+    leads: Leads,
+    /// The nest in which it ends.
+    nest: usize,
+    /// The two links that have last come after it, the later first.
+    next: [usize; 2],
 }
 
-impl Key<'_> {
-    #[inline]
-    fn starts(&self, text: &[u8]) -> bool {
-        match text.first_chunk() {
-            Some(&bytes) if self.spelling.len() <= size_of::<u128>() => {
-                u128::from_le_bytes(bytes) & self.head.1 == self.head.0
-            }
-            _ => text.starts_with(self.spelling),
-        }
+/// A link that the text has, and the value after it.
+struct Found {
+    link: usize,
+    start: usize,
+    /// `None` after the last link, and for a value that is left to the general reader.
+    scalar: Option<(Scalar, usize)>,
+}
+
+impl Familiar {
+    fn new() -> Self {
+        let start = Link { spelling: Literal::new(b""), leads: Leads::Out, nest: 0, next: [NO_LINK; 2] };
+        Self { links: vec![start], nests: vec![(Nest::new(), Vec::new())] }
     }
-}
 
-impl<'a> Familiar<'a> {
-    /// Reads the object that `text` starts with, and gives what follows it. `None` says nothing of the
-    /// record's validity, and leaves `row` half filled.
-    #[inline]
-    pub fn read(&mut self, text: &'a [u8], row: &mut Row<'a>) -> Option<&'a [u8]> {
-        let mut rest = text.strip_prefix(b"{")?;
-        let (mut previous, mut index) = (None, self.first);
+    /// Whether it can learn no more, and so should make way for a new one.
+    fn is_full(&self) -> bool {
+        self.links.len() == MAX_LINKS || self.nests.iter().any(|(_, links)| links.len() == MAX_LINKS_IN_NEST)
+    }
+
+    /// Reads the object that `text` starts with, if it is all on one line, and gives what follows it. `None` says nothing of
+    /// the record's validity, and leaves `row` half filled.
+    fn read<'a>(&mut self, text: &'a [u8], row: &mut Row) -> Option<&'a [u8]> {
+        let (mut previous, mut at, paths) = (0, 0, &row.decoder.paths);
         loop {
-            if !self.keys.get(index).is_some_and(|key| key.starts(rest)) {
-                index = self.learn(previous, rest, row)?;
-            }
-            let key = &self.keys[index];
-            match value(&rest[key.spelling.len()..], key.place, row)? {
-                [b',', more @ ..] => rest = more,
-                [b'}', after @ ..] => return Some(after),
-                _ => return None,
-            }
-            (previous, index) = (Some(index), key.next);
+            (previous, at) = self.pass_undeclared(previous, text, at);
+            let Found { link, start, scalar } = match self.confirm(self.links[previous].next[0], text, at) {
+                Some(found) => found,
+                None => self.search(previous, text, at, paths)?,
+            };
+            at = match (self.links[link].leads, scalar) {
+                (Leads::Nowhere, Some((_, end))) => end,
+                (Leads::To(place), Some((scalar, end))) => {
+                    let content = scalar.content(&text[start..end]);
+                    row.set(&paths[place], |slot| scalar.cell(&content, slot));
+                    end
+                }
+                (Leads::Whole(place), _) => {
+                    let mut json = Jiter::new(&text[start..]);
+                    general::read_value(&mut json, &paths[place], row).ok()?;
+                    // It may have gone past its line, or have escapes that are yet to be mended.
+                    let value = Some(json.slice_to_current(0))
+                        .filter(|it| memchr::memchr2(b'\n', b'\\', it).is_none());
+                    start + value?.len()
+                }
+                _ => return Some(&text[start..]),
+            };
+            previous = link;
         }
     }
 
-    /// Parses the key that `text` starts with, and will guess it after `previous` from now on.
+    /// Goes on for as long as each guess is right and leads to no field. Most of a record is passed here, in a loop that is
+    /// small enough to keep all in registers.
+    #[inline(never)]
+    fn pass_undeclared(&self, mut previous: usize, text: &[u8], mut at: usize) -> (usize, usize) {
+        let mut guess = self.links[previous].next[0];
+        while let Some(Link { spelling, leads: Leads::Nowhere, next, .. }) = self.links.get(guess)
+            && let Some(start) = spelling.end_in(text, at)
+            && let Some((_, end)) = Scalar::at(text, start)
+        {
+            (previous, guess, at) = (guess, next[0], end);
+        }
+        (previous, at)
+    }
+
+    #[inline(always)]
+    fn confirm(&self, link: usize, text: &[u8], at: usize) -> Option<Found> {
+        let Link { spelling, leads, .. } = self.links.get(link)?;
+        let start = spelling.end_in(text, at)?;
+        let scalar = match leads {
+            Leads::Out => None,
+            Leads::Whole(_) if matches!(text.get(start), Some(b'[' | b'{')) => None,
+            Leads::Whole(_) => return None,
+            _ => Some(Scalar::at(text, start)?),
+        };
+        Some(Found { link, start, scalar })
+    }
+
+    /// Finds or learns the link at `at`, and will guess it after `previous` from now on.
+    #[inline(never)]
+    fn search(&mut self, previous: usize, text: &[u8], at: usize, paths: &Paths) -> Option<Found> {
+        let Link { nest, next: [last, second], .. } = self.links[previous];
+        let known = [second].iter().chain(&self.nests[nest].1).find_map(|&link| self.confirm(link, text, at));
+        let found = match known {
+            Some(found) => found,
+            None => self.learn(nest, text, at, paths).and_then(|link| self.confirm(link, text, at))?,
+        };
+        self.links[previous].next = [found.link, last];
+        Some(found)
+    }
+
     #[cold]
-    fn learn(&mut self, previous: Option<usize>, text: &'a [u8], row: &Row<'a>) -> Option<usize> {
-        let (mut json, paths) = (Jiter::new(text), &row.decoder.paths);
-        let name = json.next_str().ok()?.as_bytes();
-        let place = paths.follow(paths.root(), name);
-        let value = skip_space(skip_space(&text[json.current_index()..]).strip_prefix(b":")?);
-        let spelling = &text[..text.len() - value.len()];
-        if !self.indexes.contains_key(spelling) && self.keys.len() < MAX_KEYS {
-            let head = spelling.iter().take(size_of::<u128>());
-            let head =
-                head.rfold((0, 0), |(bytes, mask), &byte| (bytes << 8 | u128::from(byte), mask << 8 | 0xff));
-            self.indexes.insert(spelling, self.keys.len());
-            self.keys.push(Key { spelling, head, place, next: 0 });
+    fn learn(&mut self, from: usize, text: &[u8], at: usize, paths: &Paths) -> Option<usize> {
+        let link = self.links.len();
+        if link == MAX_LINKS || self.nests[from].1.len() == MAX_LINKS_IN_NEST {
+            return None;
         }
-        let index = *self.indexes.get(spelling)?;
-        *previous.map_or(&mut self.first, |previous| &mut self.keys[previous].next) = index;
-        Some(index)
+        let mut nest = self.nests[from].0.clone();
+        let (length, leads) = link::parse(&text[at..], &mut nest, paths)?;
+        let nest = self.nests.iter().position(|(known, _)| *known == nest).unwrap_or_else(|| {
+            self.nests.push((nest, Vec::new()));
+            self.nests.len() - 1
+        });
+        self.links.push(Link {
+            spelling: Literal::new(&text[at..at + length]),
+            leads,
+            nest,
+            next: [NO_LINK; 2],
+        });
+        self.nests[from].1.push(link);
+        Some(link)
     }
 }
 
-/// Reads the value that `text` starts with, and gives what follows it.
-#[inline]
-fn value<'a>(text: &'a [u8], place: Option<&Place>, row: &mut Row) -> Option<&'a [u8]> {
-    let plain = match text {
-        [b'"', inside @ ..] => plain_string(inside),
-        _ => plain_number(text),
-    };
-    let Some((content, rest)) = plain else { return other_value(text, place, row) };
-    match place {
-        Some(place) if text[0] == b'"' => row.set(place, |slot| slot.text(content)),
-        Some(place) => row.set(place, |slot| slot.number(content)),
-        None => {}
+/// What one body has taught is kept for the next, so that small bodies gain too. Each thread at work has its own.
+#[derive(Debug, Default)]
+pub(crate) struct Pool(Mutex<Vec<Familiar>>);
+
+/// It goes back to its pool when it is dropped.
+pub(crate) struct Lent<'a> {
+    pool: &'a Pool,
+    familiar: Familiar,
+}
+
+impl Pool {
+    pub fn lend(&self) -> Lent<'_> {
+        Lent { pool: self, familiar: self.idle().pop().unwrap_or_else(Familiar::new) }
     }
-    Some(rest)
-}
 
-#[inline(never)]
-fn other_value<'a>(text: &'a [u8], place: Option<&Place>, row: &mut Row) -> Option<&'a [u8]> {
-    let mut json = Jiter::new(text);
-    match place {
-        Some(place) => general::read_value(&mut json, place, row).ok()?,
-        None => json.next_skip().ok()?,
+    fn idle(&self) -> MutexGuard<'_, Vec<Familiar>> {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner)
     }
-    Some(&text[json.current_index()..])
 }
 
-/// Splits at the closing quote, if no escape or control character comes first. Looks at eight bytes at once.
-#[inline]
-fn plain_string(text: &[u8]) -> Option<(&[u8], &[u8])> {
-    const ONES: u64 = u64::from_le_bytes([1; 8]);
-    // The lowest bit that this sets is in the first byte below `limit`.
-    let below = |word: u64, limit: u8| word.wrapping_sub(ONES * u64::from(limit)) & !word & (ONES << 7);
-    let equal = |word: u64, byte: u8| below(word ^ (ONES * u64::from(byte)), 1);
-
-    let (words, tail) = text.as_chunks();
-    let in_words = words.iter().enumerate().find_map(|(index, &word)| {
-        let word = u64::from_le_bytes(word);
-        let special = equal(word, b'"') | equal(word, b'\\') | below(word, b' ');
-        (special != 0).then(|| index * 8 + special.trailing_zeros() as usize / 8)
-    });
-    let in_tail =
-        || tail.iter().position(|byte| matches!(byte, b'"' | b'\\' | ..b' ')).map(|at| words.len() * 8 + at);
-    let (content, rest) = text.split_at(in_words.or_else(in_tail)?);
-    Some((content, rest.strip_prefix(b"\"")?))
+impl Lent<'_> {
+    /// See [`Familiar::read`].
+    pub fn read<'a>(&mut self, text: &'a [u8], row: &mut Row) -> Option<&'a [u8]> {
+        self.familiar.read(text, row)
+    }
 }
 
-/// Splits after `digits[.digits]`, if that is the whole of a valid number.
-#[inline]
-fn plain_number(text: &[u8]) -> Option<(&[u8], &[u8])> {
-    /// The general reader refuses numbers that are thousands of digits long.
-    const MAX_DIGITS: usize = 32;
-    let digits = |text: &[u8]| {
-        Some(text.iter().take_while(|byte| byte.is_ascii_digit()).count())
-            .filter(|count| (1..MAX_DIGITS).contains(count))
-    };
-    let whole = digits(text).filter(|&count| count == 1 || text[0] != b'0')?;
-    let length = match &text[whole..] {
-        [b'.', fraction @ ..] => whole + 1 + digits(fraction)?,
-        _ => whole,
-    };
-    Some(text.split_at(length)).filter(|(_, rest)| matches!(rest, [b',' | b'}', ..]))
+impl Drop for Lent<'_> {
+    fn drop(&mut self) {
+        if !self.familiar.is_full() {
+            self.pool.idle().push(std::mem::take(&mut self.familiar));
+        }
+    }
 }

@@ -4,6 +4,7 @@ use std::borrow::Cow;
 
 use jiter::{Jiter, JiterError, Peek};
 
+use super::scalar;
 use crate::paths::Place;
 use crate::records::Row;
 use crate::slot::{ABSENT, Flaw};
@@ -68,17 +69,7 @@ pub(crate) fn text_of<'a>(json: &mut Jiter<'a>, peek: Peek) -> Result<Cow<'a, [u
     let start = json.current_index();
     json.known_skip(peek)?;
     Ok(match json.slice_to_current(start) {
-        written @ [b'"', content @ .., b'"'] => unescape(written, content),
-        written => Cow::Borrowed(written),
+        [b'"', content @ .., b'"'] if content.contains(&b'\\') => scalar::unescape(content).into(),
+        [b'"', content @ .., b'"'] | content => content.into(),
     })
-}
-
-/// A client can put bytes that are not UTF-8 in a log. They match no category, but spoil no record.
-#[inline]
-fn unescape<'a>(written: &[u8], content: &'a [u8]) -> Cow<'a, [u8]> {
-    if !content.contains(&b'\\') {
-        return Cow::Borrowed(content);
-    }
-    let written = String::from_utf8_lossy(written);
-    Jiter::new(written.as_bytes()).next_str().map_or(Cow::Borrowed(content), |text| Cow::Owned(text.into()))
 }
