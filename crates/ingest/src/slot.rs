@@ -190,7 +190,7 @@ impl Converter<'_> {
             }
             _ if text == b"-" => ABSENT,
             _ if text.len() > MAX_NUMBER_BYTES => Err(Flaw::Malformed),
-            Kind::Time(timing) => timing.cell(Time::parse(text)),
+            Kind::Time(timing) => timing.cell(self.texts.time_of(text)),
             Kind::Date => time::midnight_unix_ms(text).ok_or(Flaw::Malformed),
             Kind::Duration { unit_ns } => duration_ms(text, unit_ns).ok_or(Flaw::Malformed),
         }

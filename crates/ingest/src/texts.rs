@@ -1,4 +1,4 @@
-//! The distinct values of the string fields in one body.
+//! What is remembered of the texts in one body: the distinct values of each string field, and the last time.
 
 use std::borrow::Cow;
 use std::cell::RefCell;
@@ -8,6 +8,7 @@ use foldhash::fast::RandomState;
 use hashbrown::HashTable;
 use safezone_rules::{Batch, Dictionary};
 
+use crate::time::{LastSecond, Time};
 use crate::{DecodeError, Decoder};
 
 /// The dictionaries that a body's columns hold indexes of, one for each slot.
@@ -25,6 +26,7 @@ struct Known {
     /// How much more text may be looked at, or `None` once there was too much. Arrow can repeat one long text a
     /// million times in a few bytes.
     bytes_left: Option<usize>,
+    last_second: LastSecond,
 }
 
 impl Dictionaries {
@@ -57,6 +59,11 @@ fn max_bytes(decoder: &Decoder) -> usize {
 }
 
 impl Texts {
+    #[inline]
+    pub fn time_of(&self, text: &[u8]) -> Option<Time> {
+        self.0.borrow_mut().last_second.parse(text)
+    }
+
     /// What a column holds for a text. Bytes that are not UTF-8 become U+FFFD.
     #[inline]
     pub fn index_of(&self, text: &[u8]) -> i64 {

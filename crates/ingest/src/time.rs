@@ -90,6 +90,16 @@ impl Time {
         millis(time.duration_since(civil::Time::midnight())).map(Self::OfDay)
     }
 
+    /// `None` for a duration, and before 1970, where a fraction of a millisecond is rounded the other way.
+    #[inline]
+    fn later_by(self, more_ms: i64) -> Option<Self> {
+        match self {
+            Self::Unix(ms @ 1..) => Some(Self::Unix(ms + more_ms)),
+            Self::Local(ms @ 1..) => Some(Self::Local(ms + more_ms)),
+            _ => None,
+        }
+    }
+
     /// The time as a column holds it: its form in the two lowest bits, and its number in the rest.
     pub fn pack(self) -> Option<i64> {
         let (ms, form) = match self {
@@ -108,6 +118,56 @@ impl Time {
             (ms, 2) => Self::OfDay(ms),
             (ms, _) => Self::Duration(ms),
         }
+    }
+}
+
+/// Reads the times of one field, most of which are in the same second as the one before.
+#[derive(Default)]
+pub(crate) struct LastSecond {
+    /// How it was written, less its fraction.
+    text: Vec<u8>,
+    /// Where that fraction goes.
+    point: usize,
+    start: Option<Time>,
+}
+
+impl LastSecond {
+    #[inline]
+    pub fn parse(&mut self, text: &[u8]) -> Option<Time> {
+        self.within(text).or_else(|| self.parse_anew(text))
+    }
+
+    #[inline]
+    fn within(&self, text: &[u8]) -> Option<Time> {
+        let (start, (before, after)) = (self.start?, self.text.split_at(self.point));
+        start.later_by(fraction_ms(text.strip_prefix(before)?.strip_suffix(after)?)?)
+    }
+
+    fn parse_anew(&mut self, text: &[u8]) -> Option<Time> {
+        let time = Time::parse(text)?;
+        let is_clock =
+            |end: &[u8]| matches!(end, [b':', _, _, b':', b'0'..=b'5', _, b'.' | b'Z' | b' ' | b'+' | b'-']);
+        if let Some(point) = text.windows(":00:00Z".len()).position(is_clock).map(|at| at + ":00:00".len()) {
+            let end =
+                point + text[point..].iter().take_while(|byte| matches!(byte, b'.' | b'0'..=b'9')).count();
+            self.text.clear();
+            self.text.extend(text[..point].iter().chain(&text[end..]));
+            (self.point, self.start) =
+                (point, fraction_ms(&text[point..end]).and_then(|ms| time.later_by(-ms)));
+        }
+        Some(time)
+    }
+}
+
+/// The whole milliseconds in nothing, or in a point and up to nine digits.
+#[inline]
+fn fraction_ms(fraction: &[u8]) -> Option<i64> {
+    match fraction {
+        [] => Some(0),
+        [b'.', digits @ ..] if (1..=9).contains(&digits.len()) && digits.iter().all(u8::is_ascii_digit) => {
+            Some(digits.iter().zip([100, 10, 1]).map(|(digit, ms)| i64::from(digit - b'0') * ms).sum())
+        }
+        _ => None,
     }
 }
 
@@ -188,6 +248,20 @@ mod tests {
             "noon",
         ] {
             assert_eq!(parse(text), None, "{text}");
+        }
+    }
+
+    proptest::proptest! {
+        #[test]
+        fn the_last_second_changes_no_time(
+            texts in proptest::collection::vec(
+                r"(2027-01-04T|04/Jan/2027:|1969-12-31 )?23:59:(59|60)([.,][019]{0,11})?(Z| \+0100|\+01:00:30|\.Z|)", 1..40,
+            ),
+        ) {
+            let mut last = LastSecond::default();
+            for text in texts.iter().map(String::as_bytes) {
+                proptest::prop_assert_eq!(last.parse(text), Time::parse(text));
+            }
         }
     }
 
