@@ -8,6 +8,9 @@ use crate::texts::Dictionaries;
 use crate::time::Time;
 use crate::{DecodeError, Decoded, Decoder};
 
+/// The columns of a batch that is no larger never have to grow.
+const FEW_RECORDS: usize = 100;
+
 /// The cells of a record that is being read. Where a key comes twice, the last one wins.
 #[derive(Clone)]
 pub(crate) struct Row<'a> {
@@ -77,7 +80,8 @@ pub(crate) struct Records<'a> {
 
 impl<'a> Records<'a> {
     pub fn new(decoder: &'a Decoder) -> Self {
-        let batch = Batch { records: 0, columns: vec![Vec::new(); decoder.slots.len()], ..Batch::default() };
+        let columns = decoder.slots.iter().map(|_| Vec::with_capacity(FEW_RECORDS)).collect();
+        let batch = Batch { records: 0, columns, ..Batch::default() };
         Self { decoder, decoded: Decoded { batch, ..Decoded::default() } }
     }
 
@@ -87,6 +91,7 @@ impl<'a> Records<'a> {
     }
 
     /// Takes the record, without the fields that could not be read.
+    #[inline]
     pub fn push(&mut self, line: usize, row: &Row) -> Result<(), DecodeError> {
         self.decoder.limits.check_records(self.next_number())?;
         let Decoded { batch, flaws, times, .. } = &mut self.decoded;

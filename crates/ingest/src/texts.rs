@@ -1,6 +1,5 @@
 //! What is remembered of the texts in one body: the distinct values of each string field, and the last time.
 
-use std::borrow::Cow;
 use std::cell::RefCell;
 use std::hash::BuildHasher;
 
@@ -10,6 +9,10 @@ use safezone_rules::{Batch, Dictionary};
 
 use crate::time::{LastSecond, Time};
 use crate::{DecodeError, Decoder};
+
+/// A table grows to these sizes in one step each: that of a small batch, and that of a usual one.
+const FEW_TEXTS: usize = 28;
+const MANY_TEXTS: usize = 1500;
 
 /// The dictionaries that a body's columns hold indexes of, one for each slot.
 pub(crate) struct Dictionaries(Vec<Texts>);
@@ -21,7 +24,8 @@ pub(crate) struct Texts(RefCell<Known>);
 #[derive(Default)]
 struct Known {
     dictionary: Dictionary,
-    indexes: HashTable<i64>,
+    /// Each with its text's hash, so that the table grows without reading the texts.
+    indexes: HashTable<(u64, i64)>,
     hasher: RandomState,
     /// How much more text may be looked at, or `None` once there was too much. Arrow can repeat one long text a
     /// million times in a few bytes.
@@ -72,33 +76,30 @@ impl Texts {
         if known.bytes_left.is_none() {
             return Batch::ABSENT;
         }
-        known.find(text).unwrap_or_else(|| {
-            match str::from_utf8(text).map_or_else(|_| String::from_utf8_lossy(text), Cow::from) {
-                Cow::Borrowed(text) => known.insert(text),
-                Cow::Owned(mended) => known.find(mended.as_bytes()).unwrap_or_else(|| known.insert(&mended)),
-            }
-        })
+        known.index_of(text)
     }
 }
 
 impl Known {
     #[inline]
-    fn find(&self, text: &[u8]) -> Option<i64> {
-        self.indexes
-            .find(self.hasher.hash_one(text), |&index| bytes(&self.dictionary, index) == text)
-            .copied()
+    fn index_of(&mut self, text: &[u8]) -> i64 {
+        let hash = self.hasher.hash_one(text);
+        let is_text = |&(known, index): &(u64, i64)| {
+            known == hash && self.dictionary.get(index).map(str::as_bytes) == Some(text)
+        };
+        if let Some(&(_, index)) = self.indexes.find(hash, is_text) {
+            return index;
+        }
+        let Ok(text) = str::from_utf8(text) else { return self.index_of_mended(text) };
+        if self.indexes.len() == self.indexes.capacity() {
+            self.indexes
+                .reserve(if self.indexes.is_empty() { FEW_TEXTS } else { MANY_TEXTS }, |(hash, _)| *hash);
+        }
+        self.indexes.insert_unique(hash, (hash, self.dictionary.push(text)), |(hash, _)| *hash).get().1
     }
 
-    fn insert(&mut self, text: &str) -> i64 {
-        let Self { dictionary, indexes, hasher, .. } = self;
-        let index = dictionary.push(text);
-        let hash = |&index: &i64| hasher.hash_one(bytes(dictionary, index));
-        indexes.insert_unique(hash(&index), index, hash);
-        index
+    #[cold]
+    fn index_of_mended(&mut self, text: &[u8]) -> i64 {
+        self.index_of(String::from_utf8_lossy(text).as_bytes())
     }
-}
-
-#[inline]
-fn bytes(dictionary: &Dictionary, index: i64) -> &[u8] {
-    dictionary.get(index).unwrap_or_default().as_bytes()
 }
