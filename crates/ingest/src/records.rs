@@ -29,6 +29,16 @@ impl<'a> Row<'a> {
         self.cells.copy_from_slice(&to.cells);
     }
 
+    pub fn has_cells_of(&self, other: &Self) -> bool {
+        self.cells == other.cells
+    }
+
+    pub fn copy_time(&mut self, from: &Self) {
+        if let Some(slot) = self.decoder.time_slot() {
+            self.cells[slot] = from.cells[slot];
+        }
+    }
+
     /// Sets the time of a record whose format has a place of its own for it.
     pub fn set_time(&mut self, cell: impl FnOnce(Converter) -> Cell) {
         if let Some(slot) = self.decoder.time_slot() {
@@ -78,6 +88,15 @@ pub(crate) struct Records<'a> {
     decoded: Decoded,
 }
 
+/// How far a batch had got.
+#[derive(Clone, Copy)]
+pub(crate) struct Mark {
+    records: usize,
+    rejected: usize,
+    unreadable: usize,
+    problems: usize,
+}
+
 impl<'a> Records<'a> {
     pub fn new(decoder: &'a Decoder) -> Self {
         let columns = decoder.slots.iter().map(|_| Vec::with_capacity(FEW_RECORDS)).collect();
@@ -109,6 +128,25 @@ impl<'a> Records<'a> {
         self.decoder.limits.check_records(self.next_number())?;
         self.decoded.flaws.reject(line, reason);
         Ok(())
+    }
+
+    pub fn mark(&self) -> Mark {
+        let Decoded { batch, flaws, .. } = &self.decoded;
+        Mark {
+            records: batch.records,
+            rejected: flaws.rejected,
+            unreadable: flaws.unreadable,
+            problems: flaws.problems.len(),
+        }
+    }
+
+    /// Takes back all that has come since.
+    pub fn rewind(&mut self, mark: Mark) {
+        let Decoded { batch, flaws, times } = &mut self.decoded;
+        (batch.records, flaws.rejected, flaws.unreadable) = (mark.records, mark.rejected, mark.unreadable);
+        batch.columns.iter_mut().for_each(|column| column.truncate(mark.records));
+        times.lines.truncate(mark.records);
+        flaws.problems.truncate(mark.problems);
     }
 
     pub fn finish(self) -> Decoded {

@@ -33,6 +33,12 @@ pub(crate) enum Time {
 
 impl Time {
     pub fn parse(text: &[u8]) -> Option<Self> {
+        let append = |whole: i64, byte: &u8| {
+            whole.checked_mul(10)?.checked_add(char::from(*byte).to_digit(10)?.into())
+        };
+        if let Some(whole) = text.iter().try_fold(0, append).filter(|_| !text.is_empty()) {
+            return Self::of_number(whole);
+        }
         if let Ok(thousandths) = Decimal::round(text, 3) {
             return match thousandths.units / 1000 / EARLIEST_UNIX_S {
                 ..=0 => Some(Self::Duration(thousandths.units)),

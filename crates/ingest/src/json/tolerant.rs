@@ -14,6 +14,10 @@ use crate::escapes;
 /// JavaScript writes one for a string that was cut inside an emoji, and Python for a byte that is not UTF-8.
 pub(crate) fn mend_escapes(text: &mut Cow<'_, [u8]>) {
     const UNIT_BYTES: usize = br"\u0000".len();
+    let has = |escape: &&[u8; 2]| memchr::memmem::find(text, *escape).is_some();
+    if memchr::memchr(b'\\', text).is_none() || ![br"\u", br"\x", br"\v"].iter().any(has) {
+        return;
+    }
     let unit = |at: usize| {
         let digits = text.get(at..at + UNIT_BYTES)?.strip_prefix(br"\u")?;
         u16::from_str_radix(str::from_utf8(digits).ok()?, 16).ok()

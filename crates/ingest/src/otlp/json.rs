@@ -2,42 +2,139 @@
 
 use std::borrow::Cow;
 
-use jiter::Jiter;
+use jiter::{Jiter, Peek};
 use serde_json::json;
 
-use super::{Item, Member, Syntax, Walk, malformed};
-use crate::DecodeError;
-use crate::json::{skip_space, text_of, value_length};
+use super::syntax::{Cursor, Item, Member, Walk, malformed};
+use crate::json::{Scalar, skip_space, text_of, value_length};
 
-pub(crate) struct Json;
+/// The rest of the request, from the first byte of a value.
+#[derive(Clone, Copy)]
+pub(crate) struct Json<'a>(&'a [u8]);
 
-impl Syntax for Json {
-    fn visit<'a>(
-        message: &'a [u8],
-        wanted: &[Member],
-        mut visit: impl FnMut(Member, Item<'a>) -> Walk,
+impl<'a> Cursor<'a> for Json<'a> {
+    fn request(body: &'a [u8], read: impl FnOnce(&mut Self) -> Walk) -> Walk {
+        let mut request = Self(skip_space(body));
+        read(&mut request)?;
+        if request.0.is_empty() { Ok(()) } else { Err(malformed("there is more after the end of a message")) }
+    }
+
+    #[inline(always)]
+    fn members<const N: usize>(
+        &mut self,
+        wanted: [Member; N],
+        mut visit: impl FnMut(Member, &mut Self) -> Walk,
     ) -> Walk {
-        let after = each_element(skip_space(message), *b"{}", |rest| {
-            let key = take_value(rest).ok().filter(|key| key.starts_with(b"\""));
-            let (key, value) =
-                key.zip(rest.strip_prefix(b":")).ok_or_else(|| malformed("expected a key and `:`"))?;
-            let key = content(key)?;
-            *rest = skip_space(value);
+        self.expect(b"{")?;
+        let mut has_member = !self.0.starts_with(b"}");
+        while has_member {
+            let member = self.key(wanted)?;
+            self.expect(b":")?;
             // A repeated member is an array, and a null one is not there.
-            match wanted.iter().find(|member| is_name(&key, member.1.as_bytes())) {
-                Some(&member) if rest.starts_with(b"[") => {
-                    *rest = each_element(rest, *b"[]", |rest| {
-                        visit(member, Item::Bytes(content(take_value(rest)?)?))
-                    })?;
-                    Ok(())
+            if let Some(member) = member.filter(|_| !self.0.starts_with(b"null")) {
+                let is_array = self.pass(b"[");
+                let mut has_value = !self.0.starts_with(b"]");
+                while has_value {
+                    visit(member, self)?;
+                    has_value = is_array && self.pass(b",");
                 }
-                Some(&member) if !rest.starts_with(b"null") => {
-                    visit(member, Item::Bytes(content(take_value(rest)?)?))
+                if is_array {
+                    self.expect(b"]")?;
                 }
-                _ => take_value(rest).map(drop),
+            } else {
+                self.skip()?;
             }
-        })?;
-        if after.is_empty() { Ok(()) } else { Err(malformed("there is more after the end of a message")) }
+            has_member = self.pass(b",");
+        }
+        self.expect(b"}")
+    }
+
+    #[inline(always)]
+    fn usual_entry(&mut self) -> Option<(&'a [u8], Self)> {
+        let mut rest = *self;
+        (rest.pass(br#"{"key":"#)).then_some(())?;
+        let (Scalar::PlainString, key) = rest.scalar()? else { return None };
+        (rest.pass(b",") && rest.pass(br#""value":"#)).then_some(())?;
+        let value = rest;
+        (rest.pass(br#"{"stringValue":"#)
+            || rest.pass(br#"{"intValue":"#)
+            || rest.pass(br#"{"doubleValue":"#))
+        .then_some(())?;
+        rest.scalar()?;
+        rest.pass(b"}}").then_some(())?;
+        *self = rest;
+        Some((&key[1..key.len() - 1], value))
+    }
+
+    #[inline(always)]
+    fn item(&mut self) -> Walk<Item<'a>> {
+        Ok(Item::Bytes(match self.scalar() {
+            Some((scalar, written)) => scalar.content(written),
+            None => match self.any_value()? {
+                written @ [b'"', ..] => text_of(&mut Jiter::new(written), Peek::String).map_err(malformed)?,
+                written => written.into(),
+            },
+        }))
+    }
+
+    fn skip(&mut self) -> Walk {
+        if self.scalar().is_some() { Ok(()) } else { self.any_value().map(drop) }
+    }
+}
+
+impl<'a> Json<'a> {
+    /// Steps over these bytes and any space after them, if they come next.
+    #[inline(always)]
+    fn pass(&mut self, token: &[u8]) -> bool {
+        self.0.strip_prefix(token).map(|rest| self.0 = skip_space(rest)).is_some()
+    }
+
+    #[inline(always)]
+    fn expect(&mut self, token: &[u8; 1]) -> Walk {
+        #[cold]
+        fn lacks(token: u8, rest: &[u8]) -> Walk {
+            Err(malformed(match &rest[..rest.len().min(20)] {
+                [] => "the JSON is cut short".to_owned(),
+                next => {
+                    format!("expected `{}` before `{}`", char::from(token), String::from_utf8_lossy(next))
+                }
+            }))
+        }
+        if self.pass(token) { Ok(()) } else { lacks(token[0], self.0) }
+    }
+
+    #[inline(always)]
+    fn key<const N: usize>(&mut self, wanted: [Member; N]) -> Walk<Option<Member>> {
+        let Some(inside) = self.0.strip_prefix(b"\"") else { return self.expect(b"\"").map(|()| None) };
+        for member in wanted {
+            if let Some([b'"', rest @ ..]) = inside.strip_prefix(member.1.as_bytes()) {
+                self.0 = skip_space(rest);
+                return Ok(Some(member));
+            }
+        }
+        self.other_key(&wanted)
+    }
+
+    fn other_key(&mut self, wanted: &[Member]) -> Walk<Option<Member>> {
+        let key = Some(self.text()?).filter(|key| key.contains(&b'_') || matches!(key, Cow::Owned(_)));
+        Ok(key.and_then(|key| wanted.iter().copied().find(|member| is_name(&key, member.1.as_bytes()))))
+    }
+
+    #[inline(always)]
+    fn scalar(&mut self) -> Option<(Scalar, &'a [u8])> {
+        Scalar::at(self.0, 0).map(|(scalar, length)| (scalar, self.take(length)))
+    }
+
+    #[inline(never)]
+    fn any_value(&mut self) -> Walk<&'a [u8]> {
+        value_length(self.0).map(|length| self.take(length)).map_err(malformed)
+    }
+
+    #[inline(always)]
+    fn take(&mut self, length: usize) -> &'a [u8] {
+        let (value, rest) = self.0.split_at(length);
+        self.0 = skip_space(rest);
+        value
     }
 }
 
@@ -47,42 +144,6 @@ fn is_name(key: &[u8], name: &[u8]) -> bool {
         letter.is_ascii_uppercase().then_some(b'_').into_iter().chain([letter.to_ascii_lowercase()])
     });
     key == name || (key.len() > name.len() && snake.eq(key.iter().copied()))
-}
-
-/// Has `take` take each element of the object or array that `text` starts with, and gives what follows that.
-fn each_element<'a>(
-    text: &'a [u8],
-    [open, close]: [u8; 2],
-    mut take: impl FnMut(&mut &'a [u8]) -> Walk,
-) -> Result<&'a [u8], DecodeError> {
-    let past = |text: &'a [u8], byte: u8| {
-        text.strip_prefix(&[byte])
-            .map(skip_space)
-            .ok_or_else(|| malformed(format!("expected `{}`", char::from(byte))))
-    };
-    let mut rest = past(text, open)?;
-    let mut more = !rest.starts_with(&[close]);
-    while more {
-        take(&mut rest)?;
-        more = rest.starts_with(b",");
-        rest = skip_space(&rest[usize::from(more)..]);
-    }
-    past(rest, close)
-}
-
-/// A value as it is written. A flaw inside it is found only by whoever reads it, and so costs one record at most.
-fn take_value<'a>(rest: &mut &'a [u8]) -> Result<&'a [u8], DecodeError> {
-    let (value, after) = rest.split_at(value_length(rest).map_err(malformed)?);
-    *rest = skip_space(after);
-    Ok(value)
-}
-
-/// A string's content, or any other value as it is written.
-fn content(value: &[u8]) -> Result<Cow<'_, [u8]>, DecodeError> {
-    if !value.starts_with(b"\"") {
-        return Ok(Cow::Borrowed(value));
-    }
-    text_of(&mut Jiter::new(value), jiter::Peek::String).map_err(malformed)
 }
 
 /// A `google.rpc.Status`.
