@@ -1,33 +1,30 @@
 //! The escapes that nginx and Apache put into a log, and those that JSON needs.
 
-/// Appends `"name":"…",`, with the content that `write` gives it.
-#[inline]
-pub(crate) fn write_member(name: &str, out: &mut Vec<u8>, write: impl FnOnce(&mut Vec<u8>)) {
-    out.push(b'"');
-    out.extend_from_slice(name.as_bytes());
-    out.extend_from_slice(b"\":\"");
-    write(out);
-    out.extend_from_slice(b"\",");
-}
+use std::borrow::Cow;
+
+use crate::scan::{self, Chunk};
 
 /// Appends bytes as the content of a JSON string.
 pub(crate) fn write_bytes(bytes: &[u8], out: &mut Vec<u8>) {
     bytes.iter().for_each(|&byte| write_byte(byte, out));
 }
 
-/// Appends `text`, in which a backslash begins an escape, as the content of a JSON string.
-pub(crate) fn write_escaped(mut text: &[u8], out: &mut Vec<u8>) {
-    while let Some(at) = text.iter().position(needs_escape) {
-        out.extend_from_slice(&text[..at]);
-        let (byte, length) = unescape(&text[at..]).unwrap_or((text[at], 1));
-        write_byte(byte, out);
-        text = &text[at + length..];
+/// What a log's value stands for. A backslash that begins no escape stands for itself.
+#[inline]
+pub(crate) fn unescaped(mut text: &[u8]) -> Cow<'_, [u8]> {
+    if memchr::memchr(b'\\', text).is_none() {
+        return text.into();
     }
-    out.extend_from_slice(text);
+    let next = || {
+        let (byte, length) = unescape(text).unwrap_or((*text.first()?, 1));
+        text = &text[length..];
+        Some(byte)
+    };
+    std::iter::from_fn(next).collect()
 }
 
 /// Appends one byte of a JSON string's content.
-pub(crate) fn write_byte(byte: u8, out: &mut Vec<u8>) {
+fn write_byte(byte: u8, out: &mut Vec<u8>) {
     match byte {
         b'"' | b'\\' => out.extend([b'\\', byte]),
         ..b' ' => out.extend(format!("\\u{byte:04x}").bytes()),
@@ -55,17 +52,9 @@ pub(crate) fn unescape(text: &[u8]) -> Option<(u8, usize)> {
 
 /// How much of `text` can be one escaped value, which has no bare quote and no control character.
 pub(crate) fn value_length(text: &[u8]) -> usize {
-    let mut at = 0;
-    while let Some(found) = text[at..].iter().position(needs_escape) {
-        at += found;
-        if text[at] != b'\\' {
-            return at;
-        }
-        at += unescape(&text[at..]).map_or(1, |(_, length)| length);
+    let mut at = scan::find(text, 0, Chunk::specials);
+    while text.get(at) == Some(&b'\\') {
+        at = scan::find(text, at + unescape(&text[at..]).map_or(1, |(_, length)| length), Chunk::specials);
     }
-    text.len()
-}
-
-fn needs_escape(byte: &u8) -> bool {
-    matches!(byte, b'"' | b'\\' | ..b' ')
+    at
 }

@@ -12,6 +12,8 @@ pub enum Format {
     Ndjson,
     /// A JSON array of objects, or objects one after another.
     Json,
+    /// The lines of an access log, in text or JSON, which may be in a container's envelopes.
+    Log,
     /// An Arrow IPC stream.
     Arrow,
     /// An OTLP logs request in protobuf.
@@ -21,6 +23,9 @@ pub enum Format {
 }
 
 impl Format {
+    /// The `Content-Type` of [`Self::Log`].
+    pub const LOG_TYPE: &str = "text/x-log";
+
     /// The format that a `Content-Type` names on the records endpoint.
     pub fn of_records(content_type: Option<&str>) -> Result<Self, DecodeError> {
         match media_type(content_type).as_str() {
@@ -32,31 +37,32 @@ impl Format {
             | "text/plain"
             | "application/x-www-form-urlencoded" => Ok(Self::Ndjson),
             "application/json" => Ok(Self::Json),
+            Self::LOG_TYPE => Ok(Self::Log),
             "application/vnd.apache.arrow.stream" => Ok(Self::Arrow),
             other => Err(DecodeError::Unsupported {
                 what: format!("Content-Type `{other}`"),
-                instead: "application/x-ndjson, application/json or application/vnd.apache.arrow.stream",
+                instead: "application/x-ndjson, application/json, text/x-log or application/vnd.apache.arrow.stream",
             }),
         }
     }
 
-    /// The format of a file that holds a body, by its name and how it starts. `None` for a log with a record on each line.
-    pub fn of_file(path: &Path, start: &[u8]) -> Option<Self> {
+    /// The format of a file, by its name and how it starts.
+    pub fn of_file(path: &Path, start: &[u8]) -> Self {
         if path.extension().is_some_and(|it| it == "pb" || it == "binpb" || it == "protobuf") {
-            return Some(Self::OtlpProtobuf);
+            return Self::OtlpProtobuf;
         }
         if start.starts_with(&arrow::CONTINUATION) || start.starts_with(arrow::FILE_MAGIC) {
-            return Some(Self::Arrow);
+            return Self::Arrow;
         }
         let start = skip_space(start.strip_prefix(BYTE_ORDER_MARK).unwrap_or(start));
-        let (first, rest) = start.split_first()?;
-        let goes_on_with = |text: &str| skip_space(rest).starts_with(text.as_bytes());
-        match first {
-            b'[' if goes_on_with("{") || goes_on_with("]") => Some(Self::Json),
-            b'{' if goes_on_with("\"resourceLogs\"") || goes_on_with("\"resource_logs\"") => {
-                Some(Self::OtlpJson)
+        let goes_on_with = |text: &str| skip_space(&start[1..]).starts_with(text.as_bytes());
+        match start.first() {
+            Some(b'[') if goes_on_with("{") || goes_on_with("]") => Self::Json,
+            Some(b'{') if goes_on_with("\"resourceLogs\"") || goes_on_with("\"resource_logs\"") => {
+                Self::OtlpJson
             }
-            _ => json::is_indented(start).then_some(Self::Json),
+            _ if json::is_indented(start) => Self::Json,
+            _ => Self::Log,
         }
     }
 

@@ -30,6 +30,11 @@ impl Chunk {
     }
 
     #[inline(always)]
+    pub fn equal_to(self, byte: u8) -> u32 {
+        self.same_as(Self(u8x16::splat(byte)))
+    }
+
+    #[inline(always)]
     pub fn non_digits(self) -> u32 {
         (!at_most(self.0 - u8x16::splat(b'0'), 9)).to_bitmask()
     }
@@ -51,7 +56,7 @@ fn at_most(bytes: u8x16, limit: u8) -> u8x16 {
 #[inline(always)]
 pub(crate) fn find(text: &[u8], mut at: usize, test: impl Fn(Chunk) -> u32) -> usize {
     #[cold]
-    fn near_end(rest: &[u8], test: impl Fn(Chunk) -> u32) -> usize {
+    fn in_short(rest: &[u8], test: impl Fn(Chunk) -> u32) -> usize {
         let [first, second] = Chunk::padded_pair(rest);
         (test(first) | test(second) << WIDTH).trailing_zeros() as usize
     }
@@ -62,7 +67,10 @@ pub(crate) fn find(text: &[u8], mut at: usize, test: impl Fn(Chunk) -> u32) -> u
         }
         at += STEP;
     }
-    at + near_end(&text[at..], test)
+    let last = text.len().saturating_sub(STEP);
+    let Some([first, second]) = Chunk::pair(text, last) else { return at + in_short(&text[at..], test) };
+    let found = u64::from(test(first) | test(second) << WIDTH) | 1 << STEP;
+    at + (found >> (at - last)).trailing_zeros() as usize
 }
 
 /// Some bytes, ready to be compared.

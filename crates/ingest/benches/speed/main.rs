@@ -66,9 +66,7 @@ fn main() {
     ] {
         let format: LogFormat = text.parse().unwrap();
         let bodies = Vec::from_iter(flat.chunks(BATCH).map(|records| bodies::text(text, records, random)));
-        measure(name, &bodies, |body| {
-            of_text.decode(Format::Ndjson, plain, &format.to_ndjson(body).ndjson).unwrap()
-        });
+        measure(name, &bodies, |body| of_text.decode_log(&format, plain, body).unwrap());
     }
     for (name, source) in [("Summing 2 plain rules", TWO_RULES), ("Summing 64 plain rules", &many_rules())] {
         let rules = RuleSet::parse(source).unwrap();

@@ -22,7 +22,7 @@ const MAX_LINKS_IN_NEST: usize = 128;
 const NO_LINK: usize = usize::MAX;
 
 /// What has been learnt of records. It holds for one decoder's paths.
-#[derive(Debug, Default)]
+#[derive(Debug)]
 struct Familiar {
     /// The first stands for the start of a record.
     links: Vec<Link>,
@@ -160,12 +160,12 @@ pub(crate) struct Pool(Mutex<Vec<Familiar>>);
 /// It goes back to its pool when it is dropped.
 pub(crate) struct Lent<'a> {
     pool: &'a Pool,
-    familiar: Familiar,
+    familiar: Option<Familiar>,
 }
 
 impl Pool {
     pub fn lend(&self) -> Lent<'_> {
-        Lent { pool: self, familiar: self.idle().pop().unwrap_or_else(Familiar::new) }
+        Lent { pool: self, familiar: self.idle().pop().or_else(|| Some(Familiar::new())) }
     }
 
     fn idle(&self) -> MutexGuard<'_, Vec<Familiar>> {
@@ -176,14 +176,13 @@ impl Pool {
 impl Lent<'_> {
     /// See [`Familiar::read`].
     pub fn read<'a>(&mut self, text: &'a [u8], row: &mut Row) -> Option<&'a [u8]> {
-        self.familiar.read(text, row)
+        self.familiar.as_mut()?.read(text, row)
     }
 }
 
 impl Drop for Lent<'_> {
     fn drop(&mut self) {
-        if !self.familiar.is_full() {
-            self.pool.idle().push(std::mem::take(&mut self.familiar));
-        }
+        let familiar = self.familiar.take().filter(|it| !it.is_full());
+        self.pool.idle().extend(familiar);
     }
 }

@@ -8,8 +8,8 @@ use serde::Deserialize;
 use serde_json::Value;
 
 use super::{content, lines};
-use crate::escapes;
-use crate::json::skip_space;
+use crate::json;
+use crate::records::Row;
 
 /// One line of a container's log file.
 pub(super) struct Envelope<'a> {
@@ -86,24 +86,23 @@ impl<'a> Envelope<'a> {
         })
     }
 
-    /// Adds the envelope's own fields to the object at `out[start..]`, which was made of `line`. They go first, so that
-    /// the record's own win.
-    pub fn add_members(&self, line: &[u8], out: &mut Vec<u8>, start: usize) {
-        if out.get(start) != Some(&b'{') {
-            return;
-        }
-        let own = out.split_off(start + 1);
-        let stream: &[u8] = [b"stdout", b"stderr"][self.stream as usize];
-        let mut member =
-            |name, value| escapes::write_member(name, out, |out| escapes::write_bytes(value, out));
-        member("time", self.time);
-        member("stream", stream);
+    /// Sets the envelope's own fields, for the record in its whole `line`.
+    pub fn give_fields(&self, line: &[u8], row: &mut Row) {
+        let paths = &row.decoder.paths;
+        let mut set = |name: &[u8], value| {
+            if let Some(place) = paths.follow(paths.root(), name) {
+                row.set(place, |slot| slot.text(value));
+            }
+        };
+        set(b"time", self.time);
+        set(b"stream", [b"stdout", b"stderr"][self.stream as usize]);
         if let Runtime::Docker { attrs } = &self.runtime {
-            member("log", line);
-            out.extend(attrs.iter().flat_map(|attrs| format!("\"attrs\":{attrs},").into_bytes()));
+            set(b"log", line);
+            if let Some(attrs) = attrs.as_ref().filter(|_| paths.root().follow(b"attrs").is_some()) {
+                // It has been read as JSON once already.
+                _ = json::read_record(format!(r#"{{"attrs":{attrs}}}"#).as_bytes(), row);
+            }
         }
-        out.pop_if(|_| skip_space(&own).starts_with(b"}"));
-        out.extend(own);
     }
 }
 

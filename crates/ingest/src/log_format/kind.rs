@@ -135,6 +135,16 @@ impl Kind {
         if self.is_clients() { Self::Text } else { Self::Path }
     }
 
+    /// What its values are made of, unless they are texts or times.
+    #[inline]
+    pub fn item(self) -> Option<Item> {
+        match self {
+            Self::One(item) | Self::Upstreams(item) => Some(item),
+            Self::BodyBytes | Self::ThreeDigits => Some(Item::Whole),
+            _ => None,
+        }
+    }
+
     pub fn is_text(self) -> bool {
         self.is_clients() || matches!(self, Self::Path | Self::Own)
     }
@@ -202,8 +212,29 @@ impl Kind {
 }
 
 impl Item {
+    const ALL: [Self; 9] = {
+        use Item::*;
+        [Status, Whole, Seconds, Number, Keyword, Address, Peer, Word, AnyWord]
+    };
+
+    /// Whether it [has](Self::has) a byte that neither begins an escape nor may end a value or a format.
+    #[inline(always)]
+    pub fn has_plainly(self, byte: u8) -> bool {
+        static PLAIN: [[bool; 256]; Item::ALL.len()] = {
+            let (mut plain, mut at) = ([[false; 256]; Item::ALL.len()], 0);
+            while at < 256 * Item::ALL.len() {
+                let (item, byte) = (Item::ALL[at / 256], at.to_le_bytes()[0]);
+                plain[item as usize][at % 256] =
+                    item.has(byte) && !matches!(byte, b'"' | b'\\' | b',' | b';' | b'|');
+                at += 1;
+            }
+            plain
+        };
+        PLAIN[self as usize][usize::from(byte)]
+    }
+
     #[inline]
-    fn has(self, byte: u8) -> bool {
+    pub const fn has(self, byte: u8) -> bool {
         match self {
             Self::Status | Self::Whole => matches!(byte, b'0'..=b'9' | b'-' | b'+'),
             Self::Seconds | Self::Number => matches!(byte, b'0'..=b'9' | b'-' | b'+' | b'.'),

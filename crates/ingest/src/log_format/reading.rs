@@ -5,17 +5,21 @@
 
 use std::ops::Range;
 
+use super::forced::{self, End};
 use super::kind::{Item, Kind, is_number};
 use super::template::{Escape, Template, Variable};
 use crate::{escapes, upstreams};
 
 /// What may stand between a format's end and a further field.
 const SEPARATORS: &[u8] = b" \t,;|";
-/// A line in which one variable can end in more places than this is taken to have several readings. That keeps the work
-/// linear in the line's length, whatever a client puts into it.
+/// A line in which one variable can end in more places than this is taken to have several readings.
 const MAX_ENDS: usize = 64;
+/// So is one whose bytes have been looked at this often. That keeps the work linear in a body's length, whatever its
+/// format is and whatever a client puts into it.
+const MAX_LOOKS: usize = 512;
 
 /// Why a line was not read, with the index of the variable at fault.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Unread {
     NoReading(usize),
     SeveralReadings(usize),
@@ -31,6 +35,7 @@ pub(super) struct Reader {
     latest_ends: Vec<usize>,
     values: Vec<Range<usize>>,
     pass: Pass,
+    looks_left: usize,
 }
 
 /// Which readings are followed.
@@ -73,6 +78,42 @@ impl Step {
 impl Reader {
     /// Where each variable's value lies in the line.
     pub fn read(&mut self, template: &Template, line: &[u8]) -> Result<&[Range<usize>], Unread> {
+        if self.follow_forced(template, line).is_some() {
+            debug_assert_eq!(
+                Self::default().follow_all(template, line),
+                Ok(&self.values[..]),
+                "{}",
+                line.escape_ascii()
+            );
+            return Ok(&self.values);
+        }
+        self.follow_all(template, line)
+    }
+
+    /// `None` says nothing of how many readings the line has.
+    fn follow_forced(&mut self, template: &Template, line: &[u8]) -> Option<()> {
+        let mut start = (template.prefix.is_empty() || line.starts_with(&template.prefix))
+            .then_some(template.prefix.len())?;
+        self.values.clear();
+        for (index, variable) in template.variables.iter().enumerate() {
+            let end = match forced::end(variable, template.escape, line, start)? {
+                End::Only(end) => end,
+                End::First(end) => {
+                    latest_ends(&template.variables[index..], line).last().filter(|&latest| latest == end)?
+                }
+            };
+            (variable.ends_at(line, end) && variable.kind.fits(&line[start..end], end - start))
+                .then_some(())?;
+            self.values.push(start..end);
+            start = end + variable.end.len();
+        }
+        let (last, value) = (template.variables.last()?, &line[self.values.last()?.clone()]);
+        (can_end_format(last, value, &line[start..]) && !may_hold_further_fields(template, value))
+            .then_some(())
+    }
+
+    #[inline(never)]
+    fn follow_all(&mut self, template: &Template, line: &[u8]) -> Result<&[Range<usize>], Unread> {
         match self.follow(template, line, Pass::All) {
             Err(several @ Unread::SeveralReadings(_)) => {
                 self.follow(template, line, Pass::TieBreak).or(Err(several))?
@@ -86,7 +127,7 @@ impl Reader {
         if !line.starts_with(&template.prefix) {
             return Err(Unread::NoReading(0));
         }
-        self.pass = pass;
+        (self.pass, self.looks_left) = (pass, MAX_LOOKS * (line.len() + 1));
         self.steps.clear();
         self.latest_ends.clear();
         self.steps.push(Step { at: template.prefix.len(), from: 0, fork: None, upstreams: None });
@@ -130,12 +171,14 @@ impl Reader {
         let Step { at: start, fork, upstreams, .. } = self.steps[from];
         let (text, kind, end) = (&line[start..], variable.kind, &*variable.end);
         let (shortest, reach) = lengths(variable, template.escape, text);
+        self.look_at(reach, index)?;
         // Only a client can make the next value begin with the rest of a list's separator.
         let is_whole_list = matches!(kind, Kind::Upstreams(_)) && next.is_none_or(|it| !it.kind.is_clients());
-        for length in (shortest..reach + 1).filter(|&length| begins_with(&text[length..], end)) {
+        for length in (shortest..reach + 1).filter(|&length| variable.ends_at(text, length)) {
             if self.steps.len() > first && start + length > self.latest_end(template, index, line) {
                 break;
             }
+            self.look_at(length + self.steps.len() - first, index)?;
             let (value, after) = text.split_at(length);
             if next.is_none() && !can_end_format(variable, value, &after[end.len()..])
                 || !kind.fits(value, reach)
@@ -158,13 +201,14 @@ impl Reader {
         Ok(())
     }
 
+    fn look_at(&mut self, bytes: usize, index: usize) -> Result<(), Unread> {
+        self.looks_left = self.looks_left.checked_sub(bytes).ok_or(Unread::SeveralReadings(index))?;
+        Ok(())
+    }
+
     fn latest_end(&mut self, template: &Template, index: usize, line: &[u8]) -> usize {
         if self.latest_ends.is_empty() {
-            let mut rest = line;
-            for Variable { end, .. } in template.variables.iter().rev() {
-                rest = &rest[..(0..rest.len() + 1).rfind(|&at| begins_with(&rest[at..], end)).unwrap_or(0)];
-                self.latest_ends.push(rest.len());
-            }
+            self.latest_ends.extend(latest_ends(&template.variables, line));
             self.latest_ends.reverse();
         }
         self.latest_ends[index]
@@ -198,18 +242,18 @@ fn lengths(variable: &Variable, escape: Escape, text: &[u8]) -> (usize, usize) {
         (_, None, Escape::None) if variable.end.is_empty() => exactly(text.len()),
         (_, None, _) if variable.end.is_empty() => exactly(memchr::memchr(b'\t', text).unwrap_or(text.len())),
         (_, None, Escape::None) => (0, text.len()),
-        // Apache's way to write the empty name, which any client can give.
-        (Kind::User | Kind::Text, ..) if variable.name == "remote_user" && text.starts_with(b"\"\" ") => {
-            exactly(2)
-        }
+        _ if variable.is_apaches_empty_user(text) => exactly(2),
         (_, None, Escape::Backslash) => escaped(text),
     }
 }
 
-/// Faster than `starts_with` for the few bytes between two variables.
+/// For each of a format's last `variables`, from the very last back, the last place at which it leaves room for the others.
 #[inline]
-fn begins_with(text: &[u8], start: &[u8]) -> bool {
-    text.len() >= start.len() && start.iter().zip(text).all(|(one, other)| one == other)
+fn latest_ends(variables: &[Variable], mut line: &[u8]) -> impl Iterator<Item = usize> {
+    variables.iter().rev().map(move |variable| {
+        line = &line[..(0..line.len() + 1).rfind(|&at| variable.ends_at(line, at)).unwrap_or(0)];
+        line.len()
+    })
 }
 
 /// Whether the `rest` of a line, after the format's last variable and its end, is nothing or further fields.
@@ -234,4 +278,79 @@ fn may_hold_further_fields(template: &Template, value: &[u8]) -> bool {
     let last_word = separator.and_then(|&it| memchr::memrchr(it, value)).map(|at| &value[at + 1..]);
     last_word.is_some_and(|word| word == b"-" || is_number(word) && last.name != "http_user_agent")
         || template.escape == Escape::Backslash && escapes::value_length(value) < value.len()
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::prelude::*;
+
+    use super::*;
+
+    const NAMES: [&str; 12] = [
+        "status",
+        "request_time",
+        "host",
+        "remote_addr",
+        "remote_logname",
+        "remote_user",
+        "upstream_addr",
+        "upstream_status",
+        "time_iso8601",
+        "uri",
+        "http_x",
+        "own",
+    ];
+    const ENDS: [&str; 16] =
+        [" ", " ", " ", "", "\t", ",", ", ", " : ", ":", "-", "\"", "\" \"", " \"", "] ", "a", "\\"];
+    const PIECES: [&str; 9] = [
+        "200",
+        "0.1",
+        "-",
+        "a",
+        "~",
+        "\"\"",
+        "\\\"",
+        "\\x22",
+        "a value that takes more than one step to scan",
+    ];
+
+    #[test]
+    fn the_short_cut_finds_only_what_following_every_reading_finds() {
+        let (random, mut taken) = (&mut StdRng::seed_from_u64(1), 0);
+        for _ in 0..20_000 {
+            let variable = |random: &mut StdRng| {
+                format!("${{{}}}{}", NAMES.choose(random).unwrap(), ENDS.choose(random).unwrap())
+            };
+            let format = String::from_iter((0..random.random_range(1..5)).map(|_| variable(random)));
+            let template = Template::parse(
+                &format,
+                *[Escape::Backslash, Escape::None].choose(random).unwrap(),
+                Kind::Own,
+            )
+            .unwrap();
+            for _ in 0..20 {
+                let mut line = template.ordinary_line(random.random_range(0..3));
+                for _ in 0..random.random_range(0..4) {
+                    let (at, pieces) =
+                        (random.random_range(0..=line.len()), *[&ENDS[..], &PIECES].choose(random).unwrap());
+                    line.splice(
+                        at..line.len().min(at + random.random_range(0..2)),
+                        pieces.choose(random).unwrap().bytes(),
+                    );
+                }
+                let (mut quick, mut plain) = (Reader::default(), Reader::default());
+                if quick.follow_forced(&template, &line).is_some() {
+                    assert_eq!(
+                        plain.follow_all(&template, &line),
+                        Ok(&quick.values[..]),
+                        "{format} {:?}: {}",
+                        template.escape,
+                        line.escape_ascii()
+                    );
+                    taken += 1;
+                }
+            }
+        }
+        assert!(taken > 50_000, "{taken}");
+    }
 }

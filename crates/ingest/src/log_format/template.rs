@@ -113,6 +113,19 @@ impl Template {
 }
 
 impl Variable {
+    /// Whether the text that follows it in the format is at this place of a line.
+    #[inline(always)]
+    pub fn ends_at(&self, line: &[u8], at: usize) -> bool {
+        // For so few bytes, this is faster than `starts_with`.
+        line.len() >= at + self.end.len() && self.end.iter().zip(&line[at..]).all(|(one, other)| one == other)
+    }
+
+    /// Apache writes `""` for the empty name, which any client can give.
+    #[inline(always)]
+    pub fn is_apaches_empty_user(&self, text: &[u8]) -> bool {
+        text.starts_with(b"\"\" ") && self.name == "remote_user"
+    }
+
     /// Whether it is a list that is followed by one of its own separators.
     fn is_open_list(&self) -> bool {
         matches!(self.kind, Kind::Upstreams(_)) && upstreams::after_separator(&self.end).is_some()

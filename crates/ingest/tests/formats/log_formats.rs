@@ -1,14 +1,73 @@
 //! Access logs as nginx and Apache write them.
 
 use proptest::prelude::*;
-use safezone_ingest::{LogFormat, LogFormatError, Misfit, whole_records_len};
+use safezone_ingest::{Decoded, Decoder, Encoding, Limits, LogFormat, LogFormatError, whole_records_len};
+use safezone_rules::RuleSet;
 use serde_json::{Value, json};
 
-/// The records of a log, with a null for each line that cannot be read.
+#[derive(Debug, PartialEq)]
+enum Misfit {
+    NoReading(String),
+    SeveralReadings(String),
+    CutShort,
+}
+
+/// The fields that a line may have beside its format's variables.
+const OTHER_PATHS: [&str; 10] = [
+    "time",
+    "request_method",
+    "request_uri",
+    "server_protocol",
+    "host_uri",
+    "stream",
+    "log",
+    "attrs.tag",
+    "code",
+    "x",
+];
+const OF_COMBINED: &str = "$remote_addr $remote_logname $remote_user $time_local $request $status $body_bytes_sent $http_referer $http_user_agent";
+
+/// The records of a log, with a null for each line that cannot be read. A variable that is absent is an empty text.
 fn read_all(format: &str, log: &str) -> (Vec<Value>, Option<Misfit>) {
-    let rewritten = format.parse::<LogFormat>().expect(format).to_ndjson(log.as_bytes());
-    let lines = str::from_utf8(&rewritten.ndjson).unwrap().lines();
-    (lines.map(|line| serde_json::from_str(line).unwrap()).collect(), rewritten.first_misfit)
+    let spelt = format
+        .replace("common", "combined")
+        .replace("vhost_", "$host ")
+        .replace("combined", OF_COMBINED)
+        .replace("${", "$");
+    let variables = spelt
+        .split('$')
+        .skip(1)
+        .filter_map(|it| it.split(|char: char| !char.is_alphanumeric() && char != '_').next());
+    let (variables, format) = (Vec::from_iter(variables), format.parse::<LogFormat>().expect(format));
+    let decode = |path: &str| {
+        let rules = RuleSet::parse(&format!("fields.it = {{ type = 'string', path = '{path}' }}")).unwrap();
+        Decoder::new(&rules, Limits::default())
+            .decode_log(&format, Encoding::Identity, log.as_bytes())
+            .unwrap()
+    };
+    let Decoded { batch, flaws, .. } = decode("none");
+    let mut records = vec![json!({}); batch.records];
+    for path in variables.iter().chain(&OTHER_PATHS) {
+        let (batch, absent) =
+            (decode(path).batch, (variables.contains(path) && !log.starts_with('{')).then_some(""));
+        for (record, &index) in records.iter_mut().zip(&batch.columns[0]) {
+            batch
+                .dictionary(0)
+                .get(index)
+                .or(absent)
+                .into_iter()
+                .for_each(|text| record[*path] = text.into());
+        }
+    }
+    records.resize(batch.records + flaws.rejected, Value::Null);
+    let misfit = flaws.problems.first().map(|it| {
+        match it.reason.split_once('$').map(|(_, rest)| (rest, rest.split_once(" ends"))) {
+            Some((_, Some((name, _)))) => Misfit::SeveralReadings(name.into()),
+            Some((name, None)) => Misfit::NoReading(name.into()),
+            None => it.reason.contains("cut short").then_some(Misfit::CutShort).expect(&it.reason),
+        }
+    });
+    (records, misfit)
 }
 
 fn read(format: &str, line: &str) -> Result<Value, Misfit> {
@@ -254,11 +313,15 @@ fn a_last_header_is_the_rest_of_the_line_unless_that_ends_as_a_further_field_wou
 }
 
 #[test]
+fn a_hole_that_is_longer_than_a_batch_is_no_record() {
+    assert_eq!(read_all("combined", &"\0".repeat(100)), (vec![], None));
+}
+
+#[test]
 fn dockers_own_fields_stay_beside_those_of_its_line() {
     let line = json!({"log": "a b\n", "stream": "stderr", "time": "2027-01-04T18:50:09Z"}).to_string();
     let line = line.replace(r#""time""#, r#""attrs":{"tag":"web"},"time""#);
-    let mut expected: Value = line.parse().unwrap();
-    expected["message"] = "a b".into();
+    let expected = json!({"log": "a b\n", "stream": "stderr", "time": "2027-01-04T18:50:09Z", "attrs.tag": "web", "message": "a b"});
     assert_eq!(read("$message", &line), Ok(expected));
 }
 
@@ -281,7 +344,7 @@ fn a_containers_lines_are_unwrapped_and_their_pieces_joined() {
         ];
         let (records, _) = read_all("combined", &lines.concat());
         let found: Value = records.iter().map(|record| json!([record["status"], record["time"]])).collect();
-        assert_eq!(found, json!([[200, TIME], [null, null], ["503", "04/Jan/2027:18:50:08 +0000"]]));
+        assert_eq!(found, json!([["200", TIME], ["503", "04/Jan/2027:18:50:08 +0000"], [null, null]]));
 
         assert_eq!(whole_records_len(lines.concat().as_bytes()), lines.concat().len());
         assert_eq!(whole_records_len(lines[..3].concat().as_bytes()), lines[0].len());
@@ -326,7 +389,7 @@ fn a_last_variable_is_not_cut_at_a_separator_of_its_own() {
 
 #[test]
 fn a_line_of_json_is_left_alone_and_one_that_does_not_fit_is_reported() {
-    assert_eq!(read("combined", r#"{"x": 1}"#), Ok(json!({"x": 1})));
+    assert_eq!(read("combined", r#"{"x": 1}"#), Ok(json!({"x": "1"})));
     assert_eq!(
         read("combined", "2027/01/04 18:50:08 [error] 7#7: no live upstreams"),
         Err(Misfit::NoReading("remote_user".into()))

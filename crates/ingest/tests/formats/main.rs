@@ -9,6 +9,7 @@ mod json;
 mod late;
 mod log_formats;
 mod nginx;
+mod one_pass;
 mod servers;
 mod strings;
 mod values;

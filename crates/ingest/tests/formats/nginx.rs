@@ -13,7 +13,7 @@ use std::process::{Child, Command};
 use std::time::{Duration, Instant};
 
 use rand::prelude::*;
-use safezone_ingest::{Decoded, Decoder, Encoding, Format, Limits, LogFormat, LogFormatError};
+use safezone_ingest::{Decoded, Decoder, Encoding, Limits, LogFormat, LogFormatError};
 use safezone_rules::RuleSet;
 
 const FORMATS: usize = 100;
@@ -225,13 +225,12 @@ fn check(seed: u64, totals: &mut Totals) {
             format => format.expect(directive),
         };
         for (request, line) in lines_of(&format!("f{nth}")).iter().enumerate() {
-            let (story, rewritten) =
-                (format!("seed {seed}\n{directive}\n{line}"), format.to_ndjson(line.as_bytes()));
+            let story = format!("seed {seed}\n{directive}\n{line}");
             let Decoded { batch, flaws, .. } =
-                decoder.decode(Format::Ndjson, Encoding::Identity, &rewritten.ndjson).unwrap();
+                decoder.decode_log(&format, Encoding::Identity, line.as_bytes()).unwrap();
             assert_eq!(batch.records + flaws.rejected, 1, "{story}");
             if flaws.rejected == 1 {
-                assert!(is_hostile(request) && !is_quoted, "{story}{:?}", rewritten.first_misfit);
+                assert!(is_hostile(request) && !is_quoted, "{story}{:?}", flaws.problems);
                 totals.rejected_lines += 1;
                 continue;
             }

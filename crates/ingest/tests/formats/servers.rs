@@ -3,7 +3,7 @@
 //! Apache 2.4, HAProxy 2.6 and Caddy 2.6 wrote the samples, for the same six requests: a GET, a HEAD, one that fails, one with
 //! odd bytes in its path and agent, the start of a TLS handshake, and a path with a space. Caddy logs only the first four.
 
-use safezone_ingest::{Decoder, Encoding, Format, LogFormat};
+use safezone_ingest::{Decoder, Encoding};
 use safezone_rules::RuleSet;
 
 const AGENT: &str = "a \"b\" \\ \tc é\u{fffd}";
@@ -11,9 +11,8 @@ const AGENT: &str = "a \"b\" \\ \tc é\u{fffd}";
 /// Each record's value at a path, and how many lines were rejected. Every record must have a time.
 fn column(format: &str, log: &str, path: &str) -> (Vec<String>, usize) {
     let rules = RuleSet::parse(&format!("fields.it = {{ type = 'string', path = '{path}' }}")).unwrap();
-    let ndjson = format.parse::<LogFormat>().unwrap().to_ndjson(log.as_bytes()).ndjson;
-    let decoded = Decoder::replaying(&rules, if log.contains("\"ts\"") { "ts" } else { "time" });
-    let decoded = decoded.decode(Format::Ndjson, Encoding::Identity, &ndjson).unwrap();
+    let decoder = Decoder::replaying(&rules, if log.contains("\"ts\"") { "ts" } else { "time" });
+    let decoded = decoder.decode_log(&format.parse().unwrap(), Encoding::Identity, log.as_bytes()).unwrap();
     let day_ms = 86_400_000;
     assert!(
         decoded.times_unix_ms(0).all(|ms| ms.is_some_and(|ms| ms.abs_diff(1_799_398_933_000) < day_ms)),

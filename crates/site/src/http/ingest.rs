@@ -8,7 +8,7 @@ use axum::extract::{Query, Request, State};
 use axum::http::header::{CONTENT_ENCODING, CONTENT_TYPE};
 use axum::http::{HeaderMap, HeaderName, StatusCode};
 use axum::response::IntoResponse;
-use safezone_ingest::{DecodeError, Decoded, Encoding, Flaws, Format, Problem};
+use safezone_ingest::{DecodeError, Decoded, Encoding, Flaws, Format, LogFormat, Problem};
 use safezone_net::http::ApiError;
 use safezone_protocol::{LogId, Now, Tick};
 use serde::{Deserialize, Serialize};
@@ -63,6 +63,7 @@ impl Answer {
 /// A request that has been read.
 struct Upload<'a> {
     format: Format,
+    log_format: Option<LogFormat>,
     encoding: Encoding,
     key: Option<Key>,
     digest: Option<u64>,
@@ -89,6 +90,8 @@ struct Options {
     /// If the rule file has no `max_age`, answer records whose `time` is older than the shortest window as late.
     #[serde(default)]
     check_age: bool,
+    /// How the lines of a `text/x-log` body are laid out, as in `safezone tail --log-format`.
+    log_format: Option<String>,
 }
 
 #[derive(Deserialize, ToSchema)]
@@ -108,6 +111,7 @@ enum KeySource {
     request_body(content(
         (String = "application/x-ndjson"),
         (Vec<Object> = "application/json"),
+        (String = "text/x-log"),
         ("application/vnd.apache.arrow.stream")
     )),
     responses(
@@ -174,7 +178,9 @@ impl Api {
         let format = format.map_err(undecodable)?;
         let encoding = Encoding::of(text(&head.headers, CONTENT_ENCODING)).map_err(undecodable)?;
         let options = Query::<Options>::try_from_uri(&head.uri);
-        let Options { key, check_age } = options.map_err(|error| ApiError::bad_request(error.body_text()))?.0;
+        let Options { key, check_age, log_format } =
+            options.map_err(|error| ApiError::bad_request(error.body_text()))?.0;
+        let log_format = log_format.map(|text| parse_log_format(&text, format)).transpose()?;
         let hashed = key.map(|KeySource::Body| retries::undated(&body.bytes, encoding));
         let key = retries::key(&head.headers, hashed.as_deref())?;
         // An earlier release hashed the body as it came, and may have taken this batch just before an upgrade.
@@ -194,6 +200,7 @@ impl Api {
             digest,
             first_attempt_age_ms,
             check_age,
+            log_format,
             body,
             room: Arc::new(room),
         };
@@ -235,8 +242,11 @@ impl Api {
     ) -> Result<(oneshot::Receiver<Outcome>, Vec<Problem>), ApiError> {
         let (decoders, now) = (self.decoders(), self.now());
         let rules = Arc::clone(&decoders.rules);
-        let decoded =
-            decoders.get(upload.check_age).decode(upload.format, upload.encoding, &upload.body.bytes);
+        let (decoder, body) = (decoders.get(upload.check_age), &upload.body.bytes);
+        let decoded = match &upload.log_format {
+            Some(log_format) => decoder.decode_log(log_format, upload.encoding, body),
+            None => decoder.decode(upload.format, upload.encoding, body),
+        };
         let mut decoded = decoded.map_err(undecodable)?;
         // A shipper shares either this machine's clock or the fleet's time. When those two differ, one clock is
         // wrong, and a record is late only if it is late by both.
@@ -320,6 +330,15 @@ impl Api {
         metrics.refusals.get_or_create(&[("code", error.status.as_u16())]).inc();
         error
     }
+}
+
+/// A refusal is 415 and not 400, on which `tail` would skip the lines.
+fn parse_log_format(text: &str, format: Format) -> Result<LogFormat, ApiError> {
+    let refusal = |reason| ApiError::new(StatusCode::UNSUPPORTED_MEDIA_TYPE, reason);
+    if format != Format::Log {
+        return Err(refusal(format!("log_format needs the Content-Type {}", Format::LOG_TYPE)));
+    }
+    text.parse().map_err(|error| refusal(format!("log_format cannot be used: {error}")))
 }
 
 /// Whether sending the same again would not help.

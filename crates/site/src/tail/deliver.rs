@@ -1,11 +1,13 @@
 //! Getting one batch to the site.
 
+use std::cell::LazyCell;
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use axum::body::Bytes;
 use axum::http::StatusCode;
 use axum::http::header::CONTENT_TYPE;
+use safezone_ingest::{Format, LogFormat, whole_records_len};
 use safezone_net::{Client, ClientError};
 use tokio::time::sleep;
 
@@ -37,27 +39,34 @@ enum Reply {
 /// The first attempt that the site may have taken: as of when, and how long before that.
 type Doubt = Option<(Instant, Duration)>;
 
-/// Sends `records`, which are the batch's lines as JSON, until the site has answered for good.
+/// Where lines in a format are sent. It is the site that reads them, since only it knows which fields are declared.
+pub fn path_for(format: &LogFormat) -> String {
+    let format = String::from_iter(form_urlencoded::byte_serialize(format.as_str().as_bytes()));
+    format!("/v1/records?check_age=true&log_format={format}")
+}
+
+/// Sends the batch's lines until the site has answered for good.
 ///
 /// What is larger than `max_bytes`, which falls with each 413, goes in halves with keys of their own. First an empty body
 /// goes under the key of the whole. The site answers a key as it did the first time, so that tells whether it has the whole
 /// already, and tells any later run that the halves stand for it.
 pub async fn deliver(
     client: &Client,
+    path: &str,
     batch: &Batch,
-    records: Bytes,
     max_bytes: &mut usize,
 ) -> anyhow::Result<Delivery> {
+    let records = Bytes::copy_from_slice(&batch.lines);
     let (mut parts, mut answers) = (vec![(format!("tail-{:x}", batch.stream), records)], Vec::new());
     let digest = Fingerprint::of(&batch.lines);
     while let Some((key, records)) = parts.pop() {
-        let halves = halves(&records);
+        let halves = LazyCell::new(|| halves(&records));
         let mut in_doubt =
             batch.chosen_earlier.map(|chosen| (Instant::now(), chosen.elapsed().unwrap_or_default()));
         let reply = loop {
-            let is_split = halves.is_some() && records.len() > *max_bytes;
+            let is_split = records.len() > *max_bytes && halves.is_some();
             let body = if is_split { Bytes::new() } else { records.clone() };
-            match send(client, &key, batch.number, digest, body, &mut in_doubt).await? {
+            match send(client, path, &key, batch.number, digest, body, &mut in_doubt).await? {
                 Reply::TooLarge(error) if is_split => return Err(error).context(WILL_NOT_TAKE),
                 Reply::TooLarge(_) if halves.is_some() => {
                     *max_bytes = records.len() / 4 * 3;
@@ -66,32 +75,35 @@ pub async fn deliver(
                 reply => break reply,
             }
         };
-        match (reply, halves) {
-            (Reply::Taken(Answer { accepted: 0, rejected: 0, late: 0, .. }), Some([first, second])) => {
-                if !records.trim_ascii().is_empty() {
+        match reply {
+            Reply::Taken(Answer { accepted: 0, rejected: 0, late: 0, .. }) => {
+                if let Some([first, second]) = halves.clone().filter(|_| !records.trim_ascii().is_empty()) {
                     parts.extend([(format!("{key}-2"), second), (format!("{key}-1"), first)]);
                 }
             }
-            (Reply::Taken(answer), _) => answers.push(answer),
-            (Reply::TooLarge(error), _) => {
+            Reply::Taken(answer) => answers.push(answer),
+            Reply::TooLarge(error) => {
                 tracing::error!(%error, bytes = records.len(), "skipping a line that is too large for the site");
             }
-            (Reply::Skipped, _) => {}
-            (Reply::Overtaken, _) => return Ok(Delivery::Overtaken),
+            Reply::Skipped => {}
+            Reply::Overtaken => return Ok(Delivery::Overtaken),
         }
     }
     Ok(Delivery::Done(answers))
 }
 
-/// None for a single line.
+/// None for a single record, which a container's log may have in several lines.
 fn halves(records: &Bytes) -> Option<[Bytes; 2]> {
     let ends = || memchr::memchr_iter(b'\n', records.strip_suffix(b"\n").unwrap_or(records));
-    let middle = ends().nth(ends().count() / 2)? + 1;
+    let cuts = [ends().nth(ends().count() / 2)?, ends().next_back()?];
+    let middle =
+        cuts.into_iter().map(|end| whole_records_len(&records[..=end])).find(|&length| length > 0)?;
     Some([records.slice(..middle), records.slice(middle..)])
 }
 
 async fn send(
     client: &Client,
+    path: &str,
     key: &str,
     number: u32,
     digest: Fingerprint,
@@ -107,9 +119,9 @@ async fn send(
     };
     loop {
         let mut request = client
-            .post("/v1/records?check_age=true")
+            .post(path)
             .timeout(ANSWER_TIMEOUT)
-            .header(CONTENT_TYPE, "application/x-ndjson")
+            .header(CONTENT_TYPE, Format::LOG_TYPE)
             .header(IDEMPOTENCY_KEY, key)
             .header(BATCH_NUMBER, number)
             .header(BATCH_DIGEST, digest.0);
@@ -150,5 +162,22 @@ async fn send(
         }
         complain(error.to_string());
         sleep(RETRY).await;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn halves_keep_the_pieces_of_a_containers_line_together() {
+        let log = |tags: &str| {
+            Bytes::from_iter(
+                tags.chars().flat_map(|tag| format!("2027-01-04T18:50:09Z stdout {tag} a\n").into_bytes()),
+            )
+        };
+        assert_eq!(halves(&log("FPPPF")), Some(["F", "PPPF"].map(log)));
+        assert_eq!(halves(&log("PPPFF")), Some(["PPPF", "F"].map(log)));
+        assert_eq!(halves(&log("PPF")), None);
     }
 }

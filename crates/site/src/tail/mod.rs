@@ -18,11 +18,11 @@ use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
-use safezone_ingest::{LogFormat, Misfit, Problem};
+use safezone_ingest::{LogFormat, Problem};
 use safezone_net::ClientArgs;
 use tokio::time::sleep;
 
-use self::deliver::{Delivery, deliver};
+use self::deliver::{Delivery, deliver, path_for};
 use self::follower::Follower;
 use crate::{Answer, files};
 
@@ -61,7 +61,7 @@ pub async fn run(args: &TailArgs) -> anyhow::Result<()> {
     let _lock = files::lock(&args.state.with_added_extension("lock")).with_context(cannot_keep)?;
     let mut follower = Follower::open(&args.file, &args.log_format, &args.state, args.from_start)
         .with_context(cannot_keep)?;
-    let (mut flaws, mut max_bytes) = (Flaws::default(), usize::MAX);
+    let (path, mut flaws, mut max_bytes) = (path_for(&args.log_format), Flaws::default(), usize::MAX);
     tracing::info!(file = %args.file.display(), site = client.url(), "following");
     while !stop.is_cancelled() {
         flaws.warn();
@@ -70,9 +70,7 @@ pub async fn run(args: &TailArgs) -> anyhow::Result<()> {
             sleep(POLL).await;
             continue;
         };
-        let records = args.log_format.to_ndjson(&batch.lines);
-        flaws.misfit = flaws.misfit.take().or(records.first_misfit);
-        let delivery = deliver(&client, &batch, records.ndjson.into(), &mut max_bytes);
+        let delivery = deliver(&client, &path, &batch, &mut max_bytes);
         match stop.run_until_cancelled(delivery).await.transpose()? {
             Some(Delivery::Done(answers)) => {
                 follower.advance();
@@ -97,7 +95,6 @@ pub async fn run(args: &TailArgs) -> anyhow::Result<()> {
 /// What has been wrong with the lines since the last warning.
 #[derive(Default)]
 struct Flaws {
-    misfit: Option<Misfit>,
     rejected: u64,
     late: u64,
     unreadable: u64,
@@ -114,11 +111,11 @@ impl Flaws {
     }
 
     fn warn(&mut self) {
-        let Self { ref misfit, rejected, late, unreadable, ref first, warned } = *self;
+        let Self { rejected, late, unreadable, ref first, warned } = *self;
         if rejected + late + unreadable == 0 || warned.is_some_and(|at| at.elapsed() < WARNING_INTERVAL) {
             return;
         }
-        let first = misfit.as_ref().map(Misfit::to_string).or(first.as_ref().map(|it| it.reason.clone()));
+        let first = first.as_ref().map(|problem| &*problem.reason);
         tracing::warn!(rejected, late, unreadable, first, "the site could not use all of the lines");
         *self = Self { warned: Some(Instant::now()), ..Self::default() };
     }

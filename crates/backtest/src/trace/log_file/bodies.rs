@@ -5,7 +5,7 @@ use std::io::{self, BufRead, BufReader, Read};
 use std::path::Path;
 
 use flate2::bufread::MultiGzDecoder;
-use safezone_ingest::{Format, LogFormat, Misfit, whole_records_len};
+use safezone_ingest::{Format, whole_records_len};
 
 /// Lines go to the decoder in bodies of about this size.
 const BODY_BYTES: u64 = 1 << 20;
@@ -15,16 +15,13 @@ const GZIP_MAGIC: [u8; 2] = [0x1f, 0x8b];
 
 pub(super) struct Bodies {
     file: Box<dyn BufRead + Send + Sync>,
-    log_format: LogFormat,
-    /// The format of a file that is not a log of lines.
-    format: Option<Format>,
+    format: Format,
     /// What has been read of the next body.
     next: Vec<u8>,
-    pub first_misfit: Option<Misfit>,
 }
 
 impl Bodies {
-    pub fn open(path: &Path, log_format: &LogFormat) -> io::Result<Self> {
+    pub fn open(path: &Path) -> io::Result<Self> {
         let mut file = BufReader::new(File::open(path)?);
         let mut file: Box<dyn BufRead + Send + Sync> = match file.fill_buf()?.starts_with(&GZIP_MAGIC) {
             true => Box::new(BufReader::new(MultiGzDecoder::new(file))),
@@ -34,7 +31,7 @@ impl Bodies {
         file.by_ref().take(START_BYTES).read_to_end(&mut start)?;
         let format = Format::of_file(path, &start);
         let file = Box::new(io::Cursor::new(start).chain(file));
-        Ok(Self { file, log_format: log_format.clone(), format, next: Vec::new(), first_misfit: None })
+        Ok(Self { file, format, next: Vec::new() })
     }
 
     pub fn next(&mut self) -> io::Result<Option<(Format, Vec<u8>)>> {
@@ -43,9 +40,9 @@ impl Bodies {
         }
         let mut body = std::mem::take(&mut self.next);
         match self.format {
-            None => return self.next_lines(body).map(|ndjson| Some((Format::Ndjson, ndjson))),
+            Format::Log => body = self.next_lines(body)?,
             // A collector's file has a request on each line.
-            Some(Format::OtlpJson) => {
+            Format::OtlpJson => {
                 self.file.read_until(b'\n', &mut body)?;
                 match body.trim_ascii() {
                     [] => return Ok(Some((Format::Ndjson, body))),
@@ -53,9 +50,9 @@ impl Bodies {
                     _ => drop(self.file.read_to_end(&mut body)?),
                 }
             }
-            Some(_) => drop(self.file.read_to_end(&mut body)?),
+            _ => drop(self.file.read_to_end(&mut body)?),
         }
-        Ok(self.format.map(|format| (format, body)))
+        Ok(Some((self.format, body)))
     }
 
     fn next_lines(&mut self, mut lines: Vec<u8>) -> io::Result<Vec<u8>> {
@@ -67,8 +64,6 @@ impl Bodies {
             0 => {}
             whole => self.next = lines.split_off(whole),
         }
-        let rewritten = self.log_format.to_ndjson(&lines);
-        self.first_misfit = self.first_misfit.take().or(rewritten.first_misfit);
-        Ok(rewritten.ndjson)
+        Ok(lines)
     }
 }

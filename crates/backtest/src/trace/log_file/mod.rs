@@ -12,7 +12,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
-use safezone_ingest::{Decoded, Decoder, Encoding, LogFormat, USUAL_TIME_FIELD};
+use safezone_ingest::{Decoded, Decoder, Encoding, Format, LogFormat, USUAL_TIME_FIELD};
 use safezone_protocol::{TICK_MS, Tick};
 use safezone_rules::{Batch, RuleSet};
 
@@ -52,6 +52,7 @@ pub(super) struct LogFile {
 struct Reader {
     path: PathBuf,
     bodies: Bodies,
+    log_format: LogFormat,
     decoder: Arc<Decoder>,
     last_unix_ms: i64,
 }
@@ -82,7 +83,6 @@ impl LogFile {
         for body in (1..earliest.len()).rev() {
             earliest[body - 1] = earliest[body - 1].min(earliest[body]);
         }
-        survey.first_problem = reader.bodies.first_misfit.map(|it| it.to_string()).or(survey.first_problem);
         ensure!(
             survey.span.is_some() || survey.skipped == 0,
             "no line of {} is a record with a time in `{}`{}; give its --log-format, or name the field with --time-field",
@@ -140,15 +140,25 @@ impl Reader {
         let cannot_read = || format!("cannot read {}", path.display());
         let is_file = path.metadata().with_context(cannot_read)?.is_file();
         ensure!(is_file, "{} is read twice, so it must be a plain file", path.display());
-        let bodies = Bodies::open(path, &layout.log_format).with_context(cannot_read)?;
-        Ok(Self { path: path.into(), bodies, decoder: Arc::clone(decoder), last_unix_ms: 0 })
+        let bodies = Bodies::open(path).with_context(cannot_read)?;
+        Ok(Self {
+            path: path.into(),
+            bodies,
+            log_format: layout.log_format.clone(),
+            decoder: Arc::clone(decoder),
+            last_unix_ms: 0,
+        })
     }
 
     /// The next body's records, and the tick of each that has one.
     fn next(&mut self) -> Result<Option<(Decoded, Vec<Option<Tick>>)>> {
         let cannot_read = || format!("cannot read {}", self.path.display());
         let Some((format, body)) = self.bodies.next().with_context(cannot_read)? else { return Ok(None) };
-        let decoded = self.decoder.decode(format, Encoding::Identity, &body).with_context(cannot_read)?;
+        let decoded = match format {
+            Format::Log => self.decoder.decode_log(&self.log_format, Encoding::Identity, &body),
+            _ => self.decoder.decode(format, Encoding::Identity, &body),
+        };
+        let decoded = decoded.with_context(cannot_read)?;
         let ticks = decoded.times_unix_ms(self.last_unix_ms).map(|unix_ms| {
             self.last_unix_ms =
                 unix_ms.filter(|&unix_ms| jiff::Timestamp::from_millisecond(unix_ms).is_ok())?;

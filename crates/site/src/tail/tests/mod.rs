@@ -138,11 +138,6 @@ fn copytruncate_loses_no_line_of_a_server_that_writes_on_at_its_old_offset() {
 }
 
 #[test]
-fn a_hole_that_is_longer_than_a_batch_is_no_record() {
-    assert_eq!(safezone_ingest::LogFormat::default().to_ndjson(&[0; 100]).ndjson, b"");
-}
-
-#[test]
 fn lines_written_to_the_old_file_after_a_rotation_count() {
     let mut bench = Bench::new();
     let mut follower = bench.start();

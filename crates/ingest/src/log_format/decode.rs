@@ -1,0 +1,151 @@
+//! The lines of a log to records. A line adds the same to every sum as the JSON that has its variables as strings.
+
+use std::borrow::Cow;
+use std::ops::Range;
+
+use super::container::{Envelope, Pieces};
+use super::kind::Kind;
+use super::reading::{Reader, Unread};
+use super::template::{Escape, Template};
+use super::{LogFormat, content, is_json, lines};
+use crate::paths::Place;
+use crate::records::Row;
+use crate::texts::Dictionaries;
+use crate::{DecodeError, Decoded, Decoder, USUAL_TIME_FIELD, escapes, json};
+
+const CUT_SHORT: &str = "a line is cut short, or lacks its newline";
+const REQUEST_PARTS: [&str; 3] = ["request_method", "request_uri", "server_protocol"];
+
+/// Where a field's value is in a line.
+#[derive(Clone, Copy)]
+enum Source {
+    Variable(usize),
+    /// One of [`REQUEST_PARTS`], in this variable.
+    RequestPart {
+        variable: usize,
+        part: usize,
+    },
+}
+
+struct LineReader<'a> {
+    template: Option<&'a Template>,
+    /// The fields that are declared, of which the later wins.
+    fields: Vec<(&'a Place, Source)>,
+    text: Reader,
+    json: json::Reader<'a>,
+    row: Row<'a>,
+}
+
+pub(crate) fn decode(
+    decoder: &Decoder,
+    texts: &Dictionaries,
+    format: &LogFormat,
+    body: &[u8],
+) -> Result<Decoded, DecodeError> {
+    let (template, blank) = (format.template.as_ref(), Row::new(decoder, texts));
+    let declared = |(name, source): (&str, _)| {
+        Some((decoder.paths.follow(decoder.paths.root(), name.as_bytes())?, source))
+    };
+    let fields = template.into_iter().flat_map(sources).filter_map(declared).collect();
+    let json = json::Reader::new(decoder, texts);
+    let mut reader = LineReader { template, fields, text: Reader::default(), json, row: blank.clone() };
+    let (mut pieces, mut number) = (Pieces::default(), 0);
+    for line in lines(body) {
+        let text = content(line);
+        number += 1;
+        // Only JSON shows by itself that it is whole.
+        if !line.ends_with(b"\n") && !text.is_empty() && !is_json(text) {
+            reader.json.records.reject(number, || CUT_SHORT.into())?;
+        } else if let Some(envelope) = Envelope::around(text) {
+            let Some(whole) = pieces.join(&envelope) else { continue };
+            envelope.give_fields(&whole, &mut reader.json.inherited);
+            reader.take(content(&whole), number)?;
+            reader.json.inherited.reset(&blank);
+        } else {
+            reader.take(text, number)?;
+        }
+    }
+    (0..pieces.unfinished()).try_for_each(|_| reader.json.records.reject(number, || CUT_SHORT.into()))?;
+    Ok(reader.json.records.finish())
+}
+
+/// The parts of a request come first, so that a variable of the same name wins.
+fn sources(template: &Template) -> impl Iterator<Item = (&str, Source)> {
+    let parts = |variable| {
+        REQUEST_PARTS
+            .into_iter()
+            .zip(0..)
+            .map(move |(name, part)| (name, Source::RequestPart { variable, part }))
+    };
+    let variables =
+        template.variables.iter().zip(0..).map(|(it, index)| (&*it.name, Source::Variable(index)));
+    let time = template.time.map(|index| (USUAL_TIME_FIELD, Source::Variable(index)));
+    template.request.into_iter().flat_map(parts).chain(variables).chain(time)
+}
+
+impl LineReader<'_> {
+    /// A blank line, or a header of a W3C log, is no record and no flaw.
+    fn take(&mut self, line: &[u8], number: usize) -> Result<(), DecodeError> {
+        if line.is_empty() || is_w3c_header(line) {
+            return Ok(());
+        }
+        // A value can begin as JSON does only if its quotes are not escaped.
+        let Some(template) = self.template.filter(|it| it.escape == Escape::None || !is_json(line)) else {
+            return self.json.take_line(line, number).map(drop);
+        };
+        match self.text.read(template, line) {
+            Ok(values) => {
+                self.row.reset(&self.json.inherited);
+                for &(place, source) in &self.fields {
+                    if let Some(value) = source.value(template, line, values) {
+                        self.row.set(place, |slot| slot.text(&value));
+                    }
+                }
+                self.json.records.push(number, &self.row)
+            }
+            Err(_) if line.trim_ascii().is_empty() => Ok(()),
+            Err(unread) => self.json.records.reject(number, || reason(unread, template)),
+        }
+    }
+}
+
+impl Source {
+    #[inline]
+    fn value<'a>(
+        self,
+        template: &Template,
+        line: &'a [u8],
+        values: &[Range<usize>],
+    ) -> Option<Cow<'a, [u8]>> {
+        let (Self::Variable(variable) | Self::RequestPart { variable, .. }) = self;
+        let mut value = &line[values[variable].clone()];
+        if let Self::RequestPart { part, .. } = self {
+            let (first, last) = (memchr::memchr(b' ', value)?, memchr::memrchr(b' ', value)?);
+            value = [&value[..first], value.get(first + 1..last)?.trim_ascii(), &value[last + 1..]][part];
+        }
+        Some(match (value, template.escape) {
+            (b"-", _) if template.variables[variable].kind == Kind::BodyBytes => b"0".into(),
+            // A dash is how a text log says that there is no value.
+            (b"-", _) => b"".into(),
+            (_, Escape::Backslash) => escapes::unescaped(value),
+            (_, Escape::None) => value.into(),
+        })
+    }
+}
+
+fn reason(unread: Unread, template: &Template) -> String {
+    let (Unread::NoReading(index) | Unread::SeveralReadings(index)) = unread;
+    let name = &template.variables[index].spelling;
+    match unread {
+        Unread::NoReading(_) => format!("a line is not JSON, and does not fit --log-format at ${name}"),
+        Unread::SeveralReadings(_) => format!(
+            "a line does not show where ${name} ends; check that --log-format names every field, \
+             and have the server write \"${name}\" in quotes"
+        ),
+    }
+}
+
+fn is_w3c_header(line: &[u8]) -> bool {
+    let names = ["Version:", "Fields:", "Software:", "Date:", "Start-Date:", "End-Date:", "Remark:"];
+    line.strip_prefix(b"#").is_some_and(|rest| names.iter().any(|name| rest.starts_with(name.as_bytes())))
+}
