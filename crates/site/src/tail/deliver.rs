@@ -56,8 +56,8 @@ pub async fn deliver(
     batch: &Batch,
     max_bytes: &mut usize,
 ) -> anyhow::Result<Delivery> {
-    let records = Bytes::copy_from_slice(&batch.lines);
-    let (mut parts, mut answers) = (vec![(format!("tail-{:x}", batch.stream), records)], Vec::new());
+    let (mut parts, mut answers) =
+        (vec![(format!("tail-{:x}", batch.stream), batch.lines.clone())], Vec::new());
     let digest = Fingerprint::of(&batch.lines);
     while let Some((key, records)) = parts.pop() {
         let halves = LazyCell::new(|| halves(&records));

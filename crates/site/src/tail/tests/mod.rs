@@ -59,7 +59,11 @@ impl Bench {
     }
 
     fn send_one(&mut self, follower: &mut Follower) -> bool {
-        follower.next().unwrap().map(|batch| self.taken.entry(batch.number).or_insert(batch.lines)).is_some()
+        follower
+            .next()
+            .unwrap()
+            .map(|batch| self.taken.entry(batch.number).or_insert(batch.lines.into()))
+            .is_some()
     }
 
     /// Sends all there is, and gives every line that has been counted.
