@@ -136,6 +136,13 @@ impl Browser {
             == true
     }
 
+    /// Runs the command that the page offers in a shell.
+    pub async fn paste_command(&self) {
+        let pasted = self.text(".command").await.replacen("safezone", crate::harness::BINARY, 1);
+        let output = Command::new("sh").args(["-c", &pasted]).output().unwrap();
+        assert!(output.status.success(), "{pasted}: {output:?}");
+    }
+
     pub async fn back(&self) {
         self.command("/back", json!({})).await;
     }

@@ -1,7 +1,5 @@
 //! On-call's jobs, on a laptop and on a phone.
 
-use std::process::Command;
-
 use safezone_lab::cluster::{Cluster, Spec, wait_until};
 use serde_json::json;
 
@@ -115,9 +113,6 @@ async fn every_incident_is_in_the_history_and_leads_to_its_chart_its_cut_and_a_c
         browser.sees(".batches tbody tr", "1 to 1").await;
         assert_eq!(browser.count(".batches tbody tr").await, 2);
         can_be_read(&browser, "incident").await;
-
-        let pasted = browser.text(".command").await.replacen("safezone", BINARY, 1);
-        let output = Command::new("sh").args(["-c", &pasted]).output().unwrap();
-        assert!(output.status.success(), "{pasted}: {output:?}");
+        browser.paste_command().await;
     }
 }

@@ -67,7 +67,7 @@ async fn nothing_looks_calm_while_a_page_waits_for_its_failing_site() {
     assert_eq!(starts(&cluster, &browser, "OPEN").await, first);
     for view in PAGES {
         open(&cluster, &browser, view).await;
-        browser.sees(".notice.OPEN", " open").await;
+        browser.sees(".notice.OPEN", "stays open until the data of site-1").await;
         browser.sees(".history li", "OPEN").await;
         browser.sees(".card:has(.stretch.OPEN)", "Value").await;
         assert_eq!(browser.count(".CALM").await, 0, "{view}");
@@ -114,6 +114,8 @@ async fn a_site_that_lost_input_does_not_look_healthy() {
     browser.sees("h1", "LOST INPUT\nsite-1").await;
     browser.sees(".command", "safezone sites accept-loss site-1 --url").await;
     browser.photograph("lost-input").await;
+    browser.paste_command().await;
+    browser.sees("h1", "PRESENT").await;
 }
 
 #[tokio::test]
