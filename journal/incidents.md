@@ -45,8 +45,8 @@ A tenth was rejected because a key has no earlier sums to compare with. For a to
 **An incident is held at once, and not after a lease.** The lease took a second cut and a second change, and swallowed a failure elsewhere that began within it.
 It now applies only if the holders made under three quarters of the move, when a quick relapse is probably the same failure.
 
-**Only the seen value's recovery holds an incident.** The model also holds one whose presumed value alone is back. That was built, and paged twice in seeds 810000740 and 810001745,
-where a guess hovered at the limit. It could gain a page only in the two minutes for which a stand-in counts, so it was taken out.
+**Only the seen value's recovery holds an incident.** The model also holds one whose presumed value alone is back. That was built (`a616ffd1`), and paged twice in seeds 810000740 and 810001745,
+where a guess hovered at the limit. It could gain a page only in the two minutes for which a stand-in counts, so `1c73c129` took it out.
 
 **Shares do not shrink for good.** That needs memory for each key. It guarded against traffic that moves, which can now delay a page by two minutes at most.
 
@@ -65,7 +65,8 @@ where a guess hovered at the limit. It could gain a page only in the two minutes
 - **That refused input should restart `keep_firing_for`.** It was tried when a page resolved behind a gap that sites reported a lease late. The alert was then FIRING on a value
   that had long been back (seed 36). With gaps that begin at the first refusal, it is enough that they block the last step.
 - **That the movers of the opening cut stay the culprits.** A sparse key's records moved to another site, which a new leader then missed (seed 881000593).
-  A site that leaves just as the value comes back now holds the incident too.
+  The first fix let any site hold that left just as the value came back. In a week on real processes, a bystander then kept 1 page of 46 open.
+  Now any site holds only while those at hand have too few records to judge by.
 - **That an unknown incident keeps its id when it fires.** A receiver may have had that id's resolution, so it gets a new one.
 - **That any last sums make a stand-in.** Those of a window that had just begun let a total page as soon as its site had restarted.
 - **That a stand-in which has run out can be forgotten.** Another's total still included that site, so the rest seemed to have fallen, and a page came a second early.

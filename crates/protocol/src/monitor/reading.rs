@@ -1,7 +1,5 @@
 //! From one key's sums and the gaps of their cut to what the incident machine is told.
 
-use std::sync::Arc;
-
 use safezone_rules::Rule;
 use safezone_zones::{Condition, Finding, Limit, Undefined};
 
@@ -28,8 +26,10 @@ pub(super) struct Reading<'a> {
     pub is_whole: bool,
     /// The sites that have not been heard since the store lost the past.
     pub unheard: &'a [SiteId],
-    /// Its last cut, and the seen value there, if this leader has had one.
-    pub last: Option<&'a (Arc<Cut>, Option<Level>)>,
+    /// Its last cut, if this leader has had one.
+    pub last: Option<&'a Cut>,
+    /// Whether the seen value was back there.
+    pub was_back: bool,
 }
 
 /// Where sums lie. A rule without groups has no level while it has no value.
@@ -231,24 +231,17 @@ impl Reading<'_> {
         let unheard = hiding.clone().filter(|it| !self.has_stand_in(it) && was_in_it(it));
         let unheard = Vec::from_iter(unheard.map(|it| it.site).chain(crowded()));
         let movers = Vec::from_iter(hiding.map(|it| it.site).filter(|site| self.blame_of(*site) > 0));
-        if state.movers.is_empty() || self.part_of(&unheard) >= HOLDING_PART {
+        // A key's few records may have moved to any site since the movers were found.
+        let sees_nothing = self.finding == Finding::Undefined(Undefined::TooFewRecords)
+            && state.presumed == Recovery::NotBegun
+            && (self.was_back || self.last.is_none_or(|cut| unheard.iter().any(|site| cut.covers(*site))));
+        if state.movers.is_empty() || sees_nothing || self.part_of(&unheard) >= HOLDING_PART {
             unheard
         } else if self.part_of(&movers) >= CHIEF_PART {
             movers
         } else {
-            unheard.into_iter().filter(|site| self.may_have_taken_it_away(*site)).collect()
+            Vec::new()
         }
-    }
-
-    /// Whether a site went missing just as the seen value came back. The failure may have moved there since the incident opened.
-    fn may_have_taken_it_away(&self, site: SiteId) -> bool {
-        let back_since = self.state.seen.wait().map_or(self.absences.tick, |wait| wait.since);
-        let is_near = |it: &Absent<'_>| matches!(it.lack, Lack::Missing(left) if left.0.abs_diff(back_since.0) <= self.absences.lease_ticks);
-        self.phase() == Some(Phase::Open)
-            && self.state.presumed == Recovery::NotBegun
-            && self.state.seen != Recovery::Done
-            && self.absences.get(site).is_some_and(is_near)
-            && self.last.is_none_or(|(cut, seen)| cut.covers(site) || *seen <= Some(Level::Back))
     }
 
     /// Some sites' part of the move. If they are most of a full list of movers, the unnamed ones are taken to be with them.
@@ -275,11 +268,7 @@ impl Reading<'_> {
         let chief = moves.iter().take_while(|(_, moved)| *moved >= moves[0].1 / 10.0).count();
         let others = self.absences.sites.iter().map(|it| it.site).filter(|_| !self.absences.fires_on_silence);
         let tries = [(chief, Vec::new()), (moves.len(), Vec::new()), (moves.len(), others.collect())];
-        hold.failing = if suspects.iter().any(|site| self.may_have_taken_it_away(*site)) {
-            chief + suspects.len()
-        } else {
-            chief
-        };
+        hold.failing = chief;
         hold.holders = tries.into_iter().find_map(|(count, others)| {
             let mut holders = Vec::from_iter(moves[..count].iter().map(|(site, _)| *site));
             for site in suspects.iter().chain(&others) {
@@ -310,7 +299,7 @@ impl Reading<'_> {
     }
 
     fn has_returned(&self) -> bool {
-        let last = self.last.map(|(cut, _)| cut);
+        let last = self.last;
         let AlertState { holders, opening, .. } = self.state;
         let is_new = |site: &SiteId| last.map_or(self.is_complete(*site), |cut| !cut.covers(*site));
         let was_pending = opening.is_some_and(|wait| {

@@ -126,6 +126,17 @@ fn a_cut_from_before_a_site_lost_its_disk_gets_no_stand_in_for_that_site() {
     assert_eq!(told(&stage), ["firing"]);
 }
 
+#[test]
+fn a_site_that_leaves_just_as_another_returns_pages_nobody() {
+    let rule = Rule { kind: ("sum(x)", "below", 1.0), is_keyed: false, slack: 0, wait: 0, keep: 0 };
+    let (mut stage, loads) = (rule.stage(), [81, 573, 877]);
+    load(&mut stage, loads);
+    stage.run(10 * BEAT_MS);
+    let away = |from, length| Some(Absence { from, length, loses_its_disk: false });
+    play(&mut stage, &[loads], [away(11, 14), None, away(25, 1)]);
+    assert_eq!(told(&stage), [""; 0]);
+}
+
 proptest! {
     #![proptest_config(ProptestConfig { failure_persistence: None, ..ProptestConfig::default() })]
 

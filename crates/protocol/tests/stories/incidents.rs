@@ -126,11 +126,11 @@ fn a_failing_site_that_is_lost_together_with_the_leader_holds_its_incident() {
 }
 
 #[test]
-fn a_site_that_the_failure_has_moved_to_holds_the_incident_if_it_is_lost_together_with_the_leader() {
-    for config in with_any_waits() {
+fn a_site_that_all_of_a_keys_records_have_moved_to_holds_its_incident_if_it_is_lost_with_the_leader() {
+    for [.., config] in ["", "for = '2s'", "keep_firing_for = '2s'"].map(configs) {
         let mut stage = paged_beside_a_missing_site(&config);
-        set_failing(&mut stage, 0, true);
-        set_failing(&mut stage, 1, false);
+        stage.set(0, "acme", FAILING);
+        stage.set(1, "acme", [0, 0]);
         stage.run_to(45.0);
         stage.cut_off.insert((0, 0));
         stage.restore(stage.back_up());

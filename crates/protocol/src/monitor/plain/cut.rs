@@ -77,7 +77,8 @@ impl CompletedCut {
         self.inputs.is_none()
     }
 
-    /// The same cut less the sites that have been lost, if there are any. If that changes the side, it is too old to go by.
+    /// The same cut less the sites that have been lost, if there are any. If that changes the side, or another site has
+    /// returned since, it is too old to go by.
     pub(super) fn narrowed(&self, condition: &Condition, scope: &Scope) -> Option<Self> {
         let is_present = |site: &SiteId| scope.present.binary_search(site).is_ok();
         self.parts.keys().find(|site| !is_present(site))?;
@@ -85,7 +86,8 @@ impl CompletedCut {
         parts.retain(|site, _| is_present(site));
         let mut narrowed = Self::new(self.tick, parts, condition, scope);
         let has_moved = condition.judge(&self.total).side() != condition.judge(&narrowed.total).side();
-        narrowed.inputs.take_if(|_| has_moved || self.is_void());
+        let lacks_a_site = narrowed.parts.len() < scope.present.len();
+        narrowed.inputs.take_if(|_| has_moved || lacks_a_site || self.is_void());
         Some(narrowed)
     }
 
