@@ -1,6 +1,15 @@
 # An alert that a restored store has forgotten can be SAFE if the sites do not remember it
 
-**Open.** It is what is left of [the recent backup](bug-recent-backup-calls-a-firing-alert-safe.md). It needs every coordinator to restart on a store from before the incident, and one of these.
+**Open.** The bound of 2 kB is gone: after [a witnessed restore](witnessed-epochs.md), every plain rule, every stored alert and every key that the sites still push is unknown, as `none_of_many_forgotten_alerts_is_safe` shows.
+A restore that too few sites witness is byte for byte a long stop, and cannot be decided.
+
+One case can be decided and is not. A key that the backup lacks, and that only `recover_at` or `keep_firing_for` kept firing, is known only because the sites still push it. Sites that have restarted too push nothing, so the key is SAFE.
+Reminders covered that for about 70 keys. `a_forgotten_key_is_not_safe_although_every_site_has_restarted` is expected to fail.
+It is left to try that sites state every key for one round after a restore, or save the keys that they push.
+
+## Before that
+
+**It was open.** It is what is left of [the recent backup](bug-recent-backup-calls-a-firing-alert-safe.md). It needs every coordinator to restart on a store from before the incident, and one of these.
 
 Found by a person or a test that was not recorded.
 

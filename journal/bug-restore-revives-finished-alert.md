@@ -1,6 +1,11 @@
 # A backup from during an incident makes the finished alert fire again
 
-**Open.** One attempt failed.
+**Fixed.** [A witnessed restore](witnessed-epochs.md) makes every stored alert unknown, which is UNCERTAIN and pages nobody. A long stop on an intact store has no witnesses, so it loses no FIRING, which was the objection below.
+The tests are `a_backup_from_during_an_incident_does_not_make_the_finished_alert_fire_again` and `a_long_stop_on_an_intact_store_is_no_restore`. A restore that too few sites witness still counts as a long stop.
+
+## Before that
+
+**It was open.** One attempt failed.
 
 Found by a tester of the operator's tools, on real processes. `010f926` has it too.
 

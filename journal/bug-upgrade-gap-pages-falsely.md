@@ -1,6 +1,11 @@
 # A healthy site's return pages if the incident ended while the leader was upgraded
 
-**Open.** It came with [the fix for a skipped `keep_firing_for`](bug-keep-firing-skipped-on-return.md), and is what [the mend of that fix](bug-turn-then-return-pages-falsely.md) left. No release has it.
+**Fixed.** One state machine now decides both the page and the status, so there is no note of a turn for an earlier release to leave out. An incident that has ended while a site was away stays ended when it returns.
+The test is `an_incident_that_ends_while_no_leader_runs_does_not_page_again_when_a_site_returns`.
+
+## Before that
+
+**It was open.** It came with [the fix for a skipped `keep_firing_for`](bug-keep-firing-skipped-on-return.md), and is what [the mend of that fix](bug-turn-then-return-pages-falsely.md) left. No release has it.
 
 Found by a tester who tried to break that mend, on real processes.
 

@@ -4,7 +4,6 @@
 //! `poll_output`, which the caller drains after each input. The daemons and the simulator drive the same code.
 
 pub mod advice;
-mod bookmarks;
 mod bounds;
 mod cadence;
 pub mod clock;
@@ -39,7 +38,6 @@ mod view;
 pub mod wire;
 mod witnesses;
 
-pub use bookmarks::Bookmarks;
 pub use bounds::Bounds;
 pub use event::{Cause, CutTimes, Departure, Event};
 pub use gaps::{Caveat, Gap, GapKind, Gaps, Uncovered};

@@ -22,7 +22,7 @@ use tokio_util::sync::CancellationToken;
 use crate::metrics::Metrics;
 use crate::state::StateFile;
 use crate::writer::{Retention, STATE_FILE, Writer, own_rules};
-use crate::{bookmark, clock, files, http, uplink};
+use crate::{clock, files, http, uplink};
 
 /// The flags of `safezone site`.
 #[derive(Clone, Debug, clap::Args)]
@@ -114,17 +114,12 @@ pub fn run(args: &SiteArgs) -> anyhow::Result<()> {
     };
     let router = http::router(Arc::clone(&shared), &args.data, &security, registry, limits);
     let dialers = |incarnation| dialers(&url, Some(incarnation));
-    let bookmark = bookmark::read(&args.data);
 
     let uplink_runtime = Builder::new_current_thread().enable_all().build()?;
     thread::scope(|scope| {
         let writer = spawn(scope, "writer", &shutdown, || writer.run())?;
         spawn(scope, "uplink", &shutdown, || {
-            uplink_runtime.block_on(shutdown.run_until_cancelled(uplink::run(
-                Arc::clone(&shared),
-                bookmark,
-                dialers,
-            )));
+            uplink_runtime.block_on(shutdown.run_until_cancelled(uplink::run(Arc::clone(&shared), dialers)));
         })?;
         runtime.block_on(server.serve(router, shutdown.clone()));
         shared.inbox.ask(|requests| requests.stop = true);

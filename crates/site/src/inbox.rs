@@ -3,7 +3,7 @@
 use std::sync::{Arc, Condvar, Mutex};
 use std::time::Duration;
 
-use safezone_protocol::message::{Bookmark, Predecessor};
+use safezone_protocol::message::Predecessor;
 use safezone_protocol::{Edition, Epoch, LogId, Term, Tick};
 use safezone_rules::RuleSet;
 use tokio::sync::oneshot;
@@ -69,7 +69,6 @@ pub struct Requests {
     pub term: Option<Term>,
     pub edition: Option<Edition>,
     pub witnessed: Epoch,
-    pub bookmark: Option<Bookmark>,
     pub rules: Option<Arc<RuleSet>>,
     pub auditable: Vec<Arc<RuleSet>>,
     pub renew_log: Option<LogId>,

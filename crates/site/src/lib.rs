@@ -13,7 +13,6 @@
 #![cfg_attr(fuzzing, allow(missing_docs))]
 
 pub mod audit;
-mod bookmark;
 mod checkpoint;
 mod clock;
 mod daemon;

@@ -6,17 +6,17 @@ use std::thread;
 use std::time::Duration;
 
 use safezone_net::link::Dialer;
-use safezone_protocol::message::{Bookmark, FromSite, ToSite};
+use safezone_protocol::message::{FromSite, ToSite};
 use safezone_protocol::site::{Output, Site};
 use safezone_protocol::{Caveat, CoordinatorId, Now, SealedTick};
 use safezone_rules::RuleSet;
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 
+use crate::lock;
 use crate::log::reread;
 use crate::metrics::gauge_value;
 use crate::shared::Shared;
-use crate::{bookmark, lock};
 
 /// A link that falls this many messages behind is dropped. The protocol restates what matters on the next one.
 const QUEUE_MESSAGES: usize = 256;
@@ -36,11 +36,10 @@ struct Uplink {
     /// The newest rules, which may not be running yet.
     rules: Arc<RuleSet>,
     filler: Option<thread::JoinHandle<()>>,
-    bookmark: Option<Bookmark>,
 }
 
-/// Runs until it is dropped. `bookmark` is the one that was saved. `dialers` makes one for each coordinator, in their order, for an incarnation.
-pub async fn run(shared: Arc<Shared>, mut bookmark: Option<Bookmark>, dialers: impl Fn(u64) -> Vec<Dialer>) {
+/// Runs until it is dropped. `dialers` makes one for each coordinator, in their order, for an incarnation.
+pub async fn run(shared: Arc<Shared>, dialers: impl Fn(u64) -> Vec<Dialer>) {
     loop {
         let boot = lock(&shared.core).boot.take().expect("a new sequencer comes with its boot");
         let (events, mut inbox) = mpsc::channel(QUEUE_MESSAGES);
@@ -52,7 +51,6 @@ pub async fn run(shared: Arc<Shared>, mut bookmark: Option<Bookmark>, dialers: i
             site: Site::new(boot),
             outboxes: vec![None; links.len()],
             filler: None,
-            bookmark,
         };
         let mut event = None;
         while let Some(pause) = uplink.turn(event) {
@@ -62,7 +60,6 @@ pub async fn run(shared: Arc<Shared>, mut bookmark: Option<Bookmark>, dialers: i
                 () = tokio::time::sleep(pause) => None,
             };
         }
-        bookmark = uplink.bookmark;
     }
 }
 
@@ -145,15 +142,6 @@ impl Uplink {
                 }
                 if let ToSite::Lookup(lookup) = &message {
                     outbox.take_if(|link| link.try_send(FromSite::Found(self.site.look_up(lookup))).is_err());
-                }
-                if let ToSite::Bookmark(given) = message {
-                    outbox.take_if(|link| {
-                        given.is_none() && link.try_send(FromSite::Bookmark(self.bookmark)).is_err()
-                    });
-                }
-                if let Some(later) = bookmark::advanced_by(&message, self.bookmark) {
-                    self.bookmark = Some(later);
-                    self.shared.inbox.ask(|requests| requests.bookmark = Some(later));
                 }
                 self.site.handle_message(now, from, message);
             }

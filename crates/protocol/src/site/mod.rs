@@ -238,7 +238,7 @@ impl Site {
                 let heard = Output::Heard(Predecessor { incarnation, boot_tick: self.process.boot_tick });
                 self.outputs.extend((!std::mem::replace(&mut self.process.is_heard, true)).then_some(heard));
             }
-            ToSite::Ack { .. } | ToSite::Clock(_) | ToSite::Lookup(_) | ToSite::Bookmark(_) => {}
+            ToSite::Ack { .. } | ToSite::Clock(_) | ToSite::Lookup(_) => {}
             ToSite::ProbeLink(coordinator) => self.aside(coordinator),
             ToSite::Witness(epoch) => self.witness(epoch),
             ToSite::Fetch(fetch) => {

@@ -637,3 +637,39 @@ fn none_of_many_forgotten_alerts_is_safe() {
     stage.run(6_000);
     assert!(names.iter().all(|name| stage.answer_for(name) != Some("SAFE")), "some are SAFE");
 }
+
+/// A known issue: see journal/bug-forgotten-alert-that-no-site-remembers-is-safe.md.
+#[test]
+#[should_panic(expected = "it is SAFE")]
+fn a_forgotten_key_is_not_safe_although_every_site_has_restarted() {
+    let mut stage = settled(1, &format!("{ERRORS}recover_at = 0.05"));
+    let backup = stage.back_up();
+    for sums in [FAILING, [1_000, 60]] {
+        (0..3).for_each(|site| stage.set(site, "acme", sums));
+        stage.run(4_000);
+    }
+    assert_eq!(stage.answer_for("acme"), Some("FIRING"));
+    (0..3).for_each(|site| stage.restart(site));
+    stage.changes.clear();
+    stage.restore(backup);
+    stage.run(8_000);
+    assert_ne!(stage.answer_for("acme"), Some("SAFE"), "it is SAFE");
+}
+
+#[test]
+fn an_incident_that_ends_while_no_leader_runs_does_not_page_again_when_a_site_returns() {
+    let mut stage = Stage::with_config(1, &crate::stage::config("10s", "keep_firing_for = '20s'"));
+    stage.windows[0] = SKEWED;
+    stage.run_to(10.0);
+    stage.cut_off.insert((2, 0));
+    stage.run_to(25.0);
+    stage.windows[0] = crate::stage::CALM;
+    stage.restore(stage.back_up());
+    let transcript = stage.run_to(60.0);
+    assert!(stage.changes.iter().filter_map(|it| it.incident).any(|it| !it.is_live()), "{transcript}");
+    stage.changes.clear();
+    stage.cut_off.clear();
+    stage.redial(2);
+    let transcript = stage.run_to(80.0);
+    assert!(transcript.contains("SAFE") && !stage.has_paged(), "{transcript}");
+}

@@ -42,7 +42,6 @@ pub fn to_site(message: &ToSite) -> String {
         ToSite::Order(order) => order,
         ToSite::ProbeLink(coordinator) => return format!("test your link to c{coordinator}"),
         ToSite::Witness(_) => return "save the epoch".to_owned(),
-        ToSite::Bookmark(_) => return "a bookmark".to_owned(),
         ToSite::Lookup(_) => return "look up".to_owned(),
         ToSite::Fetch(fetch) => return format!("fetch {} bytes", fetch.end - fetch.start),
         _ => return "confirmed".to_owned(),
