@@ -1,11 +1,12 @@
 # An alert that a restored store has forgotten can be SAFE if the sites do not remember it
 
-**Open.** The bound of 2 kB is gone: after [a witnessed restore](witnessed-epochs.md), every plain rule, every stored alert and every key that the sites still push is unknown, as `none_of_many_forgotten_alerts_is_safe` shows.
+**Limit.** The bound of 2 kB is gone: after [a witnessed restore](witnessed-epochs.md), every plain rule, every stored alert and every key that the sites still push is unknown, as `none_of_many_forgotten_alerts_is_safe` shows.
 A restore that too few sites witness is byte for byte a long stop, and cannot be decided.
 
-One case can be decided and is not. A key that the backup lacks, and that only `recover_at` or `keep_firing_for` kept firing, is known only because the sites still push it. Sites that have restarted too push nothing, so the key is SAFE.
-Reminders covered that for about 70 keys. `a_forgotten_key_is_not_safe_although_every_site_has_restarted` is expected to fail.
-It is left to try that sites state every key for one round after a restore, or save the keys that they push.
+At first a key that the backup lacks was known only because the sites still pushed it, so it was SAFE if they had restarted too. Under a rule with `recover_at`, sites now state every key after a restore,
+and no key is SAFE until they have: `a_forgotten_key_is_not_safe_although_every_site_has_restarted`. That costs a spell of pushing, and makes a key unknown that lies between the two limits and never fired.
+
+Two cases are left when the sites have restarted too. A key that only `keep_firing_for` held looks like any calm key. And a site with more keys than it may push states only those near the limit; that one could be mended by saving the pushed keys.
 
 ## Before that
 

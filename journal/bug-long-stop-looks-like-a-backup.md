@@ -13,7 +13,7 @@ Found by a person or a test that was not recorded.
 
 **What was tried first.** [Doubting every cold start](bug-restart-drops-a-waiting-resolution.md) lost resolutions at each restart. [Doubting none](bug-backup-repeats-a-resolution.md) closed pages during their incidents.
 
-**The fix.** No later page of an alert leaves until the delivery of its resolution is recorded. The leader now gives three sites a [bookmark](../crates/protocol/src/bookmarks.rs) of that record, which they save.
+**The fix.** No later page of an alert leaves until the delivery of its resolution is recorded. The leader now gives three sites a bookmark of that record, which they save.
 After a cold start with a resolution waiting, it asks the sites for theirs. If two are later than the store's, the store is a backup, however young. If none is, and enough have answered, it is intact, however old.
 One site alone, which may be lying, leaves it to the store's age as before (`one_site_that_makes_up_a_bookmark_costs_no_resolution_at_a_restart`).
 

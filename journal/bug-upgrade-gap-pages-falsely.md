@@ -1,6 +1,6 @@
 # A healthy site's return pages if the incident ended while the leader was upgraded
 
-**Fixed.** One state machine now decides both the page and the status, so there is no note of a turn for an earlier release to leave out. An incident that has ended while a site was away stays ended when it returns.
+**Fixed.** One state machine now decides both the page and the status, so there is no note of a turn for an earlier release to leave out. The site's return opens no second page, though [the first may wait for it](bug-restart-holds-a-page-for-a-healthy-site.md).
 The test is `an_incident_that_ends_while_no_leader_runs_does_not_page_again_when_a_site_returns`.
 
 ## Before that

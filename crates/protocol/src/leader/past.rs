@@ -38,6 +38,7 @@ impl Leader {
         }
         let monitors = self.monitors_mut().filter(|(_, scope)| restore.counts_for(&scope.members));
         monitors.for_each(|(monitor, scope)| monitor.note_restore(now, scope));
+        self.orders.announce();
     }
 
     /// An operator has given up what the store has lost.

@@ -68,6 +68,11 @@ impl Past {
         }
     }
 
+    /// Whether the store has lost it, and the keys have yet to be settled with this site.
+    pub fn is_lost_at(&self, site: SiteId) -> bool {
+        matches!(self, Self::Unknown { cause: Unjudged::Lost(_), unheard, .. } if unheard.binary_search(&site).is_ok())
+    }
+
     pub fn cause(&self) -> Option<Unjudged> {
         if let Self::Unknown { cause, .. } = self { Some(*cause) } else { None }
     }

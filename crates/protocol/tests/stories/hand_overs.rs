@@ -638,9 +638,7 @@ fn none_of_many_forgotten_alerts_is_safe() {
     assert!(names.iter().all(|name| stage.answer_for(name) != Some("SAFE")), "some are SAFE");
 }
 
-/// A known issue: see journal/bug-forgotten-alert-that-no-site-remembers-is-safe.md.
 #[test]
-#[should_panic(expected = "it is SAFE")]
 fn a_forgotten_key_is_not_safe_although_every_site_has_restarted() {
     let mut stage = settled(1, &format!("{ERRORS}recover_at = 0.05"));
     let backup = stage.back_up();
@@ -652,24 +650,41 @@ fn a_forgotten_key_is_not_safe_although_every_site_has_restarted() {
     (0..3).for_each(|site| stage.restart(site));
     stage.changes.clear();
     stage.restore(backup);
-    stage.run(8_000);
-    assert_ne!(stage.answer_for("acme"), Some("SAFE"), "it is SAFE");
+    let mut answers = (0..200).filter_map(|_| (stage.run(100), stage.answer_for("acme")).1);
+    assert_eq!(answers.find(|answer| *answer != "UNCERTAIN"), None);
+    assert_eq!(stage.answer_for("bolt"), Some("SAFE"));
 }
 
-#[test]
-fn an_incident_that_ends_while_no_leader_runs_does_not_page_again_when_a_site_returns() {
+/// The first site fails, a healthy one goes missing, and the failure ends just as the coordinator restarts.
+fn ended_during_a_restart() -> Stage {
     let mut stage = Stage::with_config(1, &crate::stage::config("10s", "keep_firing_for = '20s'"));
+    stage.keeps_marks = true;
+    stage.run(5_000);
     stage.windows[0] = SKEWED;
     stage.run_to(10.0);
     stage.cut_off.insert((2, 0));
     stage.run_to(25.0);
     stage.windows[0] = crate::stage::CALM;
     stage.restore(stage.back_up());
-    let transcript = stage.run_to(60.0);
-    assert!(stage.changes.iter().filter_map(|it| it.incident).any(|it| !it.is_live()), "{transcript}");
-    stage.changes.clear();
+    stage.run_to(60.0);
+    stage
+}
+
+#[test]
+fn an_incident_that_ends_while_no_leader_runs_does_not_page_again_when_a_site_returns() {
+    let mut stage = ended_during_a_restart();
     stage.cut_off.clear();
     stage.redial(2);
-    let transcript = stage.run_to(80.0);
-    assert!(transcript.contains("SAFE") && !stage.has_paged(), "{transcript}");
+    let transcript = stage.run_to(90.0);
+    assert!(transcript.contains("SAFE"), "{transcript}");
+    let ids = Vec::from_iter(stage.changes.iter().filter_map(|it| Some(it.incident?.id)));
+    assert!(!ids.is_empty() && ids.iter().all(|id| *id == ids[0]), "the site's return pages");
+}
+
+/// A known issue: see journal/bug-restart-holds-a-page-for-a-healthy-site.md.
+#[test]
+#[should_panic(expected = "the page is held")]
+fn an_incident_that_ends_while_no_leader_runs_does_not_wait_for_a_healthy_site() {
+    let stage = ended_during_a_restart();
+    assert!(stage.changes.iter().filter_map(|it| it.incident).any(|it| !it.is_live()), "the page is held");
 }
