@@ -7,16 +7,13 @@ use safezone_store::record::{Packed, Stamp};
 use safezone_store::{LocalCopy, Retention, Unpacked};
 use tokio::sync::watch;
 
-/// More than the members of etcd that a copy follows.
-const REMEMBERED_RECORDS: usize = 8;
-
 #[derive(Clone)]
 pub struct SharedCopy {
     pub whole: watch::Sender<LocalCopy>,
     /// Apart from the whole, so that the protocol never waits for its lock.
     pub stored: watch::Sender<Stored>,
-    /// The records that were last taken in. Each comes from every member of etcd, and unpacking it once is enough.
-    last_taken: Arc<Mutex<Vec<Packed>>>,
+    /// Held while records are taken in. Each comes from every member of etcd, and unpacking it once is enough.
+    taking_in: Arc<Mutex<()>>,
 }
 
 impl SharedCopy {
@@ -25,7 +22,7 @@ impl SharedCopy {
         Self {
             whole: watch::Sender::new(LocalCopy::new(seed.clone(), retention)),
             stored: watch::Sender::new(seed),
-            last_taken: Arc::default(),
+            taking_in: Arc::default(),
         }
     }
 
@@ -34,10 +31,10 @@ impl SharedCopy {
     }
 
     /// Takes in all of the store's records from the copy's last up to the store's head, or fails and takes none.
-    pub fn take_in(&self, mut packed: Vec<Packed>) -> anyhow::Result<()> {
-        let mut last_taken = self.last_taken.lock().unwrap_or_else(PoisonError::into_inner);
-        let fresh = packed.iter().filter(|record| last_taken.iter().all(|taken| taken.0 != record.0));
-        let running = self.stored.borrow().rules.set.clone();
+    pub fn take_in(&self, records: &[(Stamp, Packed)]) -> anyhow::Result<()> {
+        let _turn = self.taking_in.lock().unwrap_or_else(PoisonError::into_inner);
+        let (known, running) = (self.stamp(), self.stored.borrow().rules.set.clone());
+        let fresh = records.iter().filter(|(stamp, _)| *stamp > known).map(|(_, record)| record);
         let records = Unpacked::new(fresh, &running)?;
         self.whole.send_if_modified(|copy| {
             let is_news = copy.take_in(records);
@@ -46,10 +43,19 @@ impl SharedCopy {
             }
             is_news
         });
-        if let Some(newest) = packed.pop() {
-            last_taken.insert(0, newest);
-            last_taken.truncate(REMEMBERED_RECORDS);
-        }
         Ok(())
+    }
+
+    /// The same off the runtime, whose two threads also carry the coordinators' heartbeats.
+    pub async fn take_in_aside(&self, records: Vec<(Stamp, Packed)>) -> anyhow::Result<()> {
+        if records.is_empty() {
+            return Ok(());
+        }
+        let copy = self.clone();
+        match tokio::task::spawn_blocking(move || copy.take_in(&records)).await {
+            // The runtime is stopping.
+            Err(error) if error.is_cancelled() => std::future::pending().await,
+            outcome => outcome?,
+        }
     }
 }

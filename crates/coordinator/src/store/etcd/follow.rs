@@ -71,11 +71,12 @@ async fn look(member: &Member, keys: &Keys, copy: &SharedCopy) -> anyhow::Result
         let page = member.range(&request).await?;
         member.note_round_trip(Some(began.elapsed()));
         for pair in page.pairs {
+            let stamp = keys.stamp_in(&pair.key).context("a key among the records names none")?;
+            records.push((stamp, Packed(pair.value)));
             after = pair.key;
-            records.push(Packed(pair.value));
         }
         if !page.more {
-            return copy.take_in(records);
+            return copy.take_in_aside(records).await;
         }
     }
 }

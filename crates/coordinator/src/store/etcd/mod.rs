@@ -53,6 +53,10 @@ impl Keys {
         format!("{}{stamp}", self.records())
     }
 
+    fn stamp_in(&self, key: &[u8]) -> Option<Stamp> {
+        str::from_utf8(key).ok()?.strip_prefix(&self.records())?.parse().ok()
+    }
+
     /// Sorts after every record.
     fn records_end(&self) -> String {
         format!("{}~", self.records())
@@ -193,10 +197,9 @@ impl Backend for Etcd {
 
     async fn stamps(&self) -> Vec<Stamp> {
         let (prefix, range_end) = (self.keys.records(), self.keys.records_end().into());
-        let request = RangeRequest { range_end, keys_only: true, ..RangeRequest::of(prefix.clone()) };
+        let request = RangeRequest { range_end, keys_only: true, ..RangeRequest::of(prefix) };
         let listed = self.read(SLOW_GAP, &request, |_, found| Ok(found)).await;
-        let stamp = |key: &[u8]| str::from_utf8(key).ok()?.strip_prefix(&prefix)?.parse().ok();
-        listed.pairs.iter().filter_map(|pair| stamp(&pair.key)).collect()
+        listed.pairs.iter().filter_map(|pair| self.keys.stamp_in(&pair.key)).collect()
     }
 
     async fn remove(&self, stamps: &[Stamp]) {
