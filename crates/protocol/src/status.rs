@@ -355,7 +355,7 @@ impl Status {
     }
 }
 
-/// One change of the status of a rule, or of one of its groups. A new leader restates every status, so two in a row may be alike.
+/// One change of the status of a rule, or of one of its groups. A new leader restates every rule, so two in a row may be alike.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Change {
     /// Its place among all changes.

@@ -57,6 +57,8 @@ pub struct Base {
     pub stored: Stored,
     /// The last term that was claimed from a store that lacked a record or a term.
     pub mended_in: Term,
+    /// The last term that restates every key.
+    pub restated_in: Term,
     /// The part of a checkpoint that is due.
     pub checkpoint: Option<CheckpointPart>,
 }
@@ -71,6 +73,7 @@ impl Base {
         draft.set_lineage(&self.stored.lineage);
         draft.set_marks(&self.stored.marks);
         draft.set_mended_in(mended_in);
+        draft.set_follows(self.head);
         draft.pack()
     }
 
@@ -125,6 +128,9 @@ impl Base {
 
     fn draft(&self, stamp: Stamp) -> Draft {
         let mut draft = Draft::new(stamp, self.stored.epoch);
+        if self.restated_in < stamp.term {
+            draft.set_restated_in(self.restated_in);
+        }
         if let Some(part) = &self.checkpoint {
             draft.set_checkpoint(part);
         }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use anyhow::Context;
 use safezone_protocol::store::{Rules, Stored};
-use safezone_protocol::{Epoch, Term};
+use safezone_protocol::{Change, Epoch, Term};
 use safezone_rules::RuleSet;
 
 use crate::checkpoints::Checkpoints;
@@ -15,6 +15,7 @@ use crate::incidents::{EndedIncidents, Incidents};
 use crate::json::{Config, Edit, Subject};
 use crate::record::{CheckpointPart, Packed, Record, Stamp};
 use crate::statuses::Statuses;
+use crate::succession::Succession;
 
 /// How many edits of the rules are kept, and how many of the fleet.
 const EDITS_MAX: usize = 1000;
@@ -74,6 +75,7 @@ pub struct LocalCopy {
     /// The same for calls that changed nothing. A script may make any number of those, and they push out no edit.
     idle_calls: VecDeque<(Stamp, Edit)>,
     checkpoints: Checkpoints,
+    pub(crate) succession: Succession,
     /// Its last record of each recent term.
     term_ends: BTreeMap<Term, Stamp>,
     fleet_record: Stamp,
@@ -98,6 +100,7 @@ impl LocalCopy {
             edits: BTreeMap::new(),
             idle_calls: VecDeque::new(),
             checkpoints: Checkpoints::default(),
+            succession: Succession::default(),
             term_ends: BTreeMap::new(),
             fleet_record: Stamp::default(),
             lineage_record: Stamp::default(),
@@ -114,7 +117,43 @@ impl LocalCopy {
         }
         let is_news = !records.is_empty();
         records.into_iter().for_each(|record| self.apply(record));
+        if is_news {
+            self.succession.end_loading();
+        }
         is_news
+    }
+
+    /// Whether it may hold other statuses than the leader's. It serves nothing until it has been [realigned](Self::realign).
+    pub fn is_astray(&self) -> bool {
+        self.succession.is_astray()
+    }
+
+    /// An empty copy, to read the store afresh into.
+    pub fn blank(&self) -> Self {
+        Self::new(Stored::new(self.stored.rules.clone(), self.stored.fleet.clone()), self.retention)
+    }
+
+    /// Takes its alerts from a copy that has read the store afresh, if that has reached the same record.
+    pub fn realign(&mut self, fresh: &Self) {
+        if fresh.stamp == self.stamp && !fresh.is_astray() {
+            (self.statuses, self.succession) = (fresh.statuses.clone(), fresh.succession);
+            (self.stored.alerts, self.checkpoints) = (fresh.stored.alerts.clone(), fresh.checkpoints.clone());
+            (self.ended_incidents, self.first_waits) = (fresh.ended_incidents.clone(), FirstWaits::default());
+        }
+    }
+
+    /// The changes of keys that a new leader need not restate. None if it must restate them all.
+    pub(crate) fn inheritance(&self) -> Option<Vec<Arc<Change>>> {
+        let lasting =
+            self.statuses.of_restless_keys().filter(|last| last.stamp.term >= self.succession.restated_in);
+        // A leader judges the keys that have a state, so the change of any other would stand for ever. Both are in order.
+        let mut states = self.stored.alerts.keys();
+        let with_a_state = |last: &Arc<Published>| {
+            states
+                .any(|id| id.group == last.change.group && id.rule == last.change.rule)
+                .then(|| last.change.clone())
+        };
+        if self.is_astray() { None } else { lasting.map(with_a_state).collect() }
     }
 
     /// The change with this epoch, if it is recent or still in force.
@@ -205,6 +244,7 @@ impl LocalCopy {
 
     fn apply(&mut self, mut record: Record) {
         let stamp = record.stamp;
+        self.succession.apply(self.stamp, &record);
         if !record.alerts.is_empty() || record.checkpoint.is_some() || record.config.is_some() {
             self.first_waits = FirstWaits::default();
         }
@@ -215,7 +255,9 @@ impl LocalCopy {
             self.statuses.end(config.version, std::mem::take(&mut record.ended_rules));
         }
         self.ended_incidents.take_in(&mut record, self.retention);
-        self.history.push(&mut record).for_each(|published| self.statuses.update(published));
+        self.history
+            .push(&mut record)
+            .for_each(|published| self.statuses.update(published, self.succession.restated_in));
         if self.history.epoch() > self.stored.epoch {
             self.history.trim(self.retention, self.stored.epoch);
         }

@@ -18,6 +18,7 @@ pub mod render;
 mod serve;
 mod statuses;
 mod stream_grace;
+mod succession;
 mod unpaged;
 mod writer;
 

@@ -35,7 +35,13 @@ impl MemoryLog {
     /// Brings a copy up to the head, unless it is ahead. Says whether it had anything to learn.
     pub fn feed(&self, copy: &mut LocalCopy) -> bool {
         let records = Unpacked::new(self.records_after(copy.stamp), &copy.stored.rules.set);
-        copy.take_in(records.expect("a coordinator can read what another wrote"))
+        let is_news = copy.take_in(records.expect("a coordinator can read what another wrote"));
+        if copy.is_astray() {
+            let mut fresh = copy.blank();
+            self.feed(&mut fresh);
+            copy.realign(&fresh);
+        }
+        is_news
     }
 
     /// Tells a request what its last append has met. `copy` is that of its writer.

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use rpds::{ListSync, RedBlackTreeMapSync};
-use safezone_protocol::{Change, Epoch, Group, Status};
+use safezone_protocol::{Change, Epoch, Group, Status, Term};
 
 use crate::Published;
 
@@ -47,8 +47,13 @@ impl Statuses {
         self.rules.values().flat_map(|statuses| statuses.own.iter().chain(statuses.groups.values()))
     }
 
-    /// Takes in the next change.
-    pub(crate) fn update(&mut self, published: &Arc<Published>) {
+    /// Those of the keys that are not calm, in the order of their alerts.
+    pub(crate) fn of_restless_keys(&self) -> impl Iterator<Item = &Arc<Published>> {
+        self.all().filter(|last| last.can_outlast_its_term())
+    }
+
+    /// Takes in the next change. `restated_in` is the last term that restates every key.
+    pub(crate) fn update(&mut self, published: &Arc<Published>, restated_in: Term) {
         let change = &published.change;
         // One commit can hold both a new definition and the last changes under the old one. Those that were decided
         // while it was on its way come with the next commit, which may hold another edit.
@@ -61,7 +66,7 @@ impl Statuses {
         }
         let statuses = self.rules.entry(change.rule.clone()).or_default();
         if change.group.is_empty() {
-            statuses.set_own(published);
+            statuses.set_own(published, restated_in);
         } else {
             statuses.set_group(published);
         }
@@ -83,7 +88,7 @@ impl Statuses {
 }
 
 impl OfRule {
-    fn set_own(&mut self, published: &Arc<Published>) {
+    fn set_own(&mut self, published: &Arc<Published>, restated_in: Term) {
         for calm in &std::mem::take(&mut self.calm) {
             if self.groups.get(&calm.change.group).is_some_and(|last| Arc::ptr_eq(last, calm)) {
                 self.groups.remove_mut(&calm.change.group);
@@ -92,7 +97,9 @@ impl OfRule {
         // A leader has judged all of a rule's groups by the time that it first states the rule itself.
         let term = published.stamp.term;
         if self.own.replace(published.clone()).is_none_or(|old| old.stamp.term != term) {
-            self.retain_groups(|last| last.stamp.term == term);
+            self.retain_groups(|last| {
+                last.stamp.term >= if has_key(&last.change) { restated_in } else { term }
+            });
         }
     }
 
@@ -112,6 +119,13 @@ impl OfRule {
         for gone in Vec::from_iter(self.groups.values().filter(|last| !stays(last)).cloned()) {
             self.groups.remove_mut(&gone.change.group);
         }
+    }
+}
+
+impl Published {
+    /// Whether it is of a key that is not calm. A new leader restates that only if it finds otherwise.
+    pub fn can_outlast_its_term(&self) -> bool {
+        has_key(&self.change) && !self.change.is_calm()
     }
 }
 

@@ -94,6 +94,10 @@ impl Writer {
                 }
                 // If this claim lands, the store lacked a term that the coordinators know of.
                 let mended_in = if known.term < expected { term } else { self.mended_in.max(base.mended_in) };
+                // Records that the store has lost may hold changes that are in force.
+                if mended_in > base.restated_in {
+                    base.restated_in = term;
+                }
                 (follows, base.claim(stamp, mended_in).map(|record| (record, true)))
             }
             (Request::Commit(_), Progress::Stored) => return Step::Reply(Reply::Committed),
@@ -122,9 +126,17 @@ impl Writing {
 
     /// What its next record follows. With that, composing the record needs no lock on the copy.
     pub fn base(&self, copy: &LocalCopy) -> Base {
+        let (mut stored, mut restated_in) = (copy.stored.clone(), copy.succession.restated_in);
+        if matches!(*self.request, Request::Claim { .. }) {
+            match copy.inheritance() {
+                Some(changes) => stored.inherited = changes.into(),
+                None => restated_in = self.term,
+            }
+        }
         Base {
             head: copy.stamp,
-            stored: copy.stored.clone(),
+            stored,
+            restated_in,
             mended_in: copy.mended_in,
             checkpoint: copy.next_checkpoint_part(self.term),
         }

@@ -203,6 +203,7 @@ impl Stage {
             lineage: Arc::default(),
             marks: Arc::default(),
             alerts: Default::default(),
+            inherited: Arc::default(),
         };
         let boot = |incarnation| Boot {
             incarnation,

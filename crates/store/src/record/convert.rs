@@ -11,7 +11,7 @@ use safezone_protocol::{
 };
 use safezone_zones::Undefined;
 
-use super::{ChangeInputs, CheckpointPart, PackedInputs, Record, schema};
+use super::{ChangeInputs, CheckpointPart, PackedInputs, Record, Stamp, schema};
 use crate::incidents::Ended;
 use crate::json::{Author, Config, Edit, Subject};
 
@@ -19,8 +19,11 @@ pub fn record(stored: schema::Record, bytes: usize) -> anyhow::Result<Record> {
     let shared = Shared { cuts: stored.cuts.into_iter().map(cut).collect(), site_lists: stored.site_lists };
     let changes = stored.changes.into_iter().map(|change| shared.change(change));
     let ended_rules = stored.config.iter().flat_map(|config| config.ended_rules.clone()).collect();
+    let stamp: Stamp = stored.stamp.parse()?;
     Ok(Record {
-        stamp: stored.stamp.parse()?,
+        stamp,
+        restated_in: stored.restated_in_term.map_or(stamp.term, Term),
+        follows: stored.follows.as_deref().map(str::parse).transpose()?,
         previous: Epoch(stored.previous_epoch),
         changes: changes.collect::<Result<_, _>>()?,
         config: stored.config.map(|config| Config { version: config.version, source: config.source }),

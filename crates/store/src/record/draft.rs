@@ -60,6 +60,14 @@ impl Draft {
         self.record.mended_in_term = term.0;
     }
 
+    pub fn set_restated_in(&mut self, term: Term) {
+        self.record.restated_in_term = Some(term.0);
+    }
+
+    pub fn set_follows(&mut self, last: Stamp) {
+        self.record.follows = Some(last.to_string());
+    }
+
     pub fn set_marks(&mut self, marks: &BTreeMap<SiteId, HighWaterMark>) {
         self.record.marks = Some(self.count(marks.into()));
     }

@@ -52,6 +52,10 @@ pub struct Record {
     pub lineage: Option<Arc<Lineage>>,
     /// In a claim, the last term that was claimed from a store that had gone backward. Otherwise 0.
     pub mended_in: Term,
+    /// The last term that restates every key.
+    pub restated_in: Term,
+    /// In a claim, the last record that its author's copy had taken in.
+    pub follows: Option<Stamp>,
     /// Replaces all high-water marks.
     pub marks: Option<Arc<BTreeMap<SiteId, HighWaterMark>>>,
     /// Sets the states of alerts, in order. None removes a state.

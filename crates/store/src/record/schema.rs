@@ -37,6 +37,11 @@ pub struct Record {
     pub mended_in_term: u64,
     #[prost(message, repeated, tag = "30")]
     pub ended_incidents: Vec<EndedIncident>,
+    /// Left out if it is the record's own term.
+    #[prost(uint64, optional, tag = "31")]
+    pub restated_in_term: Option<u64>,
+    #[prost(string, optional, tag = "32")]
+    pub follows: Option<String>,
 }
 
 /// An incident that ends with no change to say so.

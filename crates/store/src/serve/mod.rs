@@ -37,7 +37,8 @@ pub struct InForce {
 impl<'a> Leased<'a> {
     /// The two together, if the lease is of the copy's term, names no later change, and still holds at `unix_ms`.
     pub fn new(view: &'a View, copy: &'a LocalCopy, unix_ms: u64) -> Option<Self> {
-        let is_covered = copy.stored.term == view.term && copy.stored.epoch >= view.epoch;
+        let is_covered =
+            copy.stored.term == view.term && copy.stored.epoch >= view.epoch && !copy.is_astray();
         (is_covered && unix_ms < view.until_unix_ms).then_some(Self { view, copy })
     }
 

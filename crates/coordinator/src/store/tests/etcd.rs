@@ -263,9 +263,10 @@ fn edits_are_refused_before_a_claim_outgrows_etcd() {
         check_room(&stored, &unlabelled, 520 << 10).is_ok(),
         "a store that is too large can be made smaller"
     );
-    let claim = Base { head: Stamp::default(), stored, mended_in: Term(0), checkpoint: None }
-        .claim(Stamp::default(), Term(0))
-        .unwrap();
+    let claim =
+        Base { head: Stamp::default(), stored, mended_in: Term(0), restated_in: Term(0), checkpoint: None }
+            .claim(Stamp::default(), Term(0))
+            .unwrap();
     assert!((REQUEST_BYTES_MAX / 2..REQUEST_BYTES_MAX * 3 / 4).contains(&claim.0.len()));
 }
 
@@ -288,8 +289,9 @@ fn sites_are_refused_before_the_marks_of_retired_ones_outgrow_etcd() {
     let mut fewer = stored.clone();
     Arc::make_mut(&mut fewer.fleet).sites.iter_mut().rev().skip(1).for_each(|it| it.retired = true);
     assert!(check_room(&stored, &fewer, 520 << 10).is_ok(), "sites can always be retired");
-    let claim = Base { head: Stamp::default(), stored, mended_in: Term(0), checkpoint: None }
-        .claim(Stamp::default(), Term(0))
-        .unwrap();
+    let claim =
+        Base { head: Stamp::default(), stored, mended_in: Term(0), restated_in: Term(0), checkpoint: None }
+            .claim(Stamp::default(), Term(0))
+            .unwrap();
     assert!(claim.0.len() < REQUEST_BYTES_MAX * 3 / 4, "a claim takes {} bytes", claim.0.len());
 }

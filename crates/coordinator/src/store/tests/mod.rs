@@ -40,6 +40,7 @@ fn seed(sites: u32) -> Stored {
         lineage: Arc::default(),
         marks: Arc::default(),
         alerts: Default::default(),
+        inherited: Arc::default(),
     }
 }
 
@@ -110,10 +111,16 @@ fn restatement(term: u64, after: u64, sites: u32, windows: u64) -> Commit {
 
 /// The record that a commit begins with in an empty store.
 fn record(stamp: Stamp, commit: &Commit) -> Packed {
-    Base { head: Stamp::default(), stored: seed(0), mended_in: Term(0), checkpoint: None }
-        .commit(stamp, commit, &CommitPlan::new(commit), None)
-        .unwrap()
-        .0
+    Base {
+        head: Stamp::default(),
+        stored: seed(0),
+        mended_in: Term(0),
+        restated_in: Term(0),
+        checkpoint: None,
+    }
+    .commit(stamp, commit, &CommitPlan::new(commit), None)
+    .unwrap()
+    .0
 }
 
 /// A coordinator, as the store sees it.
