@@ -14,12 +14,13 @@ pub struct Bounds {
     pub key_numbers: usize,
     /// The bytes that the rule may take in one report. Sites keep to it, and a coordinator closes a link that does not.
     pub report_bytes: usize,
-    /// About the bytes of changes and states in one commit, which all rules share. One record of the store holds that much.
+    /// About the bytes of changes and states in one commit, which all rules share, if each were stored whole. That is some
+    /// 12,000 keys, which one record holds in columns.
     pub commit_bytes: usize,
 }
 
 impl Default for Bounds {
     fn default() -> Self {
-        Self { sums: 32_000_000, key_numbers: 16_000_000, report_bytes: 4 << 20, commit_bytes: 600 << 10 }
+        Self { sums: 32_000_000, key_numbers: 16_000_000, report_bytes: 4 << 20, commit_bytes: 2 << 20 }
     }
 }

@@ -11,8 +11,9 @@ use serde::{Deserialize, Serialize};
 use crate::{Caveat, Epoch, Incident, LogId, ScopeStatus, SiteId, Span, Tick};
 
 /// One group of a rule: the names in its `by`, as written there, each with its value. It is empty for the rule itself.
+/// Its changes, its state and the tables that hold those share one copy.
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct Group(pub Vec<(String, String)>);
+pub struct Group(pub Arc<[(String, String)]>);
 
 impl Group {
     /// Whether this stands for the rule itself.
@@ -347,7 +348,8 @@ impl Status {
         }
     }
 
-    pub(crate) fn decision_mut(&mut self) -> Option<&mut Decision> {
+    /// The same, to be changed.
+    pub fn decision_mut(&mut self) -> Option<&mut Decision> {
         match self {
             Self::Safe(decision) | Self::Firing(decision) => Some(decision),
             Self::Uncertain { partial, .. } => partial.as_mut(),

@@ -36,8 +36,6 @@ struct Unfinished {
     began: Stamp,
     /// The last id that a part has had.
     reached: Option<AlertId>,
-    /// The ids that parts or differences have had since it began. Any other state is a leftover of a deleted record.
-    written: BTreeSet<AlertId>,
 }
 
 impl Checkpoints {
@@ -88,9 +86,6 @@ impl Checkpoints {
         }
         let in_force = part.and_then(|part| self.apply_part(record.stamp, part, stored));
         self.differences += differences;
-        if let Some(unfinished) = &mut self.unfinished {
-            unfinished.written.extend(record.alerts.iter().map(|(id, _)| id.clone()));
-        }
         stored.update_alerts(record.alerts.drain(..));
         in_force
     }
@@ -103,22 +98,28 @@ impl Checkpoints {
     ) -> Option<BTreeSet<Epoch>> {
         if part.is_first {
             (self.term, self.differences) = (stamp.term, 0);
-            self.unfinished = Some(Unfinished { began: stamp, reached: None, written: BTreeSet::new() });
+            self.unfinished = Some(Unfinished { began: stamp, reached: None });
         }
         // A later part whose first has been deleted belongs to a checkpoint that a newer one has replaced.
         let unfinished = self.unfinished.as_mut()?;
+        // A part has every state in its range of ids. Any other is a leftover of a deleted record.
+        let last = part.states.last().map(|(id, _)| id.clone());
+        let from = std::mem::replace(&mut unfinished.reached, last.clone())
+            .map_or(Bound::Unbounded, Bound::Excluded);
+        let to = last.filter(|_| part.in_force.is_none()).map_or(Bound::Unbounded, Bound::Included);
+        let before = stored.alerts.clone();
+        let mut held = before.range((from, to)).peekable();
         for (id, state) in part.states {
-            if stored.alerts.get(&id) != Some(&state) {
-                stored.update_alerts([(id.clone(), Some(state))]);
+            while let Some((leftover, _)) = held.next_if(|(held, _)| **held < id) {
+                stored.alerts.set(leftover.clone(), None);
             }
-            unfinished.written.insert(id.clone());
-            unfinished.reached = Some(id);
+            if held.next_if(|(held, _)| **held == id).is_none_or(|(_, held)| *held != state) {
+                stored.alerts.set(id, Some(state));
+            }
         }
+        held.for_each(|(leftover, _)| stored.alerts.set(leftover.clone(), None));
         let in_force = part.in_force?;
         let finished = self.unfinished.take()?;
-        let leftovers =
-            Vec::from_iter(stored.alerts.keys().filter(|id| !finished.written.contains(id)).cloned());
-        stored.update_alerts(leftovers.into_iter().map(|id| (id, None)));
         self.needed.retain(|stamp| *stamp >= finished.began);
         Some(in_force)
     }

@@ -126,7 +126,7 @@ impl Base {
         })
     }
 
-    fn draft(&self, stamp: Stamp) -> Draft {
+    fn draft<'a>(&self, stamp: Stamp) -> Draft<'a> {
         let mut draft = Draft::new(stamp, self.stored.epoch);
         if self.restated_in < stamp.term {
             draft.set_restated_in(self.restated_in);

@@ -156,7 +156,7 @@ mod tests {
     fn the_charts_of_keys_that_come_and_go_do_not_pile_up() {
         let config = "fields = { k = { type = 'string' } }\nrule = [{ name = 'r', value = 'count()', above = 1, by = ['k'] }]";
         let (set, values) = (RuleSet::parse(config).unwrap(), GroupValues::default());
-        let (rule, key) = (&set.rules()[0], |nth: u64| Group(vec![("k".into(), nth.to_string())]));
+        let (rule, key) = (&set.rules()[0], |nth: u64| Group([("k".into(), nth.to_string())].into()));
         for nth in 0..30_000 {
             values.0.send_modify(|known| {
                 let line = known.lines.entry(rule.fingerprint).or_default().entry(key(nth));

@@ -28,7 +28,7 @@ pub fn look_up(visits: &[Visit], question: Question) -> Option<RuleStatus> {
         visits.get(visits.partition_point(|visit| visit.at_ms < question.at_ms))?;
     let served = Leased { view, copy }.rules().find(|served| served.rule.name == question.rule)?;
     let names = question.group.iter().map(|(name, _)| name);
-    names.eq(&served.rule.by_names).then(|| served.look_up(&Group(question.group.to_vec())))?
+    names.eq(&served.rule.by_names).then(|| served.look_up(&Group(question.group.into())))?
 }
 
 /// The pages about rules and groups. One paging state serves all leaders, as if each handed it on without loss.

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use crate::store::{AlertState, Commit};
 use crate::{AlertId, Change, Group};
 
-/// About what a change and a state take in the store, besides the texts that name them.
+/// About what a change and a state take if each is stored whole, besides the texts that name them.
 const CHANGE_BYTES: usize = 64;
 const STATE_BYTES: usize = 48;
 

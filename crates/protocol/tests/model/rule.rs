@@ -84,7 +84,7 @@ impl Rule {
 
     /// The alert that crosses, and one that never does.
     pub fn alerts(self) -> (Group, Option<Group>) {
-        let group = |label: &str, value: &str| Group(vec![(label.into(), value.into())]);
+        let group = |label: &str, value: &str| Group([(label.into(), value.into())].into());
         match self {
             Self::Plain | Self::Waiting(_) => (Group::default(), None),
             Self::Keyed | Self::Cramped | Self::KeyedWaiting(_) => {

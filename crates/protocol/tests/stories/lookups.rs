@@ -24,7 +24,7 @@ fn look_up(stage: &mut Stage, subject: &Subject) -> Outcome {
 
 fn readings(stage: &mut Stage, name: &str, value: &str) -> Vec<GroupReading> {
     let subject =
-        Subject::Group(stage.rules().rules()[0].fingerprint, Group(vec![(name.into(), value.into())]));
+        Subject::Group(stage.rules().rules()[0].fingerprint, Group([(name.into(), value.into())].into()));
     let Outcome::Group(readings) = look_up(stage, &subject) else { panic!("these are not a group's sums") };
     readings
 }
@@ -112,7 +112,7 @@ fn a_lookup_changes_nothing_else_that_is_said() {
         if looks {
             let subject = Subject::Group(
                 stage.rules().rules()[0].fingerprint,
-                Group(vec![("customer".into(), "bolt".into())]),
+                Group([("customer".into(), "bolt".into())].into()),
             );
             let (leader, now) = stage.first();
             leader.begin_lookup(now, &subject).unwrap();

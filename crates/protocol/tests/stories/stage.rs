@@ -341,7 +341,8 @@ impl Stage {
             incident: Some(safezone_protocol::Incident::opening_at(Tick(0))),
             ..AlertState::default()
         };
-        let id = |name| AlertId { rule: "by-customer".into(), group: Group(vec![("customer".into(), name)]) };
+        let id =
+            |name| AlertId { rule: "by-customer".into(), group: Group([("customer".into(), name)].into()) };
         self.store.alerts = customers.map(|name| (id(name), state.clone())).collect();
         self.records.copy.stored = self.store.clone();
         let now = self.now();

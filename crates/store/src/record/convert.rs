@@ -11,13 +11,17 @@ use safezone_protocol::{
 };
 use safezone_zones::Undefined;
 
+use super::columns::{self, AlertRuns};
 use super::{ChangeInputs, CheckpointPart, PackedInputs, Record, Stamp, schema};
 use crate::incidents::Ended;
 use crate::json::{Author, Config, Edit, Subject};
 
+const BAD_COLUMNS: &str = "its columns do not fit together";
+
 pub fn record(stored: schema::Record, bytes: usize) -> anyhow::Result<Record> {
     let shared = Shared { cuts: stored.cuts.into_iter().map(cut).collect(), site_lists: stored.site_lists };
-    let changes = stored.changes.into_iter().map(|change| shared.change(change));
+    let changes = shared.changes(stored.changes)?;
+    let alerts = read_alerts(stored.alerts, &changes)?;
     let ended_rules = stored.config.iter().flat_map(|config| config.ended_rules.clone()).collect();
     let stamp: Stamp = stored.stamp.parse()?;
     Ok(Record {
@@ -25,16 +29,16 @@ pub fn record(stored: schema::Record, bytes: usize) -> anyhow::Result<Record> {
         restated_in: stored.restated_in_term.map_or(stamp.term, Term),
         follows: stored.follows.as_deref().map(str::parse).transpose()?,
         previous: Epoch(stored.previous_epoch),
-        changes: changes.collect::<Result<_, _>>()?,
+        changes,
         config: stored.config.map(|config| Config { version: config.version, source: config.source }),
         ended_rules,
         fleet: stored.fleet.map(|fleet| Arc::new(fleet.into())),
         lineage: stored.lineage.map(|lineage| Arc::new(lineage.into())),
         mended_in: Term(stored.mended_in_term),
         marks: stored.marks.map(|marks| Arc::new(marks.into())),
-        alerts: stored.alerts.into_iter().map(read_alert).collect(),
+        alerts,
         ended_incidents: stored.ended_incidents.into_iter().map(Into::into).collect(),
-        checkpoint: stored.checkpoint.map(Into::into),
+        checkpoint: stored.checkpoint.map(TryInto::try_into).transpose()?,
         edit: stored.edit.map(Into::into),
         bytes,
     })
@@ -47,6 +51,22 @@ struct Shared {
 }
 
 impl Shared {
+    fn changes(&self, stored: Vec<schema::Change>) -> anyhow::Result<Vec<(Change, ChangeInputs)>> {
+        let in_runs = stored.iter().filter_map(|first| Some(first.run.as_ref()?.lengths.len()));
+        let mut changes = Vec::with_capacity(stored.len() + in_runs.sum::<usize>());
+        for mut first in stored {
+            let run = first.run.take();
+            changes.push(self.change(first)?);
+            if let Some(run) = run
+                && let Some((first, inputs)) = changes.last().cloned()
+            {
+                columns::changes_after(first, &run, |change| changes.push((change, inputs.clone())))
+                    .context(BAD_COLUMNS)?;
+            }
+        }
+        Ok(changes)
+    }
+
     fn change(&self, mut stored: schema::Change) -> anyhow::Result<(Change, ChangeInputs)> {
         let (status, own) = self.status(&mut stored)?;
         let scopes = stored.scopes.into_iter().map(|scope| self.scope(scope));
@@ -148,7 +168,23 @@ fn read_group(labels: Vec<schema::Label>) -> Group {
 }
 
 pub fn alert(id: &AlertId, state: Option<&AlertState>) -> schema::Alert {
-    schema::Alert { rule: id.rule.clone(), group: group(&id.group), state: state.map(Into::into) }
+    schema::Alert { rule: id.rule.clone(), group: group(&id.group), state: state.map(Into::into), run: None }
+}
+
+fn read_alerts(
+    stored: Vec<schema::Alert>,
+    changes: &[(Change, ChangeInputs)],
+) -> anyhow::Result<Vec<(AlertId, Option<AlertState>)>> {
+    let mut alerts = Vec::new();
+    for mut first in stored {
+        let run = first.run.take();
+        alerts.push(read_alert(first));
+        if let Some(run) = run {
+            columns::alerts_after(&mut alerts, &run, |index| Some(&changes.get(index)?.0))
+                .context(BAD_COLUMNS)?;
+        }
+    }
+    Ok(alerts)
 }
 
 fn read_alert(stored: schema::Alert) -> (AlertId, Option<AlertState>) {
@@ -409,27 +445,31 @@ impl From<schema::HighWaterMarks> for BTreeMap<SiteId, HighWaterMark> {
 impl From<&CheckpointPart> for schema::CheckpointPart {
     fn from(part: &CheckpointPart) -> Self {
         let step = |last: &mut u64, epoch: &Epoch| Some(epoch.0 - std::mem::replace(last, epoch.0));
+        let mut states = AlertRuns::default();
+        part.states.iter().for_each(|(id, state)| states.push(id, Some(state), None));
         Self {
             is_first: part.is_first,
             is_last: part.in_force.is_some(),
-            states: part.states.iter().map(|(id, state)| alert(id, Some(state))).collect(),
+            states: states.finish(),
             in_force_steps: part.in_force.iter().flatten().scan(0, step).collect(),
         }
     }
 }
 
-impl From<schema::CheckpointPart> for CheckpointPart {
-    fn from(stored: schema::CheckpointPart) -> Self {
+impl TryFrom<schema::CheckpointPart> for CheckpointPart {
+    type Error = anyhow::Error;
+
+    fn try_from(stored: schema::CheckpointPart) -> anyhow::Result<Self> {
         let add = |epoch: &mut u64, step: &u64| {
             *epoch = epoch.saturating_add(*step);
             Some(Epoch(*epoch))
         };
-        let states = stored.states.into_iter().map(read_alert);
-        Self {
+        let states = read_alerts(stored.states, &[])?.into_iter();
+        Ok(Self {
             is_first: stored.is_first,
             states: states.filter_map(|(id, state)| Some((id, state?))).collect(),
             in_force: stored.is_last.then(|| stored.in_force_steps.iter().scan(0, add).collect()),
-        }
+        })
     }
 }
 

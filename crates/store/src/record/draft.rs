@@ -10,6 +10,7 @@ use safezone_protocol::{
     AlertId, Change, Cut, Decision, Epoch, Group, Lineage, ScopeStatus, SiteId, Status, Term, Unseen,
 };
 
+use super::columns::{AlertRuns, ChangeRun};
 use super::{CheckpointPart, Packed, PackedInputs, Stamp, convert, schema};
 use crate::incidents::Ended;
 use crate::json::Edit;
@@ -18,8 +19,12 @@ use crate::json::Edit;
 const FRAMING_BYTES: usize = 5;
 
 /// A record that is being written.
-pub struct Draft {
+pub struct Draft<'a> {
     record: schema::Record,
+    run: ChangeRun<'a>,
+    alerts: AlertRuns<'a>,
+    /// How many changes it has, and the last of them.
+    last_change: Option<(usize, &'a Change)>,
     cuts: Table<schema::Cut>,
     /// Thousands of groups may share one `Arc`, and its inputs are packed only once. Holding the `Arc` keeps its
     /// address from being reused.
@@ -28,18 +33,18 @@ pub struct Draft {
     bytes: usize,
 }
 
-impl Draft {
+impl<'a> Draft<'a> {
     /// An empty record that follows the change with the epoch `previous`.
     pub fn new(stamp: Stamp, previous: Epoch) -> Self {
         let record =
             schema::Record { stamp: stamp.to_string(), previous_epoch: previous.0, ..Default::default() };
-        let (cuts, cuts_by_address, site_lists) = Default::default();
-        Self { record, cuts, cuts_by_address, site_lists, bytes: 0 }
+        let (run, alerts, last_change, cuts, cuts_by_address, site_lists) = Default::default();
+        Self { record, run, alerts, last_change, cuts, cuts_by_address, site_lists, bytes: 0 }
     }
 
     /// Its size so far, before compression.
     pub fn bytes(&self) -> usize {
-        self.bytes + self.cuts.bytes + self.site_lists.bytes
+        self.bytes + self.run.bytes() + self.alerts.bytes() + self.cuts.bytes + self.site_lists.bytes
     }
 
     pub fn set_rules(&mut self, rules: &Rules, ended_rules: Vec<String>) {
@@ -80,9 +85,8 @@ impl Draft {
         self.record.edit = Some(self.count(edit.into()));
     }
 
-    pub fn push_alert(&mut self, id: &AlertId, state: Option<&AlertState>) {
-        let alert = self.count(convert::alert(id, state));
-        self.record.alerts.push(alert);
+    pub fn push_alert(&mut self, id: &'a AlertId, state: Option<&'a AlertState>) {
+        self.alerts.push(id, state, self.last_change);
     }
 
     pub fn push_ended(&mut self, ended: Ended) {
@@ -90,7 +94,12 @@ impl Draft {
         self.record.ended_incidents.push(ended);
     }
 
-    pub fn push_change(&mut self, change: &Change) -> anyhow::Result<()> {
+    pub fn push_change(&mut self, change: &'a Change) -> anyhow::Result<()> {
+        self.last_change = Some((self.last_change.map_or(1, |(count, _)| count + 1), change));
+        if self.run.extend(change)? {
+            return Ok(());
+        }
+        self.end_run();
         let stored = schema::Change {
             epoch: change.epoch.0,
             rule: change.rule.clone(),
@@ -106,9 +115,16 @@ impl Draft {
         Ok(())
     }
 
-    pub fn pack(self) -> anyhow::Result<Packed> {
+    pub fn pack(mut self) -> anyhow::Result<Packed> {
+        self.end_run();
         let (cuts, site_lists) = (self.cuts.into_rows(), self.site_lists.into_rows());
-        Packed::of(&schema::Record { cuts, site_lists, ..self.record })
+        Packed::of(&schema::Record { cuts, site_lists, alerts: self.alerts.finish(), ..self.record })
+    }
+
+    fn end_run(&mut self) {
+        if let Some(first) = self.record.changes.last_mut() {
+            first.run = self.run.take();
+        }
     }
 
     fn scope(

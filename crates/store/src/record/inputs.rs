@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 pub struct PackedInputs(pub(super) Bytes);
 
 /// The inputs of the cuts that one change names.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct ChangeInputs {
     pub(crate) own: Option<PackedInputs>,
     /// For each of its scopes.

@@ -4,6 +4,7 @@
 //! `schema` are apart from the protocol's types, so those can change without changing what is stored.
 
 mod alert_state;
+mod columns;
 mod convert;
 mod draft;
 mod format_1;
@@ -27,8 +28,8 @@ use crate::incidents::Ended;
 use crate::json::{Config, Edit};
 
 /// The first byte of every record. A new field does not raise it, since older releases skip fields that they do
-/// not know. Only a change that they would misread does.
-const FORMAT: u8 = 2;
+/// not know. Only a change that they would misread does: format 3 is format 2 with runs in columns.
+const FORMAT: u8 = 3;
 
 /// The most that a record or a note may unpack to.
 const UNPACKED_BYTES_MAX: usize = 256 << 20;

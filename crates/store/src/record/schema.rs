@@ -1,7 +1,6 @@
 //! The stored form of a record, as Protocol Buffers messages.
 //!
-//! Coordinators of two releases share one store during an upgrade. So a field may be added under a new tag, provided
-//! that an older release is still right to ignore it. A tag is never reused, and its meaning never changes.
+//! Every later release must read what this one stores. So a tag is never reused, and its meaning never changes.
 
 use prost::Message;
 
@@ -138,6 +137,43 @@ pub struct Change {
     pub holders: Vec<u32>,
     #[prost(message, repeated, tag = "30")]
     pub scopes: Vec<Scope>,
+    /// The changes with the next epochs, which differ from this one only as the columns say.
+    #[prost(message, optional, boxed, tag = "31")]
+    pub run: Option<Box<Columns>>,
+}
+
+/// What sets apart the changes or the states of one round. A column that does not apply to the first of them is empty.
+#[derive(Clone, PartialEq, Message)]
+pub struct Columns {
+    #[prost(uint64, tag = "1")]
+    pub rows: u64,
+    /// The values of the groups' labels, one after another, and the length of each.
+    #[prost(string, tag = "2")]
+    pub text: String,
+    #[prost(uint64, repeated, tag = "3")]
+    pub lengths: Vec<u64>,
+    /// Each incident's id, less that of the row before. The same for its start.
+    #[prost(sint64, repeated, tag = "4")]
+    pub incident_steps: Vec<i64>,
+    #[prost(sint64, repeated, tag = "5")]
+    pub start_steps: Vec<i64>,
+    /// The bits in which its opening value differs from the value of its change.
+    #[prost(uint64, repeated, tag = "6")]
+    pub opening_values: Vec<u64>,
+    /// Of changes: the bits of each value, or all ones for none, and then their sums as in a [`Decision`].
+    #[prost(fixed64, repeated, tag = "7")]
+    pub values: Vec<u64>,
+    #[prost(bytes, tag = "8")]
+    pub sums: Vec<u8>,
+    /// Of states: how many changes on from the last such one the record has a change of the same alert. With 0, `text` has its group.
+    #[prost(uint64, repeated, tag = "9")]
+    pub change_steps: Vec<u64>,
+    /// The tick at which each last changed, less that of the row before.
+    #[prost(sint64, repeated, tag = "10")]
+    pub changed_steps: Vec<i64>,
+    /// The number of its movers, and then the site and the part of each.
+    #[prost(uint64, repeated, tag = "11")]
+    pub movers: Vec<u64>,
 }
 
 #[derive(Clone, PartialEq, Message)]
@@ -323,6 +359,9 @@ pub struct Alert {
     pub group: Vec<Label>,
     #[prost(message, optional, tag = "3")]
     pub state: Option<AlertState>,
+    /// The next alerts, which differ from this one only as the columns say.
+    #[prost(message, optional, boxed, tag = "4")]
+    pub run: Option<Box<Columns>>,
 }
 
 #[derive(Clone, PartialEq, Message)]

@@ -14,7 +14,7 @@ use super::embedded::open;
 use super::*;
 
 pub fn customer(number: u64) -> AlertId {
-    AlertId { rule: "a".into(), group: Group(vec![("customer".into(), format!("customer-{number}"))]) }
+    AlertId { rule: "a".into(), group: Group([("customer".into(), format!("customer-{number}"))].into()) }
 }
 
 /// These customers start or stop firing, on one cut of 800 sites. `after` counts the term's earlier changes.
@@ -343,7 +343,7 @@ async fn a_group_that_nothing_watches_any_more_does_not_stay_safe() {
     let folder = tempfile::tempdir().unwrap();
     let mut author = open(folder.path(), AMPLE).await;
     assert!(author.claims(0, 5).await);
-    let region = |name: &str| Group(vec![("site.region".into(), name.into())]);
+    let region = |name: &str| Group([("site.region".into(), name.into())].into());
     // Neither has a value, but that of `eu` is a finding over sites.
     let safe = |count, name, sites| Change {
         group: region(name),

@@ -86,7 +86,7 @@ fn commit(stored: &mut Stored, id: AlertId, at_unix_ms: u64, status: Status, ste
 }
 
 fn key(value: &str) -> Group {
-    Group(vec![("key".into(), value.into())])
+    Group([("key".into(), value.into())].into())
 }
 
 /// A leader and its store, in seconds.
@@ -289,7 +289,7 @@ fn each_group_pages_with_its_labels_and_its_rule_does_not() {
 #[test]
 fn a_key_cannot_replace_a_label_of_its_rule_or_garble_a_summary() {
     let mut story = Story::new("by = ['key', 'site.region']\nlabels = { key = 'ours' }");
-    let group = Group(vec![("key".into(), "a\n\u{1b}".into()), ("site.region".into(), "eu".into())]);
+    let group = Group([("key".into(), "a\n\u{1b}".into()), ("site.region".into(), "eu".into())].into());
     story.store_change(0, group, status("firing"));
     story.catch_up(0);
     let Alert { labels, evidence, .. } = story.first_alert();
@@ -330,7 +330,7 @@ fn a_group_that_recovers_while_its_rule_is_blind_stays_open_when_another_fires()
 #[test]
 fn a_region_that_recovers_while_it_is_blind_stays_open_when_another_fires() {
     let mut story = Story::new("by = ['site.region']");
-    let region = |name: &str| Group(vec![("site.region".into(), name.into())]);
+    let region = |name: &str| Group([("site.region".into(), name.into())].into());
     let blind =
         Status::Uncertain { reason: Reason::LateRecords(SiteId(0)), missing: Vec::new(), partial: None };
     let is_open = |story: &mut Story, at_s, changes: Vec<(Group, Status)>| {
@@ -443,7 +443,7 @@ fn a_rule_that_has_no_status_for_a_while_keeps_its_ticket() {
 #[test]
 fn a_group_of_a_field_that_starts_with_a_digit_has_a_label_that_alertmanager_takes() {
     let config = "fields = { 3ds = { type = 'string' } }\nrule = [{ name = 'r', value = 'count()', above = 1, by = ['3ds'] }]";
-    let (set, group) = (RuleSet::parse(config).unwrap(), Group(vec![("3ds".into(), "yes".into())]));
+    let (set, group) = (RuleSet::parse(config).unwrap(), Group([("3ds".into(), "yes".into())].into()));
     let labels = labels::of_rule(Kind::Crossing, &set.rules()[0], &group, None);
     assert_eq!(labels.keys().collect::<Vec<_>>(), ["alertname", "group_3ds", "rule"]);
     assert_eq!(labels::group_in(&labels, &set.rules()[0]), group);

@@ -324,7 +324,7 @@ fn a_storm_is_paged_worst_first_and_leads_with_what_its_groups_share() {
 fn a_silence_covers_one_group_whatever_its_key_and_gives_away_no_password() {
     let args =
         NotifyArgs { alertmanager: vec!["http://me:secret@am:9093".parse().unwrap()], ..Default::default() };
-    let group = Group(vec![("key".into(), "a \"b\"".into()), ("site.region".into(), String::new())]);
+    let group = Group([("key".into(), "a \"b\"".into()), ("site.region".into(), String::new())].into());
     let url = crate::Silences::new(&NotifyArgs { fleet_name: Some("ours".into()), ..args }, "")
         .form_url(&rules("by = ['key', 'site.region']").rules()[0], &group)
         .unwrap();
