@@ -1,10 +1,15 @@
-//! What does not fit into one commit. The rules take turns, and each one's changes stay in order.
+//! What does not fit into one commit. The rules take turns, and each alert's changes stay in order.
 //!
-//! Storing the changes of 26,000 keys takes seconds. In one commit they would outlast the read lease, and hold up every
-//! other rule's alerts. See `a_mass_change_of_one_rule_holds_up_neither_the_status_nor_the_alert_of_another`.
+//! Storing the changes of a million keys takes seconds. In one commit they would outlast the read lease, and hold up every
+//! other alert.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
+use foldhash::fast::FixedState;
+use hashbrown::hash_map::Entry::Occupied;
+use hashbrown::{HashMap, HashTable};
+
+use super::inherited::hash_of;
 use crate::store::{AlertState, Commit};
 use crate::{AlertId, Change, Group};
 
@@ -12,11 +17,16 @@ use crate::{AlertId, Change, Group};
 const CHANGE_BYTES: usize = 64;
 const STATE_BYTES: usize = 48;
 
+/// While a rule has no more new changes than this, those that are not calm go ahead of the ones that wait.
+const OVERTAKING_MAX: usize = 1_000;
+
 type StateUpdate = (AlertId, Option<AlertState>);
 
 /// A change, a state, or both of one alert. The next leader must find both or neither.
 #[derive(Clone, Debug)]
 struct Entry {
+    /// That of its alert.
+    hash: u64,
     change: Option<Change>,
     state: Option<StateUpdate>,
 }
@@ -25,6 +35,8 @@ struct Entry {
 #[derive(Clone, Debug, Default)]
 struct Queue {
     entries: VecDeque<Entry>,
+    /// How many of them have each hash.
+    waiting: HashMap<u64, u32, FixedState>,
     bytes: usize,
     /// So many of the first entries must be stored before the rule's statuses are right.
     owed: usize,
@@ -47,9 +59,15 @@ impl Backlog {
         self.queues.get(rule).is_some_and(|queue| queue.owed > 0)
     }
 
-    /// The changes that wait.
-    pub fn changes(&self) -> impl Iterator<Item = &Change> {
-        self.queues.values().flat_map(|queue| &queue.entries).filter_map(|entry| entry.change.as_ref())
+    /// The earliest version of the rules under which a change that waits was decided.
+    pub fn oldest_version(&self) -> Option<u64> {
+        let owing = self.queues.values().filter(|queue| queue.owed > 0);
+        owing.filter_map(Queue::oldest_version).min()
+    }
+
+    /// About the most changes that fit into so many bytes.
+    pub fn changes_in(room: usize) -> usize {
+        room / CHANGE_BYTES
     }
 
     /// Whether nothing waits, and nothing of this commit would have to.
@@ -84,23 +102,34 @@ impl Backlog {
     /// Queues all that the commit has of these rules. As in the store's own records, an alert's last state goes with its last
     /// change, and the states of alerts that have no change come last.
     fn keep(&mut self, commit: &mut Commit, rules: &BTreeSet<&str>) {
-        let mut states = BTreeMap::new();
-        states.extend(commit.alerts.extract_if(.., |(id, _)| rules.contains(id.rule.as_str())));
-        let changes = Vec::from_iter(commit.changes.extract_if(.., |it| rules.contains(it.rule.as_str())));
-        self.changes += changes.len();
-        let mut changed = BTreeSet::new();
-        changed.extend(changes.iter().filter_map(|change| rules.get(change.rule.as_str()).copied()));
-        let with_state =
-            |change: Change| Entry { state: states.remove_entry(&change.alert()), change: Some(change) };
-        let changes = Vec::from_iter(changes.into_iter().rev().map(with_state));
-        let alone = states.into_iter().map(|state| Entry { change: None, state: Some(state) });
-        for entry in changes.into_iter().rev().chain(alone) {
-            let queue = self.queues.entry(entry.rule().to_owned()).or_default();
-            if changed.contains(entry.rule()) {
-                queue.owed = queue.entries.len() + 1;
+        for &rule in rules {
+            let mut entries =
+                Vec::from_iter(commit.changes.extract_if(.., |it| it.rule == rule).map(Entry::of));
+            let changes = entries.len();
+            let mut last = HashTable::with_capacity(changes);
+            for (index, entry) in entries.iter().enumerate() {
+                last.entry(
+                    entry.hash,
+                    |it: &usize| entries[*it].group() == entry.group(),
+                    |it| entries[*it].hash,
+                )
+                .insert(index);
             }
-            queue.bytes += entry.bytes();
-            queue.entries.push_back(entry);
+            for state in commit.alerts.extract_if(.., |(id, _)| id.rule == rule) {
+                let hash = hash_of(rule, &state.0.group);
+                let found = last.entry(
+                    hash,
+                    |it| entries[*it].group() == Some(&state.0.group),
+                    |it| entries[*it].hash,
+                );
+                let index = *found.or_insert(entries.len()).get();
+                match entries.get_mut(index) {
+                    Some(entry) => entry.state = Some(state),
+                    None => entries.push(Entry { hash, change: None, state: Some(state) }),
+                }
+            }
+            self.changes += changes;
+            self.queues.entry(rule.to_owned()).or_default().extend(entries, changes);
         }
     }
 
@@ -112,6 +141,12 @@ impl Backlog {
             && let Some(entry) = queue.entries.pop_front()
         {
             (queue.bytes, queue.owed) = (queue.bytes - entry.bytes(), queue.owed.saturating_sub(1));
+            if let Occupied(mut count) = queue.waiting.entry(entry.hash) {
+                *count.get_mut() -= 1;
+                if *count.get() == 0 {
+                    count.remove();
+                }
+            }
             self.changes -= usize::from(entry.change.is_some());
             commit.changes.extend(entry.change);
             commit.alerts.extend(entry.state);
@@ -122,10 +157,44 @@ impl Backlog {
     }
 }
 
+impl Queue {
+    fn oldest_version(&self) -> Option<u64> {
+        self.entries.iter().find_map(|entry| Some(entry.change.as_ref()?.rules_version))
+    }
+
+    /// Adds entries, so many of which are changes.
+    fn extend(&mut self, entries: Vec<Entry>, changes: usize) {
+        let may_overtake = (1..=OVERTAKING_MAX).contains(&changes) && self.entries.len() > OVERTAKING_MAX;
+        let (version, mut ahead) = (may_overtake.then(|| self.oldest_version()), 0);
+        let is_urgent = |change: &Change| {
+            version.is_some_and(|oldest| oldest.is_none_or(|it| it == change.rules_version))
+                && !change.group.is_empty()
+                && !change.is_calm()
+        };
+        self.entries.reserve(entries.len());
+        for entry in entries {
+            let waiting = self.waiting.entry(entry.hash).or_default();
+            (*waiting, self.bytes) = (*waiting + 1, self.bytes + entry.bytes());
+            if *waiting == 1 && entry.change.as_ref().is_some_and(is_urgent) {
+                self.entries.insert(ahead, entry);
+                ahead += 1;
+            } else {
+                self.entries.push_back(entry);
+            }
+        }
+        if changes > 0 {
+            self.owed = self.entries.len();
+        }
+    }
+}
+
 impl Entry {
-    fn rule(&self) -> &str {
-        let of_change = self.change.as_ref().map(|change| &change.rule);
-        of_change.or(self.state.as_ref().map(|(id, _)| &id.rule)).map_or("", String::as_str)
+    fn of(change: Change) -> Self {
+        Self { hash: hash_of(&change.rule, &change.group), change: Some(change), state: None }
+    }
+
+    fn group(&self) -> Option<&Group> {
+        self.change.as_ref().map(|change| &change.group).or(self.state.as_ref().map(|(id, _)| &id.group))
     }
 
     fn bytes(&self) -> usize {
