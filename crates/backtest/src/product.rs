@@ -266,7 +266,7 @@ impl ProductHub {
                     Status::Uncertain { reason, .. } => Some(safezone_store::render::code(reason)),
                     Status::Safe(_) | Status::Firing(_) => None,
                 },
-                group: change.group.0.into_iter().collect(),
+                group: change.group.0.iter().cloned().collect(),
                 rule: change.rule,
             }));
         }

@@ -48,7 +48,10 @@ pub(crate) fn group_in(labels: &Labels, rule: &Rule) -> Group {
 /// The group with these values, unless the rule is now grouped by something else.
 pub(crate) fn group_of(rule: &Rule, values: &Labels) -> Option<Group> {
     let labels = rule.by_names.iter().map(|name| Some((name.clone(), values.get(name)?.clone())));
-    labels.collect::<Option<Vec<_>>>().filter(|labels| labels.len() == values.len()).map(Group)
+    labels
+        .collect::<Option<Vec<_>>>()
+        .filter(|labels| labels.len() == values.len())
+        .map(|labels| Group(labels.into()))
 }
 
 pub(crate) fn of_kind(kind: Kind) -> Labels {

@@ -24,7 +24,7 @@ impl Group {
     /// For a group of `rule`: its key if the rule is keyed, and the labels that its sites have in common.
     pub fn split(&self, rule: &Rule) -> (Option<GroupKey>, Self) {
         let (fields, labels): (Vec<_>, Vec<_>) =
-            rule.by.iter().zip(&self.0).partition(|(entry, _)| entry.field().is_some());
+            rule.by.iter().zip(self.0.iter()).partition(|(entry, _)| entry.field().is_some());
         let key = rule.is_keyed().then(|| GroupKey::new(fields.iter().map(|(_, (_, value))| value)));
         (key, Self(labels.into_iter().map(|(_, label)| label.clone()).collect()))
     }

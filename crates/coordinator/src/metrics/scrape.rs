@@ -186,8 +186,10 @@ impl Families {
         let names = served.rule.group_label_names();
         for group in served.groups_across().into_iter().chain(served.groups_pending()).take(GROUP_SERIES_MAX)
         {
-            let own =
-                names.iter().zip(&group.0).map(|(name, (_, value))| (name.clone().into(), escaped(value)));
+            let own = names
+                .iter()
+                .zip(group.0.iter())
+                .map(|(name, (_, value))| (name.clone().into(), escaped(value)));
             self.add(
                 "safezone_group_value",
                 "The value of a group that fires or is pending",

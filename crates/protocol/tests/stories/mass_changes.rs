@@ -37,8 +37,10 @@ fn a_mass_change_of_one_rule_holds_up_neither_the_status_nor_the_alert_of_anothe
     for (errors, window, fires) in [(100, SKEWED, true), (0, CALM, false)] {
         let before = stage.changes.len();
         set_errors(&mut stage, CUSTOMERS, errors);
+        let mut found_ms = 0;
         while stage.changes.len() == before {
             stage.run(10);
+            found_ms += 10;
         }
         stage.second_windows[0] = window;
         let (mut other_ms, mut mass_ms) = (None, None);
@@ -52,9 +54,9 @@ fn a_mass_change_of_one_rule_holds_up_neither_the_status_nor_the_alert_of_anothe
             let is_whole =
                 stored().filter(|it| !it.group.is_empty() && is_due(&it.status)).count() == CUSTOMERS;
             mass_ms = mass_ms.or(is_whole.then_some(ms));
-            // The lease from before the change may run out first.
+            // The old statuses may be served until the new ones are due.
             let is_served = served_through(&mut stage, "by-customer").is_some();
-            assert!(ms < 600 || is_served == is_whole, "served: {is_served}, after {ms} ms");
+            assert!(found_ms + ms < 3_000 || is_served == is_whole, "served: {is_served}, after {ms} ms");
         }
         assert!(other_ms.unwrap() < 3_000 && mass_ms.unwrap() > 4_000, "{other_ms:?}, {mass_ms:?}");
     }
@@ -70,6 +72,40 @@ fn a_rule_whose_changes_take_two_commits_has_a_status_throughout() {
         assert!(served_through(&mut stage, "by-customer").is_some());
     }
     assert_eq!(stage.stored_alerts(), 100);
+}
+
+#[test]
+fn a_rule_has_a_status_throughout_if_its_changes_outlast_a_read_lease_and_are_in_time() {
+    let mut stage = settled(400);
+    set_errors(&mut stage, 400, 100);
+    for _ in 0..300 {
+        stage.run(10);
+        assert!(served_through(&mut stage, "by-customer").is_some());
+    }
+    assert_eq!(stage.stored_alerts(), 400);
+}
+
+#[test]
+fn a_new_incident_does_not_wait_for_a_mass_change_of_its_own_rule() {
+    let mut stage = settled(4_000);
+    set_errors(&mut stage, 4_000, 100);
+    stage.run(2_000);
+    stage.set(0, "acme", [2_000, 1_000]);
+    assert!(stage.run(3_000).contains("{customer=\"acme\"} FIRING"));
+    assert!(stage.stored_alerts() < 3_000, "the storm was over already");
+    stage.run(8_000);
+    assert_eq!(stage.stored_alerts(), 4_001);
+}
+
+#[test]
+fn a_takeover_restates_only_the_keys_that_have_changed() {
+    let mut stage = Stage::keyed(3, ERRORS);
+    set_errors(&mut stage, 100, 100);
+    stage.run(8_000);
+    stage.copy_store();
+    stage.dead = Some(0);
+    set_errors(&mut stage, 1, 0);
+    assert_eq!(crate::tell::changes(&stage.run(5_000)), ["FIRING", "{customer=\"c0\"} SAFE"]);
 }
 
 /// See journal/bug-mass-change-is-slow-to-store.md.

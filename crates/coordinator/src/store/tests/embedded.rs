@@ -93,9 +93,7 @@ async fn a_claim_keeps_the_edits_that_the_store_took_after_it_forgot_an_earlier_
     assert!(leader.claims(0, 5).await);
     // The standby's copy has the leader's term, and then a claim of its own that the leader's store lacks.
     let mut standby = open(second.path(), AMPLE).await;
-    let (stamps, records) =
-        (leader.store.backend.stamps().await, leader.store.backend.records_after(Stamp::default()).await);
-    standby.store.copy.take_in(&Vec::from_iter(stamps.into_iter().zip(records))).unwrap();
+    standby.reads(&leader).await;
     assert!(standby.claims(5, 6).await);
     let fleet = Arc::new(Fleet { version: 2, ..Fleet::clone(&seed(9).fleet) });
     assert!(leader.commits(Commit { rules: Some(rules(2)), ..commit(5, &[]) }).await);

@@ -1,10 +1,12 @@
 //! The store on its real databases.
 
+mod columns;
 mod embedded;
 mod etcd;
 mod groups;
 mod incidents;
 mod measure;
+mod succession;
 mod unpaged;
 
 use std::collections::BTreeMap;
@@ -141,6 +143,13 @@ impl Author {
 
     async fn commits(&mut self, commit: Commit) -> bool {
         matches!(self.writer.carry_out(Request::Commit(commit).into()).await, Some(Reply::Committed))
+    }
+
+    /// Takes in what another's database holds.
+    async fn reads(&self, other: &Self) {
+        let backend = &other.store.backend;
+        let records = backend.stamps().await.into_iter().zip(backend.records_after(Stamp::default()).await);
+        self.store.copy.take_in(&Vec::from_iter(records)).unwrap();
     }
 
     fn changes_after(&self, cursor: Epoch) -> Result<Vec<Epoch>, Gone> {

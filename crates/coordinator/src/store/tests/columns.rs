@@ -1,0 +1,76 @@
+//! Runs of changes and states that are stored in columns.
+
+use safezone_protocol::store::{AlertState, Blame};
+use safezone_protocol::{AlertId, Group, Incident, Phase, Reason};
+use safezone_store::record::decompress;
+
+use super::*;
+
+/// A thousand keys change. With `variety`, about one in that many differs from the last in each way that ends a run.
+fn storm(variety: Option<u64>) -> Commit {
+    let (mut commit, cut) = (commit(5, &[]), cut(0, 0));
+    for count in 1..=1000 {
+        let dice = |what: &str| noise((count, what));
+        let differs =
+            |what: &str| variety.is_some_and(|spell| noise((count / spell, what)).is_multiple_of(4));
+        let key = if differs("key") { format!("é{count}") } else { format!("{:016x}", dice("key")) };
+        let labels = [("customer".into(), key)]
+            .into_iter()
+            .chain(differs("region").then(|| ("site.region".into(), String::new())));
+        let (group, value) = (Group(labels.collect()), (!differs("value")).then(|| dice("value") as f64));
+        let incident = (!differs("incident")).then(|| Incident {
+            id: epoch(5, if differs("id") { dice("id") % count } else { count }),
+            started_at_unix_ms: if differs("start") { dice("start") } else { 7 },
+            phase: if differs("phase") { Phase::Held } else { Phase::Open },
+            value: if differs("opening") { Some(-1.5) } else { value },
+        });
+        let sums = vec![(dice("sum") % 10_000).into(), if differs("sums") { i128::MIN } else { 3 }];
+        let found = Decision { value, across: true, cut: cut.clone(), sums, ..Decision::default() };
+        let status = if differs("status") {
+            let missing = vec![SiteId(differs("missing").into())];
+            Status::Uncertain {
+                reason: Reason::MissingSites,
+                missing,
+                partial: (!differs("partial")).then_some(found),
+            }
+        } else {
+            Status::Firing(found)
+        };
+        let movers = Vec::from_iter(differs("movers").then_some(Blame { site: SiteId(799), part: 10_000 }));
+        let state = AlertState {
+            incident,
+            movers,
+            changed: Tick(dice("tick") % 50),
+            gap: differs("gap").into(),
+            ..AlertState::default()
+        };
+        if !differs("state") {
+            commit.alerts.push((AlertId { rule: "a".into(), group: group.clone() }, Some(state)));
+        }
+        if !differs("change") {
+            commit.changes.push(Change {
+                group,
+                status,
+                incident,
+                ..change("a", epoch(5, count), cut.clone())
+            });
+        }
+    }
+    commit
+}
+
+#[test]
+fn changes_and_states_are_read_as_they_were_written_wherever_their_runs_end() {
+    for variety in [None, Some(1), Some(3), Some(17)] {
+        let commit = storm(variety);
+        let read = record(Stamp::default(), &commit).unpack().unwrap();
+        assert!(read.changes.iter().map(|(change, _)| change).eq(&commit.changes), "{variety:?}");
+        assert!(BTreeMap::from_iter(read.alerts) == BTreeMap::from_iter(commit.alerts), "{variety:?}");
+    }
+}
+
+#[test]
+fn a_key_of_a_storm_takes_little_more_than_its_name_value_and_sums() {
+    let bytes = decompress(&record(Stamp::default(), &storm(None)).0[1..]).unwrap().len();
+    assert!(bytes < 1000 * 40, "{bytes} bytes");
+}
