@@ -107,15 +107,15 @@ async fn sample(replica: &Replica, rule: &Rule) {
     let own_doubt = |view: &GroupView| {
         (!view.is_whole).then(|| view.lacking.iter().map(|site| render::name(*site, &fleet)).collect())
     };
-    let doubts = replica.read_local(|leased| {
-        let served = leased.rule(rule)?;
-        Some(Vec::from_iter(views.iter().map(|view| own_doubt(view).or_else(|| doubt_of(&served, view)))))
-    });
-    let read = |(view, doubt): (GroupView, Option<Vec<String>>)| {
+    let Some(detached) = replica.read_local(|leased| Some(leased.rule(rule)?.detach())).flatten() else {
+        return;
+    };
+    let read = |view: GroupView| {
+        let doubt = own_doubt(&view).or_else(|| doubt_of(&detached.served(), &view));
         let whole = Reading::new(rule, view.tick, &view.sums);
         (view, Reading { is_whole: doubt.is_none(), lacking: doubt.unwrap_or_default(), ..whole })
     };
-    let readings: Vec<_> = views.into_iter().zip(doubts.flatten().unwrap_or_default()).map(read).collect();
+    let readings = views.into_iter().map(read).collect();
     replica.group_values.add_samples(rule, readings);
 }
 

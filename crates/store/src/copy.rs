@@ -9,7 +9,6 @@ use safezone_protocol::{Change, Epoch, Term};
 use safezone_rules::RuleSet;
 
 use crate::checkpoints::Checkpoints;
-use crate::first_waits::FirstWaits;
 use crate::history::{History, Published, Retention};
 use crate::incidents::{EndedIncidents, Incidents};
 use crate::json::{Config, Edit, Subject};
@@ -67,7 +66,6 @@ pub struct LocalCopy {
     /// The recent changes.
     pub history: History,
     ended_incidents: EndedIncidents,
-    pub(crate) first_waits: FirstWaits,
     /// By version: the running configuration and those that retained changes name, each with its record.
     configs: BTreeMap<u64, (Stamp, Config)>,
     /// Oldest first, each with its record.
@@ -95,7 +93,6 @@ impl LocalCopy {
             statuses: Statuses::default(),
             history: History::default(),
             ended_incidents: EndedIncidents::default(),
-            first_waits: FirstWaits::default(),
             configs: BTreeMap::new(),
             edits: BTreeMap::new(),
             idle_calls: VecDeque::new(),
@@ -138,7 +135,7 @@ impl LocalCopy {
         if fresh.stamp == self.stamp && !fresh.is_astray() {
             (self.statuses, self.succession) = (fresh.statuses.clone(), fresh.succession);
             (self.stored.alerts, self.checkpoints) = (fresh.stored.alerts.clone(), fresh.checkpoints.clone());
-            (self.ended_incidents, self.first_waits) = (fresh.ended_incidents.clone(), FirstWaits::default());
+            self.ended_incidents = fresh.ended_incidents.clone();
         }
     }
 
@@ -245,9 +242,6 @@ impl LocalCopy {
     fn apply(&mut self, mut record: Record) {
         let stamp = record.stamp;
         self.succession.apply(self.stamp, &record);
-        if !record.alerts.is_empty() || record.checkpoint.is_some() || record.config.is_some() {
-            self.first_waits = FirstWaits::default();
-        }
         if let Some(in_force) = self.checkpoints.apply(&mut record, &mut self.stored) {
             self.statuses.keep_only(&in_force);
         }

@@ -7,7 +7,6 @@
 mod checkpoints;
 mod compose;
 mod copy;
-mod first_waits;
 mod group_filter;
 mod history;
 mod incidents;

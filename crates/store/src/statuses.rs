@@ -4,9 +4,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use rpds::{ListSync, RedBlackTreeMapSync};
-use safezone_protocol::{Change, Epoch, Group, Status, Term};
+use safezone_protocol::{Change, Epoch, Group, Incident, Status, Term};
 
 use crate::Published;
+use crate::json::GroupCounts;
 
 /// The last change of each rule, and of each group that has more to say than its rule does. A clone is cheap however
 /// many groups there are.
@@ -21,6 +22,8 @@ pub struct Statuses {
 struct OfRule {
     own: Option<Arc<Published>>,
     groups: RedBlackTreeMapSync<Group, Arc<Published>>,
+    /// Those of `groups`. A wait is no change, so none is pending.
+    counts: GroupCounts,
     /// The keys' calm changes since `own`. The rule's next change speaks for those keys, so that none is kept for ever,
     /// and none ever goes back to an earlier epoch.
     calm: ListSync<Arc<Published>>,
@@ -40,6 +43,11 @@ impl Statuses {
     /// Those of a rule's groups, in the order of their values.
     pub fn of_groups(&self, rule: &str) -> impl Iterator<Item = &Arc<Published>> + use<'_> {
         self.rules.get(rule).into_iter().flat_map(|statuses| statuses.groups.values())
+    }
+
+    /// How many of a rule's groups have each kind of status.
+    pub(crate) fn counts_of(&self, rule: &str) -> GroupCounts {
+        self.rules.get(rule).map(|statuses| statuses.counts).unwrap_or_default()
     }
 
     /// Those of all rules and groups.
@@ -91,7 +99,7 @@ impl OfRule {
     fn set_own(&mut self, published: &Arc<Published>, restated_in: Term) {
         for calm in &std::mem::take(&mut self.calm) {
             if self.groups.get(&calm.change.group).is_some_and(|last| Arc::ptr_eq(last, calm)) {
-                self.groups.remove_mut(&calm.change.group);
+                self.put(&calm.change.group, None);
             }
         }
         // A leader has judged all of a rule's groups by the time that it first states the rule itself.
@@ -106,18 +114,30 @@ impl OfRule {
     fn set_group(&mut self, published: &Arc<Published>) {
         let change = &published.change;
         if only_ends_an_alert(published) {
-            self.groups.remove_mut(&change.group);
+            self.put(&change.group, None);
             return;
         }
-        self.groups.insert_mut(change.group.clone(), published.clone());
+        self.put(&change.group, Some(published));
         if has_key(change) && change.is_calm() {
             self.calm.push_front_mut(published.clone());
         }
     }
 
+    fn put(&mut self, group: &Group, new: Option<&Arc<Published>>) {
+        let old = self.groups.get(group);
+        old.into_iter().for_each(|old| count(&mut self.counts, &old.change, -1));
+        match new {
+            Some(new) => {
+                count(&mut self.counts, &new.change, 1);
+                self.groups.insert_mut(group.clone(), new.clone());
+            }
+            None => _ = self.groups.remove_mut(group),
+        }
+    }
+
     fn retain_groups(&mut self, stays: impl Fn(&Published) -> bool) {
         for gone in Vec::from_iter(self.groups.values().filter(|last| !stays(last)).cloned()) {
-            self.groups.remove_mut(&gone.change.group);
+            self.put(&gone.change.group, None);
         }
     }
 }
@@ -127,6 +147,27 @@ impl Published {
     pub fn can_outlast_its_term(&self) -> bool {
         has_key(&self.change) && !self.change.is_calm()
     }
+}
+
+fn count(counts: &mut GroupCounts, change: &Change, step: isize) {
+    let is_firing = matches!(change.status, Status::Firing(_));
+    for (count, applies) in [
+        (&mut counts.firing, is_firing),
+        (&mut counts.partial, !is_firing && is_across(change)),
+        (&mut counts.unresolved, is_unresolved(change)),
+        (&mut counts.out_of_domain, change.status.is_out_of_domain() && !is_across(change)),
+    ] {
+        *count = count.saturating_add_signed(step * isize::from(applies));
+    }
+}
+
+pub(crate) fn is_across(change: &Change) -> bool {
+    change.status.decision().is_some_and(|found| found.across)
+}
+
+/// Whether its page is open, although the data at hand are not across.
+pub(crate) fn is_unresolved(change: &Change) -> bool {
+    change.incident.is_some_and(Incident::is_live) && !is_across(change)
 }
 
 fn has_key(change: &Change) -> bool {

@@ -6,8 +6,8 @@ use safezone_protocol::store::{AlertState, Stored};
 use safezone_protocol::{Change, Crowding, Group, Incident, Reason, RuleView, Status, View};
 use safezone_rules::{GroupKey, Rule};
 
-use crate::first_waits::FirstWaits;
 use crate::json::{GroupCounts, RuleStatus, State};
+use crate::statuses::{is_across, is_unresolved};
 use crate::{LocalCopy, Statuses, render};
 
 /// A rule that has a status in the leader's term.
@@ -20,7 +20,6 @@ pub struct ServedRule<'a> {
     view: &'a View,
     stored: &'a Stored,
     statuses: &'a Statuses,
-    first_waits: &'a FirstWaits,
 }
 
 /// A [`ServedRule`] that needs no lock on the copy of the store.
@@ -33,24 +32,14 @@ pub struct DetachedRule {
     view: View,
     stored: Stored,
     statuses: Statuses,
-    first_waits: FirstWaits,
 }
 
 impl DetachedRule {
     /// The rule, as it was when it was detached.
     pub fn served(&self) -> ServedRule<'_> {
-        let Self { rule, live, own, view, stored, statuses, first_waits } = self;
-        ServedRule { rule, live, own, view, stored, statuses, first_waits }
+        let Self { rule, live, own, view, stored, statuses } = self;
+        ServedRule { rule, live, own, view, stored, statuses }
     }
-}
-
-fn is_across(change: &Change) -> bool {
-    change.status.decision().is_some_and(|found| found.across)
-}
-
-/// Whether its page is open, although the data at hand are not across.
-fn is_unresolved(change: &Change) -> bool {
-    change.incident.is_some_and(Incident::is_live) && !is_across(change)
 }
 
 impl<'a> ServedRule<'a> {
@@ -61,9 +50,9 @@ impl<'a> ServedRule<'a> {
         view: &'a View,
         copy: &'a LocalCopy,
     ) -> Option<Self> {
-        let LocalCopy { stored, statuses, first_waits, .. } = copy;
+        let LocalCopy { stored, statuses, .. } = copy;
         let own = &statuses.of_rule(&rule.name).filter(|own| own.stamp.term == view.term)?.change;
-        Some(Self { rule, live, own, view, stored, statuses, first_waits })
+        Some(Self { rule, live, own, view, stored, statuses })
     }
 
     /// Takes along what it needs of the copy. This is cheap however many groups it has.
@@ -75,7 +64,6 @@ impl<'a> ServedRule<'a> {
             view: self.view.clone(),
             stored: self.stored.clone(),
             statuses: self.statuses.clone(),
-            first_waits: self.first_waits.clone(),
         }
     }
 
@@ -86,9 +74,8 @@ impl<'a> ServedRule<'a> {
         }
         let mut status = self.render_as_of_lease(self.own);
         if status.status != State::Firing {
-            let find = || self.waiting().filter_map(|(_, state)| state.pending_since()).min();
             status.pending_since_tick =
-                self.first_waits.get_or_find(&self.rule.name, find).map(|tick| tick.0);
+                self.stored.alerts.waits_under(self.rule).next().map(|(since, _)| since.0);
         }
         status
     }
@@ -158,17 +145,8 @@ impl<'a> ServedRule<'a> {
 
     /// How many groups fire, have a partial finding that is across, are pending, are unresolved, and have no value.
     pub fn group_counts(&self) -> GroupCounts {
-        let mut counts = GroupCounts { pending: self.groups_pending().len(), ..GroupCounts::default() };
-        for last in self.group_changes() {
-            counts.unresolved += usize::from(is_unresolved(last));
-            match &last.status {
-                Status::Firing(_) => counts.firing += 1,
-                Status::Uncertain { partial: Some(found), .. } if found.across => counts.partial += 1,
-                status if status.is_out_of_domain() => counts.out_of_domain += 1,
-                Status::Safe(_) | Status::Uncertain { .. } => {}
-            }
-        }
-        counts
+        let pending = self.stored.alerts.waits_under(self.rule).map(|(_, count)| count).sum();
+        GroupCounts { pending, ..self.statuses.counts_of(&self.rule.name) }
     }
 
     fn group_changes(&self) -> impl Iterator<Item = &'a Change> + use<'a> {
