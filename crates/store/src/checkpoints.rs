@@ -101,6 +101,8 @@ impl Checkpoints {
             self.unfinished = Some(Unfinished { began: stamp, reached: None });
         }
         // A later part whose first has been deleted belongs to a checkpoint that a newer one has replaced.
+        self.unfinished
+            .take_if(|it| part.states.first().is_some_and(|(id, _)| Some(id) <= it.reached.as_ref()));
         let unfinished = self.unfinished.as_mut()?;
         // A part has every state in its range of ids. Any other is a leftover of a deleted record.
         let last = part.states.last().map(|(id, _)| id.clone());

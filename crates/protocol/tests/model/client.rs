@@ -1,11 +1,10 @@
 //! A client that asks every replica at every step, and holds the answers against the truth.
 
-use std::collections::BTreeMap;
-
-use safezone_protocol::{Caveat, Change, Epoch, Group, Reason, RuleView, Status, TICK_MS, Tick, View};
+use safezone_protocol::{Caveat, Epoch, Group, Reason, RuleView, Status, TICK_MS, Tick, View};
 
 use crate::fault::{Fault, Node};
 use crate::rule::Rule;
+use crate::store::Content;
 use crate::world::LEASE_MS;
 
 /// How long a site's sums take to become a finding: an order, its answer and a tick's end.
@@ -105,8 +104,13 @@ impl Client {
     }
 
     /// Judges what a replica serves under a read lease, given each alert's last change. True if the crossing is FIRING.
-    pub fn note_answer(&mut self, now_ms: u64, view: &View, changes: &BTreeMap<Group, Change>) -> bool {
-        let change_of = |group: &Group| changes.get(group).filter(|change| change.epoch.term() == view.term);
+    pub fn note_answer(&mut self, now_ms: u64, view: &View, copy: &Content) -> bool {
+        let changes = &copy.changes;
+        let change_of = |group: &Group| {
+            let last = changes.get(group)?;
+            let inherited = || Some(&*copy.statuses.of_group(&last.rule, group)?.change);
+            Some(last).filter(|last| last.epoch.term() == view.term).or_else(inherited)
+        };
         let Some(own) = change_of(&Group::default()) else { return false };
         self.saw_epoch_fall |= own.epoch < self.epoch;
         self.epoch = self.epoch.max(own.epoch);

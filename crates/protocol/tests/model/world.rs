@@ -196,7 +196,7 @@ impl World {
         let copy = if replica.copy.stamp < self.store.stamp { &self.store } else { &replica.copy };
         let is_covered = |view: &Arc<View>| view.term == copy.stored.term && view.epoch <= copy.stored.epoch;
         let view = replica.machine.view(machine).filter(is_covered);
-        view.is_some_and(|view| self.client.note_answer(self.now_ms, &view, &copy.changes))
+        view.is_some_and(|view| self.client.note_answer(self.now_ms, &view, copy))
     }
 
     fn step_site(&mut self, host: usize, sent: &mut Vec<(Node, Message)>) {

@@ -61,7 +61,7 @@ fn a_new_leader_does_not_go_back_to_the_beat_before_a_key_fired() {
     stage.run_to(18.75);
     assert!(stage.has_paged());
     stage.dead = Some(0);
-    assert!(stage.run_to(19.7).contains("acme\"} FIRING"), "it is restated at once");
+    assert_eq!(crate::tell::changes(&stage.run_to(19.7)), ["FIRING"], "its rule is restated at once");
     assert_keeps_firing(&stage);
 }
 

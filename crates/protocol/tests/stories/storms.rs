@@ -107,7 +107,7 @@ fn a_large_order_does_not_go_through_a_standby_for_one_lost_packet() {
 }
 
 #[test]
-fn a_new_leader_announces_new_alerts_before_it_restates_old_ones() {
+fn a_new_leader_announces_new_alerts_without_restating_old_ones() {
     let mut stage = Stage::keyed(3, ERRORS);
     set_customers(&mut stage, 0..CUSTOMERS, [[200, 0]; 3]);
     stage.run_to(10.0);
@@ -120,7 +120,7 @@ fn a_new_leader_announces_new_alerts_before_it_restates_old_ones() {
     stage.run_to(19.7);
     let groups = stage.changes.iter().filter(|change| !change.group.is_empty());
     let are_old = Vec::from_iter(groups.map(|change| old.contains(&change.group)));
-    assert_eq!(are_old, [[false; CUSTOMERS / 2], [true; CUSTOMERS / 2]].concat());
+    assert_eq!(are_old, [false; CUSTOMERS / 2]);
 }
 
 /// The site's news comes through a standby, and so must the leader's request for its bulk, and the query that follows.

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use safezone_protocol::store::{AlertState, Stored};
-use safezone_protocol::{Change, Crowding, Group, Incident, Reason, RuleView, Status, View};
+use safezone_protocol::{Change, Crowding, Group, Reason, RuleView, Status, View};
 use safezone_rules::{GroupKey, Rule};
 
 use crate::json::{GroupCounts, RuleStatus, State};
