@@ -30,5 +30,6 @@ pub use memory::MemoryLog;
 pub use serve::{DetachedRule, InForce, Leased, ServedRule};
 pub use statuses::Statuses;
 pub use stream_grace::StreamGrace;
+pub use succession::Continuity;
 pub use unpaged::{UNPAGED_MAX, Unpaged};
 pub use writer::{Append, Step, Writer, Writing};

@@ -3,9 +3,29 @@
 //! A new leader does not restate a key whose status is what its own copy says. So every other copy must say the same. One
 //! does if it has taken in just the records that the leader's had. Any other reads the store afresh before it answers.
 
-use safezone_protocol::Term;
+use std::sync::Arc;
+
+use safezone_protocol::{Epoch, Term, View};
 
 use crate::record::{Record, Stamp};
+
+/// What shows a new leader that the store has lost no change. If it had, a client might have seen a key at a later epoch
+/// than the one that the leader would inherit.
+#[derive(Clone, Debug, Default)]
+pub struct Continuity {
+    /// The last read lease that this coordinator has held.
+    pub lease: Option<Arc<View>>,
+    /// Since when the store has had no election or restart, as of its last answer to a write. Only those lose records.
+    pub stable_since_unix_ms: u64,
+}
+
+impl Continuity {
+    /// Whether a copy that has reached `epoch` has all that `term` has served.
+    pub(crate) fn holds_for(&self, term: Term, epoch: Epoch) -> bool {
+        let lease = self.lease.as_ref().filter(|lease| lease.was_granted_after(self.stable_since_unix_ms));
+        lease.is_some_and(|lease| lease.term == term && lease.epoch <= epoch)
+    }
+}
 
 /// How a copy stands toward the leader's.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]

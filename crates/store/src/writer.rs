@@ -9,7 +9,7 @@ use safezone_protocol::{CoordinatorId, Term};
 
 use crate::json::Edit;
 use crate::record::{Packed, Stamp};
-use crate::{Base, CommitPlan, LocalCopy, Retention, Unpacked};
+use crate::{Base, CommitPlan, Continuity, LocalCopy, Retention, Unpacked};
 
 /// Makes a record the head, if `expected` still is. It is harmless when repeated, and when it arrives long after it was
 /// given up.
@@ -40,6 +40,10 @@ pub struct Writer {
     records_tried: u64,
     /// The last term that it tried to claim from a store that lacked a record.
     mended_in: Term,
+    /// The last term that it claimed with no sign that the store had lost nothing.
+    restated_in: Term,
+    /// Its caller keeps this up to date. Otherwise every term restates every key.
+    pub continuity: Continuity,
 }
 
 /// A request that has no reply yet.
@@ -66,7 +70,8 @@ enum Progress {
 impl Writer {
     /// No two processes may have the same `incarnation`.
     pub fn new(author: CoordinatorId, incarnation: u64) -> Self {
-        Self { author, incarnation, records_tried: 0, mended_in: Term::default() }
+        let (mended_in, restated_in, continuity) = Default::default();
+        Self { author, incarnation, records_tried: 0, mended_in, restated_in, continuity }
     }
 
     /// The last term that it tried to claim from a store that lacked a record.
@@ -77,6 +82,7 @@ impl Writer {
     /// The next step of a request. `edit` says who is behind the next change of rules or fleet.
     pub fn next(&mut self, writing: &mut Writing, mut base: Base, edit: Option<Edit>) -> Step {
         let (known, term) = (base.head, writing.term);
+        base.restated_in = base.restated_in.max(self.restated_in);
         let leads = known.term == term && known.incarnation == self.incarnation;
         let stamp = Stamp {
             term,
@@ -85,7 +91,12 @@ impl Writer {
             incarnation: self.incarnation,
         };
         let (expected, composed) = match (&*writing.request, &writing.progress) {
-            (Request::Claim { .. }, _) if leads => return Step::Reply(Reply::Claimed(base.stored)),
+            (&Request::Claim { expected, .. }, _) if leads => {
+                if !self.continuity.holds_for(expected, base.stored.epoch) {
+                    (self.restated_in, base.stored.inherited) = (term, Arc::default());
+                }
+                return Step::Reply(Reply::Claimed(base.stored));
+            }
             (&Request::Claim { expected, .. }, progress) if known.term <= expected && known.term < term => {
                 let mut follows = known;
                 if let Progress::StoreBehind { head, theirs } = progress {

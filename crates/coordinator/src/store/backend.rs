@@ -42,6 +42,11 @@ pub trait Backend: Send + Sync {
     /// call or an earlier try succeeded.
     async fn append(&self, expected: Stamp, stamp: Stamp, record: Packed) -> Result<Stamp, Rejected>;
 
+    /// [`Head::stable_since_ms`] as of the answer to the last append.
+    fn stable_at_append_since_ms(&self) -> Option<u64> {
+        None
+    }
+
     /// The records that it holds after `stamp`, in order.
     async fn records_after(&self, stamp: Stamp) -> Vec<Packed>;
 

@@ -178,6 +178,8 @@ impl Replica {
                 log.iter().for_each(|log| process.catch_up(log));
                 match (process.request.take_if(|request| request.0 == serial), log) {
                     (Some((_, mut writing, _)), Some(log)) => {
+                        process.note_election(now, outside.store.elections);
+                        process.writer.continuity.stable_since_unix_ms = process.stable_since_unix_ms(now);
                         log.answer(&mut writing, &process.copy);
                         self.write(outside, now, serial, writing);
                     }
@@ -281,8 +283,11 @@ impl Process {
 
     /// The read lease, if it is also from after the store's last election.
     pub fn linearizable_lease(&self, machine: Now) -> Option<&View> {
-        let since_unix_ms = self.election.1.saturating_add_signed(self.machine.now(machine).offset_ms());
-        self.read_lease(machine).filter(|view| view.was_granted_after(since_unix_ms))
+        self.read_lease(machine).filter(|view| view.was_granted_after(self.stable_since_unix_ms(machine)))
+    }
+
+    fn stable_since_unix_ms(&self, machine: Now) -> u64 {
+        self.election.1.saturating_add_signed(self.machine.now(machine).offset_ms())
     }
 
     fn step(&mut self, outside: &mut Outside, now: Now, id: CoordinatorId) {
@@ -311,6 +316,7 @@ impl Process {
         }
         self.machine.handle_step(now);
         self.view = self.machine.view(now);
+        self.writer.continuity.lease = self.view.clone().or(self.writer.continuity.lease.take());
         let is_leased = self.read_lease(now).is_some();
         self.stream_grace.note(outside.agenda.now_ms, self.view.is_some(), is_leased);
         self.stream_grace.note_term(outside.agenda.now_ms, self.copy.stored.term < self.machine.term());

@@ -280,6 +280,9 @@ impl World {
         self.read_inbox(id);
         let runs = self.runs(Node::Coordinator(id));
         let Some(replica) = self.replicas.get_mut(&id).filter(|_| runs) else { return };
+        let continuity = &mut replica.writer.continuity;
+        continuity.lease = replica.machine.view(machine).or(continuity.lease.take());
+        continuity.stable_since_unix_ms = self.store_down_until_ms;
         if reaches_store {
             if replica.copy.catch_up(&self.log) {
                 replica.machine.handle_stored(machine, replica.copy.stored.clone());

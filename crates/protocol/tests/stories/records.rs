@@ -1,7 +1,9 @@
 //! The store that ships, with one copy for all the coordinators of a stage.
 
-use safezone_protocol::CoordinatorId;
+use std::sync::Arc;
+
 use safezone_protocol::store::{Reply, Request, Stored};
+use safezone_protocol::{CoordinatorId, View};
 use safezone_store::{LocalCopy, MemoryLog, Retention, Writer};
 
 pub struct Records {
@@ -16,6 +18,10 @@ impl Records {
     pub fn new(seed: Stored, coordinators: u8) -> Self {
         let writers = (0..coordinators).map(|id| Writer::new(CoordinatorId(id), u64::from(id) + 1)).collect();
         Self { log: MemoryLog::default(), copy: LocalCopy::new(seed, Retention::NONE), writers }
+    }
+
+    pub fn note_lease(&mut self, id: u8, lease: Arc<View>) {
+        self.writers[usize::from(id)].continuity.lease = Some(lease);
     }
 
     pub fn carry_out(&mut self, id: u8, request: Request) -> Option<Reply> {

@@ -648,6 +648,9 @@ impl Stage {
         let dead = self.dead;
         for id in (0..self.coordinators.len() as u8).filter(|id| Some(*id) != dead) {
             self.coordinators[usize::from(id)].handle_step(now);
+            if let Some(lease) = self.coordinators[usize::from(id)].view(now) {
+                self.records.note_lease(id, lease);
+            }
             while let Some(output) = self.coordinators[usize::from(id)].poll_output() {
                 match output {
                     coordinator::Output::Site(site, message) => {

@@ -6,6 +6,7 @@ mod grpc;
 mod hedge;
 mod messages;
 
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use anyhow::Context;
@@ -34,6 +35,7 @@ pub(super) const REQUEST_BYTES_MAX: usize = 1536 << 10;
 pub struct Etcd {
     members: Members,
     keys: Keys,
+    stable_at_append_since_ms: AtomicU64,
 }
 
 /// The names of the keys, under a prefix.
@@ -77,7 +79,11 @@ impl Etcd {
         urls.iter().try_for_each(|url| security.allow_etcd(url))?;
         let http = security.etcd_client(grpc::settings).context("cannot make a client for etcd")?;
         let members = urls.iter().map(|url| Member::new(url, http.clone())).collect();
-        Ok(Self { members: Members::new(members), keys: Keys(prefix.to_owned()) })
+        Ok(Self {
+            members: Members::new(members),
+            keys: Keys(prefix.to_owned()),
+            stable_at_append_since_ms: AtomicU64::new(0),
+        })
     }
 
     pub(super) fn feed(&self, copy: &SharedCopy) {
@@ -143,6 +149,7 @@ impl Etcd {
         };
         let append = |member: Member| async move {
             let mut answer = member.txn(request).await?;
+            self.stable_at_append_since_ms.store(member.stable_since_ms(), Ordering::Relaxed);
             if answer.succeeded {
                 return Ok(stamp);
             }
@@ -186,6 +193,10 @@ impl Backend for Etcd {
 
     async fn append(&self, expected: Stamp, stamp: Stamp, record: Packed) -> Result<Stamp, Rejected> {
         self.append_some(expected, &[(stamp, record)]).await
+    }
+
+    fn stable_at_append_since_ms(&self) -> Option<u64> {
+        Some(self.stable_at_append_since_ms.load(Ordering::Relaxed))
     }
 
     async fn records_after(&self, stamp: Stamp) -> Vec<Packed> {

@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use super::embedded::open;
-use super::groups::{customer, turn};
+use super::groups::{customer, turn, view_of};
 use super::*;
 use crate::store::SharedCopy;
 
@@ -15,8 +15,13 @@ async fn with_three_firing(directory: &Path) -> Author {
     author
 }
 
-/// Claims the next term, and states only the rule. Gives the number of changes that the claim inherits.
+/// Claims the next term as a standby that has just held a read lease, and states only the rule. Gives the number of changes that the claim inherits.
 async fn take_over(author: &mut Author) -> usize {
+    author.store.note_lease(view_of(&author.store.stored(), &[]).into());
+    claim_and_state_the_rule(author).await
+}
+
+async fn claim_and_state_the_rule(author: &mut Author) -> usize {
     let reply = author.writer.carry_out(Request::Claim { expected: Term(5), term: Term(6) }.into()).await;
     let Some(Reply::Claimed(stored)) = reply else { panic!("{reply:?}") };
     assert!(author.commits(commit(6, &[("a", 1)])).await);
@@ -54,6 +59,18 @@ async fn keys_go_on_firing_under_a_new_leader_that_does_not_restate_them() {
         let author = open(directory.path(), Retention::NONE).await;
         assert_eq!(firing(&author), [0, 1, 2]);
         author.store.sweep().await;
+    }
+}
+
+#[tokio::test]
+async fn nothing_is_inherited_without_a_lease_that_shows_the_store_to_be_whole() {
+    for lease_epoch in [None, Some(epoch(5, 9))] {
+        let directory = tempfile::tempdir().unwrap();
+        let mut author = with_three_firing(directory.path()).await;
+        if let Some(epoch) = lease_epoch {
+            author.store.note_lease(view_of(&Stored { epoch, ..author.store.stored() }, &[]).into());
+        }
+        assert_eq!((claim_and_state_the_rule(&mut author).await, firing(&author)), (0, vec![]));
     }
 }
 
