@@ -1,7 +1,7 @@
 # A fresh event stream left out groups that fire, just after a takeover
 
 **Fixed.** A claim no longer drops the last term's statuses. A fresh stream has those that are not SAFE for a rule that the leader has yet to judge, and names the rule in the header `Safezone-Unjudged-Rules`.
-Its client then holds just what the client of an open stream does. After a restore, such a status may be of an incident that has ended; the header says so, and the rule's first changes correct it.
+Its client then holds just what the client of an open stream does. If the store may have lost changes, the rule is only named: the plan `105126` showed an epoch going back otherwise.
 The test is `a_fresh_stream_has_the_groups_of_a_rule_that_a_new_leader_is_slow_to_judge`.
 
 ## While it was open

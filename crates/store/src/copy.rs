@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use anyhow::Context;
 use safezone_protocol::store::{Rules, Stored};
-use safezone_protocol::{Change, Epoch, Term};
+use safezone_protocol::{Change, Epoch, Status, Term};
 use safezone_rules::RuleSet;
 
 use crate::checkpoints::Checkpoints;
@@ -156,6 +156,16 @@ impl LocalCopy {
     /// The change with this epoch, if it is recent or still in force.
     pub fn change(&self, epoch: Epoch) -> Option<&Arc<Published>> {
         self.history.change(epoch).or_else(|| self.statuses.all().find(|last| last.change.epoch == epoch))
+    }
+
+    /// The changes that a client may be given as the latest. One of an earlier term is among them only if it is not SAFE,
+    /// and the store is known to have lost none that came after it. A term's first commit says whether it is.
+    pub fn in_force(&self) -> impl Iterator<Item = &Arc<Published>> {
+        let term = self.stored.term;
+        let whole_since = if self.stored.epoch.term() == term { self.succession.restated_in } else { term };
+        self.statuses.all().filter(move |last| {
+            last.stamp.term >= if matches!(last.change.status, Status::Safe(_)) { term } else { whole_since }
+        })
     }
 
     /// The recent changes, and then the older ones that are still in force.

@@ -57,7 +57,7 @@ impl Statuses {
 
     /// Those of the keys that are not calm, in the order of their alerts.
     pub(crate) fn of_restless_keys(&self) -> impl Iterator<Item = &Arc<Published>> {
-        self.all().filter(|last| last.can_outlast_its_term())
+        self.all().filter(|last| has_key(&last.change) && !last.change.is_calm())
     }
 
     /// Takes in the next change. `restated_in` is the last term that restates every key.
@@ -139,13 +139,6 @@ impl OfRule {
         for gone in Vec::from_iter(self.groups.values().filter(|last| !stays(last)).cloned()) {
             self.put(&gone.change.group, None);
         }
-    }
-}
-
-impl Published {
-    /// Whether it is of a key that is not calm. A new leader restates that only if it finds otherwise.
-    pub fn can_outlast_its_term(&self) -> bool {
-        has_key(&self.change) && !self.change.is_calm()
     }
 }
 

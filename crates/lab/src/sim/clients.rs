@@ -158,11 +158,7 @@ impl World<'_> {
         }
         let unread = stream.cursor.and_then(|cursor| copy.history.after(cursor, usize::MAX).ok());
         let goes_on = unread.is_some();
-        let in_force = copy
-            .statuses
-            .all()
-            .filter(|last| last.stamp.term == copy.stored.term || last.can_outlast_its_term());
-        let mut changes = unread.unwrap_or_else(|| in_force.cloned().collect());
+        let mut changes = unread.unwrap_or_else(|| copy.in_force().cloned().collect());
         changes.sort_by_key(|it| it.change.epoch);
         for change in changes.iter().map(|it| &it.change) {
             let starts_term = stream.cursor.is_none_or(|last| last.term() != change.epoch.term());

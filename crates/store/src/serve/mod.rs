@@ -8,7 +8,7 @@ use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
 
 use safezone_protocol::timing::{CUT_DEADLINE_MS, PATIENCE_MS, READ_LEASE_MS};
-use safezone_protocol::{Epoch, Status, View};
+use safezone_protocol::{Epoch, View};
 use safezone_rules::Rule;
 
 pub use self::rule::{DetachedRule, ServedRule};
@@ -64,16 +64,12 @@ impl<'a> Leased<'a> {
     /// rule's own change comes after theirs, so its stored status may be seconds out of date. None also while the
     /// leader [awaits its first cuts](Self::awaits_first_cuts).
     pub fn in_force(&self) -> Option<InForce> {
-        let LocalCopy { stored, statuses, .. } = self.copy;
-        let names = stored.rules.set.rules().iter().map(|rule| &rule.name);
+        let names = self.copy.stored.rules.set.rules().iter().map(|rule| &rule.name);
         let unjudged = BTreeSet::from_iter(names.filter(|name| !self.is_judged(name)));
         if self.is_storing_groups() || (!unjudged.is_empty() && self.awaits_first_cuts()) {
             return None;
         }
-        let is_shown = |last: &&Arc<Published>| {
-            last.stamp.term == self.view.term || !matches!(last.change.status, Status::Safe(_))
-        };
-        let changes = statuses.all().filter(is_shown).cloned().collect();
+        let changes = self.copy.in_force().cloned().collect();
         Some(InForce { changes, unjudged: unjudged.into_iter().cloned().collect() })
     }
 

@@ -124,7 +124,9 @@ fn beginning_after(author: &Author, ms: u64) -> Option<usize> {
 async fn after_a_takeover(directory: &std::path::Path) -> Author {
     let mut author = open(directory, AMPLE).await;
     assert!(author.claims(0, 5).await && author.commits(turn(5, 0, 0..3, true)).await);
-    assert!(author.commits(commit(5, &[("a", 4), ("b", 5)])).await && author.claims(5, 6).await);
+    assert!(author.commits(commit(5, &[("a", 4), ("b", 5)])).await);
+    author.store.note_lease(view_of(&author.store.stored(), &[]).into());
+    assert!(author.claims(5, 6).await);
     author
 }
 
