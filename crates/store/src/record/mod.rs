@@ -31,9 +31,6 @@ use crate::json::{Config, Edit};
 /// not know. Only a change that they would misread does: format 3 is format 2 with runs in columns.
 const FORMAT: u8 = 3;
 
-/// A record is compressed once, and sent a dozen times: to each member of etcd, and from each to every coordinator.
-const RECORD_LEVEL: i32 = 3;
-
 /// The most that a record or a note may unpack to.
 const UNPACKED_BYTES_MAX: usize = 256 << 20;
 
@@ -91,7 +88,7 @@ pub struct Packed(pub Bytes);
 
 impl Packed {
     fn of(record: &schema::Record) -> anyhow::Result<Self> {
-        Ok(Self([&[FORMAT], &compress_at(RECORD_LEVEL, &record.encode_to_vec())?[..]].concat().into()))
+        Ok(Self([&[FORMAT], &compress(&record.encode_to_vec())?[..]].concat().into()))
     }
 
     /// Reads it, or says why this release cannot.
@@ -112,11 +109,9 @@ impl Packed {
 
 /// Compresses with a checksum, because redb verifies its own only after a crash.
 pub fn compress(plain: &[u8]) -> std::io::Result<Vec<u8>> {
-    compress_at(1, plain)
-}
-
-fn compress_at(level: i32, plain: &[u8]) -> std::io::Result<Vec<u8>> {
-    let mut compressor = zstd::bulk::Compressor::new(level)?;
+    let mut compressor = zstd::bulk::Compressor::new(1)?;
+    // Between values, which look random, a shorter match costs more than it saves. zstd takes those in a small input.
+    compressor.set_parameter(zstd::zstd_safe::CParameter::MinMatch(7))?;
     compressor.include_checksum(true)?;
     compressor.compress(plain)
 }
