@@ -111,7 +111,9 @@ impl Client {
             let inherited = || Some(&*copy.statuses.of_group(&last.rule, group)?.change);
             Some(last).filter(|last| last.epoch.term() == view.term).or_else(inherited)
         };
-        let Some(own) = change_of(&Group::default()) else { return false };
+        // An edit's record ends the statuses of the rule and of its groups together.
+        let own = change_of(&Group::default()).filter(|own| copy.statuses.of_rule(&own.rule).is_some());
+        let Some(own) = own else { return false };
         self.saw_epoch_fall |= own.epoch < self.epoch;
         self.epoch = self.epoch.max(own.epoch);
 
