@@ -110,8 +110,6 @@ impl Packed {
 /// Compresses with a checksum, because redb verifies its own only after a crash.
 pub fn compress(plain: &[u8]) -> std::io::Result<Vec<u8>> {
     let mut compressor = zstd::bulk::Compressor::new(1)?;
-    // Between values, which look random, a shorter match costs more than it saves. zstd takes those in a small input.
-    compressor.set_parameter(zstd::zstd_safe::CParameter::MinMatch(7))?;
     compressor.include_checksum(true)?;
     compressor.compress(plain)
 }

@@ -89,10 +89,15 @@ pub fn view_of(stored: &Stored, rules: &[&str]) -> View {
 
 #[test]
 fn a_thousand_groups_store_their_cut_once() {
-    let bytes = record(Stamp::default(), &turn(5, 0, 0..1000, true)).0.len();
-    let cut_bytes = record(Stamp::default(), &turn(5, 0, 0..1, true)).0.len();
-    println!("1,000 groups take {bytes} bytes, and one takes {cut_bytes}");
-    assert!(bytes < cut_bytes + 1000 * 130, "{bytes} bytes, where the cut alone takes {cut_bytes}");
+    let bytes_for_the_cut = |groups| {
+        let [with, without] = [800, 0].map(|sites| {
+            let (mut commit, cut) = (turn(5, 0, 0..groups, true), cut(sites, 0));
+            commit.changes.iter_mut().for_each(|it| it.status.decision_mut().unwrap().cut = cut.clone());
+            record(Stamp::default(), &commit).unpack().unwrap().bytes
+        });
+        with - without
+    };
+    assert_eq!(bytes_for_the_cut(1000), bytes_for_the_cut(1));
 }
 
 #[tokio::test]
