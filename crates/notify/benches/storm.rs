@@ -38,7 +38,7 @@ impl Leader {
             changes.push(Arc::new(Change {
                 epoch,
                 rule: "errors".into(),
-                group: Group(vec![("key".into(), key.to_string())]),
+                group: Group([("key".into(), key.to_string())].into()),
                 rules_version: 1,
                 at_unix_ms,
                 status: Status::Firing(found.clone()),
