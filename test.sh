@@ -28,9 +28,11 @@ else
     cargo test --workspace --locked "$@" -- --test-threads "$((($(nproc) + 3) / 4))"
 fi
 
-# The black-box check holds real processes to a deadline too, so it runs by itself. A filter on the tests' names skips it.
+# The black-box checks hold real processes to a deadline too, so they run by themselves. A filter on the tests' names skips them.
 filters=()
 for argument in "$@"; do [[ $argument == -* ]] || filters+=("$argument"); done
 if [ "$(uname)" = Linux ] && [ "${#filters[@]}" = 0 ]; then
-    python3 checks/promises.py --short --binary "${CARGO_TARGET_DIR:-target}/debug/safezone"
+    binary="${CARGO_TARGET_DIR:-target}/debug/safezone"
+    python3 checks/promises.py --short --binary "$binary"
+    python3 checks/week.py --seconds 100 --binary "$binary"
 fi

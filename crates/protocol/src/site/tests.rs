@@ -181,7 +181,9 @@ fn an_edit_that_leaves_the_sums_alone_keeps_the_past_ticks() {
             assert_eq!(answer_after_edit(rule, "above", &format!("{option}\nabove")), kept, "{option}");
         }
     }
-    assert_eq!(answer_after_edit(KEYED, "above", "max_groups = 200000\nabove"), Some(Ok(START.0.into())));
+    for bound in ["max_groups = 200000\nabove", "max_groups = 5\nabove"] {
+        assert_eq!(answer_after_edit(KEYED, "above", bound), Some(Ok(START.0.into())));
+    }
 }
 
 #[test]
@@ -194,7 +196,7 @@ fn past_ticks_are_no_use_to_a_rule_whose_sums_have_changed() {
         }
     }
     assert_eq!(answer_after_edit(KEYED, "['customer']", "['status']"), no_use);
-    assert_eq!(answer_after_edit(KEYED, "above", "max_groups = 5\nabove"), no_use);
+    assert_eq!(answer_after_edit(KEYED, "above", "max_key_bytes = 2\nabove"), no_use);
     // A table that was kept for `above` lacks the silent keys, which are the ones that fire `below`.
     assert_eq!(answer_after_edit(&KEYED.replace("mean", "sum"), "above", "below"), no_use);
 }

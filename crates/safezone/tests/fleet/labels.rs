@@ -52,10 +52,11 @@ async fn a_region_fires_waits_and_pages_as_a_group_and_keeps_its_wait_through_a_
         let mut alerts = fleet.received("/on-call").into_iter().map(|mut page| page["alerts"][0].take());
         alerts.find(|alert| alert["labels"]["alertname"] == name).unwrap()
     };
-    assert_eq!(
-        alert("regions")["labels"],
-        json!({"alertname": "regions", "rule": "regions", "site_region": "eu"})
-    );
+    let mut labels = alert("regions")["labels"].take();
+    for name in ["incident", "safezone_fleet"] {
+        assert!(labels.as_object_mut().unwrap().remove(name).is_some());
+    }
+    assert_eq!(labels, json!({"alertname": "regions", "rule": "regions", "site_region": "eu"}));
     assert!(alert("regions")["generatorURL"].as_str().unwrap().ends_with("/#/rules/regions?site.region=eu"));
     let of_fleet = alert("fleet");
     assert_eq!(
