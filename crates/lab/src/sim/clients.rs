@@ -8,6 +8,7 @@ use safezone_protocol::Epoch;
 use safezone_simnet::Node;
 use safezone_store::{Leased, LocalCopy, ServedRule, render};
 
+use super::invariants;
 use super::visits::Visit;
 use super::world::{Event, World};
 use crate::promises::{Channel, Sighting};
@@ -103,7 +104,9 @@ impl World<'_> {
         };
         let rules: Vec<ServedRule> = Leased { view: &view, copy: &copy }.rules().collect();
         for rule in &rules {
-            self.note(client, Channel::Poll { asked_ms }, rule.status(), &copy);
+            let status = rule.status();
+            invariants::assert_is_stored(&status, &copy);
+            self.note(client, Channel::Poll { asked_ms }, status, &copy);
         }
         // It also asks for each group that has changed since it last looked.
         let known = self.clients.polled.get(&client).copied();

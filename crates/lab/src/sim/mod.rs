@@ -10,6 +10,7 @@ mod draw;
 mod faults;
 mod flows;
 mod input;
+mod invariants;
 mod lies;
 mod network;
 mod operator;

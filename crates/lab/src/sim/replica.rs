@@ -14,6 +14,7 @@ use safezone_store::record::Stamp;
 use safezone_store::{Leased, LocalCopy, MemoryLog, Retention, Step, StreamGrace, Writer, Writing};
 
 use super::agenda::{Clock, Detail};
+use super::invariants;
 use super::lies::Lie;
 use super::plan::{Cue, Fault, id_of};
 use super::store::{Append, RETRY_MS};
@@ -228,6 +229,7 @@ impl Replica {
                     );
                 }
                 Output::Store(request) => {
+                    invariants::assert_request(&request);
                     self.serial += 1;
                     process.request = None;
                     process.encoded_ms = outside.agenda.now_ms + outside.plan.work_scale.request_ms(&request);

@@ -7,6 +7,7 @@ use safezone_simnet::Node;
 use safezone_store::{LocalCopy, MemoryLog, Retention};
 
 use super::agenda::Detail;
+use super::invariants;
 use super::replica::ReplicaTimer;
 use super::world::{Event, Input, Outside};
 
@@ -108,6 +109,7 @@ impl Outside<'_> {
             log.append(&append.append);
             log.feed(&mut next);
             self.tell_of(node, &next);
+            invariants::assert_transaction(self.store.head(), &next);
             self.store.writers.push((self.agenda.now_ms, append.coordinator));
             self.store.chain.push((log, next));
             for coordinator in 0..self.plan.coordinators {
