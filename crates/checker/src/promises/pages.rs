@@ -115,22 +115,10 @@ fn may_resolve(case: &Case, timeline: &Timeline, alert: &Alert, changes: &[&Sigh
         && Past::new(case, timeline).may_have_recovered(alert, Tick::at(last.changed_at_unix_ms).0);
     // A removed rule resolves, and so does an alert that a new `by` cannot have. With no coordinator to page, that may wait
     // until the edit has been undone. See the plan `checker-new-by-resolves-after-it-is-undone`.
-    if last.status == State::Safe
+    last.status == State::Safe
         || case.definition.lost_its_alerts_since(last)
         || last.partial.is_some_and(|partial| !partial.across)
         || is_blind_recovery
-    {
-        return true;
-    }
-    // Otherwise only a key can resolve: one that an edit has put back, which then gets no change of its own.
-    let is_edited = !case.definition.made(last)
-        || case.has_fault(last.changed_at_unix_ms, at_ms, |kind| matches!(kind, FaultKind::Moving(_)));
-    let now = Tick::at(at_ms).0;
-    let mut recent = now.saturating_sub(case.grace_ticks() + case.oracle.lease_ms / TICK_MS)..=now;
-    !case.definition.follows_alone()
-        || is_edited
-            && !alert.group.is_empty()
-            && recent.any(|tick| timeline.whole.at(alert.key, tick).keeps_firing != Some(true))
 }
 
 /// Checks that no page is left open for a rule that has been removed, or for a group that its rule no longer has.
