@@ -69,7 +69,10 @@ pub fn check(
         let read_ms = later.iter().find(|it| it.is_current()).map_or(until_ms, |it| it.at_ms.max(until_ms));
         if !case.definition.made(status)
             || until_ms > polled_ms.min(period_ms.end)
-            || case.has_rollback(seen.at_ms, read_ms)
+            || case.has_rollback(
+                if seen.reached_a_client() { seen.at_ms } else { status.changed_at_unix_ms },
+                read_ms,
+            )
         {
             continue;
         }
