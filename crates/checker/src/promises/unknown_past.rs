@@ -28,6 +28,14 @@ pub fn ticks(case: &Case, timeline: &Timeline, alert: &Alert) -> Ranges {
     ranges::shared_by(2, said.into_iter().chain(allowed))
 }
 
+/// The ticks at which a key may be UNCERTAIN because it was across when it found room, and nobody knows since when.
+pub fn after_finding_room(case: &Case, timeline: &Timeline, alert: &Alert) -> Ranges {
+    let by_edit = case.definition.has_new_bounds().then_some(case.judged_ticks().start);
+    let found = alert.unwatched.iter().map(|ticks| ticks.end).chain(by_edit);
+    let found = found.filter(|tick| case.oracle.rule.for_ms > 0 && *tick < timeline.whole.ticks.end);
+    found.map(|tick| tick..last_wait(case, timeline, alert, tick).end).collect()
+}
+
 /// Nobody judged the ticks of an outage. An alert that is across after it is unknown until it is back or its `for` is over.
 fn after_an_outage(case: &Case, timeline: &Timeline, alert: &Alert, outage: &FaultSpan) -> Range<u64> {
     let first = Tick::at(outage.from_ms).0;

@@ -75,7 +75,10 @@ impl Incidents<'_> {
         let mut calms = ranges::within(&easing.shown, &before).into_iter().rev();
         let eased = calms.find_map(|ticks| self.overdue(&easing, ticks, is_back))?.ticks.end - 1;
 
-        let absent: Vec<usize> = absences.sites(eased..eased + 1).collect();
+        // A site that has returned within `keep_firing_for` has yet to be seen well for that long.
+        let keep_ticks = case.oracle.rule.keep_firing_for_ms / TICK_MS;
+        let recent = if keep_ticks > 0 { eased - keep_ticks - case.grace_ticks() } else { eased };
+        let absent: Vec<usize> = absences.sites(recent..eased + 1).collect();
         let is_across = |tick| {
             let may_not_be = |holders| {
                 self.guesses().allow_without(&holders, self.alert, tick, Recall::LOOSE, Lean::NotAcross)
