@@ -12,5 +12,6 @@ No cut can name what was acknowledged under the old log id, so the rule is whole
 
 **The rule.** [The guarantees](../docs/guarantees.md#what-is-not-promised) promise no trust within a window of a new log id. The simulator counted that window only from an id that came within a lease of the site's return.
 It now also counts it from one that came within a lease of the end of a second process. A site that takes no new id gets no more time.
+Under another timing the new leader believes the clone first. The guarantees allow a window after that too, but the simulator had not counted a lost majority among the faults that can make a clone believed.
 
 **The test.** The plan `clone-and-an-old-disk-are-doubted-too-long` passes under 300 timings. `the_doubt_after_a_new_log_id_is_no_longer_than_it_has_to_be` shows that a longer doubt is still caught.

@@ -218,7 +218,7 @@ impl World<'_> {
                 });
                 let soon_ms = heard_ms..told_ms;
                 let mut renewals = self.outside.renewals.iter();
-                let renewal = renewals.rfind(|(site, ms)| kind.site() == Some(*site) && soon_ms.contains(ms));
+                let renewal = renewals.find(|(site, ms)| kind.site() == Some(*site) && soon_ms.contains(ms));
                 *until_ms += renewal.map_or(0, |(_, ms)| ms - heard_ms);
             }
         }

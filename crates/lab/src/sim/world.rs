@@ -228,8 +228,8 @@ impl<'a> World<'a> {
             self.handle(event);
             self.follow_cue();
         }
-        self.prolong_believed_duplicates();
         self.excuse_lost_majority();
+        self.prolong_believed_duplicates();
         self.excuse_lone_start();
         self.prolong_doubts();
         self.settle_losses();

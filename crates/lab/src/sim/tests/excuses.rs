@@ -229,3 +229,13 @@ fn a_shorter_for_fires_at_once_unless_a_fault_may_have_ended_the_longer_wait() {
         assert_eq!(verdict.broken.iter().any(|it| it.evidence.contains("though it had to fire")), is_brief);
     }
 }
+
+#[test]
+fn a_key_that_finds_room_is_in_doubt_only_until_its_for_is_over() {
+    let mut record = sound(&Saved::load(&saved::folder().join("770101483-shrunk.toml")).unwrap().plan);
+    // The edit that made room is said to have come earlier, by a `for` and two leases.
+    let edit = &mut record.configs[1];
+    (edit.asked_ms, edit.settled_ms) = (edit.asked_ms - 12_000, edit.settled_ms - 12_000);
+    record.faults.clear();
+    assert_says(&promises::check(&record), "UNCERTAIN (Some(TooManyGroups)");
+}
