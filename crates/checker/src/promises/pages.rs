@@ -49,7 +49,7 @@ pub fn check(
             last.map_or("no status".into(), |last| format!("{} of epoch {}", last.status, last.epoch));
         if !was_open && is_open && !last.is_some_and(fires) && !is_revived(case, pages, page) {
             verdict.wrong(Promise::OnePage, when_ms, format!("{name} paged at {status}"));
-        } else if was_open && !is_open && !may_resolve(case, timeline, alert, known, page.at_ms) {
+        } else if was_open && !is_open && !may_resolve(case, timeline, alert, known) {
             verdict.wrong(Promise::IncidentLasts, when_ms, format!("{name} was resolved at {status}"));
         }
     }
@@ -110,7 +110,7 @@ pub fn is_revived(case: &Case, pages: &[&Page], page: &Page) -> bool {
         .any(|seen| seen.at_ms.abs_diff(page.at_ms) < DEADLINE_MS && !seen.status.missing_sites.is_empty())
 }
 
-fn may_resolve(case: &Case, timeline: &Timeline, alert: &Alert, changes: &[&Sighting], at_ms: u64) -> bool {
+fn may_resolve(case: &Case, timeline: &Timeline, alert: &Alert, changes: &[&Sighting]) -> bool {
     let Some(Sighting { status: last, .. }) = changes.last() else { return false };
     // A blind rule's recovery is UNCERTAIN, and names no cut.
     let is_blind_recovery = matches!(last.reason_code, Some(ReasonCode::LateRecords | ReasonCode::NoKeys))
