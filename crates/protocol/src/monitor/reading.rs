@@ -46,6 +46,13 @@ fn level(rule: &Rule, sums: &[i128], finding: Finding, has_incident: bool) -> Op
     }
 }
 
+/// How far the value of some sums lies beyond the limit, however few their records are.
+fn excess_under(rule: &Rule) -> impl Fn(&[i128]) -> Option<f64> {
+    let condition = Condition { min_records: 0, ..rule.condition.clone() };
+    let sign = if matches!(condition.limit, Limit::Above(_)) { 1.0 } else { -1.0 };
+    move |sums| Some(sign * (condition.estimate(sums)? - condition.limit.threshold()))
+}
+
 impl Reading<'_> {
     pub fn seen(&self) -> Option<Level> {
         match self.level(self.sums) {
@@ -104,6 +111,8 @@ impl Reading<'_> {
             }
         } else if is_back && (!sides.is_presumed_back || sides.is_hidden) {
             self.find_holders(&mut hold);
+        } else if phase == Phase::Open && !is_back {
+            hold.left_failing = self.left_failing();
         }
         hold
     }
@@ -283,9 +292,7 @@ impl Reading<'_> {
         if self.absences.sites.is_empty() {
             return Vec::new();
         }
-        let condition = Condition { min_records: 0, ..self.rule().condition.clone() };
-        let sign = if matches!(condition.limit, Limit::Above(_)) { 1.0 } else { -1.0 };
-        let excess = |sums: &[i128]| Some(sign * (condition.estimate(sums)? - condition.limit.threshold()));
+        let excess = excess_under(self.rule());
         // A group with too few records is back, whatever their value.
         let seen = excess(self.sums).map_or(0.0, |excess| excess.min(0.0));
         let moved = |absent: &Absent<'_>| {
@@ -296,6 +303,20 @@ impl Reading<'_> {
         let mut moves = Vec::from_iter(self.absences.sites.iter().filter_map(moved));
         moves.sort_by(|a, b| b.1.total_cmp(&a.1));
         moves
+    }
+
+    /// The sites that have gone missing during its incident, were across by themselves, and made a holding part of the excess.
+    fn left_failing(&self) -> Vec<SiteId> {
+        let has_left = |it: &&Absent<'_>| matches!(it.lack, Lack::Missing(left) if left >= self.start());
+        let if_failing = |absent: &Absent<'_>| {
+            let own = self.absences.stand_in(absent, self.key, self.as_at_start(GapKind::Unseen))?;
+            let excess = excess_under(self.rule());
+            let with = excess(&super::add_up(own.len(), [self.sums, &own]))?;
+            let part = (1.0 - excess(self.sums)? / with) * f64::from(Blame::WHOLE);
+            (excess(&own)? > 0.0 && with > 0.0 && part >= f64::from(HOLDING_PART)).then_some(absent.site)
+        };
+        let sites = self.absences.sites.iter().filter(|_| !self.absences.fires_on_silence);
+        sites.filter(has_left).filter_map(if_failing).collect()
     }
 
     fn has_returned(&self) -> bool {
@@ -319,7 +340,7 @@ impl Reading<'_> {
         let is_theirs = || {
             let filling = Filling { aged_at: self.absences.tick, up_to: GapKind::Unseen, except: holders };
             self.level(&self.absences.presume(self.key, self.sums, filling)) > Some(Level::Back)
-                && self.is_over_without(holders)
+                && (self.absences.fires_on_silence || self.is_over_without(holders))
         };
         has_no_gaps || holders.iter().any(|site| self.is_complete(*site)) || is_theirs()
     }

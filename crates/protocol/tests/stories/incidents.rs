@@ -364,3 +364,38 @@ fn a_key_whose_incident_has_ended_is_let_go_although_a_site_stays_missing() {
     stage.run(130_000);
     assert_eq!((told(&stage), stage.stored_alerts()), (vec!["firing", "resolved"], 0));
 }
+
+#[test]
+fn a_site_that_a_failure_spread_to_holds_its_incident_after_a_takeover() {
+    for config in with_any_waits() {
+        let mut stage = Stage::with_config(1, &config);
+        stage.keeps_marks = true;
+        stage.run_to(20.0);
+        set_failing(&mut stage, 0, true);
+        stage.run_to(30.0);
+        assert_eq!(told(&stage), ["firing"], "{config}");
+        set_failing(&mut stage, 1, true);
+        stage.run_to(45.0);
+        stage.cut_off.insert((1, 0));
+        stage.run_to(55.0);
+        stage.restore(stage.back_up());
+        stage.run_to(65.0);
+        set_failing(&mut stage, 0, false);
+        stage.run_to(80.0);
+        assert_eq!(told(&stage), ["firing"], "{config}");
+        assert_held_by(&stage, 1, &config);
+    }
+}
+
+#[test]
+fn keep_firing_for_bridges_the_moment_in_which_a_returning_holder_looks_well() {
+    for config in configs("keep_firing_for = '5s'") {
+        let mut stage = held_by_a_dark_site(&config);
+        set_failing(&mut stage, 1, false);
+        bring_back(&mut stage, 1);
+        stage.run(2_000);
+        set_failing(&mut stage, 1, true);
+        stage.run(15_000);
+        assert_eq!(told(&stage), ["firing"], "{config}");
+    }
+}
