@@ -1,6 +1,7 @@
 # A partial finding can be a few tenths of a second late after sites return, or after a takeover
 
-**Open.** Both causes are waits that keep a page from being false or early, so neither was shortened.
+**Open.** Both causes are waits that keep a page from being false or early. A plain rule now skips the first if each missing site has a fresh [stand-in](incidents.md).
+A keyed rule still waits, and the second wait is as it was. Both plans still fail under some timings.
 
 Found by a sweep of the simulator.
 

@@ -681,9 +681,7 @@ fn an_incident_that_ends_while_no_leader_runs_does_not_page_again_when_a_site_re
     assert!(!ids.is_empty() && ids.iter().all(|id| *id == ids[0]), "the site's return pages");
 }
 
-/// A known issue: see journal/bug-restart-holds-a-page-for-a-healthy-site.md.
 #[test]
-#[should_panic(expected = "the page is held")]
 fn an_incident_that_ends_while_no_leader_runs_does_not_wait_for_a_healthy_site() {
     let stage = ended_during_a_restart();
     assert!(stage.changes.iter().filter_map(|it| it.incident).any(|it| !it.is_live()), "the page is held");
