@@ -198,7 +198,13 @@ impl<'a> Held<'a> {
         if wait_ticks == 0 && !explained.is_empty() && !self.alert.is_key {
             self.expect(Due::NotBack, owed, None, verdict);
         }
-        ranges::without(vec![run], &explained)
+        let owed = ranges::without(vec![run.clone()], &explained);
+        // A finding that came before every guess was across had no delay.
+        let is_told =
+            |first: &Range<u64>| self.is_news(Due::Firing, &run) && !self.is_news(Due::Firing, first);
+        let is_partial = wait_ticks == 0 && self.stretch.is_whole == Some(false);
+        verdict.partial_delays_ms.extend((is_partial && owed.first().is_some_and(is_told)).then_some(0));
+        owed
     }
 
     /// Checks that the status is UNCERTAIN just when sites are missing, for an alert that always has a value.
