@@ -250,7 +250,9 @@ impl SiteHost {
         if let Some(hang) = self.hang.take().map(|index| &mut outside.record.faults[index]) {
             hang.until_ms = hang.until_ms.min(outside.agenda.now_ms);
         }
-        let survivors = outside.agenda.rng.random_range(0..=process.unsynced.len());
+        // The planted bug loses input only if some write does not survive.
+        let most = if outside.plan.acks_before_fsync { 0 } else { process.unsynced.len() };
+        let survivors = outside.agenda.rng.random_range(0..=most);
         self.log.entries.extend(process.unsynced.drain(..survivors).map(|(_, entry)| entry));
         let last = self.log.entries.last().map_or(0, |entry| entry.position);
         process
