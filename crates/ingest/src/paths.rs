@@ -14,7 +14,7 @@ pub(crate) struct Place {
     keys: Vec<(Box<[u8]>, PlaceId)>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct PlaceId(usize);
 
 impl Place {

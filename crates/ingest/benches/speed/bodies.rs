@@ -63,6 +63,26 @@ pub fn nested(flat: &Value, random: &mut StdRng) -> Value {
     record
 }
 
+/// Lines with this many more members.
+fn with_members(records: &[Value], count: usize, mut arrange: impl FnMut(&mut [String])) -> Vec<u8> {
+    let mut members = Vec::from_iter((0..count).map(|nth| format!(r#""X-Header-{nth}":"value {nth}","#)));
+    let line = |record: &Value| {
+        arrange(&mut members);
+        format!("{{{}{}\n", members.concat(), &record.to_string()[1..]).into_bytes()
+    };
+    records.iter().flat_map(line).collect()
+}
+
+pub fn wide(records: &[Value]) -> Vec<u8> {
+    with_members(records, 140, |_| {})
+}
+
+/// Go writes the members of a map in another order each time.
+pub fn shuffled(records: &[Value]) -> Vec<u8> {
+    let mut random = StdRng::seed_from_u64(2);
+    with_members(records, 12, |members| members.shuffle(&mut random))
+}
+
 /// Lines in a format that has some of the variables below.
 pub fn text(format: &str, records: &[Value], random: &mut StdRng) -> Vec<u8> {
     let mut line = |record: &Value| {

@@ -43,6 +43,8 @@ fn main() {
     for (name, decoder, format, encoding, bodies) in [
         ("NDJSON, flat", &of_flat, Format::Ndjson, plain, batches(&flat, bodies::ndjson)),
         ("NDJSON, batches of 10", &of_flat, Format::Ndjson, plain, of_ten),
+        ("NDJSON, 150 members", &of_flat, Format::Ndjson, plain, batches(&flat, bodies::wide)),
+        ("NDJSON, 12 of 22 in any order", &of_flat, Format::Ndjson, plain, batches(&flat, bodies::shuffled)),
         ("NDJSON, nested", &of_nested, Format::Ndjson, plain, batches(&nested, bodies::ndjson)),
         ("NDJSON in gzip, nested", &of_nested, Format::Ndjson, Encoding::Gzip, batches(&nested, gzip)),
         ("JSON array", &of_flat, Format::Json, plain, batches(&flat, array)),

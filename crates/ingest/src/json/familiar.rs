@@ -6,6 +6,7 @@
 
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
+use foldhash::HashMap;
 use jiter::Jiter;
 
 use super::general;
@@ -15,10 +16,10 @@ use crate::paths::Paths;
 use crate::records::Row;
 use crate::scan::Literal;
 
-/// These bound the memory, and the time to find a link, for records in which every key is new.
-const MAX_LINKS: usize = 1024;
-const MAX_LINKS_IN_NEST: usize = 128;
-
+/// Bounds the memory for records in which every key is new.
+const MAX_LINKS: usize = 2048;
+/// Trying more of a nest's links than this would cost more than parsing the link again.
+const MAX_TRIES: usize = 64;
 const NO_LINK: usize = usize::MAX;
 
 /// What has been learnt of records. It holds for one decoder's paths.
@@ -26,8 +27,10 @@ const NO_LINK: usize = usize::MAX;
 struct Familiar {
     /// The first stands for the start of a record.
     links: Vec<Link>,
-    /// Each nest in which a value has lain, with the links that have followed one there.
+    /// Each nest in which a value has lain, with the first links that followed one there.
     nests: Vec<(Nest, Vec<usize>)>,
+    /// Each link, by the nest in which it begins, its spelling, and what it leads to.
+    indexes: HashMap<(usize, Box<[u8]>, Leads), usize>,
 }
 
 #[derive(Debug)]
@@ -51,12 +54,12 @@ struct Found {
 impl Familiar {
     fn new() -> Self {
         let start = Link { spelling: Literal::new(b""), leads: Leads::Out, nest: 0, next: [NO_LINK; 2] };
-        Self { links: vec![start], nests: vec![(Nest::new(), Vec::new())] }
+        Self { links: vec![start], nests: vec![(Nest::new(), Vec::new())], indexes: HashMap::default() }
     }
 
     /// Whether it can learn no more, and so should make way for a new one.
     fn is_full(&self) -> bool {
-        self.links.len() == MAX_LINKS || self.nests.iter().any(|(_, links)| links.len() == MAX_LINKS_IN_NEST)
+        self.links.len() == MAX_LINKS
     }
 
     /// Reads the object that `text` starts with, if it is all on one line, and gives what follows it. `None` says nothing of
@@ -132,12 +135,13 @@ impl Familiar {
 
     #[cold]
     fn learn(&mut self, from: usize, text: &[u8], at: usize, paths: &Paths) -> Option<usize> {
-        let link = self.links.len();
-        if link == MAX_LINKS || self.nests[from].1.len() == MAX_LINKS_IN_NEST {
-            return None;
-        }
         let mut nest = self.nests[from].0.clone();
         let (length, leads) = link::parse(&text[at..], &mut nest, paths)?;
+        let (key, link) = ((from, text[at..at + length].into(), leads), self.links.len());
+        if self.is_full() || self.indexes.contains_key(&key) {
+            return self.indexes.get(&key).copied();
+        }
+        self.indexes.insert(key, link);
         let nest = self.nests.iter().position(|(known, _)| *known == nest).unwrap_or_else(|| {
             self.nests.push((nest, Vec::new()));
             self.nests.len() - 1
@@ -149,6 +153,7 @@ impl Familiar {
             next: [NO_LINK; 2],
         });
         self.nests[from].1.push(link);
+        self.nests[from].1.truncate(MAX_TRIES);
         Some(link)
     }
 }

@@ -20,7 +20,7 @@ pub(super) enum Open {
 }
 
 /// What follows a link.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(super) enum Leads {
     /// A scalar that no field has.
     Nowhere,
