@@ -68,12 +68,12 @@ impl GroupKey {
 
     /// The key that [`Self::as_bytes`] gave these bytes for, or `None` if no key has them.
     pub fn from_bytes(bytes: &[u8]) -> Option<Self> {
-        split(bytes).all(|value| str::from_utf8(value).is_ok()).then(|| Self(bytes.into()))
+        KeyRef(bytes).is_valid().then(|| Self(bytes.into()))
     }
 
     /// Its values.
     pub fn values(&self) -> impl Iterator<Item = &str> {
-        split(&self.0).map(|value| str::from_utf8(value).unwrap_or_default())
+        KeyRef(&self.0).values()
     }
 
     /// Its values, with one byte between each two. This is the length that `max_key_bytes` bounds.
@@ -87,6 +87,22 @@ fn split(bytes: &[u8]) -> impl Iterator<Item = &[u8]> {
 }
 
 impl<'a> KeyRef<'a> {
+    /// The key that [`Self::as_bytes`] gave these bytes for. Bytes from outside must be [checked](Self::is_valid).
+    #[inline]
+    pub fn new(bytes: &'a [u8]) -> Self {
+        Self(bytes)
+    }
+
+    /// Whether some key has these bytes.
+    pub fn is_valid(self) -> bool {
+        split(self.0).all(|value| str::from_utf8(value).is_ok())
+    }
+
+    /// Its values.
+    pub fn values(self) -> impl Iterator<Item = &'a str> {
+        split(self.0).map(|value| str::from_utf8(value).unwrap_or_default())
+    }
+
     /// The same bytes as [`GroupKey::as_bytes`].
     pub fn as_bytes(self) -> &'a [u8] {
         self.0

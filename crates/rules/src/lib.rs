@@ -44,7 +44,7 @@ pub use crate::overlap::split_source;
 pub use crate::rule::Rule;
 pub use crate::selector::SiteSelector;
 pub use crate::sums::Lacking;
-use crate::sums::{MergedRecipe, Node, Requirement, Tally};
+use crate::sums::{Grouping, MergedRecipe, Node, Requirement, Tally};
 pub use crate::window::Window;
 
 /// A configuration file, checked and compiled.
@@ -60,6 +60,7 @@ pub struct RuleSet {
     max_magnitudes: Vec<i64>,
     rules: Vec<Rule>,
     merged: MergedRecipe,
+    groupings: Vec<Arc<Grouping>>,
     overlap: Option<Overlap>,
 }
 
@@ -138,6 +139,7 @@ impl RuleSet {
             fields,
             requirements: Arc::default(),
             max_magnitudes,
+            groupings: Grouping::all_of(&rules).map(Arc::new).collect(),
             rules,
             merged,
             overlap: None,
@@ -207,7 +209,12 @@ impl RuleSet {
         (&self.merged.graph.nodes, &self.merged.tallies)
     }
 
-    /// Adds a batch's records to a pane. Keyed rules are not in it: see [`Rule::accumulate_groups`].
+    /// Its keyed rules, each in one grouping.
+    pub fn groupings(&self) -> &[Arc<Grouping>] {
+        &self.groupings
+    }
+
+    /// Adds a batch's records to a pane. Keyed rules are not in it: see [`Self::groupings`].
     pub fn accumulate(&self, batch: &Batch, pane: &mut [i128]) {
         self.merged.accumulate(batch, pane);
     }

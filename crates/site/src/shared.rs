@@ -110,7 +110,7 @@ impl Shared {
             known.insert(name.clone(), SealedGroups { tick, caveat, sum_names, table });
         }
         if !sealed.groups.is_empty() || known.is_empty() {
-            let groups = known.values().map(|sealed| sealed.table.iter().count()).max().unwrap_or(0);
+            let groups = known.values().map(|sealed| sealed.table.len()).max().unwrap_or(0);
             self.metrics.most_groups.set(groups.try_into().unwrap_or(i64::MAX));
         }
     }

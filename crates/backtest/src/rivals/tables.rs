@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 
 use safezone_protocol::GroupSums;
-use safezone_rules::GroupKey;
+use safezone_rules::{GroupKey, KeyRef};
 use serde::{Deserialize, Serialize};
 
 /// One keyed rule's table at one site.
@@ -30,21 +30,23 @@ pub(super) struct Sender {
 impl Sender {
     pub fn update(&mut self, rule: usize, dims: usize, table: &GroupSums) -> Update {
         self.by_slot.resize(table.slots(), None);
-        let is_moved = |slot: usize, key| self.by_slot[slot].as_ref().is_none_or(|(known, _)| known != key);
+        let is_moved = |slot: usize, key: KeyRef| {
+            self.by_slot[slot].as_ref().is_none_or(|(known, _)| known.as_bytes() != key.as_bytes())
+        };
         let mut moved: Vec<_> = table.iter().filter(|&(slot, key, _)| is_moved(slot, key)).collect();
         // New keys are shorter to spell in order.
         moved.sort_by_key(|(_, key, _)| key.as_bytes());
         let mut new_keys = Vec::new();
         for (slot, key, _) in moved {
-            let next = self.numbers.len();
+            let (key, next) = (key.to_key(), self.numbers.len());
             let number = *self.numbers.entry(key.clone()).or_insert(next);
             new_keys.extend((number == next).then(|| key.as_bytes().to_vec()));
-            self.by_slot[slot] = Some((key.clone(), number));
+            self.by_slot[slot] = Some((key, number));
         }
         let mut columns = vec![vec![0; self.numbers.len()]; dims];
         for (slot, _, sums) in table.iter() {
             let (_, number) = self.by_slot[slot].as_ref().expect("every key has its number now");
-            columns.iter_mut().zip(sums).for_each(|(column, &sum)| column[*number] = sum);
+            columns.iter_mut().zip(sums).for_each(|(column, sum)| column[*number] = sum);
         }
         Update { rule, new_keys, columns }
     }

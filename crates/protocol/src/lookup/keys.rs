@@ -63,7 +63,7 @@ mod tests {
         let mut tally = KeyTally::default();
         for keys in sites {
             let keys: Vec<_> = keys.map(|key| GroupKey::new([format!("customer-{key}")])).collect();
-            tally.add(KeySample::of(keys.iter()));
+            tally.add(KeySample::of(keys.iter().map(GroupKey::as_bytes)));
         }
         tally.count().unwrap()
     }

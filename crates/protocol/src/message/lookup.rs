@@ -75,9 +75,8 @@ impl KeySample {
     /// The bits in a hash. With a million keys, one sampled hash in a million stands for two of them.
     pub(crate) const HASH_BITS: u32 = 40;
 
-    pub(crate) fn of<'a>(keys: impl Iterator<Item = &'a GroupKey>) -> Self {
-        let hash =
-            |key: &GroupKey| xxhash_rust::xxh3::xxh3_64(key.as_bytes()) >> (u64::BITS - Self::HASH_BITS);
+    pub(crate) fn of<'a>(keys: impl Iterator<Item = &'a [u8]>) -> Self {
+        let hash = |key| xxhash_rust::xxh3::xxh3_64(key) >> (u64::BITS - Self::HASH_BITS);
         let mut hashes: Vec<u64> = keys.map(hash).collect();
         let count = hashes.len() as u64;
         if hashes.len() > SAMPLED_KEYS {

@@ -132,15 +132,13 @@ pub(super) fn groups(sealed: &SealedTick, index: RuleIndex, rule: &Rule) -> Opti
     // A table does not say for how long a key has been silent, so under a shorter `forget_after` any such key may be forgotten.
     // See `a_table_with_a_silent_key_is_no_use_once_forget_after_is_shorter`.
     if rule.key_limits.forget_after_ticks < sealed.rules.rules()[found].key_limits.forget_after_ticks
-        && table.iter().any(|(.., sums)| sums.iter().all(|sum| *sum == 0))
+        && table.rows().any(|(_, sums)| sums.iter().all(|sum| *sum == 0))
     {
         return None;
     }
     let KeyLimits { max_groups, max_key_bytes, .. } = rule.key_limits;
-    let fits = || {
-        table.iter().count() <= max_groups
-            && table.iter().all(|(_, key, _)| key.as_bytes().len() <= max_key_bytes)
-    };
+    let fits =
+        || table.len() <= max_groups && table.iter().all(|(_, key, _)| key.as_bytes().len() <= max_key_bytes);
     if !rule.key_limits.are_as_wide_as(sealed.rules.rules()[found].key_limits) && !fits() {
         return None;
     }

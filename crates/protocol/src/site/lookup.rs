@@ -30,7 +30,7 @@ impl Site {
     fn sums_of_key(&self, fingerprint: u64, key: &GroupKey, tick: Tick) -> Option<SiteSums> {
         let (index, rule) = self.rule(fingerprint)?;
         let snapshot = history::groups(self.history.at(tick)?, index, rule)?;
-        let sums = snapshot.table.get(key).map(Vec::from);
+        let sums = snapshot.table.get(key).map(|sums| sums.to_vec());
         let may_be_unwatched = sums.is_none() && snapshot.window.may_lack(key, rule.key_limits);
         Some(SiteSums { sums, is_whole: snapshot.window.gaps.flaw().is_none() && !may_be_unwatched })
     }
@@ -45,6 +45,6 @@ impl Site {
     fn keys_of(&self, fingerprint: u64) -> Option<KeySample> {
         let (index, rule) = self.rule(fingerprint)?;
         let latest = self.history.latest_groups(index, rule)?;
-        Some(KeySample::of(latest.table.iter().map(|(_, key, _)| key)))
+        Some(KeySample::of(latest.table.iter().map(|(_, key, _)| key.as_bytes())))
     }
 }

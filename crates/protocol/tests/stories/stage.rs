@@ -539,7 +539,9 @@ impl Stage {
                 let rows = customers.iter().map(|(name, sums)| (GroupKey::new([name]), sums));
                 let table = GroupSums::from_rows(dims, rows.filter(|_| dims == 2));
                 let arrival = |name| self.arrivals[index].get(name).copied().unwrap_or_default();
-                let table = table.with_arrivals(Arc::new(customers.keys().map(arrival).collect()));
+                let mut arrivals = safezone_protocol::PagedIntegers::default();
+                arrivals.add_all(customers.keys().map(|name| arrival(name).0.into()).enumerate());
+                let table = table.with_arrivals(arrivals);
                 (nth, Arc::new(table.with_turned_away(self.turned_away.clone())))
             };
             let wanted = |(_, rule): &(usize, &Rule)| rule.is_keyed() && site.wants_groups(rule, tick);

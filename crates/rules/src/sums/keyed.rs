@@ -1,4 +1,4 @@
-//! The sums of a batch for each key of a keyed rule.
+//! The sums of a batch for each key of some keyed rules.
 
 use std::collections::BTreeMap;
 use std::io::Write;
@@ -6,29 +6,57 @@ use std::ops::Range;
 
 use super::columns::{Columns, Lane, Sink};
 use super::filled::Filled;
-use super::mask::CHUNK_RECORDS;
-use super::{Recipe, Tally};
+use super::mask::{CHUNK_RECORDS, Mask};
+use super::{Graph, NodeId, Recipe, Tally, Test};
 use crate::group::SEPARATOR;
 use crate::{Batch, Decimal, FieldKind, KeyRef};
 
 /// How many sums are held before they are handed on. A batch of nothing but distinct keys needs no more.
 const MAX_HELD_SUMS: usize = 1 << 16;
 
+/// The records that count for one rule.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Counted {
+    pub keyed: Test,
+    /// Passes those too that lack only a field of the key.
+    pub all: Test,
+}
+
+/// What is added up for some rules that have the same keys.
+#[derive(Clone, Copy)]
+pub(super) struct Work<'a> {
+    pub graph: &'a Graph,
+    pub steps: &'a [NodeId],
+    pub by: &'a [(usize, FieldKind)],
+    pub tallies: &'a [Tally],
+    /// One for each rule.
+    pub counted: &'a [Counted],
+}
+
 impl Recipe {
     pub fn accumulate_groups(&self, batch: &Batch, visit: impl FnMut(KeyRef, &[i128])) -> bool {
+        let Self { graph, steps, by, tallies, .. } = self;
+        let counted = &[Counted { keyed: self.counted, all: self.counted_if_keyed }];
+        Work { graph, steps, by, tallies, counted }.accumulate(batch, visit)[0]
+    }
+}
+
+impl Work<'_> {
+    /// Says for each rule whether a record was left out only for lack of a key.
+    pub fn accumulate(self, batch: &Batch, visit: impl FnMut(KeyRef, &[i128])) -> Vec<bool> {
         let batch = &self.graph.fill(batch);
         let dims = self.tallies.iter().map(|tally| tally.sums()).sum();
         let mut table = Table {
-            recipe: self,
+            work: self,
             batch,
             dims,
-            rows: Rows::new(&self.by, batch),
+            rows: Rows::new(self.by, batch),
             first_records: Vec::new(),
             sums: Vec::new(),
-            has_keyless: false,
+            has_keyless: vec![false; self.counted.len()],
             visit,
         };
-        self.graph.evaluate(&self.steps, batch, &mut table);
+        self.graph.evaluate(self.steps, batch, &mut table);
         table.flush();
         table.has_keyless
     }
@@ -36,29 +64,32 @@ impl Recipe {
 
 /// One row of sums for each key that has been met since the last flush.
 struct Table<'a, F> {
-    recipe: &'a Recipe,
+    work: Work<'a>,
     batch: &'a Filled<'a>,
     dims: usize,
     rows: Rows,
     /// For each row, a record that has its key.
     first_records: Vec<usize>,
     sums: Vec<i128>,
-    /// Whether a record has been left out only for lack of a key.
-    has_keyless: bool,
+    /// For each rule, whether a record has been left out only for lack of a key.
+    has_keyless: Vec<bool>,
     visit: F,
 }
 
 impl<F: FnMut(KeyRef, &[i128])> Sink for Table<'_, F> {
     fn take<L: Lane>(&mut self, columns: &Columns<L>, records: Range<usize>) {
-        self.has_keyless |=
-            columns.mask(self.recipe.counted_if_keyed).0 != columns.mask(self.recipe.counted).0;
-        // Every tally passes only records that count for the rule, and those have all the key's fields.
+        let mut counted = Mask::default();
+        for (has_keyless, &Counted { keyed, all }) in self.has_keyless.iter_mut().zip(self.work.counted) {
+            *has_keyless |= columns.mask(all).0 != columns.mask(keyed).0;
+            counted.0 |= columns.mask(keyed).0;
+        }
+        // Every tally passes only records that count for its rule, and those have all the key's fields.
         let mut row_starts = [0; CHUNK_RECORDS];
-        columns.mask(self.recipe.counted).for_each_index(|at| {
+        counted.for_each_index(|at| {
             row_starts[at] = self.row_of(records.start + at) * self.dims;
         });
         let mut first_sum = 0;
-        for &tally in &self.recipe.tallies {
+        for &tally in self.work.tallies {
             let sums = &mut self.sums;
             let mut add = |at: usize, bin: usize, amount| sums[row_starts[at] + first_sum + bin] += amount;
             match tally {
@@ -83,7 +114,7 @@ impl<F: FnMut(KeyRef, &[i128])> Sink for Table<'_, F> {
 impl<F: FnMut(KeyRef, &[i128])> Table<'_, F> {
     fn row_of(&mut self, record: usize) -> usize {
         let next = self.first_records.len();
-        let row = *self.rows.entry(&self.recipe.by, self.batch, record).get_or_insert(next);
+        let row = *self.rows.entry(self.work.by, self.batch, record).get_or_insert(next);
         if row == next {
             self.first_records.push(record);
             self.sums.resize(self.sums.len() + self.dims, 0);
@@ -94,7 +125,7 @@ impl<F: FnMut(KeyRef, &[i128])> Table<'_, F> {
     fn flush(&mut self) {
         let mut key = Vec::new();
         for (&record, sums) in self.first_records.iter().zip(self.sums.chunks(self.dims)) {
-            write_key(&self.recipe.by, self.batch, record, &mut key);
+            write_key(self.work.by, self.batch, record, &mut key);
             (self.visit)(KeyRef(&key), sums);
         }
         self.rows.forget(self.batch, &self.first_records);

@@ -25,7 +25,7 @@ impl MergedRecipe {
         recipe.tallies.iter().flat_map(|tally| self.place_tally(tally.moved(&places))).collect()
     }
 
-    fn place_tally(&mut self, tally: Tally) -> Range<usize> {
+    pub(super) fn place_tally(&mut self, tally: Tally) -> Range<usize> {
         let start = *self.tallies.entry(tally).or_insert(self.keys.len());
         if start == self.keys.len() {
             self.keys.extend(tally.keys(&self.graph));

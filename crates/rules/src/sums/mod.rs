@@ -1,11 +1,12 @@
 //! What rules add up, and how that is computed from a batch.
 //!
 //! Each rule has a `Recipe` of its own. Those of the rules that are not keyed become one `MergedRecipe`,
-//! which computes every distinct sum once.
+//! which computes every distinct sum once. Keyed rules with the same keys become a [`Grouping`] in the same way.
 
 mod columns;
 mod filled;
 mod graph;
+mod grouping;
 mod headroom;
 mod keyed;
 mod mask;
@@ -17,6 +18,7 @@ mod requirement;
 pub(crate) use self::graph::Graph;
 use self::graph::key_of;
 pub use self::graph::{Arithmetic, Node, NodeId, Term, Test};
+pub use self::grouping::{Grouping, Member};
 pub(crate) use self::headroom::Headroom;
 pub use self::meaning::{Derivation, KeyTranslation};
 pub(crate) use self::merged::MergedRecipe;

@@ -19,9 +19,8 @@ use crate::lock;
 const TEXT_FORMAT: &str = "text/plain; version=0.0.4; charset=utf-8";
 const GROUPS_PER_PART: usize = 200;
 
-/// About what compressing one answer takes, and what a table takes for a group besides its key and its sums.
+/// About what compressing one answer takes.
 const GZIP_BYTES: usize = 400 << 10;
-const SLOT_BYTES: usize = 48;
 
 /// Each distinct sum over its window at the last sealed tick, in Prometheus's text format.
 ///
@@ -98,9 +97,7 @@ pub(super) async fn group_sums(
         head += &format!("safezone_group_incomplete{{rule=\"{name}\",reason=\"{reason}\"}} 1\n");
     }
     // A slow reader keeps this tick's table alive, long after the site has gone on to others.
-    let key_bytes: usize = sealed.table.iter().map(|(_, key, _)| key.as_bytes().len()).sum();
-    let row_bytes = SLOT_BYTES + sum_names.len() * size_of::<i128>();
-    let holds = Holds(key_bytes + sealed.table.slots() * row_bytes + GZIP_BYTES);
+    let holds = Holds(sealed.table.held_bytes() + GZIP_BYTES);
     // The text is many times the size of the table, so it is made a little at a time, as the reader takes it.
     let parts = (0..sealed.table.slots()).step_by(GROUPS_PER_PART).map(move |first| {
         let mut text = String::new();

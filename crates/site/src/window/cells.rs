@@ -9,9 +9,11 @@ const LONG_GAP: u8 = 15;
 /// No cell is zero, so this code is free.
 const LARGE_VALUE: u8 = 0;
 
-pub fn pack(sums: &[i128], out: &mut Vec<u8>) {
+/// Packs sums, which come with their indexes and in the order of those.
+#[inline]
+pub fn pack(sums: impl Iterator<Item = (usize, i128)>, out: &mut Vec<u8>) {
     let mut next = 0;
-    for (index, &value) in sums.iter().enumerate().filter(|(_, sum)| **sum != 0) {
+    for (index, value) in sums.filter(|(_, sum)| *sum != 0) {
         let gap = index - next;
         let gap_code = u8::try_from(gap).map_or(LONG_GAP, |gap| gap.min(LONG_GAP));
         let value_code = u8::try_from(value).ok().filter(|&value| value < 16).unwrap_or(LARGE_VALUE);
@@ -26,22 +28,36 @@ pub fn pack(sums: &[i128], out: &mut Vec<u8>) {
     }
 }
 
-/// Visits each cell's index and value. `None` if the bytes are malformed, or an index is not below `end`.
+/// Each cell's index and value, from bytes that were packed here or have been [visited](visit).
 #[inline]
-pub fn visit(mut bytes: &[u8], end: usize, mut visit: impl FnMut(usize, i128)) -> Option<()> {
-    let mut next = 0usize;
-    while let Some(&codes) = bytes.split_off_first() {
-        let gap = match codes >> 4 {
-            LONG_GAP => varint::take(&mut bytes)?.try_into().ok()?,
-            gap => usize::from(gap),
-        };
-        let value = match codes & 15 {
-            LARGE_VALUE => varint::take_signed(&mut bytes)?,
-            value => value.into(),
-        };
-        let index = next.checked_add(gap).filter(|&index| index < end)?;
-        visit(index, value);
-        next = index + 1;
+pub fn iter(mut bytes: &[u8]) -> impl Iterator<Item = (usize, i128)> {
+    let mut next = 0;
+    std::iter::from_fn(move || {
+        (!bytes.is_empty()).then(|| take(&mut bytes, &mut next).expect("cells are whole"))
+    })
+}
+
+/// Visits each cell's index and value. `None` if the bytes are malformed.
+pub fn visit(mut bytes: &[u8], mut visit: impl FnMut(usize, i128)) -> Option<()> {
+    let mut next = 0;
+    while !bytes.is_empty() {
+        take(&mut bytes, &mut next).map(|(index, value)| visit(index, value))?;
     }
     Some(())
+}
+
+#[inline(always)]
+fn take(bytes: &mut &[u8], next: &mut usize) -> Option<(usize, i128)> {
+    let codes = *bytes.split_off_first()?;
+    let gap = match codes >> 4 {
+        LONG_GAP => varint::take(bytes)?.try_into().ok()?,
+        gap => usize::from(gap),
+    };
+    let value = match codes & 15 {
+        LARGE_VALUE => varint::take_signed(bytes)?,
+        value => value.into(),
+    };
+    let index = next.checked_add(gap)?;
+    *next = index.checked_add(1)?;
+    Some((index, value))
 }

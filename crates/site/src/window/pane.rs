@@ -1,5 +1,8 @@
 //! What some records add to every rule's sums.
 
+use std::sync::Arc;
+
+use safezone_rules::sums::Grouping;
 use safezone_rules::{Batch, GroupKey, Lacking, Rule, RuleSet};
 
 use super::lateness::Offered;
@@ -11,21 +14,29 @@ use crate::varint;
 pub struct Pane {
     /// One for each of [`RuleSet::pane_keys`].
     pub(super) sums: Vec<i128>,
-    /// One for each keyed rule, in order; or none at all.
+    /// One for each of [`RuleSet::groupings`]; or none at all.
     pub(super) keyed: Vec<Rows>,
     pub(super) offered: Offered,
     /// One for each required field; or none at all, if only the sums are known.
     pub(super) lacking: Vec<Lacking>,
 }
 
-/// One keyed rule's sums by key. They are packed, so that a flood of keys takes about the room that it came in.
-#[derive(Clone, Debug, Default)]
+/// One grouping's sums by key. They are packed, so that a flood of keys takes about the room that it came in.
+#[derive(Clone, Debug)]
 pub(super) struct Rows {
+    pub grouping: Arc<Grouping>,
     /// Each row is a key and its [`cells`], both with their lengths first. A key may have several rows.
     bytes: Vec<u8>,
-    /// Whether records were left out because their key is longer than the rule allows.
+    /// One for each member of the grouping.
+    pub left_out: Vec<LeftOut>,
+}
+
+/// Why records that would count for a rule have no row.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct LeftOut {
+    /// Some have a key that is longer than the rule allows.
     pub has_long_key: bool,
-    /// Whether records were left out because they have no key.
+    /// Some have no key.
     pub has_keyless: bool,
 }
 
@@ -62,12 +73,14 @@ impl Pane {
         self.offered += other.offered;
         self.lacking.iter_mut().zip(&other.lacking).for_each(|(known, later)| append(known, later));
         self.lacking.extend(other.lacking.iter().skip(self.lacking.len()));
-        self.keyed.resize_with(self.keyed.len().max(other.keyed.len()), Rows::default);
         for (rows, more) in self.keyed.iter_mut().zip(&other.keyed) {
             rows.bytes.extend_from_slice(&more.bytes);
-            rows.has_long_key |= more.has_long_key;
-            rows.has_keyless |= more.has_keyless;
+            for (left_out, more) in rows.left_out.iter_mut().zip(&more.left_out) {
+                left_out.has_long_key |= more.has_long_key;
+                left_out.has_keyless |= more.has_keyless;
+            }
         }
+        self.keyed.extend(other.keyed.iter().skip(self.keyed.len()).cloned());
     }
 
     /// The sums of the only rule of the set that it was made for: those of one group, if the rule is keyed.
@@ -75,11 +88,12 @@ impl Pane {
         let Some(group) = group else {
             return rule.pane_indexes.iter().map(|&index| self.sums[index]).collect();
         };
-        let mut sums = vec![0i128; rule.windows.len()];
-        for (_, row) in self.keyed.iter().flat_map(Rows::iter).filter(|(key, _)| *key == group.as_bytes()) {
-            cells::visit(row, sums.len(), |sum, value| sums[sum] = sums[sum].wrapping_add(value));
+        let Some(rows) = self.keyed.first() else { return vec![0; rule.windows.len()] };
+        let mut total = vec![0i128; rows.grouping.width()];
+        for (_, row) in rows.iter().filter(|(key, _)| *key == group.as_bytes()) {
+            cells::iter(row).for_each(|(place, value)| total[place] = total[place].wrapping_add(value));
         }
-        sums
+        rows.grouping.members()[0].sums.iter().map(|&place| total[place]).collect()
     }
 
     /// The memory that its sums by key take.
@@ -93,8 +107,8 @@ impl Pane {
         pane.offered.accepted = batch.records as u64;
         pane.lacking = rules.lacking(batch);
         rules.accumulate(batch, &mut pane.sums);
-        for rule in rules.rules().iter().filter(|rule| rule.is_keyed()) {
-            let rows = Rows::of(rule, batch, max_bytes.saturating_sub(pane.keyed_bytes()));
+        for grouping in rules.groupings() {
+            let rows = Rows::of(grouping, batch, max_bytes.saturating_sub(pane.keyed_bytes()));
             pane.keyed.push(rows);
         }
         pane
@@ -116,24 +130,23 @@ impl From<Vec<i128>> for Pane {
 }
 
 impl Rows {
-    fn of(rule: &Rule, batch: &Batch, max_bytes: usize) -> Self {
-        let (mut rows, mut packed) = (Self::default(), Vec::new());
-        rows.has_keyless = rule.accumulate_groups(batch, |key, sums| {
-            if key.as_bytes().len() > rule.key_limits.max_key_bytes {
-                rows.has_long_key = true;
-            } else if rows.bytes.len() <= max_bytes {
+    fn of(grouping: &Arc<Grouping>, batch: &Batch, max_bytes: usize) -> Self {
+        let (mut bytes, mut packed) = (Vec::new(), Vec::new());
+        let mut left_out = vec![LeftOut::default(); grouping.members().len()];
+        let keyless = grouping.accumulate(batch, |key, sums| {
+            if key.as_bytes().len() > grouping.max_key_bytes() {
+                for (left_out, member) in left_out.iter_mut().zip(grouping.members()) {
+                    left_out.has_long_key |= sums[member.records] > 0;
+                }
+            } else if bytes.len() <= max_bytes {
                 packed.clear();
-                cells::pack(sums, &mut packed);
-                varint::put_bytes(&mut rows.bytes, key.as_bytes());
-                varint::put_bytes(&mut rows.bytes, &packed);
+                cells::pack(sums.iter().copied().enumerate(), &mut packed);
+                varint::put_bytes(&mut bytes, key.as_bytes());
+                varint::put_bytes(&mut bytes, &packed);
             }
         });
-        rows
-    }
-
-    /// Whether any record had a key, watched or not.
-    pub fn has_keys(&self) -> bool {
-        self.has_long_key || !self.bytes.is_empty()
+        left_out.iter_mut().zip(keyless).for_each(|(left_out, is_so)| left_out.has_keyless = is_so);
+        Self { grouping: Arc::clone(grouping), bytes, left_out }
     }
 
     /// Each row's key and cells.

@@ -4,7 +4,7 @@ use safezone_rules::GroupKey;
 
 use super::entry::{Entry, Said};
 use crate::KeySet;
-use crate::group_sums::Seniority;
+use crate::group_sums::{Row, Seniority};
 use crate::message::keyed::{Age, KeyFloor, KeyNumber, Update};
 
 /// Why a key is in an update. When there is no room for all, the last kinds are put off first.
@@ -23,11 +23,11 @@ pub(super) enum Occasion {
 }
 
 /// What is to be stated of one key.
-pub(super) struct Statement<'a> {
+pub(super) struct Statement {
     pub number: KeyNumber,
     /// With `None`, the sums are stated.
     pub floor: Option<KeyFloor>,
-    pub sums: &'a [i128],
+    pub sums: Row,
     /// Whether the leader would be right to assume the default.
     pub is_default_true: bool,
     pub occasion: Occasion,
@@ -37,7 +37,7 @@ pub(super) struct Statement<'a> {
     pub is_put_off: bool,
 }
 
-impl Statement<'_> {
+impl Statement {
     fn priority(&self) -> (Occasion, Seniority) {
         (self.occasion, self.seniority)
     }
@@ -93,17 +93,17 @@ impl Statement<'_> {
 }
 
 /// What an update is made from.
-pub(super) struct Draft<'a> {
+pub(super) struct Draft {
     /// The update with no statement in it. Its window has all the keys that are not watched in any case.
     pub base: Update,
     /// In the order of their numbers.
-    pub statements: Vec<Statement<'a>>,
+    pub statements: Vec<Statement>,
     /// The keys that the leader was last told are not watched, if it was told of any.
     pub unwatched_before: Option<KeySet>,
     pub max_bytes: usize,
 }
 
-impl Draft<'_> {
+impl Draft {
     /// States the sums of the oldest `room` keys, and puts off those of other new ones. Keys that the leader holds or has
     /// asked for may take that to twice as many, which is all that it accepts.
     pub fn limit_sums(&mut self, room: usize) {
@@ -146,7 +146,7 @@ impl Draft<'_> {
 
     /// The places of the statements that take any room, those that matter most first.
     fn by_priority(&self) -> Vec<usize> {
-        let takes_room = |it: &Statement<'_>| it.occasion != Occasion::Unmoved && !it.is_put_off;
+        let takes_room = |it: &Statement| it.occasion != Occasion::Unmoved && !it.is_put_off;
         let mut places =
             Vec::from_iter((0..self.statements.len()).filter(|place| takes_room(&self.statements[*place])));
         places.sort_by_key(|place| self.statements[*place].priority());

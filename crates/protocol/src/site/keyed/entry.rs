@@ -73,7 +73,7 @@ impl Entry {
     }
 
     pub fn locate(&mut self, key: &GroupKey, table: &GroupSums) -> Option<usize> {
-        if !table.at(self.slot).is_some_and(|(there, _)| std::ptr::eq(there.as_bytes(), key.as_bytes())) {
+        if table.key(self.slot).is_none_or(|there| there.as_bytes() != key.as_bytes()) {
             self.slot = table.slot_of(key)?;
         }
         Some(self.slot)

@@ -6,6 +6,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use fixedbitset::FixedBitSet;
 use safezone_rules::{GroupKey, Rule};
 use safezone_zones::{Condition, DefaultZone};
 
@@ -15,7 +16,7 @@ use crate::message::keyed::{
     Age, Answer, KeyFloor, KeyNumber, KeyedOrder, Query, Serial, Space, Stance, Update, Window,
 };
 use crate::site::history::Snapshot;
-use crate::{Bounds, GroupSlots, GroupSums, KeySet, Tick};
+use crate::{Bounds, GroupSlots, GroupSums, KeySet, Row, Tick};
 
 /// An entry that has not been needed for a window is dropped. With a short window, it is kept this long.
 const MIN_REVIEW_TICKS: u64 = 1_200;
@@ -49,6 +50,16 @@ pub(super) struct Statements {
     named: Option<Arc<[GroupKey]>>,
     /// The keys that are said to be unwatched, if any are.
     unwatched: Option<KeySet>,
+    checked: Option<Checked>,
+}
+
+/// A table in which every key that has no entry is inside the default zone of this share.
+#[derive(Clone, Debug, Default)]
+struct Checked {
+    table: Arc<GroupSums>,
+    share: u32,
+    /// How many records it holds.
+    records: u128,
 }
 
 impl Statements {
@@ -72,6 +83,7 @@ impl Statements {
             serials: BTreeMap::new(),
             named: None,
             unwatched: None,
+            checked: None,
         }
     }
 
@@ -163,27 +175,28 @@ impl Statements {
             update.start = Some(if stance == Stance::Push { 0 } else { self.share });
             self.entries.iter_mut().for_each(Entry::unsay);
         }
-        let slots = self.admit(table, tick, &mut update);
+        let slots = self.admit(&snapshot.table, tick, &mut update);
         // A rare key that comes back need not be spelled out again. But where a silent key fires, the window says when to forget it.
         let is_short = self.space == Some(Space::Short);
         let keeps_absent = !self.fires_when_silent && !is_short && self.keys.occupied() < self.room / 2;
         // Entries outlive their keys for a while, but not in a flood, which bounds their number. Nor may they take the
         // leader's room from keys that would fit without them.
-        let (entries, live) = (self.keys.occupied(), table.iter().count());
+        let (entries, live) = (self.keys.occupied(), table.len());
         let is_crowded = is_short || entries > self.max_groups || (entries > self.room && live <= self.room);
         let presumes_age = starts && self.space == Some(Space::Ample) && live <= self.room;
-        let zeros = vec![0; self.condition.dims()];
+        let zeros = Row::from_elem(0, self.condition.dims());
         let (mut statements, mut idle, mut fallen) = (Vec::new(), Vec::new(), Vec::new());
         for (index, slot) in slots.into_iter().enumerate() {
             let Some(key) = self.keys.key(index) else { continue };
             #[expect(clippy::cast_possible_truncation, reason = "`max_groups` keeps it small")]
             let number = index as KeyNumber;
-            let sums = slot.and_then(|slot| table.at(slot)).map_or(&zeros[..], |(_, sums)| sums);
-            let margin = self.margin(sums);
-            let earlier = || before.map(|before| self.margin(before.table.get(key).unwrap_or(&zeros)));
+            let sums = slot.and_then(|slot| table.row(slot)).unwrap_or_else(|| zeros.clone());
+            let margin = self.margin(&sums);
+            let earlier =
+                || before.map(|before| self.margin(before.table.get(key).as_ref().unwrap_or(&zeros)));
             let fall =
                 if self.entries[index].is_broken_by(margin) { earlier().map(|it| it - margin) } else { None };
-            let reading = Reading { tick, margin, fall, records: self.condition.count(sums) as f64 };
+            let reading = Reading { tick, margin, fall, records: self.condition.count(&sums) as f64 };
 
             let entry = &mut self.entries[index];
             if let Some(serial) = entry.expire(tick) {
@@ -217,7 +230,7 @@ impl Statements {
                 (entry.said, entry.is_aged) = (Said::Nothing, false);
                 was_named = false;
             }
-            let occasion = match (entry.has_said(floor, sums), floor) {
+            let occasion = match (entry.has_said(floor, &sums), floor) {
                 (true, Some(_)) => continue,
                 (true, None) => Occasion::Unmoved,
                 (false, Some(_)) if still_holds => Occasion::Lent,
@@ -258,7 +271,7 @@ impl Statements {
 
     /// States the sums of the keys in a storm, in place of their floors. If the storm is at every site, the leader then has
     /// a cut of them with no query. That saves two round trips, and among many sites each of those waits for a lost packet.
-    fn push_unasked(&mut self, statements: &mut [Statement<'_>], fallen: &[usize], now: Tick) {
+    fn push_unasked(&mut self, statements: &mut [Statement], fallen: &[usize], now: Tick) {
         if statements.iter().filter(|it| it.floor.is_none()).count() + fallen.len() <= self.room {
             for &place in fallen {
                 statements[place].floor = None;
@@ -268,7 +281,7 @@ impl Statements {
     }
 
     /// Makes an update of as much of a draft as fits, and notes what it says.
-    fn state(&mut self, mut draft: Draft<'_>) -> (Update, usize) {
+    fn state(&mut self, mut draft: Draft) -> (Update, usize) {
         draft.limit_sums(self.room);
         let key = |number: KeyNumber| self.keys.key(number as usize).expect("a statement is of an entry");
         let (update, bytes, unwatched) = draft.finish(|number| (key(number), &self.entries[number as usize]));
@@ -276,7 +289,7 @@ impl Statements {
             let entry = &mut self.entries[statement.number as usize];
             entry.is_aged |= statement.age.is_some() && !statement.is_put_off;
             match statement.is_put_off {
-                false => entry.say(statement.floor, statement.sums),
+                false => entry.say(statement.floor, &statement.sums),
                 true if statement.is_withdrawn() => entry.unsay(),
                 true => entry.put_off(),
             }
@@ -287,25 +300,32 @@ impl Statements {
 
     /// Gives an entry to each key that the default is not true of. A stream that starts numbers all entries afresh.
     /// Returns each entry's slot in the table.
-    fn admit(&mut self, table: &GroupSums, tick: Tick, update: &mut Update) -> Vec<Option<usize>> {
+    fn admit(&mut self, table: &Arc<GroupSums>, tick: Tick, update: &mut Update) -> Vec<Option<usize>> {
         let slot_of = |(index, entry): (usize, &mut Entry)| entry.locate(self.keys.key(index)?, table);
         let mut slots: Vec<_> = self.entries.iter_mut().enumerate().map(slot_of).collect();
-        let mut has_entry = vec![false; table.slots()];
-        slots.iter().flatten().for_each(|&slot| has_entry[slot] = true);
+        let mut has_entry = FixedBitSet::with_capacity(table.slots());
+        has_entry.extend(slots.iter().flatten().copied());
 
-        let (stance, mut records, mut new) = (self.stance(), 0.0, Vec::new());
-        for (slot, key, sums) in table.iter() {
-            records += u64::try_from(self.condition.count(sums)).unwrap_or(u64::MAX) as f64;
-            if !has_entry[slot] && (stance != Stance::Exceptions || self.margin(sums) < 0.0) {
-                new.push((key.clone(), Some(slot), None));
+        let (stance, share, mut new) = (self.stance(), self.share, Vec::new());
+        let known = self.checked.take().filter(|it| stance == Stance::Exceptions && it.share == share);
+        let Checked { table: earlier, mut records, .. } = known.unwrap_or_default();
+        let count = |sums: &Row| u128::from(u64::try_from(self.condition.count(sums)).unwrap_or(u64::MAX));
+        for slot in table.changed_since(&earlier) {
+            records -= earlier.row(slot).as_ref().map_or(0, count);
+            let Some(sums) = table.row(slot) else { continue };
+            records += count(&sums);
+            if !has_entry[slot] && (stance != Stance::Exceptions || self.margin(&sums) < 0.0) {
+                new.extend(table.key(slot).map(|key| (key.to_key(), Some(slot), None)));
             }
         }
+        self.checked =
+            (stance == Stance::Exceptions).then(|| Checked { table: Arc::clone(table), share, records });
         #[expect(
             clippy::cast_possible_truncation,
             clippy::cast_sign_loss,
             reason = "it saturates, to 0 for no records"
         )]
-        let size = (4.0 * libm::log2(records)) as u8;
+        let size = (4.0 * libm::log2(records as f64)) as u8;
         update.size = size;
 
         if update.start.is_some() {
@@ -341,12 +361,13 @@ impl Statements {
         let keys: Vec<&GroupKey> = keys.collect::<Option<_>>()?;
         let mut given = keys.len();
         loop {
-            let (zeros, mut all) = (vec![0; self.condition.dims()], Vec::new());
+            let (zeros, mut all) = (Row::from_elem(0, self.condition.dims()), Vec::new());
             for (nth, (key, depth)) in keys.iter().zip(&query.depths).enumerate() {
-                let mut later = &zeros[..];
+                let mut later = zeros.clone();
                 for snapshot in &snapshots[..usize::from(*depth)] {
-                    let sums = snapshot.table.get(key).filter(|_| nth < given).unwrap_or(&zeros);
-                    all.extend(sums.iter().zip(later).map(|(sum, later)| sum.wrapping_sub(*later)));
+                    let sums =
+                        snapshot.table.get(key).filter(|_| nth < given).unwrap_or_else(|| zeros.clone());
+                    all.extend(sums.iter().zip(&later).map(|(sum, later)| sum.wrapping_sub(*later)));
                     later = sums;
                 }
             }

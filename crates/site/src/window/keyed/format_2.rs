@@ -9,9 +9,10 @@ use safezone_rules::{GroupKey, RuleSet};
 use serde::Deserialize;
 
 use super::queue::{KeyedPane, SavedQueue};
-use super::table::{self, Dropped, SavedTable, Stay};
+use super::saved::{SavedEntry, SavedTables};
+use super::table::{self, Dropped, SavedDictionary, SavedSlots, SavedTable, Stay};
 use super::turned_away::TurnedAway;
-use super::{Arrivals, SavedEntry, Shape, Tables};
+use super::{Arrivals, Shape, Tables};
 use crate::window::UnseenGaps;
 use crate::window::lookback::first_tick;
 
@@ -58,7 +59,7 @@ pub(in crate::window) fn migrate(
     arrivals: &[Arrivals],
     details: &[EntryDetails],
     first_batch_from: impl Fn(Tick) -> u64,
-) -> Option<Vec<SavedEntry>> {
+) -> Option<SavedTables> {
     let (tables, layout) = (Tables::new(rules), rules.format_2_layout()?);
     let (mut shapes, mut places) = (Vec::new(), Vec::new());
     for &(rule, _) in &tables.rules {
@@ -69,10 +70,13 @@ pub(in crate::window) fn migrate(
         shapes.extend(shared.is_none().then_some(shape));
     }
     (shapes.len() == entries.len()).then_some(())?;
+    let mut dictionaries = Vec::new();
     let migrate_entry = |today: &super::Entry| {
         let place = places[today.source];
         let (Entry { table, fill_until, gaps }, more) = (entries[place].clone(), details.get(place));
-        let migrate = |table: Table, details| table.migrate(details, &today.table, &first_batch_from);
+        let mut migrate = |table: Table, details| {
+            table.migrate(details, &today.table, &mut dictionaries, &first_batch_from)
+        };
         let past = more.and_then(|it| it.past.clone());
         SavedEntry {
             table: migrate(table, more.map(|it| it.table.clone())),
@@ -87,7 +91,8 @@ pub(in crate::window) fn migrate(
             sought: more.map(|it| it.sought.clone()).unwrap_or_default(),
         }
     };
-    Some(tables.entries.iter().map(migrate_entry).collect())
+    let entries = tables.entries.iter().map(migrate_entry).collect();
+    Some(SavedTables { dictionaries, entries })
 }
 
 impl Table {
@@ -95,6 +100,7 @@ impl Table {
         self,
         details: Option<TableDetails>,
         today: &table::Table,
+        dictionaries: &mut Vec<SavedDictionary>,
         first_batch_from: impl Fn(Tick) -> u64,
     ) -> SavedTable {
         let Self { slots, queues, dropped } = self;
@@ -110,6 +116,10 @@ impl Table {
             SavedQueue { panes: panes.into_iter().map(pane).collect(), blurred: blurred.next().flatten() }
         };
         let queues = queues.into_iter().zip(today.steps()).map(queue).collect();
-        SavedTable { slots, arrivals, queues, dropped, turned_away }
+        dictionaries.push(SavedDictionary::of(slots.iter().map(|slot| Some(slot.as_ref()?.0.as_bytes()))));
+        let arrival = |slot: usize| arrivals.get(slot).copied().unwrap_or_default();
+        let stays = slots.into_iter().enumerate().filter_map(|(slot, it)| Some((slot, it?.1)));
+        let slots = SavedSlots::of(stays.map(|(slot, stay)| (slot, slot, stay, arrival(slot))));
+        SavedTable { dictionary: dictionaries.len() - 1, slots, queues, dropped, turned_away }
     }
 }

@@ -45,10 +45,11 @@ impl Entry {
         if is_same {
             self.table.remember_keys_of(&old.table, now, translate);
         }
-        let unsure = old.table.last_records(now).filter(|(key, _)| !is_same || translate(key).is_none());
+        let unsure = old.table.last_records(now).map(|(key, last)| (key.to_key(), last));
+        let unsure = unsure.filter(|(key, _)| !is_same || translate(key).is_none());
         let still_sought = old.sought.iter().filter(|(key, last)| old.still_seeks(key, **last, now));
-        for (key, last) in unsure.chain(still_sought.map(|(key, last)| (key, *last))) {
-            let known = self.sought.entry(translate(key).unwrap_or_else(|| key.clone())).or_default();
+        for (key, last) in unsure.chain(still_sought.map(|(key, last)| (key.clone(), *last))) {
+            let known = self.sought.entry(translate(&key).unwrap_or(key)).or_default();
             *known = last.max(*known);
         }
         let before = match translation.is_some_and(|keys| keys.can_split()) {
@@ -66,8 +67,8 @@ impl Entry {
             return false;
         };
         for (key, last) in self.table.last_records(now) {
-            if let Ok(former) = back.apply(key)
-                && former != *key
+            if let Ok(former) = back.apply(&key.to_key())
+                && former.as_bytes() != key.as_bytes()
                 && self.sought.get(&former).is_some_and(|sought| *sought <= last)
             {
                 self.sought.remove(&former);

@@ -1,12 +1,13 @@
-//! The panes of those sums of a keyed rule that share a window and an offset, and their totals by slot.
+//! The panes of those sums of a keyed rule that share a window and an offset.
 
 use std::collections::VecDeque;
 use std::ops::RangeInclusive;
 
 use bytes::Bytes;
-use safezone_protocol::Tick;
+use safezone_protocol::{PagedIntegers, Tick};
 use serde::{Deserialize, Serialize};
 
+use super::open_sums::OpenSums;
 use crate::window::lookback::{Edges, round_up};
 use crate::window::{Lookback, cells};
 
@@ -14,17 +15,20 @@ use crate::window::{Lookback, cells};
 pub(super) struct Queue {
     lookback: Lookback,
     step_ticks: u64,
-    /// Which of the rule's sums these are. `open` and `totals` have a row of them for each slot.
+    /// Which of the rule's sums these are. A pane has a row of them for each slot.
     columns: Vec<usize>,
-    /// The pane that is still growing, the tick that it ends with, and its first batch.
-    open: Vec<i128>,
+    /// The pane that is still growing, in two parts: the one that is in the table's totals, and the one that came since.
+    counted: OpenSums,
+    uncounted: OpenSums,
+    /// The tick that it ends with, and its first batch.
     open_until: Option<Tick>,
     open_batch: u64,
     /// Oldest first.
     panes: VecDeque<KeyedPane>,
-    /// How many of the oldest panes are in `totals`. The others wait for the offset to pass.
+    /// How many of the oldest panes are in the totals. The others wait for the offset to pass.
     entered: usize,
-    totals: Vec<i128>,
+    /// The part of a closed pane that was counted while it grew. The next slide takes that out, as the whole pane enters.
+    counted_early: Vec<Bytes>,
     /// The ticks whose records came from an old table with longer panes, and so count as older than they are.
     pub blurred: Option<RangeInclusive<Tick>>,
 }
@@ -50,17 +54,17 @@ impl Queue {
     /// A lookback that slides in steps gets a pane for each, and any other one for every `pane_ticks`.
     pub fn new(lookback: Lookback, pane_ticks: u64, columns: Vec<usize>) -> Self {
         let step_ticks = lookback.step_ticks.max(pane_ticks);
-        let (open, panes, totals) = Default::default();
         Self {
             lookback,
             step_ticks,
             columns,
-            open,
+            counted: OpenSums::default(),
+            uncounted: OpenSums::default(),
             open_until: None,
             open_batch: 0,
-            panes,
+            panes: VecDeque::new(),
             entered: 0,
-            totals,
+            counted_early: Vec::new(),
             blurred: None,
         }
     }
@@ -105,13 +109,8 @@ impl Queue {
 
     /// The tick that ends the newest pane in which the sum at this place is not zero for every slot.
     pub fn last_pane_with(&self, place: usize) -> Option<Tick> {
-        let has_it = |pane: &KeyedPane| {
-            let mut is_found = false;
-            cells::visit(&pane.cells, self.totals.len(), |index, _| {
-                is_found |= index % self.width() == place
-            });
-            is_found
-        };
+        let has_it =
+            |pane: &KeyedPane| cells::iter(&pane.cells).any(|(index, _)| index % self.width() == place);
         self.panes().rfind(has_it).map(|pane| pane.until)
     }
 
@@ -120,12 +119,10 @@ impl Queue {
         round_up(tick, self.step_ticks) + self.lookback.offset_ticks + self.lookback.ticks
     }
 
-    /// Makes room for this many slots, or gives back that of slots whose panes have all left.
-    pub fn resize(&mut self, slots: usize) {
-        for sums in [&mut self.open, &mut self.totals] {
-            sums.resize(slots * self.columns.len(), 0);
-            sums.shrink_to(2 * sums.len());
-        }
+    /// Gives back the memory of slots that have been freed.
+    pub fn shrink(&mut self) {
+        self.counted.shrink();
+        self.uncounted.shrink();
     }
 
     /// Makes [`Self::add`] add to the pane that holds `tick`, for batches from this position on.
@@ -141,38 +138,33 @@ impl Queue {
     /// Adds to the sum at this place among its columns.
     #[inline]
     pub fn add(&mut self, slot: usize, place: usize, value: i128) {
-        let sum = &mut self.open[slot * self.columns.len() + place];
-        *sum = sum.wrapping_add(value);
+        self.uncounted.add(slot * self.columns.len() + place, value);
     }
 
-    /// Slides the window so that it ends at `tick`, which takes no more input.
-    pub fn slide_to(&mut self, tick: Tick) {
+    /// Slides the window so that it ends at `tick`, which takes no more input. `totals` has a row of `dims` for each slot.
+    pub fn slide_to(&mut self, tick: Tick, totals: &mut PagedIntegers, dims: usize) {
         if self.open_until.is_some_and(|until| until <= tick) {
             self.close();
         }
-        let (edges, Self { panes, entered, totals, .. }) = (Edges::of(self.lookback, tick), self);
+        let (edges, Self { panes, entered, columns, counted_early, .. }) =
+            (Edges::of(self.lookback, tick), self);
+        counted_early.drain(..).for_each(|cells| apply(&cells, -1, columns, totals, dims));
         while let Some(pane) = panes.get(*entered).filter(|pane| edges.has_entered(pane.until)) {
-            apply(&pane.cells, totals, i128::wrapping_add);
+            apply(&pane.cells, 1, columns, totals, dims);
             *entered += 1;
         }
         while let Some(pane) = panes.pop_front_if(|pane| edges.has_left(pane.until)) {
-            apply(&pane.cells, totals, i128::wrapping_sub);
+            apply(&pane.cells, -1, columns, totals, dims);
             *entered -= 1;
         }
     }
 
-    /// Writes its sums into a table that has a row of `dims` for each slot.
-    pub fn copy_to(&self, table: &mut [i128], dims: usize) {
-        let width = self.columns.len();
-        let open_counts = self.open_until.is_some() && self.lookback.offset_ticks == 0;
-        if width == dims && !open_counts {
-            return table.copy_from_slice(&self.totals);
-        }
-        let rows = self.totals.chunks(width).zip(self.open.chunks(width));
-        for (row, (totals, open)) in table.chunks_mut(dims).zip(rows) {
-            for ((&column, total), &open) in self.columns.iter().zip(totals).zip(open) {
-                row[column] = total.wrapping_add(if open_counts { open } else { 0 });
-            }
+    /// Brings the totals up to date with the pane that is still growing, which counts unless there is an offset.
+    pub fn count_open_pane(&mut self, totals: &mut PagedIntegers, dims: usize) {
+        if self.open_until.is_some() && self.lookback.offset_ticks == 0 {
+            let more = self.uncounted.take();
+            apply(&more, 1, &self.columns, totals, dims);
+            self.counted.add_cells(&more);
         }
     }
 
@@ -181,17 +173,21 @@ impl Queue {
         let width = self.columns.len();
         for pane in newer.panes() {
             self.open_at(pane.until, pane.first_batch);
-            cells::visit(&pane.cells, newer.totals.len(), |index, value| {
+            for (index, value) in cells::iter(&pane.cells) {
                 if let Some(slot) = slots[index / width] {
                     self.add(slot, index % width, value);
                 }
-            });
+            }
         }
     }
 
     /// Every pane, the growing one included, oldest first.
     pub fn panes(&self) -> impl DoubleEndedIterator<Item = KeyedPane> {
-        let open = |until| KeyedPane { until, first_batch: self.open_batch, cells: pack(&self.open) };
+        let open = |until| {
+            let mut whole = self.uncounted.clone();
+            whole.add_cells(&self.counted.pack());
+            KeyedPane { until, first_batch: self.open_batch, cells: whole.pack() }
+        };
         self.panes.iter().cloned().chain(self.open_until.map(open))
     }
 
@@ -205,36 +201,36 @@ impl Queue {
         &mut self,
         SavedQueue { panes, blurred }: SavedQueue,
         tick: Tick,
-        kept_until: impl Fn(usize) -> Tick,
+        kept_until: impl Fn(usize) -> Option<Tick>,
     ) -> Option<()> {
         let mut fits = panes.is_sorted_by_key(|pane| pane.until);
         for pane in &panes {
             (pane.until <= round_up(tick, self.step_ticks)).then_some(())?;
             let (expiry, width) = (self.expiry(pane.until), self.columns.len());
-            cells::visit(&pane.cells, self.totals.len(), |index, _| {
-                fits &= expiry <= kept_until(index / width)
-            })?;
+            cells::visit(&pane.cells, |index, _| fits &= Some(expiry) <= kept_until(index / width))?;
         }
         fits.then(|| (self.panes, self.blurred) = (panes.into(), blurred))
     }
 
     fn close(&mut self) {
         if let Some(until) = self.open_until.take() {
-            self.panes.push_back(KeyedPane { until, first_batch: self.open_batch, cells: pack(&self.open) });
-            self.open.fill(0);
+            let counted = self.counted.take();
+            self.uncounted.add_cells(&counted);
+            self.counted_early.extend((!counted.is_empty()).then_some(counted));
+            self.panes.push_back(KeyedPane {
+                until,
+                first_batch: self.open_batch,
+                cells: self.uncounted.take(),
+            });
         }
     }
 }
 
-fn pack(sums: &[i128]) -> Bytes {
-    let mut bytes = Vec::with_capacity(sums.len());
-    cells::pack(sums, &mut bytes);
-    Bytes::copy_from_slice(&bytes)
-}
-
-#[inline]
-fn apply(pane: &[u8], totals: &mut [i128], operation: impl Fn(i128, i128) -> i128) {
-    let end = totals.len();
-    let applied = cells::visit(pane, end, |index, value| totals[index] = operation(totals[index], value));
-    applied.expect("a slot is kept until its panes have left");
+/// Adds a pane of these columns to totals that have `dims` of them, or with a negative `sign` takes it out.
+fn apply(pane: &[u8], sign: i8, columns: &[usize], totals: &mut PagedIntegers, dims: usize) {
+    let width = columns.len();
+    totals.add_all(cells::iter(pane).map(|(index, value)| {
+        let index = if width == dims { index } else { index / width * dims + columns[index % width] };
+        (index, if sign < 0 { value.wrapping_neg() } else { value })
+    }));
 }

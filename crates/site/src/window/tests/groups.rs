@@ -1,3 +1,7 @@
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+use safezone_protocol::GroupSums;
+
 use super::*;
 
 /// The keys in the first keyed rule's table at the next beat, and the caveats then.
@@ -100,7 +104,10 @@ fn rows_pushed_by_place_are_summed_by_key_even_if_the_places_change() {
         window.push_groups(0, keys.into_iter().zip(rows.chunks(2)));
     }
     let table = window.seal(Tick(45), |_, _| true).groups.remove(0).1;
-    assert_eq!([table.get(&a), table.get(&b)], [Some(&[3, 37][..]), Some(&[2, 21][..])]);
+    assert_eq!(
+        [table.get(&a).as_deref(), table.get(&b).as_deref()],
+        [Some(&[3, 37][..]), Some(&[2, 21][..])]
+    );
 }
 
 #[test]
@@ -111,7 +118,7 @@ fn a_rule_that_fires_below_a_count_remembers_a_silent_key_for_the_stated_time() 
     for (ticks, sums) in [(15, Some(&[1][..])), (30, Some(&[0])), (615, Some(&[0])), (630, None)] {
         site.tick = last_record + ticks;
         site.save_and_restore();
-        assert_eq!(site.seal().groups[0].1.get(&key), sums, "after {ticks} ticks");
+        assert_eq!(site.seal().groups[0].1.get(&key).as_deref(), sums, "after {ticks} ticks");
     }
 }
 
@@ -140,5 +147,62 @@ fn a_higher_bound_keeps_a_table_that_is_whole_and_fills_again_one_that_has_overf
         assert_eq!(site.seal().caveats(), caveats);
         site.fill();
         assert_eq!(at_next_beat(&mut site), watching(keys, false));
+    }
+}
+
+#[test]
+fn rules_with_the_same_by_keep_their_own_where_and_bounds() {
+    let options = ["", "where = 'x > 5'", "max_groups = 1", "where = 'x > 5'\nmax_groups = 1"];
+    let options = options.map(|more| format!("by = ['key']\nmax_key_bytes = 4\n{more}"));
+    let mut site = Site::new(rules(&options.each_ref().map(|more| ("mean(x)", 30, more.as_str()))));
+    [("low", 1), ("high", 9), ("too long", 1)].into_iter().for_each(|(key, value)| site.take(key, value));
+    let sealed = site.seal();
+    let keys = sealed.groups.iter().map(|(_, table)| table.iter().flat_map(|(_, key, _)| key.values()));
+    assert_eq!(
+        Vec::from_iter(keys.map(|keys| Vec::from_iter(keys).join(" "))),
+        ["low high", "high", "low", "high"]
+    );
+    assert_eq!(sealed.caveats(), [0, 2].map(|rule| (rule, Caveat::TooManyGroups)));
+}
+
+#[test]
+fn the_keys_that_no_table_has_room_for_take_no_lasting_memory() {
+    let by = "by = ['key']\nmax_groups = 10";
+    let mut site = Site::new(rules(&[("mean(x)", 30, by), ("mean(y)", 30, by)]));
+    (0..20_000).for_each(|flood| site.take(&format!("flood-{flood}"), 1));
+    let bytes = site.seal().groups[0].1.held_bytes();
+    assert!(bytes < 2_000, "{bytes}");
+}
+
+#[test]
+fn sealed_tables_stay_as_they_were_while_thousands_of_keys_come_and_go_through_edits_and_restarts() {
+    let (all, some) = ("by = ['key']", "by = ['key']\nwhere = 'x > 0'");
+    let settings = [
+        ("mean(x)", 30, all),
+        ("variance(x)", 15, some),
+        ("mean(y) offset 2s", 20, all),
+        ("mean(y)", 45, some),
+    ];
+    let (mut site, mut sealed) = (Site::new(rules(&settings[..3])), Vec::new());
+    let read =
+        |table: &GroupSums| Vec::from_iter(table.iter().map(|(slot, key, sums)| (slot, key.to_key(), sums)));
+    let mut random = StdRng::seed_from_u64(1);
+    for round in 0..240 {
+        for _ in 0..if round % 100 < 40 { 60 } else { 3 } {
+            let key = 10 * round + random.random_range(0..1500);
+            site.take(&key.to_string(), random.random_range(-1 << 30..1 << 30) >> random.random_range(0..31));
+        }
+        sealed.extend(site.seal().groups.into_iter().map(|(_, table)| (read(&table), table)));
+        match round % 70 {
+            20 => site.window.install(rules(&settings[round / 70 % 2..]), site.tick),
+            27 => site.fill(),
+            24 | 50 => site.save_and_restore(),
+            _ => {}
+        }
+    }
+    assert_eq!(site.seal().caveats(), []);
+    for (rows, table) in sealed {
+        assert_eq!(read(&table), rows);
+        assert!(rows.iter().all(|(slot, key, _)| table.slot_of(key) == Some(*slot)));
     }
 }

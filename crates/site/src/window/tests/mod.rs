@@ -122,7 +122,8 @@ impl Site {
             let (truth, zeros) = (self.sum_afresh(&sealed.rules, rule), vec![0; rule.windows.len()]);
             if let Some(table) = table {
                 for (_, key, sums) in table.iter() {
-                    assert_eq!(sums, truth.get(key).unwrap_or(&zeros), "{key:?}");
+                    let key = &key.to_key();
+                    assert_eq!(*sums, **truth.get(key).unwrap_or(&zeros), "{key:?}");
                     assert!(
                         truth.contains_key(key) || rule.key_limits.forget_after_ticks > 0,
                         "{key:?} has left"
@@ -161,7 +162,9 @@ const VALUES: &[&str] = &[
 ];
 
 fn step() -> impl Strategy<Value = Step> {
-    let by = prop::sample::select(&["", "by = ['key']", "by = ['key']\nmax_groups = 4"][..]);
+    let by = prop::sample::select(
+        &["", "by = ['key']", "by = ['key']\nmax_groups = 4", "by = ['key']\nwhere = 'x > 0'"][..],
+    );
     let rule = (prop::sample::select(VALUES), prop::sample::select(&[1, 7, 40, 6015][..]), by)
         .prop_filter("it must be a valid rule", |&rule| try_rules(&[rule]).is_ok());
     prop_oneof![

@@ -39,7 +39,7 @@ impl Site {
             "{when}"
         );
         let of_b = sealed.groups[0].1.get(&GroupKey::new(["b"]));
-        assert_eq!(of_b, Some(&sums((1..=last).step_by(2).collect())[..]), "{when}");
+        assert_eq!(of_b.as_deref(), Some(&sums((1..=last).step_by(2).collect())[..]), "{when}");
     }
 
     fn checkpoint(&self) -> PathBuf {

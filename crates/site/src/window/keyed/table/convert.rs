@@ -29,7 +29,7 @@ impl Table {
     pub fn has_sums_of(&self, rule: &Rule, old_rule: &Rule, now: Tick) -> bool {
         let has_same_keys = |keys: KeyTranslation| {
             !((keys.can_merge() || keys.can_split()) && self.is_overflowing(now))
-                && self.last_records(now).all(|(key, _)| keys.apply(key).as_ref() == Ok(key))
+                && self.last_records(now).map(|(key, _)| key.to_key()).all(|key| keys.apply(&key) == Ok(key))
         };
         rule.sum_keys() == old_rule.sum_keys()
             || (rule.derive_from(old_rule).is_some_and(|sums| sums.changes_nothing())
@@ -94,21 +94,19 @@ impl Conversion<'_> {
     /// Gives the new slot for each old one.
     fn move_keys(&mut self, now: Tick, gaps: &mut UnseenGaps) -> Vec<Option<usize>> {
         let Self { old, new, keys, .. } = self;
-        let mut slots = vec![None; old.stays.len()];
+        let mut slots = vec![None; old.stays.end()];
         // A tick at which some record leaves the old window, and the tick at which that record leaves the new one.
         let shifted = |new: &Table, expiry: Tick| match expiry {
             Tick(0) => expiry,
             _ => new.expiry(old.tick_that_expires_at(expiry, now)),
         };
         for (slot, key, last) in old.keys_by_age(now) {
-            match keys.apply(key) {
+            match keys.apply(&key.to_key()) {
                 _ if now >= new.forgets_at(last) => {}
                 Ok(translated) => {
-                    slots[slot] = new.adopt(translated, last, old.arrivals[slot], last);
-                    let from = shifted(new, old.stays[slot].from);
-                    if let Some(stay) = slots[slot].map(|slot| &mut new.stays[slot]) {
-                        stay.from = stay.from.max(from);
-                    }
+                    slots[slot] = new.adopt(&translated, last, old.stays.arrival(slot), last);
+                    let from = shifted(new, old.stays.get(slot).from);
+                    slots[slot].into_iter().for_each(|slot| new.stays.hide_until(slot, from));
                 }
                 Err(field) => gaps.note(Caveat::LacksField(field.into()), last),
             }
@@ -130,7 +128,7 @@ impl Conversion<'_> {
             }
             if keys.can_merge() {
                 let from = new.expiry(last);
-                new.stays.iter_mut().for_each(|stay| stay.from = stay.from.max(from));
+                (0..new.stays.end()).for_each(|slot| new.stays.hide_until(slot, from));
             }
         }
         slots
@@ -165,11 +163,11 @@ impl Conversion<'_> {
                 queue.blur(&(first..=until));
             }
             queue.open_at(first, first_batch);
-            cells::visit(&cells, slots.len() * places.len(), |index, value| {
+            for (index, value) in cells::iter(&cells) {
                 if let Some(slot) = slots[index / places.len()] {
                     places[index % places.len()].iter().for_each(|&place| queue.add(slot, place, value));
                 }
-            });
+            }
         }
     }
 }

@@ -3,21 +3,23 @@
 mod convert;
 mod reserve;
 mod saved;
+mod stays;
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
 
-use safezone_protocol::{GroupSlots, GroupSums, Tick};
-use safezone_rules::GroupKey;
+use safezone_protocol::{Dictionary, GroupKeys, GroupSums, PagedIntegers, Tick};
+use safezone_rules::sums::Member;
+use safezone_rules::{GroupKey, KeyRef};
 use serde::{Deserialize, Serialize};
 
 use self::reserve::Reserve;
-pub(super) use self::saved::SavedTable;
+pub(super) use self::saved::{SavedDictionary, SavedSlots, SavedTable};
+pub(super) use self::stays::Stay;
+use self::stays::Stays;
 use super::Shape;
+use super::columns::{Columns, Key};
 use super::queue::Queue;
 use super::turned_away::TurnedAway;
-use crate::window::cells;
-use crate::window::pane::Rows;
 
 /// A full table looks for groups that have left no more often than this, since that walks every key.
 const SWEEP_TICKS: u64 = 15;
@@ -25,11 +27,12 @@ const SWEEP_TICKS: u64 = 15;
 #[derive(Clone, Debug)]
 pub(super) struct Table {
     pub shape: Shape,
-    slots: Arc<GroupSlots>,
-    /// For each slot, the ticks at which its group is in the table.
-    stays: Vec<Stay>,
-    /// For each slot, the tick of the record that began its stay.
-    arrivals: Arc<Vec<Tick>>,
+    keys: GroupKeys,
+    stays: Stays,
+    /// The slots that have no key, with the lowest last.
+    free: Vec<usize>,
+    /// A row for each slot, with the sums of the panes that are in the window.
+    totals: PagedIntegers,
     /// One for each of the rule's lookbacks.
     queues: Vec<Queue>,
     /// For each of the rule's sums, its queue and its place there.
@@ -38,14 +41,6 @@ pub(super) struct Table {
     turned_away: TurnedAway,
     reserve: Reserve,
     swept: Tick,
-}
-
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub(super) struct Stay {
-    /// Before this, the window may hold records of the group that were dropped for want of a slot.
-    from: Tick,
-    /// By this tick the group's last record has left the window, and is no longer remembered.
-    until: Tick,
 }
 
 /// For each reason to drop records, the first tick whose window holds none that were dropped for it.
@@ -64,8 +59,32 @@ impl Table {
             columns.iter().enumerate().for_each(|(place, &sum)| places[sum] = (queues.len(), place));
             queues.push(Queue::new(lookback, shape.pane_ticks, columns));
         }
-        let (slots, stays, arrivals, dropped, turned_away, reserve, swept) = Default::default();
-        Self { shape, slots, stays, arrivals, queues, places, dropped, turned_away, reserve, swept }
+        let (keys, stays, free, totals, dropped, turned_away, reserve, swept) = Default::default();
+        Self { shape, keys, stays, free, totals, queues, places, dropped, turned_away, reserve, swept }
+    }
+
+    /// How many slots have a key.
+    pub fn occupied(&self) -> usize {
+        self.stays.end() - self.free.len()
+    }
+
+    pub fn dictionary(&self) -> &Dictionary {
+        self.keys.dictionary()
+    }
+
+    /// Whether the key with this id has a slot.
+    pub fn holds(&self, id: usize) -> bool {
+        self.keys.slot_of_id(id).is_some()
+    }
+
+    /// See [`GroupKeys::set_dictionary`].
+    pub fn set_dictionary(&mut self, dictionary: &Dictionary) {
+        self.keys.set_dictionary(dictionary);
+    }
+
+    /// See [`GroupKeys::move_to`].
+    pub fn move_to(&mut self, dictionary: &mut Dictionary) {
+        self.keys.move_to(dictionary, self.stays.end());
     }
 
     /// Gets ready for the rows of some batches of `tick`, of which the first has this position.
@@ -79,39 +98,61 @@ impl Table {
         self.queues.iter().filter_map(|queue| queue.first_batch(tick)).min()
     }
 
-    /// Adds rows of sums, all of the `tick` that has begun.
-    pub fn add(&mut self, tick: Tick, rows: &Rows) {
-        let until = self.forgets_at(tick);
-        if rows.has_long_key {
-            self.dropped.key_too_long = self.expiry(tick);
+    /// Records of `tick` have been left out, since their key is too long.
+    pub fn note_long_key(&mut self, tick: Tick) {
+        self.dropped.key_too_long = self.expiry(tick);
+    }
+
+    /// Adds its rule's part of some rows of the `tick` that has begun. Their keys are in its dictionary.
+    pub fn add(&mut self, tick: Tick, columns: &Columns, member: &Member) {
+        let (until, ours) = (self.forgets_at(tick), columns.sums[member.records].iter().map(|(key, _)| *key));
+        let (mut slots, mut new) = (vec![None; columns.keys.len()], Vec::new());
+        // Each loop touches one array, and no step waits for the one before, so their cache misses overlap.
+        ours.clone().for_each(|key| slots[key] = self.keys.slot_of_id(columns.keys[key].id));
+        for key in ours {
+            match slots[key] {
+                Some(slot) => self.stays.note_record(slot, tick, until),
+                None => new.push(key),
+            }
         }
-        for (key, row) in rows.iter() {
-            if let Some(slot) = self.slot_for(key, tick, || GroupKey::from_bytes(key)) {
-                self.stay(slot, tick, until);
-                let added = cells::visit(row, self.places.len(), |sum, value| self.add_sum(slot, sum, value));
-                added.expect("the pane was made for this rule");
+        // Room goes to the keys that came first. Ids depend on the other tables, and must decide nothing.
+        new.sort_unstable_by_key(|&key| columns.keys[key].first_row);
+        for key in new {
+            let Key { id, bytes, .. } = columns.keys[key];
+            slots[key] = self.admit(bytes, tick).inspect(|&slot| {
+                self.keys.put_id(slot, id);
+                self.stays.note_record(slot, tick, until);
+            });
+        }
+        for (&(queue, place), &column) in self.places.iter().zip(&member.sums) {
+            let queue = &mut self.queues[queue];
+            for &(key, value) in &columns.sums[column] {
+                slots[key].into_iter().for_each(|slot| queue.add(slot, place, value));
             }
         }
     }
 
     /// Adds each row that is not all zeros.
     pub fn add_sums<'a>(&mut self, tick: Tick, rows: impl Iterator<Item = (&'a GroupKey, &'a [i128])>) {
-        let until = self.forgets_at(tick);
+        let (until, mut keys, mut sums) = (self.forgets_at(tick), Vec::new(), Vec::new());
         for (key, row) in rows.filter(|(_, row)| row.iter().any(|&sum| sum != 0)) {
             if key.as_bytes().len() > self.shape.limits.max_key_bytes {
-                self.dropped.key_too_long = self.expiry(tick);
-            } else if let Some(slot) = self.slot_for(key.as_bytes(), tick, || Some(key.clone())) {
-                self.stay(slot, tick, until);
-                row.iter().enumerate().for_each(|(sum, &value)| self.add_sum(slot, sum, value));
+                self.note_long_key(tick);
+            } else {
+                keys.push(key.as_bytes());
+                sums.push(row);
             }
         }
-    }
-
-    /// A record of `tick` keeps a group in the table until then. One that had left is new again.
-    #[inline]
-    fn stay(&mut self, slot: usize, tick: Tick, until: Tick) {
-        if std::mem::replace(&mut self.stays[slot].until, until) < tick {
-            Arc::make_mut(&mut self.arrivals)[slot] = tick;
+        for ((id, key), row) in self.keys.intern_all(&keys).into_iter().zip(keys).zip(sums) {
+            let known = self.keys.slot_of_id(id);
+            if let Some(slot) =
+                known.or_else(|| self.admit(key, tick).inspect(|&slot| self.keys.put_id(slot, id)))
+            {
+                self.stays.note_record(slot, tick, until);
+                for (&(queue, place), &value) in self.places.iter().zip(row).filter(|(_, sum)| **sum != 0) {
+                    self.queues[queue].add(slot, place, value);
+                }
+            }
         }
     }
 
@@ -137,8 +178,11 @@ impl Table {
             self.slide_to(tick - 1);
             self.sweep(tick - 1);
         }
-        for stay in self.stays.iter_mut().filter(|stay| tick < stay.until) {
-            stay.until = stay.until + new - old;
+        for slot in (0..self.stays.end()).filter(|_| new != old) {
+            let until = self.stays.until(slot);
+            if tick < until {
+                self.stays.set_until(slot, until + new - old);
+            }
         }
         self.shape = shape;
     }
@@ -159,21 +203,22 @@ impl Table {
     }
 
     /// Each slot whose key it remembers at `now`, that key, and the tick of its last record, rounded up to the end of a pane.
-    fn remembered(&self, now: Tick) -> impl Iterator<Item = (usize, &GroupKey, Tick)> {
+    fn remembered(&self, now: Tick) -> impl Iterator<Item = (usize, KeyRef<'_>, Tick)> {
         let reach = self.forgets_at(Tick(0)).0;
-        let stays = self.stays.iter().enumerate().filter(move |(_, stay)| now < stay.until);
-        stays.filter_map(move |(slot, stay)| Some((slot, self.slots.key(slot)?, now.min(stay.until - reach))))
+        let untils = (0..self.stays.end()).map(|slot| (slot, self.stays.until(slot)));
+        let untils = untils.filter(move |(_, until)| now < *until);
+        untils.filter_map(move |(slot, until)| Some((slot, self.keys.key(slot)?, now.min(until - reach))))
     }
 
     /// The same, with the oldest keys first. Those get the room in a smaller table.
-    fn keys_by_age(&self, now: Tick) -> Vec<(usize, &GroupKey, Tick)> {
+    fn keys_by_age(&self, now: Tick) -> Vec<(usize, KeyRef<'_>, Tick)> {
         let mut keys: Vec<_> = self.remembered(now).collect();
-        keys.sort_by_key(|(slot, ..)| self.arrivals[*slot]);
+        keys.sort_by_cached_key(|(slot, ..)| self.stays.arrival(*slot));
         keys
     }
 
     /// Each key that it remembers at `now`, and the tick of its last record, rounded up to the end of a pane.
-    pub fn last_records(&self, now: Tick) -> impl Iterator<Item = (&GroupKey, Tick)> {
+    pub fn last_records(&self, now: Tick) -> impl Iterator<Item = (KeyRef<'_>, Tick)> {
         self.remembered(now).map(|(_, key, last)| (key, last))
     }
 
@@ -185,22 +230,21 @@ impl Table {
         translate: impl Fn(&GroupKey) -> Option<GroupKey>,
     ) {
         for (slot, key, last) in other.keys_by_age(now) {
-            if let Some(key) = translate(key).filter(|_| now < self.forgets_at(last)) {
-                self.adopt(key, last, other.arrivals[slot], now);
+            if let Some(key) = translate(&key.to_key()).filter(|_| now < self.forgets_at(last)) {
+                self.adopt(&key, last, other.stays.arrival(slot), now);
             }
         }
     }
 
     /// Gives a slot at `tick`, if there is room, to a key that another table has had from `arrival` to `last`.
-    fn adopt(&mut self, key: GroupKey, last: Tick, arrival: Tick, tick: Tick) -> Option<usize> {
+    fn adopt(&mut self, key: &GroupKey, last: Tick, arrival: Tick, tick: Tick) -> Option<usize> {
         if key.as_bytes().len() > self.shape.limits.max_key_bytes {
             self.dropped.key_too_long = self.dropped.key_too_long.max(self.expiry(last));
             return None;
         }
-        let slot = self.slot_for(key.as_bytes(), tick, || Some(key.clone()))?;
-        self.stays[slot].until = self.stays[slot].until.max(self.forgets_at(last));
-        let ours = &mut Arc::make_mut(&mut self.arrivals)[slot];
-        *ours = arrival.min(*ours);
+        let slot = self.slot_for(key.as_bytes(), tick)?;
+        self.stays.set_until(slot, self.stays.until(slot).max(self.forgets_at(last)));
+        self.stays.backdate(slot, arrival);
         Some(slot)
     }
 
@@ -210,7 +254,7 @@ impl Table {
         let is_long = key.len() > self.shape.limits.max_key_bytes;
         let dropped = if is_long { self.dropped.key_too_long } else { self.turned_away.whole_from(key) };
         dropped >= self.expiry(tick)
-            || self.slots.find(key).is_some_and(|slot| self.stays[slot].until >= self.forgets_at(tick))
+            || self.keys.find(key).is_some_and(|slot| self.stays.until(slot) >= self.forgets_at(tick))
     }
 
     /// See [`Queue::blurred_through`].
@@ -238,48 +282,44 @@ impl Table {
 
     /// Slides the window so that it ends at `tick`.
     fn slide_to(&mut self, tick: Tick) {
-        self.queues.iter_mut().for_each(|queue| queue.slide_to(tick));
+        self.queues.iter_mut().for_each(|queue| queue.slide_to(tick, &mut self.totals, self.places.len()));
     }
 
     /// The groups whose sums are exact at `tick`.
     pub fn seal(&mut self, tick: Tick) -> GroupSums {
         self.slide_to(tick);
-        // Groups that have left keep their slots for a while. A rare one often comes back, and every change of the
-        // slots copies them, as earlier tables share them.
-        if 2 * self.stays.iter().filter(|stay| tick < stay.until).count() < self.slots.occupied() {
+        // Groups that have left keep their slots for a while, since a rare one often comes back.
+        if 2 * self.stays.remembered_at(tick) < self.occupied() {
             self.sweep(tick);
         }
-        let dims = self.shape.lookbacks.len();
-        let mut sums = vec![0; self.stays.len() * dims];
-        self.queues.iter().for_each(|queue| queue.copy_to(&mut sums, dims));
-        let present = self.stays.iter().map(|stay| (stay.from..stay.until).contains(&tick)).collect();
+        let dims = self.places.len();
+        self.queues.iter_mut().for_each(|queue| queue.count_open_pane(&mut self.totals, dims));
         let turned_away = self.turned_away.at(tick - self.shape.limits.forget_after_ticks);
-        GroupSums::new(Arc::clone(&self.slots), present, dims, sums)
+        GroupSums::new(self.keys.clone(), self.stays.present_at(tick), dims, self.totals.clone())
             .with_turned_away(turned_away)
-            .with_arrivals(Arc::clone(&self.arrivals))
+            .with_arrivals(self.stays.arrivals())
     }
 
     /// Takes over a table of the same shape that began where this one ends, and has come as far as `now`.
     pub fn append(&mut self, newer: &Self, now: Tick) {
-        let live = |slot: usize| newer.slots.key(slot).filter(|_| now < newer.stays[slot].until);
-        for (slot, stay) in self.stays.iter_mut().enumerate() {
+        let live = |slot: usize| newer.keys.key(slot).filter(|_| now < newer.stays.until(slot));
+        for slot in 0..self.stays.end() {
             // The newer table may have dropped records of a group that it does not hold.
-            if let Some(key) = self.slots.key(slot).map(GroupKey::as_bytes)
-                && newer.slots.find(key).and_then(live).is_none()
+            if let Some(key) = self.keys.key(slot).map(KeyRef::as_bytes)
+                && newer.keys.find(key).and_then(live).is_none()
             {
-                stay.from = stay.from.max(newer.turned_away.whole_from(key));
+                self.stays.hide_until(slot, newer.turned_away.whole_from(key));
             }
         }
         self.reserve(newer.reserve.keys());
-        let mut slots = vec![None; newer.stays.len()];
-        for (theirs, stay) in newer.stays.iter().enumerate() {
-            slots[theirs] =
-                live(theirs).and_then(|key| self.slot_for(key.as_bytes(), now, || Some(key.clone())));
-            if let Some(slot) = slots[theirs] {
-                let arrival = &mut Arc::make_mut(&mut self.arrivals)[slot];
-                *arrival = newer.arrivals[theirs].min(*arrival);
-                let ours = &mut self.stays[slot];
-                *ours = Stay { from: ours.from.max(stay.from), until: ours.until.max(stay.until) };
+        let mut slots = vec![None; newer.stays.end()];
+        for (theirs, ours) in slots.iter_mut().enumerate() {
+            *ours = live(theirs).and_then(|key| self.slot_for(key.as_bytes(), now));
+            if let Some(slot) = *ours {
+                let Stay { from, until } = newer.stays.get(theirs);
+                self.stays.backdate(slot, newer.stays.arrival(theirs));
+                self.stays.hide_until(slot, from);
+                self.stays.set_until(slot, self.stays.until(slot).max(until));
             }
         }
         for (queue, newer) in self.queues.iter_mut().zip(&newer.queues) {
@@ -290,32 +330,20 @@ impl Table {
         self.dropped.key_too_long = self.dropped.key_too_long.max(newer.dropped.key_too_long);
     }
 
-    #[inline]
-    fn add_sum(&mut self, slot: usize, sum: usize, value: i128) {
-        let (queue, place) = self.places[sum];
-        self.queues[queue].add(slot, place, value);
-    }
-
     /// The first tick whose window holds no record of `tick`.
     pub fn expiry(&self, tick: Tick) -> Tick {
         self.queues.iter().map(|queue| queue.expiry(tick)).max().unwrap_or(tick)
     }
 
-    #[inline]
-    fn slot_for(
-        &mut self,
-        key: &[u8],
-        tick: Tick,
-        owned: impl FnOnce() -> Option<GroupKey>,
-    ) -> Option<usize> {
-        self.slots.find(key).or_else(|| self.admit(key, owned, tick))
+    fn slot_for(&mut self, key: &[u8], tick: Tick) -> Option<usize> {
+        self.keys.find(key).or_else(|| self.admit(key, tick).inspect(|&slot| self.keys.put(slot, key)))
     }
 
-    /// Gives a new key a slot, if there is one.
+    /// Begins the stay of a new key, if there is a slot for it. The caller puts the key there.
     ///
     /// A key that was turned away earlier stays out of sight until the records that it lost have left the window.
-    fn admit(&mut self, key: &[u8], owned: impl FnOnce() -> Option<GroupKey>, tick: Tick) -> Option<usize> {
-        if self.slots.occupied() >= self.shape.limits.max_groups && tick >= self.swept + SWEEP_TICKS {
+    fn admit(&mut self, key: &[u8], tick: Tick) -> Option<usize> {
+        if self.occupied() >= self.shape.limits.max_groups && tick >= self.swept + SWEEP_TICKS {
             self.slide_to(tick - 1);
             self.sweep(tick - 1);
         }
@@ -325,31 +353,28 @@ impl Table {
             self.turned_away.add(key, expiry);
             return None;
         }
-        let slot = Arc::make_mut(&mut self.slots).insert(owned()?);
-        self.fit_slots();
-        self.stays[slot] = Stay { from: self.whole_from(key), until: tick + 1 };
-        Arc::make_mut(&mut self.arrivals)[slot] = tick;
+        let slot = self.free.pop().unwrap_or(self.stays.end());
+        self.stays.begin(slot, Stay { from: self.whole_from(key), until: tick + 1 }, tick);
         Some(slot)
     }
 
     /// Frees the slots of the groups that have left. The window has slid to `tick`, so their sums are zero.
     fn sweep(&mut self, tick: Tick) {
         self.swept = tick;
-        let stays = |slot: usize| self.slots.key(slot).filter(|_| tick < self.stays[slot].until);
-        if (0..self.stays.len()).filter_map(stays).count() < self.slots.occupied() {
-            self.set_keys((0..self.stays.len()).map(|slot| stays(slot).cloned()).collect());
+        let left = (0..self.stays.end()).filter(|&slot| self.stays.until(slot) <= tick);
+        left.for_each(|slot| self.keys.free(slot));
+        self.list_free_slots();
+    }
+
+    /// Finds the slots that have no key, and gives back the memory of those at the end.
+    fn list_free_slots(&mut self) {
+        let before = self.stays.end();
+        let end = (0..before).rfind(|&slot| self.keys.id(slot).is_some()).map_or(0, |last| last + 1);
+        self.free = (0..end).rev().filter(|&slot| self.keys.id(slot).is_none()).collect();
+        self.stays.truncate(end);
+        self.totals.truncate(end * self.places.len());
+        if 2 * end < before {
+            self.queues.iter_mut().for_each(Queue::shrink);
         }
-    }
-
-    fn set_keys(&mut self, keys: Vec<Option<GroupKey>>) {
-        self.slots = Arc::new(GroupSlots::of(keys));
-        self.fit_slots();
-    }
-
-    fn fit_slots(&mut self) {
-        let end = self.slots.end();
-        self.stays.resize(end, Stay::default());
-        Arc::make_mut(&mut self.arrivals).resize(end, Tick(0));
-        self.queues.iter_mut().for_each(|queue| queue.resize(end));
     }
 }

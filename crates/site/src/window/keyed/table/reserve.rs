@@ -20,8 +20,11 @@ impl Table {
     /// Keeps room for these keys, in place of those that were named before.
     pub fn reserve<'a>(&mut self, named: impl Iterator<Item = &'a GroupKey>) {
         let whole_from = |key: &GroupKey| {
-            let slot = self.slots.find(key.as_bytes());
-            (key.clone(), slot.map_or_else(|| self.whole_from(key.as_bytes()), |slot| self.stays[slot].from))
+            let slot = self.keys.find(key.as_bytes());
+            (
+                key.clone(),
+                slot.map_or_else(|| self.whole_from(key.as_bytes()), |slot| self.stays.get(slot).from),
+            )
         };
         self.reserve = Arc::new(named.map(whole_from).collect());
     }
@@ -37,7 +40,7 @@ impl Table {
     /// Whether a key that has no slot may have one. If not, it is about to lose a record.
     pub(super) fn claim_room(&mut self, key: &[u8]) -> bool {
         let is_named = self.reserve.contains_key(key);
-        let has_room = self.slots.occupied() < self.shape.limits.max_groups * if is_named { 2 } else { 1 };
+        let has_room = self.occupied() < self.shape.limits.max_groups * if is_named { 2 } else { 1 };
         if is_named && !has_room {
             Arc::make_mut(&mut self.reserve).remove(key);
         }

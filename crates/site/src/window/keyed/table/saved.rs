@@ -1,31 +1,81 @@
 //! A table as a checkpoint holds it.
 
-use std::sync::Arc;
-
-use safezone_protocol::Tick;
-use safezone_rules::GroupKey;
+use bytes::Bytes;
+use safezone_protocol::{Dictionary, Tick};
+use safezone_rules::KeyRef;
 use serde::{Deserialize, Serialize};
 
 use super::{Dropped, Stay, Table};
+use crate::varint;
 use crate::window::keyed::queue::{Queue, SavedQueue};
 use crate::window::keyed::turned_away::TurnedAway;
 
 /// The totals are left out, and added up again from the panes.
 #[derive(Debug, Serialize, Deserialize)]
 pub(in crate::window::keyed) struct SavedTable {
-    pub slots: Vec<Option<(GroupKey, Stay)>>,
-    pub arrivals: Vec<Tick>,
+    /// Which of the checkpoint's dictionaries has its keys.
+    pub dictionary: usize,
+    pub slots: SavedSlots,
     pub queues: Vec<SavedQueue>,
     pub dropped: Dropped,
     pub turned_away: TurnedAway,
 }
 
+/// For each id, 0 if it is free, or else one more than its key's length and then the key.
+#[derive(Debug, Serialize, Deserialize)]
+pub(in crate::window::keyed) struct SavedDictionary(Bytes);
+
+/// For each slot that has a key: the slot, the key's id, both ends of its stay and its arrival. Each is given as the
+/// difference from that of the slot before.
+#[derive(Debug, Serialize, Deserialize)]
+pub(in crate::window::keyed) struct SavedSlots(Bytes);
+
+impl SavedDictionary {
+    pub fn of<'a>(keys: impl Iterator<Item = Option<&'a [u8]>>) -> Self {
+        let mut bytes = Vec::new();
+        for key in keys {
+            varint::put(&mut bytes, key.map_or(0, |key| key.len() as u64 + 1));
+            bytes.extend_from_slice(key.unwrap_or_default());
+        }
+        Self(bytes.into())
+    }
+
+    /// `None` if it is malformed.
+    pub fn restore(&self) -> Option<Dictionary> {
+        let (mut bytes, mut keys) = (&self.0[..], Vec::new());
+        while !bytes.is_empty() {
+            keys.push(match usize::try_from(varint::take(&mut bytes)?).ok()?.checked_sub(1) {
+                Some(length) => Some(bytes.split_off(..length).filter(|key| KeyRef::new(key).is_valid())?),
+                None => None,
+            });
+        }
+        Dictionary::of(keys.into_iter())
+    }
+}
+
+impl SavedSlots {
+    /// Takes each slot that has a key in order, with the key's id, its stay and its arrival.
+    pub fn of(slots: impl Iterator<Item = (usize, usize, Stay, Tick)>) -> Self {
+        let (mut bytes, mut last) = (Vec::new(), [0; 5]);
+        for (slot, id, Stay { from, until }, arrival) in slots {
+            for (last, number) in last.iter_mut().zip([slot as u64, id as u64, from.0, until.0, arrival.0]) {
+                varint::put_signed(&mut bytes, i128::from(number) - std::mem::replace(last, number.into()));
+            }
+        }
+        Self(bytes.into())
+    }
+}
+
 impl Table {
-    pub fn save(&self) -> SavedTable {
-        let slot = |(slot, &stay)| Some((self.slots.key(slot)?.clone(), stay));
+    /// Its dictionary is added to `dictionaries`, unless that is there.
+    pub fn save(&self, dictionaries: &mut Vec<Dictionary>) -> SavedTable {
+        let known = dictionaries.iter().position(|known| known.is_clone_of(self.dictionary()));
+        let dictionary = known.unwrap_or(dictionaries.len());
+        dictionaries.extend(known.is_none().then(|| self.dictionary().clone()));
+        let slot = |slot| Some((slot, self.keys.id(slot)?, self.stays.get(slot), self.stays.arrival(slot)));
         SavedTable {
-            slots: self.stays.iter().enumerate().map(slot).collect(),
-            arrivals: self.arrivals.to_vec(),
+            dictionary,
+            slots: SavedSlots::of((0..self.stays.end()).filter_map(slot)),
             queues: self.queues.iter().map(Queue::save).collect(),
             dropped: self.dropped,
             turned_away: self.turned_away.clone(),
@@ -33,16 +83,34 @@ impl Table {
     }
 
     /// Fills an empty table. `None` if what was saved at `tick` does not fit it.
-    pub fn restore(&mut self, saved: SavedTable, tick: Tick) -> Option<()> {
-        let slots = saved.slots.into_iter().map(Option::unzip);
-        let (keys, stays) = slots.map(|(key, stay)| (key, stay.unwrap_or_default())).unzip();
-        (self.stays, self.dropped) = (stays, saved.dropped);
+    pub fn restore(&mut self, saved: SavedTable, dictionaries: &[Dictionary], tick: Tick) -> Option<()> {
+        self.keys.set_dictionary(dictionaries.get(saved.dictionary)?);
+        self.restore_slots(&saved.slots.0)?;
+        self.list_free_slots();
+        self.dropped = saved.dropped;
         self.turned_away.merge(&saved.turned_away);
-        self.set_keys(keys);
-        (saved.queues.len() == self.queues.len() && saved.arrivals.len() == self.stays.len()).then_some(())?;
-        self.arrivals = Arc::new(saved.arrivals);
+        (saved.queues.len() == self.queues.len()).then_some(())?;
+        let kept_until = |slot| (slot < self.stays.end()).then(|| self.stays.until(slot));
         let mut queues = self.queues.iter_mut().zip(saved.queues);
-        queues.try_for_each(|(queue, saved)| queue.restore(saved, tick, |slot| self.stays[slot].until))
+        queues.try_for_each(|(queue, saved)| queue.restore(saved, tick, kept_until))
+    }
+
+    fn restore_slots(&mut self, mut bytes: &[u8]) -> Option<()> {
+        /// More than any rule's `max_groups` with its reserve. A table may have had those bounds before an edit.
+        const MAX_SLOTS: usize = 1 << 25;
+        let mut numbers = [0_u64; 5];
+        while !bytes.is_empty() {
+            for number in &mut numbers {
+                *number = varint::take_signed(&mut bytes)?.checked_add((*number).into())?.try_into().ok()?;
+            }
+            let [slot, id, from, until, arrival] = numbers;
+            let (slot, id) = (usize::try_from(slot).ok()?, usize::try_from(id).ok()?);
+            let is_new_key = self.dictionary().key(id).is_some() && self.keys.slot_of_id(id).is_none();
+            (is_new_key && (self.stays.end()..MAX_SLOTS).contains(&slot)).then_some(())?;
+            self.keys.put_id(slot, id);
+            self.stays.begin(slot, Stay { from: Tick(from), until: Tick(until) }, Tick(arrival));
+        }
+        Some(())
     }
 
     /// The length of each queue's panes.

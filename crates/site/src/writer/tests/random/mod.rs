@@ -138,10 +138,10 @@ fn check(sealed: &SealedTick, index: usize, rule: &Rule, truth: BTreeMap<String,
         let sums = &sealed.sums[sealed.rules.rules()[index].range.clone()];
         return assert_eq!(sums, truth.get("").unwrap_or(&vec![0; sums.len()]), "at {now}: {context:?}");
     };
-    let held: BTreeMap<String, &[i128]> =
-        table.iter().map(|(_, key, sums)| (key.values().collect(), sums)).collect();
+    let held: BTreeMap<String, Vec<i128>> =
+        table.iter().map(|(_, key, sums)| (key.values().collect(), sums.to_vec())).collect();
     for (key, sums) in &held {
-        assert_eq!(*sums, truth.get(key).unwrap_or(&vec![0; sums.len()]), "{key} at {now}: {context:?}");
+        assert_eq!(sums, truth.get(key).unwrap_or(&vec![0; sums.len()]), "{key} at {now}: {context:?}");
     }
     for key in truth.keys().chain(rule.remembered.keys()).filter(|key| !held.contains_key(*key)) {
         let is_doubted = key.len() > rule.max_key_bytes || table.turned_away().contains(key.as_bytes());

@@ -1,0 +1,171 @@
+//! One keyed rule's sums at one site and one tick, for each group.
+//!
+//! A site's window keeps its keys and sums in pages, and copies a page only to change it. So a table is sealed by sharing
+//! those, and two tables are compared by looking only at the pages that they do not share.
+
+mod dictionary;
+mod integers;
+mod keys;
+#[cfg(test)]
+mod tests;
+
+use fixedbitset::FixedBitSet;
+use safezone_rules::{GroupKey, KeyRef};
+use smallvec::SmallVec;
+
+pub use self::dictionary::Dictionary;
+pub use self::integers::{Integers, PagedIntegers};
+pub use self::keys::GroupKeys;
+use crate::{KeySet, Tick};
+
+/// An immutable table of groups and their sums over the window.
+///
+/// A key keeps its slot for as long as it is in one table after another, so users can keep arrays by slot. Once a
+/// key has left, another may take its slot, and slots are dealt afresh after [`Filling`](crate::Caveat::Filling).
+#[derive(Clone, Debug, Default)]
+pub struct GroupSums {
+    keys: GroupKeys,
+    /// The slots whose keys are in this table.
+    present: FixedBitSet,
+    dims: usize,
+    /// A row of `dims` sums for each slot.
+    sums: PagedIntegers,
+    turned_away: KeySet,
+    /// For each slot, the tick since which its key has been in the table, if that is known.
+    arrivals: PagedIntegers,
+}
+
+/// One group's sums.
+pub type Row = SmallVec<[i128; 4]>;
+
+/// When a key came, and its slot.
+pub(crate) type Seniority = (Tick, usize);
+
+impl GroupSums {
+    /// A table of the slots that are `present`, each of which has a key. `sums` has a row of `dims` for every slot.
+    pub fn new(keys: GroupKeys, present: FixedBitSet, dims: usize, sums: PagedIntegers) -> Self {
+        Self { keys, present, dims, sums, turned_away: KeySet::ALL, arrivals: PagedIntegers::default() }
+    }
+
+    /// The same table, which knows the keys that it has had no room for.
+    pub fn with_turned_away(self, turned_away: KeySet) -> Self {
+        Self { turned_away, ..self }
+    }
+
+    /// The same table, which knows for each slot the tick since which its key has been there.
+    pub fn with_arrivals(self, arrivals: PagedIntegers) -> Self {
+        Self { arrivals, ..self }
+    }
+
+    /// A rank that is lower for the keys that came before a flood than for the flood's, and highest for one that has no slot.
+    pub fn seniority(&self, slot: Option<usize>) -> Seniority {
+        slot.map_or((Tick(u64::MAX), 0), |slot| (self.arrivals.tick(slot), slot))
+    }
+
+    /// The keys that it may lack, besides those that are too long, while its rule has
+    /// [`TooManyGroups`](crate::Caveat::TooManyGroups).
+    pub fn turned_away(&self) -> &KeySet {
+        &self.turned_away
+    }
+
+    /// A table of these distinct keys, with slots in their order.
+    pub fn from_rows<Sums: AsRef<[i128]>>(
+        dims: usize,
+        rows: impl IntoIterator<Item = (GroupKey, Sums)>,
+    ) -> Self {
+        let (mut keys, mut present, mut sums): (GroupKeys, FixedBitSet, PagedIntegers) = Default::default();
+        for (slot, (key, row)) in rows.into_iter().enumerate() {
+            assert_eq!(row.as_ref().len(), dims, "every key has a whole row");
+            keys.put(slot, key.as_bytes());
+            present.grow_and_insert(slot);
+            sums.add_all((slot * dims..).zip(row.as_ref().iter().copied()));
+        }
+        Self::new(keys, present, dims, sums)
+    }
+
+    /// Each group's slot, key and sums, in the order of the slots.
+    pub fn iter(&self) -> impl Iterator<Item = (usize, KeyRef<'_>, Row)> {
+        self.rows().filter_map(|(slot, sums)| Some((slot, self.keys.key(slot)?, sums)))
+    }
+
+    /// The same without the keys, which is faster.
+    pub fn rows(&self) -> impl Iterator<Item = (usize, Row)> {
+        self.present.ones().map(|slot| (slot, self.read_row(slot)))
+    }
+
+    /// The slots for which [`Self::at`] gives anything else than it does in another table, in order.
+    pub fn changed_since(&self, earlier: &Self) -> Vec<usize> {
+        let (mut changed, in_both) = (&self.present ^ &earlier.present, &self.present & &earlier.present);
+        let mut note = |slot: usize| {
+            if in_both.contains(slot) {
+                changed.insert(slot);
+            }
+        };
+        self.keys.differences(&earlier.keys, &mut note);
+        match self.dims == earlier.dims {
+            true => self.sums.differences(&earlier.sums, |index| note(index / self.dims)),
+            false => in_both.ones().for_each(note),
+        }
+        changed.ones().collect()
+    }
+
+    /// A group's sums, if it is in the table.
+    pub fn get(&self, key: &GroupKey) -> Option<Row> {
+        self.slot_of(key).map(|slot| self.read_row(slot))
+    }
+
+    /// A group's slot, if it is in the table.
+    pub fn slot_of(&self, key: &GroupKey) -> Option<usize> {
+        self.find(key.as_bytes())
+    }
+
+    /// The slot of the group whose key has these bytes, if it is in the table.
+    pub fn find(&self, key: &[u8]) -> Option<usize> {
+        self.keys.find(key).filter(|&slot| self.present.contains(slot))
+    }
+
+    /// The group in a slot, if there is one.
+    #[inline]
+    pub fn at(&self, slot: usize) -> Option<(KeyRef<'_>, Row)> {
+        self.key(slot).map(|key| (key, self.read_row(slot)))
+    }
+
+    /// The key of the group in a slot, if there is one.
+    #[inline]
+    pub fn key(&self, slot: usize) -> Option<KeyRef<'_>> {
+        self.present.contains(slot).then(|| self.keys.key(slot))?
+    }
+
+    /// The sums of the group in a slot, if there is one.
+    #[inline]
+    pub fn row(&self, slot: usize) -> Option<Row> {
+        self.present.contains(slot).then(|| self.read_row(slot))
+    }
+
+    /// How many groups it has. They are counted, 64 at a step.
+    pub fn len(&self) -> usize {
+        self.present.count_ones(..)
+    }
+
+    /// Whether it has no group.
+    pub fn is_empty(&self) -> bool {
+        self.present.is_clear()
+    }
+
+    /// Every slot is below this.
+    pub fn slots(&self) -> usize {
+        self.present.len()
+    }
+
+    /// The memory that it keeps alive, whether or not other tables share that.
+    pub fn held_bytes(&self) -> usize {
+        self.keys.held_bytes() + self.sums.held_bytes() + self.arrivals.held_bytes() + self.slots() / 8
+    }
+
+    #[inline]
+    fn read_row(&self, slot: usize) -> Row {
+        let mut row = Row::from_elem(0, self.dims);
+        row.iter_mut().zip(slot * self.dims..).for_each(|(sum, index)| *sum = self.sums.get(index));
+        row
+    }
+}
