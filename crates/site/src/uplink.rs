@@ -16,6 +16,7 @@ use tokio::task::JoinSet;
 use crate::lock;
 use crate::log::reread;
 use crate::metrics::gauge_value;
+use crate::sequencer::seal_aside;
 use crate::shared::Shared;
 
 /// A link that falls this many messages behind is dropped. The protocol restates what matters on the next one.
@@ -80,14 +81,16 @@ impl Uplink {
     fn turn(&mut self, event: Option<(CoordinatorId, Event)>) -> Option<Duration> {
         // Seals come first, so that a message is answered from the newest ticks.
         let (now, horizon) = loop {
-            let mut core = lock(&self.shared.core);
+            let core = lock(&self.shared.core);
             if core.boot.is_some() {
                 return None;
             }
             let now = core.now();
-            let sealed = core.sequencer.poll_sealed(now, |rule, tick| self.site.wants_groups(rule, tick));
-            let Some(sealed) = sealed else { break (now, core.sequencer.horizon()) };
-            drop(core);
+            let wants_groups = |rule: &_, tick| self.site.wants_groups(rule, tick);
+            let sealed = match seal_aside(core, |core| &mut core.sequencer, now, wants_groups) {
+                Ok(sealed) => sealed,
+                Err(core) => break (now, core.sequencer.horizon()),
+            };
             self.handle_sealed(now, sealed);
         };
         if horizon.renewal(now).is_some() {

@@ -502,7 +502,7 @@ impl Process {
     /// test checks that a window lacks sums only if it must.
     fn fill(&mut self, log: &Log, has_checkpoints: bool) {
         self.is_filling = false;
-        let window = self.sequencer.window();
+        let mut window = self.sequencer.window();
         let Some(fill) = window.wanted_fill() else { return };
         let is_enough = |short: &Fill| {
             let mut trial = window.clone();

@@ -3,6 +3,9 @@
 //! A group of batches goes [`Sequencer::stamp`] → [`Unsynced::sync`] → [`Sequencer::handle_synced`] →
 //! [`Sequencer::poll_ack`]. A tick comes out of [`Sequencer::poll_sealed`] once it is over and all of its groups
 //! are durable.
+//!
+//! The window has a lock of its own, which stamping and acknowledging do not take. So a daemon can let go of the
+//! sequencer while it seals: see [`seal_aside`].
 
 mod durability;
 pub(crate) mod horizon;
@@ -10,7 +13,8 @@ pub(crate) mod horizon;
 mod tests;
 
 use std::collections::VecDeque;
-use std::sync::Arc;
+use std::ops::DerefMut;
+use std::sync::{Arc, Mutex, MutexGuard};
 
 use safezone_protocol::{LogId, Now, SealedTick, Span, Tick};
 use safezone_rules::{Rule, RuleSet};
@@ -18,6 +22,7 @@ use safezone_rules::{Rule, RuleSet};
 pub use durability::{Ack, Synced, Unsynced};
 pub use horizon::Horizon;
 
+use crate::lock;
 use crate::window::{Pane, Window};
 
 /// After a pause or a restart, only this many of the ticks that are due are given out.
@@ -29,7 +34,9 @@ const MAX_WAITING_BYTES: usize = 64 << 20;
 /// The order of one site's input.
 #[derive(Debug)]
 pub struct Sequencer {
-    window: Window,
+    window: Arc<Mutex<Window>>,
+    /// The same as the window's.
+    log: LogId,
     /// The rules that new batches are summed for. The window follows when it comes to their first tick.
     rules: Arc<RuleSet>,
     /// The first tick of those rules, if they took over from others.
@@ -80,7 +87,8 @@ impl Sequencer {
             open: window.tick(),
             stamped: (window.position() > 0).then(|| window.tick()),
             position: window.position(),
-            window,
+            log: window.log(),
+            window: Arc::new(Mutex::new(window)),
         }
     }
 
@@ -119,7 +127,8 @@ impl Sequencer {
 
     /// Whether a rule is waiting for a fill, or may be once the window has come to the newest rules.
     pub fn may_need_fill(&self) -> bool {
-        !Arc::ptr_eq(&self.rules, self.window.rules()) || self.window.is_filling()
+        let window = lock(&self.window);
+        !Arc::ptr_eq(&self.rules, window.rules()) || window.is_filling()
     }
 
     /// Changes the rules from the first tick that has no batch yet, so that no pane mixes two sets.
@@ -142,7 +151,7 @@ impl Sequencer {
     pub fn handle_synced(&mut self, Synced(group): Synced) {
         let stamped = self.unsynced.pop_front().filter(|stamped| stamped.span == group.span);
         self.add_durable(stamped.expect("groups become durable in order"));
-        self.acks.push_back(Ack { log: self.window.log(), tick: group.tick, span: group.span });
+        self.acks.push_back(Ack { log: self.log, tick: group.tick, span: group.span });
     }
 
     /// No unsynced group is in the log, and no crash can bring one back. Their ticks are sealed without them.
@@ -174,6 +183,11 @@ impl Sequencer {
         now: Now,
         wants_groups: impl Fn(&Rule, Tick) -> bool,
     ) -> Option<SealedTick> {
+        seal_aside(self, |sequencer| sequencer, now, wants_groups).ok()
+    }
+
+    /// The next tick that is over and durable. It counts as given out.
+    fn take_due_tick(&mut self, now: Now) -> Option<Tick> {
         self.rules(now);
         // While stamps run ahead of the clock, a seal would speak for a present that new input is missing from.
         if self.open > now.tick() + 1 {
@@ -186,8 +200,7 @@ impl Sequencer {
             return None;
         }
         self.unsealed = tick + 1;
-        self.feed_window(tick);
-        Some(self.window.seal(tick, wants_groups))
+        Some(tick)
     }
 
     /// The earliest tick that a batch may still be stamped with.
@@ -203,14 +216,26 @@ impl Sequencer {
     /// Gives a log that was rolled back a new id. The batches so far were acknowledged under the old one, so a cut could not
     /// name them. They count as lost through the tick that is returned.
     pub fn renew_log(&mut self, log: LogId) -> Tick {
-        self.window.renew_log(log);
-        self.window.note_loss(self.open);
+        self.name_log(log);
+        lock(&self.window).note_loss(self.open);
         self.open
     }
 
-    /// The window, for fills and losses. Panes and rules reach it through the sequencer alone.
-    pub fn window(&mut self) -> &mut Window {
-        &mut self.window
+    /// Says under which id the batches are acknowledged.
+    pub fn name_log(&mut self, log: LogId) {
+        self.log = log;
+        self.window().renew_log(log);
+    }
+
+    /// The window, for fills and losses. Panes and rules reach it through the sequencer alone. This waits for a
+    /// seal that is under way.
+    pub fn window(&mut self) -> MutexGuard<'_, Window> {
+        lock(&self.window)
+    }
+
+    /// Whether another thread is at work on the window.
+    pub fn is_sealing(&self) -> bool {
+        self.window.try_lock().is_err()
     }
 
     fn add_durable(&mut self, Stamped { tick, span, pane }: Stamped) {
@@ -232,11 +257,37 @@ impl Sequencer {
     }
 
     fn feed_window(&mut self, through: Tick) {
-        while let Some((tick, entry)) = self.durable.pop_front_if(|(tick, _)| *tick <= through) {
-            match entry {
-                Entry::Batches(span, pane) => self.window.push_pane(tick, span, &pane),
-                Entry::Rules(rules) => self.window.install(rules, tick),
-            }
+        let entries = self.take_durable(through);
+        feed(&mut self.window(), entries);
+    }
+
+    fn take_durable(&mut self, through: Tick) -> Vec<(Tick, Entry)> {
+        std::iter::from_fn(|| self.durable.pop_front_if(|(tick, _)| *tick <= through)).collect()
+    }
+}
+
+/// As [`Sequencer::poll_sealed`], but drops the guard through which it reaches the sequencer before the work begins.
+/// Whoever asks for the window meanwhile finds the tick sealed. If no tick is due, the guard is given back.
+pub fn seal_aside<Guard: DerefMut>(
+    mut guard: Guard,
+    sequencer_in: impl FnOnce(&mut Guard::Target) -> &mut Sequencer,
+    now: Now,
+    wants_groups: impl Fn(&Rule, Tick) -> bool,
+) -> Result<SealedTick, Guard> {
+    let sequencer = sequencer_in(&mut guard);
+    let Some(tick) = sequencer.take_due_tick(now) else { return Err(guard) };
+    let (entries, window) = (sequencer.take_durable(tick), Arc::clone(&sequencer.window));
+    let mut window = lock(&window);
+    drop(guard);
+    feed(&mut window, entries);
+    Ok(window.seal(tick, wants_groups))
+}
+
+fn feed(window: &mut Window, entries: Vec<(Tick, Entry)>) {
+    for (tick, entry) in entries {
+        match entry {
+            Entry::Batches(span, pane) => window.push_pane(tick, span, &pane),
+            Entry::Rules(rules) => window.install(rules, tick),
         }
     }
 }

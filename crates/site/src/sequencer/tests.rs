@@ -86,3 +86,20 @@ fn new_rules_wait_for_a_tick_without_batches() {
     assert!(sealed.iter().flatten().all(|sealed| sealed.sums[0] == 1));
     assert!(Arc::ptr_eq(&sequencer.poll_sealed(at(10_300), |_, _| true).unwrap().rules, &new));
 }
+
+#[test]
+fn a_batch_is_acknowledged_in_the_middle_of_a_seal() {
+    let rules = Arc::new(RuleSet::parse(&format!("{RULES}by = ['x']\n")).unwrap());
+    let shared = Mutex::new(Sequencer::new(Window::new(rules, LogId(1))));
+    lock(&shared).handle_horizon(Horizon::NONE);
+    let acknowledged = std::cell::Cell::new(None);
+    let take_a_batch = |_: &Rule, _| {
+        let mut sequencer = shared.try_lock().unwrap();
+        assert!(sequencer.is_sealing());
+        let group = sequencer.stamp(at(10_000), 1, Pane::default());
+        acknowledged.set(Some(sync(&mut sequencer, group).tick));
+        true
+    };
+    let sealed = seal_aside(lock(&shared), |sequencer| sequencer, at(10_000), take_a_batch).unwrap();
+    assert_eq!((acknowledged.get(), sealed.position), (Some(Tick(100)), 0));
+}

@@ -68,7 +68,7 @@ impl Writer {
             if requests.stop {
                 return Ok(self.save_position()?);
             }
-            if maintained.elapsed() >= MAINTENANCE_INTERVAL {
+            if self.is_time_to_maintain(maintained.elapsed()) {
                 self.maintain()?;
                 maintained = Instant::now();
                 if !self.unread.is_empty() && started.elapsed() >= SCRUB_DELAY {
@@ -77,6 +77,12 @@ impl Writer {
                 }
             }
         }
+    }
+
+    /// Maintenance reads the window. It is put off a little for a seal, so that no batch waits for that.
+    fn is_time_to_maintain(&self, since_last: Duration) -> bool {
+        since_last >= MAINTENANCE_INTERVAL
+            && (since_last >= 2 * MAINTENANCE_INTERVAL || !lock(&self.shared.core).sequencer.is_sealing())
     }
 
     fn answer(&self, Inquiry { key, reply }: Inquiry) {
