@@ -163,7 +163,7 @@ impl LocalCopy {
     pub fn in_force(&self) -> impl Iterator<Item = &Arc<Published>> {
         let term = self.stored.term;
         let whole_since = if self.stored.epoch.term() == term { self.succession.restated_in } else { term };
-        self.statuses.all().filter(move |last| {
+        self.statuses.notable().filter(move |last| {
             last.stamp.term >= if matches!(last.change.status, Status::Safe(_)) { term } else { whole_since }
         })
     }

@@ -55,6 +55,11 @@ impl Statuses {
         self.rules.values().flat_map(|statuses| statuses.own.iter().chain(statuses.groups.values()))
     }
 
+    /// The same without those of calm keys, which a client need not be told.
+    pub(crate) fn notable(&self) -> impl Iterator<Item = &Arc<Published>> {
+        self.all().filter(|last| !(has_key(&last.change) && last.change.is_calm()))
+    }
+
     /// Those of the keys that are not calm, in the order of their alerts.
     pub(crate) fn of_restless_keys(&self) -> impl Iterator<Item = &Arc<Published>> {
         self.all().filter(|last| has_key(&last.change) && !last.change.is_calm())
