@@ -17,7 +17,7 @@ use tokio::time::timeout;
 use tokio_util::sync::{CancellationToken, DropGuard};
 
 use super::messages::{
-    CompactionRequest, RangeRequest, RangeResponse, TxnRequest, TxnResponse, WatchRequest,
+    CompactionRequest, Header, RangeRequest, RangeResponse, TxnRequest, TxnResponse, WatchRequest,
 };
 
 /// Nobody waits this long for an answer. It only bounds how many hung calls there can be.
@@ -97,10 +97,13 @@ impl Member {
 
     pub async fn range(&self, request: &RangeRequest) -> Result<RangeResponse, Failure> {
         let found: RangeResponse = self.call("KV/Range", request).await?;
-        let (term, mut known) =
-            (found.header.as_ref().map_or(0, |header| header.raft_term), self.raft_term());
-        *known = known.filter(|(known, _)| *known == term).or(Some((term, now().steady_ms)));
+        self.note_header(found.header.as_ref());
         Ok(found)
+    }
+
+    fn note_header(&self, header: Option<&Header>) {
+        let (term, mut known) = (header.map_or(0, |header| header.raft_term), self.raft_term());
+        *known = known.filter(|(known, _)| *known == term).or(Some((term, now().steady_ms)));
     }
 
     /// Since when, on the steady clock, it has been seen to run in one Raft term.
@@ -119,7 +122,9 @@ impl Member {
     }
 
     pub async fn txn(&self, request: &TxnRequest) -> Result<TxnResponse, Failure> {
-        self.call("KV/Txn", request).await
+        let answer: TxnResponse = self.call("KV/Txn", request).await?;
+        self.note_header(answer.header.as_ref());
+        Ok(answer)
     }
 
     pub async fn compact(&self, revision: i64) -> Result<(), Failure> {

@@ -65,6 +65,8 @@ pub struct TxnRequest {
 
 #[derive(Clone, PartialEq, Message)]
 pub struct TxnResponse {
+    #[prost(message, optional, tag = "1")]
+    pub header: Option<Header>,
     #[prost(bool, tag = "2")]
     pub succeeded: bool,
     #[prost(message, repeated, tag = "3")]
