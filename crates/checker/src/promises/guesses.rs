@@ -20,6 +20,9 @@ use crate::oracle::{History, Truth};
 /// For this long a missing site's last sums may count in full. From then on they must drain as a dead site's would.
 pub const PATIENCE_TICKS: u64 = 120_000 / TICK_MS;
 
+/// Enough for every choice among five absent sites.
+const PLAIN_GUESSES_MAX: usize = 32;
+
 /// What is asked of a guess.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Lean {
@@ -126,10 +129,15 @@ impl<'a> Guesses<'a> {
     fn can_lean(&self, rest: Sums, choices: &[Vec<Sums>], lean: Lean) -> bool {
         let sign = if matches!(lean, Lean::Across | Lean::NotBack) { 1.0 } else { -1.0 };
         let fits = |sums: &Sums| lean.fits(Side::of(self.case.oracle.rule, sums));
-        // With too few records there is no value to lean by.
+        // The search can miss the plainest guesses, in which each site has its true sums or next to none.
         let size = |sums: &&Sums| Truth::size(&self.case.oracle.rule.condition, sums);
-        let smallest = choices.iter().filter_map(|choices| choices.iter().min_by_key(size));
-        if fits(&smallest.fold(rest.clone(), |sums, choice| added(&sums, choice, 1.0))) {
+        let plain = choices.iter().fold(vec![rest.clone()], |guesses, choices| {
+            let own = choices.iter().min_by_key(size).into_iter().chain(choices.first());
+            own.flat_map(|own| guesses.iter().map(|guess| added(guess, own, 1.0)))
+                .take(PLAIN_GUESSES_MAX)
+                .collect()
+        });
+        if plain.iter().any(fits) {
             return true;
         }
         let mut chosen: Vec<&Sums> = choices.iter().map(|choices| &choices[0]).collect();
@@ -172,6 +180,8 @@ impl<'a> Guesses<'a> {
                 && self.was_alarmed(began, recall)
                 && !self.may_have_forgotten(began, tick)
         };
+        let had_leave =
+            || self.case.has_fault(began * TICK_MS, tick * TICK_MS, |it| *it == FaultKind::Moving(site));
         let (must_guess, may_forget) = match recall {
             Recall::Nothing if has(Lack::Unknown) => return None,
             Recall::Nothing => {
@@ -185,7 +195,7 @@ impl<'a> Guesses<'a> {
             }
             Recall::Any { .. } => (false, true),
             Recall::Full { .. } if refused.is_some() && refusal_holds() => (true, false),
-            Recall::Full { .. } if refused.is_some() || has(Lack::Unknown) => (false, true),
+            Recall::Full { .. } if refused.is_some() || has(Lack::Unknown) || had_leave() => (false, true),
             // A site that is at fault and cannot be heard may have recovered, and nobody may count on that.
             Recall::Full { at_fault, .. } if at_fault.contains(&site) => (is_gone, false),
             Recall::Full { .. } => {

@@ -8,6 +8,7 @@ mod owed;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
+use safezone_coordinator::json::State;
 use safezone_protocol::{TICK_MS, Tick};
 
 use self::blame::Blame;
@@ -150,7 +151,13 @@ impl Incidents<'_> {
             ticks.rev().any(|tick| self.may_be(Lean::Back, tick, recall))
         };
         let wait_starts = it.opening.start..cuts.end.saturating_sub(oracle.rule.keep_firing_for_ms / TICK_MS);
-        let has_absence = self.guesses().absences().sites(cuts.clone()).next().is_some();
+        // SAFE names a cut of every site, and is judged there.
+        let is_whole = |seen: &&Sighting| {
+            seen.status.status == State::Safe
+                && seen.status.incident.as_ref().is_some_and(|ended| ended.id.to_string() == it.id)
+        };
+        let has_absence = self.guesses().absences().sites(cuts.clone()).next().is_some()
+            && !self.alert.sightings.iter().any(is_whole);
         let is_its_own = self.case.judged_ticks().start <= it.opening.start;
         !may_be_back(first..cuts.end, &[])
             || is_its_own && !may_be_back(wait_starts, &[])
@@ -167,6 +174,7 @@ impl Incidents<'_> {
             // With no site to wait for it must have resolved, which the pager may have read together with the next page.
             let may_have_resolved = it.opening.start <= tick;
             absent.len() > HOLDERS_MAX
+                || may_have_resolved && absent.is_empty() && self.may_be(Lean::Back, tick, recall)
                 || subsets(&absent).filter(|holders| !holders.is_empty() || may_have_resolved).any(
                     |holders| {
                         let may_be = |lean, tick| {
