@@ -47,7 +47,7 @@ pub fn check(
         let (name, is_open) = (&alert.name, !open.0.is_empty());
         let status =
             last.map_or("no status".into(), |last| format!("{} of epoch {}", last.status, last.epoch));
-        if !was_open && is_open && !last.is_some_and(fires) && !is_revived(case, pages, page) {
+        if !was_open && is_open && !last.is_some_and(fires) && !is_revived(case, alert, pages, page) {
             verdict.wrong(Promise::OnePage, when_ms, format!("{name} paged at {status}"));
         } else if was_open && !is_open && !may_resolve(case, timeline, alert, known) {
             verdict.wrong(Promise::IncidentLasts, when_ms, format!("{name} was resolved at {status}"));
@@ -99,12 +99,12 @@ pub fn check(
 
 /// Whether a page may be that of an incident whose end only a missing site can remember: the store has gone backward, and
 /// every coordinator has been lost. That looks just like a long stop.
-pub fn is_revived(case: &Case, pages: &[&Page], page: &Page) -> bool {
+pub fn is_revived(case: &Case, alert: &Alert, pages: &[&Page], page: &Page) -> bool {
     let mut ends =
         pages.iter().filter(|it| !it.is_firing && it.labels == page.labels && it.at_ms < page.at_ms);
     ends.any(|end| {
         case.has_rollback(end.at_ms, page.at_ms) && case.loses_every_coordinator(end.at_ms, page.at_ms)
-    }) && case
+    }) && alert
         .sightings
         .iter()
         .any(|seen| seen.at_ms.abs_diff(page.at_ms) < DEADLINE_MS && !seen.status.missing_sites.is_empty())

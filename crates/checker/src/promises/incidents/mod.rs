@@ -57,14 +57,14 @@ impl Incidents<'_> {
             let had_its_id =
                 |other: &Paged| other.id == it.id && !case.has_rollback(other.open_ms.end, it.open_ms.start);
             let is_revived = || {
-                pages
-                    .iter()
-                    .any(|page| page.at_ms == it.open_ms.start && pages::is_revived(case, pages, page))
+                pages.iter().any(|page| {
+                    page.at_ms == it.open_ms.start && pages::is_revived(case, self.alert, pages, page)
+                })
             };
             if !case.definition.period_ms().contains(&it.open_ms.start) {
             } else if earlier.iter().any(had_its_id) {
                 wrong(Promise::OnePage, it.open_ms.start..until_ms, "it paged again after it had resolved");
-            } else if is_judged(&it.opening) && self.is_false(it) && !is_revived() {
+            } else if is_judged(&it.opening) && self.is_false(earlier.last(), it) && !is_revived() {
                 wrong(
                     Promise::NoFalsePage,
                     it.open_ms.start..until_ms,
@@ -129,9 +129,15 @@ impl Incidents<'_> {
         first..Tick::at(paged_ms + SLACK_MS).0
     }
 
-    /// Whether it paged although the value was not across, even with the absent sites as they were last heard.
-    fn is_false(&self, it: &Paged) -> bool {
-        let recall = Recall::Full { alarmed_since: u64::MAX, at_fault: &[] };
+    /// Whether it paged although the value was not across, even with the absent sites as they were last heard. A
+    /// failure elsewhere is judged without those that the last incident waits for.
+    fn is_false(&self, last: Option<&Paged>, it: &Paged) -> bool {
+        let is_elsewhere = last.is_some_and(|last| it.open_ms.start <= last.open_ms.end);
+        let recall = if is_elsewhere {
+            Recall::LOOSE
+        } else {
+            Recall::Full { alarmed_since: u64::MAX, at_fault: &[] }
+        };
         !it.opening.clone().rev().any(|tick| self.may_be(Lean::Across, tick, recall))
     }
 
