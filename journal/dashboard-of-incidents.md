@@ -30,6 +30,8 @@ The list was ranked by each group's last change. A customer that opened at 0.1 a
 | **A second call, `…/groups/worst`, that the leader answers** | Chosen. The leader already copies out the sums of firing keys once a second, for their charts |
 
 It ranks by value, and by records among equals. Only the rows that are asked for are sorted and rendered.
+In one run by hand with 100,000 keys firing at one site, on three shared cores, a call took 0.11 to 0.48 s and a page of incidents 0.02 s. A key that went from 0.5 to 0.9 headed both lists in the browser.
+Each call still looks at every firing key, so about ten viewers of such a storm would fill the one thread that readers share.
 
 ## Smaller choices
 

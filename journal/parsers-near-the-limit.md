@@ -48,7 +48,8 @@ The two versions ran in turn, three times each. `scripts/ingest-cost.py` measure
 | JSON, `tail` and site | 2.05, 2.34, 2.17 | 1.47, 1.39, 1.14 |
 
 **Flat lines gain nothing that this can measure.** Their keys were familiar already, and these rules read no time. Decoding is under a quarter of that site's profile, and the kernel 41%.
-Two thirds of `tail`'s time is in system calls, most of all its three syncs for each batch.
+Two thirds of `tail`'s time is in system calls, most of all its three syncs for each batch. So text costs half of what it did, and not the third that was the aim.
+Batches of 4 MiB would need a quarter of those syncs. I did not try them, since 20 servers with a backlog would then ask for more than a site's 64 MiB of room.
 
 ## The roofline
 
