@@ -83,5 +83,5 @@ The old doubt lasted until a whole cut, which a large fleet never has. It now la
 
 ## What it costs
 
-A calm key costs nothing more. A key with an incident stores at most 14 movers when it opens, and its holders. Stand-ins take no more memory than the missing sites' statements did.
+A calm key costs nothing more. A key with an incident stores at most 14 movers when it opens, any site that later leaves failing, and its holders. Stand-ins take no more memory than the missing sites' statements did.
 The presumed value is worked out only for keys that are across, pending or open, and only while there is a gap.

@@ -1,5 +1,7 @@
 //! One incident is one page, whichever sites come and go. Each story is told of plain rules and of a keyed one.
 
+use std::collections::BTreeSet;
+
 use safezone_protocol::{Caveat, Change, Gap, Gaps, KeySet, LogId, Phase, SiteId, Status};
 
 use crate::groups::{ERRORS, FAILING, HEALTHY};
@@ -398,4 +400,25 @@ fn keep_firing_for_bridges_the_moment_in_which_a_returning_holder_looks_well() {
         stage.run(15_000);
         assert_eq!(told(&stage), ["firing"], "{config}");
     }
+}
+
+#[test]
+fn a_storm_too_large_to_explain_at_once_does_not_wait_for_a_bystander_after_a_takeover() {
+    let mut stage = Stage::keyed(1, ERRORS);
+    stage.keeps_marks = true;
+    let set_all = |stage: &mut Stage, sums| (0..3_500).for_each(|nth| stage.set(0, &format!("c{nth}"), sums));
+    let count = |stage: &Stage, phase| {
+        let incidents = stage.changes.iter().filter_map(|it| it.incident).filter(|it| it.phase == phase);
+        BTreeSet::from_iter(incidents.map(|it| it.id)).len()
+    };
+    stage.run_to(10.0);
+    set_all(&mut stage, FAILING);
+    stage.run_to(25.0);
+    stage.cut_off.insert((2, 0));
+    stage.run_to(30.0);
+    stage.restore(stage.back_up());
+    stage.run_to(40.0);
+    set_all(&mut stage, HEALTHY);
+    stage.run_to(50.0);
+    assert_eq!((count(&stage, Phase::Open), count(&stage, Phase::Ended)), (3_500, 3_500));
 }
