@@ -1,6 +1,12 @@
 # After every coordinator restarts with a long history, the first answers can be late
 
-**Open.** It is late, and not wrong. No fix has been tried.
+**Open.** The whole log was unpacked once for each member of etcd. It now is once, and [columns](store-batches.md) are quicker to read.
+After 200,000 to 300,000 changes, `checks/mass_change.py` had the first answer after 2.7, 3.5 and 2.1 s, against 3.2, 3.7 and 3.5 s at `1a9b12ab`, on four saturated cores.
+A start still reads all of the history first. Most of that time goes into replaying changes into the trees of states and statuses, and a second into waiting for a leader.
+
+## As it was found
+
+It is late, and not wrong. No fix has been tried.
 
 Found by the outside check in `checks/`.
 

@@ -1,6 +1,12 @@
 # A rule whose keys change by tens of thousands at once is late, and has no status meanwhile
 
-**Open.** Nothing is lost, and no wrong status is served on request.
+**Open.** [Columns and larger commits](store-batches.md) took 100,000 changes from 4.8–6.8 s to 2.5–2.7 s between their decision and the stream, on four saturated cores. From the crossing, that is still over 3 s.
+The rule now has a status until its old ones run out, and a new incident of the same rule no longer waits: see `a_rule_has_a_status_throughout_if_its_changes_outlast_a_read_lease_and_are_in_time`
+and `a_new_incident_does_not_wait_for_a_mass_change_of_its_own_rule`. The test below is still expected to fail.
+
+## As it was found
+
+Nothing is lost, and no wrong status is served on request.
 
 Found by the outside check in `checks/`, as a part of [a mass change that held up every rule](bug-mass-change-holds-up-other-rules.md).
 
