@@ -80,6 +80,19 @@ pub(super) struct StandIn {
 }
 
 impl StandIn {
+    /// Takes another site's last sums out of its totals, if those have them.
+    fn leave_out(&mut self, other: &Self) {
+        let Rows { keys, numbers } = &mut self.word.totals;
+        if keys.is_empty() || other.since < self.word.totals_tick.min(self.since) {
+            return;
+        }
+        let dims = numbers.len() / keys.len();
+        for (key, total) in keys.iter().zip(numbers.chunks_exact_mut(dims)) {
+            let sums = other.word.sums.get(*key).unwrap_or_default();
+            total.iter_mut().zip(sums).for_each(|(total, sum)| *total = total.saturating_sub(*sum));
+        }
+    }
+
     /// Whether the site may only be restarting.
     pub fn is_fresh_at(&self, tick: Tick) -> bool {
         tick < self.since + ABSENCE_TICKS
@@ -137,9 +150,12 @@ impl StandIns {
         self.0.insert(site, StandIn { word, since });
     }
 
-    /// Keeps those that pass a test.
+    /// Keeps those that pass a test. The others leave their totals: a site that has been away has few records for that
+    /// reason, and shows nothing of how a total has fallen.
     pub fn retain(&mut self, keep: impl Fn(SiteId, &StandIn) -> bool) {
-        self.0.retain(|site, stand_in| keep(*site, stand_in));
+        for (_, dropped) in Vec::from_iter(self.0.extract_if(.., |site, stand_in| !keep(*site, stand_in))) {
+            self.0.values_mut().for_each(|kept| kept.leave_out(&dropped));
+        }
     }
 }
 
