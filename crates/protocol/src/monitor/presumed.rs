@@ -7,8 +7,9 @@ use safezone_rules::Rule;
 use safezone_zones::DefaultZone;
 
 use super::stand_ins::{KeyId, Rows, StandIn, add_scaled, fires_on_silence, stretch};
+use crate::sites::Departure;
 use crate::timing::ABSENCE_TICKS;
-use crate::{Caveat, GapKind, Gaps, SiteId, Tick, Uncovered};
+use crate::{Caveat, Gap, GapKind, Gaps, SiteId, Tick, Uncovered};
 
 /// Until sums cover [`ABSENCE_TICKS`], the rest of their window may hold this many times what they suggest.
 const UNKNOWN_TIMES: f64 = (1 << 20) as f64;
@@ -29,6 +30,7 @@ pub(super) enum Lack {
 pub(super) struct Absent<'a> {
     pub site: SiteId,
     pub lack: Lack,
+    pub departure: Option<Departure>,
     pub stand_in: Option<&'a StandIn>,
     /// For each sum.
     uncovered: Vec<Uncovered>,
@@ -41,6 +43,7 @@ impl<'a> Absent<'a> {
         tick: Tick,
         site: SiteId,
         lack: Lack,
+        departure: Option<Departure>,
         stand_in: Option<&'a StandIn>,
     ) -> Option<Self> {
         let of = |window| match &lack {
@@ -52,6 +55,7 @@ impl<'a> Absent<'a> {
         uncovered.iter().any(|it| *it != Uncovered::default()).then_some(Self {
             site,
             lack,
+            departure,
             stand_in,
             uncovered,
         })
@@ -171,6 +175,20 @@ impl<'a> Absences<'a> {
         Some(sums)
     }
 
+    /// Whether a site may only be restarting, and nothing tells how many records it has. A takeover or an edit has lost
+    /// its stand-in, and it has no covered part to go by.
+    pub fn has_unknown_share(&self) -> bool {
+        self.sites.iter().filter(|absent| absent.stand_in.is_none()).any(|absent| match &absent.lack {
+            Lack::Missing(_) => absent.departure.is_some_and(|it| self.tick < it.missed + ABSENCE_TICKS),
+            Lack::Gaps(gaps) => gaps.iter().any(|gap| gap.cause == Caveat::LostInput && self.is_recent(gap)),
+        })
+    }
+
+    /// Shippers take a while to find a site that has come back on a new disk.
+    fn is_recent(&self, gap: &Gap) -> bool {
+        self.tick < gap.through + self.lease_ticks
+    }
+
     /// A key's presumed sums. Where there is no stand-in, the covered part of a window is stretched over an unseen gap.
     pub fn presume(&self, key: KeyId, seen: &[i128], filling: Filling<'_>) -> Vec<i128> {
         let (rule, mut sums) = (self.rule, seen.to_vec());
@@ -229,8 +247,8 @@ impl<'a> Absences<'a> {
         for (absent, stand_in, sums) in
             stand_ins.filter(|(_, it, _)| it.since >= first.word.totals_tick.min(first.since))
         {
-            // Shippers take a while to find a site that has come back on a new disk.
-            let has_just_returned = matches!(&absent.lack, Lack::Gaps(gaps) if gaps.iter().any(|gap| self.tick < gap.through + self.lease_ticks));
+            let has_just_returned =
+                matches!(&absent.lack, Lack::Gaps(gaps) if gaps.iter().any(|gap| self.is_recent(gap)));
             let least = if stand_in.is_fresh_at(self.tick) || has_just_returned { 1.0 } else { 0.0 };
             let parts = absent.uncovered.iter().map(|it| -it.unseen.max(least));
             add_scaled(self.rule, &mut expected, sums, parts);

@@ -72,8 +72,7 @@ impl Reading<'_> {
             sides.opens = self.opens();
         }
         if must_recover && !self.is_whole {
-            let awaits_sites = !self.rule().resolve_on_partial
-                || (self.phase() == Some(Phase::Unknown) && !self.unheard.is_empty());
+            let awaits_sites = !self.rule().resolve_on_partial || self.unheard_in_it().next().is_some();
             sides.is_presumed_back = !(self.has_no_site() || (awaits_sites && state.incident.is_some()))
                 && self.is_over(GapKind::Unseen);
         }
@@ -97,8 +96,8 @@ impl Reading<'_> {
             let named = state.holders.iter().copied().chain(state.movers.iter().map(|it| it.site));
             hold.complete = named.filter(|site| self.is_complete(*site)).collect();
         }
-        if phase == Phase::Unknown && !self.unheard.is_empty() {
-            hold.holders = Some(self.unheard.to_vec());
+        if self.unheard_in_it().next().is_some() {
+            hold.holders = Some(self.unheard_in_it().collect());
         } else if phase == Phase::Held {
             hold.has_returned = !is_back && self.has_returned();
             hold.is_resumed = !is_back && self.is_resumed();
@@ -163,6 +162,14 @@ impl Reading<'_> {
         self.state.incident.map_or(self.absences.tick, |it| Tick::at(it.started_at_unix_ms) - 1)
     }
 
+    /// The unheard sites that an unknown incident may have spread to: those that were last heard after it had opened.
+    fn unheard_in_it(&self) -> impl Iterator<Item = SiteId> {
+        let unheard = if self.phase() == Some(Phase::Unknown) { self.unheard } else { &[] };
+        let had_left =
+            |it: &Absent<'_>| it.is_missing() && it.departure.is_none_or(|it| it.heard < self.start());
+        unheard.iter().copied().filter(move |site| !self.absences.get(*site).is_some_and(had_left))
+    }
+
     /// Whether the presumed value without the holders is across, if that can be told.
     fn opens(&self) -> Option<bool> {
         let holders = &self.state.holders[..];
@@ -171,6 +178,11 @@ impl Reading<'_> {
             || (self.absences.fires_on_silence && self.phase() == Some(Phase::Held) && !holders.is_empty())
         {
             return (!self.has_lost_sight()).then_some(false).filter(|_| !self.has_no_site());
+        }
+        // An unknown share of a total may be all that it lacks. A wait that has begun was not put off by it.
+        if self.absences.fires_on_silence && self.state.opening.is_none() && self.absences.has_unknown_share()
+        {
+            return Some(false);
         }
         let holders = if self.phase() == Some(Phase::Held) { holders } else { &[] };
         let sums = self.elsewhere(holders)?;

@@ -17,6 +17,7 @@ mod incidents;
 mod keyed_waits;
 mod listed_values;
 mod lookups;
+mod lost_memory;
 mod lost_store;
 mod mass_changes;
 mod message_sizes;
