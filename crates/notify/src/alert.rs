@@ -79,6 +79,9 @@ pub struct Alert {
     /// The incident that it is the page of. A page from before incidents were stored gets one at its next change.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub incident: Option<Incident>,
+    /// The id that its incident had before the store was lost or restored, and still has in Alertmanager.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub former_incident: Option<Epoch>,
 }
 
 impl Alert {
@@ -92,7 +95,7 @@ impl Alert {
 
     /// A firing alert with no group and no annotations.
     pub(crate) fn new(kind: Kind, labels: Labels, since_ms: u64, evidence: Evidence) -> Self {
-        let (group, annotations, ends_at_unix_ms, fleet, incident) = Default::default();
+        let (group, annotations, ends_at_unix_ms, fleet, incident, former_incident) = Default::default();
         Self {
             kind,
             labels,
@@ -103,6 +106,7 @@ impl Alert {
             evidence,
             fleet,
             incident,
+            former_incident,
         }
     }
 
@@ -121,6 +125,10 @@ impl Alert {
 
     pub(crate) fn incident_id(&self) -> Option<Epoch> {
         self.incident.map(|incident| incident.id)
+    }
+
+    pub(crate) fn id_in_alertmanager(&self) -> Option<Epoch> {
+        self.former_incident.or(self.incident_id())
     }
 
     /// Whether its incident may have ended long ago, so that a receiver which does not hold it open must not be sent it.

@@ -8,7 +8,7 @@ use serde_json::{Value, json};
 
 use super::listing::Held;
 use crate::evidence::short;
-use crate::labels::{FLEET, Labels};
+use crate::labels::{FLEET, INCIDENT, Labels};
 use crate::links::Links;
 use crate::paging::ALERT_LIFETIME_MS;
 use crate::storm::{self, Storms};
@@ -25,6 +25,7 @@ pub(super) fn watchdog_labels(fleet: &str) -> Labels {
 fn labels_of(alert: &Alert) -> Labels {
     let mut labels = alert.labels.clone();
     labels.extend(alert.fleet.clone().map(|fleet| (FLEET.to_owned(), fleet)));
+    labels.extend(alert.former_incident.map(|id| (INCIDENT.to_owned(), id.to_string())));
     labels
 }
 

@@ -76,11 +76,7 @@ impl Comparison {
         fleet: &str,
         asked_unix_ms: u64,
     ) {
-        if paging.feed().replica(self.replica).note_listed(
-            self.asked_ms,
-            &held.labels,
-            unix_ms(&held.starts_at),
-        ) {
+        if paging.note_listed(self.replica, self.asked_ms, &held.labels, unix_ms(&held.starts_at)) {
             return;
         }
         if held.labels == watchdog_labels(fleet) {
@@ -88,7 +84,7 @@ impl Comparison {
             return;
         }
         let was_superseded = self.superseded[1].contains(&held.labels);
-        let fate = paging.fate_of(&held.labels, was_superseded, stored);
+        let fate = paging.note_forgotten(&held.labels, was_superseded, stored);
         self.superseded[0].extend((was_superseded || fate == Fate::Superseded).then(|| held.labels.clone()));
         // One that was repeated lately may be another fleet's, or may have resolved since it was listed.
         let lapses_soon = unix_ms(&held.ends_at) < asked_unix_ms + ALERT_LIFETIME_MS / 2;

@@ -55,6 +55,9 @@ const REFUSAL_LASTS: Duration = Duration::from_secs(60);
 /// After a cold start, the sites have this long to show that the store is a backup, before its open pages are sent.
 const BACKUP_SHOWS_WITHIN: Duration = Duration::from_secs(5);
 
+/// After a cold start, the first request waits this long for the listing, which has the ids that pages may adopt.
+const FIRST_LISTING_WAIT: Duration = Duration::from_secs(1);
+
 /// Where the Alertmanager at `base` takes alerts and lists them.
 pub(crate) fn alerts_url(base: &Url) -> Url {
     let mut url = base.clone();
@@ -97,6 +100,11 @@ impl<S: Source> Informer<'_, S> {
         let (session, mut paging) = (self.session, self.session.paging.subscribe());
         let ((mut forgotten, mut dropped), mut last_refusal) = (Listed::default(), None::<(Instant, usize)>);
         let mut storm_sizes = HashMap::new();
+        let may_adopt = paging.borrow().may_adopt();
+        if may_adopt && let Ok(Some(listed)) = tokio::time::timeout(FIRST_LISTING_WAIT, listings.recv()).await
+        {
+            (forgotten, dropped) = listed;
+        }
         loop {
             paging.mark_unchanged();
             if let Ok(listed) = listings.try_recv() {
@@ -106,7 +114,7 @@ impl<S: Source> Informer<'_, S> {
             if self.began.elapsed() >= BACKUP_SHOWS_WITHIN && !is_behind() {
                 self.with_replica(Replica::trust_notes);
             }
-            let alerts = session.quietly(|paging| paging.feed().next(self.nth, self.now_ms()));
+            let alerts = self.next_request();
             if alerts.is_none() && forgotten.is_empty() {
                 let _ = tokio::time::timeout(LOOK_EVERY, paging.changed()).await;
                 continue;
@@ -135,6 +143,12 @@ impl<S: Source> Informer<'_, S> {
                 }
             }
         }
+    }
+
+    fn next_request(&self) -> Option<Vec<Arc<Alert>>> {
+        let (request, has_news) = self.session.quietly(|paging| paging.next_request(self.nth, self.now_ms()));
+        self.session.paging.send_if_modified(|_| has_news);
+        request
     }
 
     /// A storm's counts change all the time, and can wait for the next repeat. Its size cannot.

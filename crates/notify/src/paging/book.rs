@@ -7,6 +7,7 @@ use std::sync::Arc;
 use safezone_protocol::Epoch;
 
 use super::Bounds;
+use super::adoption::Adoptions;
 use super::alerts::Alerts;
 use super::feed::Feed;
 use super::log::{Entry, Log};
@@ -27,6 +28,9 @@ pub(super) struct Book {
     /// By receiver.
     pub outboxes: BTreeMap<String, Outbox>,
     pub feed: Feed,
+    pub adoptions: Adoptions,
+    /// For each id in Alertmanager that a page has adopted, the last incident to have done so.
+    pub adopted: HashMap<Epoch, Epoch>,
     pub log: Log,
     pub bounds: Bounds,
     /// Whether it is replaying changes whose pages the receivers may have had. None of those may be given up as unheard of.
@@ -49,6 +53,8 @@ impl Book {
     pub fn absorb(&mut self, other: Self) {
         self.alerts.absorb(other.alerts);
         self.feed.absorb(other.feed);
+        self.adoptions.absorb(other.adoptions);
+        self.adopted.extend(other.adopted);
         self.resolved.absorb(other.resolved);
         self.last_page = self.last_page.max(other.last_page);
         for (receiver, outbox) in other.outboxes {
@@ -107,10 +113,35 @@ impl Book {
     /// True if the alert was firing before.
     pub fn record(&mut self, alert: &Arc<Alert>) -> bool {
         let was_firing = self.alerts.set(alert);
+        if let Some((former, own)) = alert.former_incident.zip(alert.incident_id()) {
+            self.adopted.entry(former).and_modify(|last| *last = own.max(*last)).or_insert(own);
+        }
         self.feed.push(alert, was_firing, &self.bounds);
         let crowded_out = self.resolved.note(alert, was_firing, self.bounds.resolved);
         crowded_out.into_iter().for_each(|alert| self.feed.forget(&alert));
         was_firing
+    }
+
+    /// The next request to a replica of Alertmanager, if one is due. A page adopts an id before it is first taken.
+    pub fn next_request(&mut self, replica: usize, now_ms: u64) -> Option<Vec<Arc<Alert>>> {
+        let mut request = self.feed.next(replica, now_ms)?;
+        for page in request.iter_mut().filter(|page| page.former_incident.is_none()) {
+            let is_open =
+                || self.alerts.open_for(page.rule(), &page.group).iter().any(|it| Arc::ptr_eq(it, page));
+            let may_adopt = self.adoptions.are_possible() && self.feed.is_unheard(page) && is_open();
+            if let Some(id) = may_adopt.then(|| self.adoptions.take_id_for(page)).flatten() {
+                Arc::make_mut(page).former_incident = Some(id);
+                self.update(page.clone());
+            }
+        }
+        // The resolution of a replaced page would close the one that has adopted its id.
+        let has_heir = |it: &mut Arc<Alert>| {
+            it.id_in_alertmanager().and_then(|id| self.adopted.get(&id).copied()) > it.incident_id()
+        };
+        Vec::from_iter(request.extract_if(.., has_heir))
+            .iter()
+            .for_each(|replaced| self.feed.forget(replaced));
+        Some(request)
     }
 
     pub fn forget_lapsed(&mut self, now_ms: u64) {

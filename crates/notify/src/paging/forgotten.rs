@@ -2,6 +2,8 @@
 //!
 //! It may be of a store that was lost, it may have come in a stale leader's last request, or it may be another fleet's.
 
+use std::borrow::Cow;
+
 use safezone_protocol::store::Stored;
 use safezone_protocol::{AlertId, Epoch, Group};
 use serde::{Deserialize, Serialize};
@@ -47,11 +49,36 @@ impl Blanks {
 }
 
 impl PagingState {
-    /// `listed` are its labels in Alertmanager. It `was_superseded` if an earlier call said so.
-    pub(crate) fn fate_of(&self, listed: &Labels, was_superseded: bool, stored: &Stored) -> Fate {
-        let mut labels = listed.clone();
-        let (fleet, id) =
-            (labels.remove(FLEET), labels.remove(INCIDENT).and_then(|id| id.parse().ok()).map(Epoch));
+    /// A replica listed an alert as firing when it was asked at this time. False if the paging state does not have it.
+    pub(crate) fn note_listed(
+        &mut self,
+        replica: usize,
+        asked_ms: u64,
+        listed: &Labels,
+        started_unix_ms: u64,
+    ) -> bool {
+        let (id, mut labels) = (id_in(listed), Cow::Borrowed(listed));
+        if let Some(own) = id.and_then(|id| self.book.adopted.get(&id)) {
+            labels.to_mut().insert(INCIDENT.into(), own.to_string());
+        }
+        let is_known = self.book.feed.replica(replica).note_listed(asked_ms, &labels, started_unix_ms);
+        id.filter(|_| is_known).into_iter().for_each(|id| self.book.adoptions.note_listed(id));
+        is_known
+    }
+
+    /// Takes in such an alert, by its labels in Alertmanager. It `was_superseded` if an earlier call said so.
+    pub(crate) fn note_forgotten(&mut self, listed: &Labels, was_superseded: bool, stored: &Stored) -> Fate {
+        let (id, mut others) = (id_in(listed), listed.clone());
+        others.remove(INCIDENT);
+        let fate = self.fate_of(id, others.clone(), was_superseded, stored);
+        if let Some(id) = id.filter(|id| !self.book.adopted.contains_key(id)) {
+            self.book.adoptions.note_stray(id, others, matches!(fate, Fate::MayGoOn | Fate::Superseded));
+        }
+        fate
+    }
+
+    fn fate_of(&self, id: Option<Epoch>, mut labels: Labels, was_superseded: bool, stored: &Stored) -> Fate {
+        let fleet = labels.remove(FLEET);
         let has_our_name = fleet.is_some() && fleet == self.book.fleet;
         // Nothing is known until the store has the fleet's rules again, and the fleet's name may have gone with the store.
         if stored.lineage.lost.is_some() {
@@ -95,4 +122,8 @@ impl PagingState {
             Fate::Foreign
         }
     }
+}
+
+fn id_in(labels: &Labels) -> Option<Epoch> {
+    labels.get(INCIDENT)?.parse().ok().map(Epoch)
 }

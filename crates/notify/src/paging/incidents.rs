@@ -92,6 +92,7 @@ impl Incidents {
         for Queued { change, through, origin, .. } in self.intake.next(ranked, slice) {
             book.advance_to(book.epoch.max(through));
             self.calm.note(&change);
+            book.adoptions.note(&change);
             // A grouped rule's own status only sums up its groups, each of which pages by itself.
             let pages = |rule: &&Rule| change.group.0.iter().map(|(name, _)| name).eq(&rule.by_names);
             let is_new = self.taken_through.get(&change.rule).is_none_or(|epoch| change.epoch > *epoch);
@@ -131,6 +132,8 @@ impl Incidents {
             if going_on.is_empty() {
                 let page = Alert::of_incident(rule, &change.group, incident, evidence.clone());
                 let page = Arc::new(Alert { fleet: book.fleet.clone(), ..page });
+                let lease_ms = self.rules.as_ref().map_or(0, |(set, _)| set.lease_ms());
+                book.adoptions.note_opened(&page, over.last().map(Arc::as_ref), rule, lease_ms);
                 if page.may_have_ended() { book.update(page) } else { book.announce(page) }
             }
         }

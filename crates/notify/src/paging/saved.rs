@@ -6,6 +6,7 @@ use std::sync::Arc;
 use safezone_protocol::{Epoch, Reason, SiteId, Term};
 use serde::{Deserialize, Serialize};
 
+use super::adoption::Adoptions;
 use super::book::Book;
 use super::crowded::largest;
 use super::feed::{Feed, Heard};
@@ -197,6 +198,8 @@ impl PagingState {
             paging.doubt_before(start);
             let read =
                 news.changes.iter().map(|it| it.epoch).filter(|it| (paging.book.epoch..start).contains(it));
+            let last = read.clone().next_back().unwrap_or(paging.book.epoch);
+            paging.book.adoptions = Adoptions::after_losing(Epoch(last.0 + 1)..start);
             paging.blanks.add_between(paging.book.epoch, read.chain([start]));
         }
         // The history that is replayed on an old note has incidents that were paged long ago. Only the last page of each

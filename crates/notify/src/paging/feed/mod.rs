@@ -36,7 +36,7 @@ impl Feed {
     }
 
     /// The next request to a replica, if one is due.
-    pub fn next(&mut self, nth: usize, now_ms: u64) -> Option<Vec<Arc<Alert>>> {
+    pub(super) fn next(&mut self, nth: usize, now_ms: u64) -> Option<Vec<Arc<Alert>>> {
         for resolved in self.hearing.release(now_ms) {
             self.replicas.iter_mut().for_each(|replica| replica.push(&resolved));
         }
@@ -57,6 +57,11 @@ impl Feed {
         } else if !self.replicas.is_empty() && self.hearing.lets_through(alert, was_firing) {
             self.replicas.iter_mut().for_each(|replica| replica.push(alert));
         }
+    }
+
+    /// Whether it is a page that no replica has taken.
+    pub(super) fn is_unheard(&self, alert: &Alert) -> bool {
+        self.hearing.is_unheard(alert)
     }
 
     pub(super) fn forget(&mut self, resolved: &Arc<Alert>) {

@@ -92,7 +92,7 @@ impl Alertmanager {
     /// The leader chooses its next request.
     pub fn choose(&mut self, world: &mut World) {
         self.informer.request =
-            self.informer.request.take().or_else(|| world.paging.feed().next(0, world.now_ms));
+            self.informer.request.take().or_else(|| world.paging.next_request(0, world.now_ms).0);
     }
 
     /// The leader sends that request.

@@ -1,0 +1,92 @@
+//! An incident that goes on through a restore or a loss of the store gets a new id, and Alertmanager would notify of that.
+//! So there its page adopts the id that Alertmanager still holds open.
+//!
+//! An open page notifies nobody again, so a new incident must not adopt one. Only an incident that opens as soon as its rule
+//! is judged again can have been going on.
+
+use std::collections::{HashMap, HashSet};
+use std::ops::Range;
+
+use safezone_protocol::timing::PROMISE_MS;
+use safezone_protocol::{Change, Epoch, Phase};
+use safezone_rules::Rule;
+
+use crate::Alert;
+use crate::labels::{FLEET, INCIDENT, Labels};
+
+/// Which pages may adopt which ids. It lasts for one term.
+#[derive(Clone, Debug, Default)]
+pub(super) struct Adoptions {
+    /// The epochs between the store's last and this term, if the store may have lost some.
+    lost: Option<Range<Epoch>>,
+    /// When each rule had its first finding since.
+    judged_ms: HashMap<String, u64>,
+    /// The incidents that can have been going on, each with the id in Alertmanager of the stored page that it replaced.
+    heirs: HashMap<Epoch, Option<Epoch>>,
+    /// The ids of the stored pages that Alertmanager has listed.
+    listed: HashSet<Epoch>,
+    /// The ids that it has listed and the store has lost, by their other labels.
+    strays: HashMap<Labels, Epoch>,
+}
+
+impl Adoptions {
+    pub fn after_losing(epochs: Range<Epoch>) -> Self {
+        Self { lost: Some(epochs), ..Self::default() }
+    }
+
+    pub fn are_possible(&self) -> bool {
+        self.lost.is_some()
+    }
+
+    /// Takes in any change.
+    pub fn note(&mut self, change: &Change) {
+        let is_since = self.lost.as_ref().is_some_and(|lost| change.epoch >= lost.end);
+        let has_finding = || change.status.decision().is_some_and(|it| !it.cut.inputs.is_empty());
+        if is_since && has_finding() && !self.judged_ms.contains_key(&change.rule) {
+            self.judged_ms.insert(change.rule.clone(), change.at_unix_ms);
+        }
+    }
+
+    /// A page has opened, perhaps in place of another.
+    pub fn note_opened(&mut self, page: &Alert, replaced: Option<&Alert>, rule: &Rule, lease_ms: u64) {
+        let (Some(lost), Some(id)) = (&self.lost, page.incident_id()) else { return };
+        let longest_wait_ms = rule.for_ms + rule.for_ms.min(lease_ms).max(PROMISE_MS);
+        let is_prompt =
+            self.judged_ms.get(&rule.name).is_none_or(|ms| page.starts_at_unix_ms <= ms + longest_wait_ms);
+        let is_elsewhere = replaced.and_then(|it| it.incident).is_some_and(|it| it.phase == Phase::Held);
+        if id >= lost.end && is_prompt && !is_elsewhere {
+            self.heirs.insert(id, replaced.and_then(Alert::id_in_alertmanager));
+        }
+    }
+
+    /// Alertmanager lists a page that the store has.
+    pub fn note_listed(&mut self, id: Epoch) {
+        self.listed.extend(self.lost.as_ref().filter(|lost| id < lost.end).map(|_| id));
+    }
+
+    /// It lists one that the store lacks. `others` are its labels but for the id.
+    pub fn note_stray(&mut self, id: Epoch, others: Labels, may_go_on: bool) {
+        if may_go_on && self.lost.as_ref().is_some_and(|lost| lost.contains(&id)) {
+            self.strays.insert(others, id);
+        } else if self.strays.get(&others) == Some(&id) {
+            self.strays.remove(&others);
+        }
+    }
+
+    /// The id that a page is to adopt, if any. Each is given out once.
+    pub fn take_id_for(&mut self, page: &Alert) -> Option<Epoch> {
+        let replaced = *self.heirs.get(&page.incident_id()?)?;
+        replaced.and_then(|id| self.listed.take(&id)).or_else(|| {
+            let mut others = page.labels.clone();
+            others.remove(INCIDENT);
+            others.extend(page.fleet.clone().map(|fleet| (FLEET.to_owned(), fleet)));
+            self.strays.remove(&others)
+        })
+    }
+
+    /// Takes in those of other rules.
+    pub fn absorb(&mut self, other: Self) {
+        self.judged_ms.extend(other.judged_ms);
+        self.heirs.extend(other.heirs);
+    }
+}

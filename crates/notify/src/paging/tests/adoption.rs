@@ -1,0 +1,106 @@
+//! What Alertmanager notifies of when the store loses an incident's id.
+
+use serde_json::Value;
+
+use super::world::{World, alert_id};
+use super::*;
+use crate::alertmanager::{Comparison, body};
+use crate::links::Links;
+use crate::storm::Storms;
+
+/// It knows an alert by its labels alone.
+#[derive(Default)]
+struct Alertmanager {
+    open: BTreeMap<String, Value>,
+    told: Vec<&'static str>,
+}
+
+impl Alertmanager {
+    /// Lets the leader work for so many seconds, and gives all that on-call has been told.
+    fn run(&mut self, world: &mut World, seconds: u64) -> &[&'static str] {
+        let links = Links { coordinators: vec!["http://leader".into()], alertmanager: None };
+        let mut comparison = Comparison::default();
+        for _ in 0..seconds {
+            world.catch_up();
+            world.now_ms += 1000;
+            let (now_ms, stored) = (world.now_ms, world.stored().clone());
+            comparison = comparison.next(0, now_ms);
+            for held in self.open.values().map(|it| serde_json::from_value(it.clone()).unwrap()) {
+                comparison.add(held, &mut world.paging, &stored, "ours", now_ms);
+            }
+            let request = world.paging.next_request(0, now_ms).0.unwrap_or_default();
+            let body = body(&request, &comparison.forgotten, &Storms::default(), &links, "ours", now_ms);
+            let (watchdog, alerts) = body.as_array().unwrap().split_last().unwrap();
+            for alert in alerts {
+                let labels = alert["labels"].to_string();
+                self.told.extend(if alert["endsAt"].as_str() > watchdog["startsAt"].as_str() {
+                    self.open.insert(labels, alert.clone()).is_none().then_some("firing")
+                } else {
+                    self.open.remove(&labels).map(|_| "resolved")
+                });
+            }
+            world.paging.feed().note_answer(0, now_ms, &request, true);
+            world.land(world.hearing());
+            world.land(world.checkpoint());
+        }
+        &self.told
+    }
+}
+
+/// An incident has paged, and the store is then lost, or put back from a backup in which that is open.
+fn after_each_loss() -> impl Iterator<Item = (Alertmanager, World, AlertId)> {
+    let cases = ["plain", "keyed"].into_iter().flat_map(|rule| [(rule, false), (rule, true)]);
+    cases.map(|(rule, is_in_backup)| {
+        let (mut alertmanager, mut world) = (Alertmanager::default(), World::new(Bounds::default()));
+        world.turn(rule, 0..1);
+        assert_eq!(alertmanager.run(&mut world, 3), ["firing"]);
+        if !is_in_backup {
+            world = World::new(Bounds::default());
+        }
+        world.stop_for_long();
+        world.publish_as(alert_id(rule, 0), "unknown");
+        (alertmanager, world, alert_id(rule, 0))
+    })
+}
+
+#[test]
+fn an_incident_that_goes_on_through_a_loss_of_the_store_is_one_page_in_alertmanager() {
+    for unjudged_s in [0, 2000] {
+        for (mut alertmanager, mut world, id) in after_each_loss() {
+            alertmanager.run(&mut world, unjudged_s);
+            world.publish_as(id.clone(), "replaced");
+            assert_eq!(alertmanager.run(&mut world, 5), ["firing"]);
+            world.fail_over();
+            assert_eq!(alertmanager.run(&mut world, 5), ["firing"]);
+
+            world.stop_for_long();
+            world.publish_as(id.clone(), "replaced");
+            assert_eq!(alertmanager.run(&mut world, 5), ["firing"], "after a second restore");
+            world.fail_over();
+            world.publish_as(id.clone(), "partly-over");
+            assert_eq!(alertmanager.run(&mut world, 5), ["firing", "resolved"]);
+            world.publish_as(id, "partly-across");
+            assert_eq!(alertmanager.run(&mut world, 5), ["firing", "resolved", "firing"]);
+        }
+    }
+}
+
+#[test]
+fn an_incident_that_begins_after_a_loss_of_the_store_adopts_no_page_that_was_left_open() {
+    for (mut alertmanager, mut world, id) in after_each_loss() {
+        world.publish_as(AlertId::of_rule(&id.rule), "partly-safe");
+        alertmanager.run(&mut world, 4);
+        world.publish_as(id, "replaced");
+        assert_eq!(alertmanager.run(&mut world, 5)[..2], ["firing", "firing"]);
+    }
+}
+
+#[test]
+fn an_incident_adopts_no_id_that_alertmanager_has_seen_resolve() {
+    for (mut alertmanager, mut world, id) in after_each_loss() {
+        let (resolved, _) = alertmanager.open.pop_first().unwrap();
+        world.publish_as(id, "replaced");
+        assert_eq!(alertmanager.run(&mut world, 5), ["firing", "firing"]);
+        assert!(!alertmanager.open.contains_key(&resolved));
+    }
+}
