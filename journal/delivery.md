@@ -22,7 +22,7 @@ The incident is stored, and its id is a label. The pager opens a page for an id 
 | A webhook's order | For each group, across its incidents | For each set of labels: a refused replacement would be overtaken by the old page's resolution, and leave on-call with nothing open |
 | When what fires is paged again | After a cold start or a store that went backward | Also after 2 s with no leader, as before: coordinators that kept running notice a restore themselves, so a slow failover paged twice for nothing |
 
-None of the rejected options was built.
+None of the rejected options was built, but for [adopting an id](lost-memory.md), which has since replaced the first choice.
 
 ## What went wrong on the way
 

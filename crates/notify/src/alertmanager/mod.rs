@@ -15,7 +15,7 @@ use reqwest::Url;
 use reqwest::header::HeaderMap;
 use safezone_net::now;
 use safezone_protocol::Epoch;
-use tokio::sync::mpsc;
+use tokio::sync::{Notify, mpsc};
 use tokio::time::{Instant, sleep};
 
 pub(crate) use self::body::body;
@@ -67,8 +67,8 @@ pub(crate) fn alerts_url(base: &Url) -> Url {
 
 /// Keeps the picture of the `nth` replica fresh. It never returns.
 pub(crate) async fn keep_informed(nth: usize, to: &Destination, session: &Session<'_, impl Source>) {
-    let (informer, (sender, listings)) =
-        (Informer { nth, to, session, began: Instant::now() }, mpsc::channel(1));
+    let informer = Informer { nth, to, session, began: Instant::now(), listing_ended: Notify::new() };
+    let (sender, listings) = mpsc::channel(1);
     tokio::join!(
         informer.keep_sending(listings),
         informer.keep_listing(sender),
@@ -84,6 +84,8 @@ struct Informer<'a, S> {
     to: &'a Destination,
     session: &'a Session<'a, S>,
     began: Instant,
+    /// Told whenever a listing has been compared, or has failed.
+    listing_ended: Notify,
 }
 
 impl<S: Source> Informer<'_, S> {
@@ -101,9 +103,8 @@ impl<S: Source> Informer<'_, S> {
         let ((mut forgotten, mut dropped), mut last_refusal) = (Listed::default(), None::<(Instant, usize)>);
         let mut storm_sizes = HashMap::new();
         let may_adopt = paging.borrow().may_adopt();
-        if may_adopt && let Ok(Some(listed)) = tokio::time::timeout(FIRST_LISTING_WAIT, listings.recv()).await
-        {
-            (forgotten, dropped) = listed;
+        if may_adopt {
+            let _ = tokio::time::timeout(FIRST_LISTING_WAIT, self.listing_ended.notified()).await;
         }
         loop {
             paging.mark_unchanged();
@@ -183,6 +184,7 @@ impl<S: Source> Informer<'_, S> {
                 }
                 slot.send((std::mem::take(&mut comparison.forgotten), dropped[0].min(dropped[1])));
             }
+            self.listing_ended.notify_one();
             // A flood's list may be too long ever to arrive, so the leader's own alerts count too.
             let alerts =
                 u32::try_from(listed.max(self.session.paging.borrow().alert_count())).unwrap_or(u32::MAX);

@@ -71,6 +71,7 @@ fn totals_that_have_lost_a_stand_in() -> impl Iterator<Item = Stage> {
         (0..3).for_each(|site| stage.set(site, "acme", [100, 100]));
         stage.second_windows = stage.windows;
         stage.run_to(20.0);
+        stage.changes.clear();
         stage.cut_off.insert((0, 0));
         stage.run_to(50.0);
         if is_edited {

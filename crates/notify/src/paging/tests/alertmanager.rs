@@ -69,6 +69,7 @@ impl Alertmanager {
                 assert_ne!(world.firing_since(&id), Some(start_ms), "{id} resolved during its incident");
                 self.ended.insert(incident.clone());
             }
+            self.kept.retain(|_, (kept, _)| kept["labels"] != alert["labels"]);
             self.kept.insert(incident, (alert.clone(), end_ms));
         }
     }
@@ -197,7 +198,7 @@ fn a_page_that_a_lost_store_left_open_resolves_with_the_next_incident_although_a
     let mut world = World::new(Bounds::default());
     world.stop_for_long();
     assert_eq!(alertmanager.run(&mut world, 2000).len(), 1, "it has lapsed or resolved");
-    for (step, open) in [("partly-across", 2), ("partly-over", 0)] {
+    for (step, open) in [("partly-safe", 1), ("partly-across", 2), ("partly-over", 0)] {
         world.publish_as(alert_id("plain", 0), step);
         world.catch_up();
         assert_eq!(alertmanager.run(&mut world, 5).len(), open);
