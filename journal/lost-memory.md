@@ -26,6 +26,9 @@ A site that was in the incident and has died since still holds it, until it retu
 | Which incident may adopt? | One that opens within `for`, and 3 s to a lease more, of its rule's first finding | Any: a page that a lost store left open would swallow the next incident, which is what ids were brought in to end |
 | How long does the first request wait? | Up to 1 s, and only after a cold start or a rollback | Until a listing comes: a proxy that allows only `POST` would stop all pages |
 
+A webhook's forgotten page stayed open for good, in all four trials of a lost or old store. It is now resolved from the same listing.
+A fleet with no Alertmanager has nowhere left to find the id.
+
 Every doubt ends in a second page, never in a lost one: a slower listing, a failover before the incident reopens, or a failing site that is dark just then.
 The first draft waited its whole second after a listing had failed, which `a_hung_receiver_holds_up_no_other` caught.
 The model of Alertmanager in the random tests told alerts apart by their start, so it kept an adopted page open twice. It now replaces one with the same labels, as the real one does.
@@ -43,5 +46,8 @@ An upgrade from `1a9b12ab` is the same case for every site at once.
 
 The price: in those two minutes a real drop is paged late, and a shorter one not at all. A wait that has begun goes on, and a site that no leader has ever heard delays nothing.
 A site that is away for longer, or still runs the old release, cannot be told from a dead one whose traffic is lost, and pages if the total needs it.
+
+The checker had demanded the opposite choice: it allowed the false page, and owed a true one within 3 s, so plan `9637` became late. A leader with no sums cannot do both.
+The checker now lets a forgotten site have any share of such a total for two minutes. It still allows the false page, which only the stories forbid.
 
 The tests are in `stories/lost_memory.rs` and `paging/tests/adoption.rs`.

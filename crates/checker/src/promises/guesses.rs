@@ -170,6 +170,7 @@ impl<'a> Guesses<'a> {
         let (own, absences) = (self.history(Some(site), alert)?, self.absences());
         let has = |lack: Lack| absences.at(site, tick).any(|it| it.lack == lack);
         let (truth, remains) = (own.at(tick), self.remains(&own, site, tick));
+        let dims = truth.len();
         let is_gone = absences.is_gone(site, &(tick..tick + self.case.grace_ticks()));
         let began = absences.since(site, tick);
         let refused = absences.at(site, tick).find(|it| matches!(it.lack, Lack::Refused(_)));
@@ -229,6 +230,13 @@ impl<'a> Guesses<'a> {
             let mut parts = vec![least, most, (least + most) / 2.0];
             parts.dedup();
             choices.extend(parts.iter().flat_map(|part| pasts.iter().map(|past| added(&kept, past, *part))));
+        }
+        // A site whose sums were forgotten may have any share of a total, until it counts as dead.
+        let is_across = |sum| Side::of(self.case.oracle.rule, &vec![sum; dims]).across == Some(true);
+        let is_unseen = absences.at(site, tick).any(|it| !matches!(it.lack, Lack::Refused(_)));
+        let may_put_off = lean == Lean::NotAcross && overdue_ticks == 0 && is_unseen;
+        if may_put_off && is_across(0) && self.may_have_forgotten(began, tick) {
+            choices.push(vec![i64::MAX.into(); dims]);
         }
         choices.dedup();
         Some(choices)

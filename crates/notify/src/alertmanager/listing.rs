@@ -84,7 +84,8 @@ impl Comparison {
             return;
         }
         let was_superseded = self.superseded[1].contains(&held.labels);
-        let fate = paging.note_forgotten(&held.labels, was_superseded, stored);
+        let fate = paging.fate_of(&held.labels, was_superseded, stored);
+        paging.note_forgotten(&held.labels, unix_ms(&held.starts_at)..held.end_ms(asked_unix_ms), fate);
         self.superseded[0].extend((was_superseded || fate == Fate::Superseded).then(|| held.labels.clone()));
         // One that was repeated lately may be another fleet's, or may have resolved since it was listed.
         let lapses_soon = unix_ms(&held.ends_at) < asked_unix_ms + ALERT_LIFETIME_MS / 2;

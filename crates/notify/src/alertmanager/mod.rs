@@ -202,6 +202,8 @@ impl<S: Source> Informer<'_, S> {
             });
             tokio::task::yield_now().await;
         }
+        // Webhooks may have been given those alerts' resolutions.
+        session.paging.send_if_modified(|_| !comparison.forgotten.is_empty());
         comparison
     }
 }

@@ -8,11 +8,19 @@ use std::collections::{HashMap, HashSet};
 use std::ops::Range;
 
 use safezone_protocol::timing::PROMISE_MS;
-use safezone_protocol::{Change, Epoch, Phase};
+use safezone_protocol::{Change, Epoch, Incident, Phase};
 use safezone_rules::Rule;
 
 use crate::Alert;
 use crate::labels::{FLEET, INCIDENT, Labels};
+
+/// The page that an incident had before it got a new id.
+pub(super) enum Former {
+    /// The store has it, and has resolved it.
+    Stored(Epoch),
+    /// Only the receivers have it.
+    Lost(Incident),
+}
 
 /// Which pages may adopt which ids. It lasts for one term.
 #[derive(Clone, Debug, Default)]
@@ -25,8 +33,8 @@ pub(super) struct Adoptions {
     heirs: HashMap<Epoch, Option<Epoch>>,
     /// The ids of the stored pages that Alertmanager has listed.
     listed: HashSet<Epoch>,
-    /// The ids that it has listed and the store has lost, by their other labels.
-    strays: HashMap<Labels, Epoch>,
+    /// The incidents that it has listed and the store has lost, by their labels but for the id.
+    strays: HashMap<Labels, Incident>,
 }
 
 impl Adoptions {
@@ -65,22 +73,22 @@ impl Adoptions {
     }
 
     /// It lists one that the store lacks. `others` are its labels but for the id.
-    pub fn note_stray(&mut self, id: Epoch, others: Labels, may_go_on: bool) {
-        if may_go_on && self.lost.as_ref().is_some_and(|lost| lost.contains(&id)) {
-            self.strays.insert(others, id);
-        } else if self.strays.get(&others) == Some(&id) {
+    pub fn note_stray(&mut self, stray: Incident, others: Labels, may_go_on: bool) {
+        if may_go_on && self.lost.as_ref().is_some_and(|lost| lost.contains(&stray.id)) {
+            self.strays.insert(others, stray);
+        } else if self.strays.get(&others) == Some(&stray) {
             self.strays.remove(&others);
         }
     }
 
-    /// The id that a page is to adopt, if any. Each is given out once.
-    pub fn take_id_for(&mut self, page: &Alert) -> Option<Epoch> {
+    /// The page whose id this one is to adopt, if any. Each is given out once.
+    pub fn take_former(&mut self, page: &Alert) -> Option<Former> {
         let replaced = *self.heirs.get(&page.incident_id()?)?;
-        replaced.and_then(|id| self.listed.take(&id)).or_else(|| {
+        replaced.and_then(|id| self.listed.take(&id)).map(Former::Stored).or_else(|| {
             let mut others = page.labels.clone();
             others.remove(INCIDENT);
             others.extend(page.fleet.clone().map(|fleet| (FLEET.to_owned(), fleet)));
-            self.strays.remove(&others)
+            self.strays.remove(&others).map(Former::Lost)
         })
     }
 

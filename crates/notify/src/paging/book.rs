@@ -4,15 +4,16 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::sync::Arc;
 
-use safezone_protocol::Epoch;
+use safezone_protocol::{Epoch, Incident};
 
 use super::Bounds;
-use super::adoption::Adoptions;
+use super::adoption::{Adoptions, Former};
 use super::alerts::Alerts;
 use super::feed::Feed;
 use super::log::{Entry, Log};
 use super::outbox::{Origin, Outbox, Page};
 use super::resolved::Resolved;
+use crate::labels::INCIDENT;
 use crate::{Alert, Evidence};
 
 #[derive(Clone, Debug, Default)]
@@ -82,6 +83,13 @@ impl Book {
         self.announce(Arc::new(alert.resolved(now_ms, evidence)));
     }
 
+    /// Resolves the page of an incident that the store has lost. But for its id, that was `like` this one.
+    pub fn resolve_lost(&mut self, incident: Incident, mut like: Alert, now_ms: u64, words: &str) {
+        like.labels.insert(INCIDENT.into(), incident.id.to_string());
+        let page = Alert { incident: Some(incident), starts_at_unix_ms: incident.started_at_unix_ms, ..like };
+        self.resolve(&page, now_ms, Evidence { epoch: self.epoch, ..Evidence::in_words(words.to_owned()) });
+    }
+
     /// Records an alert, and makes a page of it for each receiver.
     pub fn announce(&mut self, alert: Arc<Alert>) {
         let page = Page { was_closed: !self.record(&alert), origin: self.origin, ..self.page(alert) };
@@ -129,10 +137,17 @@ impl Book {
             let is_open =
                 || self.alerts.open_for(page.rule(), &page.group).iter().any(|it| Arc::ptr_eq(it, page));
             let may_adopt = self.adoptions.are_possible() && self.feed.is_unheard(page) && is_open();
-            if let Some(id) = may_adopt.then(|| self.adoptions.take_id_for(page)).flatten() {
-                Arc::make_mut(page).former_incident = Some(id);
-                self.update(page.clone());
-            }
+            let id = match may_adopt.then(|| self.adoptions.take_former(page)).flatten() {
+                None => continue,
+                Some(Former::Stored(id)) => id,
+                Some(Former::Lost(incident)) => {
+                    let words = "A new incident takes the place of this one";
+                    self.resolve_lost(incident, Alert::clone(page), page.starts_at_unix_ms, words);
+                    incident.id
+                }
+            };
+            Arc::make_mut(page).former_incident = Some(id);
+            self.update(page.clone());
         }
         // The resolution of a replaced page would close the one that has adopted its id.
         let has_heir = |it: &mut Arc<Alert>| {

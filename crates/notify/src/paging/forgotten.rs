@@ -3,15 +3,16 @@
 //! It may be of a store that was lost, it may have come in a stale leader's last request, or it may be another fleet's.
 
 use std::borrow::Cow;
+use std::ops::Range;
 
 use safezone_protocol::store::Stored;
-use safezone_protocol::{AlertId, Epoch, Group};
+use safezone_protocol::{AlertId, Epoch, Group, Incident, Tick};
 use serde::{Deserialize, Serialize};
 
 use super::PagingState;
 use super::incidents::has_incident;
-use crate::Kind;
 use crate::labels::{self, FLEET, INCIDENT, Labels};
+use crate::{Alert, Evidence, Kind};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Fate {
@@ -66,19 +67,32 @@ impl PagingState {
         is_known
     }
 
-    /// Takes in such an alert, by its labels in Alertmanager. It `was_superseded` if an earlier call said so.
-    pub(crate) fn note_forgotten(&mut self, listed: &Labels, was_superseded: bool, stored: &Stored) -> Fate {
-        let (id, mut others) = (id_in(listed), listed.clone());
-        others.remove(INCIDENT);
-        let fate = self.fate_of(id, others.clone(), was_superseded, stored);
-        if let Some(id) = id.filter(|id| !self.book.adopted.contains_key(id)) {
-            self.book.adoptions.note_stray(id, others, matches!(fate, Fate::MayGoOn | Fate::Superseded));
+    /// Takes in the fate of such an alert, which has fired over these times. If the store has lost its incident, a page may
+    /// adopt its id. Webhooks hold it open too, and are told when it is over.
+    pub(crate) fn note_forgotten(&mut self, listed: &Labels, unix_ms: Range<u64>, fate: Fate) {
+        let is_lost = |id: &Epoch| self.blanks.contain(*id) && !self.book.adopted.contains_key(id);
+        let Some(id) = id_in(listed).filter(is_lost) else { return };
+        let incident = Incident { id, started_at_unix_ms: unix_ms.start, ..Incident::opening_at(Tick(0)) };
+        let mut labels = listed.clone();
+        labels.remove(INCIDENT);
+        self.book.adoptions.note_stray(
+            incident,
+            labels.clone(),
+            matches!(fate, Fate::MayGoOn | Fate::Superseded),
+        );
+        if let Some(rule) = labels.get("rule").and_then(|name| self.rule(name)).filter(|_| fate == Fate::Over)
+        {
+            let (group, fleet) =
+                (labels::group_in(&labels, rule).0.iter().cloned().collect(), labels.remove(FLEET));
+            let like = Alert { group, fleet, ..Alert::new(Kind::Crossing, labels, 0, Evidence::default()) };
+            self.book.resolve_lost(incident, like, unix_ms.end, "This incident is over");
         }
-        fate
     }
 
-    fn fate_of(&self, id: Option<Epoch>, mut labels: Labels, was_superseded: bool, stored: &Stored) -> Fate {
-        let fleet = labels.remove(FLEET);
+    /// `listed` are its labels in Alertmanager. It `was_superseded` if an earlier call said so.
+    pub(crate) fn fate_of(&self, listed: &Labels, was_superseded: bool, stored: &Stored) -> Fate {
+        let (id, mut labels) = (id_in(listed), listed.clone());
+        let (fleet, _) = (labels.remove(FLEET), labels.remove(INCIDENT));
         let has_our_name = fleet.is_some() && fleet == self.book.fleet;
         // Nothing is known until the store has the fleet's rules again, and the fleet's name may have gone with the store.
         if stored.lineage.lost.is_some() {

@@ -104,3 +104,22 @@ fn an_incident_adopts_no_id_that_alertmanager_has_seen_resolve() {
         assert!(!alertmanager.open.contains_key(&resolved));
     }
 }
+
+#[test]
+fn a_webhook_gets_the_resolution_of_a_page_that_only_alertmanager_remembers() {
+    for (step, expected) in [("replaced", &[true, false][..]), ("safe", &[false])] {
+        for (mut alertmanager, mut world, id) in after_each_loss() {
+            let former = alertmanager.open.values().next().unwrap()["labels"]["incident"].clone();
+            world.publish_as(id.clone(), step);
+            if step == "safe" {
+                world.publish_as(AlertId::of_rule(&id.rule), step);
+            }
+            alertmanager.run(&mut world, 5);
+            let pages = world.paging.undelivered(RECEIVER).unwrap();
+            let is_former = |page: &Page| former == page.alert.labels["incident"];
+            let since = pages.iter().filter(|page| !(is_former(page) && page.alert.is_firing()));
+            assert_eq!(Vec::from_iter(since.map(|page| page.alert.is_firing())), expected);
+            assert!(is_former(pages.last().unwrap()));
+        }
+    }
+}
