@@ -31,7 +31,8 @@ A fleet with no Alertmanager has nowhere left to find the id.
 
 Every doubt ends in a second page, never in a lost one: a slower listing, a failover before the incident reopens, or a failing site that is dark just then.
 The first draft waited its whole second after a listing had failed, which `a_hung_receiver_holds_up_no_other` caught.
-The model of Alertmanager in the random tests told alerts apart by their start, so it kept an adopted page open twice. It now replaces one with the same labels, as the real one does.
+One random run left a page open for good. I blamed the model of Alertmanager, which told alerts apart by their start. It now goes by their labels too, but that changed nothing.
+A page can reach Alertmanager under its own id before it adopts another, and that copy is now resolved as well.
 
 ## A restart paged for a total that fires `below`
 

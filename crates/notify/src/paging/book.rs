@@ -32,6 +32,8 @@ pub(super) struct Book {
     pub adoptions: Adoptions,
     /// For each id in Alertmanager that a page has adopted, the last incident to have done so.
     pub adopted: HashMap<Epoch, Epoch>,
+    /// The incidents that have ended under an adopted id.
+    pub ended_as_another: HashSet<Epoch>,
     pub log: Log,
     pub bounds: Bounds,
     /// Whether it is replaying changes whose pages the receivers may have had. None of those may be given up as unheard of.
@@ -56,6 +58,7 @@ impl Book {
         self.feed.absorb(other.feed);
         self.adoptions.absorb(other.adoptions);
         self.adopted.extend(other.adopted);
+        self.ended_as_another.extend(other.ended_as_another);
         self.resolved.absorb(other.resolved);
         self.last_page = self.last_page.max(other.last_page);
         for (receiver, outbox) in other.outboxes {
@@ -123,6 +126,7 @@ impl Book {
         let was_firing = self.alerts.set(alert);
         if let Some((former, own)) = alert.former_incident.zip(alert.incident_id()) {
             self.adopted.entry(former).and_modify(|last| *last = own.max(*last)).or_insert(own);
+            self.ended_as_another.extend((!alert.is_firing()).then_some(own));
         }
         self.feed.push(alert, was_firing, &self.bounds);
         let crowded_out = self.resolved.note(alert, was_firing, self.bounds.resolved);

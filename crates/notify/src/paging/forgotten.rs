@@ -59,6 +59,10 @@ impl PagingState {
         started_unix_ms: u64,
     ) -> bool {
         let (id, mut labels) = (id_in(listed), Cow::Borrowed(listed));
+        // An unanswered request may have got through before the page adopted another id, under which it then resolved.
+        if id.is_some_and(|id| self.book.ended_as_another.contains(&id)) {
+            return false;
+        }
         if let Some(own) = id.and_then(|id| self.book.adopted.get(&id)) {
             labels.to_mut().insert(INCIDENT.into(), own.to_string());
         }
