@@ -31,8 +31,9 @@ A fleet with no Alertmanager has nowhere left to find the id.
 
 Every doubt ends in a second page, never in a lost one: a slower listing, a failover before the incident reopens, or a failing site that is dark just then.
 The first draft waited its whole second after a listing had failed, which `a_hung_receiver_holds_up_no_other` caught.
-One random run left a page open for good. I blamed the model of Alertmanager, which told alerts apart by their start. It now goes by their labels too, but that changed nothing.
-A page can reach Alertmanager under its own id before it adopts another, and that copy is now resolved as well.
+One random run left a rule's pages open for good. I blamed the model of Alertmanager, which told alerts apart by their start. It now goes by their labels too, but that changed nothing.
+My second guess was a page that reaches Alertmanager under its own id before it adopts another. That copy is now resolved as well, but it was not the cause either.
+A trace showed it: the replaced page had been listed but never acknowledged. It stayed unheard, and every later resolution of its rule waited for it. It now counts as heard.
 
 ## A restart paged for a total that fires `below`
 

@@ -159,7 +159,7 @@ impl Book {
         };
         Vec::from_iter(request.extract_if(.., has_heir))
             .iter()
-            .for_each(|replaced| self.feed.forget(replaced));
+            .for_each(|replaced| self.feed.pass_over(now_ms, replaced));
         Some(request)
     }
 

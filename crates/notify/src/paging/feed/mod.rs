@@ -64,6 +64,12 @@ impl Feed {
         self.hearing.is_unheard(alert)
     }
 
+    /// Leaves unsent a page whose id another has adopted. Alertmanager listed that id, and so has heard of it.
+    pub(super) fn pass_over(&mut self, now_ms: u64, replaced: &Arc<Alert>) {
+        self.hearing.note_heard(now_ms, replaced);
+        self.forget(replaced);
+    }
+
     pub(super) fn forget(&mut self, resolved: &Arc<Alert>) {
         self.replicas.iter_mut().for_each(|replica| replica.forget(resolved));
     }
