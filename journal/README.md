@@ -31,8 +31,19 @@ Older entries use the names that the code had then:
 | [many keys](many-keys.md) | Ten thousand alerts for little more than a heartbeat |
 | [exact values](exact-values.md) | Judging quickly, and never guessing |
 
+| Incidents, edits and restores | |
+|---|---|
+| [incidents](incidents.md), [gaps](gaps.md) | One stored machine decides each incident, on evidence that is never whole |
+| [delivery](delivery.md), [the list](list-of-incidents.md), [the dashboard](dashboard-of-incidents.md) | Everything else only renders it |
+| [edits](edits.md) | Reconciling, and making a rule before its old version is broken off |
+| [witnessed epochs](witnessed-epochs.md), [accepting a loss](accept-loss.md), [copying a store](store-copy.md) | What is known after a disk is lost, restored or moved |
+| [the store's crate](store-crate.md), [scopes](scope-statuses.md), [batches](store-batches.md), [takeovers](statuses-outlast-terms.md) | Statuses that are stored, and never inferred |
+| [one wire version](one-wire-version.md) | Why the older ones went |
+
 | The site | |
 |---|---|
+| [lines](one-reading-of-a-line.md), [times](times-of-real-logs.md), [envelopes](values-and-envelopes.md), [absent fields](absent-fields.md) | Real logs are read rightly, or refused |
+| [fast parsers](parsers-near-the-limit.md), [a site beside its last release](site-beside-1a9b12ab.md) | What each way in costs |
 | [parsing](parsing.md), [accumulation](accumulation.md) | From bytes to exact sums |
 | [log](site-log.md), [window](site-window.md), [clock](site-clock.md) | What survives a crash, a change of rules, and a step in time |
 | [groups](site-groups.md), [checkpoints](site-checkpoints.md) | Sums for keys that nobody declared, long windows, and a quick start |
@@ -60,6 +71,7 @@ Older entries use the names that the code had then:
 |---|---|
 | [backtest](backtest.md), [simulator](simulator.md), [real processes](real-process-harness.md), [fuzzing](fuzzing.md) | The test beds, and the bugs that they found |
 | [checker](checker.md) | Telling a wrong answer from a late one, and what is still excused |
+| [judging pages](judging-pages-by-incident.md), [an ordinary week](ordinary-week.md) | Incident by incident, in fleets that are never whole |
 | [saved plans](saved-plans.md) | Failures that outlive their seeds, the shrinker, and where a sweep's time goes |
 | [the late seeds](late-seeds.md) | The seeds that are late with no loss, by cause |
 | [missing sites](missing-sites.md) | One rule, in place of six, for how long a new leader waits for a site |
