@@ -158,9 +158,12 @@ async fn play_the_rest(mut day: Day, config: &str) -> Result<()> {
     }
     day.is_quiet("the sites' restarts").await;
 
-    let (leader, before) = (day.fleet.cluster.leader().await?, day.until_late_is(|_| true).await?);
+    let (leader, before) =
+        (day.fleet.cluster.leader().await?, day.fleet.until("/v1/rules/errors", |_| true).await?);
     day.fleet.cluster[Node::Coordinator(leader)].kill();
-    day.until_late_is(|late| late["epoch"] != before["epoch"] && late["partial"]["across"] == true).await?;
+    // A new leader restates the rule, and need not restate its groups.
+    day.fleet.until("/v1/rules/errors", |rule| rule["epoch"] != before["epoch"]).await?;
+    day.until_late_is(|late| late["partial"]["across"] == true).await?;
     day.is_quiet("a failover").await;
 
     // The customer recovers, but the lost site had failures too and holds its page. It then fails again.
