@@ -178,7 +178,7 @@ impl Reconciler<'_> {
             && (change.changes_nothing() || can_regroup()))
         {
             let mut heir = self.start(index, names, scope);
-            heir.monitor_mut().succeed(former.monitor(), change.changes_nothing(), may_stand);
+            heir.monitor_mut().succeed(now, former.monitor(), change.changes_nothing(), may_stand);
             inherit_notes(&mut heir, &former, old_scope);
             return heir;
         }

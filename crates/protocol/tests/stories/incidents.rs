@@ -6,7 +6,7 @@ use safezone_protocol::{Caveat, Change, Gap, Gaps, KeySet, LogId, Phase, SiteId,
 
 use crate::groups::{ERRORS, FAILING, HEALTHY};
 use crate::pages::configs;
-use crate::stage::{CALM, SKEWED, Stage};
+use crate::stage::{CALM, KEYED_CONFIG, SKEWED, Stage};
 use crate::tell::assert_first;
 
 /// What on-call has been told, each with the change behind it. An incident that replaces another pages before that resolves.
@@ -421,4 +421,24 @@ fn a_storm_too_large_to_explain_at_once_does_not_wait_for_a_bystander_after_a_ta
     set_all(&mut stage, HEALTHY);
     stage.run_to(50.0);
     assert_eq!((count(&stage, Phase::Open), count(&stage, Phase::Ended)), (3_500, 3_500));
+}
+
+#[test]
+fn a_higher_limit_does_not_end_an_incident_on_a_cut_from_before_the_edit() {
+    for step in 0..6 {
+        let mut stage = Stage::keyed(1, ERRORS);
+        stage.run_to(10.0 + f64::from(step) * 0.3);
+        stage.set(0, "riser", [1_000, 150]);
+        for _ in 0..30 {
+            if told(&stage).is_empty() {
+                stage.run(100);
+            }
+        }
+        assert_eq!(told(&stage), ["firing"], "{step}");
+        stage.set(0, "riser", FAILING);
+        stage.run(300);
+        stage.apply_rules(&format!("{KEYED_CONFIG}{}", ERRORS.replace("0.1", "0.2")));
+        stage.run(5_000);
+        assert_eq!(told(&stage), ["firing"], "{step}");
+    }
 }
