@@ -12,18 +12,20 @@ pub struct GroupKeys {
     slot_by_id: Links,
 }
 
-/// An array of optional indexes, each kept as one more than it is.
+/// An array of optional indexes. Each is kept as its distance from its own place, plus one unless that is negative.
+/// A table that takes every key deals its slots as the dictionary does its ids, and then a link takes one byte.
 #[derive(Clone, Debug, Default)]
 struct Links(PagedIntegers);
 
 impl Links {
     #[inline]
     fn get(&self, from: usize) -> Option<usize> {
-        usize::try_from(self.0.get(from) - 1).ok()
+        let code = self.0.get(from);
+        usize::try_from(from as i128 + code - i128::from(code > 0)).ok().filter(|_| code != 0)
     }
 
     fn set(&mut self, from: usize, to: Option<usize>) {
-        self.0.set(from, to.map_or(0, |to| to as u64 + 1));
+        self.0.set(from, to.map_or(0, |to| to as i128 - from as i128 + i128::from(to >= from)));
     }
 }
 

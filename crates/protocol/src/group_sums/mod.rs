@@ -95,18 +95,29 @@ impl GroupSums {
 
     /// The slots for which [`Self::at`] gives anything else than it does in another table, in order.
     pub fn changed_since(&self, earlier: &Self) -> Vec<usize> {
-        let (mut changed, in_both) = (&self.present ^ &earlier.present, &self.present & &earlier.present);
-        let mut note = |slot: usize| {
-            if in_both.contains(slot) {
-                changed.insert(slot);
-            }
-        };
-        self.keys.differences(&earlier.keys, &mut note);
-        match self.dims == earlier.dims {
-            true => self.sums.differences(&earlier.sums, |index| note(index / self.dims)),
-            false => in_both.ones().for_each(note),
+        let (mut changed, kept) = (&self.present | &earlier.present, self.kept_since(earlier));
+        if self.dims == earlier.dims {
+            changed.difference_with(&kept);
+            self.sums.differences(&earlier.sums, |index| {
+                if kept.contains(index / self.dims) {
+                    changed.insert(index / self.dims);
+                }
+            });
         }
         changed.ones().collect()
+    }
+
+    /// The slots that have the same key as in another table.
+    pub(crate) fn kept_since(&self, earlier: &Self) -> FixedBitSet {
+        let mut kept = &self.present & &earlier.present;
+        if !kept.is_clear() {
+            self.keys.differences(&earlier.keys, |slot| {
+                if slot < kept.len() {
+                    kept.remove(slot);
+                }
+            });
+        }
+        kept
     }
 
     /// A group's sums, if it is in the table.

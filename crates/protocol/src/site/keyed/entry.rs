@@ -2,6 +2,7 @@
 //!
 //! A floor may be anywhere under the margin. Near it, it breaks often; far from it, the leader cannot prove the key.
 
+use fixedbitset::FixedBitSet;
 use safezone_rules::GroupKey;
 
 use crate::message::keyed::{KeyFloor, Mode, Serial, Stance};
@@ -64,7 +65,7 @@ pub(super) struct Entry {
     /// The last tick at which it was more than the default.
     needed: Tick,
     /// Where the key was in the last table, and nearly always still is.
-    slot: usize,
+    pub slot: Option<usize>,
 }
 
 impl Entry {
@@ -72,11 +73,10 @@ impl Entry {
         Self { review, lowest: f64::INFINITY, ..Self::default() }
     }
 
-    pub fn locate(&mut self, key: &GroupKey, table: &GroupSums) -> Option<usize> {
-        if table.key(self.slot).is_none_or(|there| there.as_bytes() != key.as_bytes()) {
-            self.slot = table.slot_of(key)?;
-        }
-        Some(self.slot)
+    /// Finds the key in the next table, in which the slots that are `kept` have the keys that they had.
+    pub fn locate(&mut self, key: &GroupKey, table: &GroupSums, kept: &FixedBitSet) -> Option<usize> {
+        self.slot = self.slot.filter(|&slot| kept.contains(slot)).or_else(|| table.slot_of(key));
+        self.slot
     }
 
     pub fn direct(&mut self, mode: Mode, now: Tick) {

@@ -50,14 +50,15 @@ pub(super) struct Statements {
     named: Option<Arc<[GroupKey]>>,
     /// The keys that are said to be unwatched, if any are.
     unwatched: Option<KeySet>,
-    checked: Option<Checked>,
+    checked: Checked,
 }
 
-/// A table in which every key that has no entry is inside the default zone of this share.
+/// The last table that was checked.
 #[derive(Clone, Debug, Default)]
 struct Checked {
     table: Arc<GroupSums>,
-    share: u32,
+    /// A share whose default zone has all its keys that have no entry, if only exceptions were stated.
+    share: Option<u32>,
     /// How many records it holds.
     records: u128,
 }
@@ -83,7 +84,7 @@ impl Statements {
             serials: BTreeMap::new(),
             named: None,
             unwatched: None,
-            checked: None,
+            checked: Checked::default(),
         }
     }
 
@@ -301,25 +302,31 @@ impl Statements {
     /// Gives an entry to each key that the default is not true of. A stream that starts numbers all entries afresh.
     /// Returns each entry's slot in the table.
     fn admit(&mut self, table: &Arc<GroupSums>, tick: Tick, update: &mut Update) -> Vec<Option<usize>> {
-        let slot_of = |(index, entry): (usize, &mut Entry)| entry.locate(self.keys.key(index)?, table);
+        let Checked { table: earlier, share: earlier_share, mut records } = std::mem::take(&mut self.checked);
+        let kept = table.kept_since(&earlier);
+        let slot_of = |(index, entry): (usize, &mut Entry)| entry.locate(self.keys.key(index)?, table, &kept);
         let mut slots: Vec<_> = self.entries.iter_mut().enumerate().map(slot_of).collect();
         let mut has_entry = FixedBitSet::with_capacity(table.slots());
         has_entry.extend(slots.iter().flatten().copied());
 
-        let (stance, share, mut new) = (self.stance(), self.share, Vec::new());
-        let known = self.checked.take().filter(|it| stance == Stance::Exceptions && it.share == share);
-        let Checked { table: earlier, mut records, .. } = known.unwrap_or_default();
-        let count = |sums: &Row| u128::from(u64::try_from(self.condition.count(sums)).unwrap_or(u64::MAX));
-        for slot in table.changed_since(&earlier) {
-            records -= earlier.row(slot).as_ref().map_or(0, count);
-            let Some(sums) = table.row(slot) else { continue };
-            records += count(&sums);
-            if !has_entry[slot] && (stance != Stance::Exceptions || self.margin(&sums) < 0.0) {
-                new.extend(table.key(slot).map(|key| (key.to_key(), Some(slot), None)));
-            }
-        }
-        self.checked =
-            (stance == Stance::Exceptions).then(|| Checked { table: Arc::clone(table), share, records });
+        let count = |table: &GroupSums, slot| {
+            let count = table.row(slot).map_or(0, |sums| self.condition.count(&sums));
+            u128::from(u64::try_from(count).unwrap_or(u64::MAX))
+        };
+        let changed = table.changed_since(&earlier);
+        changed.iter().for_each(|&slot| records = records + count(table, slot) - count(&earlier, slot));
+        let share = (self.stance() == Stance::Exceptions).then_some(self.share);
+        self.checked = Checked { table: Arc::clone(table), share, records };
+
+        let suspects =
+            if share.is_some() && share == earlier_share { changed } else { has_entry.zeroes().collect() };
+        let needs_entry = |&slot: &usize| {
+            !has_entry[slot]
+                && table.row(slot).is_some_and(|sums| share.is_none() || self.margin(&sums) < 0.0)
+        };
+        let new = suspects.into_iter().filter(needs_entry);
+        let mut new =
+            Vec::from_iter(new.filter_map(|slot| Some((table.key(slot)?.to_key(), Some(slot), None))));
         #[expect(
             clippy::cast_possible_truncation,
             clippy::cast_sign_loss,
@@ -348,7 +355,7 @@ impl Statements {
                 self.entries[number] = entry;
             }
             slots.resize(self.entries.len(), None);
-            slots[number] = slot;
+            (slots[number], self.entries[number].slot) = (slot, slot);
         }
         slots
     }
