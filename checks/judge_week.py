@@ -82,6 +82,8 @@ def complaints(incidents: list[Incident], outages: list[Outage], pages: Pages) -
         allowed_s = WINDOW_S + (incident.wait_s + 2 * LEASE_S if incident.wait_s else DEADLINE_S)
         if page.opened > incident.began + allowed_s + pages.lag_s:
             yield f"late: {name} paged at {page.opened:.1f} s"
+        if page.opened < incident.began + incident.wait_s:
+            yield f"early: {name} paged at {page.opened:.1f} s, before its wait was over"
         if page.resolved < (successor.began if successor else incident.mended):
             yield f"resolved early: {name} at {page.resolved:.1f} s, and was mended at {incident.mended:.1f} s"
         due = max(seen_well(site, incident.mended + WINDOW_S, outages) for site in incident.culprits)
