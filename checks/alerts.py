@@ -124,4 +124,17 @@ class Alert:
         return (event["status"] for event in reversed(self.events) if event["status"]["epoch"] < epoch)
 
     def was_firing_before(self, epoch):
-        return next((each["status"] for each in self.statuses_before(epoch) if each["status"] != "UNCERTAIN"), None) == "FIRING"
+        """A partial finding may open an incident, and end one."""
+        for each in self.statuses_before(epoch):
+            if each["status"] == "FIRING" or partial_is_across(each):
+                return True
+            if each["status"] == "SAFE" or each.get("partial") and each.get("incident") and not open_incident(each):
+                break
+        return False
+
+    def may_be_explained(self, outage, start, end):
+        """Whether, at some tick in that time, the value is not across with what the absent site had in the lease before it left."""
+        rest, own = (self.truth.requests(sites, self.customer) for sites in (self.sites - {outage["node"]}, frozenset([outage["node"]])))
+        last = {tuple(own.get(tick, (0, 0))) for tick in range(int(outage["began"] - self.truth.lease_ms) // TICK_MS, int(outage["down"]) // TICK_MS)}
+        now = {tuple(rest.get(tick, (0, 0))) for tick in range(int(start) // TICK_MS - 1, int(end) // TICK_MS)}
+        return any(not options.is_beyond(self.rule, self.rule.value_of(a[0] + b[0], a[1] + b[1])) for a in now for b in last)

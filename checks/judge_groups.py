@@ -107,8 +107,8 @@ class Alert:
         self.unwatched = ticks_in([(truth.begin, truth.end)] if self.is_too_long else exposed)
         self.sides, self.may = functools.cache(self.sides), functools.cache(self.may)
 
-    def value(self, tick, without):
-        sums = [self.truth.sums[self.cohort, site].get(tick, (0, 0)) for site in self.sites - without]
+    def value(self, tick, without, more=(0, 0)):
+        sums = [more, *(self.truth.sums[self.cohort, site].get(tick, (0, 0)) for site in self.sites - without)]
         count, errors = sum(it[0] for it in sums), sum(it[1] for it in sums)
         return {"count()": count, "sum(status >= 500)": errors, "mean(status >= 500)": errors / count if count else None}[self.rule["value"]]
 
@@ -126,6 +126,13 @@ class Alert:
             ages = (self.silence(tick, sites) + slack for sites in (self.sites, self.sites - without) for slack in slacks)
             return {(value == 0 and age < self.scope.memory,) * 2 for age in ages}
         return {(value is not None and value > limit, value is not None and value > self.rule.get("recover_at", limit))}
+
+    def may_be_explained(self, tick):
+        """Whether it is not across with what the missing site had in the lease before it left."""
+        fault, limit = self.scope.away[tick], self.scope.limits[tick]
+        last = {tuple(self.truth.sums[self.cohort, fault["site"]].get(then, (0, 0))) for then in range(fault["first"] - self.truth.lease, fault["first"] + 1)}
+        values = (self.value(tick, {fault["site"]}, sums) for sums in last)
+        return any(value != 0 if limit is None else value is None or value <= limit for value in values)
 
     def whole(self, tick):
         away = self.scope.excluded.get(tick)
@@ -173,6 +180,7 @@ class Alert:
             length = 0
             for tick, site in sorted(scope.missing.items()):
                 is_so = all(map(holds, self.sides(tick, frozenset([site]), scope.limits[tick]))) and tick not in self.unwatched and tick not in scope.no_findings
+                is_so = is_so and not (word == "ACROSS" and self.may_be_explained(tick))
                 length = (length * (tick - 1 in scope.missing) + 1) * is_so
                 owed |= {tick: word} if length > wait + scope.grace else {}
         return owed
@@ -214,14 +222,15 @@ def changes_are_true(truth, groups):
 
 def no_wait_is_cut_short(truth, groups):
     for alert, events in groups.values():
-        is_open = has_paged = False
+        has_paged = False
         for at, status in events:
             word, tick = word_of(status), status["cut_tick"]
             if word in ("FIRING", "ACROSS") and not has_paged and not (word == "ACROSS" and tick in alert.unwatched):
                 yield at, not (alert.may_have_waited(tick, alert.scope.wait, lambda side: side[0]) and any(side[0] for side in alert.may(tick))) and f"too soon: {status}"
-            if word == "SAFE" and is_open:
+            has_ended = word == "SAFE" or word == "BACK" and not open_incident(status)
+            if has_ended and has_paged:
                 yield at, not (alert.may_have_waited(tick, alert.scope.keep, lambda side: not side[1]) and any(not side[1] for side in alert.may(tick))) and f"too soon: {status}"
-            is_open, has_paged = word == "FIRING" or is_open and word != "SAFE", word in ("FIRING", "ACROSS") or has_paged and word != "SAFE"
+            has_paged = word in ("FIRING", "ACROSS") or has_paged and not has_ended
 
 
 def no_incident_ends_on_a_missing_site(truth, groups):

@@ -52,17 +52,20 @@ def without_one_site(truth, alerts, is_in_maintenance):
                     if since <= start and end < outage["up"] and truth.fleet_is_whole(start, end, rest) and truth.coordinators_can_work(start, end):
                         excused = truth.is_in_maintenance(outage["node"], outage["began"], end)
                         if excused if is_in_maintenance else not truth.may_be_in_maintenance(outage["node"], start, end):
-                            yield alert, fires, start, end
+                            yield alert, fires, start, end, outage
 
 
 def each_partial_finding_comes_by_its_deadline(record, truth):
-    for alert, fires, start, end in without_one_site(truth, truth.option_alerts, is_in_maintenance=False):
+    for alert, fires, start, end, outage in without_one_site(truth, truth.option_alerts, is_in_maintenance=False):
         wait_ms = alert.wait_ms(start, lambda status: partial_is_across(status) == fires and status["status"] != "FIRING")
+        if fires and wait_ms > end - start and alert.may_be_explained(outage, start, end):
+            # Then there need be no finding. One that is not across is true only during a wait.
+            wait_ms = alert.wait_ms(start, lambda status: status["status"] == "UNCERTAIN" and (partial_is_across(status) or not status.get("partial")) or alert.rule.for_s)
         yield verdict(start, wait_ms <= end - start, f"{alert}: a partial finding of {fires} came after {wait_ms:.0f} ms, not {end - start}")
 
 
 def the_rest_is_watched_during_maintenance(record, truth):
-    for alert, fires, start, end in without_one_site(truth, truth.plain_alerts + truth.option_alerts, is_in_maintenance=True):
+    for alert, fires, start, end, _ in without_one_site(truth, truth.plain_alerts + truth.option_alerts, is_in_maintenance=True):
         wait_ms = alert.wait_ms(start, shows(alert, fires, start, end))
         yield verdict(start, wait_ms <= end - start, f"{alert}: {SIDES[fires]} on the other sites came after {wait_ms:.0f} ms")
 
@@ -256,7 +259,7 @@ def incidents_follow_the_findings(record, truth):
             elif open_incident(status):
                 holds = before["status"]["incident"]["phase"] == "held"
             else:
-                holds = status["status"] == "SAFE" or bool(status["partial"])
+                holds = status["status"] == "SAFE" or bool(status.get("partial"))
             if before is not event and not truth.lost_store(before["at"] - PROMISE_MS, event["at"]):
                 yield verdict(event["at"], holds, f"an incident {'opened' if fires else 'ended'} at {status}")
 

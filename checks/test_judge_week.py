@@ -5,11 +5,11 @@ import unittest
 from judge_week import Incident, Outage, Pages, complaints
 
 
-def verdict(turns, outages=()):
+def verdict(turns, outages=(), wait_s=0):
     pages = Pages(lag_s=0)
     for at, fires in turns:
         pages.hear({"rule": "errors"}, fires, at)
-    incident = Incident(("errors", None), {4}, wait_s=0, began=100, mended=130)
+    incident = Incident(("errors", None), {4}, wait_s, began=100, mended=130)
     return [complaint.split(":")[0] for complaint in complaints([incident], list(outages), pages)]
 
 
@@ -20,6 +20,7 @@ class Verdicts(unittest.TestCase):
     def test_each_fault_is_named(self):
         self.assertEqual(verdict([]), ["missed"])
         self.assertEqual(verdict([(110, True), (136, False)]), ["late"])
+        self.assertEqual(verdict([(103, True), (136, False)], wait_s=4), ["early"])
         self.assertEqual(verdict([(104, True), (120, False)]), ["resolved early"])
         self.assertEqual(verdict([(104, True)]), ["stuck"])
         self.assertEqual(verdict([(104, True), (131, False), (132, True), (136, False)]), ["false"])
