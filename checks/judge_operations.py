@@ -203,7 +203,8 @@ def no_page_resolves_in_its_incident(record, history):
             if fires:
                 fired.setdefault(name, cut or tick_at(at))
             elif since := fired.pop(name, None):
-                yield at, not alert.may_have_been_back(since, tick_at(at)) and f"{words} resolved, and has been across ever since it fired"
+                is_replaced = fired and any(since <= tick_at(it["at"]) and it["began"] < at for it in history.deeds["lost store"])
+                yield at, not is_replaced and not alert.may_have_been_back(since, tick_at(at)) and f"{words} resolved, and has been across ever since it fired"
 
 
 def no_page_is_false_or_early(record, history):

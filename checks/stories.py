@@ -148,6 +148,7 @@ def holder_is_excused(it: Scene) -> None:
 
 @story()
 def holder_returns_failing(it: Scene) -> None:
+    """It has been away for longer than the window."""
     begin_held(it)
     it.lose_leader()
     time.sleep(5)
@@ -253,8 +254,8 @@ def restore_during_an_incident(it: Scene) -> None:
     back_up(it)
     time.sleep(6)
     restore(it)
-    # It may have ended and begun again since the backup, so a new page takes its place.
-    it.expect_pages(ERRORS, 2, 1)
+    # It may have ended and begun again since the backup, so a new incident takes its place.
+    it.expect_pages(ERRORS, 2, 1, adopted=1)
 
 
 @story()

@@ -92,7 +92,7 @@ Older entries use the names that the code had then:
 ## Bugs
 
 One file for each: how it showed, its cause, the fix and its test. [What the fixes cost in all](cost-of-the-fixes.md) has the traffic before and after. They were checked
-[from outside](outside-check-of-every-promise.md) and by [sweeps](sweeps-after-the-fixes.md) under [a stricter checker](review-of-the-stricter-checker.md). A few [tests failed by chance](tests-that-failed-by-chance.md).
+[from outside](outside-check-of-every-promise.md) (again [after the redesigns](outside-check-of-the-redesigns.md)) and by [sweeps](sweeps-after-the-fixes.md) under [a stricter checker](review-of-the-stricter-checker.md). A few [tests failed by chance](tests-that-failed-by-chance.md).
 [Testers](testers.md) then attacked the programs, and each fix that came of that.
 A name such as `bad_sector_stops_site`, given as a bug's reproduction or with how it showed, is that of a script of the outside review of `010f926`. Those scripts are not in this repository. Each file ends with the tests that are.
 

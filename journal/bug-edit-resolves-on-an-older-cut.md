@@ -1,0 +1,10 @@
+# An edit of a limit can resolve a page on a cut from before the edit
+
+**Open.** Found by [the outside check](outside-check-of-the-redesigns.md) at `a3951bd1`. No fix has been tried.
+
+**How it shows.** A customer's share of errors rose steeply, and paged at 0.257 under a limit of 0.25. The limit was raised to 0.26 some 1.2 s after that cut.
+The new rule was judged on the same cut, so the key was SAFE and its page resolved. At the next beat the value was 0.45, and it paged again. An edit must never resolve a page by itself.
+
+**The cause,** from reading: the new monitor begins at the last judged tick, which is older than the edit. Only a later cut should be able to end an incident.
+
+**To see it.** `python3 checks/operations.py NEW_FOLDER --seed 8101 --trial edits-and-restarts` showed it once. It needs the edit to come within a beat of a cut whose value lies between the two limits, and the seed does not fix that timing.
