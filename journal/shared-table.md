@@ -71,8 +71,10 @@ The same rules took Arrow for 315 s, in batches of 7,500, with a 5-minute window
 | Cores in the last minute; peak MiB; p99 and longest wait in ms | 20 × 100,000 | 3 × 1,000,000 |
 |---|--:|--:|
 | on cores that a test suite kept full | 0.38; 892; 18 and 936 † | 0.41; 1,233; 21 and 7,573 † |
+| on cores that were mostly free | 0.43; 934; 36 and 172 | 0.38; 927; 17 and 120 |
 
-Both sites were missing at the end, and were still naming keys. That fits a stream which is restated, is late for it, and is restated again.
+On free cores the rule was SAFE at the end. `Statements::check` took 19% of the time, and `Table::add` 18 and 9%.
+On full cores both sites were missing at the end, and were still naming keys. That fits a stream which is restated, is late for it, and is restated again.
 While the uplink is that busy, 64 MiB of rows pile up and the writer adds them itself, which is the likely cause of the longest wait.
 
 ## What is left
