@@ -1,6 +1,6 @@
 # An edit of a limit can resolve a page on a cut from before the edit
 
-**Open.** Found by [the outside check](outside-check-of-the-redesigns.md) at `a3951bd1`. No fix has been tried.
+**Open.** Found by [the outside check](outside-check-of-the-redesigns.md) at `a3951bd1`. It is fixed for keys with no running wait, as `a_higher_limit_does_not_end_an_incident_on_a_cut_from_before_the_edit` shows. The trial has not been run since.
 
 **How it shows.** A customer's share of errors rose steeply, and paged at 0.257 under a limit of 0.25. The limit was raised to 0.26 some 1.2 s after that cut.
 The new rule was judged on the same cut, so the key was SAFE and its page resolved. At the next beat the value was 0.45, and it paged again. An edit must never resolve a page by itself.
