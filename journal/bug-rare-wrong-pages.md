@@ -14,5 +14,6 @@
 | 820006353, 820006499 | An incident that refused input holds is FIRING for its `keep_firing_for` after its only site was briefly missing, though the value has long been back | A cut of no site starts the recovery again |
 | 820002222 | A page is wrong after three quick edits, the last of which removes the rule | Its ids are no longer lost. The rest is untraced |
 | 820000136, 820019093, 820019698 | Two false pages of a total with `below`, and a recovery that is 0.8 s overdue | Untraced. The shrunk plan of the first now passes |
+| 830000426, 830004633, 830001443, 830003496 | From the next 5,000 seeds: two false pages, one that is stuck and one that is repeated | Untraced |
 
 Sixteen more seeds were only late, mostly by under half a second. They were not traced. Four of them lack a partial finding while a site is in doubt, for up to 7 s.
