@@ -18,3 +18,4 @@ Each rule has fields of its own, so six stories run at once, and each one's dark
 |---|---|--:|---|
 | 1a9b12ab | 1, for 100 | 16 | 2 missed, at both receivers |
 | The first incident machine | 1 and 2, for 150 | 46 | 1 stuck: a healthy site that left just as the value came back held the page after a failover |
+| 3cb7a04d | 11 to 15, for 420 | 323 | None, through 753 outages |
