@@ -43,7 +43,7 @@ Older entries use the names that the code had then:
 | The site | |
 |---|---|
 | [lines](one-reading-of-a-line.md), [times](times-of-real-logs.md), [envelopes](values-and-envelopes.md), [absent fields](absent-fields.md) | Real logs are read rightly, or refused |
-| [fast parsers](parsers-near-the-limit.md), [a site beside its last release](site-beside-1a9b12ab.md) | What each way in costs |
+| [fast parsers](parsers-near-the-limit.md), [a shared table](shared-table.md), [a site beside its last release](site-beside-1a9b12ab.md) | What each way in costs |
 | [parsing](parsing.md), [accumulation](accumulation.md) | From bytes to exact sums |
 | [log](site-log.md), [window](site-window.md), [clock](site-clock.md) | What survives a crash, a change of rules, and a step in time |
 | [groups](site-groups.md), [their shared table](shared-table.md), [checkpoints](site-checkpoints.md) | Sums for keys that nobody declared, long windows, and a quick start |
@@ -71,7 +71,7 @@ Older entries use the names that the code had then:
 |---|---|
 | [backtest](backtest.md), [simulator](simulator.md), [real processes](real-process-harness.md), [fuzzing](fuzzing.md) | The test beds, and the bugs that they found |
 | [checker](checker.md) | Telling a wrong answer from a late one, and what is still excused |
-| [judging pages](judging-pages-by-incident.md), [an ordinary week](ordinary-week.md) | Incident by incident, in fleets that are never whole |
+| [judging pages](judging-pages-by-incident.md), [an ordinary week](ordinary-week.md), [the redesigns from outside](outside-check-of-the-redesigns.md) | Incident by incident, in fleets that are never whole |
 | [saved plans](saved-plans.md) | Failures that outlive their seeds, the shrinker, and where a sweep's time goes |
 | [the late seeds](late-seeds.md) | The seeds that are late with no loss, by cause |
 | [missing sites](missing-sites.md) | One rule, in place of six, for how long a new leader waits for a site |
@@ -102,49 +102,42 @@ A name such as `bad_sector_stops_site`, given as a bug's reproduction or with ho
 - [After a cold start in a flood, a watched key that crosses is UNCERTAIN until it fires](bug-cold-start-in-a-flood-doubts-watched-keys.md)
 - [After every coordinator restarts with a long history, the first answers can be late](bug-cold-start-with-a-long-history-is-late.md)
 - [After a clone was believed, its site can be doubted for longer than is promised](bug-doubt-after-a-duplicate-lasts-too-long.md)
-- [An edit in the last seconds of a key's wait can start that wait again](bug-edit-near-the-end-of-a-wait-restarts-it.md)
-- [Listing the value that fails as "other" resolves its page](bug-edit-of-a-by-field-resolves-page.md)
-- [An edit of a setting put thousands of firing keys in doubt for a moment](bug-edit-of-a-setting-doubts-firing-keys.md)
-- [An edit resolves a page while a site is missing](bug-edit-resolves-partial-page.md)
-- [Quick edits of labels during a flood make a watched key UNCERTAIN for a moment](bug-edits-in-a-flood-doubt-a-watched-key.md)
-- [Edits in a row keep a new leader from serving a rule whose keys need many queries](bug-edits-in-a-row-keep-a-new-leader-from-serving.md)
-- [A run of edits of labels keeps a narrow line full, and a keyed rule UNCERTAIN](bug-edits-keep-a-narrow-line-full.md)
-- [A window that is shortened to finer steps is UNCERTAIN for its new length](bug-finer-steps-are-in-doubt.md)
+- [An edit of a limit can resolve a page on a cut from before the edit](bug-edit-resolves-on-an-older-cut.md)
 - [A large flood puts every calm customer in doubt while it lasts](bug-flood-at-several-sites-doubts-all.md)
-- [An alert that a restored store has forgotten can be SAFE if the sites do not remember it](bug-forgotten-alert-that-no-site-remembers-is-safe.md)
 - [Four fresh seeds are late, and are not traced](bug-four-untraced-late-seeds.md)
 - [A jammed site holds up a lone coordinator that starts on a wrong clock](bug-jammed-site-holds-up-the-clock.md)
 - [A key can be late just after another rule is edited](bug-key-is-late-after-an-edit.md)
-- [A key that finds room stays UNCERTAIN for longer than the guarantees allow](bug-key-that-found-room-waits-out-its-for.md)
 - [Single keys are late after a failover under packet loss](bug-keys-are-late-after-a-failover-under-loss.md)
 - [On saturated cores with a slow disk, alerts and pages are late](bug-late-on-saturated-cores.md)
 - [A change is late if the leader loses a store that is slow](bug-leader-loses-a-slow-store.md)
 - [A list of unwatched keys that takes over half a report puts every calm key in doubt](bug-long-list-of-unwatched-keys-does-not-fit-a-report.md)
 - [A rule whose keys change by tens of thousands at once is late, and has no status meanwhile](bug-mass-change-is-slow-to-store.md)
-- [When the site with the keys is missing, a healthy one is accused of lacking a field](bug-missing-site-with-the-keys-opens-rule-ticket.md)
-- [Keeping one more decimal place paged for a short burst](bug-more-decimals-page-falsely.md)
-- [Listing one more value of a category pages on steady traffic](bug-new-category-value-pages.md)
+- [A page resolves if its failure has moved to a site that is lost together with the leader](bug-moved-failure-resolves-with-the-leader.md)
 - [A new leader gives up keys that fire, if they do not fit into one query](bug-new-leader-gives-up-keys-that-fire.md)
+- [A page can resolve with no cut while the store lacks an edit](bug-page-resolves-while-the-store-is-behind.md)
 - [A partial finding can be a few tenths of a second late after sites return, or after a takeover](bug-partial-finding-is-late-after-a-return.md)
+- [About one seed in a thousand still gives a wrong page or status](bug-rare-wrong-pages.md)
 - [A finding can be late if the majority returns with a coordinator that cannot read the store](bug-restart-without-the-store-delays-the-majority.md)
-- [A backup from during an incident makes the finished alert fire again](bug-restore-revives-finished-alert.md)
+- [A site that returns still failing after more than a window can page again](bug-site-that-returns-failing-pages-again.md)
 - [The first storm after calm is late if the leader's direct links die](bug-small-storm-is-late-on-dead-links.md)
 - [On a narrow line, statuses are late after a takeover or a site's return](bug-state-outgrows-the-line.md)
 - [A storm that meets a failover is late](bug-storm-across-a-failover-is-late.md)
 - [A storm that begins at a takeover is in doubt until it fires, although its keys fit](bug-storm-at-a-takeover-overfills-a-query.md)
-- [After a flood and two quick edits, a rule is UNCERTAIN for too long](bug-two-edits-prolong-the-doubt-after-a-flood.md)
 - [Two more seeds are late when the leader is lost beside a hostile site](bug-two-more-late-seeds.md)
-- [A healthy site's return pages if the incident ended while the leader was upgraded](bug-upgrade-gap-pages-falsely.md)
 
 ### Limits
 
 Each has two worlds that look the same to the product, and need opposite answers.
 
+- [A window that is shortened to finer steps is UNCERTAIN for its new length](bug-finer-steps-are-in-doubt.md)
+- [An alert that a restored store has forgotten can be SAFE if the sites do not remember it](bug-forgotten-alert-that-no-site-remembers-is-safe.md)
+- [A key that finds room stays UNCERTAIN for longer than the guarantees allow](bug-key-that-found-room-waits-out-its-for.md)
 - [A leader whose `POST` alone fails at a webhook is replaced late](bug-leader-whose-posts-fail-is-replaced-late.md)
 - [A log format's last variable took in the rest of the line](bug-log-format-last-variable-takes-the-rest.md)
 - [After a long outage of the coordinators, a value that crossed meanwhile is UNCERTAIN, and not pending](bug-long-outage-doubts-a-new-wait.md)
 - [A webhook that takes over a second no longer gets one page at a time](bug-slow-webhook-gets-several-requests.md)
 - [`tail` sends a log again if an edit has left nothing of its lines](bug-tail-resends-a-rewritten-log.md)
+- [After a flood and two quick edits, a rule is UNCERTAIN for too long](bug-two-edits-prolong-the-doubt-after-a-flood.md)
 
 ### Fixed
 
@@ -221,8 +214,15 @@ Each has two worlds that look the same to the product, and need opposite answers
 - [The checker asked for the page of an alert that an edit had ended before anyone could page](bug-edit-at-a-takeover-overtakes-a-page.md)
 - [A harmless edit throws away a day's sums](bug-edit-drops-long-window.md)
 - [An edit of `where` makes a silent customer SAFE](bug-edit-forgets-silent-key.md)
+- [An edit in the last seconds of a key's wait can start that wait again](bug-edit-near-the-end-of-a-wait-restarts-it.md)
+- [Listing the value that fails as "other" resolves its page](bug-edit-of-a-by-field-resolves-page.md)
+- [An edit of a setting put thousands of firing keys in doubt for a moment](bug-edit-of-a-setting-doubts-firing-keys.md)
+- [An edit resolves a page while a site is missing](bug-edit-resolves-partial-page.md)
+- [Quick edits of labels during a flood make a watched key UNCERTAIN for a moment](bug-edits-in-a-flood-doubt-a-watched-key.md)
+- [Edits in a row keep a new leader from serving a rule whose keys need many queries](bug-edits-in-a-row-keep-a-new-leader-from-serving.md)
 - [Edits in a row kept a returning site missing](bug-edits-in-a-row-keep-a-returning-site-missing.md)
 - [Nothing paged while a script made one edit after another](bug-edits-in-a-row-stop-alerts.md)
+- [A run of edits of labels keeps a narrow line full, and a keyed rule UNCERTAIN](bug-edits-keep-a-narrow-line-full.md)
 - [A site that returned on an empty disk delayed the finding of a rule that had been added](bug-empty-disk-delays-an-added-rules-finding.md)
 - [An empty file removed every rule](bug-empty-file-removes-every-rule.md)
 - [An alert with an empty label was never corrected in Alertmanager](bug-empty-label-hides-an-alert.md)
@@ -314,6 +314,7 @@ Each has two worlds that look the same to the product, and need opposite answers
 - [A longer window paged for every healthy key of a total that fires `below`](bug-longer-window-pages-keys.md)
 - [After the store lost one edit, no rule fired until an administrator acted](bug-lost-edit-doubts-every-rule.md)
 - [A restore that lacked a label left a page open at a webhook](bug-lost-label-strands-webhook-page.md)
+- [After the store is lost, the pages that were open stay open at a webhook](bug-lost-store-strands-webhook-pages.md)
 - [A region that was away for maintenance kept its rule from being FIRING](bug-maintenance-hides-rules-firing.md)
 - [The 257th edit of a store that was behind acted as `store confirm`](bug-many-edits-confirm-a-lost-store.md)
 - [While tens of thousands of one rule's keys change at once, no rule has a status](bug-mass-change-holds-up-other-rules.md)
@@ -322,7 +323,10 @@ Each has two worlds that look the same to the product, and need opposite answers
 - [A missing site closed a rule's ticket as over](bug-missing-site-closes-rules-ticket.md)
 - [A missing site kept a blind rule from getting its ticket](bug-missing-site-hides-blind-rule.md)
 - [While a site was missing, keys that were long gone piled up](bug-missing-site-keeps-dead-keys.md)
+- [When the site with the keys is missing, a healthy one is accused of lacking a field](bug-missing-site-with-the-keys-opens-rule-ticket.md)
 - [The pager's model of Alertmanager accused an alert that truly fired](bug-model-of-alertmanager-miscounts-incidents.md)
+- [Keeping one more decimal place paged for a short burst](bug-more-decimals-page-falsely.md)
+- [Listing one more value of a category pages on steady traffic](bug-new-category-value-pages.md)
 - [A site on an empty disk pages for a total that fires `below`](bug-new-disk-pages-a-total-that-fires-below.md)
 - [An everyday edit pages for every customer](bug-new-field-pages-everyone.md)
 - [A new keyed rule that fires `below` paged for every customer](bug-new-keyed-rule-pages-all.md)
@@ -383,6 +387,7 @@ Each has two worlds that look the same to the product, and need opposite answers
 - [A restart, or 2 s without a leader, dropped a resolution that was waiting](bug-restart-drops-a-waiting-resolution.md)
 - [A restart on a full disk resolves pages](bug-restart-ends-blocked-input.md)
 - [A customer that is down turns SAFE after a restart that follows an edit](bug-restart-forgets-silent-key.md)
+- [After a restart, a page waits for a healthy site](bug-restart-holds-a-page-for-a-healthy-site.md)
 - [A short restart of one site pages for a total that fires `below`](bug-restart-pages-a-total-that-fires-below.md)
 - [`status --check` passed for a site with no input, after its restart](bug-restart-passes-for-input.md)
 - [A site's restart left a failing customer SAFE for up to a minute past its deadline](bug-restart-puts-off-a-slow-alert.md)
@@ -395,6 +400,7 @@ Each has two worlds that look the same to the product, and need opposite answers
 - [After a restore, Alertmanager is told that a long-finished incident fires](bug-restore-pages-alertmanager-for-old-incident.md)
 - [The saved rules could not mend a store that had `by` in another order](bug-restore-reorders-by.md)
 - [After a restore of the store, an incident that was going on was SAFE, and its page resolved](bug-restore-resolves-a-firing-page.md)
+- [A backup from during an incident makes the finished alert fire again](bug-restore-revives-finished-alert.md)
 - [After etcd was restored, every finished incident paged again](bug-restored-store-replays-pages.md)
 - [The runbook's way to restore the fleet paged for healthy regions](bug-restoring-labels-pages.md)
 - [The marks of retired sites could make a claim too large for etcd](bug-retired-marks-outgrow-a-claim.md)
@@ -491,6 +497,7 @@ Each has two worlds that look the same to the product, and need opposite answers
 - [A mistake in an unused `--config` stops a start](bug-unused-seed-file-stops-a-start.md)
 - [A key that was not watched was answered with a finding that it is not across](bug-unwatched-key-is-answered-as-not-across.md)
 - [A key that becomes unwatched has two statuses under one epoch](bug-unwatched-key-keeps-its-epoch.md)
+- [A healthy site's return pages if the incident ended while the leader was upgraded](bug-upgrade-gap-pages-falsely.md)
 - [A page said `everywhere` if its value had been further across before it fired](bug-value-that-fell-blames-everywhere.md)
 - [A key was SAFE past its deadline after the leader had spent a lease on fetching](bug-wait-lapses-while-fetching.md)
 - [Links that a thief left waiting locked the real site out](bug-waiting-links-lock-out-a-site.md)

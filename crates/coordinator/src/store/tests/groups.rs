@@ -98,6 +98,8 @@ fn a_thousand_groups_store_their_cut_once() {
         with - without
     };
     assert_eq!(bytes_for_the_cut(1000), bytes_for_the_cut(1));
+    let [all, one] = [1000, 1].map(|groups| record(Stamp::default(), &turn(5, 0, 0..groups, true)).0.len());
+    assert!(all < one + 1000 * 132, "{all} bytes, where one group takes {one}");
 }
 
 #[tokio::test]
