@@ -33,7 +33,6 @@ pub mod site;
 mod sites;
 mod status;
 pub mod store;
-mod stream;
 pub mod timing;
 mod tuning;
 mod view;

@@ -510,7 +510,6 @@ impl Site {
             uncounted: self.history.uncounted(&self.plan.rules),
             samples,
             keyed: Vec::new(),
-            ledgers: Vec::new(),
             standing: None,
         })
     }
