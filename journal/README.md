@@ -29,6 +29,7 @@ Older entries use the names that the code had then:
 | [zones](zones.md), [expression zones](expression-zones.md) | Safe functions that are proved, for any statistic |
 | [totals and windows](totals-and-windows.md), [default zones](default-zones.md) | Zones for counts, for several windows, and for keys that nobody has mentioned |
 | [many keys](many-keys.md) | Ten thousand alerts for little more than a heartbeat |
+| [a ledger](ledger.md) | A design for a million, not yet built |
 | [exact values](exact-values.md) | Judging quickly, and never guessing |
 
 | Incidents, edits and restores | |
@@ -105,6 +106,7 @@ A name such as `bad_sector_stops_site`, given as a bug's reproduction or with ho
 - [An edit of a limit can resolve a page on a cut from before the edit](bug-edit-resolves-on-an-older-cut.md)
 - [A large flood puts every calm customer in doubt while it lasts](bug-flood-at-several-sites-doubts-all.md)
 - [Four fresh seeds are late, and are not traced](bug-four-untraced-late-seeds.md)
+- [A key's page resolves when its failures move to a full site](bug-full-site-resolves-page.md)
 - [A jammed site holds up a lone coordinator that starts on a wrong clock](bug-jammed-site-holds-up-the-clock.md)
 - [A key can be late just after another rule is edited](bug-key-is-late-after-an-edit.md)
 - [Single keys are late after a failover under packet loss](bug-keys-are-late-after-a-failover-under-loss.md)
@@ -254,7 +256,6 @@ Each has two worlds that look the same to the product, and need opposite answers
 - [During a mass change, a fresh stream began with the rule's old SAFE](bug-fresh-stream-begins-with-an-old-safe.md)
 - [A fresh event stream left out groups that fire, just after a takeover](bug-fresh-stream-omits-firing-groups.md)
 - [A site never recovers from a full Btrfs disk](bug-full-btrfs-wedges-site.md)
-- [A key's page resolves when its failures move to a full site](bug-full-site-resolves-page.md)
 - [The fuzz targets do not compile](bug-fuzz-targets-compile.md)
 - [After a gap in the history, a new leader could tell Alertmanager of a finished incident as new](bug-gap-pages-a-finished-incident.md)
 - [Keys that had long gone went on firing, because they outnumbered a query](bug-given-up-key-fires-on.md)

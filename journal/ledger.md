@@ -1,7 +1,7 @@
 # A ledger for a million keys
 
 **Designed, and not built. Nothing here has been measured.** The message types, their wire form and the resumable stream
-are on the branch `ledger`, with a page on the protocol. The library compiles there. Its new tests have not been run, and nothing calls it.
+are in fe3e65d7, with a page on the protocol, and not in the tree. The library compiles there. Its new tests have not been run, and nothing calls it.
 
 ## The problem
 

@@ -95,7 +95,11 @@ impl SiteViews {
                     before.get(&view.site).map_or((input.late, None), |it| (it.count, it.until));
                 // A count that has fallen began again from zero, because its site restarted.
                 let rise = input.late.checked_sub(count).unwrap_or(input.late) as f64;
-                let is_late = rise > LATE_SHARE_MIN * (rise + view.records_per_s * lease.as_secs_f64());
+                // `records_per_s` has only the records that some rule counts, so the site's own counts must agree.
+                let [recently_late, accepted] =
+                    [input.recent.late, input.recent.accepted].map(|it| it as f64);
+                let is_late = rise > LATE_SHARE_MIN * (rise + view.records_per_s * lease.as_secs_f64())
+                    && recently_late > LATE_SHARE_MIN * (recently_late + accepted);
                 let until = is_late.then(|| Instant::now() + LATE_LEASES * lease).or(until);
                 late.insert(view.site, Lateness { count: input.late, until });
             }

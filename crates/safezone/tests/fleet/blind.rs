@@ -179,9 +179,7 @@ async fn a_key_that_has_recovered_is_uncertain_once_its_region_is_blind() -> Res
     Ok(())
 }
 
-/// A known issue: the leader knows only of the records that some rule counts.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "one late record in 2,000 makes the input late")]
 async fn a_stray_late_record_is_no_trouble_although_every_rule_counts_only_errors() {
     let fleet = start("where = 'x > 5'").await.unwrap();
     let batch = format!("{}\n", json!({"at": clock::unix_ms() - 60_000})) + &"{\"x\": 0}\n".repeat(2000);
