@@ -510,6 +510,7 @@ impl Site {
             uncounted: self.history.uncounted(&self.plan.rules),
             samples,
             keyed: Vec::new(),
+            ledgers: Vec::new(),
             standing: None,
         })
     }

@@ -49,6 +49,7 @@ pub(super) fn order(leader: u8, have: u64) -> Order {
         directives: Vec::new(),
         asks: Vec::new(),
         keyed: vec![(0, keyed)],
+        ledgers: Vec::new(),
         probe: false,
         repair: None,
     }

@@ -32,6 +32,12 @@ pub enum Place {
     KeylessSince,
     GapFrom,
     GapThrough,
+    StreamStart,
+    StreamOffset,
+    StreamReceived,
+    Interval,
+    UnnamedDebt,
+    Credit,
     /// There is a series for each of the rule's sums, in the order in which they are sent.
     Sum,
 
@@ -75,6 +81,8 @@ pub enum Place {
     EditionMembers,
     EditionLabels,
     Witnessed,
+    Secret,
+    BucketBits,
 
     /// A number that is expected to be near 0, and is not remembered.
     None,
@@ -186,6 +194,11 @@ impl Memory {
             Place::Sum => self.sums_sent += 1,
             _ => {}
         }
+    }
+
+    /// Expects the next number in a place to be so much higher.
+    pub fn advance(&mut self, place: Place, by: usize) {
+        self.series(place).into_iter().for_each(|series| series.last = series.last.wrapping_add(by as i128));
     }
 
     fn last(&mut self, place: Place) -> i128 {

@@ -231,6 +231,7 @@ async fn flood(address: String, falsify: fn(&mut Report)) {
                 samples: Vec::new(),
                 standing: None,
                 keyed: Vec::new(),
+                ledgers: Vec::new(),
             };
             falsify(&mut report);
             if sender.send(&FromSite::Report(report)).await.is_err() {

@@ -1,0 +1,147 @@
+//! What the leader and a site say about a keyed rule that is proved from a ledger. docs/internals/ledger.md explains it.
+//!
+//! They share one [`Stream`](crate::stream::Stream). The leader writes [`Request`]s to it, and the site [`Frame`]s.
+//! Orders and reports only carry its bytes.
+
+mod statement;
+
+use safezone_rules::GroupKey;
+
+pub use self::statement::{Bucket, Hashing, KeyId, Mode, Rows, Statement, floor_under, gap_under};
+use super::Share;
+use super::keyed::Window;
+use crate::Tick;
+pub use crate::stream::Chunk;
+
+/// Names a stream. Of two that one leader has begun with a site for a rule, the later is the greater.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct StreamId {
+    /// Names the leader's monitor.
+    pub session: u64,
+    /// How many streams that monitor has given up with this site.
+    pub attempt: u64,
+}
+
+/// The part of an order that is about one such rule. An order that has none for a rule ends the site's stream.
+#[derive(Clone, Debug, PartialEq)]
+pub struct LedgerOrder {
+    /// A site that has another stream starts this one.
+    pub stream: StreamId,
+    /// They are the same in every order of a stream.
+    pub terms: Terms,
+    /// Whether to send an update at every judged tick, even with no news.
+    pub every_round: bool,
+    /// A debt of up to this many units is stated without its key's id.
+    pub unnamed_debt: u64,
+    /// A site that has this many statements with a debt or a key makes no more unasked. It lists those keys as unwatched.
+    pub credit: u64,
+    /// The site may send this many bytes beyond those that `chunk` acknowledges.
+    pub window: u64,
+    /// Requests.
+    pub chunk: Chunk,
+}
+
+/// What a stream's statements mean.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Terms {
+    /// How keys get their ids and buckets.
+    pub hashing: Hashing,
+    /// The site's share of a limit on a count or a sum.
+    pub share: Share,
+    /// The site checks its statements at the multiples of this many ticks.
+    pub interval: u64,
+    /// The tick of the first update. A site that is several judged ticks past it starts at its latest.
+    pub from: Tick,
+}
+
+/// The part of a report that is about one such rule. Every report that is `complete` has it, even with no bytes.
+#[derive(Clone, Debug, PartialEq)]
+pub struct LedgerReport {
+    /// The stream.
+    pub stream: StreamId,
+    /// How many streams this process had started before it, so that one which starts over is not taken to go on.
+    pub start: u64,
+    /// Frames.
+    pub chunk: Chunk,
+}
+
+/// From the leader. A site deals with requests in order, each as soon as it has sealed its tick.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Request {
+    /// Answered by [`Frame::Reply`].
+    Direct(Direction),
+    /// Answered by [`Frame::Answer`], even before the first update. It changes no statement.
+    Query {
+        /// It need not be a judged tick, and may be yet to come.
+        tick: Tick,
+        /// In order.
+        buckets: Vec<Bucket>,
+    },
+    /// A full site is to keep room for these keys too. It is not answered.
+    Reserve(Vec<GroupKey>),
+}
+
+/// Changes what a site states. With no directives it only has the site speak of a tick.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Direction {
+    /// The judged tick of the leader's round. It is not before [`Terms::from`].
+    pub tick: Tick,
+    /// In order, and each bucket once.
+    pub directives: Vec<(Bucket, Mode)>,
+    /// The buckets whose keys' names are wanted, in order.
+    pub names: Vec<Bucket>,
+}
+
+/// From a site.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Frame {
+    /// Of a later tick than any update before it. The first of a stream states all that is not the default.
+    Update(Update),
+    /// To a [`Direction`].
+    Reply(Reply),
+    /// To a [`Request::Query`].
+    Answer(Answer),
+}
+
+/// With these changes, all of a site's statements hold at a judged tick.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Update {
+    /// The tick.
+    pub tick: Tick,
+    /// What the sums are made of. A window that is not like the last one is news.
+    pub window: Window,
+    /// With this, the statements hold at no later tick until another update says so. Without, they hold until one does.
+    pub again: bool,
+    /// Four times the binary logarithm of the records in the window, or 0 with none. The largest sites are asked first.
+    pub size: u8,
+    /// In order. Each replaces the site's statement about its bucket.
+    pub changes: Vec<(Bucket, Statement)>,
+}
+
+/// A site has followed a [`Direction`].
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Reply {
+    /// Of the last judged tick that the site has checked. It lists every bucket that had a directive, changed or not.
+    pub update: Update,
+    /// Those buckets' sums at each judged tick from the direction's until just before the update's, the oldest first.
+    /// Nearly always there is none. Of more than [`Reply::MAX_EARLIER`], the oldest are left out.
+    pub earlier: Vec<Answer>,
+    /// The keys that the site had at the direction's tick, in the buckets whose names were wanted.
+    pub names: Vec<GroupKey>,
+}
+
+impl Reply {
+    /// Sites keep their tables for no more judged ticks than this.
+    pub const MAX_EARLIER: usize = 10;
+}
+
+/// The sums of some buckets at one tick.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Answer {
+    /// The tick.
+    pub tick: Tick,
+    /// It has [`Caveat::Filling`](crate::Caveat::Filling) if the site has no table for that tick.
+    pub window: Window,
+    /// For each bucket that was asked for, in the same order.
+    pub rows: Vec<Rows>,
+}

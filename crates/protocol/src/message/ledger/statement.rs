@@ -1,0 +1,182 @@
+//! What a site promises about the keys of one bucket.
+
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use siphasher::sip::SipHasher13;
+
+/// Stands for a key. Two keys with the same id count as one.
+pub type KeyId = u64;
+
+/// The first bits of an id. Keys that share a bucket cost more bytes, and are still told apart.
+pub type Bucket = u32;
+
+/// How keys get their ids and buckets.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Hashing {
+    /// Whoever does not know it cannot make up a key with the id of another.
+    pub secret: u64,
+    /// How many bits a bucket has, from 1 to 32.
+    pub bits: u8,
+}
+
+impl Hashing {
+    /// The id of the key with these bytes.
+    pub fn id(self, key: &[u8]) -> KeyId {
+        SipHasher13::new_with_keys(self.secret, !self.secret).hash(key)
+    }
+
+    /// How many bits of an id its bucket leaves out.
+    pub fn rest_bits(self) -> u32 {
+        KeyId::BITS - u32::from(self.bits).clamp(1, Bucket::BITS)
+    }
+
+    /// The bucket that an id is in.
+    #[expect(clippy::cast_possible_truncation, reason = "at most 32 bits are left")]
+    pub fn bucket(self, id: KeyId) -> Bucket {
+        (id >> self.rest_bits()) as Bucket
+    }
+
+    /// The ids in a bucket.
+    pub fn ids(self, bucket: Bucket) -> RangeInclusive<KeyId> {
+        let first = KeyId::from(bucket) << self.rest_bits();
+        first..=first | ((1 << self.rest_bits()) - 1)
+    }
+}
+
+/// The kind of statement that the leader would like. A site must follow `Push`, and may push in place of any other.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Mode {
+    /// [`Statement::Owes`].
+    #[default]
+    Owe,
+    /// [`Statement::Lends`].
+    Lend,
+    /// [`Statement::Fires`].
+    Fire,
+    /// [`Statement::Pushes`].
+    Push,
+}
+
+/// A promise about every key of a bucket, known or not. It means the same whatever the leader has asked for.
+///
+/// Floors are under the margins of [`safezone_zones::KeyZones`], in its units.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Statement {
+    /// A floor under the tilted margin.
+    Owes {
+        /// The key that it is for. Any other then has a floor of 0. With none, it is for each key.
+        key: Option<KeyId>,
+        /// It is not above 0.
+        floor: i64,
+    },
+    /// A floor under one key's calm margin. Any other key has a floor of 0 under its tilted margin.
+    Lends {
+        /// The key. It need not have records.
+        key: KeyId,
+        /// It may have either sign.
+        floor: i64,
+    },
+    /// Floors that show one key to go on firing. No other key has records.
+    Fires {
+        /// The key. It need not have records.
+        key: KeyId,
+        /// Under its firing margin.
+        floor: i64,
+        /// Under its count of records.
+        records: u64,
+    },
+    /// The sums of every key that has records. If the rule remembers silent keys, these are exactly the keys that the
+    /// site remembers. Otherwise a row of zeros may stay, which saves sending its id again.
+    Pushes(Rows),
+}
+
+impl Statement {
+    /// What a site states without a word, if the rule has zones. If it has none, that is `Pushes` with no rows.
+    pub const NO_DEBT: Self = Self::Owes { key: None, floor: 0 };
+
+    /// Its kind.
+    pub fn mode(&self) -> Mode {
+        match self {
+            Self::Owes { .. } => Mode::Owe,
+            Self::Lends { .. } => Mode::Lend,
+            Self::Fires { .. } => Mode::Fire,
+            Self::Pushes(_) => Mode::Push,
+        }
+    }
+}
+
+/// The sums of a bucket's keys, in the order of their ids. There is seldom more than one.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Rows(
+    /// Each key's id, and then its sums. It is `None` in place of empty.
+    Option<Arc<[i128]>>,
+);
+
+impl Rows {
+    /// Whether there is no key.
+    pub fn is_empty(&self) -> bool {
+        self.0.is_none()
+    }
+
+    /// Each key and its sums, of which the rule has `dims`.
+    #[expect(clippy::cast_possible_truncation, clippy::cast_sign_loss, reason = "it was made from an id")]
+    pub fn iter(&self, dims: usize) -> impl ExactSizeIterator<Item = (KeyId, &[i128])> + Clone {
+        self.0.as_deref().unwrap_or_default().chunks_exact(1 + dims).map(|row| (row[0] as KeyId, &row[1..]))
+    }
+
+    /// One key's sums.
+    pub fn get(&self, key: KeyId, dims: usize) -> Option<&[i128]> {
+        self.iter(dims).find(|(id, _)| *id == key).map(|(_, sums)| sums)
+    }
+}
+
+impl<Sums: AsRef<[i128]>> FromIterator<(KeyId, Sums)> for Rows {
+    fn from_iter<All: IntoIterator<Item = (KeyId, Sums)>>(all: All) -> Self {
+        let mut numbers = Vec::new();
+        for (id, sums) in all {
+            numbers.push(id.into());
+            numbers.extend_from_slice(sums.as_ref());
+        }
+        Self((!numbers.is_empty()).then(|| numbers.into()))
+    }
+}
+
+/// How far under a margin a new floor is put, before it is rounded.
+pub fn gap_under(margin: f64) -> f64 {
+    (margin.abs() - 1.0).max(0.0) / 4.0
+}
+
+/// The floor that a site states for a margin: whole units, with four significant bits. `None` if the margin is too low
+/// to have one, and the site must push.
+#[expect(clippy::cast_possible_truncation, reason = "it is whole, and within 2^62 of zero")]
+pub fn floor_under(margin: f64) -> Option<i64> {
+    const LARGEST: f64 = (1u64 << 61) as f64;
+    (margin >= -LARGEST).then(|| {
+        let margin = margin.min(LARGEST);
+        let units = (margin - gap_under(margin)).floor() as i64;
+        let spare = (i64::BITS - units.unsigned_abs().leading_zeros()).saturating_sub(4);
+        units >> spare << spare
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    proptest! {
+        #[test]
+        fn a_floor_is_never_above_its_margin(margin in prop_oneof![any::<f64>(), -100.0..100.0]) {
+            prop_assert!(floor_under(margin).is_none_or(|floor| floor as f64 <= margin));
+        }
+
+        #[test]
+        fn an_id_is_among_those_of_its_bucket(id: u64, bits: u8) {
+            let hashing = Hashing { secret: 0, bits };
+            prop_assert!(hashing.ids(hashing.bucket(id)).contains(&id));
+        }
+    }
+}

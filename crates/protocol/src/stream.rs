@@ -1,0 +1,185 @@
+//! One end of a stream of frames in both directions, over messages that may be lost, repeated or overtaken.
+//!
+//! Bytes have offsets, so a chunk may take any route, and nothing that has arrived is ever needed again.
+
+use std::collections::VecDeque;
+
+/// A message that may be a repeat brings this many of the last bytes again. Most losses then cost no round trip.
+const REPEATED_BYTES: u64 = 1_000;
+
+/// A chunk on another route may only have overtaken the missing bytes, so those are asked for once in this many gaps.
+const GAPS_PER_RESEND: u64 = 4;
+
+/// No honest frame is longer.
+const MAX_FRAME_BYTES: usize = 256 << 20;
+
+/// Some of one direction's bytes, and how far the other direction has come.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Chunk {
+    /// How many bytes come before these.
+    pub offset: u64,
+    /// There may be none.
+    pub bytes: Vec<u8>,
+    /// How many more have been written, and wait for room.
+    pub backlog: u64,
+    /// How many bytes of the other direction have arrived.
+    pub received: u64,
+    /// Whether those after them seem to be lost.
+    pub resend: bool,
+}
+
+/// The other end has sent what no correct one could. The stream is of no more use.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Malformed;
+
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Stream {
+    /// What has been written, from the offset `acked` on.
+    outgoing: VecDeque<u8>,
+    acked: u64,
+    /// `acked <= sent <= written()`.
+    sent: u64,
+    /// What has arrived and has not been read. It ends at the offset `received`.
+    incoming: Vec<u8>,
+    received: u64,
+    /// How many bytes the other end is known to have written.
+    announced: u64,
+    /// How many chunks have begun beyond `received` since that last rose.
+    gaps: u64,
+    owes_resend: bool,
+}
+
+impl Stream {
+    pub fn write(&mut self, frame: &[u8]) {
+        self.outgoing.extend(postcard::to_extend(&frame.len(), Vec::new()).expect("a Vec takes any number"));
+        self.outgoing.extend(frame);
+    }
+
+    /// The next frame, if all of it has come.
+    pub fn read(&mut self) -> Result<Option<Vec<u8>>, Malformed> {
+        let (length, rest) = match postcard::take_from_bytes::<usize>(&self.incoming) {
+            Ok((length, rest)) if length <= MAX_FRAME_BYTES => (length, rest),
+            Err(postcard::Error::DeserializeUnexpectedEnd) => return Ok(None),
+            _ => return Err(Malformed),
+        };
+        let Some((frame, rest)) = rest.split_at_checked(length) else { return Ok(None) };
+        let frame = frame.to_vec();
+        self.incoming = rest.to_vec();
+        Ok(Some(frame))
+    }
+
+    /// The next chunk to send. It has at most `most` bytes, and none over `window` beyond those that are acknowledged.
+    /// `repeats` says that the last may have been lost.
+    pub fn chunk(&mut self, window: u64, most: usize, repeats: bool) -> Chunk {
+        let again = if repeats { REPEATED_BYTES.min(most as u64 / 2) } else { 0 };
+        let offset = self.sent.saturating_sub(again).max(self.acked);
+        let end = self.written().min(self.acked.saturating_add(window));
+        let end = end.clamp(offset, offset.saturating_add(most as u64));
+        self.sent = self.sent.max(end);
+        Chunk {
+            offset,
+            bytes: self.outgoing.range(self.place_of(offset)..self.place_of(end)).copied().collect(),
+            backlog: self.written() - end,
+            received: self.received,
+            resend: std::mem::take(&mut self.owes_resend),
+        }
+    }
+
+    /// Takes in any chunk of the other end's.
+    pub fn take(&mut self, chunk: &Chunk) -> Result<(), Malformed> {
+        let end = chunk.offset.checked_add(chunk.bytes.len() as u64).ok_or(Malformed)?;
+        if chunk.received > self.written() {
+            return Err(Malformed);
+        }
+        if chunk.received >= self.acked {
+            self.outgoing.drain(..self.place_of(chunk.received));
+            self.acked = chunk.received;
+            self.sent = if chunk.resend { self.acked } else { self.sent.max(self.acked) };
+        }
+        self.announced = self.announced.max(end.saturating_add(chunk.backlog));
+        if chunk.offset > self.received {
+            self.owes_resend |= self.gaps.is_multiple_of(GAPS_PER_RESEND);
+            self.gaps += 1;
+        } else if end > self.received {
+            let known = usize::try_from(self.received - chunk.offset).map_err(|_| Malformed)?;
+            self.incoming.extend_from_slice(&chunk.bytes[known..]);
+            (self.received, self.gaps, self.owes_resend) = (end, 0, false);
+        }
+        Ok(())
+    }
+
+    /// How many bytes have arrived.
+    pub fn received(&self) -> u64 {
+        self.received
+    }
+
+    /// How many bytes have been written and not acknowledged.
+    pub fn unacked(&self) -> u64 {
+        self.outgoing.len() as u64
+    }
+
+    /// Whether the other end has written bytes that have not come.
+    pub fn lacks_bytes(&self) -> bool {
+        self.received < self.announced
+    }
+
+    /// Whether a chunk would have new bytes within this window, or ask for lost ones.
+    pub fn has_news(&self, window: u64) -> bool {
+        self.owes_resend || self.sent < self.written().min(self.acked.saturating_add(window))
+    }
+
+    fn written(&self) -> u64 {
+        self.acked + self.unacked()
+    }
+
+    fn place_of(&self, offset: u64) -> usize {
+        usize::try_from(offset - self.acked).expect("it is within the bytes that are held")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::collection::vec;
+    use proptest::prelude::*;
+
+    use super::*;
+
+    proptest! {
+        #[test]
+        fn frames_arrive_whole_and_in_order_whatever_becomes_of_the_chunks(
+            frames in vec(vec(any::<u8>(), 0..3_000), 1..8),
+            fates in vec((0..4_u8, any::<prop::sample::Index>()), 0..60),
+        ) {
+            let (mut writer, mut reader) = (Stream::default(), Stream::default());
+            frames.iter().for_each(|frame| writer.write(frame));
+            let (mut chunks, mut acks) = (vec![Chunk::default()], vec![Chunk::default()]);
+            for (fate, which) in fates {
+                match fate {
+                    0 => chunks.push(writer.chunk(4_000, 700, false)),
+                    1 => acks.push(reader.chunk(0, 0, false)),
+                    2 => reader.take(which.get(&chunks)).unwrap(),
+                    _ => writer.take(which.get(&acks)).unwrap(),
+                }
+            }
+            for _ in 0..100 {
+                reader.take(&writer.chunk(4_000, 700, true)).unwrap();
+                writer.take(&reader.chunk(0, 0, true)).unwrap();
+            }
+            prop_assert_eq!(Vec::from_iter(std::iter::from_fn(|| reader.read().unwrap())), frames);
+            prop_assert!(writer.unacked() == 0 && !reader.lacks_bytes());
+        }
+    }
+
+    #[test]
+    fn bytes_beyond_the_window_are_only_announced() {
+        let (mut writer, mut reader) = (Stream::default(), Stream::default());
+        writer.write(&[7; 99]);
+        reader.take(&writer.chunk(10, 1_000, false)).unwrap();
+        assert!(reader.received() == 10 && reader.lacks_bytes() && !writer.has_news(10));
+    }
+
+    #[test]
+    fn an_acknowledgement_of_bytes_that_were_never_written_is_refused() {
+        assert_eq!(Stream::default().take(&Chunk { received: 1, ..Chunk::default() }), Err(Malformed));
+    }
+}
