@@ -1,0 +1,89 @@
+//! The cuts that the statuses are waiting for, and asking the prover for them.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use super::prover::Need;
+use super::watch::Watch;
+use super::{Monitor, Prover, Scope};
+use crate::cadence::Cadence;
+use crate::{Cut, Now, Tick};
+
+impl<P: Prover + ?Sized> Monitor<P> {
+    pub(super) fn find_needs(&self, scope: &Scope) -> Vec<Need> {
+        let Some(cover) = &self.cover else { return vec![Need::Whole(Tick(0))] };
+        // A key that has found room is UNCERTAIN until its wait ends, so that cut is not left to the next heartbeat.
+        // See the plan `key-that-found-room-waits-out-its-for`.
+        let cut_for = |(slot, end)| {
+            if self.keys.has_found_room(slot) { end } else { self.subject.cadence.cut_for(end) }
+        };
+        let wait_ends = self.keys.wait_ends().map(cut_for).min();
+        // A cut of no site is a finding only while sites are missing and none is present. A total that fires `below` is across
+        // on it, so the floors of those that return would prove that side for ever. See the plan `cut-of-no-site-outlasts-a-return`.
+        let is_empty =
+            |cut: &Arc<Cut>| cut.inputs.is_empty() && (scope.missing.is_empty() || !scope.present.is_empty());
+        // A site that an incident may be waiting for is looked at as it returns.
+        let lacks_holder = |cut: &Arc<Cut>| {
+            !scope.present.iter().all(|site| cut.covers(*site))
+                && self.keys.alerts().any(|(_, it)| it.is_held())
+        };
+        let lacks_cut = self
+            .latest
+            .as_ref()
+            .and_then(|latest| latest.cut.as_ref())
+            .is_none_or(|cut| is_empty(cut) || lacks_holder(cut))
+            || self.keys.alerts().any(|(_, watch)| !watch.is_judged);
+        let is_outdated = (self.flaw().is_some() && self.doubt.is_none())
+            || (lacks_cut && !scope.is_filling(self.subject.index) && !scope.has_no_site());
+        let judged =
+            self.keys.alerts().map(|(_, watch)| watch.judged).chain(self.latest.iter().map(|it| it.tick));
+        // A cut that was only put off can be had again at once. See the plan `put-off-finding-waits-for-a-later-tick`.
+        let was_put_off = !scope.missing.is_empty() && self.latest.as_ref().is_some_and(|it| it.is_put_off);
+        let from = judged.fold(cover.tick + u64::from(cover.flaw.is_some() && !was_put_off), Tick::max);
+        // A cut of a later tick would leave the open keys' earlier ticks unjudged, and a wait may have begun at one.
+        let skips_ticks = from > cover.tick
+            && self.rule().is_keyed()
+            && self.keys.open().any(|slot| self.keys.has_alert(slot) && self.keys.must_wait(slot));
+        let whole = (is_outdated && !skips_ticks).then_some(Need::Whole(from));
+        let open = self.keys.is_any_due_at(cover.tick).then_some(Need::Open(cover.tick));
+        [wait_ends.map(Need::WaitEnds), whole, open].into_iter().flatten().collect()
+    }
+
+    pub(super) fn ask_for_needs(&mut self, now: Now, scope: &Scope) {
+        let (covered, came_ms) =
+            self.cover.as_ref().map(|cover| (cover.tick, cover.came_ms)).unwrap_or_default();
+        // The policy has a moment to settle open keys more cheaply.
+        let is_due = |need: &&Need| match need {
+            Need::Open(_) => now.steady_ms > came_ms + self.patience_ms(),
+            Need::WaitEnds(tick) => *tick <= Cadence::horizon(now),
+            Need::Whole(_) => true,
+        };
+        let next = |need: &Need| Some((*need, self.prover.tick_for(now, *need, scope)?));
+        let Some((need, tick)) = self.needs.iter().filter(is_due).find_map(next) else { return };
+        let wanted = match need {
+            Need::WaitEnds(_) => {
+                self.keys.wait_ends().filter(|(_, end)| *end <= tick).map(|(slot, _)| (slot, tick)).collect()
+            }
+            Need::Open(_) => self.keys.wanted(),
+            Need::Whole(_) => {
+                // Those that are whole already are left out, or else a storm would never get past its first query.
+                // None can be whole during a doubt, so until each has had a turn, those with any cut are left out.
+                // See the plan `keyed-rule-is-late-after-edits-beside-a-hostile-site`.
+                let takes_turns = self.doubt.is_some() && self.keys.alerts().any(|(_, it)| !it.is_judged);
+                let lacks_cut = |watch: &Watch| {
+                    ((watch.flaw.is_some() && !takes_turns) || watch.last_cut().is_none())
+                        && watch.crowded_site().is_none()
+                };
+                let alerts = self
+                    .keys
+                    .alerts()
+                    .filter(|(_, watch)| watch.judged <= tick && lacks_cut(watch))
+                    .map(|(slot, _)| (slot, tick));
+                let open = self.keys.wanted().into_iter().filter(|_| tick == covered);
+                BTreeMap::from_iter(alerts.chain(open)).into_iter().collect()
+            }
+        };
+        let left_out = self.prover.ask(now, tick, wanted, scope, &self.keys);
+        self.keys.pass_over(&left_out);
+    }
+}

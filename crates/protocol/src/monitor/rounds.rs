@@ -1,0 +1,172 @@
+//! Taking in a prover's rounds: what each can be used for, and what its sums lack.
+
+use std::collections::BTreeMap;
+
+use super::past::Unjudged;
+use super::presumed::{Absences, Absent, Lack};
+use super::prover::{Round, Source};
+use super::watch::Basis;
+use super::{Cover, Monitor, Prover, Scope, lacks_sums};
+use crate::timing::PROMISE_MS;
+use crate::{Caveat, Now, Reason, SiteId, TICK_MS, Tick};
+
+impl<P: Prover + ?Sized> Monitor<P> {
+    /// Whether its findings are put off, since sites are about to return that nothing stands in for. The leader has a
+    /// site's sums for only a few of its keys.
+    pub(super) fn awaits_returns(&self, now: Now, scope: &Scope) -> bool {
+        let has_stand_in =
+            |site: &SiteId| self.stand_ins.of(*site).is_some_and(|it| it.is_fresh_at(now.tick()));
+        scope.is_healing(now) && (self.rule().is_keyed() || !scope.missing.iter().all(has_stand_in))
+    }
+
+    /// Marks every finding at hand as flawed while there is a doubt. It stays so afterward. True if anything is new.
+    pub(super) fn note_doubts(&mut self, ended: Tick, scope: &Scope) -> bool {
+        let (doubt, blindness) =
+            (scope.doubt(self.subject.index, self.rule(), ended), scope.blindness(self.subject.index));
+        if (&doubt, &blindness) == (&self.doubt, &self.blindness) {
+            return false;
+        }
+        if scope.site_ahead().is_some() {
+            self.past.doubt(Unjudged::Gap, Tick(0), scope);
+        }
+        if doubt.is_some() {
+            self.cover.iter_mut().for_each(|cover| cover.flaw.clone_from(&doubt));
+            self.latest.iter_mut().for_each(|latest| latest.flaw.clone_from(&doubt));
+            self.keys.watches_mut().for_each(|(_, watch)| watch.flaw.clone_from(&doubt));
+        }
+        (self.doubt, self.blindness) = (doubt, blindness);
+        true
+    }
+
+    pub(super) fn take(&mut self, now: Now, round: Round, scope: &Scope) {
+        for (site, word) in self.prover.take_last_words() {
+            self.stand_ins.add(self.subject.names.rule(), site, word, now.tick());
+        }
+        self.note_gap(&round, scope);
+        let (tick, subject, is_put_off) = (round.tick, &self.subject, self.awaits_returns(now, scope));
+        let earlier_flaw = match (round.is_fresh, round.is_of_all_keys) {
+            (true, _) => None,
+            (false, true) => self.cover.as_ref().and_then(|cover| cover.flaw.clone()),
+            (false, false) => self.latest.as_ref().and_then(|latest| latest.flaw.clone()),
+        };
+        let lacks_part = matches!(round.source, Source::Void)
+            || matches!(round.flaw, Some(Reason::Incomplete(_, Caveat::Filling)))
+            // The sites run another rule of this name, which the store has lost.
+            || (matches!(self.doubt, Some(Reason::StoreBehind(_))) && scope.is_filling(subject.index))
+            // A partial finding must not page while the statuses wait for a whole one.
+            || (lacks_sums(&round.flaw) && self.can_wait(now));
+        // Only a cut says which sites it leaves out.
+        let lacks_sites = matches!(round.source, Source::Past) && lacks_sums(&round.flaw);
+        let is_void = lacks_part || lacks_sites || is_put_off;
+        let basis = Basis {
+            tick,
+            cut: if let (Source::Cut(cut), false) = (&round.source, is_void) {
+                Some(cut.clone())
+            } else {
+                None
+            },
+            flaw: scope.doubt(subject.index, self.rule(), tick).or(round.flaw.clone()).or(earlier_flaw),
+            is_void,
+            is_put_off,
+            // A site that has only just returned may be left out of past ticks at which it was there.
+            // A finding that is put off pages nobody, but a wait counts from it. See the plan `healing-links-put-off-a-wait`.
+            may_start_wait: !lacks_part
+                && round.flaw != Some(Reason::MissingSites)
+                && tick >= subject.watched_since.max(scope.away_since)
+                // One that is back from maintenance is in past ticks at which it did not count. A slow rule takes those all
+                // the same, or else each return would put its alerts off by all of `for`.
+                && (tick >= scope.returned() || subject.cadence.is_slow),
+            unjudged: self.past.cause(),
+            unheard: self.past.unheard(scope),
+            crowded: Vec::new(),
+        };
+        if round.is_of_all_keys {
+            self.extend_cover(now, &round, basis.flaw.clone());
+        }
+        if !matches!(round.source, Source::Past) {
+            if let Some(cover) =
+                self.cover.as_mut().filter(|cover| tick >= cover.tick && basis.flaw.is_some())
+            {
+                cover.flaw.clone_from(&basis.flaw);
+            }
+            match (&round.source, &mut self.latest) {
+                (_, Some(latest)) if tick < latest.tick => {}
+                (Source::Floors, Some(latest)) => latest.flaw = basis.flaw.clone().or(latest.flaw.take()),
+                (Source::Floors, None) => self.latest = Some(Basis { is_void: true, ..basis.clone() }),
+                _ => self.latest = Some(basis.clone()),
+            }
+        }
+        self.judge(round, &basis, scope);
+    }
+
+    /// Has the alerts take in a round's findings, with stand-ins for what those lack.
+    fn judge(&mut self, round: Round, basis: &Basis, scope: &Scope) {
+        let Self { subject, keys, prover, stand_ins, .. } = self;
+        let (rule, tick) = (&**subject.names.rule(), round.tick);
+        let at_hand = match &round.source {
+            Source::Cut(cut) => cut.inputs.iter().map(|inputs| inputs.site).collect(),
+            _ => scope.present.clone(),
+        };
+        let mut gaps = scope.gaps(subject.index, rule, tick);
+        // A cut that is judged again may be from before a site's gap began.
+        for inputs in basis.cut.iter().flat_map(|cut| &cut.inputs) {
+            let word = stand_ins
+                .of(inputs.site)
+                .map(|it| &it.word)
+                .filter(|word| word.log == inputs.log && tick <= word.tick);
+            gaps.extend(word.map(|word| (inputs.site, word.gaps.clone())));
+        }
+        let lack = |&site: &SiteId| match at_hand.binary_search(&site) {
+            Ok(_) => Some((site, Lack::Gaps(gaps.remove(&site)?))),
+            Err(_) if scope.excluded.binary_search(&site).is_ok() => None,
+            Err(_) => Some((site, Lack::Missing(scope.missing_since(site).unwrap_or(tick)))),
+        };
+        let lacks = BTreeMap::from_iter(scope.members.iter().filter_map(lack));
+        if !basis.is_void {
+            stand_ins.retain(|site, stand_in| lacks.contains_key(&site) || tick <= stand_in.word.tick);
+        }
+        let absent =
+            |(site, lack)| Absent::new(rule, tick, site, lack, scope.departure(site), stand_ins.of(site));
+        let part_of = |site| basis.cut.as_ref().map(|cut| prover.part_of(cut, site)).unwrap_or_default();
+        let (sites, lease_ticks) =
+            (lacks.into_iter().filter_map(absent).collect(), subject.lease_ms / TICK_MS);
+        let absences = Absences::new(rule, (tick, lease_ticks), sites, &at_hand, &part_of);
+        keys.take(round, basis, &absences, |slot| prover.id_of(slot));
+    }
+
+    /// A time with no round is a gap if it is longer than a failover, and a `for` could have run out in it.
+    fn note_gap(&mut self, round: &Round, scope: &Scope) {
+        let Self { subject, keys, past, .. } = self;
+        let for_ms = subject.names.rule().for_ms;
+        let usual = for_ms.min(subject.lease_ms).max(PROMISE_MS) / TICK_MS + subject.cadence.interval;
+        past.advance(round.tick, round.is_of_all_keys, scope, |last| {
+            let waits = keys.alerts().filter_map(|(_, watch)| watch.alert.state().pending_since());
+            for_ms > 0
+                && round.tick.since(last) > usual
+                && round.tick.since(waits.fold(last, Tick::min)) >= for_ms / TICK_MS
+        });
+    }
+
+    fn extend_cover(&mut self, now: Now, round: &Round, flaw: Option<Reason>) {
+        let (cadence, old) = (self.subject.cadence, self.cover.take());
+        let last = old.as_ref().map(|cover| cover.tick);
+        if last < Some(round.tick) {
+            // An earlier leader may have left calm keys open for as long as the sites keep their past.
+            let back = |ticks| (round.tick - ticks).max(self.subject.watched_since.min(round.tick));
+            self.keys
+                .advance(last.unwrap_or(cadence.judged_at(back(cadence.backlog_ticks()) - 1)), round.tick);
+            if last.is_none() {
+                self.keys.look_back(back(cadence.past * cadence.interval)..round.tick);
+            }
+        }
+        let is_news = round.is_fresh && (last < Some(round.tick) || round.has_other_sites);
+        self.cover = Some(Cover {
+            tick: round.tick.max(last.unwrap_or_default()),
+            cut: if let Source::Cut(cut) = &round.source { Some(cut.clone()) } else { None },
+            came_ms: old.as_ref().filter(|_| !is_news).map_or(now.steady_ms, |cover| cover.came_ms),
+            flaw,
+            crowded_site: round.unwatched,
+            first: old.map_or(Some(round.tick), |cover| cover.first),
+        });
+    }
+}

@@ -1,0 +1,83 @@
+//! Telling the store and clients what has changed for single keys.
+
+use super::Validity;
+use super::watch::Watch;
+use super::{Changes, Monitor, Prover, Scope, Slot, lacks_sums, stand_ins};
+use crate::timing::{BEAT_TICKS, PATIENCE_MS};
+use crate::{Now, Status, TICK_MS};
+
+/// The statuses wait no longer than this for a cut that is not void: the longest beat, and a query.
+const MAX_HOLD_MS: u64 = BEAT_TICKS * TICK_MS + 2 * PATIENCE_MS;
+
+/// So many keys of a storm may get their movers at each later cut.
+const EXPLAINED_LATE: usize = 1_024;
+
+impl<P: Prover + ?Sized> Monitor<P> {
+    /// Whether the statuses can wait for the next cut, if the last lacked a site's sums although nothing is in doubt.
+    ///
+    /// A site that has just returned may have no sums for the last judged tick, and that is no reason to be UNCERTAIN.
+    /// The old statuses stand meanwhile, for no longer than they would have.
+    /// See `neither_an_edit_of_the_fleet_nor_a_takeover_is_uncertain_after_a_sites_return`.
+    pub(super) fn can_wait(&self, now: Now) -> bool {
+        let has_time = |validity: Validity| now.unix_ms + PATIENCE_MS < validity.until_unix_ms;
+        self.doubt.is_none()
+            && self.held_since_ms.is_none_or(|since_ms| now.steady_ms < since_ms + MAX_HOLD_MS)
+            && self.summary.as_ref().is_none_or(|old| old.is_whole && self.validity.is_some_and(has_time))
+    }
+
+    /// Finds the movers of some keys that opened in a storm, when there was no time for that.
+    fn catch_up_on_movers(&mut self, scope: &Scope) {
+        let Some(cut) = self.latest.as_ref().and_then(|it| it.cut.as_ref()) else { return };
+        // A site that has left with no last word may be the one at fault.
+        let unheard = scope.missing.iter().filter(|site| self.stand_ins.of(**site).is_none());
+        let last_left = unheard.filter_map(|site| scope.missing_since(*site)).max();
+        let unexplained = |(slot, watch): (Slot, &Watch)| Some((slot, watch.unexplained(cut, last_left)?));
+        let mut due = Vec::from_iter(self.keys.watches().filter_map(unexplained).take(EXPLAINED_LATE));
+        let decisions = due.iter_mut().map(|(slot, decision)| (*slot, decision)).collect();
+        for (slot, blames) in self.prover.explain(decisions, scope) {
+            self.keys.watch(slot, None).alert.blame(blames);
+        }
+    }
+
+    pub(super) fn publish(&mut self, now: Now, scope: &Scope, changes: &mut Changes) {
+        if self.rule().is_keyed() && !stand_ins::fires_on_silence(self.rule()) {
+            self.catch_up_on_movers(scope);
+        }
+        let can_wait = self.can_wait(now);
+        let is_held = |watch: &Watch| can_wait && lacks_sums(&watch.flaw) && watch.last_cut().is_none();
+        let (names, mut statuses) = (&self.subject.names, Vec::new());
+        if self.doubt.is_some() && names.rule().is_keyed() {
+            self.keys.limit_lingering();
+        }
+        let mut opened = Vec::new();
+        for (slot, watch) in self.keys.watches_mut().filter(|(_, watch)| !is_held(watch)) {
+            opened.extend(watch.has_just_opened().then_some(slot));
+            if let Some(verdict) = watch.publish(names.rule(), self.blindness.as_ref(), scope) {
+                let is_certain = !matches!(verdict.status, Status::Uncertain { .. });
+                assert!(
+                    !is_certain || (self.doubt.is_none() && scope.missing.is_empty()),
+                    "a site is in doubt"
+                );
+                statuses.push((slot, verdict));
+            }
+        }
+        let decisions = statuses.iter_mut().filter_map(|(slot, it)| Some((*slot, it.status.decision_mut()?)));
+        let blames = self.prover.explain(decisions.collect(), scope);
+        for (slot, blames) in blames.into_iter().filter(|(slot, _)| opened.binary_search(slot).is_ok()) {
+            self.keys.watch(slot, None).alert.blame(blames);
+        }
+        let round = self.keys.round();
+        for (slot, watch) in self.keys.watches_mut().filter(|(_, watch)| !is_held(watch)) {
+            if let Some(state) = watch.take_state(names.rule(), round) {
+                changes.states.extend(names.id_of(self.prover.key(slot)).map(|id| (id, state)));
+            }
+        }
+        let named = statuses
+            .into_iter()
+            .filter_map(|(slot, status)| Some((names.id_of(self.prover.key(slot))?, status)));
+        changes.statuses.extend(named);
+        let is_held = can_wait && lacks_sums(&self.flaw());
+        self.held_since_ms = self.held_since_ms.or(Some(now.steady_ms)).filter(|_| is_held);
+        self.summarize(scope);
+    }
+}

@@ -1,0 +1,142 @@
+//! What all the keys of a monitor come to, and for how long its statuses may be served.
+
+use std::sync::Arc;
+
+use super::watch::Watch;
+use super::{Monitor, Prover, Scope, Slot, Summary, Validity};
+use crate::status::Gist;
+use crate::{Cut, Reason};
+
+impl<P: Prover + ?Sized> Monitor<P> {
+    /// Why the keys that are watched are not all SAFE or FIRING.
+    pub(super) fn flaw(&self) -> Option<Reason> {
+        // No wait starts on a round that is not whole, so a slow rule's calm keys cannot fire before the next.
+        let of_round =
+            self.cover.as_ref().filter(|_| !self.subject.cadence.is_slow).and_then(|it| it.flaw.as_ref());
+        let of_cut = self.latest.as_ref().and_then(|latest| latest.flaw.as_ref());
+        // A key that has been given up may never be cut again, and keeps the flaw of a doubt that is long over.
+        // See the plan `given-up-key-keeps-an-old-doubt`.
+        let has_room =
+            |(slot, watch): &(Slot, &Watch)| watch.crowded_site().is_none() && !self.keys.is_given_up(*slot);
+        let mut with_room = self.keys.alerts().filter(has_room);
+        self.doubt
+            .as_ref()
+            .or(of_round)
+            .or(of_cut)
+            .or_else(|| with_room.find_map(|(_, it)| it.flaw.as_ref()))
+            .cloned()
+    }
+
+    /// The `latest` cut, unless every key that is across is still open at it, and so may have recovered. Then it is the last cut
+    /// of one of those. See `a_grouped_rule_fires_only_on_a_cut_on_which_a_key_is_across`.
+    fn cut_with_a_key_across(&self, latest: Arc<Cut>, is_whole: bool) -> Arc<Cut> {
+        let across = || self.keys.alerts().filter(|(_, watch)| watch.shown.gist.is_some_and(Gist::is_across));
+        let tick = latest.tick.min(self.keys.round());
+        if !self.rule().is_keyed() || across().any(|(slot, _)| self.keys.settled_through(slot) >= tick) {
+            return latest;
+        }
+        // It must not undo the rule's last finding on an older cut.
+        let calm_at =
+            self.summary.as_ref().filter(|old| !old.firing).and_then(|old| Some(old.cut.as_ref()?.tick));
+        let cuts = across()
+            .filter(|(_, watch)| watch.flaw.is_none() == is_whole)
+            .filter_map(|(_, watch)| watch.cut());
+        cuts.filter(|cut| Some(cut.tick) > calm_at).max_by_key(|cut| cut.tick).cloned().unwrap_or(latest)
+    }
+
+    /// The `latest` cut, unless that lies between two rounds and ended a `keep_firing_for`. Only the keys whose waits ended
+    /// were looked at there. They were back at the round before too, and every other key was checked at that.
+    fn cut_with_no_key_across(&self, latest: Arc<Cut>) -> Arc<Cut> {
+        let fired_at = self.summary.as_ref().and_then(|old| Some(old.cut.as_ref()?.tick));
+        let will_do = |cut: &Arc<Cut>| {
+            self.rule().keep_firing_for_ms > 0
+                && fired_at <= Some(cut.tick)
+                && cut.tick < latest.tick
+                && (cut.fleet_version, &cut.excluded) == (latest.fleet_version, &latest.excluded)
+        };
+        let of_round =
+            self.cover.as_ref().filter(|cover| cover.flaw.is_none()).and_then(|cover| cover.cut.clone());
+        of_round.filter(will_do).unwrap_or(latest)
+    }
+
+    pub(super) fn summarize(&mut self, scope: &Scope) {
+        let shown = || self.keys.alerts().filter_map(|(_, watch)| watch.shown.gist);
+        let (fires, firing) = (shown().any(|gist| gist == Gist::Firing), shown().any(Gist::is_across));
+        let lacks_a_value = shown().any(Gist::has_no_value);
+        let (flaw, cut) = (self.flaw(), self.latest.as_ref().and_then(|latest| latest.cut.clone()));
+        let are_settled = self.cover.as_ref().is_some_and(|cover| self.keys.are_settled_at(cover.tick));
+        let crowded = self.cover.as_ref().and_then(|cover| cover.crowded_site);
+        let unwatched = crowded.or_else(|| Some(self.keys.unwatched().next()?.1));
+        self.unwatched = unwatched.or(self.unwatched.filter(|_| !are_settled));
+        let unconfirmed = || {
+            let mut unsettled =
+                self.keys.alerts().filter(|(_, it)| it.alert.must_recover() && !it.is_firing());
+            unsettled.find_map(|(_, it)| it.why_not_safe())
+        };
+        let reason = flaw.clone().or(self.blind_spot(scope).or_else(unconfirmed).filter(|_| !fires));
+        let has_basis = cut.is_some() || reason.is_some();
+        // In a storm some key is open at every moment, so the first statuses wait only for each to have had its turn.
+        let has_begun = (self.cover.as_mut())
+            .and_then(|cover| cover.first.take_if(|first| has_basis && self.keys.are_settled_at(*first)));
+        let is_settled = (are_settled && has_basis) || has_begun.is_some();
+        let has_all_at_hand = self.cover.as_ref().is_some_and(|it| it.flaw == self.doubt)
+            && !scope.is_filling(self.subject.index)
+            && !self.awaits_every_key();
+        if let Some(cut) =
+            cut.as_ref().filter(|_| are_settled && has_all_at_hand && scope.site_ahead().is_none())
+        {
+            self.past.settle(self.keys.round(), cut, scope);
+        }
+        // While keys are open, bad news goes out at once. The findings do not become whole until those keys are settled,
+        // since they may have been proved only over the sites that were at hand.
+        let is_urgent = |old: &Summary| match (old.is_whole, flaw.is_none()) {
+            (true, false) => true,
+            (false, true) => false,
+            // The end of its firing waits for the open keys' query, in a flood as at any other time. Calm keys would have no
+            // cut to be SAFE on meanwhile. See the plan `calm-key-is-doubted-as-its-rule-stops-firing`.
+            (true, true) if old.firing && !firing && self.blindness.is_none() && self.keys.all_fit() => false,
+            _ if reason.is_some() => firing || old.reason.is_none(),
+            _ => fires || (lacks_a_value && old.reason.is_none() && !old.firing),
+        };
+        let is_held = self.held_since_ms.is_some();
+        // A rule with no keys has no other to wait for. Its one key may be open again by the time that its cut comes.
+        let is_only_key =
+            !self.rule().is_keyed() && self.keys.alerts().all(|(_, it)| it.last_cut().is_some());
+        if !is_held && (is_settled || is_only_key || self.summary.as_ref().is_some_and(is_urgent)) {
+            // A key that is still open may be across at the latest cut, so bad news cannot say that none is. Whole findings
+            // keep the last cut that did. See the plan `own-finding-comes-before-its-keys`.
+            let is_known =
+                |cut: &Arc<Cut>| is_settled || is_only_key || firing || self.keys.are_settled_at(cut.tick);
+            let cut = cut.map(|latest| {
+                if firing {
+                    self.cut_with_a_key_across(latest, flaw.is_none())
+                } else {
+                    self.cut_with_no_key_across(latest)
+                }
+            });
+            let calm = self.summary.as_ref().filter(|old| flaw.is_none() && !old.firing);
+            let cut = cut.filter(is_known).or_else(|| calm?.cut.clone().filter(|_| !is_settled && !firing));
+            let cut = cut.filter(|cut| scope.can_date(cut));
+            let lacks_keys =
+                self.crowded_site(scope).is_some() || self.keys.alerts().any(|(_, it)| it.is_undecided());
+            let is_whole = flaw.is_none();
+            let has_unknown_alerts = self.keys.alerts().any(|(_, it)| it.alert.state().is_unknown());
+            self.summary = Some(Summary {
+                reason,
+                firing,
+                cut,
+                is_whole,
+                lacks_a_value,
+                lacks_keys,
+                has_unknown_alerts,
+            });
+        }
+        let Some(cover) = self.cover.as_ref().filter(|cover| cover.first.is_none()) else { return };
+        let of_keys =
+            self.keys.all_right_through(self.summary.as_ref().is_some_and(|summary| summary.is_whole));
+        let right_through = of_keys.map_or(cover.tick, |tick| tick.min(cover.tick));
+        let until_unix_ms = right_through.end_ms() + self.subject.cadence.deadline_ms;
+        let validity = Some(Validity { until_unix_ms, checked_through: cover.tick });
+        self.validity = if is_held { self.validity.min(validity) } else { validity };
+    }
+}

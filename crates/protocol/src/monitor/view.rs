@@ -1,0 +1,140 @@
+//! What the leader and the policy may look at.
+
+use std::sync::Arc;
+
+use safezone_rules::Rule;
+
+use super::past::Unjudged;
+use super::{Keys, Monitor, Names, Prover, Scope, Subject, Summary, Validity};
+use crate::cadence::Cadence;
+use crate::message::RuleIndex;
+use crate::status::Gist;
+use crate::timing::{CUT_DEADLINE_MS, PATIENCE_MS};
+use crate::{AlertId, Caveat, Cut, Reason, SiteId, TICK_MS, Tick};
+
+impl<P: Prover + ?Sized> Monitor<P> {
+    pub fn rule(&self) -> &Arc<Rule> {
+        self.subject.names.rule()
+    }
+
+    pub fn names(&self) -> &Names {
+        &self.subject.names
+    }
+
+    pub fn index(&self) -> RuleIndex {
+        self.subject.index
+    }
+
+    pub fn cadence(&self) -> Cadence {
+        self.subject.cadence
+    }
+
+    pub fn prover(&self) -> &P {
+        &self.prover
+    }
+
+    pub fn keys(&self) -> &Keys {
+        &self.keys
+    }
+
+    /// Whether the store has lost what became of its alerts, and they have yet to be judged with every site.
+    pub fn has_lost_its_past(&self) -> bool {
+        matches!(self.past.cause(), Some(Unjudged::Lost(_)))
+    }
+
+    /// The tick through which all its alerts have been judged.
+    pub fn watermark(&self) -> Option<Tick> {
+        let judged = self.past.watermark()?;
+        Some(self.keys.all_settled_through().map_or(judged, |tick| tick.min(judged)))
+    }
+
+    /// What its keys come to. Until that is known, none of its statuses is served.
+    pub fn summary(&self) -> Option<&Summary> {
+        self.summary.as_ref()
+    }
+
+    /// With none, its statuses may not be served.
+    pub fn validity(&self) -> Option<Validity> {
+        self.validity
+    }
+
+    /// When it started, on the steady clock, if it has yet to settle every key once.
+    pub fn starting_since_ms(&self) -> Option<u64> {
+        self.cover.as_ref().is_none_or(|cover| cover.first.is_some()).then_some(self.started_ms)
+    }
+
+    /// For how long open keys may wait for new lenders. A site that restarts meanwhile loses the tick at which a wait may
+    /// have begun, so only the first round of a new rule, in which nobody lends yet, waits for long.
+    /// See `a_storm_keeps_its_first_tick_although_a_new_lender_is_slow_and_another_site_restarts`.
+    pub fn patience_ms(&self) -> u64 {
+        let Subject { cadence, watched_since, .. } = self.subject;
+        let is_new = self.cover.as_ref().is_some_and(|cover| cover.tick <= cadence.next(watched_since));
+        if is_new { cadence.first_patience_ms() } else { PATIENCE_MS }
+    }
+
+    /// Whether some open key must be cut now.
+    pub fn has_due_keys(&self) -> bool {
+        self.cover.as_ref().is_some_and(|cover| self.keys.is_any_due_at(cover.tick))
+    }
+
+    /// Why a key that has no status of its own is not SAFE, if the findings are whole.
+    pub fn blind_spot(&self, scope: &Scope) -> Option<Reason> {
+        let past = self.may_hide_past_alerts().then_some(Reason::UnknownPast);
+        let crowded = self.crowded_site(scope).map(|site| Reason::Incomplete(site, Caveat::TooManyGroups));
+        self.blindness.clone().or(crowded).or(past)
+    }
+
+    /// A slow rule's calm keys are taken for SAFE after a round that lacked sites, since none can fire before the next. But
+    /// one may have fired already if the past is unknown. See `an_alert_whose_rule_is_applied_again_to_an_empty_store_is_not_safe`.
+    fn may_hide_past_alerts(&self) -> bool {
+        self.past.cause().is_some()
+            && self.rule().is_keyed()
+            && (self.awaits_every_key() || self.cover.as_ref().is_some_and(|cover| cover.flaw.is_some()))
+    }
+
+    /// Sites do not mention a key that only `recover_at` would keep firing. So after a restore they are told to state every
+    /// key, and only a round from after that order has reached them shows all that may have fired.
+    pub(super) fn awaits_every_key(&self) -> bool {
+        let is_early = |noticed: Tick| self.keys.round() <= noticed + CUT_DEADLINE_MS / TICK_MS;
+        self.rule().is_keyed()
+            && self.rule().recover_at.is_some()
+            && matches!(self.past.cause(), Some(Unjudged::Lost(noticed)) if is_early(noticed))
+    }
+
+    /// The site that is named for keys which are not watched.
+    pub fn crowded_site(&self, scope: &Scope) -> Option<SiteId> {
+        self.unwatched.or(scope.crowded_site(self.subject.index))
+    }
+
+    /// Why it is uncertain now, or why some of its keys are.
+    pub fn reason(&self, scope: &Scope) -> Option<Reason> {
+        match self.keys.alerts().next().filter(|_| !self.rule().is_keyed()) {
+            Some((_, only)) => only.reason(self.rule(), self.blindness.as_ref()),
+            None => self.summary.as_ref()?.reason.clone().or_else(|| self.blind_spot(scope)),
+        }
+    }
+
+    /// That reason, and those that it hides.
+    pub fn reasons(&self, scope: &Scope) -> impl Iterator<Item = Reason> {
+        let is_unknown = self.summary.as_ref().is_some_and(|summary| summary.has_unknown_alerts);
+        self.reason(scope)
+            .into_iter()
+            .chain(scope.reasons(self.subject.index))
+            .chain(is_unknown.then_some(Reason::UnknownPast))
+    }
+
+    /// The alerts that clients have been told are not SAFE.
+    pub fn unresolved(&self) -> impl Iterator<Item = AlertId> {
+        let unresolved =
+            self.keys.alerts().filter(|(_, watch)| watch.shown.gist.is_some_and(|gist| gist != Gist::Safe));
+        unresolved.filter_map(|(slot, _)| self.subject.names.id_of(self.prover.key(slot)))
+    }
+
+    /// Each alert's last cut, its sums, and whether they are whole.
+    pub fn last_cuts(&self) -> impl Iterator<Item = (AlertId, &Cut, &[i128], bool)> {
+        self.keys.alerts().filter_map(|(slot, watch)| {
+            let (cut, (_, sums)) = watch.cut().zip(watch.last_cut())?;
+            Some((self.subject.names.id_of(self.prover.key(slot))?, &**cut, sums, watch.flaw.is_none()))
+        })
+    }
+}
