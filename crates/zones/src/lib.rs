@@ -11,6 +11,7 @@ mod derive;
 mod expr;
 mod interval;
 mod judge;
+mod key_zones;
 mod smooth;
 mod statistic;
 #[cfg(test)]
@@ -21,6 +22,7 @@ use serde::{Deserialize, Serialize};
 
 pub use crate::default_zone::DefaultZone;
 pub use crate::expr::{Binary, Expr, Unary};
+pub use crate::key_zones::KeyZones;
 pub use crate::statistic::Statistic;
 pub use crate::zone::Zone;
 
@@ -192,6 +194,11 @@ impl Condition {
     /// `None` if the safe side is not convex, or if a window with no records can be across.
     pub fn default_zone(&self) -> Option<DefaultZone> {
         derive::default::zone(self)
+    }
+
+    /// The margins with which sites prove each key of a keyed rule. `None` if the safe side is not convex.
+    pub fn key_zones(&self) -> Option<KeyZones> {
+        KeyZones::of(self)
     }
 
     /// A zone that keeps the finding on `side`, whichever side `reference` is on.

@@ -2,11 +2,11 @@
 //!
 //! They are built around a reference of no records, so the builder's sums are a site's own.
 
-use super::{mix, quantile};
+use super::{mix, quantile, whole};
 use crate::builder::Builder;
 use crate::convex::{Convex, Linear};
 use crate::interval::Interval;
-use crate::{Binary, Condition, DefaultZone, Expr, Limit, Statistic};
+use crate::{Binary, Condition, DefaultZone, Expr, Limit, Statistic, Zone};
 
 /// A ratio's risk is the greater of two, and the second only keeps the denominator from being negative. With
 /// this weight it does not hide the first while the ratio is under a million times the limit.
@@ -17,22 +17,53 @@ const RAREST: f64 = 1e-9;
 const BEYOND_ANY_MEAN: f64 = 1e25;
 
 pub(crate) fn zone(condition: &Condition) -> Option<DefaultZone> {
-    let (statistic, limit) = (&condition.statistic, condition.limit.threshold());
-    let fires_above = matches!(condition.limit, Limit::Above(_));
+    calm(condition).filter(|zone| covers_no_records(&condition.statistic, zone)).map(DefaultZone)
+}
+
+/// Only a formula over totals reads the share. Its steps are all maxima, so its margin here is exact at 0.
+pub(crate) fn covers_no_records(statistic: &Statistic, zone: &Zone) -> bool {
+    statistic.is_per_record() || zone.margin(1.0, &vec![0; zone.dims]) >= 0.0
+}
+
+/// Its margin is 0 or more only where the value is not across the limit.
+fn calm(condition: &Condition) -> Option<Zone> {
+    not_across(&condition.statistic, condition.limit, false)
+}
+
+/// The same with a limit below a single total moved halfway to the first total that fires, so that one at the limit is inside.
+pub(crate) fn calm_with_whole_steps(condition: &Condition) -> Option<Zone> {
+    let goal = whole::goal(condition, &vec![0; condition.dims()], 0.0, true);
+    match (condition.limit, goal) {
+        (Limit::Below(_), Some(goal)) => not_across(&condition.statistic, Limit::Below(goal.limit), false),
+        _ => calm(condition),
+    }
+}
+
+/// Its margin is above 0 only where there is a value across the limit, given enough records.
+pub(crate) fn firing(condition: &Condition) -> Option<Zone> {
+    // The limit moves one step, so that rounding cannot carry a value onto it.
+    let mirrored = match condition.limit {
+        Limit::Above(limit) => Limit::Below(limit.next_up()),
+        Limit::Below(limit) => Limit::Above(limit.next_down()),
+    };
+    not_across(&condition.statistic, mirrored, true)
+}
+
+/// With `needs_value`, a margin above 0 also shows that there is a value.
+fn not_across(statistic: &Statistic, limit: Limit, needs_value: bool) -> Option<Zone> {
+    let (fires_above, limit) = (matches!(limit, Limit::Above(_)), limit.threshold());
     let no_records = vec![0; statistic.dims()];
     let mut zone = Builder::new(&no_records, statistic, 1.0);
-    let risk = match (statistic, fires_above) {
-        (Statistic::Mean { decimals }, _) => Formula { zone: &mut zone, decimals: &[*decimals] }.risk(
-            &Expr::Mean(0),
-            limit.into(),
-            fires_above,
-        )?,
+    let mut of_formula = |formula: &Expr, decimals: &[u32]| {
+        Formula { zone: &mut zone, decimals, needs_value }.risk(formula, limit.into(), fires_above)
+    };
+    let mut risk = match (statistic, fires_above) {
+        (Statistic::Mean { decimals }, _) => of_formula(&Expr::Mean(0), &[*decimals])?,
         (Statistic::Ratio { decimals }, _) => {
-            let ratio = Expr::Mean(0).binary(Binary::Div, Expr::Mean(1));
-            Formula { zone: &mut zone, decimals }.risk(&ratio, limit.into(), fires_above)?
+            of_formula(&Expr::Mean(0).binary(Binary::Div, Expr::Mean(1)), decimals)?
         }
         (Statistic::Expression { decimals, formula } | Statistic::Totals { decimals, formula, .. }, _) => {
-            Formula { zone: &mut zone, decimals }.risk(formula, limit.into(), fires_above)?
+            of_formula(formula, decimals)?
         }
         (Statistic::Quantile { fraction, bounds }, _) => {
             let surplus = quantile::surplus_below(&zone, limit, *fraction, bounds);
@@ -52,10 +83,13 @@ pub(crate) fn zone(condition: &Condition) -> Option<DefaultZone> {
         // The safe side of these is not convex, and no one convex part of it suits every group.
         _ => return None,
     };
-    let zone = zone.build(risk, BEYOND_ANY_MEAN);
-    // Only a formula over totals reads the share. Its steps are all maxima, so its margin here is exact at 0.
-    let covers_no_records = statistic.is_per_record() || zone.margin(1.0, &no_records) >= 0.0;
-    covers_no_records.then_some(DefaultZone(zone))
+    if let (Statistic::Totals { divisors, .. }, true) = (statistic, needs_value) {
+        for &index in divisors {
+            let empty = -zone.sum(index) * (DENOMINATOR_WEIGHT * (1.0 + limit.abs()));
+            risk = zone.max(risk, empty.into());
+        }
+    }
+    Some(zone.build(risk, BEYOND_ANY_MEAN))
 }
 
 /// `n (limit − variance)`.
@@ -67,6 +101,7 @@ fn low_variance(zone: &mut Builder, limit: Interval, decimals: u32) -> Convex {
 struct Formula<'a, 'b> {
     zone: &'a mut Builder<'b>,
     decimals: &'a [u32],
+    needs_value: bool,
 }
 
 impl Formula<'_, '_> {
@@ -93,7 +128,8 @@ impl Formula<'_, '_> {
             }
             // It fires only if both do, and if two risks add up to 0 or less then one of them is 0 or less.
             // In a burn rate the longer window has the larger sums, so the steadier of the two decides.
-            (Expr::Binary(Binary::Max | Binary::Min, a, b), _) => {
+            // The other may have no value.
+            (Expr::Binary(Binary::Max | Binary::Min, a, b), _) if !self.needs_value => {
                 let risks = [a, b].map(|operand| self.risk(operand, limit, fires_above));
                 risks.into_iter().flatten().reduce(|a, b| a + b)
             }

@@ -8,6 +8,7 @@ mod defaults;
 mod expressions;
 mod intervals;
 mod judging;
+mod keys;
 mod records;
 mod room;
 mod totals;

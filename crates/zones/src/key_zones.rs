@@ -1,0 +1,142 @@
+//! The three margins of a keyed rule. They need no reference, so they cover a key that nobody has heard of.
+//!
+//! For a limit θ on errors e over n requests, with `min_records` m, they are `θn − e` (calm), `0.6 θn − e` (tilted) and
+//! `e − θn` (firing). A key fires only with n ≥ m, so its tilted margin may be as low as `−0.4 θm`: that is the slack.
+
+use crate::derive::default;
+use crate::{Condition, Statistic, Zone};
+
+/// The tilt takes this part of what a harmless record adds to the calm margin, where bad records are rare…
+const RARE_TILT: f64 = 0.4;
+/// …and this part where a healthy key may be at most of its limit, as with a mean latency.
+const COMMON_TILT: f64 = 0.1;
+/// Bad records are rare if one of them outweighs this many harmless ones.
+const RARE_ONE_IN: f64 = 4.0;
+/// Floors are whole units, so less slack than this would not pay for the debts that a tilt makes.
+const LEAST_SLACK: f64 = 2.0;
+/// A limit on a total is at most this many units.
+const MOST_UNITS: f64 = 65_536.0;
+/// A unit is off by this part, so that rounding does not take a margin of whole records to the next floor.
+const NUDGE: f64 = 1e-9;
+
+/// Lower bounds on concave, homogeneous functions of a share and one key's sums, in units of about one bad record.
+///
+/// Split a key's sums into parts, and give each a share, so that the shares add up to 1. The key is:
+///
+/// - not across, if the calm margins add up to 0 or more;
+/// - not across, if the tilted margins and the [slack](Self::slack) add up to 0 or more;
+/// - across, if the firing margins add up to more than 0, and it has [enough records](Self::least_records).
+///
+/// Only a formula over totals reads the share. No margin is NaN.
+#[derive(Clone, Debug)]
+pub struct KeyZones {
+    calm: Zone,
+    firing: Option<Zone>,
+    unit: f64,
+    /// In units for each record. Times `least_records`, it is no less than `slack`.
+    tilt: f64,
+    slack: f64,
+    counted_dims: usize,
+    least_records: u64,
+    needs_witness: bool,
+}
+
+impl KeyZones {
+    pub(crate) fn of(condition: &Condition) -> Option<Self> {
+        let (statistic, least_records) = (&condition.statistic, condition.least_records());
+        let calm = default::calm_with_whole_steps(condition)?;
+        let needs_witness = !default::covers_no_records(statistic, &calm);
+        let (bad, harmless) = record_weights(statistic, &calm);
+        let whole = if statistic.is_per_record() { 0.0 } else { calm.margin(1.0, &vec![0; calm.dims]) };
+        let unit = bad.max(whole.abs() / MOST_UNITS) * if needs_witness { 1.0 - NUDGE } else { 1.0 + NUDGE };
+        let unit = if unit.is_normal() { unit } else { 1.0 };
+        let part = if harmless * RARE_ONE_IN <= bad { RARE_TILT } else { COMMON_TILT };
+        let slack = (part * harmless / unit * least_records as f64).round().min(MOST_UNITS * MOST_UNITS);
+        let slack = if part * harmless > 0.0 && slack >= LEAST_SLACK && !needs_witness { slack } else { 0.0 };
+        Some(Self {
+            calm,
+            // Whether a silent key is still remembered does not show in any margin.
+            firing: default::firing(condition).filter(|_| !needs_witness),
+            unit,
+            tilt: if slack > 0.0 { (slack / (least_records as f64).next_down()).next_up() } else { 0.0 },
+            slack,
+            counted_dims: statistic.counted_dims(),
+            least_records,
+            needs_witness,
+        })
+    }
+
+    /// How far the sums are from firing. With no records it is not negative, unless the rule
+    /// [needs a witness](Self::needs_witness) and the share is above 0.
+    #[inline]
+    pub fn calm(&self, share: f64, sums: &[i128]) -> f64 {
+        let margin = self.in_units(&self.calm, share, sums);
+        let is_empty = || sums.len() == self.calm.dims && sums.iter().all(|sum| *sum == 0);
+        // The function is 0 or more there. Rounding must not hide that.
+        if margin < 0.0 && (share == 0.0 || !self.needs_witness) && is_empty() { 0.0 } else { margin }
+    }
+
+    /// The calm margin, less a little for each record.
+    #[inline]
+    pub fn tilted(&self, share: f64, sums: &[i128]) -> f64 {
+        let calm = self.calm(share, sums);
+        let records = sums.iter().take(self.counted_dims).fold(0, |all: i128, sum| all.saturating_add(*sum));
+        if self.tilt == 0.0 || records <= 0 {
+            return calm;
+        }
+        (calm - (self.tilt * (records as f64).next_up()).next_up()).next_down()
+    }
+
+    /// How far the sums are from recovering. It is −∞ unless the rule [can fire](Self::can_fire) on floors.
+    #[inline]
+    pub fn firing(&self, share: f64, sums: &[i128]) -> f64 {
+        self.firing.as_ref().map_or(f64::NEG_INFINITY, |zone| self.in_units(zone, share, sums))
+    }
+
+    /// What `min_records` adds to the tilted margins of a key. It counts once, however many sites there are.
+    #[expect(clippy::cast_possible_truncation, reason = "it is whole, and at most 2^32")]
+    pub fn slack(&self) -> i64 {
+        self.slack as i64
+    }
+
+    /// With fewer records a key is not across.
+    pub fn least_records(&self) -> u64 {
+        self.least_records
+    }
+
+    /// Whether firing margins can prove anything.
+    pub fn can_fire(&self) -> bool {
+        self.firing.is_some()
+    }
+
+    /// Whether a key with no records has a negative margin, as with `count()` and `below`. Sites then take a share of 0.
+    /// One whose own sums are calm with a share of 1 is a witness: it proves the key while no other site has a debt.
+    pub fn needs_witness(&self) -> bool {
+        self.needs_witness
+    }
+
+    #[inline]
+    fn in_units(&self, zone: &Zone, share: f64, sums: &[i128]) -> f64 {
+        let margin = zone.margin(share, sums);
+        if margin == 0.0 { 0.0 } else { (margin / self.unit).next_down() }
+    }
+}
+
+/// About what a bad record takes from the margin, and what a harmless one adds. They only tune the zones.
+fn record_weights(statistic: &Statistic, calm: &Zone) -> (f64, f64) {
+    let ones = vec![1; calm.dims];
+    let slope = |index: usize| {
+        let mut more = ones.clone();
+        more[index] += 1;
+        calm.margin(0.0, &more) - calm.margin(0.0, &ones)
+    };
+    let slopes = (0..calm.dims).map(slope);
+    let (gain, loss) = slopes.fold((0.0, 0.0), |(gain, loss): (f64, f64), it| (gain.max(it), loss.max(-it)));
+    match statistic {
+        Statistic::Quantile { .. } => (1.0, gain),
+        Statistic::Entropy { .. } | Statistic::Herfindahl { .. } | Statistic::Divergence { .. } => (1.0, 0.0),
+        Statistic::Variance { .. } | Statistic::StdDev { .. } => (gain.max(loss), 0.0),
+        // Where successes are counted, a harmless record adds to both sums.
+        _ => (gain.max(loss), if gain < loss { gain } else { gain - loss }),
+    }
+}
