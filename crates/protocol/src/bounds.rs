@@ -17,10 +17,21 @@ pub struct Bounds {
     /// About the bytes of changes and states in one commit, which all rules share, if each were stored whole. That is some
     /// 12,000 keys, which one record holds in columns.
     pub commit_bytes: usize,
+    /// The bits of a key's id that make its bucket. With few, many keys share one.
+    pub bucket_bits: u8,
+    /// Whether keyed rules are proved from a ledger.
+    pub ledger: bool,
 }
 
 impl Default for Bounds {
     fn default() -> Self {
-        Self { sums: 32_000_000, key_numbers: 16_000_000, report_bytes: 4 << 20, commit_bytes: 2 << 20 }
+        Self {
+            sums: 32_000_000,
+            key_numbers: 16_000_000,
+            report_bytes: 4 << 20,
+            commit_bytes: 2 << 20,
+            bucket_bits: 26,
+            ledger: false,
+        }
     }
 }

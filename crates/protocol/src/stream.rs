@@ -113,6 +113,11 @@ impl Stream {
         self.received
     }
 
+    /// How many bytes the other end is known to have written.
+    pub fn announced(&self) -> u64 {
+        self.announced
+    }
+
     /// How many bytes have been written and not acknowledged.
     pub fn unacked(&self) -> u64 {
         self.outgoing.len() as u64

@@ -52,6 +52,9 @@ pub struct Terms {
     pub interval: u64,
     /// The tick of the first update. A site that is several judged ticks past it starts at its latest.
     pub from: Tick,
+    /// Whether the site pushes every key, whatever the directives say. What it states without a word is then `Pushes` with
+    /// no rows. It is set for a rule with no zones, and in a storm.
+    pub pushes_all: bool,
 }
 
 /// The part of a report that is about one such rule. Every report that is `complete` has it, even with no bytes.

@@ -93,7 +93,7 @@ pub enum Statement {
 }
 
 impl Statement {
-    /// What a site states without a word, if the rule has zones. If it has none, that is `Pushes` with no rows.
+    /// What a site states without a word, unless it [pushes every key](super::Terms::pushes_all).
     pub const NO_DEBT: Self = Self::Owes { key: None, floor: 0 };
 
     /// Its kind.
