@@ -8,7 +8,7 @@ targets=${*:2}
 targets=${targets:-$(cargo fuzz list --fuzz-dir .)}
 samples=../crates/ingest/tests/samples
 
-mkdir -p corpus/{arrow,checkpoint,config,expression,gzip,json,log,log_format,otlp,wire}
+mkdir -p corpus/{arrow,checkpoint,config,expression,gzip,json,ledger,log,log_format,otlp,wire}
 cp $samples/*.arrows corpus/arrow
 cp $samples/otlp.* corpus/otlp
 cp $samples/records.* corpus/json

@@ -1,0 +1,83 @@
+//! A binary arithmetic coder with no carry. It uses only integers, so every machine gives the same bytes.
+
+/// A chance is a number of parts in 2 to this power.
+pub const CHANCE_BITS: u32 = 16;
+
+/// An even chance.
+pub const EVEN: u16 = 1 << (CHANCE_BITS - 1);
+
+/// Nothing is taken to be surer than this, so a byte holds at most 11,400 decisions.
+const LEAST_CHANCE: u16 = 32;
+
+/// A reader looks this many bytes beyond those that the writer had written at the same decision.
+const LOOKAHEAD: usize = 8;
+
+/// Writes decisions, or reads them.
+pub struct Arithmetic<'a> {
+    /// The bytes that are not yet settled, as a fraction, lie from `low` to `high`. Their first bytes differ.
+    low: u64,
+    high: u64,
+    end: End<'a>,
+}
+
+enum End<'a> {
+    Writer(Vec<u8>),
+    /// `next` holds the last of the `taken` bytes. Those beyond the end are zeros.
+    Reader {
+        bytes: &'a [u8],
+        taken: usize,
+        next: u64,
+    },
+}
+
+impl<'a> Arithmetic<'a> {
+    pub fn writer() -> Self {
+        Self { low: 0, high: u64::MAX, end: End::Writer(Vec::new()) }
+    }
+
+    pub fn reader(bytes: &'a [u8]) -> Self {
+        let next = u64::from_be_bytes(std::array::from_fn(|at| bytes.get(at).copied().unwrap_or(0)));
+        Self { low: 0, high: u64::MAX, end: End::Reader { bytes, taken: LOOKAHEAD, next } }
+    }
+
+    /// A writer writes `yes` and returns it. A reader ignores it, and returns what was written.
+    #[inline]
+    pub fn decide(&mut self, chance_of_yes: u16, yes: bool) -> bool {
+        let chance = chance_of_yes.clamp(LEAST_CHANCE, LEAST_CHANCE.wrapping_neg());
+        let middle = self.low + ((self.high - self.low) >> CHANCE_BITS) * u64::from(chance);
+        let yes = match self.end {
+            End::Writer(_) => yes,
+            End::Reader { next, .. } => next <= middle,
+        };
+        (self.low, self.high) = if yes { (self.low, middle) } else { (middle + 1, self.high) };
+        while (self.low ^ self.high) >> 56 == 0 {
+            match &mut self.end {
+                End::Writer(bytes) => bytes.push(self.low.to_be_bytes()[0]),
+                End::Reader { bytes, taken, next } => {
+                    *next = *next << 8 | u64::from(bytes.get(*taken).copied().unwrap_or(0));
+                    *taken += 1;
+                }
+            }
+            (self.low, self.high) = (self.low << 8, self.high << 8 | 0xff);
+        }
+        yes
+    }
+
+    /// How many bytes a reader has beyond those that a writer would give for the decisions so far. It is negative once
+    /// the reader is making decisions up, and always 0 for a writer.
+    pub fn surplus(&self) -> isize {
+        match self.end {
+            End::Writer(_) => 0,
+            End::Reader { bytes, taken, .. } => {
+                (bytes.len() + LOOKAHEAD - 1).wrapping_sub(taken).cast_signed()
+            }
+        }
+    }
+
+    /// What a writer has written. It is never empty.
+    pub fn finish(self) -> Vec<u8> {
+        let End::Writer(mut bytes) = self.end else { return Vec::new() };
+        bytes.push(self.low.to_be_bytes()[0] + 1);
+        bytes
+    }
+}

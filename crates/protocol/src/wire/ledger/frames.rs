@@ -1,0 +1,194 @@
+//! What a site writes to a stream.
+
+use std::collections::VecDeque;
+
+use super::Shape;
+use super::coder::{Coder, Topic};
+use super::held::{CLASSES, Held};
+use super::requests::names;
+use super::statement::{Cell, Occasion};
+use super::window::Windows;
+use crate::Tick;
+use crate::message::ledger::{Answer, Bucket, Frame, Mode, Reply, Request, Statement, Update};
+use crate::wire::WireError;
+
+const UNASKED: WireError = WireError("a frame answers no request");
+
+const UPDATE: u8 = 0;
+const REPLY: u8 = 1;
+const ANSWER: u8 = 2;
+
+type Change = (Bucket, Statement);
+
+/// What earlier frames and requests tell of the next frame.
+#[derive(Clone, Debug)]
+pub struct Frames {
+    shape: Shape,
+    held: Held,
+    /// Those that have not been answered, the oldest first. An answer need not name their buckets again.
+    directions: VecDeque<Vec<(Bucket, Mode)>>,
+    queries: VecDeque<Vec<Bucket>>,
+    kind: u8,
+    tick: u64,
+    size: u64,
+    windows: Windows,
+    name: Vec<u8>,
+}
+
+impl Frames {
+    pub fn new(shape: Shape) -> Self {
+        Self {
+            shape,
+            held: Held::default(),
+            directions: VecDeque::new(),
+            queries: VecDeque::new(),
+            kind: UPDATE,
+            tick: 0,
+            size: 0,
+            windows: Windows::default(),
+            name: Vec::new(),
+        }
+    }
+
+    pub fn expect_answer_to(&mut self, request: &Request) {
+        match request {
+            Request::Direct(direction) => self.directions.push_back(direction.directives.clone()),
+            Request::Query { buckets, .. } => self.queries.push_back(buckets.clone()),
+            Request::Reserve(_) => {}
+        }
+    }
+
+    pub fn code(&mut self, coder: &mut Coder<'_>, frame: &Frame) -> Result<Frame, WireError> {
+        let (no_reply, no_answer) = (Reply::default(), Answer::default());
+        let (kind, update, reply, answer) = match frame {
+            Frame::Update(update) => (UPDATE, update, &no_reply, &no_answer),
+            Frame::Reply(reply) => (REPLY, &reply.update, reply, &no_answer),
+            Frame::Answer(answer) => (ANSWER, &no_reply.update, &no_reply, answer),
+        };
+        self.kind = coder.symbol(Topic::Kind.given([self.kind.into()]), 2, kind);
+        match self.kind {
+            UPDATE => self.update(coder, &[], update).map(Frame::Update),
+            REPLY => self.reply(coder, reply, &no_answer).map(Frame::Reply),
+            ANSWER => {
+                let buckets = self.queries.pop_front().ok_or(UNASKED)?;
+                self.answer(coder, &buckets, answer).map(Frame::Answer)
+            }
+            _ => Err(WireError("an unknown kind of frame")),
+        }
+    }
+
+    fn reply(&mut self, coder: &mut Coder<'_>, reply: &Reply, blank: &Answer) -> Result<Reply, WireError> {
+        let directives = self.directions.pop_front().ok_or(UNASKED)?;
+        let update = self.update(coder, &directives, &reply.update)?;
+        let buckets = Vec::from_iter(directives.iter().map(|(bucket, _)| *bucket));
+        let earlier = coder.list(Topic::Count.given([0]), &reply.earlier, |coder, answer| {
+            self.answer(coder, &buckets, answer.unwrap_or(blank))
+        })?;
+        if earlier.len() > Reply::MAX_EARLIER {
+            return Err(WireError("a reply speaks of too many ticks"));
+        }
+        Ok(Reply { update, earlier, names: names(coder, &mut self.name, &reply.names)? })
+    }
+
+    fn answer(
+        &mut self,
+        coder: &mut Coder<'_>,
+        buckets: &[Bucket],
+        answer: &Answer,
+    ) -> Result<Answer, WireError> {
+        let tick = self.tick(coder, answer.tick)?;
+        let window = self.windows.code(coder, self.kind.into(), &answer.window)?;
+        let rows = buckets.iter().enumerate().map(|(at, &bucket)| {
+            let given = Statement::Pushes(answer.rows.get(at).cloned().unwrap_or_default());
+            match self.cell(bucket).code(coder, Occasion::Queried, &given)? {
+                Statement::Pushes(rows) => Ok(rows),
+                _ => Err(WireError("an answer has no sums")),
+            }
+        });
+        Ok(Answer { tick, window, rows: rows.collect::<Result<_, _>>()? })
+    }
+
+    fn update(
+        &mut self,
+        coder: &mut Coder<'_>,
+        directives: &[(Bucket, Mode)],
+        update: &Update,
+    ) -> Result<Update, WireError> {
+        let tick = self.tick(coder, update.tick)?;
+        let window = self.windows.code(coder, self.kind.into(), &update.window)?;
+        let again = coder.flag(Topic::Flag.given([self.kind.into()]), update.again);
+        let size = coder.after(Topic::Size.given([]), &mut self.size, update.size.into())?;
+        let size = size.try_into().map_err(|_| WireError("a site's size is out of range"))?;
+        let changes = self.changes(coder, directives, &update.changes)?;
+        for (bucket, statement) in &changes {
+            self.held.set(*bucket, statement, self.shape.dims)?;
+        }
+        Ok(Update { tick, window, again, size, changes })
+    }
+
+    /// A bucket that had a directive is not named. One that is held is named by its place, and any other in full.
+    fn changes(
+        &self,
+        coder: &mut Coder<'_>,
+        directives: &[(Bucket, Mode)],
+        changes: &[Change],
+    ) -> Result<Vec<Change>, WireError> {
+        let (mut directed, mut new) = (Vec::new(), Vec::new());
+        let mut held = [const { Vec::new() }; CLASSES];
+        for (bucket, statement) in changes {
+            if directives.get(directed.len()).is_some_and(|(next, _)| next == bucket) {
+                directed.push(statement);
+            } else if let Some(place) = self.held.place(*bucket) {
+                held[usize::from(place.class)].push((place.slot, statement));
+            } else {
+                new.push((*bucket, statement));
+            }
+        }
+        let (mut read, blank) = (Vec::with_capacity(changes.len()), Statement::NO_DEBT);
+        for (at, &(bucket, mode)) in directives.iter().enumerate() {
+            let given = directed.get(at).copied().unwrap_or(&blank);
+            read.push((bucket, self.cell(bucket).code(coder, Occasion::Directed(mode), given)?));
+        }
+        for (class, given) in (0..).zip(&mut held) {
+            given.sort_unstable_by_key(|(slot, _)| *slot);
+            let cells = self.held.class(class);
+            for (slot, given) in self.some_of(coder, class, cells.len() as u64, given, &blank)? {
+                let (bucket, old) = &cells[slot as usize];
+                let cell = Cell { shape: self.shape, bucket: *bucket, old };
+                read.push((*bucket, cell.code(coder, Occasion::Unasked, given)?));
+            }
+        }
+        for (bucket, given) in self.some_of(coder, u8::MAX, self.shape.buckets(), &new, &blank)? {
+            let cell = Cell { shape: self.shape, bucket, old: &blank };
+            read.push((bucket, cell.code(coder, Occasion::Unasked, given)?));
+        }
+        read.sort_unstable_by_key(|(bucket, _)| *bucket);
+        let is_each_once = read.is_sorted_by(|(before, _), (after, _)| before < after);
+        is_each_once.then_some(read).ok_or(WireError("a bucket is listed twice"))
+    }
+
+    /// Which numbers below `range` have a change, each with what a writer has for it.
+    fn some_of<'a>(
+        &self,
+        coder: &mut Coder<'_>,
+        class: u8,
+        range: u64,
+        given: &'a [(u32, &'a Statement)],
+        blank: &'a Statement,
+    ) -> Result<impl Iterator<Item = (u32, &'a Statement)> + use<'a>, WireError> {
+        let context = Topic::Count.given([1 + u32::from(self.kind), class.into()]);
+        let numbers =
+            coder.subset(context, range, &Vec::from_iter(given.iter().map(|(number, _)| *number)))?;
+        let statements = given.iter().map(|(_, statement)| *statement).chain(std::iter::repeat(blank));
+        Ok(numbers.into_iter().zip(statements))
+    }
+
+    fn cell(&self, bucket: Bucket) -> Cell<'_> {
+        static UNSTATED: Statement = Statement::NO_DEBT;
+        Cell { shape: self.shape, bucket, old: self.held.get(bucket).unwrap_or(&UNSTATED) }
+    }
+
+    fn tick(&mut self, coder: &mut Coder<'_>, tick: Tick) -> Result<Tick, WireError> {
+        coder.after(Topic::Tick.given([self.kind.into()]), &mut self.tick, tick.0).map(Tick)
+    }
+}

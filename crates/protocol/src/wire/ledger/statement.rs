@@ -1,0 +1,242 @@
+//! One statement, given the one that it replaces.
+
+use smallvec::SmallVec;
+
+use super::Shape;
+use super::coder::{Coder, OUT_OF_RANGE, Topic};
+use crate::message::ledger::{Bucket, KeyId, Mode, Rows, Statement};
+use crate::wire::WireError;
+use crate::wire::bits::digits;
+
+/// Sums beyond this many share their chances.
+const DIMS_TOLD_APART: u32 = 8;
+
+/// Why a statement is sent.
+#[derive(Clone, Copy)]
+pub enum Occasion {
+    Unasked,
+    Directed(Mode),
+    Queried,
+}
+
+/// What both ends know before a statement comes.
+#[derive(Clone, Copy)]
+pub struct Cell<'a> {
+    pub shape: Shape,
+    pub bucket: Bucket,
+    pub old: &'a Statement,
+}
+
+/// The kinds of statement that are told apart on the wire.
+mod kind {
+    pub const NO_DEBT: u8 = 0;
+    pub const UNNAMED_DEBT: u8 = 1;
+    pub const DEBT: u8 = 2;
+    pub const LENDS: u8 = 3;
+    pub const FIRES: u8 = 4;
+    pub const NO_ROW: u8 = 5;
+    pub const ONE_ROW: u8 = 6;
+    pub const ROWS: u8 = 7;
+}
+
+impl Cell<'_> {
+    pub fn code(
+        self,
+        coder: &mut Coder<'_>,
+        occasion: Occasion,
+        new: &Statement,
+    ) -> Result<Statement, WireError> {
+        coder.spend(size_of::<(Bucket, Statement)>())?;
+        let occasion = match occasion {
+            Occasion::Directed(mode) => mode as u32,
+            Occasion::Unasked => 4,
+            Occasion::Queried => 5,
+        };
+        let size = self.old_count().map_or(u32::from(self.old_floor() < -1), |count| digits(count).min(2));
+        let context = Topic::Statement.given([self.kind(self.old).into(), occasion, size]);
+        let kind = coder.symbol(context, 3, self.kind(new));
+        let (key, floor) = (key_of(new).unwrap_or(0), floor_of(new));
+        Ok(match kind {
+            kind::NO_DEBT => Statement::NO_DEBT,
+            kind::UNNAMED_DEBT | kind::DEBT => {
+                let key = (kind == kind::DEBT).then(|| self.key(coder, key).0);
+                let floor = self.floor(coder, kind, floor)?;
+                (floor <= 0).then_some(Statement::Owes { key, floor }).ok_or(OUT_OF_RANGE)?
+            }
+            kind::LENDS => {
+                Statement::Lends { key: self.key(coder, key).0, floor: self.floor(coder, kind, floor)? }
+            }
+            kind::FIRES => Statement::Fires {
+                key: self.key(coder, key).0,
+                floor: self.floor(coder, kind, floor)?,
+                records: self.records(coder, records_of(new))?,
+            },
+            _ => Statement::Pushes(self.rows(coder, kind, new)?),
+        })
+    }
+
+    fn kind(self, statement: &Statement) -> u8 {
+        match statement {
+            Statement::Owes { key: None, floor: 0 } => kind::NO_DEBT,
+            Statement::Owes { key: None, .. } => kind::UNNAMED_DEBT,
+            Statement::Owes { .. } => kind::DEBT,
+            Statement::Lends { .. } => kind::LENDS,
+            Statement::Fires { .. } => kind::FIRES,
+            Statement::Pushes(rows) => match rows.iter(self.shape.dims).len() {
+                0 => kind::NO_ROW,
+                1 => kind::ONE_ROW,
+                _ => kind::ROWS,
+            },
+        }
+    }
+
+    fn old_floor(self) -> i64 {
+        floor_of(self.old)
+    }
+
+    fn old_rows(&self) -> impl Iterator<Item = (KeyId, &[i128])> {
+        rows_of(self.old, self.shape.dims)
+    }
+
+    /// The first sum of the first row that was pushed, which is a count of records.
+    fn old_count(self) -> Option<u128> {
+        Some(self.old_rows().next()?.1.first()?.unsigned_abs())
+    }
+
+    /// An id, which costs its bits only if the old statement lacks it. With it comes which old row was that key's.
+    #[expect(clippy::cast_possible_truncation, reason = "it has fewer bits than an id")]
+    fn key(self, coder: &mut Coder<'_>, key: KeyId) -> (KeyId, Option<usize>) {
+        let known = key_of(self.old).into_iter().chain(self.old_rows().map(|(key, _)| key));
+        for (at, old) in known.enumerate() {
+            if coder.flag(Topic::Key.given([u32::from(at > 0)]), key == old) {
+                return (old, Some(at));
+            }
+        }
+        let hashing = self.shape.hashing;
+        (hashing.ids(self.bucket).start() | coder.bits(hashing.rest_bits(), key.into()) as KeyId, None)
+    }
+
+    /// A floor is nearly always on a rung, and near the old one or in proportion to the old count.
+    fn floor(self, coder: &mut Coder<'_>, kind: u8, floor: i64) -> Result<i64, WireError> {
+        let context = Topic::Floor.given([0, 0]);
+        if !coder.flag(context.part(3), from_rung(rung(floor)) == Some(floor)) {
+            return coder.signed(context, 0, floor.into()).try_into().map_err(|_| OUT_OF_RANGE);
+        }
+        let from = rung(self.old_floor());
+        let circumstance = match self.old_count() {
+            Some(count) => 64 + digits(count).min(24),
+            None => (from.clamp(-12, 16) + 12).unsigned_abs(),
+        };
+        let change =
+            coder.signed(Topic::Floor.given([kind.into(), circumstance]), 0, (rung(floor) - from).into());
+        i32::try_from(change).ok().and_then(|change| from_rung(from.checked_add(change)?)).ok_or(OUT_OF_RANGE)
+    }
+
+    fn records(self, coder: &mut Coder<'_>, records: u64) -> Result<u64, WireError> {
+        let old = self.old_count().map_or(records_of(self.old).into(), |count| count / 3 * 2);
+        let context = Topic::Records.given([self.old_count().is_some().into(), digits(old).min(12)]);
+        let change = coder.signed(context, digits(old) / 2, i128::from(records).wrapping_sub_unsigned(old));
+        change.wrapping_add_unsigned(old).try_into().map_err(|_| OUT_OF_RANGE)
+    }
+
+    fn rows(self, coder: &mut Coder<'_>, kind: u8, new: &Statement) -> Result<Rows, WireError> {
+        let dims = self.shape.dims;
+        let count = match kind {
+            kind::NO_ROW => return Ok(Rows::default()),
+            kind::ONE_ROW => 1,
+            _ => coder.count(Topic::Key.given([2]), rows_of(new, dims).count())?,
+        };
+        let (mut given, mut rows) =
+            (rows_of(new, dims), SmallVec::<[(KeyId, SmallVec<[i128; 4]>); 1]>::new());
+        for _ in 0..count {
+            // Each row is compared with every old one, which is paid for as if it took memory.
+            coder.spend(size_of::<i128>() * (8 + 2 * dims + self.old_rows().count()))?;
+            let (key, sums) = given.next().unwrap_or_default();
+            let (key, place) = self.key(coder, key);
+            if rows.last().is_some_and(|(last, _)| *last >= key) {
+                return Err(WireError("a bucket's rows are out of order"));
+            }
+            let old = place.and_then(|place| self.old_rows().nth(place)).map(|(_, sums)| sums);
+            let sums =
+                if let Some(old) = old { changed_sums(coder, old, sums) } else { self.sums(coder, sums) };
+            rows.push((key, sums));
+        }
+        Ok(rows.into_iter().collect())
+    }
+
+    /// Sums with none before them. An old floor hints at their size, and the first of them at the others.
+    fn sums(self, coder: &mut Coder<'_>, sums: &[i128]) -> SmallVec<[i128; 4]> {
+        let floor = self.old_floor();
+        let hint = match self.old {
+            Statement::Pushes(_) => 0,
+            _ if floor < 0 => 8 + digits(floor.unsigned_abs().into()).min(4),
+            _ => 1 + digits(floor.unsigned_abs().into()).min(7),
+        };
+        let mut read = SmallVec::<[i128; 4]>::new();
+        for (dim, at) in (0..).zip(0..self.shape.dims) {
+            let size = read.first().map_or(0, |count| digits(count.unsigned_abs()).min(12));
+            let hint = if dim == 0 { hint } else { (floor < 0).into() };
+            let context = Topic::Sum.given([DIMS_TOLD_APART.min(dim), hint, size]);
+            read.push(coder.signed(context, 0, sums.get(at).copied().unwrap_or(0)));
+        }
+        read
+    }
+}
+
+/// Sums after earlier ones. The others are expected to keep their proportion to the first.
+fn changed_sums(coder: &mut Coder<'_>, old: &[i128], new: &[i128]) -> SmallVec<[i128; 4]> {
+    let mut read = SmallVec::<[i128; 4]>::new();
+    for ((dim, at), &before) in (0..).zip(0..).zip(old) {
+        let counted = read.first().map(|count| count.wrapping_sub(old[0]));
+        let in_proportion = counted.filter(|_| before != 0).and_then(|counted| {
+            let twice = counted.checked_mul(before)?.checked_mul(2)?.checked_div(old[0])?;
+            Some(twice - twice / 2)
+        });
+        let expected = before.wrapping_add(in_proportion.unwrap_or(0));
+        let width = digits(before.unsigned_abs());
+        let trend = counted.map_or(0, |counted| u32::from(counted < 0) + 2 * u32::from(counted > 0));
+        let context = Topic::Change.given([DIMS_TOLD_APART.min(dim), width.min(20), trend]);
+        let error = new.get(at).copied().unwrap_or(0).wrapping_sub(expected);
+        read.push(expected.wrapping_add(coder.signed(context, (width / 2).saturating_sub(3), error)));
+    }
+    read
+}
+
+fn key_of(statement: &Statement) -> Option<KeyId> {
+    match *statement {
+        Statement::Owes { key, .. } => key,
+        Statement::Lends { key, .. } | Statement::Fires { key, .. } => Some(key),
+        Statement::Pushes(_) => None,
+    }
+}
+
+fn floor_of(statement: &Statement) -> i64 {
+    match *statement {
+        Statement::Owes { floor, .. } | Statement::Lends { floor, .. } | Statement::Fires { floor, .. } => {
+            floor
+        }
+        Statement::Pushes(_) => 0,
+    }
+}
+
+fn records_of(statement: &Statement) -> u64 {
+    if let Statement::Fires { records, .. } = *statement { records } else { 0 }
+}
+
+fn rows_of(statement: &Statement, dims: usize) -> impl Iterator<Item = (KeyId, &[i128])> {
+    let rows = if let Statement::Pushes(rows) = statement { Some(rows) } else { None };
+    rows.into_iter().flat_map(move |rows| rows.iter(dims))
+}
+
+/// A number's place among those with four significant bits.
+#[expect(clippy::cast_possible_truncation, reason = "it is below 512")]
+fn rung(number: i64) -> i32 {
+    let spare = digits(number.unsigned_abs().into()).saturating_sub(4);
+    (number.signum() * (8 * i64::from(spare) + (number.unsigned_abs() >> spare).cast_signed())) as i32
+}
+
+fn from_rung(rung: i32) -> Option<i64> {
+    let spare = (rung.unsigned_abs() / 8).saturating_sub(1);
+    let size = i128::from(rung.unsigned_abs() - 8 * spare) << Some(spare).filter(|&spare| spare < 64)?;
+    (size * i128::from(rung.signum())).try_into().ok()
+}
