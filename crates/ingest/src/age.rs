@@ -25,6 +25,17 @@ pub(crate) struct Times {
 }
 
 impl Times {
+    pub fn line(&self, record: usize) -> usize {
+        self.lines.get(record).copied().unwrap_or(record + 1)
+    }
+
+    pub fn retain(&mut self, is_kept: &[bool]) {
+        self.lines = (0..is_kept.len()).filter(|&it| is_kept[it]).map(|it| self.line(it)).collect();
+        for column in [&mut self.times, &mut self.dates_unix_ms, &mut self.durations_ms] {
+            Batch::retain_in(column, is_kept);
+        }
+    }
+
     fn time(&self, record: usize) -> Option<Time> {
         Some(self.times[record]).filter(|cell| ![Batch::ABSENT, UNREADABLE].contains(cell)).map(Time::unpack)
     }
@@ -63,20 +74,14 @@ impl Decoded {
                 }
                 (_, Some(unix_ms)) => return unix_ms < now_unix_ms.saturating_sub_unsigned(max_age_ms),
             };
-            self.flaws
-                .note_unreadable(times.lines.get(record).copied().unwrap_or(record + 1), || reason.into());
+            self.flaws.note_unreadable(times.line(record), || reason.into());
             true
         };
-        let are_late: Vec<bool> = (0..times.times.len()).map(is_late).collect();
-        let late = are_late.iter().filter(|&&is_late| is_late).count();
-        if late == 0 {
-            return;
+        let is_kept: Vec<bool> = (0..times.times.len()).map(is_late).map(|is_late| !is_late).collect();
+        let late = is_kept.iter().filter(|&&is_kept| !is_kept).count();
+        if late > 0 {
+            self.batch.retain(&is_kept);
+            self.flaws.late += late;
         }
-        for column in &mut self.batch.columns {
-            let mut are_late = are_late.iter();
-            column.retain(|_| are_late.next() == Some(&false));
-        }
-        self.batch.records -= late;
-        self.flaws.late += late;
     }
 }

@@ -118,7 +118,7 @@ impl<'a> Records<'a> {
             column.push(self.decoder.settle(slot, cell, line, flaws));
         }
         batch.records += 1;
-        if self.decoder.time_slot().is_some() {
+        if self.decoder.slots.len() > self.decoder.fields {
             times.lines.push(line);
         }
         Ok(())

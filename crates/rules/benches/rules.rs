@@ -42,7 +42,7 @@ fn batch() -> Batch {
         (0..RECORDS as i64).map(|record| record * record % 701).collect(),
     ];
     let names = distinct.iter().map(|rank| format!("customer-{rank}")).collect();
-    Batch { records: RECORDS, columns, dictionaries: vec![names] }
+    Batch { records: RECORDS, columns, dictionaries: vec![names], ..Batch::default() }
 }
 
 fn accumulate(bencher: Bencher, rule: &Rule) {

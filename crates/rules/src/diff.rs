@@ -73,6 +73,7 @@ impl RuleSet {
     fn settings(&self) -> BTreeMap<Subject, Settings> {
         let mut fleet = (Subject::Fleet, Settings::from([("lease".to_owned(), in_words(self.lease_ms))]));
         fleet.1.insert("coordinators_apart".to_owned(), in_words(self.coordinators_apart_ms));
+        fleet.1.extend(self.weight_field.clone().map(|path| ("weight_field".to_owned(), path)));
         if let Some(freshness) = &self.freshness {
             fleet.1.insert("time_field".to_owned(), freshness.time_field.clone());
             fleet.1.insert("max_age".to_owned(), in_words(freshness.max_age_ms));

@@ -110,11 +110,26 @@ pub struct Batch {
     /// For each field, the texts that its column holds indexes of. Only a string field has any, and the list
     /// may end after the last such field. Every index in a column must be in its dictionary.
     pub dictionaries: Vec<Dictionary>,
+    /// How many records each one counts as. It is empty if each counts as one.
+    pub weights: Vec<u32>,
 }
 
 impl Batch {
     /// Stands for a missing, null or empty field.
     pub const ABSENT: i64 = i64::MIN;
+
+    /// Keeps only the records for which `is_kept`.
+    pub fn retain(&mut self, is_kept: &[bool]) {
+        self.columns.iter_mut().for_each(|column| Self::retain_in(column, is_kept));
+        Self::retain_in(&mut self.weights, is_kept);
+        self.records = is_kept.iter().filter(|&&is_kept| is_kept).count();
+    }
+
+    /// The same for a list that has an item for each record, or none at all.
+    pub fn retain_in<T>(items: &mut Vec<T>, is_kept: &[bool]) {
+        let mut is_kept = is_kept.iter();
+        items.retain(|_| is_kept.next() == Some(&true));
+    }
 
     /// The texts of a field in this batch.
     pub fn dictionary(&self, field: usize) -> &Dictionary {

@@ -55,6 +55,7 @@ pub struct RuleSet {
     lease_ms: u64,
     coordinators_apart_ms: u64,
     freshness: Option<Freshness>,
+    weight_field: Option<String>,
     fields: Vec<Field>,
     requirements: Arc<[Requirement]>,
     max_magnitudes: Vec<i64>,
@@ -104,6 +105,7 @@ impl RuleSet {
         Self {
             coordinators_apart_ms: self.coordinators_apart_ms,
             freshness: self.freshness.clone(),
+            weight_field: self.weight_field.clone(),
             requirements: self.requirements.clone(),
             ..Self::new(self.source.clone(), self.lease_ms, fields, rules)
         }
@@ -136,6 +138,7 @@ impl RuleSet {
             lease_ms,
             coordinators_apart_ms: file::DEFAULT_COORDINATORS_APART_MS,
             freshness: None,
+            weight_field: None,
             fields,
             requirements: Arc::default(),
             max_magnitudes,
@@ -169,6 +172,11 @@ impl RuleSet {
     /// How old a record may be, if the file says.
     pub fn freshness(&self) -> Option<&Freshness> {
         self.freshness.as_ref()
+    }
+
+    /// Where a record says how many records it counts as, if the file names such a place.
+    pub fn weight_field(&self) -> Option<&str> {
+        self.weight_field.as_deref()
     }
 
     /// How many ticks the windows of any rule can reach back over; 0 if there are no rules.

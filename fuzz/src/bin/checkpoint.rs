@@ -55,7 +55,7 @@ fn rules(value: &str) -> Arc<RuleSet> {
 fn push(window: &mut Window, tick: Tick) {
     let position = window.position() + 1;
     let keys = ["steady".into(), position.to_string()].iter().collect();
-    let batch = Batch { records: 2, columns: vec![vec![0, 1], vec![7, -300]], dictionaries: vec![keys] };
+    let batch = Batch { records: 2, columns: vec![vec![0, 1], vec![7, -300]], dictionaries: vec![keys], ..Batch::default() };
     // An edit can change the fields, and a batch must fit them.
     let fits = window.rules().fields() == RULES.fields();
     let pane = Pane::of(window.rules(), &if fits { batch } else { Batch::default() });

@@ -206,6 +206,8 @@ impl KeyedRule {
 struct Values<'a> {
     records: usize,
     columns: &'a [i128],
+    /// How many records each counts as; or none at all, if each counts as one.
+    weights: &'a [u32],
 }
 
 impl Values<'_> {
@@ -226,12 +228,18 @@ fn for_each_slice(nodes: &[Node], batch: &Batch, mut visit: impl FnMut(Range<usi
     columns.resize(columns.len().max(nodes.len() * SLICE), 0);
     for first in (0..batch.records).step_by(SLICE) {
         let slice = first..batch.records.min(first + SLICE);
-        let records = slice.len();
+        let (records, weights) = (slice.len(), batch.weights.get(slice.clone()).unwrap_or_default());
         for (index, node) in nodes.iter().enumerate() {
             let (before, rest) = columns.split_at_mut(index * records);
-            evaluate(node, &Values { records, columns: before }, batch, slice.clone(), &mut rest[..records]);
+            evaluate(
+                node,
+                &Values { records, columns: before, weights },
+                batch,
+                slice.clone(),
+                &mut rest[..records],
+            );
         }
-        visit(slice, &Values { records, columns: &columns });
+        visit(slice, &Values { records, columns: &columns, weights });
     }
     COLUMNS.set(columns);
 }
@@ -240,16 +248,17 @@ fn for_each_slice(nodes: &[Node], batch: &Batch, mut visit: impl FnMut(Range<usi
 fn count(tally: Tally, values: &Values, sums: &mut [i128], records: impl Iterator<Item = (usize, usize)>) {
     let tests = values.tests(tally);
     let counted = records.filter(|(place, _)| tests[*place] == 1);
+    let weight = |place: usize| values.weights.get(place).map_or(1, |weight| i128::from(*weight));
     match tally {
-        Tally::Count(_) => counted.for_each(|(_, start)| sums[start] += 1),
+        Tally::Count(_) => counted.for_each(|(place, start)| sums[start] += weight(place)),
         Tally::Total(_, term) => {
             let terms = values.of(term.id());
-            counted.for_each(|(place, start)| sums[start] += terms[place]);
+            counted.for_each(|(place, start)| sums[start] += terms[place] * weight(place));
         }
         Tally::Histogram(_, term, _) => {
             let buckets = values.of(term.id());
             for (place, start) in counted {
-                sums[start + usize::try_from(buckets[place]).expect("a bucket is an index")] += 1;
+                sums[start + usize::try_from(buckets[place]).expect("a bucket is an index")] += weight(place);
             }
         }
     }

@@ -13,6 +13,7 @@ mod one_pass;
 mod servers;
 mod strings;
 mod values;
+mod weights;
 
 use safezone_ingest::{Decoded, Decoder, Limits};
 use safezone_rules::{Batch, RuleSet};

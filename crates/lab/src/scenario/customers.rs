@@ -347,7 +347,7 @@ fn amounts(rules: &RuleSet, [customer, status]: [usize; 2]) -> anyhow::Result<Ve
         let mut columns = vec![vec![Batch::ABSENT]; rules.fields().len()];
         (columns[customer][0], columns[status][0]) = (0, value);
         let dictionaries = vec![Dictionary::from_iter(["anyone"]); customer + 1];
-        summarizer.summarize(&Batch { records: 1, columns, dictionaries }).groups
+        summarizer.summarize(&Batch { records: 1, columns, dictionaries, ..Batch::default() }).groups
     });
     let keyed = rules.rules().iter().filter(|rule| rule.is_keyed());
     let amounts = keyed.zip(good.into_iter().zip(failed)).map(|(rule, (good, failed))| {

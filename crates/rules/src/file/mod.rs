@@ -49,6 +49,7 @@ struct File {
     max_age: Option<Text>,
     duration_field: Option<Text>,
     duration_unit: Option<Text>,
+    weight_field: Option<Text>,
     #[serde(default)]
     fields: BTreeMap<Text, FieldEntry>,
     #[serde(default)]
@@ -85,12 +86,14 @@ pub(crate) fn parse(source: &str, dialect: Dialect) -> Result<RuleSet, Vec<Mista
         .map_or(Ok(DEFAULT_COORDINATORS_APART_MS), coordinators_apart_ms)
         .map_err(|m| vec![m])?;
     let freshness = freshness::check(&file).map_err(|m| vec![m])?;
+    file.weight_field.iter().try_for_each(fields::check_path).map_err(|m| vec![m])?;
 
     let mut compiled = Rules::new(source, &fields, window_ticks, dialect);
     let rules = all(file.rule.iter().map(|entry| compiled.add(entry)))?;
     Ok(RuleSet {
         coordinators_apart_ms,
         freshness,
+        weight_field: file.weight_field.as_ref().map(|path| path.get_ref().clone()),
         requirements,
         ..RuleSet::new(source.into(), lease_ms, fields, rules)
     })

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
+use super::Tally;
 use super::filled::Filled;
 use super::graph::{Arithmetic, Graph, Node, NodeId, Term, Test};
 use super::headroom::MAX_TERM;
@@ -146,6 +147,32 @@ impl<L: Lane> Columns<L> {
 
     pub fn mask(&self, test: Test) -> Mask {
         self.masks[test.id()]
+    }
+
+    /// Visits each record that passes a tally, by its place in the chunk, with the tally's sum that it adds to and how much.
+    #[inline]
+    pub fn tally(&self, tally: Tally, weights: Option<&[u32]>, mut add: impl FnMut(usize, usize, i128)) {
+        match weights {
+            None => self.tally_once(tally, add),
+            Some(weights) => {
+                self.tally_once(tally, |at, bin, term| add(at, bin, term * i128::from(weights[at])))
+            }
+        }
+    }
+
+    #[inline]
+    fn tally_once(&self, tally: Tally, mut add: impl FnMut(usize, usize, i128)) {
+        match tally {
+            Tally::Count(test) => self.mask(test).for_each_index(|at| add(at, 0, 1)),
+            Tally::Total(test, term) => {
+                let values = self.values(term);
+                self.mask(test).for_each_index(|at| add(at, 0, values[at].as_term()));
+            }
+            Tally::Histogram(test, term, bins) => {
+                let values = self.values(term);
+                self.mask(test).for_each_index(|at| add(at, values[at].as_bin().min(bins - 1), 1));
+            }
+        }
     }
 
     fn compute(&mut self, graph: &Graph, steps: &[NodeId], chunk: &Chunk) -> &Self {

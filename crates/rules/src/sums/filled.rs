@@ -3,6 +3,7 @@
 //! The batch itself, and so a site's log, keeps the absence. An edit of a default can therefore be applied to older records.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use crate::{Batch, DefaultValue};
 
@@ -28,6 +29,11 @@ impl<'a> Filled<'a> {
 
     pub fn records(&self) -> usize {
         self.batch.records
+    }
+
+    /// How many records each of these counts as, unless all count as one.
+    pub fn weights(&self, records: Range<usize>) -> Option<&[u32]> {
+        self.batch.weights.get(records)
     }
 
     pub fn column(&self, field: usize) -> &[i64] {

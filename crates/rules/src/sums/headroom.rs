@@ -1,6 +1,7 @@
 //! How large a field may be before a sum could overflow.
 //!
 //! A window over the whole fleet is taken to hold at most 2⁴⁵ records: 3.5 billion at each of 10,000 sites.
+//! A record with a weight counts as that many.
 //! With every term within 2⁸¹, a sum stays within 2¹²⁶, and even the difference of two fits in an `i128`.
 
 use super::Term;

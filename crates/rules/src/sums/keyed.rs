@@ -88,21 +88,12 @@ impl<F: FnMut(KeyRef, &[i128])> Sink for Table<'_, F> {
         counted.for_each_index(|at| {
             row_starts[at] = self.row_of(records.start + at) * self.dims;
         });
-        let mut first_sum = 0;
+        let (mut first_sum, weights) = (0, self.batch.weights(records));
         for &tally in self.work.tallies {
-            let sums = &mut self.sums;
-            let mut add = |at: usize, bin: usize, amount| sums[row_starts[at] + first_sum + bin] += amount;
-            match tally {
-                Tally::Count(test) => columns.mask(test).for_each_index(|at| add(at, 0, 1)),
-                Tally::Total(test, term) => {
-                    let values = columns.values(term);
-                    columns.mask(test).for_each_index(|at| add(at, 0, values[at].as_term()));
-                }
-                Tally::Histogram(test, term, bins) => {
-                    let values = columns.values(term);
-                    columns.mask(test).for_each_index(|at| add(at, values[at].as_bin().min(bins - 1), 1));
-                }
-            }
+            columns.tally(tally, weights, |at, bin, amount| {
+                let sum = &mut self.sums[row_starts[at] + first_sum + bin];
+                *sum = sum.wrapping_add(amount);
+            });
             first_sum += tally.sums();
         }
         if self.sums.len() >= MAX_HELD_SUMS {

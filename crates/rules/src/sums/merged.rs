@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use super::columns::{Columns, Lane, Sink};
+use super::filled::Filled;
 use super::{Graph, NodeId, Recipe, Tally};
 use crate::Batch;
 
@@ -44,23 +45,29 @@ impl MergedRecipe {
 
     pub fn accumulate(&self, batch: &Batch, pane: &mut [i128]) {
         assert_eq!(pane.len(), self.keys.len(), "the pane belongs to another rule set");
-        let mut sink = Pane { tallies: &self.tallies, bins: vec![0; pane.len()], sums: pane };
-        self.graph.evaluate(&self.steps, &self.graph.fill(batch), &mut sink);
+        let batch = &self.graph.fill(batch);
+        let mut sink = Pane { tallies: &self.tallies, batch, bins: vec![0; pane.len()], sums: pane };
+        self.graph.evaluate(&self.steps, batch, &mut sink);
         sink.sums.iter_mut().zip(sink.bins).for_each(|(sum, count)| *sum += i128::from(count));
     }
 }
 
 struct Pane<'a> {
     tallies: &'a BTreeMap<Tally, usize>,
+    batch: &'a Filled<'a>,
     sums: &'a mut [i128],
     /// Histograms count here. It is laid out like the sums, but is cheaper to increment.
     bins: Vec<u64>,
 }
 
 impl Sink for Pane<'_> {
-    fn take<L: Lane>(&mut self, columns: &Columns<L>, _: Range<usize>) {
+    fn take<L: Lane>(&mut self, columns: &Columns<L>, records: Range<usize>) {
+        let weights = self.batch.weights(records);
         for (&tally, &start) in self.tallies {
             match tally {
+                _ if weights.is_some() => columns.tally(tally, weights, |_, bin, amount| {
+                    self.sums[start + bin] = self.sums[start + bin].wrapping_add(amount);
+                }),
                 Tally::Count(test) => self.sums[start] += i128::from(columns.mask(test).0.count_ones()),
                 Tally::Total(test, term) => {
                     let mut total = 0;

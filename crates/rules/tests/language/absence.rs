@@ -26,7 +26,7 @@ fn compile(upstream: &str, waf: &str, rules: &[&str]) -> RuleSet {
 fn batch(records: &[Record]) -> Batch {
     let columns = (0..3).map(|field| records.iter().map(|record| record[field]).collect()).collect();
     let dictionaries = vec![Default::default(), Default::default(), TEXTS.iter().collect()];
-    Batch { records: records.len(), columns, dictionaries }
+    Batch { records: records.len(), columns, dictionaries, ..Batch::default() }
 }
 
 fn sums(rules: &RuleSet, records: &[Record]) -> Vec<i128> {

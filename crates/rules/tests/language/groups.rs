@@ -22,7 +22,7 @@ fn rule(settings: &str) -> Rule {
 
 fn batch(paths: &[String], records: &[[i64; 3]]) -> Batch {
     let columns = (0..3).map(|field| records.iter().map(|record| record[field]).collect()).collect();
-    Batch { records: records.len(), columns, dictionaries: vec![paths.iter().collect()] }
+    Batch { records: records.len(), columns, dictionaries: vec![paths.iter().collect()], ..Batch::default() }
 }
 
 fn groups(rule: &Rule, batch: &Batch) -> BTreeMap<GroupKey, Vec<i128>> {

@@ -14,6 +14,7 @@ mod mistakes;
 mod overlap;
 mod sums;
 mod values;
+mod weights;
 mod windows;
 
 use safezone_rules::{Batch, ConfigError, RuleSet};

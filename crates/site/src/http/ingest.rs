@@ -25,6 +25,8 @@ use crate::window::Pane;
 
 /// How often a body is read afresh because the rules changed under it.
 const ATTEMPTS: usize = 3;
+/// The work of building a decoder grows with the square of the length of a path.
+const MAX_PATH_BYTES: usize = 256;
 
 /// The answer to a batch that is durable.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -69,6 +71,7 @@ struct Upload<'a> {
     digest: Option<u64>,
     first_attempt_age_ms: Option<u64>,
     check_age: bool,
+    weight_field: Option<String>,
     body: body::Held<'a>,
     room: Arc<OwnedSemaphorePermit>,
 }
@@ -92,6 +95,8 @@ struct Options {
     check_age: bool,
     /// How the lines of a `text/x-log` body are laid out, as in `safezone tail --log-format`.
     log_format: Option<String>,
+    /// The field in which each record says how many records it counts as, in place of the rule file's `weight_field`.
+    weight_field: Option<String>,
 }
 
 #[derive(Deserialize, ToSchema)]
@@ -178,8 +183,13 @@ impl Api {
         let format = format.map_err(undecodable)?;
         let encoding = Encoding::of(text(&head.headers, CONTENT_ENCODING)).map_err(undecodable)?;
         let options = Query::<Options>::try_from_uri(&head.uri);
-        let Options { key, check_age, log_format } =
+        let Options { key, check_age, log_format, weight_field } =
             options.map_err(|error| ApiError::bad_request(error.body_text()))?.0;
+        if weight_field.as_ref().is_some_and(|path| !(1..=MAX_PATH_BYTES).contains(&path.len())) {
+            return Err(ApiError::bad_request(format!(
+                "weight_field takes the path of a field, of 1 to {MAX_PATH_BYTES} bytes"
+            )));
+        }
         let log_format = log_format.map(|text| parse_log_format(&text, format)).transpose()?;
         let hashed = key.map(|KeySource::Body| retries::undated(&body.bytes, encoding));
         let key = retries::key(&head.headers, hashed.as_deref())?;
@@ -200,6 +210,7 @@ impl Api {
             digest,
             first_attempt_age_ms,
             check_age,
+            weight_field,
             log_format,
             body,
             room: Arc::new(room),
@@ -242,7 +253,8 @@ impl Api {
     ) -> Result<(oneshot::Receiver<Outcome>, Vec<Problem>), ApiError> {
         let (decoders, now) = (self.decoders(), self.now());
         let rules = Arc::clone(&decoders.rules);
-        let (decoder, body) = (decoders.get(upload.check_age), &upload.body.bytes);
+        let (decoder, body) =
+            (decoders.get(upload.check_age, upload.weight_field.as_deref()), &upload.body.bytes);
         let decoded = match &upload.log_format {
             Some(log_format) => decoder.decode_log(log_format, upload.encoding, body),
             None => decoder.decode(upload.format, upload.encoding, body),

@@ -3,7 +3,8 @@
 //! Each block of values is its minimum, a width, and every value less that minimum in that many bits.
 //! Blocks are short, so that one outlier widens few values.
 //!
-//! After the columns comes the dictionary of each string field that has a value in the batch.
+//! After the columns come any weights, under the index after the last field's. Then comes the dictionary of each string
+//! field that has a value in the batch.
 
 use safezone_rules::{Batch, Dictionary, Field, FieldKind};
 
@@ -26,6 +27,7 @@ pub fn pack(batch: &Batch) -> Vec<u8> {
             .chunks(BLOCK_VALUES)
             .for_each(|block| pack_block(block, &mut out));
     }
+    pack_weights(batch, &mut out);
     out.append(&mut dictionaries);
     out
 }
@@ -40,6 +42,7 @@ pub fn unpack(mut bytes: &[u8], records: usize, fields: &[Field], batch: &mut Ba
             unpack_block(&mut bytes, BLOCK_VALUES.min(records - column.len()), column)?;
         }
     }
+    unpack_weights(&mut bytes, batch)?;
     batch.dictionaries.resize_with(fields.len(), Dictionary::default);
     batch.dictionaries.iter_mut().for_each(Dictionary::clear);
     while !bytes.is_empty() {
@@ -58,6 +61,25 @@ pub fn unpack(mut bytes: &[u8], records: usize, fields: &[Field], batch: &mut Ba
         batch.columns[index].iter().fold(true, |all, value| all & is_known(value))
     };
     fields.iter().enumerate().all(fits).then_some(())
+}
+
+fn pack_weights(batch: &Batch, out: &mut Vec<u8>) {
+    if !batch.weights.is_empty() {
+        varint::put(out, batch.columns.len() as u64);
+        batch.weights.iter().for_each(|&weight| varint::put(out, weight.into()));
+    }
+}
+
+fn unpack_weights(bytes: &mut &[u8], batch: &mut Batch) -> Option<()> {
+    batch.weights.clear();
+    let mut rest = *bytes;
+    if varint::take(&mut rest) == Some(batch.columns.len() as u64) {
+        for _ in 0..batch.records {
+            batch.weights.push(varint::take(&mut rest)?.try_into().ok()?);
+        }
+        *bytes = rest;
+    }
+    Some(())
 }
 
 /// Writes the texts that a column uses, and gives the column as indexes of those. The dictionary may hold many more:
@@ -166,12 +188,28 @@ mod tests {
     #[test]
     fn only_the_texts_that_records_have_are_logged() {
         let dictionaries = vec![["unused", "b", "a"].into_iter().collect()];
-        let batch =
-            Batch { records: 4, columns: vec![vec![2, Batch::ABSENT, 1, 2], vec![7; 4]], dictionaries };
+        let batch = Batch {
+            records: 4,
+            columns: vec![vec![2, Batch::ABSENT, 1, 2], vec![7; 4]],
+            dictionaries,
+            ..Batch::default()
+        };
         let mut read = Batch::default();
         assert_eq!(unpack(&pack(&batch), 4, &fields([FieldKind::String, NUMBER]), &mut read), Some(()));
         assert_eq!(read.columns, [[0, Batch::ABSENT, 1, 0], [7; 4]]);
         assert_eq!(read.dictionary(0).iter().collect::<Vec<_>>(), ["a", "b"]);
+    }
+
+    #[test]
+    fn weights_come_back_and_do_not_outlast_their_batch() {
+        let (columns, dictionaries) = (vec![vec![0, 0], vec![7, 8]], vec![["a"].into_iter().collect(); 1]);
+        let (mut batch, mut read) =
+            (Batch { records: 2, columns, dictionaries, weights: vec![] }, Batch::default());
+        for weights in [vec![0, u32::MAX], vec![]] {
+            batch.weights = weights;
+            unpack(&pack(&batch), 2, &fields([FieldKind::String, NUMBER]), &mut read).unwrap();
+            assert_eq!((&read.weights, read.dictionary(0)), (&batch.weights, batch.dictionary(0)));
+        }
     }
 
     #[test]

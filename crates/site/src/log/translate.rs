@@ -42,6 +42,7 @@ impl Translation {
     /// Fills `new`. A value that cannot be known is absent, and `lacks` is called with its field's index.
     pub fn apply(&self, old: &Batch, new: &mut Batch, mut lacks: impl FnMut(usize)) {
         new.records = old.records;
+        new.weights.clone_from(&old.weights);
         new.columns.resize_with(self.columns.len(), Vec::new);
         new.dictionaries.resize_with(self.columns.len(), Dictionary::default);
         for (field, source) in self.columns.iter().enumerate() {

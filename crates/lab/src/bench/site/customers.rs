@@ -84,7 +84,7 @@ fn batch(ranks: &[usize], rng: &mut StdRng) -> Batch {
         column(|rng| if rng.random_bool(0.01) { 502 } else { 200 }),
     ];
     let names = ranks.iter().map(|rank| format!("customer-{rank:06}")).collect();
-    Batch { records: ranks.len(), columns, dictionaries: vec![Default::default(), names] }
+    Batch { records: ranks.len(), columns, dictionaries: vec![Default::default(), names], ..Batch::default() }
 }
 
 /// Compares the groups of every keyed rule with the acknowledgements. Gives the most groups that a rule has.

@@ -31,6 +31,16 @@ async fn a_field_that_one_rule_cannot_use_does_not_hide_its_record_from_the_othe
 }
 
 #[tokio::test]
+async fn a_record_counts_as_its_weight_also_after_a_restart() {
+    let mut cluster = fleet(&format!("weight_field = 'rate'\n{CONFIG}"), &[]).await;
+    let sampled = answer(post(&cluster, "/v1/records").body("{\"x\": 0, \"rate\": 6}\n{\"x\": 0}\n")).await;
+    assert_eq!(sampled.accepted, 2);
+    cluster.restart(SITE).await.unwrap();
+    answer(post(&cluster, "/v1/records?weight_field=n").body(r#"{"x": 1000, "rate": 9, "n": 3}"#)).await;
+    assert_eq!(status(&cluster, "FIRING").await["value"], 300.0);
+}
+
+#[tokio::test]
 async fn a_backlog_is_answered_as_late_and_does_not_dilute_a_crossing() {
     let mut cluster = fleet(&format!("time_field = 'at'\nmax_age = '30s'\n{CONFIG}"), &[]).await;
     let line = |age_ms: u64, x: i64| format!("{}\n", json!({"at": clock::unix_ms() - age_ms, "x": x}));

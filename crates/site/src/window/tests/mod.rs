@@ -41,7 +41,12 @@ impl Site {
 
     fn take(&mut self, key: &str, value: i64) {
         let columns = vec![vec![0], vec![value], vec![value / 3]];
-        let batch = Batch { records: 1, columns, dictionaries: vec![[key].into_iter().collect()] };
+        let batch = Batch {
+            records: 1,
+            columns,
+            dictionaries: vec![[key].into_iter().collect()],
+            ..Batch::default()
+        };
         let (position, pane) = (self.log.len() as u64 + 1, Pane::of(self.window.rules(), &batch));
         self.window.push_pane(self.tick, Span { first: position, last: position }, &pane);
         self.log.push((self.tick, batch));
