@@ -62,12 +62,18 @@ impl Client {
             .await
     }
 
-    /// Makes a file's rules the running ones in place of this version, and is refused if another is running.
-    pub async fn replace(&self, version: u64, source: &str) -> Result<Applied, ClientError> {
-        self.edit(|replica| {
-            replica.put("/v1/config").header(IF_MATCH, format!("\"{version}\"")).body(source.to_owned())
-        })
-        .await
+    /// Compares a file with a namespace's rules. Given the version that it `replaces`, it also applies the file, and is
+    /// refused if that namespace has changed since.
+    pub async fn apply_to(
+        &self,
+        namespace: Option<&str>,
+        source: &str,
+        replaces: Option<u64>,
+    ) -> Result<Applied, ClientError> {
+        let namespace = namespace.map(|name| format!("&namespace={name}")).unwrap_or_default();
+        let path = format!("/v1/config?dry_run={}{namespace}", replaces.is_none());
+        let version = replaces.map_or("*".into(), |version| format!("\"{version}\""));
+        self.edit(|replica| replica.put(&path).header(IF_MATCH, &version).body(source.to_owned())).await
     }
 
     /// Changes the fleet: its members, their labels or their maintenance.

@@ -14,4 +14,4 @@ pub use client::{Client, ClientArgs, ClientError, read_within};
 pub use process::{
     daemon_shutdown_signal, init_logging, machine_now, now, share_fleet_time, shutdown_signal,
 };
-pub use security::{NodeClient, Scope, Security, SecurityArgs, TokenName};
+pub use security::{NodeClient, Permit, Scope, Security, SecurityArgs, Token};

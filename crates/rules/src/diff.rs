@@ -7,6 +7,7 @@ use safezone_zones::Limit;
 use serde::{Deserialize, Serialize};
 
 use crate::duration::{TICK_MS, in_words};
+use crate::namespace::DEFAULT_NAMESPACE;
 use crate::{FieldKind, Presence, Rule, RuleSet};
 
 /// A part of a configuration.
@@ -112,6 +113,7 @@ fn rule_settings(rule: &Rule) -> Settings {
     let min_records = rule.condition.min_records;
     let delay = |ms: u64| (ms > 0).then(|| in_words(ms));
     let own = [
+        ("namespace", (rule.namespace != DEFAULT_NAMESPACE).then(|| rule.namespace.clone())),
         ("value", Some(rule.value.clone())),
         (side, Some(limit.to_string())),
         ("recover_at", rule.recover_at.map(|limit| limit.to_string())),

@@ -5,6 +5,8 @@ use std::ops::Range;
 
 use miette::{GraphicalReportHandler, GraphicalTheme, LabeledSpan, MietteDiagnostic, NamedSource, Report};
 
+use crate::sections;
+
 /// A range of bytes in a text.
 pub(crate) type Span = Range<usize>;
 
@@ -77,18 +79,24 @@ impl ConfigError {
     }
 
     fn report(&self, mistake: &Mistake, name: &str) -> Report {
-        let start = self.source.floor_char_boundary(mistake.span.start);
-        let line_start = self.source[..start].rfind('\n').map_or(0, |newline| newline + 1);
-        let line = self.source[line_start..].lines().next().unwrap_or_default();
-        let number = self.source[..start].matches('\n').count() + 1;
+        let parts = sections::parts(&self.source);
+        let part = sections::part_at(&parts, mistake.span.start);
+        let (text, [start, end]) =
+            (part.text, [mistake.span.start, mistake.span.end].map(|at| at - part.span.start));
+        let start = text.floor_char_boundary(start);
+        let line_start = text[..start].rfind('\n').map_or(0, |newline| newline + 1);
+        let line = text[line_start..].lines().next().unwrap_or_default();
+        let number = text[..start].matches('\n').count() + 1;
 
-        let mut diagnostic = MietteDiagnostic::new(format!("line {number}: {}", mistake.message));
+        let file = part.name().map(|name| name + ", ").unwrap_or_default();
+        let mut diagnostic = MietteDiagnostic::new(format!("{file}line {number}: {}", mistake.message));
         diagnostic.help = mistake.help.clone();
         if !line.is_empty() && line.len() <= Self::MAX_QUOTED_BYTES {
-            let end = self.source.ceil_char_boundary(mistake.span.end.min(line_start + line.len()));
+            let end = text.ceil_char_boundary(end.min(line_start + line.len()));
             diagnostic = diagnostic.with_label(LabeledSpan::underline(start.min(end)..end));
         }
-        Report::new(diagnostic).with_source_code(NamedSource::new(name, self.source.clone()))
+        let name = part.name().unwrap_or(name.to_owned());
+        Report::new(diagnostic).with_source_code(NamedSource::new(name, text.to_owned()))
     }
 }
 

@@ -6,22 +6,24 @@ use std::sync::Arc;
 use axum::Json;
 use axum::extract::{Path, Query, State};
 use axum::http::header::IF_MATCH;
-use axum::http::{HeaderMap, StatusCode};
+use axum::http::{HeaderMap, StatusCode, Uri};
 use safezone_net::http::ApiError;
+use safezone_net::{Permit, Scope};
 use safezone_protocol::TICK_MS;
 use safezone_protocol::coordinator::Coordinator;
 use safezone_protocol::store::{AlertState, Rules, Stored};
 use safezone_protocol::{AlertId, Edition};
+use safezone_rules::namespace::{DEFAULT_NAMESPACE, check_name, namespace_of, namespaces_in};
 use safezone_rules::{Difference, Rule, RuleSet, split_source};
 use serde::Deserialize;
 use utoipa::IntoParams;
 
-use super::edits::Caller;
+use super::edits::{Caller, Limited};
 use super::{Answer, Api, Shared, edits};
 use crate::json::{Applied, Author, Config, RunningConfig, Subject, Switch};
 use crate::unmatched;
 
-/// The running configuration.
+/// The running configuration, with the files of all namespaces.
 #[utoipa::path(get, path = "/v1/config", operation_id = "running_config", responses(
     (status = 200, body = RunningConfig), (status = 503, description = "This replica cannot read the store"),
 ))]
@@ -59,9 +61,12 @@ pub struct ApplyQuery {
     /// Give the difference, and change nothing.
     #[serde(default)]
     dry_run: bool,
+    /// The namespace whose rules the file replaces. Without it that is `default`, unless the file is a whole configuration
+    /// with headings for others.
+    namespace: Option<String>,
 }
 
-/// Makes a file's rules the running ones. Needs an admin token.
+/// Makes a file's rules the running ones. Needs an admin token or one for the namespace, and for a dry run the read token.
 ///
 /// With `If-Match: VERSION` it replaces only that version. A call that is repeated with the same `Idempotency-Key` takes
 /// effect once.
@@ -78,6 +83,7 @@ pub async fn apply(
     State(api): Shared,
     Query(query): Query<ApplyQuery>,
     Caller(author): Caller,
+    token: Limited,
     headers: HeaderMap,
     source: String,
 ) -> Answer<Applied> {
@@ -87,17 +93,39 @@ pub async fn apply(
             "the file is empty, so nothing was changed; to remove every rule and field, apply a file that has only a comment",
         ));
     }
-    let (replaces, call) = (version_to_replace(&headers)?, edits::call_of(&headers, &source));
-    let parsed = tokio::task::spawn_blocking(move || RuleSet::parse_new(&source)).await;
-    let parsed = parsed.map_err(|_| ApiError::unavailable("this coordinator is stopping"))?;
-    let rules = parsed.map_err(|mistake| ApiError::bad_request(mistake.to_string()))?;
-    api.administer(move |api, stored| async move {
-        let (running, is_running) = (stored.rules.version, stored.rules.set.file().source() == rules.source());
+    let namespace = namespace_to_replace(query.namespace, &source)?;
+    if !query.dry_run {
+        token.allows(namespace.clone().map(Permit::Namespace))?;
+    }
+    let asked = namespace.as_ref().filter(|it| *it != DEFAULT_NAMESPACE).map_or("", String::as_str);
+    let (replaces, call) =
+        (version_to_replace(&headers)?, edits::call_of(&headers, &format!("{asked}{source}")));
+    let change = move |api: Arc<Api>, stored: Stored| async move {
+        let (file, name) = (stored.rules.set.file().clone(), namespace.clone());
+        let parse = move || {
+            let own = RuleSet::parse_new(&source)?;
+            match name {
+                Some(name) => file.with_namespace(&name, &own),
+                None => Ok(own),
+            }
+        };
+        let parsed = tokio::task::spawn_blocking(parse).await;
+        let parsed = parsed.map_err(|_| ApiError::unavailable("this coordinator is stopping"))?;
+        let rules = parsed.map_err(|mistake| ApiError::bad_request(mistake.to_string()))?;
+        let (running, is_running) =
+            (stored.rules.version, stored.rules.set.file().source() == rules.source());
         if let Some(version) = api.made_by(call).filter(|_| !is_running && !query.dry_run) {
             let warnings = vec![format!("version {running} has replaced this file since; see GET /v1/edits")];
-            return Ok(Applied { version, already_running: false, differences: Vec::new(), switches: Vec::new(), warnings });
+            return Ok(Applied {
+                version,
+                already_running: false,
+                differences: Vec::new(),
+                switches: Vec::new(),
+                warnings,
+            });
         }
-        if let Some(version) = replaces.filter(|version| !is_running && !is_current(&api, &stored.rules, *version)) {
+        let is_current = |version: &u64| is_current(&api, &stored.rules, *version, namespace.as_deref());
+        if let Some(version) = replaces.filter(|version| !is_running && !is_current(version)) {
             let why = format!(
                 "somebody has changed the rules from version {version} to {running} meanwhile, so this file was not \
                  applied; add their edit to it, from GET /v1/config, and apply it again"
@@ -105,14 +133,38 @@ pub async fn apply(
             return Err(ApiError::new(StatusCode::PRECONDITION_FAILED, why));
         }
         replace(api, stored, rules, (author, call), query.dry_run).await
-    })
-    .await
+    };
+    if query.dry_run { api.rehearse(change).await } else { api.administer(change).await }
 }
 
-/// Whether a version is the running one, or differs from it only by switches, which are nobody's edit.
-fn is_current(api: &Api, running: &Rules, version: u64) -> bool {
-    let has_switched = |config: &Config| matches!(split_source(&config.source), (file, Some(_)) if file == running.set.file().source());
-    version == running.version || api.replica.store.copy().config(version).is_some_and(has_switched)
+/// A dry run changes nothing, so a reader may make one.
+pub fn scope_of(uri: &Uri) -> Scope {
+    let is_dry_run = Query::<ApplyQuery>::try_from_uri(uri).is_ok_and(|query| query.dry_run);
+    if is_dry_run { Scope::Read } else { Scope::Edit }
+}
+
+/// `None` for a whole configuration, as GET gives it, which replaces every namespace.
+fn namespace_to_replace(asked: Option<String>, source: &str) -> Result<Option<String>, ApiError> {
+    let name = asked.as_deref().unwrap_or(DEFAULT_NAMESPACE);
+    check_name("namespace", name).map_err(ApiError::bad_request)?;
+    match (namespaces_in(source).into_iter().find(|other| *other != name), &asked) {
+        (None, _) => Ok(Some(name.to_owned())),
+        (Some(_), None) => Ok(None),
+        (Some(other), Some(_)) => Err(ApiError::bad_request(format!(
+            "the file has a heading for the namespace {other}, so it cannot be applied to {name} alone; remove that part"
+        ))),
+    }
+}
+
+/// Whether a version is the running one, or differs from it only by switches, which are nobody's edit, and in other namespaces.
+fn is_current(api: &Api, running: &Rules, version: u64, namespace: Option<&str>) -> bool {
+    let now = running.set.file().source();
+    let is_alike = |config: &Config| match (split_source(&config.source), namespace) {
+        ((file, appendix), _) if file == now => appendix.is_some(),
+        ((file, _), Some(name)) => namespace_of(file, name) == namespace_of(now, name),
+        (_, None) => false,
+    };
+    version == running.version || api.replica.store.copy().config(version).is_some_and(is_alike)
 }
 
 fn version_to_replace(headers: &HeaderMap) -> Result<Option<u64>, ApiError> {

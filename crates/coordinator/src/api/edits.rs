@@ -7,9 +7,9 @@ use std::sync::Arc;
 use axum::Json;
 use axum::extract::{FromRequestParts, State};
 use axum::http::request::Parts;
-use axum::http::{HeaderMap, HeaderName};
+use axum::http::{HeaderMap, HeaderName, StatusCode};
 use safezone_net::http::ApiError;
-use safezone_net::{TokenName, now};
+use safezone_net::{Permit, Token, now};
 use safezone_protocol::store::Stored;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
@@ -46,10 +46,32 @@ impl FromRequestParts<Arc<Api>> for Caller {
     async fn from_request_parts(request: &mut Parts, api: &Arc<Api>) -> Result<Self, Infallible> {
         let user = api.user_header.as_ref().and_then(|name| request.headers.get(name));
         Ok(Self(Author {
-            token: request.extensions.get::<TokenName>().map(|name| name.0.clone()),
+            token: request.extensions.get::<Token>().map(|token| token.name.clone()),
             user: user
                 .map(|user| String::from_utf8_lossy(user.as_bytes()).chars().take(USER_CHARS_MAX).collect()),
         }))
+    }
+}
+
+/// What a request's token is limited to, if anything.
+pub struct Limited(Option<Permit>);
+
+impl<S: Sync> FromRequestParts<S> for Limited {
+    type Rejection = Infallible;
+
+    async fn from_request_parts(request: &mut Parts, _: &S) -> Result<Self, Infallible> {
+        Ok(Self(request.extensions.get::<Token>().and_then(|token| token.permit.clone())))
+    }
+}
+
+impl Limited {
+    /// Refuses a change that takes another permit. With `None`, it takes an admin token.
+    pub fn allows(&self, needed: Option<Permit>) -> Result<(), ApiError> {
+        let Some(held) = self.0.as_ref().filter(|held| Some(*held) != needed.as_ref()) else { return Ok(()) };
+        let other = needed.map(|needed| format!(", or one for {needed}")).unwrap_or_default();
+        let why =
+            format!("this token is limited to {held}, so nothing was changed; use the admin token{other}");
+        Err(ApiError::new(StatusCode::FORBIDDEN, why))
     }
 }
 

@@ -7,6 +7,7 @@ mod register;
 mod signer;
 
 use std::collections::BTreeMap;
+use std::fmt::Display;
 use std::fs::{self, DirBuilder, File};
 use std::io::Write;
 use std::os::unix::fs::DirBuilderExt;
@@ -21,9 +22,9 @@ use rustls::pki_types::CertificateRevocationListDer;
 use rustls::pki_types::pem::PemObject;
 use signer::{Signer, Subject};
 
-use crate::Scope;
 use crate::link::Role;
 use crate::security::{COORDINATOR_DNS_NAME, files, identity, token_line};
+use crate::{Permit, Scope};
 
 const REGISTER: &str = "register.json";
 /// etcd's list of revoked certificates in DER, which is the only form that it reads from 3.6 on.
@@ -101,6 +102,18 @@ impl Authority {
         lock.lock()?;
         let register = serde_json::from_str(&read(&dir.join(REGISTER))?).context(REGISTER)?;
         Ok(Self { dir: dir.to_owned(), register, _lock: lock })
+    }
+
+    /// Makes a token that can read, and can change only one thing. Gives its file. Coordinators learn of it when they are renewed.
+    pub fn add_token(&self, permit: &Permit, holder: Option<&str>) -> anyhow::Result<PathBuf> {
+        let path =
+            self.dir.join(format!("{permit}{}.token", holder.map(|it| format!(".{it}")).unwrap_or_default()));
+        ensure!(
+            !path.exists(),
+            "{} exists; for a second token, name its holder with --holder",
+            path.display()
+        );
+        write(&path, &new_token()).map(|()| path)
     }
 
     /// The nodes that hold credentials, by name.
@@ -204,9 +217,12 @@ impl Authority {
         }
         if holder.kind != Kind::Etcd {
             let hashes = [
-                hashes(&dir, Scope::Ingest)?,
-                hashes(&self.dir, Scope::Read)?,
-                hashes(&self.dir, Scope::Admin)?,
+                hashes(&dir, named_for(Scope::Ingest))?,
+                hashes(&self.dir, named_for(Scope::Read))?,
+                hashes(&self.dir, named_for(Scope::Admin))?,
+                hashes(&self.dir, |name| {
+                    Permit::at_start_of(name).filter(|_| holder.kind == Kind::Coordinator)
+                })?,
             ];
             write(&dir.join(files::TOKEN_HASHES), &hashes.concat())?;
         }
@@ -251,13 +267,17 @@ fn new_token() -> String {
     BASE64_URL_SAFE_NO_PAD.encode(rand::random::<[u8; 32]>()) + "\n"
 }
 
-/// The lines for every `SCOPE*.token` in a directory. A file's name, such as `admin-alice`, names its token.
-fn hashes(dir: &Path, scope: Scope) -> anyhow::Result<String> {
+fn named_for(scope: Scope) -> impl Fn(&str) -> Option<Scope> {
+    move |name| name.starts_with(&scope.to_string()).then_some(scope)
+}
+
+/// The lines for every `NAME.token` in a directory whose name, such as `admin-alice`, gives it a scope.
+fn hashes<S: Display>(dir: &Path, scope_of: impl Fn(&str) -> Option<S>) -> anyhow::Result<String> {
     let mut lines = String::new();
     for entry in fs::read_dir(dir)? {
         let entry = entry?;
         let name = entry.file_name().to_string_lossy().into_owned();
-        if name.starts_with(&scope.to_string()) && name.ends_with(".token") {
+        if let Some(scope) = name.strip_suffix(".token").and_then(&scope_of) {
             let token = read(&entry.path())?;
             ensure!(
                 token.trim().len() >= 32,

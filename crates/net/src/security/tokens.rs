@@ -20,13 +20,16 @@ pub enum Scope {
     Ingest,
     /// Reading statuses, cuts and metrics.
     Read,
-    /// Changing rules and the fleet, and reading.
+    /// Reading, and the changes that its [`Permit`] names.
+    Edit,
+    /// Any change, and reading.
     Admin,
 }
 
 impl Scope {
     fn covers(self, needed: Self) -> bool {
-        self == needed || (self, needed) == (Self::Admin, Self::Read)
+        self == needed
+            || matches!((self, needed), (Self::Admin, Self::Read | Self::Edit) | (Self::Edit, Self::Read))
     }
 }
 
@@ -35,13 +38,48 @@ impl fmt::Display for Scope {
         f.write_str(match self {
             Self::Ingest => "ingest",
             Self::Read => "read",
-            Self::Admin => "admin",
+            Self::Edit | Self::Admin => "admin",
         })
     }
 }
 
-/// The line that makes a node accept a token.
-pub(crate) fn token_line(scope: Scope, token: &str, name: &str) -> String {
+/// The one thing that a limited token may change.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Permit {
+    /// The rules of this namespace.
+    Namespace(String),
+    /// The rows of this table.
+    Table(String),
+    /// Sites' maintenance.
+    Maintenance,
+}
+
+impl Permit {
+    /// Reads its displayed form from the start of a token's name, such as `table.customers.portal`.
+    pub(crate) fn at_start_of(name: &str) -> Option<Self> {
+        let mut words =
+            name.split('.').filter(|word| !word.is_empty() && !word.contains(char::is_whitespace));
+        match words.next()? {
+            "namespace" => Some(Self::Namespace(words.next()?.into())),
+            "table" => Some(Self::Table(words.next()?.into())),
+            "maintenance" => Some(Self::Maintenance),
+            _ => None,
+        }
+    }
+}
+
+impl fmt::Display for Permit {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Namespace(name) => write!(f, "namespace.{name}"),
+            Self::Table(name) => write!(f, "table.{name}"),
+            Self::Maintenance => f.write_str("maintenance"),
+        }
+    }
+}
+
+/// The line that makes a node accept a token, which has a [`Scope`] or a [`Permit`].
+pub(crate) fn token_line(scope: impl fmt::Display, token: &str, name: &str) -> String {
     format!("{scope} {} {name}\n", hash(token))
 }
 
@@ -50,11 +88,16 @@ fn hash(token: &str) -> String {
 }
 
 /// The tokens that a node accepts.
-pub(super) struct Tokens(Vec<(Scope, String, TokenName)>);
+pub(super) struct Tokens(Vec<(Scope, String, Token)>);
 
-/// The name of the token that a request showed. A request that needed one has this among its extensions.
+/// The token that a request showed. A request that needed one has this among its extensions.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct TokenName(pub String);
+pub struct Token {
+    /// Its name.
+    pub name: String,
+    /// What it is limited to, if its scope is [`Scope::Edit`].
+    pub permit: Option<Permit>,
+}
 
 /// Why a request was not served.
 #[derive(Debug, PartialEq)]
@@ -68,16 +111,19 @@ impl Tokens {
         let parse_line = |line: &str| {
             let mut words = line.trim().splitn(3, ' ');
             let (scope, hash) = (words.next()?, words.next().filter(|hash| hash.len() == 64)?);
-            let name = TokenName(words.next().unwrap_or(scope).to_owned());
-            let scope =
-                [Scope::Ingest, Scope::Read, Scope::Admin].into_iter().find(|it| it.to_string() == scope)?;
-            Some((scope, hash.to_ascii_lowercase(), name))
+            let name = words.next().unwrap_or(scope).to_owned();
+            let permit = Permit::at_start_of(scope);
+            let whole =
+                [Scope::Ingest, Scope::Read, Scope::Admin].into_iter().find(|it| it.to_string() == scope);
+            let scope = whole.or(permit.as_ref().map(|_| Scope::Edit))?;
+            Some((scope, hash.to_ascii_lowercase(), Token { name, permit }))
         };
         // To put a `#` before a token must withdraw it. Were that a mistake in the file, the token would stay good.
         let is_in_force = |line: &str| line.trim().chars().next().is_some_and(|first| first != '#');
         let tokens = (1..).zip(text.lines()).filter(|(_, line)| is_in_force(line)).map(|(number, line)| {
-            parse_line(line)
-                .with_context(|| format!("line {number} is not ingest, read or admin and a SHA-256"))
+            parse_line(line).with_context(|| {
+                format!("line {number} is not a scope, such as read or admin, and a SHA-256")
+            })
         });
         let tokens: Vec<_> = tokens.collect::<Result<_, _>>()?;
         // An empty file may be half copied. One whose last token has been withdrawn is not.
@@ -86,7 +132,7 @@ impl Tokens {
         Ok(Self(tokens))
     }
 
-    pub fn check(&self, needed: Scope, headers: &HeaderMap) -> Result<TokenName, Denial> {
+    pub fn check(&self, needed: Scope, headers: &HeaderMap) -> Result<Token, Denial> {
         let shown = hash(&shown_token(needed, headers).ok_or(Denial::Unknown { needed })?);
         let mut verdict = Err(Denial::Unknown { needed });
         for (scope, hash, name) in &self.0 {
@@ -157,6 +203,19 @@ mod tests {
                 assert_eq!(check(needed, &format!("Bearer {held}-secret")), expected);
             }
         }
+    }
+
+    #[test]
+    fn a_limited_token_reads_and_edits_with_its_permit_and_is_no_admin() {
+        let permit = Permit::at_start_of("table.customers.portal").unwrap();
+        let tokens = Tokens::parse(&token_line(&permit, "secret", "portal")).unwrap();
+        let headers = HeaderMap::from_iter([(AUTHORIZATION, "Bearer secret".parse().unwrap())]);
+        assert_eq!(
+            tokens.check(Scope::Edit, &headers).unwrap().permit,
+            Some(Permit::Table("customers".into()))
+        );
+        assert_eq!([Read, Admin, Ingest].map(|it| tokens.check(it, &headers).is_ok()), [true, false, false]);
+        assert_eq!(check(Scope::Edit, "Bearer read-secret"), Err(Denial::WrongScope { needed: Scope::Edit }));
     }
 
     #[test]

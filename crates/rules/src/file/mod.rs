@@ -4,6 +4,7 @@ mod fields;
 mod freshness;
 mod groups;
 mod limits;
+mod merge;
 mod rules;
 
 use std::collections::BTreeMap;
@@ -72,7 +73,7 @@ pub(crate) fn parse(source: &str, dialect: Dialect) -> Result<RuleSet, Vec<Mista
         let message = format!("the file is larger than {} KiB", MAX_FILE_BYTES >> 10);
         return Err(vec![Mistake::new(&(0..0), message, format!("every site gets a copy; {USE_BY}"))]);
     }
-    let file: File = toml::from_str(source).map_err(|error| vec![from_toml(&error)])?;
+    let file: File = merge::read(source).map_err(|mistake| vec![mistake])?;
     if let Some(extra) = file.rule.get(MAX_RULES) {
         let message = format!("there are {} rules, and a file holds at most {MAX_RULES}", file.rule.len());
         return Err(vec![Mistake::new(&extra.name.span(), message, USE_BY)]);
@@ -101,7 +102,7 @@ pub(crate) fn parse(source: &str, dialect: Dialect) -> Result<RuleSet, Vec<Mista
 
 /// The fields of a file that has compiled before.
 pub(crate) fn fields_of(source: &str) -> Option<Vec<Field>> {
-    toml::from_str::<File>(source).ok()?.fields().ok()
+    merge::read(source).ok()?.fields().ok()
 }
 
 /// Compiles the wanted rules of such a file again, over `fields` that include its own. It adds the `requirements` of
@@ -112,7 +113,7 @@ pub(crate) fn compile_over(
     is_wanted: impl Fn(&str) -> bool,
     requirements: &mut BTreeMap<usize, Requirement>,
 ) -> Option<Vec<Rule>> {
-    let file: File = toml::from_str(source).ok()?;
+    let file = merge::read(source).ok()?;
     // No expression can name a field that has no name.
     let mut visible =
         Vec::from_iter(fields.iter().map(|field| Field { name: String::new(), ..field.clone() }));
@@ -131,14 +132,14 @@ pub(crate) fn compile_over(
 
 /// The mistakes for which a file is refused as it is applied, although one that a store holds with them still runs.
 pub(crate) fn check_new(set: &RuleSet) -> Result<(), Vec<Mistake>> {
-    let file: File = toml::from_str(set.source()).map_err(|error| vec![from_toml(&error)])?;
+    let file: File = merge::read(set.source()).map_err(|mistake| vec![mistake])?;
     let check = |(entry, rule)| rules::check_labels(set.source(), entry, rule);
     all(file.rule.iter().zip(set.rules()).map(check)).map(drop)
 }
 
 /// A file's text for coordinators that a test has placed this far apart. A file with a setting of its own keeps that.
 pub fn with_coordinators_apart(source: &str, round_trip_ms: u64) -> String {
-    let is_unset = toml::from_str::<File>(source).is_ok_and(|file| file.coordinators_apart.is_none());
+    let is_unset = merge::read(source).is_ok_and(|file| file.coordinators_apart.is_none());
     if is_unset && round_trip_ms > DEFAULT_COORDINATORS_APART_MS {
         format!("coordinators_apart = \"{}ms\"\n{source}", round_trip_ms.min(MAX_COORDINATORS_APART_MS))
     } else {
@@ -149,7 +150,7 @@ pub fn with_coordinators_apart(source: &str, round_trip_ms: u64) -> String {
 /// The source of `set`, with the entries of each `by` in the order that the same rule has in `running`, if they are the same.
 pub(crate) fn reorder_by(set: &RuleSet, running: &RuleSet) -> Option<String> {
     let orders: BTreeMap<_, _> = running.rules().iter().map(|rule| (&rule.name, &rule.by_names)).collect();
-    let (file, mut source) = (toml::from_str::<File>(set.source()).ok()?, set.source().to_owned());
+    let (file, mut source) = (merge::read(set.source()).ok()?, set.source().to_owned());
     // From the end of the file, so that each replacement leaves the places of the others as they were.
     for entry in file.rule.iter().rev() {
         let order = orders.get(entry.name.get_ref()).filter(|order| order.len() == entry.by.len());

@@ -13,6 +13,7 @@ use super::{Text, duration_ms, limits, window_ticks};
 use crate::compile::{Compiled, Compiler, Dialect};
 use crate::duration::TICK_MS;
 use crate::error::Mistake;
+use crate::namespace::DEFAULT_NAMESPACE;
 use crate::syntax::{self, Ast};
 use crate::{Field, FieldKind, GroupBy, KeyLimits, Rule, SiteSelector, Window, template};
 
@@ -29,6 +30,9 @@ const DEFAULT_FORGET_AFTER_MS: u64 = 3_600_000;
 #[serde(deny_unknown_fields, expecting = "a [[rule]] table")]
 pub(super) struct RuleEntry {
     pub name: Text,
+    /// That of its file, in a source that has several.
+    #[serde(skip)]
+    pub namespace: Option<String>,
     value: Text,
     above: Option<Spanned<f64>>,
     below: Option<Spanned<f64>>,
@@ -131,6 +135,7 @@ impl<'a> Rules<'a> {
             retyped_wait_fingerprints: None,
             sums_fingerprint: 0,
             name,
+            namespace: entry.namespace.as_deref().unwrap_or(DEFAULT_NAMESPACE).to_owned(),
             value: entry.value.get_ref().clone(),
             filter: entry.r#where.as_ref().map(|filter| filter.get_ref().clone()),
             recover_at: limits::recover_at(&entry.recover_at, limit)?,

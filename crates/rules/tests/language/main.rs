@@ -11,6 +11,7 @@ mod absence;
 mod changes;
 mod groups;
 mod mistakes;
+mod namespaces;
 mod overlap;
 mod sums;
 mod values;

@@ -3,7 +3,9 @@
 use std::path::PathBuf;
 use std::time::{Duration, UNIX_EPOCH};
 
+use safezone_net::Permit;
 use safezone_net::authority::{Authority, Kind};
+use safezone_rules::namespace::check_name;
 
 /// Issue, renew and revoke the nodes' credentials
 #[derive(clap::Args)]
@@ -52,8 +54,30 @@ enum Action {
         #[arg(required = true)]
         names: Vec<String>,
     },
+    /// Make a token that can read, and can change only one namespace, one table, or maintenance
+    Token {
+        #[command(flatten)]
+        limit: Limit,
+        /// Who gets it, if there are to be several such tokens. The list of edits shows this
+        #[arg(long, value_name = "NAME")]
+        holder: Option<String>,
+    },
     /// Show the nodes, and when their certificates end
     List,
+}
+
+#[derive(clap::Args)]
+#[group(required = true, multiple = false)]
+struct Limit {
+    /// It may apply this namespace's rules
+    #[arg(long, value_name = "NAME")]
+    namespace: Option<String>,
+    /// It may replace this table, and edit its rows
+    #[arg(long, value_name = "NAME")]
+    table: Option<String>,
+    /// It may begin and end sites' maintenance
+    #[arg(long)]
+    maintenance: bool,
 }
 
 #[derive(clap::Args)]
@@ -88,6 +112,18 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             authority.revoke(&names)?;
             eprintln!(
                 "Revoked. It takes effect on each node that {dir}/revoked.pem is copied to: coordinators first."
+            );
+            Vec::new()
+        }
+        Action::Token { limit: Limit { namespace, table, .. }, holder } => {
+            for (what, name) in [("namespace", &namespace), ("table", &table), ("holder", &holder)] {
+                name.iter().try_for_each(|name| check_name(what, name)).map_err(anyhow::Error::msg)?;
+            }
+            let permit = namespace.map(Permit::Namespace).or(table.map(Permit::Table));
+            let file = authority.add_token(&permit.unwrap_or(Permit::Maintenance), holder.as_deref())?;
+            eprintln!(
+                "Made {}. It works once the coordinators are renewed: safezone certs renew",
+                file.display()
             );
             Vec::new()
         }

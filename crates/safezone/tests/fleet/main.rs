@@ -19,6 +19,7 @@ mod incidents;
 mod labels;
 mod lost_input;
 mod lost_store;
+mod namespaces;
 mod operations;
 mod package;
 mod pages;

@@ -37,13 +37,13 @@ async fn an_edit_that_is_repeated_to_the_next_leader_or_is_of_an_old_version_und
     edit(&cluster, "/v1/sites", "alice", &label("eu")).await;
 
     for url in cluster.urls(Role::Coordinator) {
-        let refusal = client(&[url]).replace(2, &rules(4)).await.unwrap_err();
+        let refusal = client(&[url]).apply_to(None, &rules(4), Some(2)).await.unwrap_err();
         assert!(refusal.to_string().contains("from version 2 to 3"), "{refusal}");
     }
     let client = client(&cluster.urls(Role::Coordinator));
     assert_eq!(client.get::<Config>("/v1/config").await.unwrap(), Config { version: 3, source: rules(3) });
     assert_eq!(client.get::<Sites>("/v1/sites").await.unwrap().sites[0].labels["region"], "us");
-    assert_eq!(client.replace(3, &rules(4)).await.unwrap().version, 4);
+    assert_eq!(client.apply_to(None, &rules(4), Some(3)).await.unwrap().version, 4);
 }
 
 #[tokio::test]

@@ -14,7 +14,7 @@ use serde_json::{Value, json};
 
 use crate::harness::{BINARY, safezone};
 
-const PATIENCE: Duration = Duration::from_secs(30);
+pub const PATIENCE: Duration = Duration::from_secs(30);
 const COORDINATOR: Node = Node::Coordinator(0);
 
 const CONFIG: &str = r#"
@@ -34,7 +34,7 @@ pub struct Secured {
 }
 
 impl Secured {
-    async fn start(coordinators: usize) -> Result<Self> {
+    pub async fn start(coordinators: usize) -> Result<Self> {
         let mut fleet = Self::lay_out(coordinators, &[])?;
         for role in [Role::Etcd, Role::Coordinator, Role::Site] {
             for node in fleet.cluster.nodes(role) {
@@ -75,7 +75,7 @@ impl Secured {
         }
     }
 
-    fn certs(&self, args: &[&str]) {
+    pub fn certs(&self, args: &[&str]) {
         safezone(&[&["certs", "--dir", self.pki.to_str().unwrap()], args].concat());
     }
 

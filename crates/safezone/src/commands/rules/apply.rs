@@ -7,17 +7,21 @@ use std::time::Duration;
 use safezone_coordinator::client::{Client, with_doubt};
 use safezone_coordinator::json::{Applied, Switch};
 use safezone_net::ClientArgs;
+use safezone_rules::namespace::{DEFAULT_NAMESPACE, check_name};
 
 use crate::print;
 
 /// Make a file's rules the running ones. Any coordinator will do, and a file with a mistake changes nothing
 #[derive(clap::Args)]
 pub struct Args {
-    /// The whole configuration. A running rule that it lacks is removed
+    /// A file, or a folder of .toml files, with all the rules of the namespace. A running one that it lacks is removed
     file: PathBuf,
+    /// The namespace to replace. The rules of any other stay as they are [default: default]
+    #[arg(long, value_name = "NAME")]
+    namespace: Option<String>,
     // Off by default, since the command is there to apply. It shows what an edit would do before it does it, which is
     // a gain that was not measured. Turn it on to review an edit. No journal entry covers it.
-    /// Show the difference, and change nothing
+    /// Show the difference, and change nothing. The read token will do
     #[arg(long)]
     dry_run: bool,
     /// Print JSON
@@ -28,14 +32,19 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
-    let rules = super::read(&args.file)?;
+    let namespace = args.namespace.as_deref();
+    namespace.iter().try_for_each(|name| check_name("namespace", name)).map_err(anyhow::Error::msg)?;
+    let rules = super::read_for(&args.file, namespace.unwrap_or(DEFAULT_NAMESPACE))?;
     let applied = crate::runtime::block_on(async {
         let client = Client::new(&args.client)?;
         // The difference is fetched first: a call that is repeated after a failover may find none left.
-        let mut applied = client.apply(rules.source(), true).await?;
+        let mut applied = client.apply_to(namespace, rules.source(), None).await?;
         if !args.dry_run {
             // It replaces only the version that the difference is from, so that no edit is undone unseen.
-            let done = client.replace(applied.version, rules.source()).await.map_err(with_doubt)?;
+            let done = client
+                .apply_to(namespace, rules.source(), Some(applied.version))
+                .await
+                .map_err(with_doubt)?;
             applied.warnings.retain(|warning| !done.warnings.contains(warning));
             applied.warnings.extend(done.warnings);
             (applied.version, applied.switches) = (done.version, done.switches);

@@ -16,7 +16,7 @@ const SECONDS_A_DAY: f64 = 86_400.0;
 /// Check a file, explain each rule, and estimate its memory and traffic at a site
 #[derive(clap::Args)]
 pub struct Args {
-    /// The configuration
+    /// The configuration: a file, or a folder of them
     file: PathBuf,
     /// For the estimates: how many records a site takes each second
     #[arg(long, value_name = "N", default_value_t = 150_000)]

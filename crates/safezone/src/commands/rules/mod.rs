@@ -4,11 +4,13 @@ mod apply;
 mod check;
 mod test;
 
+use std::collections::BTreeMap;
 use std::io::IsTerminal;
 use std::path::Path;
 
-use anyhow::anyhow;
+use anyhow::{Context, anyhow, ensure};
 use safezone_rules::RuleSet;
+use safezone_rules::namespace::{DEFAULT_NAMESPACE, join_files};
 
 /// Work with rule files
 #[derive(clap::Args)]
@@ -32,11 +34,30 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     }
 }
 
-/// Reads a rule file. The error shows each mistake at its place.
+/// Reads a rule file, or a folder of them. The error shows each mistake at its place.
 fn read(file: &Path) -> anyhow::Result<RuleSet> {
+    read_for(file, DEFAULT_NAMESPACE)
+}
+
+/// The same for a namespace.
+fn read_for(file: &Path, namespace: &str) -> anyhow::Result<RuleSet> {
     let name = file.display().to_string();
-    let source = crate::files::read(file)?;
+    let source = if file.is_dir() { read_folder(file, namespace)? } else { crate::files::read(file)? };
     RuleSet::parse_new(&source).map_err(|mistakes| {
         anyhow!("{name} cannot be used\n{}", mistakes.render(&name, std::io::stderr().is_terminal()))
     })
+}
+
+/// The rule files in a folder, in the order of their names. Their tests, and hidden files, are left out.
+fn read_folder(folder: &Path, namespace: &str) -> anyhow::Result<String> {
+    let mut files = BTreeMap::new();
+    for entry in std::fs::read_dir(folder).with_context(|| format!("cannot read {}", folder.display()))? {
+        let entry = entry?;
+        let name = entry.file_name().to_string_lossy().into_owned();
+        if name.ends_with(".toml") && !name.ends_with(".test.toml") && !name.starts_with('.') {
+            files.insert(name, crate::files::read(&entry.path())?);
+        }
+    }
+    ensure!(!files.is_empty(), "{} has no .toml file with rules", folder.display());
+    Ok(join_files(namespace, files.iter().map(|(name, text)| (name.as_str(), text.as_str()))))
 }

@@ -130,7 +130,10 @@ async fn listing_a_value_pages_nobody_and_a_flood_from_it_pages_once_through_the
 
     // The switch has made a version, but is nobody's edit.
     let client = client(&rig.cluster.urls(Role::Coordinator));
-    assert_eq!(client.replace(applied.version, &config(TWO, rule)).await?.version, applied.version + 2);
+    assert_eq!(
+        client.apply_to(None, &config(TWO, rule), Some(applied.version)).await?.version,
+        applied.version + 2
+    );
     Ok(())
 }
 

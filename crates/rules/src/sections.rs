@@ -1,0 +1,64 @@
+//! The files that a source is made of.
+//!
+//! A source begins with the file of the namespace `default`. Any other file follows under a heading, which names its
+//! namespace. So the store, the wire and a site's log hold all of them as one text.
+
+use std::ops::Range;
+
+/// The namespace of a file that is applied without one.
+pub const DEFAULT_NAMESPACE: &str = "default";
+
+/// A heading is this, the namespace, and after a space the file's name if it has one. Stores and logs hold it.
+pub(crate) const HEADING: &str = "\n#: namespace ";
+
+/// One file of a source.
+#[derive(Clone, Debug)]
+pub(crate) struct Part<'a> {
+    pub namespace: &'a str,
+    /// Its name in its folder. It is empty for a namespace's only file.
+    pub file: &'a str,
+    /// Where its heading starts, or its text if it has none.
+    pub start: usize,
+    pub span: Range<usize>,
+    pub text: &'a str,
+}
+
+impl Part<'_> {
+    /// What to call it in a message, unless it has no heading.
+    pub fn name(&self) -> Option<String> {
+        (self.start < self.span.start).then(|| self.to_string())
+    }
+
+    /// In words, the place of one of the source's bytes.
+    pub fn place(&self, offset: usize) -> String {
+        format!("{self}, line {}", self.text[..offset - self.span.start].matches('\n').count() + 1)
+    }
+}
+
+impl std::fmt::Display for Part<'_> {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        match self.file {
+            "" => write!(f, "the namespace {}", self.namespace),
+            file => write!(f, "{file} of the namespace {}", self.namespace),
+        }
+    }
+}
+
+/// The files of a source, in order. The first has no heading, and may be empty.
+pub(crate) fn parts(source: &str) -> Vec<Part<'_>> {
+    let mut parts = Vec::new();
+    let (mut namespace, mut file, mut start, mut from) = (DEFAULT_NAMESPACE, "", 0, 0);
+    loop {
+        let end = source[from..].find(HEADING).map_or(source.len(), |at| from + at);
+        parts.push(Part { namespace, file, start, span: from..end, text: &source[from..end] });
+        let Some(rest) = source[end..].strip_prefix(HEADING) else { return parts };
+        let line = rest.split_inclusive('\n').next().unwrap_or_default();
+        (namespace, file) = line.trim().split_once(' ').unwrap_or((line.trim(), ""));
+        (start, from) = (end, end + HEADING.len() + line.len());
+    }
+}
+
+/// The file that has one of the source's bytes.
+pub(crate) fn part_at<'a, 'b>(parts: &'b [Part<'a>], offset: usize) -> &'b Part<'a> {
+    &parts[parts.partition_point(|part| part.span.start <= offset).saturating_sub(1)]
+}
