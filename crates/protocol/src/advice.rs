@@ -7,6 +7,7 @@ use std::sync::Arc;
 use safezone_rules::Rule;
 
 use crate::message::keyed::{Mode, Stance};
+use crate::message::ledger::{self, Bucket};
 use crate::message::{Aim, Share};
 use crate::{Now, SiteId, Tick};
 
@@ -132,6 +133,35 @@ pub struct KeyedSituation<'a> {
     pub has_open_keys: bool,
 }
 
+/// Something to order, for one keyed rule and its sites.
+#[derive(Clone, Debug)]
+pub enum LedgerAdvice {
+    /// Give each of these sites a directive about each of these buckets.
+    Direct {
+        /// The sites.
+        sites: Vec<SiteId>,
+        /// The buckets.
+        buckets: Vec<Bucket>,
+        /// What they are to state.
+        mode: ledger::Mode,
+    },
+    /// Have every site push every key, or stop that. Either begins all streams anew.
+    PushAll(bool),
+    /// Let sites leave the id out of a debt of up to this many units.
+    UnnamedDebt(u64),
+}
+
+/// What an [`Adviser`] is shown of a keyed rule.
+#[derive(Clone, Copy)]
+pub struct LedgerSituation<'a> {
+    /// Those of its sites that are present.
+    pub sites: &'a [SiteId],
+    /// The buckets that sites are about to be asked for.
+    pub open: &'a [Bucket],
+    /// Gives every bucket that a site has spoken of.
+    pub buckets: &'a dyn Fn() -> Vec<Bucket>,
+}
+
 /// Stands in for the policy. The lab uses it to show that no advice, however bad, causes a wrong status.
 pub type Adviser = Arc<dyn Advise>;
 
@@ -140,6 +170,11 @@ pub trait Advise: fmt::Debug + Send + Sync {
     /// Advises on a rule that is not keyed, or on one of its groups.
     fn advise(&self, _: Situation<'_>) -> Option<Advice> {
         None
+    }
+
+    /// Advises on a keyed rule that is proved from a ledger.
+    fn advise_ledger(&self, _: LedgerSituation<'_>) -> Vec<LedgerAdvice> {
+        Vec::new()
     }
 
     /// Advises on a keyed rule.

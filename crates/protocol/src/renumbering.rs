@@ -41,6 +41,7 @@ impl Renumbering {
         self.apply(&mut report.gaps);
         self.apply(&mut report.uncounted.no_keys);
         self.apply(&mut report.keyed);
+        self.apply(&mut report.ledgers);
         report.samples.retain_mut(|sample| self.of(sample.rule).map(|index| sample.rule = index).is_some());
     }
 }

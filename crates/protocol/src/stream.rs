@@ -123,6 +123,11 @@ impl Stream {
         self.outgoing.len() as u64
     }
 
+    /// How many of those have been sent. A chunk within this window has no new ones.
+    pub fn in_flight(&self) -> u64 {
+        self.sent - self.acked
+    }
+
     /// Whether the other end has written bytes that have not come.
     pub fn lacks_bytes(&self) -> bool {
         self.received < self.announced

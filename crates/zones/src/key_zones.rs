@@ -99,6 +99,11 @@ impl KeyZones {
         self.slack as i64
     }
 
+    /// One unit, as a margin of the [default zone](crate::DefaultZone).
+    pub fn unit(&self) -> f64 {
+        self.unit
+    }
+
     /// With fewer records a key is not across.
     pub fn least_records(&self) -> u64 {
         self.least_records

@@ -6,9 +6,11 @@ use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use safezone_protocol::SiteId;
-use safezone_protocol::advice::{Advice, Advise, Adviser, KeyedAdvice, KeyedSituation, Situation, Why};
+use safezone_protocol::advice::{
+    Advice, Advise, Adviser, KeyedAdvice, KeyedSituation, LedgerAdvice, LedgerSituation, Situation, Why,
+};
 use safezone_protocol::message::keyed::{KeyFloor, Mode, Stance};
-use safezone_protocol::message::{Aim, Goal, Share};
+use safezone_protocol::message::{Aim, Goal, Share, ledger};
 use safezone_zones::Side;
 use serde::{Deserialize, Serialize};
 
@@ -48,6 +50,11 @@ impl Advise for Dice {
         advise(&mut crate::lock(&self.0), situation)
     }
 
+    fn advise_ledger(&self, situation: LedgerSituation<'_>) -> Vec<LedgerAdvice> {
+        let rng = &mut crate::lock(&self.0);
+        (0..3).filter_map(|_| advise_ledger(rng, situation)).collect()
+    }
+
     fn advise_keyed(&self, situation: KeyedSituation<'_>) -> Vec<KeyedAdvice> {
         let rng = &mut crate::lock(&self.0);
         (0..3).filter_map(|_| advise_keyed(rng, situation)).collect()
@@ -73,6 +80,28 @@ fn advise_keyed(rng: &mut SmallRng, situation: KeyedSituation<'_>) -> Option<Key
             *[Stance::Exceptions, Stance::Lend, Stance::Push].choose(rng)?,
         ),
         _ => KeyedAdvice::Ask { with_next_round: rng.random() },
+    })
+}
+
+/// It is asked a hundred times a second, and speaks most while buckets are open, when it can do most harm.
+fn advise_ledger(rng: &mut SmallRng, situation: LedgerSituation<'_>) -> Option<LedgerAdvice> {
+    let LedgerSituation { sites, open, buckets } = situation;
+    if !rng.random_ratio(1, if open.is_empty() { 200 } else { 2 }) {
+        return None;
+    }
+    Some(match rng.random_range(0..40) {
+        0 => LedgerAdvice::PushAll(rng.random_ratio(1, 3)),
+        1..4 => LedgerAdvice::UnnamedDebt(*[0, 1, 5, u64::MAX].choose(rng)?),
+        _ => {
+            let (mut all, part) = (buckets(), *[0.1, 0.5, 1.0].choose(rng)?);
+            all.retain(|_| rng.random_bool(part));
+            all.push(rng.random());
+            let part = *[0.5, 1.0].choose(rng)?;
+            let mut sites = Vec::from_iter(sites.iter().copied().filter(|_| rng.random_bool(part)));
+            sites.push(SiteId(rng.random_range(0..2000)));
+            let modes = [ledger::Mode::Owe, ledger::Mode::Lend, ledger::Mode::Fire, ledger::Mode::Push];
+            LedgerAdvice::Direct { sites, buckets: all, mode: *modes.choose(rng)? }
+        }
     })
 }
 

@@ -7,8 +7,7 @@ use std::sync::Arc;
 use safezone_rules::Rule;
 
 use self::scopes::Scopes;
-use crate::monitor::keyed::KeyedMonitor;
-use crate::monitor::{Scope, Summary};
+use crate::monitor::{KeyProver, Monitor, Scope, Summary};
 use crate::status::{Gist, Verdict};
 use crate::{AlertId, Cut, Decision, Group, Reason, ScopeStatus, SiteId, Status, Unseen};
 
@@ -18,7 +17,7 @@ pub(super) struct Part<'a> {
     pub labels: &'a Group,
     pub scope: &'a Scope,
     pub summary: &'a Summary,
-    pub keyed: Option<&'a KeyedMonitor>,
+    pub keyed: Option<&'a Monitor<dyn KeyProver>>,
 }
 
 /// A rule's own status, with what it takes for that to be a change.

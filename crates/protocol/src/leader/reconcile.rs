@@ -6,11 +6,12 @@ use std::sync::Arc;
 
 use safezone_rules::{Rule, RuleSet};
 
-use super::rules::{Keyed, Kind, Monitored, Plain, RunningRule};
+use super::rules::{Keyed, Kind, Ledgered, Monitored, Plain, RunningRule};
 use super::stopwatch::Stopwatch;
 use crate::cadence::Cadence;
 use crate::message::RuleIndex;
 use crate::monitor::keyed::KeyedProver;
+use crate::monitor::ledger::LedgerProver;
 use crate::monitor::plain::PlainProver;
 use crate::monitor::{Changes, Monitor, Names, Regrouping, Scope, Subject};
 use crate::policy::Tuner;
@@ -206,7 +207,11 @@ impl Reconciler<'_> {
         let watched_since = watched_since.max(fleet.same_sites_since(&rule, names.labels()));
         let subject = Subject { names, index, lease_ms, cadence, watched_since };
         let sites = &self.after.scopes[scope];
-        let kind = if rule.is_keyed() {
+        let kind = if rule.is_keyed() && bounds.ledger {
+            let prover = LedgerProver::new(&subject, schedule, session, sites, bounds);
+            let monitor = Monitor::new(now, subject, prover, sites, saved);
+            Kind::Ledgered(Box::new(Ledgered { monitor, policy: Default::default() }))
+        } else if rule.is_keyed() {
             let prover = KeyedProver::new(&subject, schedule, session, sites.members.len(), bounds);
             let monitor = Monitor::new(now, subject, prover, sites, saved);
             Kind::Keyed(Box::new(Keyed { monitor, policy: KeyedPolicy::new() }))
@@ -230,13 +235,12 @@ fn inherit_notes(heir: &mut Monitored, old: &Monitored, old_scope: &Scope) {
     if let Some(((heir, _), old)) = heir.plain_mut().zip(old.plain()) {
         heir.monitor.keep_baseline(&old.monitor);
     }
-    if let (Kind::Keyed(heir), Some(old)) = (&mut heir.kind, old.keyed()) {
+    if let Some((heir, old)) = heir.with_keys_mut().zip(old.with_keys()) {
         // The list leaves out keys that were too long, so any key may be one that has just found room.
-        let crowded = old.monitor.crowded_site(old_scope);
-        let [was, is] = [&old.monitor, &heir.monitor].map(|it| it.rule().key_limits.max_key_bytes);
-        let keys =
-            if crowded.is_some() && is > was { Some(KeySet::ALL) } else { old.monitor.unwatched_keys() };
-        heir.monitor.keep_unwatched_keys(keys, crowded);
+        let crowded = old.crowded_site(old_scope);
+        let is_let_in = heir.rule().key_limits.max_key_bytes > old.rule().key_limits.max_key_bytes;
+        let keys = if crowded.is_some() && is_let_in { Some(KeySet::ALL) } else { old.unwatched_keys() };
+        heir.keep_unwatched_keys(keys, crowded);
     }
 }
 

@@ -21,7 +21,10 @@ impl Leader {
         outbox: &mut Outbox,
     ) {
         let owes_updates = self.sites.is_on_probation(now, site)
-            && self.monitored_at(site).filter_map(Monitored::keyed).any(|it| it.monitor.lacks_updates(site));
+            && self.monitored_at(site).any(|it| {
+                it.keyed().is_some_and(|it| it.monitor.lacks_updates(site))
+                    || it.ledgered().is_some_and(|it| it.monitor.lacks_updates(site))
+            });
         self.sites.hold_back(now, site, owes_updates);
         self.sites.renumber(&mut report);
         let Addressee { via: old_via, has_unknown_rules: had_unknown_rules, .. } = self.sites.addressee(site);
@@ -35,8 +38,10 @@ impl Leader {
             self.note_restore(now, restore);
         }
         // A keyed rule has a budget of its own.
-        let is_only_keyed = report.samples.is_empty() && !report.keyed.is_empty();
+        let is_only_keyed =
+            report.samples.is_empty() && !(report.keyed.is_empty() && report.ledgers.is_empty());
         self.take_keyed(now, site, &mut report);
+        self.take_streams(now, site, &mut report);
         if (accepted.samples || accepted.floors != Floors::Ignore)
             && !(is_only_keyed && accepted.floors == Floors::Add)
         {

@@ -10,10 +10,12 @@ use super::stopwatch::Stopwatch;
 use super::transfers::Source;
 use crate::message::{Aim, RuleIndex};
 use crate::monitor::keyed::KeyedMonitor;
+use crate::monitor::ledger::LedgerMonitor;
 use crate::monitor::plain::PlainMonitor;
-use crate::monitor::{Monitor, Prover, Scope};
+use crate::monitor::{KeyProver, Monitor, Prover, Scope};
 use crate::policy::Tuner;
 use crate::policy::keyed::KeyedPolicy;
+use crate::policy::ledger::LedgerPolicy;
 use crate::sites::{Blindness, SiteTracker};
 use crate::status::Verdict;
 use crate::{AlertId, Now, SiteId};
@@ -30,6 +32,7 @@ pub(super) struct Monitored {
 pub(super) enum Kind {
     Plain(Box<Plain>),
     Keyed(Box<Keyed>),
+    Ledgered(Box<Ledgered>),
 }
 
 #[derive(Clone, Debug)]
@@ -49,11 +52,43 @@ pub(super) struct Keyed {
     pub policy: KeyedPolicy,
 }
 
+#[derive(Clone, Debug)]
+pub(super) struct Ledgered {
+    pub monitor: LedgerMonitor,
+    pub policy: LedgerPolicy,
+}
+
 impl Monitored {
+    pub fn ledgered(&self) -> Option<&Ledgered> {
+        if let Kind::Ledgered(it) = &self.kind { Some(it) } else { None }
+    }
+
+    pub fn ledgered_mut(&mut self) -> Option<&mut Ledgered> {
+        if let Kind::Ledgered(it) = &mut self.kind { Some(it) } else { None }
+    }
+
+    /// Its monitor, if its rule has keys.
+    pub fn with_keys(&self) -> Option<&Monitor<dyn KeyProver>> {
+        match &self.kind {
+            Kind::Plain(_) => None,
+            Kind::Keyed(it) => Some(&it.monitor),
+            Kind::Ledgered(it) => Some(&it.monitor),
+        }
+    }
+
+    pub fn with_keys_mut(&mut self) -> Option<&mut Monitor<dyn KeyProver>> {
+        match &mut self.kind {
+            Kind::Plain(_) => None,
+            Kind::Keyed(it) => Some(&mut it.monitor),
+            Kind::Ledgered(it) => Some(&mut it.monitor),
+        }
+    }
+
     pub fn monitor(&self) -> &Monitor<dyn Prover> {
         match &self.kind {
             Kind::Plain(plain) => &plain.monitor,
             Kind::Keyed(keyed) => &keyed.monitor,
+            Kind::Ledgered(it) => &it.monitor,
         }
     }
 
@@ -61,6 +96,7 @@ impl Monitored {
         match &mut self.kind {
             Kind::Plain(plain) => &mut plain.monitor,
             Kind::Keyed(keyed) => &mut keyed.monitor,
+            Kind::Ledgered(it) => &mut it.monitor,
         }
     }
 
@@ -150,7 +186,7 @@ impl RunningRule {
         let own = self.own.as_mut()?;
         own.note_changes(&self.rule, changes);
         let parts = self.monitored.iter().map(|it| {
-            let (monitor, keyed) = (it.monitor(), it.keyed().map(|keyed| &keyed.monitor));
+            let (monitor, keyed) = (it.monitor(), it.with_keys());
             Some(Part {
                 labels: monitor.names().labels(),
                 scope: &scopes[it.scope],

@@ -6,6 +6,7 @@ mod budget;
 mod estimate;
 mod funds;
 pub(crate) mod keyed;
+pub(crate) mod ledger;
 mod shares;
 mod token_bucket;
 mod tuner;

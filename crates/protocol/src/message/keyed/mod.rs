@@ -267,6 +267,11 @@ pub struct Window {
 }
 
 impl Window {
+    /// Whether the site has no sums for the tick, so that it says nothing of any key.
+    pub(crate) fn is_blank(&self) -> bool {
+        self.gaps.has(&crate::Caveat::Filling)
+    }
+
     /// Whether it may lack records of a key, although it has no gap.
     pub(crate) fn may_lack(&self, key: &GroupKey, limits: KeyLimits) -> bool {
         self.crowded

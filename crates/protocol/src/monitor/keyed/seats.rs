@@ -10,7 +10,7 @@ const LEAST_OWN_SHARE: u64 = WHOLE_SHARE / 8;
 
 /// The terms of one site's stream.
 #[derive(Clone, Copy, Debug)]
-pub(super) struct Seat {
+pub(crate) struct Seat {
     pub session: u64,
     pub share: u32,
     /// The stream need not speak of any earlier tick.
@@ -18,7 +18,7 @@ pub(super) struct Seat {
 }
 
 #[derive(Clone, Debug)]
-pub(super) struct Seats {
+pub(crate) struct Seats {
     /// That of the sites which the monitor began with, and how many those were.
     first: Seat,
     first_sites: usize,

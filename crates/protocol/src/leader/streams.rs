@@ -1,0 +1,72 @@
+//! The part of a step that concerns keyed rules' streams: the policy's advice, the room on the line, and the orders.
+
+use std::cmp::Reverse;
+use std::collections::BTreeSet;
+
+use super::Leader;
+use super::rules::{Ledgered, Monitored};
+use crate::advice::LedgerSituation;
+use crate::message::Report;
+use crate::monitor::ledger::Posting;
+use crate::{Now, SiteId};
+
+impl Leader {
+    /// A keyed rule's sections name their stream and their offsets themselves, so they can be taken from any report.
+    pub(super) fn take_streams(&mut self, now: Now, site: SiteId, report: &mut Report) {
+        let sections = std::mem::take(&mut report.ledgers);
+        for (index, running) in self.running.iter_mut().enumerate() {
+            let monitored = running.monitored_at(site, &self.scopes);
+            let Some(Ledgered { monitor, .. }) = monitored.and_then(Monitored::ledgered_mut) else {
+                continue;
+            };
+            let own = sections.iter().filter(|(rule, _)| *rule == index).map(|(_, section)| section);
+            monitor.take_report(now, site, report, own);
+        }
+    }
+
+    pub(super) fn advise_streams(&mut self, now: Now) {
+        for monitored in self.running.iter_mut().flat_map(|running| &mut running.monitored) {
+            let scope = &self.scopes[monitored.scope];
+            let Some(Ledgered { monitor, policy }) = monitored.ledgered_mut() else { continue };
+            let advice = match &self.adviser {
+                Some(adviser) => {
+                    let open = monitor.prover().turn().map_or(&[][..], |(open, _)| open);
+                    let buckets = &|| monitor.prover().book().iter().map(|(bucket, _)| bucket).collect();
+                    adviser.advise_ledger(LedgerSituation { sites: &scope.present, open, buckets })
+                }
+                None => policy.advise(monitor),
+            };
+            monitor.follow(now, advice);
+        }
+    }
+
+    /// Shares out the line, and drafts the orders that ask for something. Gives the sites that need an order which does not.
+    pub(super) fn post_streams(&mut self, now: Now) -> BTreeSet<SiteId> {
+        let monitored = self.running.iter_mut().flat_map(|running| &mut running.monitored);
+        let mut monitors =
+            Vec::from_iter(monitored.filter_map(Monitored::ledgered_mut).map(|it| &mut it.monitor));
+        // A slow rule can wait.
+        monitors.sort_by_key(|monitor| monitor.cadence().is_slow);
+        let (mut backlogs, mut owners) = (Vec::new(), Vec::new());
+        for (nth, monitor) in monitors.iter_mut().enumerate() {
+            self.line.note_delivered(monitor.take_delivered());
+            backlogs.extend(monitor.backlogs().into_iter().filter(|it| self.sites.is_attending(it.site)));
+            owners.resize(backlogs.len(), nth);
+        }
+        let grants = self.line.share(now, &backlogs, self.fleet.sites.len());
+        for ((backlog, owner), bytes) in
+            backlogs.iter().zip(owners).zip(grants).filter(|(_, bytes)| *bytes > 0)
+        {
+            monitors[owner].widen(now, backlog.site, bytes);
+        }
+        let mut upkeep = BTreeSet::new();
+        for (site, posting) in monitors.into_iter().flat_map(|monitor| monitor.take_postings()) {
+            match posting {
+                Posting::Upkeep => _ = upkeep.insert(site),
+                Posting::Request(Reverse(tick)) => self.orders.draft_keyed(site, Some(tick)),
+                Posting::Start => self.orders.draft_keyed(site, None),
+            }
+        }
+        upkeep
+    }
+}

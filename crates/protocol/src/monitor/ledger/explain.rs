@@ -1,0 +1,111 @@
+//! Saying which sites made a key fire, from the sums that are at hand just after it has been cut.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use super::LedgerProver;
+use super::findings::has_records;
+use super::query::Answers;
+use crate::message::ledger::{KeyId, Statement};
+use crate::monitor::Scope;
+use crate::monitor::evidence::{Comparison, SumsBySite};
+use crate::monitor::prover::{Slot, Source};
+use crate::monitor::stand_ins::Rows;
+use crate::store::Blame;
+use crate::{Cut, Decision, SiteId};
+
+/// Comparing a key's sites takes a judgement for each. One cut gets this many, and further keys go without.
+const COMPARED_SITES: usize = 25_600;
+
+/// A key counts as this many sites at least, since its movers also take room in the store.
+const SITES_MIN: usize = 25;
+
+/// The cuts whose parts are at hand.
+#[derive(Clone, Debug, Default)]
+pub(super) struct AtHand {
+    /// That of the round, whose parts are in the book, and the keys that it has listed.
+    of_round: Option<(Arc<Cut>, Vec<Slot>)>,
+    of_query: Option<(Arc<Cut>, Answers)>,
+}
+
+fn cut_of(source: &Source) -> Option<Arc<Cut>> {
+    if let Source::Cut(cut) = source { Some(cut.clone()) } else { None }
+}
+
+impl AtHand {
+    pub fn note_round(&mut self, source: &Source, slots: Vec<Slot>) {
+        self.of_round = cut_of(source).map(|cut| (cut, slots));
+    }
+
+    pub fn forget_round(&mut self) {
+        self.of_round = None;
+    }
+
+    pub fn note_answers(&mut self, answers: Answers, source: Option<&Source>) {
+        self.of_query = source.and_then(cut_of).map(|cut| (cut, answers));
+    }
+
+    pub fn forget_answers(&mut self) {
+        self.of_query = None;
+    }
+
+    fn listed_on(&self, cut: &Arc<Cut>) -> Option<&[Slot]> {
+        self.of_round.as_ref().filter(|(it, _)| Arc::ptr_eq(it, cut)).map(|(_, slots)| &slots[..])
+    }
+
+    fn answers_on(&self, cut: &Arc<Cut>) -> Option<&Answers> {
+        self.of_query.as_ref().filter(|(it, _)| Arc::ptr_eq(it, cut)).map(|(_, answers)| answers)
+    }
+}
+
+impl LedgerProver {
+    /// The sums of each site of the round that pushes a key, if every site does.
+    pub(super) fn pushed_parts(&self, id: KeyId) -> Option<SumsBySite<'_>> {
+        let bucket = self.hashing.bucket(id);
+        let cells = self.book.get(bucket).filter(|_| self.tally(bucket).is_exact())?.cells();
+        let rows = cells.iter().filter(|(site, _)| self.panel.has(*site)).filter_map(|(site, statement)| {
+            let Statement::Pushes(rows) = statement else { return None };
+            Some((*site, rows.get(id, self.dims())?))
+        });
+        Some(rows.collect())
+    }
+
+    pub(super) fn add_movers(
+        &self,
+        decisions: Vec<(Slot, &mut Decision)>,
+        scope: &Scope,
+    ) -> Vec<(Slot, Vec<Blame>)> {
+        let (condition, mut compared, mut blames) = (&self.rule.condition, 0, Vec::new());
+        for (slot, decision) in decisions.into_iter().filter(|(_, decision)| decision.across) {
+            let id = self.named.id(slot);
+            let pushed = self.at_hand.listed_on(&decision.cut).and_then(|_| self.pushed_parts(id));
+            let parts = pushed.or_else(|| Some(self.at_hand.answers_on(&decision.cut)?.parts(id).collect()));
+            let Some((mut parts, value)) = parts.zip(decision.value) else { continue };
+            parts.retain(|_, sums| has_records(sums));
+            let rose = condition.limit.is_across(f64::INFINITY);
+            let comparison = Comparison { condition, total: &decision.sums, value, rose };
+            let found = comparison.movers(&parts, &BTreeMap::new(), scope);
+            (decision.movers, decision.regions, decision.compares_sites) =
+                (found.movers, found.regions, true);
+            blames.push((slot, found.blames));
+            compared += parts.len().max(SITES_MIN);
+            if compared >= COMPARED_SITES {
+                break;
+            }
+        }
+        blames
+    }
+
+    /// One site's sums in a cut whose parts are at hand.
+    pub(super) fn site_part(&self, cut: &Arc<Cut>, site: SiteId) -> Rows {
+        let no_sums = vec![0; self.dims()];
+        let answers = self.at_hand.answers_on(cut);
+        let slots = answers.map(Answers::slots).or(self.at_hand.listed_on(cut)).unwrap_or_default();
+        let row = |slot: &Slot| {
+            let id = self.named.id(*slot);
+            let sums = answers.map_or_else(|| self.row_at(site, id), |answers| answers.sums_at(site, id));
+            (id, sums.unwrap_or(&no_sums))
+        };
+        slots.iter().map(row).collect()
+    }
+}

@@ -1,0 +1,334 @@
+//! One site's stream, as the leader sees it: what it has been asked, what it has said, and how far that is in the book.
+
+use std::collections::VecDeque;
+
+use super::grant::Grant;
+use crate::message::Report;
+use crate::message::keyed::Window;
+use crate::message::ledger::{
+    Answer, Bucket, Chunk, Direction, Frame, LedgerReport, Mode, Reply, Request, Statement, StreamId, Terms,
+    Update,
+};
+use crate::stream::{Malformed, Stream};
+use crate::wire::ledger::LeaderCodec;
+use crate::{LogId, Now, Tick};
+use safezone_rules::GroupKey;
+
+/// Fewer bytes than this take no longer than any message.
+const BUSY_BYTES: u64 = 4_200;
+
+/// A change of a site's statements, which waits for the round of its tick.
+#[derive(Clone, Debug)]
+pub(super) struct Step {
+    pub tick: Tick,
+    pub log: LogId,
+    pub window: Window,
+    /// The last tick at which the statements then hold. With `None` it only gives sums, and counts only if they do already.
+    pub through: Option<Tick>,
+    /// With this it begins a stream, and replaces all that the site has stated.
+    pub start: Option<Terms>,
+    /// Whether the site sent it unasked.
+    pub is_news: bool,
+    pub changes: Vec<(Bucket, Statement)>,
+}
+
+/// What a site's statements in the book are of.
+#[derive(Clone, Debug)]
+pub(super) struct Stated {
+    pub terms: Terms,
+    /// They hold from this tick…
+    pub tick: Tick,
+    /// …through this one, unless a step comes before it.
+    pub through: Tick,
+    pub log: LogId,
+    pub window: Window,
+}
+
+/// A request that has yet to be answered.
+#[derive(Clone, Debug)]
+enum Asked {
+    Direct { tick: Tick, directives: Vec<(Bucket, Mode)>, awaited_ms: Option<u64> },
+    Query { serial: u64, tick: Tick, buckets: usize },
+}
+
+/// What a report has brought, beside steps.
+#[derive(Debug, Default)]
+pub(super) struct Brought {
+    pub names: Vec<GroupKey>,
+    /// Each with the serial of its query.
+    pub answers: Vec<(u64, Answer)>,
+}
+
+/// All that ends with a stream.
+#[derive(Clone, Debug)]
+struct Line {
+    id: StreamId,
+    terms: Terms,
+    /// The incarnation of the process at the other end, and the number that it has for the stream.
+    peer: (Option<u64>, Option<u64>),
+    stream: Stream,
+    codec: LeaderCodec,
+    asked: VecDeque<Asked>,
+    /// The tick of the last update, and whether another must follow at the next.
+    heard: Option<(Tick, bool)>,
+}
+
+#[derive(Clone, Debug)]
+pub(crate) struct Feed {
+    line: Line,
+    pub(super) grant: Grant,
+    /// In the order of their ticks.
+    steps: VecDeque<Step>,
+    pub(super) stated: Option<Stated>,
+    /// Whether the round counts on it.
+    pub(super) is_present: bool,
+    /// A round that has had to do without it.
+    pub(super) skipped: Option<Tick>,
+    /// The size in its last update.
+    size: u8,
+}
+
+impl Line {
+    fn new(id: StreamId, terms: Terms, dims: usize) -> Self {
+        let (peer, stream, asked, heard) = Default::default();
+        Self { id, terms, peer, stream, codec: LeaderCodec::new(terms.hashing, dims), asked, heard }
+    }
+}
+
+impl Feed {
+    pub(super) fn new(session: u64, terms: Terms, dims: usize) -> Self {
+        let line = Line::new(StreamId { session, attempt: 0 }, terms, dims);
+        let (grant, steps, stated, is_present, skipped, size) = Default::default();
+        Self { line, grant, steps, stated, is_present, skipped, size }
+    }
+
+    pub fn id(&self) -> StreamId {
+        self.line.id
+    }
+
+    pub fn terms(&self) -> Terms {
+        self.line.terms
+    }
+
+    /// See [`Update::size`].
+    pub fn size(&self) -> u8 {
+        self.size
+    }
+
+    /// About how many records the site has in the window.
+    #[expect(
+        clippy::cast_possible_truncation,
+        clippy::cast_sign_loss,
+        reason = "it is positive, and saturates"
+    )]
+    pub fn records(&self) -> u64 {
+        if self.size == 0 { 0 } else { libm::exp2(f64::from(self.size) / 4.0) as u64 }
+    }
+
+    pub(super) fn stream(&self) -> &Stream {
+        &self.line.stream
+    }
+
+    /// Whether the site has yet to start its stream, or to send bytes that it is known to have.
+    pub fn lacks_updates(&self) -> bool {
+        self.line.heard.is_none() || self.line.stream.lacks_bytes()
+    }
+
+    /// Whether its silence says nothing of a tick.
+    pub(super) fn owes_update(&self, tick: Tick) -> bool {
+        let Line { terms, heard, stream, .. } = &self.line;
+        terms.from <= tick && heard.is_none_or(|(last, again)| last < tick && (again || stream.lacks_bytes()))
+    }
+
+    /// Since when a reply has been awaited, on the steady clock.
+    pub(super) fn owes_reply(&self) -> Option<u64> {
+        let since =
+            |asked: &Asked| if let Asked::Direct { awaited_ms, .. } = asked { *awaited_ms } else { None };
+        self.line.asked.iter().find_map(since)
+    }
+
+    /// The round has no more use for the replies that are on their way.
+    pub(super) fn await_nothing(&mut self) {
+        for asked in &mut self.line.asked {
+            if let Asked::Direct { awaited_ms, .. } = asked {
+                *awaited_ms = None;
+            }
+        }
+    }
+
+    /// Gives the stream up, and begins another. What the site has stated stands until just before `terms.from`, at most.
+    pub(super) fn start_over(&mut self, terms: Terms, dims: usize) {
+        self.steps.retain(|step| step.tick < terms.from);
+        self.steps.iter_mut().for_each(|step| step.through = step.through.map(|_| step.tick));
+        if let Some(stated) = &mut self.stated {
+            stated.through = stated.through.min((terms.from - terms.interval).max(stated.tick));
+        }
+        let id = StreamId { attempt: self.line.id.attempt + 1, ..self.line.id };
+        (self.line, self.grant) = (Line::new(id, terms, dims), Grant::default());
+    }
+
+    /// With `awaited_ms`, the round waits for the reply from that instant on.
+    pub(super) fn direct(&mut self, direction: Direction, awaited_ms: Option<u64>) {
+        let asked =
+            Asked::Direct { tick: direction.tick, directives: direction.directives.clone(), awaited_ms };
+        self.line.asked.push_back(asked);
+        self.write(&Request::Direct(direction));
+    }
+
+    pub(super) fn query(&mut self, serial: u64, tick: Tick, buckets: Vec<Bucket>) {
+        self.line.asked.push_back(Asked::Query { serial, tick, buckets: buckets.len() });
+        self.write(&Request::Query { tick, buckets });
+    }
+
+    pub(super) fn write(&mut self, request: &Request) {
+        self.line.stream.write(&self.line.codec.encode(request));
+    }
+
+    pub(super) fn chunk(&mut self, window: u64, most: usize, repeats: bool) -> Chunk {
+        self.line.stream.chunk(window, most, repeats)
+    }
+
+    /// The site's window, for an order that is about to be sent.
+    pub(super) fn window(&mut self) -> u64 {
+        self.grant.window(&self.line.stream)
+    }
+
+    pub(super) fn is_busy(&self) -> bool {
+        let stream = &self.line.stream;
+        stream.unacked().max(stream.announced() - stream.received()) > BUSY_BYTES
+    }
+
+    /// Takes in any report of the site's, with its section if that is of this stream. After an error it must start over.
+    pub(super) fn take(
+        &mut self,
+        now: Now,
+        report: &Report,
+        section: Option<&LedgerReport>,
+    ) -> Result<Brought, Malformed> {
+        let (Line { peer, stream, .. }, mut brought) = (&mut self.line, Brought::default());
+        if *peer.0.get_or_insert(report.process.incarnation) != report.process.incarnation {
+            return Err(Malformed);
+        }
+        let Some(section) = section else { return Ok(brought) };
+        if *peer.1.get_or_insert(section.start) != section.start {
+            return Err(Malformed);
+        }
+        let before = stream.received();
+        stream.take(&section.chunk)?;
+        self.grant.note_received(now, before..stream.received());
+        while let Some(bytes) = self.line.stream.read()? {
+            match self.line.codec.decode(&bytes).map_err(|_| Malformed)? {
+                Frame::Update(update) if self.line.heard.is_some_and(|(last, _)| update.tick <= last) => {
+                    return Err(Malformed);
+                }
+                Frame::Update(update) => self.take_update(report, update, true)?,
+                Frame::Reply(mut reply) => {
+                    brought.names.append(&mut reply.names);
+                    self.take_reply(report, reply)?;
+                }
+                Frame::Answer(answer) => brought.answers.push(self.take_answer(answer)?),
+            }
+        }
+        Ok(brought)
+    }
+
+    fn take_update(&mut self, report: &Report, update: Update, is_news: bool) -> Result<(), Malformed> {
+        let (Update { tick, window, again, size, changes }, terms) = (update, self.line.terms);
+        let is_sound = self.line.heard.is_none_or(|(last, _)| last <= tick)
+            && tick <= report.through
+            && tick.0.is_multiple_of(terms.interval)
+            && window.gaps.fits()
+            && (!terms.pushes_all || changes.iter().all(|(_, statement)| statement.mode() == Mode::Push));
+        if !is_sound {
+            return Err(Malformed);
+        }
+        let start = self.line.heard.replace((tick, again)).is_none().then_some(terms);
+        let through = Some(if again { tick } else { Tick(u64::MAX) });
+        self.size = size;
+        self.queue(Step { tick, log: report.log, window, through, start, is_news, changes });
+        Ok(())
+    }
+
+    fn take_reply(&mut self, report: &Report, Reply { update, earlier, .. }: Reply) -> Result<(), Malformed> {
+        let Some(Asked::Direct { tick, directives, .. }) = self.take_asked(true) else {
+            return Err(Malformed);
+        };
+        let (is_blank, has_earlier) =
+            (update.window.is_blank(), earlier.iter().any(|it| !it.window.is_blank()));
+        let is_followed = |(bucket, mode): &(Bucket, Mode)| match update
+            .changes
+            .binary_search_by_key(bucket, |(bucket, _)| *bucket)
+        {
+            Ok(place) => is_blank || *mode != Mode::Push || update.changes[place].1.mode() == Mode::Push,
+            Err(_) => is_blank && !has_earlier,
+        };
+        // Each tick's sums must give way to the next one's, and the last to the update.
+        let interval = self.line.terms.interval;
+        let is_in_turn = |(answer, back): (&Answer, u64)| {
+            answer.tick == update.tick - back * interval
+                && answer.rows.len() == directives.len()
+                && answer.window.gaps.fits()
+        };
+        if update.tick < tick
+            || !directives.iter().all(is_followed)
+            || !earlier.iter().rev().zip(1..).all(is_in_turn)
+        {
+            return Err(Malformed);
+        }
+        for Answer { tick, window, rows } in earlier {
+            let changes =
+                directives.iter().map(|(bucket, _)| *bucket).zip(rows.into_iter().map(Statement::Pushes));
+            let (log, changes) = (report.log, changes.filter(|_| !window.is_blank()).collect());
+            self.queue(Step { tick, log, window, through: None, start: None, is_news: false, changes });
+        }
+        // One that is of a later tick than the last update has that tick's news too.
+        let is_news = self.line.heard.is_none_or(|(last, _)| last < update.tick);
+        self.take_update(report, update, is_news)
+    }
+
+    fn take_answer(&mut self, answer: Answer) -> Result<(u64, Answer), Malformed> {
+        match self.take_asked(false) {
+            Some(Asked::Query { serial, tick, buckets })
+                if (answer.tick, answer.rows.len()) == (tick, buckets) && answer.window.gaps.fits() =>
+            {
+                Ok((serial, answer))
+            }
+            _ => Err(Malformed),
+        }
+    }
+
+    /// The oldest direction, or the oldest query.
+    fn take_asked(&mut self, is_direction: bool) -> Option<Asked> {
+        let asked = &mut self.line.asked;
+        asked.remove(asked.iter().position(|it| matches!(it, Asked::Direct { .. }) == is_direction)?)
+    }
+
+    fn queue(&mut self, step: Step) {
+        self.steps.insert(self.steps.partition_point(|earlier| earlier.tick <= step.tick), step);
+    }
+
+    /// The next step that is due by `tick`.
+    pub(super) fn next_step(&self, tick: Tick) -> Option<&Step> {
+        self.steps.front().filter(|step| step.tick <= tick)
+    }
+
+    /// Takes that step, and gives the changes that it makes in the book.
+    pub(super) fn take_step(&mut self) -> Vec<(Bucket, Statement)> {
+        let Some(Step { tick, log, window, through, start, changes, .. }) = self.steps.pop_front() else {
+            return Vec::new();
+        };
+        let holding = self.stated.as_ref().filter(|it| (it.tick..=it.through).contains(&tick));
+        let terms = start.or(self.stated.as_ref().map(|it| it.terms));
+        let Some((terms, through)) = terms.zip(through.or(holding.map(|it| it.through))) else {
+            return Vec::new();
+        };
+        self.stated = Some(Stated { terms, tick, through, log, window });
+        changes
+    }
+
+    /// What its statements are of, if the round at `tick` can go by them.
+    pub(super) fn stated_at(&self, tick: Tick) -> Option<&Stated> {
+        let counts = self.is_present && self.skipped != Some(tick);
+        self.stated.as_ref().filter(|it| counts && (it.tick..=it.through).contains(&tick))
+    }
+}

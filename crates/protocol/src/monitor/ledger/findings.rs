@@ -1,0 +1,161 @@
+//! What the kernel is told once a round has closed.
+
+use safezone_rules::{GroupKey, Rule};
+
+use super::LedgerProver;
+use super::settle::Listed;
+use crate::message::keyed::Window;
+use crate::message::ledger::{KeyId, Statement};
+use crate::monitor::cut::source_of;
+use crate::monitor::prover::{Finding, Round, Slot, Source};
+use crate::monitor::{Keys, Scope};
+use crate::{Caveat, Inputs, KeySet, Now, SiteId};
+
+/// A name is kept for this many rounds after its last use, since a key that is near its limit may soon cross it again.
+const NAME_ROUNDS: u64 = 20;
+
+pub(super) fn has_records(sums: &[i128]) -> bool {
+    sums.iter().any(|sum| *sum != 0)
+}
+
+/// How to read the sums of one tick, given the sites' windows.
+pub(super) struct Reading<'a> {
+    rule: &'a Rule,
+    crowded: Vec<(SiteId, &'a Window)>,
+    /// Whether some site's sums are lacking, or too young to have every silent key.
+    may_lack_silent_keys: bool,
+}
+
+impl<'a> Reading<'a> {
+    pub fn new(rule: &'a Rule, windows: &[(SiteId, &'a Window)], scope: &Scope) -> Self {
+        let is_young =
+            |cause: &Caveat| matches!(cause, Caveat::ShortLog | Caveat::LacksField(_) | Caveat::Filling);
+        let may_lack_silent_keys = rule.key_limits.forget_after_ticks > 0
+            && (windows.len() < scope.present.len()
+                || windows.iter().any(|it| it.1.gaps.causes().any(is_young)));
+        Self {
+            rule,
+            crowded: windows.iter().copied().filter(|it| it.1.crowded).collect(),
+            may_lack_silent_keys,
+        }
+    }
+
+    /// `sums` are those of the sites that have a row for the key, if any has. `is_at` says whether a site has its records.
+    pub fn finding(
+        &self,
+        key: &GroupKey,
+        sums: Option<Vec<i128>>,
+        has_alert: bool,
+        is_at: impl Fn(SiteId) -> bool,
+    ) -> Finding {
+        let lacks =
+            |(site, window): &&(SiteId, &Window)| window.may_lack(key, self.rule.key_limits) && !is_at(*site);
+        let without_room = Vec::from_iter(self.crowded.iter().filter(lacks).map(|(site, _)| *site));
+        // A count that fires below its limit has a value with no records, for as long as some site remembers the key.
+        let is_known = sums.is_some() || !without_room.is_empty() || (has_alert && self.may_lack_silent_keys);
+        let sums = sums.unwrap_or_else(|| vec![0; self.rule.condition.dims()]);
+        if is_known { Finding::Exact(sums, without_room) } else { Finding::Absent(sums) }
+    }
+}
+
+impl LedgerProver {
+    /// The round for the kernel, unless it only revises the last, and in nothing that matters. No site has given the
+    /// names of the `nameless` keys, so any key may be one of those.
+    pub(super) fn close(
+        &mut self,
+        now: Now,
+        is_fresh: bool,
+        (listed, nameless): (Listed, &[KeyId]),
+        scope: &Scope,
+        keys: &Keys,
+    ) -> Option<Round> {
+        let has_other_sites = std::mem::take(&mut self.news).has_other_sites;
+        if !is_fresh && !has_other_sites && listed.exact.is_empty() && nameless.is_empty() {
+            return None;
+        }
+        let stated =
+            || self.feeds.iter().filter_map(|(site, feed)| Some((*site, feed.stated_at(self.tick)?)));
+        let parts = stated()
+            .map(|(site, it)| (Inputs { site, log: it.log, span: it.window.span }, it.window.gaps.flaw()));
+        let (source, flaw) = match source_of(self.tick, parts, scope) {
+            (Source::Cut(_), flaw) if self.silent_sites().next().is_some() => (Source::Floors, flaw),
+            other => other,
+        };
+        let windows = Vec::from_iter(stated().map(|(site, it)| (site, &it.window)));
+        let reading = Reading::new(&self.rule, &windows, scope);
+        let exact = |(slot, sums): (Slot, Option<Vec<i128>>)| {
+            let is_at = |site| self.row_at(site, self.named.id(slot)).is_some_and(has_records);
+            (slot, reading.finding(self.named.key(slot), sums, keys.has_alert(slot), is_at))
+        };
+        let firing = listed.firing.into_iter().map(|slot| (slot, Finding::Proved { across: true }));
+        let mut findings = Vec::from_iter(listed.exact.into_iter().map(exact).chain(firing));
+        findings.sort_unstable_by_key(|(slot, _)| *slot);
+
+        let holder =
+            |id: &KeyId| self.panel.sites().iter().copied().find(|site| self.row_at(*site, *id).is_some());
+        let crowded = reading.crowded.first().map(|(site, _)| *site).or_else(|| holder(nameless.first()?));
+        let all = nameless.first().map(|_| &KeySet::ALL);
+        let left_out = KeySet::union(reading.crowded.iter().map(|(_, it)| &it.unwatched).chain(all));
+        let is_whole = flaw.is_none() && scope.missing.is_empty();
+        let unwatched = self.left_out.name_site(crowded, is_whole, scope);
+        let returned = self.leave_out((left_out, is_whole), &findings, keys);
+
+        self.at_hand.note_round(&source, findings.iter().map(|(slot, _)| *slot).collect());
+        if is_fresh {
+            self.rounds += 1;
+            let is_listed = |slot: Slot| findings.binary_search_by_key(&slot, |(slot, _)| *slot).is_ok();
+            let before = self.tick - NAME_ROUNDS * self.cadence.interval;
+            self.named.sweep(before, self.tick, |_, slot| keys.holds(slot) || is_listed(slot));
+        }
+        self.plan_orders(now, &findings);
+        let tick = self.tick;
+        Some(Round {
+            tick,
+            source,
+            is_of_all_keys: true,
+            is_fresh,
+            has_other_sites,
+            flaw,
+            unwatched,
+            returned,
+            findings,
+        })
+    }
+
+    /// The sums that a site pushes of a key.
+    pub(super) fn row_at(&self, site: SiteId, id: KeyId) -> Option<&[i128]> {
+        match self.book.get(self.hashing.bucket(id))?.cell(site)? {
+            Statement::Pushes(rows) => rows.get(id, self.dims()),
+            _ => None,
+        }
+    }
+
+    /// Takes in the keys that a round leaves out, and returns those among its findings that the last round did, and that
+    /// have not been judged since.
+    fn leave_out(
+        &mut self,
+        (left_out, is_whole): (KeySet, bool),
+        findings: &[(Slot, Finding)],
+        keys: &Keys,
+    ) -> Vec<(Slot, SiteId)> {
+        use crate::monitor::Prover;
+        let before = self.left_out.keys.take().unwrap_or_else(KeySet::empty);
+        // A site that is missing says nothing of the keys that it had no room for.
+        self.left_out.keys =
+            Some(if is_whole { left_out } else { keys.and_unwatched(&[&before, &left_out], self) });
+        if before == KeySet::empty() {
+            return Vec::new();
+        }
+        // The store has a waiting key's alert, but not that it had been given up. After an edit or a takeover it still is.
+        let has_returned = |slot: &Slot| {
+            (!keys.has_alert(*slot) || (self.rounds == 0 && !keys.is_firing(*slot)))
+                && before.contains(self.named.key(*slot).as_bytes())
+        };
+        findings
+            .iter()
+            .map(|(slot, _)| *slot)
+            .filter(has_returned)
+            .map(|slot| (slot, self.origin(slot)))
+            .collect()
+    }
+}

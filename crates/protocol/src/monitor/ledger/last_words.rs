@@ -1,0 +1,76 @@
+//! What a site last stated, for the kernel to stand in with while the site is missing or its sums have a gap.
+
+use std::collections::BTreeMap;
+
+use super::LedgerProver;
+use crate::message::ledger::{KeyId, Statement};
+use crate::monitor::stand_ins::{LastWord, fires_on_silence};
+use crate::{SiteId, Tick};
+
+/// The rows of one last word.
+#[derive(Default)]
+struct Draft<'a> {
+    sums: Vec<(KeyId, &'a [i128])>,
+    totals: Vec<(KeyId, Vec<i128>)>,
+    floors: Vec<(KeyId, [f64; 1])>,
+}
+
+impl LedgerProver {
+    /// Call it before the sites leave the panel, so that each word has the totals that all of them were still part of.
+    /// It goes through the whole book.
+    pub(super) fn take_down_last_words(&mut self, sites: &[SiteId]) {
+        let stated = |site: &SiteId| self.feeds.get(site)?.stated.as_ref().filter(|it| !it.window.is_blank());
+        let mut drafts = BTreeMap::from_iter(
+            sites.iter().filter(|it| stated(it).is_some()).map(|it| (*it, Draft::default())),
+        );
+        if drafts.is_empty() {
+            return;
+        }
+        let (dims, no_sums, with_totals) = (self.dims(), vec![0; self.dims()], fires_on_silence(&self.rule));
+        let unit = self.zones.as_ref().map_or(0.0, |zones| zones.unit());
+        for (bucket, entry) in self.book.iter() {
+            let mut tally = None;
+            for (site, draft) in &mut drafts {
+                match entry.cell(*site) {
+                    Some(Statement::Pushes(rows)) => {
+                        draft.sums.extend(rows.iter(dims));
+                        if with_totals {
+                            let keys = &tally.get_or_insert_with(|| self.tally(bucket)).keys;
+                            draft.totals.extend(keys.iter().map(|key| (key.id, key.sums.to_vec())));
+                        }
+                    }
+                    Some(Statement::Lends { key, floor }) if *floor > 0 => {
+                        draft.floors.push((*key, [*floor as f64 * unit]));
+                    }
+                    _ => {}
+                }
+            }
+        }
+        let word = |(site, mut draft): (SiteId, Draft<'_>)| {
+            let stated = stated(&site)?;
+            // It is worth knowing of a key with an alert that the site had no records for it.
+            let pushes = |id: &KeyId| {
+                let entry = self.book.get(self.hashing.bucket(*id));
+                stated.terms.pushes_all || entry.is_some_and(|entry| entry.pushers().contains(site.index()))
+            };
+            let without = self
+                .named
+                .iter()
+                .map(|(id, _)| id)
+                .filter(|id| pushes(id) && self.row_at(site, *id).is_none());
+            let without = Vec::from_iter(without.map(|id| (id, &no_sums[..])));
+            let word = LastWord {
+                tick: stated.tick,
+                log: stated.log,
+                gaps: stated.window.gaps.clone(),
+                sums: draft.sums.into_iter().chain(without).collect(),
+                totals: draft.totals.drain(..).collect(),
+                totals_tick: Tick(u64::MAX),
+                floors: draft.floors.into_iter().collect(),
+            };
+            Some((site, word))
+        };
+        let words = Vec::from_iter(drafts.into_iter().filter_map(word));
+        self.last_words.extend(words);
+    }
+}

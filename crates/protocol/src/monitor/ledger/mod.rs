@@ -1,0 +1,358 @@
+//! The prover of a keyed rule. docs/groups.md gives the method, and docs/internals/ledger.md the protocol.
+//!
+//! It goes in rounds, one for each judged tick. The [`Book`] then holds every site's statements at that tick and at no
+//! later one, and only the buckets that have changed are judged again. The prover settles the open ones itself, and
+//! gives the kernel one round with the few keys that are across or have an alert.
+
+mod book;
+mod credit;
+mod explain;
+mod feed;
+mod findings;
+mod grant;
+mod last_words;
+mod named;
+mod orders;
+mod proof;
+mod query;
+mod settle;
+mod sites;
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+
+use safezone_rules::{GroupKey, Rule};
+use safezone_zones::KeyZones;
+
+pub(crate) use self::book::Book;
+use self::explain::AtHand;
+use self::feed::Feed;
+use self::named::Named;
+pub(crate) use self::orders::{Backlog, Posting, Route};
+pub(crate) use self::proof::{Panel, Tally};
+use self::query::Query;
+use super::keyed::seats::Seats;
+use super::prover::{Need, Prover, Round, Slot, Wanted};
+use super::stand_ins::{KeyId, LastWord, Rows};
+use super::unwatched::{KeyProver, LeftOut};
+use super::{Keys, Monitor, Regrouping, Scope, Subject};
+use crate::cadence::Cadence;
+use crate::message::ledger::{Bucket, Hashing};
+use crate::store::Blame;
+use crate::timing::{BEAT_TICKS, MAX_ROUND_TRIP_MS, MAX_SKEW_MS, Schedule};
+use crate::{Bounds, Cut, Decision, Now, SiteId, Tick};
+
+/// By this long after a tick's end, a site that had news has been heard.
+const NEWS_MS: u64 = MAX_SKEW_MS + MAX_ROUND_TRIP_MS / 2;
+
+/// A leader that has fallen further behind than this goes on from the latest judged tick.
+const MAX_ROUNDS_BEHIND: u64 = 2;
+
+pub(crate) type LedgerMonitor = Monitor<LedgerProver>;
+
+/// How far the round has come.
+#[derive(Clone, Debug)]
+enum Phase {
+    /// It waits for updates and replies, and then judges what has changed.
+    Gathering(Attempt),
+    /// These buckets are open, or some names or cuts are lacking. The next orders ask for them, with the policy's advice.
+    Directing(Attempt, settle::Lacks),
+    /// The kernel has had it.
+    Closed,
+}
+
+/// One go at closing a round. News that comes after the round has closed takes another.
+#[derive(Clone, Copy, Debug)]
+struct Attempt {
+    /// Since when, on the steady clock, sites could have sent their updates.
+    since_ms: u64,
+    /// See [`Round::is_fresh`].
+    is_fresh: bool,
+    /// How many times sites have been directed.
+    steps: u32,
+}
+
+#[derive(Clone, Debug)]
+pub(crate) struct LedgerProver {
+    rule: Arc<Rule>,
+    /// With none, every site pushes every key.
+    zones: Option<KeyZones>,
+    schedule: Schedule,
+    cadence: Cadence,
+    hashing: Hashing,
+    seats: Seats,
+    feeds: BTreeMap<SiteId, Feed>,
+    book: Book,
+    named: Named,
+
+    /// The tick of the round.
+    tick: Tick,
+    phase: Phase,
+    /// How many fresh rounds have closed.
+    rounds: u64,
+    /// The sites that the buckets were last judged over.
+    panel: Panel,
+    /// The buckets that were then open, and those that had a key which is across or may be.
+    open: BTreeSet<Bucket>,
+    notable: BTreeSet<Bucket>,
+    /// The buckets that some site pushes rows of, although it does not push every key.
+    pushed: BTreeSet<Bucket>,
+    news: sites::News,
+    /// Whether the store has lost what became of the alerts, so that any key which is pushed may have had one.
+    has_lost_past: bool,
+
+    query: Option<Query>,
+    /// How many queries there have been, and the tick of the last that was answered.
+    queries: (u64, Tick),
+    /// The findings of that query which the kernel has yet to take, the oldest tick first.
+    answered: VecDeque<Round>,
+    at_hand: AtHand,
+    last_words: Vec<(SiteId, LastWord)>,
+    left_out: LeftOut,
+    orders: orders::Orders,
+}
+
+impl LedgerProver {
+    pub fn new(subject: &Subject, schedule: Schedule, session: u64, scope: &Scope, bounds: Bounds) -> Self {
+        let rule = subject.names.rule().clone();
+        // Sites keep their modes by bucket, so every leader must come to the same ids.
+        let first_site = scope.fleet.sites.first().map_or("", |site| &site.name);
+        let secret = xxhash_rust::xxh3::xxh3_64(format!("{first_site} {}", rule.name).as_bytes());
+        let hashing = Hashing { secret, bits: bounds.bucket_bits };
+        let (feeds, book, panel, open, notable, pushed, news, answered, at_hand, last_words, left_out) =
+            Default::default();
+        Self {
+            zones: rule.condition.key_zones().filter(|zones| !zones.needs_witness()),
+            rule,
+            schedule,
+            cadence: subject.cadence,
+            hashing,
+            seats: Seats::new(session, scope.members.len().max(1)),
+            feeds,
+            book,
+            named: Named::new(hashing),
+            tick: Tick(0),
+            phase: Phase::Closed,
+            rounds: 0,
+            panel,
+            open,
+            notable,
+            pushed,
+            news,
+            has_lost_past: false,
+            query: None,
+            queries: (0, Tick(0)),
+            answered,
+            at_hand,
+            last_words,
+            left_out,
+            orders: orders::Orders::new(bounds.key_numbers, scope.members.len()),
+        }
+    }
+
+    fn dims(&self) -> usize {
+        self.rule.condition.dims()
+    }
+
+    fn open_round(&mut self, now: Now, tick: Tick) {
+        let since_ms = now.steady_ms + tick.end_ms().saturating_sub(now.unix_ms);
+        (self.tick, self.phase) = (tick, Phase::Gathering(Attempt { since_ms, is_fresh: true, steps: 0 }));
+        self.at_hand.forget_round();
+        for feed in self.feeds.values_mut() {
+            feed.await_nothing();
+            feed.grant.note_round();
+        }
+    }
+
+    /// The tick of the next round, given the latest that has ended.
+    ///
+    /// A leader that took each round in turn after a slow one would have no time left for a failover. So it goes on from
+    /// the latest that it need not wait for, within one usual beat, unless the rule's state can hang on the ticks between.
+    fn next_round(&self, now: Now, latest: Tick) -> Tick {
+        let (rule, interval) = (&self.rule, self.cadence.interval);
+        let next = self.tick + interval;
+        if latest.since(next) > MAX_ROUNDS_BEHIND * interval {
+            return latest;
+        }
+        let may_skip = rule.for_ms == 0 && rule.keep_firing_for_ms == 0 && rule.recover_at.is_none();
+        let is_at_hand = |tick: &Tick| {
+            may_skip
+                && tick.since(self.tick) <= BEAT_TICKS
+                && now.unix_ms >= tick.end_ms() + NEWS_MS
+                && !self.feeds.values().any(|feed| feed.is_present && feed.owes_update(*tick))
+        };
+        (1..=latest.since(next) / interval).map(|nth| next + nth * interval).rfind(is_at_hand).unwrap_or(next)
+    }
+
+    /// The sites that the round waits for, and since when.
+    fn owing(&self) -> impl Iterator<Item = (SiteId, u64)> {
+        let attempt = if let Phase::Gathering(attempt) = self.phase { Some(attempt) } else { None };
+        let present =
+            attempt.into_iter().flat_map(|it| self.feeds.iter().map(move |feed| (it.since_ms, feed)));
+        present.filter(|(_, (_, feed))| feed.is_present).filter_map(|(since_ms, (site, feed))| {
+            Some((*site, feed.owes_update(self.tick).then_some(since_ms).or(feed.owes_reply())?))
+        })
+    }
+
+    fn finish_query(&mut self, now: Now, scope: &Scope, keys: &Keys) {
+        let Some(query) = self.query.take_if(|query| query.is_answered(now, &scope.present)) else { return };
+        self.queries.1 = query.tick();
+        let answers = query.into_answers(&scope.present, self.hashing, self.dims());
+        self.answered = answers.rounds(&self.rule, &self.named, scope, keys);
+        self.at_hand.note_answers(answers, self.answered.back().map(|round| &round.source));
+    }
+}
+
+impl Prover for LedgerProver {
+    fn round(&mut self, now: Now, scope: &Scope, keys: &Keys) -> Option<Round> {
+        if self.answered.is_empty() {
+            self.at_hand.forget_answers();
+            self.follow_sites(now, scope);
+            self.finish_query(now, scope, keys);
+        }
+        if let Some(round) = self.answered.pop_front() {
+            return Some(round);
+        }
+        self.apply_steps();
+        if let Phase::Closed = self.phase {
+            let (next, latest) = (self.tick + self.cadence.interval, self.cadence.judged_at(now.tick() - 1));
+            // Keys that are due get one query before the next round, or else a leader that is always late would never cut them.
+            let is_held_up =
+                self.query.is_some() || (keys.is_any_due_at(self.tick) && self.queries.1 < self.tick);
+            if self.news.revises_round() {
+                self.phase = Phase::Gathering(Attempt { since_ms: now.steady_ms, is_fresh: false, steps: 0 });
+            } else if next <= latest && !is_held_up {
+                self.open_round(now, self.next_round(now, latest));
+                self.apply_steps();
+            }
+        }
+        self.try_to_close(now, scope, keys)
+    }
+
+    fn restart(&mut self, now: Now, scope: &Scope, _: &Keys) {
+        self.open_round(now, self.cadence.judged_at(now.tick() - 1));
+        self.query = None;
+        // At the very start every site begins a new stream, which is an answer too.
+        let known =
+            Vec::from_iter(self.feeds.iter().filter(|(_, feed)| feed.is_present).map(|(site, _)| *site));
+        known.into_iter().for_each(|site| self.hear_from(now, site));
+        self.follow_sites(now, scope);
+    }
+
+    fn can_regroup(&self, change: &Regrouping) -> bool {
+        self.seats.have_room(&change.stay, change.added.len())
+    }
+
+    fn regroup(&mut self, _: Now, change: &Regrouping, scope: &Scope) {
+        self.change_sites(change, scope);
+    }
+
+    fn tick_for(&self, now: Now, need: Need, _: &Scope) -> Option<Tick> {
+        if !matches!(self.phase, Phase::Closed) || self.query.is_some() {
+            return None;
+        }
+        let next = self.tick + self.cadence.interval;
+        // Unless the next round is about as near, sites seal their groups for the occasion.
+        let soon = Some(self.schedule.pane_from(Cadence::horizon(now) + 2)).filter(|soon| *soon < next);
+        match need {
+            Need::Open(_) => Some(self.tick),
+            Need::Whole(from) if from <= self.tick => Some(self.tick),
+            Need::Whole(_) => soon,
+            Need::WaitEnds(end) if self.cadence.is_slow => {
+                soon.filter(|soon| self.tick < end && end <= *soon)
+            }
+            Need::WaitEnds(end) => Some(self.schedule.next_groups_at(&self.rule, end))
+                .filter(|tick| (self.tick + 1..next).contains(tick) && *tick <= Cadence::horizon(now)),
+        }
+    }
+
+    fn ask(&mut self, now: Now, tick: Tick, wanted: Vec<Wanted>, scope: &Scope, _: &Keys) -> Vec<Slot> {
+        let Cadence { interval, past, .. } = self.cadence;
+        let with_past = |(slot, first): Wanted| {
+            (slot, self.hashing.bucket(self.named.id(slot)), (tick.since(first) / interval).min(past))
+        };
+        self.queries.0 += 1;
+        let wanted = Vec::from_iter(wanted.into_iter().map(with_past));
+        self.query = Some(Query::new(self.queries.0, (tick, interval), &wanted));
+        scope.present.iter().for_each(|site| self.put_query_to(now, *site));
+        Vec::new()
+    }
+
+    fn awaited(&self) -> Box<dyn Iterator<Item = (SiteId, u64)> + '_> {
+        Box::new(self.owing().chain(self.query.iter().flat_map(|query| query.cut().awaited())))
+    }
+
+    fn explain(&mut self, decisions: Vec<(Slot, &mut Decision)>, scope: &Scope) -> Vec<(Slot, Vec<Blame>)> {
+        self.add_movers(decisions, scope)
+    }
+
+    fn take_last_words(&mut self) -> Vec<(SiteId, LastWord)> {
+        std::mem::take(&mut self.last_words)
+    }
+
+    fn part_of(&self, cut: &Arc<Cut>, site: SiteId) -> Rows {
+        self.site_part(cut, site)
+    }
+
+    fn id_of(&self, slot: Slot) -> KeyId {
+        self.named.id(slot)
+    }
+
+    fn slot_for(&mut self, key: Option<&GroupKey>) -> Slot {
+        self.named.insert(key.expect("the alerts of a keyed rule have keys"), self.tick)
+    }
+
+    fn key(&self, slot: Slot) -> Option<&GroupKey> {
+        Some(self.named.key(slot))
+    }
+
+    fn origin(&self, slot: Slot) -> SiteId {
+        let entry = self.book.get(self.hashing.bucket(self.named.id(slot)));
+        let holder = entry.and_then(|entry| Some(entry.cells().first()?.0));
+        self.left_out.site.or(holder).or(self.feeds.keys().next().copied()).unwrap_or_default()
+    }
+}
+
+impl KeyProver for LedgerProver {
+    fn left_out(&self) -> &LeftOut {
+        &self.left_out
+    }
+
+    fn left_out_mut(&mut self) -> &mut LeftOut {
+        &mut self.left_out
+    }
+}
+
+/// What the leader and the policy may look at.
+impl LedgerProver {
+    pub fn zones(&self) -> Option<&KeyZones> {
+        self.zones.as_ref()
+    }
+
+    pub fn book(&self) -> &Book {
+        &self.book
+    }
+
+    pub fn panel(&self) -> &Panel {
+        &self.panel
+    }
+
+    pub fn feed(&self, site: SiteId) -> Option<&Feed> {
+        self.feeds.get(&site)
+    }
+
+    /// The buckets that some site pushes rows of, although it does not push every key.
+    pub fn pushed(&self) -> &BTreeSet<Bucket> {
+        &self.pushed
+    }
+
+    /// What the sites of the round state about a bucket.
+    pub fn tally(&self, bucket: Bucket) -> Tally {
+        self.panel.tally(self.book.get(bucket), self.dims())
+    }
+
+    /// The kernel's number for a key, if the leader knows its name.
+    pub fn slot_of(&self, id: KeyId) -> Option<Slot> {
+        self.named.slot(id)
+    }
+}

@@ -1,0 +1,296 @@
+//! Talking to the sites: their reports, the orders that they are owed, and the policy's advice.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use safezone_rules::GroupKey;
+
+use super::{LedgerMonitor, LedgerProver, credit};
+use crate::advice::LedgerAdvice;
+use crate::message::Report;
+use crate::message::ledger::{LedgerOrder, LedgerReport, Request};
+use crate::monitor::prover::{Finding, Slot};
+use crate::{Now, SiteId, Tick};
+
+/// An order has at most this many bytes of one rule's requests…
+const DIRECT_BYTES: usize = 128 << 10;
+
+/// …or this many if it goes through a standby, ahead of the leader's heartbeats.
+const RELAYED_BYTES: usize = 16 << 10;
+
+/// Sites speak at every round for this many after the last that needed a cut.
+const SPEAKING_ROUNDS: u64 = 4;
+
+/// How an order will travel.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Route {
+    Direct,
+    Relayed,
+    /// It is a copy on another route, or its site is missing.
+    Doubtful,
+}
+
+/// Why a site is owed an order. Of two reasons, the greater counts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Posting {
+    /// It only needs bytes, room or new terms, and need not confirm that.
+    Upkeep,
+    /// It will answer once it has sealed this tick.
+    Request(std::cmp::Reverse<Tick>),
+    /// It is to begin a stream at once.
+    Start,
+}
+
+/// The bytes that a site has announced on one stream.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Backlog {
+    pub site: SiteId,
+    /// Those that it has no room for.
+    pub waiting: u64,
+    /// Those that the line has made room for, and that have not come.
+    pub on_its_way: u64,
+    /// How many the line last made room for, and when on the steady clock.
+    pub last: (u64, u64),
+    /// When bytes last came, or were made room for.
+    pub moved_ms: u64,
+}
+
+/// What the sites are told, beside requests.
+#[derive(Clone, Debug)]
+pub(super) struct Orders {
+    posted: BTreeMap<SiteId, Posting>,
+    /// Whether every site is to push every key, and the sites that are to in any case.
+    is_storm: bool,
+    unheard: Vec<SiteId>,
+    unnamed_debt: u64,
+    /// Sites speak at every round until this tick.
+    speak_until: Tick,
+    budget: usize,
+    credit: usize,
+    /// The keys that each stream has been asked to keep room for.
+    reserved: BTreeMap<SiteId, BTreeSet<GroupKey>>,
+    /// The sites that may have bytes to send, and what has come from them promptly, each with when it was asked for.
+    backlogged: BTreeSet<SiteId>,
+    delivered: Vec<(u64, u64)>,
+}
+
+impl Orders {
+    pub fn new(budget: usize, sites: usize) -> Self {
+        let (posted, is_storm, unheard, unnamed_debt, speak_until, reserved, backlogged, delivered) =
+            Default::default();
+        let credit = credit::level(budget, vec![0; sites]);
+        Self {
+            posted,
+            is_storm,
+            unheard,
+            unnamed_debt,
+            speak_until,
+            budget,
+            credit,
+            reserved,
+            backlogged,
+            delivered,
+        }
+    }
+
+    pub fn wants_every_key_of(&self, site: SiteId) -> bool {
+        self.is_storm || self.unheard.binary_search(&site).is_ok()
+    }
+
+    fn post(&mut self, site: SiteId, posting: Posting) {
+        self.posted.entry(site).and_modify(|old| *old = posting.max(*old)).or_insert(posting);
+    }
+
+    pub fn post_request(&mut self, site: SiteId, tick: Tick) {
+        self.post(site, Posting::Request(std::cmp::Reverse(tick)));
+    }
+
+    pub fn post_start(&mut self, site: SiteId) {
+        self.reserved.remove(&site);
+        self.post(site, Posting::Start);
+    }
+}
+
+impl LedgerProver {
+    /// Works out what the sites must be told after a round with these findings.
+    pub(super) fn plan_orders(&mut self, _: Now, findings: &[(Slot, Finding)]) {
+        let stated =
+            || self.feeds.iter().filter_map(|(site, feed)| Some((*site, feed.stated_at(self.tick)?)));
+        // A site learns this with its next order, which it gets in any round that needs its word.
+        if findings.iter().any(|(_, finding)| !matches!(finding, Finding::Proved { .. })) {
+            self.orders.speak_until = self.tick + SPEAKING_ROUNDS * self.cadence.interval;
+        }
+
+        let (crowded, old) =
+            (Vec::from_iter(stated().filter(|(_, it)| it.window.crowded)), self.orders.credit);
+        let need = |site: &SiteId| match self.book.held_by(*site) {
+            held if 2 * held > old && crowded.iter().any(|(other, _)| other == site) => usize::MAX,
+            held => held,
+        };
+        let needs = Vec::from_iter(self.feeds.keys().map(|site| (*site, need(site))));
+        let credit = credit::level(self.orders.budget, needs.iter().map(|(_, need)| *need).collect());
+        for (site, _) in
+            needs.into_iter().filter(|(_, need)| credit != old && 2 * (*need).min(old) > credit.min(old))
+        {
+            self.orders.post(site, Posting::Upkeep);
+        }
+        self.orders.credit = credit;
+
+        // Without room for it, a key whose traffic moved to a full site could never be seen to recover.
+        let mut lacking = BTreeMap::<SiteId, Vec<GroupKey>>::new();
+        let full = Vec::from_iter(crowded.into_iter().map(|(site, _)| site));
+        for (slot, site) in findings.iter().flat_map(|(slot, _)| full.iter().map(|site| (*slot, *site))) {
+            let (key, reserved) = (self.named.key(slot), self.orders.reserved.entry(site).or_default());
+            let has_room = reserved.len() < self.rule.key_limits.max_groups;
+            if has_room && !reserved.contains(key) {
+                reserved.insert(key.clone());
+                lacking.entry(site).or_default().push(key.clone());
+            }
+        }
+        for (site, keys) in lacking {
+            self.feeds.entry(site).and_modify(|feed| feed.write(&Request::Reserve(keys)));
+            self.orders.post(site, Posting::Upkeep);
+        }
+    }
+
+    /// Starts over the streams that do not push every key and should, or do and need not.
+    fn follow_terms(&mut self, now: Now) {
+        let differs = |(site, feed): &(&SiteId, &super::Feed)| {
+            feed.terms().pushes_all != self.terms_for(**site).pushes_all
+        };
+        for site in Vec::from_iter(self.feeds.iter().filter(differs).map(|(site, _)| *site)) {
+            self.start_over(now, site);
+        }
+    }
+}
+
+impl LedgerMonitor {
+    /// Call it before each step. Sites do not mention a key that only `recover_at` would keep firing, so while the store
+    /// has lost the past they push every key.
+    pub fn follow_past(&mut self, now: Now) {
+        let (has_lost_past, prover) = (self.has_lost_its_past(), &mut self.prover);
+        if std::mem::replace(&mut prover.has_lost_past, has_lost_past) != has_lost_past {
+            prover.book.change_all();
+            prover.news.has_updates |= has_lost_past;
+        }
+        if prover.rule.recover_at.is_some() && (has_lost_past || !prover.orders.unheard.is_empty()) {
+            let unheard =
+                Vec::from_iter(prover.feeds.keys().copied().filter(|site| self.past.is_lost_at(*site)));
+            if unheard != prover.orders.unheard {
+                prover.orders.unheard = unheard;
+                prover.follow_terms(now);
+            }
+        }
+    }
+
+    /// Takes in any report of a site's, with its sections for this rule.
+    pub fn take_report<'a>(
+        &mut self,
+        now: Now,
+        site: SiteId,
+        report: &Report,
+        mut sections: impl Iterator<Item = &'a LedgerReport>,
+    ) {
+        let prover = &mut self.prover;
+        let Some(feed) = prover.feeds.get_mut(&site) else { return };
+        let section = sections.find(|section| section.stream == feed.id());
+        let Ok(brought) = feed.take(now, report, section) else { return prover.start_over(now, site) };
+        let window = RELAYED_BYTES as u64;
+        let (stream, delivered) = (feed.stream(), feed.grant.last_bulk().1);
+        if stream.has_news(window) || feed.grant.is_running_out(stream) {
+            prover.orders.post(site, Posting::Upkeep);
+        }
+        prover.orders.backlogged.extend(stream.lacks_bytes().then_some(site));
+        let bytes = feed.grant.take_delivered();
+        prover.orders.delivered.extend((bytes > 0).then_some((delivered, bytes)));
+        for key in
+            brought.names.iter().filter(|key| key.as_bytes().len() <= prover.rule.key_limits.max_key_bytes)
+        {
+            prover.named.insert(key, prover.tick);
+        }
+        if let Some(query) = &mut prover.query {
+            brought.answers.into_iter().for_each(|answer| query.take(site, report.log, answer));
+        }
+    }
+
+    /// Follows the policy's advice as far as that delays no status, and sends what the round needs. No advice can cause
+    /// a wrong status.
+    pub fn follow(&mut self, now: Now, all: Vec<LedgerAdvice>) {
+        let prover = &mut self.prover;
+        let (is_idle, mut directions) = (prover.idle_after().is_some(), BTreeMap::new());
+        for advice in all {
+            match advice {
+                LedgerAdvice::Direct { sites, mut buckets, mode } if is_idle || prover.turn().is_some() => {
+                    buckets.retain(|bucket| {
+                        prover.hashing.bucket(*prover.hashing.ids(*bucket).start()) == *bucket
+                    });
+                    prover.add_directives(&mut directions, &sites, &buckets, mode);
+                }
+                LedgerAdvice::PushAll(is_storm) if is_idle => {
+                    prover.orders.is_storm = is_storm;
+                    prover.follow_terms(now);
+                }
+                LedgerAdvice::UnnamedDebt(units) => prover.orders.unnamed_debt = units,
+                _ => {}
+            }
+        }
+        prover.take_step(now, directions);
+    }
+
+    /// The sites that are owed an order.
+    pub fn take_postings(&mut self) -> BTreeMap<SiteId, Posting> {
+        std::mem::take(&mut self.prover.orders.posted)
+    }
+
+    /// What a site is to be told. `repeats` says that the last order may have been lost.
+    pub fn order_for(&mut self, site: SiteId, route: Route, repeats: bool) -> Option<LedgerOrder> {
+        let prover = &mut self.prover;
+        let feed = prover.feeds.get_mut(&site)?;
+        let (window, most) = match route {
+            Route::Direct => (DIRECT_BYTES as u64, DIRECT_BYTES),
+            Route::Relayed => (RELAYED_BYTES as u64, RELAYED_BYTES),
+            Route::Doubtful => (feed.stream().in_flight(), RELAYED_BYTES),
+        };
+        Some(LedgerOrder {
+            stream: feed.id(),
+            terms: feed.terms(),
+            every_round: prover.cadence.is_slow || prover.tick <= prover.orders.speak_until,
+            unnamed_debt: prover.orders.unnamed_debt,
+            credit: prover.orders.credit as u64,
+            window: feed.window(),
+            chunk: feed.chunk(window, most, repeats),
+        })
+    }
+
+    /// Whether a site has yet to start its stream, or to send bytes that it is known to have.
+    pub fn lacks_updates(&self, site: SiteId) -> bool {
+        self.prover.feeds.get(&site).is_none_or(|feed| feed.lacks_updates())
+    }
+
+    /// Whether more than a few packets are under way to a site or from it.
+    pub fn is_busy_with(&self, site: SiteId) -> bool {
+        self.prover.feeds.get(&site).is_some_and(super::Feed::is_busy)
+    }
+
+    /// The streams that have bytes to come.
+    pub fn backlogs(&mut self) -> Vec<Backlog> {
+        let LedgerProver { feeds, orders, .. } = &mut self.prover;
+        orders.backlogged.retain(|site| feeds.get(site).is_some_and(|feed| feed.stream().lacks_bytes()));
+        let backlog = |site: &SiteId| {
+            let (grant, stream) = (&feeds[site].grant, feeds[site].stream());
+            let (waiting, on_its_way) = (grant.waiting(stream), grant.on_its_way(stream));
+            Backlog { site: *site, waiting, on_its_way, last: grant.last_bulk(), moved_ms: grant.moved_ms() }
+        };
+        orders.backlogged.iter().map(backlog).filter(|it| it.waiting + it.on_its_way > 0).collect()
+    }
+
+    /// The bytes that the line made room for and that have come, each with when it did so.
+    pub fn take_delivered(&mut self) -> Vec<(u64, u64)> {
+        std::mem::take(&mut self.prover.orders.delivered)
+    }
+
+    /// The line has room for this many more of a site's bytes.
+    pub fn widen(&mut self, now: Now, site: SiteId, bytes: u64) {
+        self.prover.feeds.entry(site).and_modify(|feed| feed.grant.widen(now, bytes));
+        self.prover.orders.post(site, Posting::Upkeep);
+    }
+}

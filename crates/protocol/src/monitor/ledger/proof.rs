@@ -1,0 +1,204 @@
+//! What the statements about one bucket prove, over the sites of a round. docs/groups.md gives the argument.
+
+use fixedbitset::FixedBitSet;
+use safezone_zones::{Condition, KeyZones};
+use smallvec::{SmallVec, smallvec};
+
+use super::book::Entry;
+use crate::SiteId;
+use crate::message::Share;
+use crate::message::ledger::{KeyId, Statement};
+
+/// The sites whose statements hold at the round's tick.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Panel {
+    /// In order.
+    sites: Vec<SiteId>,
+    /// Each one's share, by its index.
+    shares: Vec<Option<Share>>,
+    /// Those that do not push every key, and how many they are.
+    selective: (FixedBitSet, usize),
+    /// Their shares, added up.
+    selective_share: u64,
+}
+
+impl Panel {
+    /// Adds a site that comes after all the others.
+    pub(super) fn add(&mut self, site: SiteId, share: Share, pushes_all: bool) {
+        self.sites.push(site);
+        self.shares.resize(site.index(), None);
+        self.shares.push(Some(share));
+        if !pushes_all {
+            self.selective.0.grow_and_insert(site.index());
+            self.selective.1 += 1;
+            self.selective_share += u64::from(share.0);
+        }
+    }
+
+    pub fn sites(&self) -> &[SiteId] {
+        &self.sites
+    }
+
+    pub fn has(&self, site: SiteId) -> bool {
+        self.share_of(site).is_some()
+    }
+
+    pub fn share_of(&self, site: SiteId) -> Option<Share> {
+        *self.shares.get(site.index())?
+    }
+
+    /// Whether a site is on it, and goes by directives.
+    pub fn is_selective(&self, site: SiteId) -> bool {
+        self.selective.0.contains(site.index())
+    }
+
+    /// Adds up what its sites state about a bucket.
+    pub fn tally(&self, entry: Option<&Entry>, dims: usize) -> Tally {
+        let pushers = entry.map_or(0, |entry| entry.pushers().intersection_count(&self.selective.0));
+        let mut tally = Tally {
+            keys: SmallVec::new(),
+            unnamed_debt: 0,
+            with_floors: self.selective.1 - pushers,
+            given_away: self.selective_share,
+            dims,
+        };
+        for (site, statement) in entry.map_or(&[][..], Entry::cells) {
+            let Some(share) = self.share_of(*site) else { continue };
+            match *statement {
+                Statement::Owes { key: None, floor } => tally.unnamed_debt += i128::from(floor),
+                Statement::Owes { key: Some(id), floor } => tally.of(id).floors += i128::from(floor),
+                Statement::Lends { key, floor } => {
+                    let key = tally.of(key);
+                    (key.floors, key.is_lent) = (key.floors + i128::from(floor), true);
+                }
+                Statement::Fires { key, floor, records } => {
+                    let firing = &mut tally.of(key).firing;
+                    (firing.sites, firing.share) = (firing.sites + 1, firing.share + u64::from(share.0));
+                    firing.floors += i128::from(floor);
+                    firing.records += i128::from(records);
+                }
+                Statement::Pushes(ref rows) => {
+                    tally.given_away -= if self.is_selective(*site) { u64::from(share.0) } else { 0 };
+                    for (id, sums) in rows.iter(dims) {
+                        let key = tally.of(id);
+                        key.has_rows = true;
+                        // Only a dishonest site can make it wrap.
+                        key.sums
+                            .iter_mut()
+                            .zip(sums)
+                            .for_each(|(total, sum)| *total = total.wrapping_add(*sum));
+                    }
+                }
+            }
+        }
+        tally
+    }
+}
+
+/// The statements about one bucket, added up.
+#[derive(Clone, Debug)]
+pub(crate) struct Tally {
+    /// The keys whose ids some site gives. There is seldom more than one.
+    pub keys: SmallVec<[KeyTally; 1]>,
+    /// The debts that have no id. They count against every key, known or not.
+    pub unnamed_debt: i128,
+    /// How many sites do not push the bucket.
+    with_floors: usize,
+    /// The shares that the leader cannot count on. A site that pushes no rows keeps its share, which is safe, since a
+    /// margin with no records is never negative.
+    given_away: u64,
+    dims: usize,
+}
+
+/// The statements about one key, added up.
+#[derive(Clone, Debug)]
+pub(crate) struct KeyTally {
+    pub id: KeyId,
+    /// What is pushed.
+    pub sums: SmallVec<[i128; 2]>,
+    pub has_rows: bool,
+    /// Its debts and lent floors.
+    pub floors: i128,
+    pub is_lent: bool,
+    pub firing: FiringTally,
+}
+
+/// The statements that one key fires, added up.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct FiringTally {
+    pub sites: usize,
+    pub share: u64,
+    pub floors: i128,
+    pub records: i128,
+}
+
+/// What is known of the keys of one bucket.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Proof {
+    /// Every site pushes them.
+    Exact,
+    /// None is across.
+    Calm,
+    /// There is just this one, and it is across.
+    Firing(KeyId),
+    Open,
+}
+
+impl Tally {
+    fn of(&mut self, id: KeyId) -> &mut KeyTally {
+        let place = self.keys.iter().position(|key| key.id == id).unwrap_or_else(|| {
+            self.keys.push(KeyTally {
+                id,
+                sums: smallvec![0; self.dims],
+                has_rows: false,
+                floors: 0,
+                is_lent: false,
+                firing: FiringTally::default(),
+            });
+            self.keys.len() - 1
+        });
+        &mut self.keys[place]
+    }
+
+    /// The part of a limit on a total that goes with the pushed sums. The seats keep the sites' shares below the whole.
+    pub fn share(&self) -> f64 {
+        1.0 - self.given_away as f64 / Share::WHOLE
+    }
+
+    /// Whether every site pushes the bucket.
+    pub fn is_exact(&self) -> bool {
+        self.with_floors == 0
+    }
+
+    pub fn proof(&self, condition: &Condition, zones: Option<&KeyZones>) -> Proof {
+        let Some(zones) = zones.filter(|_| !self.is_exact()) else {
+            return if self.is_exact() { Proof::Exact } else { Proof::Open };
+        };
+        let share = self.share();
+        if let [KeyTally { id, sums, firing, .. }] = &self.keys[..]
+            && firing.sites == self.with_floors
+            && covers(zones.firing(1.0 - firing.share as f64 / Share::WHOLE, sums), firing.floors - 1)
+            && condition.count(sums).saturating_add(firing.records) >= zones.least_records().into()
+        {
+            return Proof::Firing(*id);
+        }
+        let is_calm = |key: &KeyTally| {
+            let floors = key.floors + self.unnamed_debt;
+            key.firing.sites == 0
+                && ((!key.is_lent
+                    && covers(zones.tilted(share, &key.sums), floors + i128::from(zones.slack())))
+                    || covers(zones.calm(share, &key.sums), floors))
+        };
+        let are_others_calm = self.unnamed_debt == 0 || {
+            let no_sums: SmallVec<[i128; 2]> = smallvec![0; self.dims];
+            covers(zones.tilted(share, &no_sums), self.unnamed_debt + i128::from(zones.slack()))
+        };
+        if are_others_calm && self.keys.iter().all(is_calm) { Proof::Calm } else { Proof::Open }
+    }
+}
+
+/// Whether a margin and some floors add up to 0 or more, with no rounding.
+#[expect(clippy::cast_possible_truncation, reason = "it is whole, and saturates")]
+fn covers(margin: f64, floors: i128) -> bool {
+    !margin.is_nan() && (margin.floor() as i128).saturating_add(floors) >= 0
+}

@@ -1,0 +1,278 @@
+//! Closing a round: judging the buckets that have changed, and directing the sites until none is open.
+
+use std::collections::BTreeMap;
+
+use safezone_zones::Side;
+
+use super::proof::{KeyTally, Proof};
+use super::{Attempt, LedgerProver, NEWS_MS, Phase};
+use crate::message::ledger::{Bucket, Direction, KeyId, Mode, Statement};
+use crate::monitor::prover::{Round, Slot};
+use crate::monitor::{Keys, Scope};
+use crate::{Now, SiteId};
+
+/// One step of the leader goes through about this many statements, which takes some 20 ms, and leaves the rest to the next.
+const CELLS_PER_STEP: usize = 500_000;
+
+/// A bucket takes as long to find as this many statements to add up.
+const CELLS_PER_BUCKET: usize = 8;
+
+/// The policy advises on this many steps of a round. From the last of them on, every site pushes what is open.
+const ADVISED_STEPS: u32 = 2;
+
+/// With the 3 s deadline, there is time for a cheaper step only this long after the end of the round's tick.
+const CHEAP_STEP_MS: u64 = 2 * NEWS_MS;
+
+/// After this many steps, a site that has yet to do as it was asked is left out of the round.
+const MAX_STEPS: u32 = 6;
+
+/// What stands in the way of closing a round.
+#[derive(Clone, Debug, Default)]
+pub(super) struct Lacks {
+    /// In order.
+    pub open: Vec<Bucket>,
+    /// The keys that are across or may be, and have no name yet.
+    pub names: Vec<KeyId>,
+    /// Whether some keys need a cut, which takes every site's word on the round's tick.
+    pub needs_cut: bool,
+}
+
+/// The keys that the kernel is to be told of.
+#[derive(Debug, Default)]
+pub(super) struct Listed {
+    /// With what is pushed of each, unless that is nothing.
+    pub exact: Vec<(Slot, Option<Vec<i128>>)>,
+    pub firing: Vec<Slot>,
+}
+
+impl LedgerProver {
+    /// Gives the round, unless it has been given, something is awaited, or sites must be directed first.
+    pub(super) fn try_to_close(&mut self, now: Now, scope: &Scope, keys: &Keys) -> Option<Round> {
+        let Phase::Gathering(attempt) = self.phase else { return None };
+        let news_ms = if self.silent_sites().next().is_some() { NEWS_MS } else { 0 };
+        let is_early = now.unix_ms < self.tick.end_ms() + news_ms;
+        if is_early || (attempt.is_fresh && self.query.is_some()) || self.owing().next().is_some() {
+            return None;
+        }
+        self.seat_panel();
+        if !self.judge_changes() {
+            return None;
+        }
+        let (listed, lacks) = self.survey(scope, keys);
+        let lacks_cut = lacks.needs_cut && self.silent_sites().next().is_some();
+        if !lacks.open.is_empty() || lacks_cut || (!lacks.names.is_empty() && attempt.steps < MAX_STEPS) {
+            self.phase = Phase::Directing(attempt, lacks);
+            return None;
+        }
+        self.phase = Phase::Closed;
+        self.close(now, attempt.is_fresh, (listed, &lacks.names), scope, keys)
+    }
+
+    /// The sites of the round that have not spoken of its tick, since they had no news.
+    pub(super) fn silent_sites(&self) -> impl Iterator<Item = SiteId> {
+        let is_silent = |feed: &super::Feed| feed.stated_at(self.tick).is_some_and(|it| it.tick < self.tick);
+        self.feeds.iter().filter(move |(_, feed)| is_silent(feed)).map(|(site, _)| *site)
+    }
+
+    /// False if some are left for the next step.
+    fn judge_changes(&mut self) -> bool {
+        let mut work = 0;
+        while work < CELLS_PER_STEP {
+            let Some(bucket) = self.book.take_changed() else { return true };
+            let (entry, tally) = (self.book.get(bucket), self.tally(bucket));
+            let proof = tally.proof(&self.rule.condition, self.zones.as_ref());
+            let is_pushed =
+                entry.is_some_and(|it| !it.pushers().is_clear()) && tally.keys.iter().any(|it| it.has_rows);
+            let is_notable = match proof {
+                Proof::Exact => tally.keys.iter().any(|key| self.is_notable(key, is_pushed)),
+                Proof::Firing(_) => true,
+                Proof::Calm | Proof::Open => false,
+            };
+            work += CELLS_PER_BUCKET + entry.map_or(0, |entry| entry.cells().len());
+            let sets = [&mut self.open, &mut self.notable, &mut self.pushed];
+            for (set, is_in) in sets.into_iter().zip([proof == Proof::Open, is_notable, is_pushed]) {
+                _ = if is_in { set.insert(bucket) } else { set.remove(&bucket) };
+            }
+        }
+        false
+    }
+
+    /// Whether the kernel must see a key's sums although it has no alert.
+    fn is_notable(&self, key: &KeyTally, is_directed: bool) -> bool {
+        let (rule, sums) = (&self.rule, &key.sums[..]);
+        let may_have_fired = || {
+            (is_directed && rule.keep_firing_for_ms > 0)
+                || (rule.recover_at.is_some() && rule.recovery().judge(sums).side() == Some(Side::Across))
+        };
+        key.has_rows
+            && (rule.condition.judge(sums).side() == Some(Side::Across)
+                || rule.condition.may_hide_a_crossing(sums)
+                || (self.has_lost_past && may_have_fired()))
+    }
+
+    /// Goes through the keys that are across or have an alert.
+    fn survey(&self, scope: &Scope, keys: &Keys) -> (Listed, Lacks) {
+        let mut buckets = BTreeMap::from_iter(self.notable.iter().map(|bucket| (*bucket, Vec::new())));
+        for (id, slot) in self.named.iter().filter(|(_, slot)| keys.has_alert(*slot)) {
+            buckets.entry(self.hashing.bucket(id)).or_default().push((id, slot));
+        }
+        let is_whole = self.panel.sites().len() == scope.present.len() && scope.missing.is_empty();
+        let (mut listed, mut lacks) = (Listed::default(), Lacks::default());
+        lacks.open.extend(&self.open);
+        for (bucket, mut alerts) in buckets {
+            let tally = self.tally(bucket);
+            match tally.proof(&self.rule.condition, self.zones.as_ref()) {
+                Proof::Exact => {
+                    for key in tally.keys.iter().filter(|key| key.has_rows) {
+                        let has_alert = alerts.extract_if(.., |(id, _)| *id == key.id).count() > 0;
+                        if has_alert || self.is_notable(key, self.pushed.contains(&bucket)) {
+                            match self.named.slot(key.id) {
+                                Some(slot) => listed.exact.push((slot, Some(key.sums.to_vec()))),
+                                None => lacks.names.push(key.id),
+                            }
+                        }
+                    }
+                    listed.exact.extend(alerts.into_iter().map(|(_, slot)| (slot, None)));
+                }
+                // Floors only keep a whole finding as it is.
+                Proof::Firing(firing)
+                    if matches!(alerts[..], [(id, slot)]
+                        if id == firing && is_whole && keys.is_whole(slot) && keys.is_firing(slot)) =>
+                {
+                    listed.firing.push(alerts[0].1);
+                }
+                Proof::Open => {}
+                Proof::Calm | Proof::Firing(_) => lacks.open.push(bucket),
+            }
+        }
+        lacks.open.sort_unstable();
+        lacks.needs_cut = !listed.exact.is_empty() || !lacks.names.is_empty();
+        (listed, lacks)
+    }
+
+    /// The buckets that are open, and how many steps the round has taken, if sites are about to be directed and the
+    /// policy may advise on that.
+    pub fn turn(&self) -> Option<(&[Bucket], u32)> {
+        match &self.phase {
+            Phase::Directing(attempt, lacks) if attempt.steps < ADVISED_STEPS => {
+                Some((&lacks.open, attempt.steps))
+            }
+            _ => None,
+        }
+    }
+
+    /// How many fresh rounds have closed, if the last has and no query is under way.
+    pub fn idle_after(&self) -> Option<u64> {
+        (matches!(self.phase, Phase::Closed) && self.query.is_none()).then_some(self.rounds)
+    }
+
+    /// Sends the directives that have been advised, together with all that the round lacks.
+    pub(super) fn take_step(&mut self, now: Now, mut advised: BTreeMap<SiteId, Direction>) {
+        let (attempt, lacks) = match std::mem::replace(&mut self.phase, Phase::Closed) {
+            Phase::Directing(attempt, lacks) => (attempt, lacks),
+            phase => {
+                self.phase = phase;
+                return advised.into_iter().for_each(|(site, it)| self.direct(site, it, None));
+            }
+        };
+        self.phase = Phase::Gathering(Attempt { steps: attempt.steps + 1, ..attempt });
+        let is_open = |(bucket, _): &(Bucket, Mode)| lacks.open.binary_search(bucket).is_ok();
+        let is_cheap = attempt.steps + 1 < ADVISED_STEPS
+            && (self.cadence.is_slow || now.unix_ms <= self.tick.end_ms() + CHEAP_STEP_MS)
+            && advised.values().any(|direction| direction.directives.iter().any(is_open));
+        if !is_cheap {
+            advised.values_mut().for_each(|direction| direction.directives.retain(|it| !is_open(it)));
+            self.add_directives(&mut advised, self.panel.sites(), &lacks.open, Mode::Push);
+        }
+        // An open key may turn out to be across, and with the 3 s deadline there is no time to ask again.
+        let may_need_cut = lacks.needs_cut || (!self.cadence.is_slow && !lacks.open.is_empty());
+        if may_need_cut && !is_cheap {
+            self.silent_sites().for_each(|site| _ = advised.entry(site).or_default());
+        }
+        self.ask_for_names(&mut advised, &lacks, attempt.steps);
+        for (site, direction) in advised {
+            let feed = &self.feeds[&site];
+            if feed.terms().from > self.tick || attempt.steps >= MAX_STEPS {
+                self.leave_out_of_round(site);
+            } else {
+                self.direct(site, direction, Some(now.steady_ms));
+            }
+        }
+    }
+
+    fn leave_out_of_round(&mut self, site: SiteId) {
+        self.feeds.entry(site).and_modify(|feed| feed.skipped = Some(self.tick));
+    }
+
+    /// Adds a directive for each of these buckets at each of these sites, unless the site follows it already.
+    pub(super) fn add_directives(
+        &self,
+        directions: &mut BTreeMap<SiteId, Direction>,
+        sites: &[SiteId],
+        buckets: &[Bucket],
+        mode: Mode,
+    ) {
+        let selective = sites.iter().filter(|site| self.panel.is_selective(**site));
+        let mut lists = Vec::from_iter(selective.map(|site| (*site, Vec::new())));
+        for &bucket in buckets {
+            let entry = self.book.get(bucket);
+            for (site, list) in &mut lists {
+                let follows = match entry {
+                    Some(entry) if mode == Mode::Push => entry.pushers().contains(site.index()),
+                    Some(entry) => entry.mode(*site) == mode,
+                    None => mode == Mode::Owe,
+                };
+                list.extend((!follows).then_some((bucket, mode)));
+            }
+        }
+        for (site, mut list) in lists.into_iter().filter(|(_, list)| !list.is_empty()) {
+            directions.entry(site).or_default().directives.append(&mut list);
+        }
+    }
+
+    /// Each name is asked of one site, if possible of one that gets an order anyway. That of an open key is asked for ahead,
+    /// which spares a round trip if the key is across.
+    fn ask_for_names(&self, directions: &mut BTreeMap<SiteId, Direction>, lacks: &Lacks, steps: u32) {
+        let holders = |bucket: Bucket, id: Option<KeyId>| {
+            let has_key = move |statement: &Statement| match (statement, id) {
+                (Statement::Pushes(rows), Some(id)) => rows.get(id, self.dims()).is_some(),
+                (statement, id) => id.is_none() && !matches!(statement, Statement::Lends { floor: 0, .. }),
+            };
+            let cells = self.book.get(bucket).map_or(&[][..], |entry| entry.cells());
+            cells.iter().filter(move |(site, it)| self.panel.has(*site) && has_key(it)).map(|(site, _)| *site)
+        };
+        for &bucket in &lacks.open {
+            let is_named = self.named.has_any(self.hashing.ids(bucket));
+            if let Some(site) = holders(bucket, None).find(|site| !is_named && directions.contains_key(site))
+            {
+                directions.entry(site).or_default().names.push(bucket);
+            }
+        }
+        for &id in &lacks.names {
+            let holders = Vec::from_iter(holders(self.hashing.bucket(id), Some(id)));
+            let first = holders.iter().find(|site| directions.contains_key(site)).or(holders.first());
+            // One that has failed to give it must not be the only one to be asked again.
+            let others = holders
+                .iter()
+                .skip(steps as usize % holders.len().max(1))
+                .take(usize::from(steps > ADVISED_STEPS));
+            for site in first.into_iter().chain(others) {
+                directions.entry(*site).or_default().names.push(self.hashing.bucket(id));
+            }
+        }
+    }
+
+    /// Sends a direction for the round's tick. With `awaited_ms`, the round waits for the reply.
+    pub(super) fn direct(&mut self, site: SiteId, mut direction: Direction, awaited_ms: Option<u64>) {
+        let Some(feed) = self.feeds.get_mut(&site).filter(|feed| feed.terms().from <= self.tick) else {
+            return;
+        };
+        // Of two directives for one bucket, the one that asks for more counts.
+        direction.directives.sort_by_key(|(bucket, mode)| (*bucket, std::cmp::Reverse(*mode)));
+        direction.directives.dedup_by_key(|(bucket, _)| *bucket);
+        direction.names.sort_unstable();
+        direction.names.dedup();
+        feed.direct(Direction { tick: self.tick, ..direction }, awaited_ms);
+        self.orders.post_request(site, self.tick);
+    }
+}

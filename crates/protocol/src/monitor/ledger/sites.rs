@@ -1,0 +1,193 @@
+//! Following the sites as they come and go, and entering what they have stated in the book.
+
+use super::feed::Feed;
+use super::{Attempt, LedgerProver, Panel, Phase};
+use crate::message::Share;
+use crate::message::ledger::{Direction, Terms};
+use crate::monitor::stand_ins::LastWord;
+use crate::monitor::{Regrouping, Scope};
+use crate::{Now, SiteId};
+
+/// What has happened since the kernel last had a round.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct News {
+    /// Whether a site has sent an update.
+    pub has_updates: bool,
+    /// See [`Round::has_other_sites`](crate::monitor::prover::Round::has_other_sites).
+    pub has_other_sites: bool,
+}
+
+impl News {
+    /// A reply to advice only states the same sums in another way.
+    pub fn revises_round(self) -> bool {
+        self.has_updates || self.has_other_sites
+    }
+}
+
+impl LedgerProver {
+    /// The terms of a stream that begins now.
+    pub(super) fn terms_for(&self, site: SiteId) -> Terms {
+        let (seat, interval) = (self.seats.of(site), self.cadence.interval);
+        // A process that has just replaced another need not speak of a tick that the other has been judged for.
+        let is_judged = matches!(self.phase, Phase::Closed) && self.panel.has(site);
+        Terms {
+            hashing: self.hashing,
+            share: Share(seat.share),
+            interval,
+            from: seat.from.max(self.tick + if is_judged { interval } else { 0 }),
+            pushes_all: self.zones.is_none() || self.orders.wants_every_key_of(site),
+        }
+    }
+
+    /// Gives each member a stream, takes the missing out of the round, and lets those that have returned into it.
+    pub(super) fn follow_sites(&mut self, now: Now, scope: &Scope) {
+        if self.feeds.len() < scope.members.len() {
+            scope.members.iter().for_each(|site| self.seat(*site));
+        }
+        let mut present = scope.present.iter().peekable();
+        let (mut lost, mut returned) = (Vec::new(), Vec::new());
+        for (site, feed) in &mut self.feeds {
+            while present.next_if(|other| *other < site).is_some() {}
+            match (feed.is_present, present.peek() == Some(&site)) {
+                (true, false) => lost.push(*site),
+                (false, true) => returned.push(*site),
+                _ => {}
+            }
+        }
+        if lost.is_empty() && returned.is_empty() {
+            return;
+        }
+        self.take_down_last_words(&lost);
+        for site in lost.iter().chain(&returned) {
+            self.feeds.entry(*site).and_modify(|feed| feed.is_present = !feed.is_present);
+        }
+        self.news.has_other_sites = true;
+        let mut attempt = match self.phase {
+            Phase::Gathering(attempt) | Phase::Directing(attempt, _) => attempt,
+            Phase::Closed => Attempt { since_ms: now.steady_ms, is_fresh: false, steps: 0 },
+        };
+        if !returned.is_empty() {
+            // A site that returns speaks of the round's tick, so that the statuses need not wait for the next.
+            attempt = Attempt { since_ms: attempt.since_ms.max(now.steady_ms), is_fresh: true, steps: 0 };
+        }
+        self.phase = Phase::Gathering(attempt);
+        for site in returned {
+            if self.feeds[&site].stated.is_some() {
+                self.hear_from(now, site);
+            }
+            if self.query.as_ref().is_some_and(|query| !query.cut().expects(site)) {
+                self.put_query_to(now, site);
+            }
+        }
+    }
+
+    fn seat(&mut self, site: SiteId) {
+        if !self.feeds.contains_key(&site) {
+            self.feeds
+                .insert(site, Feed::new(self.seats.of(site).session, self.terms_for(site), self.dims()));
+        }
+    }
+
+    /// Has the round wait for a site to speak of its tick.
+    pub(super) fn hear_from(&mut self, now: Now, site: SiteId) {
+        self.direct(site, Direction::default(), Some(now.steady_ms));
+    }
+
+    pub(super) fn put_query_to(&mut self, now: Now, site: SiteId) {
+        if let Some((query, feed)) = self.query.as_mut().zip(self.feeds.get_mut(&site)) {
+            query.put_to(now, site, feed);
+            self.orders.post_request(site, query.tick());
+        }
+    }
+
+    /// Gives up a site's stream, and begins another.
+    pub(super) fn start_over(&mut self, now: Now, site: SiteId) {
+        let (terms, dims) = (self.terms_for(site), self.dims());
+        self.feeds.entry(site).and_modify(|feed| feed.start_over(terms, dims));
+        self.orders.post_start(site);
+        if let Phase::Directing(attempt, _) = self.phase {
+            self.phase = Phase::Gathering(attempt);
+        }
+        if self.query.as_ref().is_some_and(|query| query.cut().awaits(site)) {
+            self.put_query_to(now, site);
+        }
+    }
+
+    pub(super) fn change_sites(&mut self, change: &Regrouping, scope: &Scope) {
+        for site in &change.removed {
+            self.seats.remove(*site);
+            self.feeds.remove(site);
+            self.news.has_other_sites = true;
+        }
+        self.book.strike(&change.removed);
+        let round_stands = matches!(self.phase, Phase::Closed)
+            && self.query.is_none()
+            && change.only_grows
+            && self.panel.sites().len() + change.added.len() == scope.present.len();
+        let from = if round_stands { self.tick + self.cadence.interval } else { crate::Tick(0) };
+        for site in &change.added {
+            self.seats.add(*site, scope.members.len(), change.session, from);
+            self.seat(*site);
+            self.feeds.entry(*site).and_modify(|feed| feed.is_present = round_stands);
+        }
+    }
+
+    /// Enters in the book what the sites have stated up to the round's tick.
+    pub(super) fn apply_steps(&mut self) {
+        loop {
+            let (mut due, mut starting, mut outlived) = (Vec::new(), Vec::new(), Vec::new());
+            for (site, feed) in &self.feeds {
+                let Some(step) = feed.next_step(self.tick) else { continue };
+                let old = feed.stated.as_ref().filter(|_| feed.is_present);
+                due.push(*site);
+                starting.extend(step.start.map(|_| *site));
+                let new = (step.log, &step.window.gaps);
+                outlived.extend(
+                    old.filter(|it| LastWord::is_outlived((it.log, &it.window.gaps), new)).map(|_| *site),
+                );
+                if feed.is_present {
+                    self.news.has_updates |= step.is_news;
+                    self.news.has_other_sites |=
+                        step.start.is_some() || old.is_some_and(|old| !old.window.is_like(&step.window));
+                }
+            }
+            if due.is_empty() {
+                return;
+            }
+            self.take_down_last_words(&outlived);
+            self.book.strike(&starting);
+            for site in due {
+                let Some(feed) = self.feeds.get_mut(&site) else { continue };
+                let changes = feed.take_step();
+                let pushes_all = feed.stated.as_ref().is_some_and(|it| it.terms.pushes_all);
+                changes.into_iter().for_each(|(bucket, it)| self.book.state(site, pushes_all, bucket, it));
+            }
+            if let Phase::Directing(attempt, _) = self.phase {
+                self.phase = Phase::Gathering(attempt);
+            }
+        }
+    }
+
+    /// Makes the panel the sites that have statements for the round's tick. One that had to speak of it, and has skipped
+    /// it, is left out.
+    pub(super) fn seat_panel(&mut self) {
+        let mut panel = Panel::default();
+        for (site, feed) in &self.feeds {
+            if let Some(stated) = feed.stated_at(self.tick).filter(|it| !it.window.is_blank()) {
+                panel.add(*site, stated.terms.share, stated.terms.pushes_all);
+            }
+        }
+        if panel != self.panel {
+            let has_skipped = |site: &SiteId| {
+                self.feeds
+                    .get(site)
+                    .is_some_and(|feed| feed.is_present && feed.stated_at(self.tick).is_none())
+            };
+            self.take_down_last_words(&Vec::from_iter(
+                self.panel.sites().iter().copied().filter(has_skipped),
+            ));
+            (self.panel, self.news.has_other_sites) = (panel, true);
+            self.book.change_all();
+        }
+    }
+}

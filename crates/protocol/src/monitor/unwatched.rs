@@ -1,0 +1,70 @@
+//! Which keys a flood has left unwatched, so that a replica can still answer SAFE for the others.
+
+use super::{Keys, Monitor, Prover, Scope};
+use crate::{KeySet, SiteId};
+
+/// The keys that the sites left out at the last round, or that were not watched before an edit.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct LeftOut {
+    /// `None` until that is known.
+    pub keys: Option<KeySet>,
+    /// The site that is named for them.
+    pub site: Option<SiteId>,
+}
+
+/// The prover of a rule that has keys.
+pub(crate) trait KeyProver: Prover {
+    fn left_out(&self) -> &LeftOut;
+    fn left_out_mut(&mut self) -> &mut LeftOut;
+}
+
+impl LeftOut {
+    /// The site to name for the keys that a round does not watch, given one that says so itself.
+    ///
+    /// Only a whole round shows that the keys which the last left out have found room. A slow rule is cut whole long before
+    /// that. See `a_key_that_had_no_room_is_not_safe_between_an_edit_and_the_next_heartbeat`.
+    pub fn name_site(&mut self, crowded: Option<SiteId>, is_whole: bool, scope: &Scope) -> Option<SiteId> {
+        let has_left_out = self.keys.as_ref().is_some_and(|keys| *keys != KeySet::empty());
+        let last = self.site.filter(|site| scope.members.contains(site));
+        let kept = last.or(scope.members.first().copied()).filter(|_| has_left_out && !is_whole);
+        self.site = crowded.or(kept);
+        self.site
+    }
+}
+
+impl Keys {
+    /// The keys in these sets, together with those that the kernel does not watch.
+    pub(super) fn and_unwatched(&self, sets: &[&KeySet], prover: &(impl Prover + ?Sized)) -> KeySet {
+        let names = self.unwatched().filter_map(|(slot, _)| prover.key(slot));
+        let own = KeySet::of(names.map(|key| KeySet::hash(key.as_bytes())));
+        KeySet::union(sets.iter().copied().chain([&own]))
+    }
+}
+
+impl<P: KeyProver + ?Sized> Monitor<P> {
+    /// Goes on from the keys that were not watched before an edit or a takeover, if those are known.
+    pub fn keep_unwatched_keys(&mut self, keys: Option<KeySet>, site: Option<SiteId>) {
+        let left_out = self.prover.left_out_mut();
+        *left_out = LeftOut { keys, site: site.or(left_out.site) };
+    }
+
+    /// The keys that are not watched, if they are known, apart from those that are too long.
+    pub fn unwatched_keys(&self) -> Option<KeySet> {
+        Some(self.keys.and_unwatched(&[self.prover.left_out().keys.as_ref()?], &self.prover))
+    }
+
+    /// Whether there may be any such key.
+    pub fn may_have_unwatched_keys(&self) -> bool {
+        self.prover.left_out().keys != Some(KeySet::empty()) || self.keys.unwatched().next().is_some()
+    }
+
+    /// Whether all other keys are watched, and nothing else is in doubt. While the past is unknown, any key may have fired.
+    /// See `the_view_vouches_for_no_key_while_the_past_of_a_rule_that_was_applied_again_is_unknown`.
+    pub fn doubts_only_some_keys(&self) -> bool {
+        let is_whole = self.summary.as_ref().is_some_and(|summary| summary.is_whole) && self.flaw().is_none();
+        is_whole
+            && self.blindness.is_none()
+            && self.past.cause().is_none()
+            && self.prover.left_out().keys.is_some()
+    }
+}
