@@ -130,7 +130,7 @@ impl Dictionary {
     }
 
     /// Its ids under which another dictionary has another key, or none.
-    pub(super) fn differences<'a>(&'a self, other: &'a Self) -> impl Iterator<Item = usize> {
+    pub(crate) fn differences<'a>(&'a self, other: &'a Self) -> impl Iterator<Item = usize> {
         let is_shared =
             |number, page| other.pages.get(number).is_some_and(|theirs| Arc::ptr_eq(page, theirs));
         let own = self.pages.iter().enumerate().filter(move |&(number, page)| !is_shared(number, page));

@@ -120,6 +120,16 @@ impl GroupSums {
         kept
     }
 
+    /// Its keys, and perhaps some that are not in it.
+    pub(crate) fn keys(&self) -> &GroupKeys {
+        &self.keys
+    }
+
+    /// The slot of the group whose key has this id in the dictionary, if it is in the table.
+    pub(crate) fn slot_of_id(&self, id: usize) -> Option<usize> {
+        self.keys.slot_of_id(id).filter(|&slot| self.present.contains(slot))
+    }
+
     /// A group's sums, if it is in the table.
     pub fn get(&self, key: &GroupKey) -> Option<Row> {
         self.slot_of(key).map(|slot| self.read_row(slot))

@@ -8,6 +8,7 @@ mod context;
 mod forecast;
 mod history;
 mod keyed;
+mod ledger;
 mod links;
 mod lookup;
 mod plan;
@@ -22,7 +23,8 @@ use std::sync::Arc;
 use safezone_rules::{GroupKey, Rule, RuleSet};
 
 use self::history::History;
-use self::keyed::{KeyedRules, Urgency};
+use self::keyed::KeyedRules;
+use self::ledger::{Ledgers, Urgency};
 use self::links::Links;
 use self::plan::SitePlan;
 use self::sources::Sources;
@@ -108,6 +110,7 @@ pub struct Site {
     sources: Sources,
     history: History,
     keyed: KeyedRules,
+    ledgers: Ledgers,
     links: Links,
     /// Sums to send once their tick is sealed, and to whom if not to the leader.
     asks: BTreeMap<(Tick, RuleIndex, Option<CoordinatorId>), Option<Aim>>,
@@ -160,6 +163,7 @@ impl Site {
             sources: Sources::default(),
             history: History::default(),
             keyed: KeyedRules::default(),
+            ledgers: Ledgers::default(),
             links: Links::default(),
             asks: BTreeMap::new(),
             checked: Tick(0),
@@ -176,6 +180,7 @@ impl Site {
     /// Replaces the default bounds, which must be those of the coordinators. Call it before anything else.
     pub fn set_bounds(&mut self, bounds: Bounds) {
         self.keyed.bounds = bounds;
+        self.ledgers.bounds = bounds;
     }
 
     /// Whether a tick that is about to be sealed must hold the groups of a keyed rule. A table of groups is costly, so
@@ -190,16 +195,18 @@ impl Site {
         served.any(|rule| {
             schedules.iter().any(|schedule| schedule.seals_groups_at(rule, tick))
                 || self.keyed.is_asked_for(rule, tick)
+                || self.ledgers.is_asked_for(rule, tick)
         })
     }
 
     /// A tick has been sealed. Ticks come in order; some may be skipped after a long pause.
     pub fn handle_sealed(&mut self, now: Now, sealed: SealedTick) {
         let tick = sealed.tick;
-        let named = self.keyed.named_keys(&sealed, &self.plan.rules);
+        let named = self.keyed.named_keys(&sealed, &self.plan.rules).chain(self.ledgers.named_keys(&sealed));
         self.outputs.extend(named.map(|(rule, keys)| Output::Reserve(rule.fingerprint, keys)));
         self.history.push(sealed, self.plan.schedule);
         self.keyed.handle_sealed(tick, &self.history, &self.plan.rules);
+        self.ledgers.handle_sealed(tick, &self.history);
         let beat = self.plan.schedule.beat_at(tick);
         // Ticks that are replayed after a pause or a restart are history: only the latest beat matters.
         let overtaken = self.plan.schedule.beat_at(now.tick() - 1) > beat + self.plan.schedule.beat_ticks;
@@ -258,6 +265,8 @@ impl Site {
                 if order.term > self.term {
                     self.keyed.handle_candidate(from, &self.plan.rules, &order);
                     self.keyed.advance(&self.history, &self.plan.rules);
+                    self.ledgers.handle_candidate(from, &self.plan.rules, &order, now.tick());
+                    self.ledgers.advance(&self.history);
                 }
                 self.answer(now, None);
             }
@@ -294,7 +303,7 @@ impl Site {
             || (is_beat && Gaps::have_news(&self.gaps(), &self.reported_gaps))
             || self.has_become_whole()
             || self.raises_alarm(tick, beat);
-        let keyed = self.keyed.urgency();
+        let keyed = self.keyed.urgency().max(self.ledgers.urgency());
         let news = news || keyed == Urgency::News;
         let is_asked =
             keyed == Urgency::Due || self.asks.keys().any(|&(asked, _, to)| asked <= tick && to.is_none());
@@ -333,6 +342,7 @@ impl Site {
             self.outputs.push_back(Output::SaveTerm(order.term));
             self.start_over(self.plan.rules.clone(), order.distance);
             self.keyed.follow(order.leader);
+            self.ledgers.follow(order.leader);
         }
         self.witness(order.stored);
         self.links.follow(order.leader);
@@ -355,9 +365,12 @@ impl Site {
                     self.run_plan();
                 }
                 self.keyed.handle_order(None, &self.plan.rules, order);
+                self.ledgers.handle_order(None, &self.plan.rules, order);
             } else {
                 self.keyed.handle_overtaken(&self.plan.rules, order);
+                self.ledgers.handle_overtaken(&self.plan.rules, order);
             }
+            self.ledgers.advance(&self.history);
             self.keyed.advance(&self.history, &self.plan.rules);
             self.plan.adopt(order, self.history.latest().map_or(Tick(0), |sealed| sealed.tick));
             self.note_asks(now, order, None);
@@ -368,7 +381,11 @@ impl Site {
             self.report(now, Occasion::Probed, &[from]);
         }
         let confirms_edit = !is_probed && followed != (self.plan.rules.digest(), self.edition);
-        self.answer(now, (confirms_edit || self.keyed.urgency() > Urgency::Silent).then_some(Occasion::Due));
+        self.answer(
+            now,
+            (confirms_edit || self.keyed.urgency().max(self.ledgers.urgency()) > Urgency::Silent)
+                .then_some(Occasion::Due),
+        );
     }
 
     fn witness(&mut self, epoch: Epoch) {
@@ -395,6 +412,7 @@ impl Site {
             self.asks = std::mem::take(&mut self.asks).into_iter().filter_map(renumber).collect();
             self.fit_heartbeat();
             self.keyed.follow(order.leader);
+            self.ledgers.follow(order.leader);
             if !order.replaces_edition {
                 self.outputs.push_back(Output::AllowAudits(self.plan.rules.clone()));
             }
@@ -434,12 +452,14 @@ impl Site {
     fn answer(&mut self, now: Now, occasion: Option<Occasion>) {
         let Some(through) = self.history.latest().map(|sealed| sealed.tick) else { return };
         let askers = self.asks.keys().take_while(|ask| ask.0 <= through).map(|ask| ask.2);
-        let askers: BTreeSet<_> = askers.chain(self.keyed.candidates().map(Some)).collect();
+        let askers: BTreeSet<_> =
+            askers.chain(self.keyed.candidates().chain(self.ledgers.candidates()).map(Some)).collect();
         for &candidate in askers.iter().flatten() {
             let asks = self.take_asks(through, Some(candidate));
             let samples = asks.into_iter().map(|ask| self.history.answer(ask, &self.plan.rules)).collect();
             let keyed = self.keyed.take_reports(Some(candidate), false, 1);
-            let report = self.facts(samples).map(|report| Report { keyed, ..report });
+            let ledgers = self.ledgers.take_reports(Some(candidate), true);
+            let report = self.facts(samples).map(|report| Report { keyed, ledgers, ..report });
             self.outputs.extend(report.map(|report| Output::Send(candidate, report)));
         }
         if let Some(occasion) = occasion.or(askers.contains(&None).then_some(Occasion::Due)) {
@@ -475,6 +495,7 @@ impl Site {
         let samples = self.plan.take_samples(&self.history, &asks, renew_until, complete);
         let Some(mut report) = self.facts(samples) else { return };
         report.keyed = self.keyed.take_reports(None, occasion == Occasion::Doubt, links.len());
+        report.ledgers = self.ledgers.take_reports(None, complete);
         self.number += 1;
         self.reported_gaps.clone_from(&report.gaps);
         self.reported_uncounted.clone_from(&report.uncounted);

@@ -12,6 +12,7 @@ use safezone_rules::{GroupKey, Rule, RuleSet};
 
 use self::stream::Stream;
 use super::history::{self, History};
+use super::ledger::Urgency;
 use crate::message::keyed::{Fetch, KeyedReport, PACKED_BYTES};
 use crate::message::{Order, RuleIndex};
 use crate::{Bounds, CoordinatorId, SealedTick, Tick};
@@ -22,19 +23,6 @@ const REPORT_BYTES: usize = PACKED_BYTES / 8;
 
 /// Who a stream is for: a candidate, or with `None` the leader.
 type Asker = Option<CoordinatorId>;
-
-/// Whether keyed rules call for a report to the leader.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum Urgency {
-    /// They do not.
-    Silent,
-    /// They do, and the leader is not waiting for it, so it must acknowledge it.
-    News,
-    /// The leader is waiting for one, as it does at every judged tick.
-    Routine,
-    /// The leader has asked for one.
-    Due,
-}
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct KeyedRules {

@@ -1,0 +1,271 @@
+//! What a site has stated of each bucket.
+//!
+//! After [`Book::check`], every statement is true of the table, apart from the keys that are [left out](Book::left_out).
+//! A check costs by the keys whose sums have changed.
+
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+use std::sync::Arc;
+
+use foldhash::fast::FixedState;
+use smallvec::SmallVec;
+
+use super::choice::Chooser;
+use super::credit::{self, Rank};
+use super::ids::{Indexed, KeyIds};
+use crate::message::ledger::{Bucket, Hashing, Mode, Statement};
+use crate::{GroupSums, KeySet, Tick};
+
+/// A bucket with no key keeps its mode for once or twice this long. The leader must ask again if it still needs it.
+const DIRECTED_TICKS: u64 = 36_000;
+
+/// The same for a row of zeros that nobody has asked for.
+const UNASKED_TICKS: u64 = 1_200;
+
+/// Nothing that is sent depends on its order.
+type ByBucket<T> = hashbrown::HashMap<Bucket, T, FixedState>;
+
+#[derive(Clone, Debug)]
+pub(super) struct Book {
+    pub chooser: Chooser,
+    /// How many statements it may make unasked.
+    pub credit: usize,
+    hashing: Hashing,
+    /// The table that was last checked.
+    table: Arc<GroupSums>,
+    records: u128,
+    /// The buckets that have a mode or a statement other than the default.
+    held: ByBucket<Held>,
+    /// How many of those have no mode, and how many push records.
+    unasked: usize,
+    pushing: usize,
+    /// The buckets that have the default for want of credit, with the hashes of the keys that it is not true of.
+    left_out: ByBucket<(Rank, SmallVec<[u32; 2]>)>,
+    /// The same hashes, or `None` if they may have changed.
+    unwatched: Option<KeySet>,
+    /// Buckets to check whether or not their sums have changed.
+    doubtful: Vec<Bucket>,
+    /// When to see whether a bucket is to be retired.
+    reviews: BinaryHeap<Reverse<(Tick, Bucket)>>,
+    /// The buckets whose statements have not been sent.
+    changed: Vec<Bucket>,
+}
+
+#[derive(Clone, Debug)]
+struct Held {
+    mode: Mode,
+    said: Statement,
+    rank: Rank,
+    pushes_records: bool,
+    /// If it has no key, when it returns to the default.
+    retires: Option<Tick>,
+    has_review: bool,
+}
+
+impl Book {
+    pub fn new(chooser: Chooser, hashing: Hashing) -> Self {
+        Self {
+            chooser,
+            credit: 0,
+            hashing,
+            table: Arc::default(),
+            records: 0,
+            held: ByBucket::default(),
+            unasked: 0,
+            pushing: 0,
+            left_out: ByBucket::default(),
+            unwatched: None,
+            doubtful: Vec::new(),
+            reviews: BinaryHeap::new(),
+            changed: Vec::new(),
+        }
+    }
+
+    /// The book for a new stream, whose reader holds no statement. It keeps the modes, so that its first update proves
+    /// about as much as the last did.
+    pub fn reopen(mut self, chooser: Chooser, hashing: Hashing) -> Self {
+        if hashing != self.hashing {
+            return Self::new(chooser, hashing);
+        }
+        if !chooser.agrees_with(&self.chooser) {
+            (self.table, self.records) = (Arc::default(), 0);
+            self.held.values_mut().for_each(|held| held.said = chooser.default());
+            self.doubtful.extend(self.held.keys().chain(self.left_out.keys()));
+        }
+        self.chooser = chooser;
+        let default = self.chooser.default();
+        self.changed =
+            self.held.iter().filter(|(_, it)| it.said != default).map(|(bucket, _)| *bucket).collect();
+        self
+    }
+
+    /// Makes every statement true of a table.
+    pub fn check(&mut self, table: &Arc<GroupSums>, ids: &mut KeyIds, tick: Tick) {
+        let earlier = std::mem::replace(&mut self.table, Arc::clone(table));
+        let indexed = ids.index(table);
+        let mut suspects = std::mem::take(&mut self.doubtful);
+        for slot in table.changed_since(&earlier) {
+            let (old, new) = (earlier.at(slot), table.at(slot));
+            if let Some((key, sums)) = old {
+                self.records -= u128::from(self.chooser.records(&sums));
+                if new.as_ref().is_none_or(|(now, _)| *now != key) {
+                    let bucket = self.hashing.bucket(self.hashing.id(key.as_bytes()));
+                    suspects.extend(self.knows(bucket).then_some(bucket));
+                }
+            }
+            if let Some(((_, sums), id)) = new.zip(indexed.id_at(slot)) {
+                self.records += u128::from(self.chooser.records(&sums));
+                let bucket = self.hashing.bucket(id);
+                if !self.chooser.needs_no_word(id, &sums) || self.knows(bucket) {
+                    suspects.push(bucket);
+                }
+            }
+        }
+        suspects.into_iter().for_each(|bucket| self.restate(bucket, indexed, tick, false));
+        self.retire(tick);
+        if !self.left_out.is_empty() || self.unasked > self.credit {
+            self.share_credit(indexed, tick);
+        }
+    }
+
+    /// Follows directives, as of the last check. Each bucket is then among the [changes](Self::take_changes).
+    pub fn direct(&mut self, directives: &[(Bucket, Mode)], ids: &mut KeyIds, tick: Tick) {
+        let table = Arc::clone(&self.table);
+        let indexed = ids.index(&table);
+        for &(bucket, mode) in directives {
+            let held = self.hold(bucket);
+            let earlier = std::mem::replace(&mut held.mode, mode);
+            held.retires = None;
+            self.unasked = self.unasked + usize::from(mode == Mode::Owe) - usize::from(earlier == Mode::Owe);
+            self.restate(bucket, indexed, tick, true);
+            self.changed.push(bucket);
+        }
+    }
+
+    /// The statements that have not been sent, in order.
+    pub fn take_changes(&mut self) -> Vec<(Bucket, Statement)> {
+        let mut changed = std::mem::take(&mut self.changed);
+        changed.sort_unstable();
+        changed.dedup();
+        let said =
+            |bucket| self.held.get(&bucket).map_or_else(|| self.chooser.default(), |it| it.said.clone());
+        changed.into_iter().map(|bucket| (bucket, said(bucket))).collect()
+    }
+
+    /// The keys that its statements are not true of, if there are any.
+    pub fn left_out(&mut self) -> Option<&KeySet> {
+        let all = &self.left_out;
+        let hashes = || match all.len() > KeySet::MAX_KEYS {
+            true => KeySet::ALL,
+            false => KeySet::of(all.values().flat_map(|(_, hashes)| hashes).copied()),
+        };
+        (!all.is_empty()).then(|| &*self.unwatched.get_or_insert_with(hashes))
+    }
+
+    /// How many records the table has.
+    pub fn records(&self) -> u128 {
+        self.records
+    }
+
+    /// Whether it pushes a key that has records, and so is likely to have news at the next tick.
+    pub fn pushes_records(&self) -> bool {
+        self.pushing > 0
+    }
+
+    fn knows(&self, bucket: Bucket) -> bool {
+        self.held.contains_key(&bucket) || self.left_out.contains_key(&bucket)
+    }
+
+    fn hold(&mut self, bucket: Bucket) -> &mut Held {
+        self.held.entry(bucket).or_insert_with(|| {
+            self.unasked += 1;
+            let (mode, said, rank) = (Mode::Owe, self.chooser.default(), Rank::default());
+            Held { mode, said, rank, pushes_records: false, retires: None, has_review: false }
+        })
+    }
+
+    /// Returns a bucket to the default.
+    fn release(&mut self, bucket: Bucket) {
+        if let Some(held) = self.held.remove(&bucket) {
+            self.unasked -= usize::from(held.mode == Mode::Owe);
+            self.pushing -= usize::from(held.pushes_records);
+            self.changed.extend((held.said != self.chooser.default()).then_some(bucket));
+        }
+    }
+
+    /// Makes one bucket's statement true. One that is not held is left out, unless there is credit or it `has_credit`.
+    fn restate(&mut self, bucket: Bucket, indexed: Indexed, tick: Tick, has_credit: bool) {
+        let (slots, default) = (indexed.slots(bucket), self.chooser.default());
+        let keys = indexed.members(&slots);
+        let (mode, said) = self.held.get(&bucket).map_or((Mode::Owe, &default), |it| (it.mode, &it.said));
+        let statement = self.chooser.choose(mode, said, &keys);
+        let is_short = !self.left_out.is_empty() || self.unasked >= self.credit;
+        if is_short && self.left_out.remove(&bucket).is_some() {
+            self.unwatched = None;
+        }
+        if mode == Mode::Owe && statement == default {
+            return self.release(bucket);
+        }
+        let records = keys.iter().map(|key| self.chooser.records(&key.sums));
+        let rank = Rank::of(records.zip(slots.iter().map(|(_, slot)| indexed.table.seniority(Some(*slot)))));
+        if is_short && !has_credit && !self.held.contains_key(&bucket) {
+            let keys = slots.iter().filter_map(|&(id, slot)| Some((id, indexed.table.at(slot)?)));
+            let wronged = keys.filter(|(id, (_, sums))| !self.chooser.needs_no_word(*id, sums));
+            let hashes = wronged.map(|(_, (key, _))| KeySet::hash(key.as_bytes())).collect();
+            self.left_out.insert(bucket, (rank, hashes));
+            self.unwatched = None;
+            return;
+        }
+        let pushes_records =
+            statement.mode() == Mode::Push && keys.iter().any(|key| key.sums.iter().any(|sum| *sum != 0));
+        let held = self.hold(bucket);
+        let (was_pushing, is_news) = (held.pushes_records, held.said != statement);
+        (held.said, held.rank, held.pushes_records) = (statement, rank, pushes_records);
+        held.retires =
+            keys.is_empty().then(|| held.retires.unwrap_or_else(|| retirement(bucket, mode, tick)));
+        if let Some(retires) = held.retires.filter(|_| !held.has_review) {
+            held.has_review = true;
+            self.reviews.push(Reverse((retires, bucket)));
+        }
+        self.pushing = self.pushing + usize::from(pushes_records) - usize::from(was_pushing);
+        self.changed.extend(is_news.then_some(bucket));
+    }
+
+    fn retire(&mut self, now: Tick) {
+        while let Some(&Reverse((_, bucket))) = self.reviews.peek().filter(|Reverse((due, _))| *due <= now) {
+            self.reviews.pop();
+            let Some(held) = self.held.get_mut(&bucket) else { continue };
+            match held.retires {
+                None => held.has_review = false,
+                Some(later) if later > now => self.reviews.push(Reverse((later, bucket))),
+                Some(_) => self.release(bucket),
+            }
+        }
+    }
+
+    /// Gives the credit to the best claims, whether or not they have had it.
+    fn share_credit(&mut self, indexed: Indexed, tick: Tick) {
+        let unasked = self.held.iter().filter(|(_, held)| held.mode == Mode::Owe);
+        let mut claims = Vec::from_iter(unasked.map(|(bucket, held)| (*bucket, held.rank)));
+        claims.extend(self.left_out.iter().map(|(bucket, (rank, _))| (*bucket, *rank)));
+        let granted = credit::share_out(&mut claims, self.credit);
+        for &(bucket, _) in &claims[..granted] {
+            if self.left_out.contains_key(&bucket) {
+                self.restate(bucket, indexed, tick, true);
+            }
+        }
+        for &(bucket, _) in &claims[granted..] {
+            if self.held.contains_key(&bucket) {
+                self.release(bucket);
+                self.restate(bucket, indexed, tick, false);
+            }
+        }
+    }
+}
+
+/// When a bucket that has no key from `now` on returns to the default. Buckets are spread out in time, and all sites
+/// pick the same ticks for one, so that the leader asks them again together.
+fn retirement(bucket: Bucket, mode: Mode, now: Tick) -> Tick {
+    let ticks = if mode == Mode::Owe { UNASKED_TICKS } else { DIRECTED_TICKS };
+    now + ticks + (u64::from(bucket) % ticks + ticks - now.0 % ticks) % ticks
+}

@@ -1,0 +1,197 @@
+//! What a site states about one bucket.
+//!
+//! A floor may be anywhere under its margin. Near it, it breaks often; far from it, the leader cannot prove the key. So a
+//! statement stays until it breaks or has become loose.
+
+use safezone_rules::Rule;
+use safezone_zones::{Condition, KeyZones};
+
+use super::ids::Member;
+use crate::Row;
+use crate::message::ledger::{KeyId, Mode, Rows, Statement, Terms, floor_under, gap_under};
+
+/// A floor is raised once it could rise by its gap and this many units.
+const LOOSE_UNITS: f64 = 0.9;
+
+/// All that a statement depends on, besides its bucket.
+#[derive(Clone, Debug)]
+pub(super) struct Chooser {
+    condition: Condition,
+    /// With `None`, every key is pushed.
+    zones: Option<KeyZones>,
+    share: f64,
+    /// Whether a key with no records is across the limit until it is forgotten.
+    remembers: bool,
+    zeros: Row,
+    /// A debt of up to this many units is stated without its key's id.
+    pub unnamed_debt: u64,
+}
+
+impl Chooser {
+    pub fn new(rule: &Rule, terms: &Terms) -> Self {
+        let zones = rule.condition.key_zones().filter(|_| !terms.pushes_all);
+        let reads_share =
+            !rule.condition.statistic.is_per_record() && zones.as_ref().is_some_and(|it| !it.needs_witness());
+        Self {
+            condition: rule.condition.clone(),
+            zones,
+            share: if reads_share { terms.share.fraction() } else { 0.0 },
+            remembers: rule.key_limits.forget_after_ticks > 0,
+            zeros: Row::from_elem(0, rule.condition.dims()),
+            unnamed_debt: 0,
+        }
+    }
+
+    /// Whether a statement that is true for one is true for the other.
+    pub fn agrees_with(&self, other: &Self) -> bool {
+        let meaning = |it: &Self| (it.zones.is_some(), it.share, it.remembers);
+        self.condition == other.condition && meaning(self) == meaning(other)
+    }
+
+    pub fn dims(&self) -> usize {
+        self.zeros.len()
+    }
+
+    pub fn records(&self, sums: &[i128]) -> u64 {
+        u64::try_from(self.condition.count(sums).max(0)).unwrap_or(u64::MAX)
+    }
+
+    /// What a site states without a word.
+    pub fn default(&self) -> Statement {
+        if self.zones.is_some() { Statement::NO_DEBT } else { Statement::Pushes(Rows::default()) }
+    }
+
+    /// Whether the default is true of a key.
+    #[inline]
+    pub fn needs_no_word(&self, id: KeyId, sums: &[i128]) -> bool {
+        match self.zones_of(id) {
+            Some(zones) if zones.needs_witness() => {
+                zones.calm(1.0, sums) >= 0.0 && zones.calm(0.0, sums) >= 0.0
+            }
+            Some(zones) => zones.tilted(self.share, sums) >= 0.0,
+            None => false,
+        }
+    }
+
+    #[inline]
+    fn zones_of(&self, _id: KeyId) -> Option<&KeyZones> {
+        self.zones.as_ref()
+    }
+
+    /// A statement that is true of a bucket's keys. It is the one that was `said` if that still serves.
+    pub fn choose(&self, mode: Mode, said: &Statement, keys: &[Member]) -> Statement {
+        let floors = match mode {
+            _ if self.zones.is_none() => None,
+            Mode::Owe => self.owe(said, keys),
+            Mode::Lend => self.lend(said, keys),
+            Mode::Fire => self.fire(said, keys),
+            Mode::Push => None,
+        };
+        floors.unwrap_or_else(|| Statement::Pushes(self.push(said, keys)))
+    }
+
+    fn debtors<'a>(&self, keys: &'a [Member]) -> impl Iterator<Item = &'a Member> {
+        keys.iter().filter(|key| !self.needs_no_word(key.id, &key.sums))
+    }
+
+    fn owe(&self, said: &Statement, keys: &[Member]) -> Option<Statement> {
+        let mut debtors = self.debtors(keys);
+        let Some(first) = debtors.next() else { return Some(Statement::NO_DEBT) };
+        if self.zones_of(first.id)?.needs_witness() {
+            return self.lend(said, keys);
+        }
+        let tilted = |key: &Member| Some(self.zones_of(key.id)?.tilted(self.share, &key.sums));
+        let (mut margin, mut only) = (tilted(first)?, Some(first.id));
+        for other in debtors {
+            (margin, only) = (margin.min(tilted(other)?), None);
+        }
+        let (named, stated) = match *said {
+            Statement::Owes { key, floor } if floor < 0 && (key.is_none() || key == only) => {
+                (key, Some(floor))
+            }
+            _ => (None, None),
+        };
+        let floor = next_floor(stated, margin)?;
+        let is_small = floor.unsigned_abs() <= self.unnamed_debt;
+        let key = if named.is_none() && (is_small || Some(floor) == stated) { None } else { Some(only?) };
+        Some(Statement::Owes { key, floor })
+    }
+
+    fn lend(&self, said: &Statement, keys: &[Member]) -> Option<Statement> {
+        let mut debtors = self.debtors(keys);
+        let (debtor, None) = (debtors.next(), debtors.next()) else { return None };
+        let largest = keys.iter().max_by_key(|key| self.records(&key.sums));
+        let named = self.named(said, keys);
+        let Some(key) = debtor.map(|key| key.id).or(named).or(largest.map(|key| key.id)) else {
+            return Some(Statement::NO_DEBT);
+        };
+        let zones = self.zones_of(key)?;
+        let mut margin = zones.calm(self.share, self.sums_of(key, keys));
+        if zones.needs_witness() {
+            // One site's floor is enough, so a higher one would only break more often.
+            margin = margin.min(2.0 * (-zones.calm(1.0, &self.zeros)).ceil());
+        }
+        let stated = match *said {
+            Statement::Lends { key: lent, floor } if lent == key => Some(floor),
+            _ => None,
+        };
+        Some(Statement::Lends { key, floor: next_floor(stated, margin)? })
+    }
+
+    fn fire(&self, said: &Statement, keys: &[Member]) -> Option<Statement> {
+        let key = match keys {
+            [] => self.named(said, keys)?,
+            [only] => only.id,
+            _ => return None,
+        };
+        let sums = self.sums_of(key, keys);
+        let (margin, count) = (self.zones_of(key)?.firing(0.0, sums), self.records(sums));
+        let (stated, least) = match *said {
+            Statement::Fires { key: fired, floor, records } if fired == key => (Some(floor), Some(records)),
+            _ => (None, None),
+        };
+        let fresh = count - count.div_ceil(3);
+        let records =
+            least.filter(|&least| least <= count && fresh <= least.saturating_mul(2).saturating_add(4));
+        Some(Statement::Fires { key, floor: next_floor(stated, margin)?, records: records.unwrap_or(fresh) })
+    }
+
+    /// A key that has left keeps a row of zeros while it is alone in its bucket, since it is likely to come back.
+    fn push(&self, said: &Statement, keys: &[Member]) -> Rows {
+        let rows = || keys.iter().map(|key| (key.id, key.sums.as_slice()));
+        match said {
+            Statement::Pushes(old) if old.iter(self.dims()).eq(rows()) => old.clone(),
+            Statement::Pushes(_) if keys.is_empty() => {
+                self.named(said, keys).map(|key| (key, &self.zeros)).into_iter().collect()
+            }
+            _ => rows().collect(),
+        }
+    }
+
+    /// The one key that a statement names, unless the bucket has only others, or silent keys matter and it is forgotten.
+    fn named(&self, said: &Statement, keys: &[Member]) -> Option<KeyId> {
+        let key = match said {
+            Statement::Owes { key, .. } => (*key)?,
+            Statement::Lends { key, .. } | Statement::Fires { key, .. } => *key,
+            Statement::Pushes(rows) => {
+                let mut rows = rows.iter(self.dims());
+                rows.next().filter(|_| rows.len() == 0)?.0
+            }
+        };
+        (keys.iter().any(|it| it.id == key) || (keys.is_empty() && !self.remembers)).then_some(key)
+    }
+
+    fn sums_of<'a>(&'a self, id: KeyId, keys: &'a [Member]) -> &'a [i128] {
+        keys.iter().find(|key| key.id == id).map_or(&self.zeros, |key| &key.sums)
+    }
+}
+
+/// The floor that was stated, unless it is broken or loose.
+#[expect(clippy::cast_possible_truncation, reason = "it is whole, and saturates")]
+fn next_floor(stated: Option<i64>, margin: f64) -> Option<i64> {
+    let fresh = floor_under(margin)?;
+    let serves = |&floor: &i64| {
+        floor <= margin.floor() as i64 && (fresh as f64 - floor as f64) <= gap_under(margin) + LOOSE_UNITS
+    };
+    Some(stated.filter(serves).unwrap_or(fresh))
+}

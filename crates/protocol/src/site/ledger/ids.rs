@@ -1,0 +1,100 @@
+//! The ids of a site's keys, and the keys of each bucket.
+
+use hashbrown::HashTable;
+use smallvec::SmallVec;
+
+use crate::message::ledger::{Bucket, Hashing, KeyId};
+use crate::{Dictionary, GroupSums, Row};
+
+/// The ids of the keys in one dictionary. Rules that share a dictionary share this, so a key is hashed once.
+#[derive(Clone, Debug)]
+pub(super) struct KeyIds {
+    hashing: Hashing,
+    dictionary: Dictionary,
+    /// By a key's number in the dictionary. That of a number with no key means nothing.
+    ids: Vec<KeyId>,
+    /// The numbers, by bucket.
+    index: HashTable<u32>,
+}
+
+/// A table whose keys can be found by their buckets.
+#[derive(Clone, Copy)]
+pub(super) struct Indexed<'a> {
+    pub table: &'a GroupSums,
+    ids: &'a KeyIds,
+}
+
+/// One key of a bucket.
+#[derive(Clone, Debug)]
+pub(super) struct Member {
+    pub id: KeyId,
+    pub sums: Row,
+}
+
+impl KeyIds {
+    pub fn new(hashing: Hashing) -> Self {
+        Self { hashing, dictionary: Dictionary::default(), ids: Vec::new(), index: HashTable::new() }
+    }
+
+    /// Hashes the keys in which a table's dictionary differs from the last, whether that was earlier or later.
+    pub fn index<'a>(&'a mut self, table: &'a GroupSums) -> Indexed<'a> {
+        let dictionary = table.keys().dictionary();
+        if !dictionary.is_clone_of(&self.dictionary) && !table.is_empty() {
+            let earlier = std::mem::replace(&mut self.dictionary, dictionary.clone());
+            let Self { hashing, ids, index, .. } = self;
+            let place = |id: KeyId| spread(hashing.bucket(id));
+            ids.resize(ids.len().max(dictionary.end()), 0);
+            index.reserve(dictionary.keys().saturating_sub(index.len()), |&it| place(ids[it as usize]));
+            for number in dictionary.differences(&earlier) {
+                let short = u32::try_from(number).expect("a dictionary's index holds it in 32 bits");
+                if let Ok(entry) = index.find_entry(place(ids[number]), |&it| it == short) {
+                    entry.remove();
+                }
+                if let Some(key) = dictionary.key(number) {
+                    ids[number] = hashing.id(key);
+                    index.insert_unique(place(ids[number]), short, |&it| place(ids[it as usize]));
+                }
+            }
+        }
+        Indexed { table, ids: self }
+    }
+}
+
+/// A hash table reads the top bits of a hash as well as the bottom ones.
+fn spread(bucket: Bucket) -> u64 {
+    u64::from(bucket).wrapping_mul(0x9e37_79b9_7f4a_7c15)
+}
+
+impl Indexed<'_> {
+    /// The id of the key in a slot that has one.
+    #[inline]
+    pub fn id_at(&self, slot: usize) -> Option<KeyId> {
+        self.ids.ids.get(self.table.keys().id(slot)?).copied()
+    }
+
+    /// The ids and slots of a bucket's keys, in the order of their ids.
+    pub fn slots(&self, bucket: Bucket) -> SmallVec<[(KeyId, usize); 2]> {
+        let KeyIds { hashing, ids, index, .. } = self.ids;
+        let numbers = index.iter_hash(spread(bucket)).map(|&number| number as usize);
+        let mut slots: SmallVec<_> = numbers
+            .filter(|&number| hashing.bucket(ids[number]) == bucket)
+            .filter_map(|number| Some((ids[number], self.table.slot_of_id(number)?)))
+            .collect();
+        slots.sort_unstable();
+        slots
+    }
+
+    /// The keys in these slots. Two with the same id count as one.
+    pub fn members(&self, slots: &[(KeyId, usize)]) -> SmallVec<[Member; 2]> {
+        let mut members = SmallVec::<[Member; 2]>::new();
+        for (id, sums) in slots.iter().filter_map(|&(id, slot)| Some((id, self.table.row(slot)?))) {
+            match members.last_mut().filter(|last| last.id == id) {
+                Some(last) => {
+                    last.sums.iter_mut().zip(sums).for_each(|(all, sum)| *all = all.wrapping_add(sum))
+                }
+                None => members.push(Member { id, sums }),
+            }
+        }
+        members
+    }
+}

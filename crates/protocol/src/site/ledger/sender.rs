@@ -1,0 +1,301 @@
+//! One rule's stream to one leader or candidate: which ticks to check, and what to write.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use safezone_rules::{GroupKey, Rule};
+
+use super::Urgency;
+use super::book::Book;
+use super::choice::Chooser;
+use super::ids::KeyIds;
+use crate::message::RuleIndex;
+use crate::message::keyed::Window;
+use crate::message::ledger::{
+    Answer, Bucket, Chunk, Direction, Frame, LedgerOrder, LedgerReport, Reply, Request, StreamId, Terms,
+    Update,
+};
+use crate::site::history::{History, Snapshot};
+use crate::stream::{Malformed, Stream};
+use crate::wire::ledger::SiteCodec;
+use crate::{Caveat, Tick};
+
+/// A site that is more judged ticks behind than this skips to its latest.
+const MOST_BEHIND: u64 = 4;
+
+/// An acknowledgement doubles what a report costs. So a site that has news at more than about half of the judged
+/// ticks promises to speak at the next one. It weighs the last tick by this much.
+const NEWS_WEIGHT: f32 = 0.1;
+
+/// A site with nothing else to say tells the leader when the records in its window have changed fourfold, as they do
+/// while it fills. Sizes are in quarters of a doubling, and those under 64 records count as the same.
+const SIZE_STEP: u8 = 8;
+const SMALL_SIZE: u8 = 24;
+
+/// Room is kept for no more keys than this. The oldest requests go first.
+const MAX_RESERVED: usize = 1 << 17;
+
+/// What a sender reads its sums from.
+pub(super) struct Source<'a> {
+    pub index: RuleIndex,
+    pub rule: &'a Rule,
+    pub history: &'a History,
+    pub sealed: Tick,
+    pub ids: &'a mut KeyIds,
+}
+
+impl Source<'_> {
+    fn at(&self, tick: Tick) -> Snapshot {
+        self.history.groups_at(tick, self.index, self.rule)
+    }
+}
+
+#[derive(Clone, Debug)]
+pub(super) struct Sender {
+    pub id: StreamId,
+    pub terms: Terms,
+    pub book: Book,
+    pub reserved: Arc<[GroupKey]>,
+    pub urgency: Urgency,
+    start: u64,
+    /// It is `None` once the other end has sent what no correct one could.
+    line: Option<Line>,
+    window: u64,
+    every_round: bool,
+    requests: VecDeque<Request>,
+    /// The last tick that was checked, and the site's own window there.
+    checked: Option<(Tick, Window)>,
+    /// The last update that was written, without its changes.
+    said: Option<Update>,
+    news_rate: f32,
+}
+
+#[derive(Clone, Debug)]
+struct Line {
+    stream: Stream,
+    codec: SiteCodec,
+}
+
+impl Sender {
+    /// A sender for the stream of an order. It takes the modes of an earlier one's book.
+    pub fn new(rule: &Rule, order: &LedgerOrder, start: u64, earlier: Option<Book>) -> Self {
+        let (chooser, hashing) = (Chooser::new(rule, &order.terms), order.terms.hashing);
+        let line = Line { stream: Stream::default(), codec: SiteCodec::new(hashing, chooser.dims()) };
+        Self {
+            id: order.stream,
+            terms: order.terms,
+            book: match earlier {
+                Some(book) => book.reopen(chooser, hashing),
+                None => Book::new(chooser, hashing),
+            },
+            reserved: Arc::default(),
+            urgency: Urgency::Silent,
+            start,
+            line: Some(line),
+            window: 0,
+            every_round: false,
+            requests: VecDeque::new(),
+            checked: None,
+            said: None,
+            news_rate: 0.0,
+        }
+    }
+
+    /// Takes on the latest order of its stream.
+    pub fn follow(&mut self, order: &LedgerOrder) {
+        (self.window, self.every_round) = (order.window, order.every_round);
+        self.book.chooser.unnamed_debt = order.unnamed_debt;
+        self.book.credit = usize::try_from(order.credit).unwrap_or(usize::MAX);
+        self.take(&order.chunk);
+    }
+
+    /// Takes the bytes of any order of its stream.
+    pub fn take(&mut self, chunk: &Chunk) {
+        if self.read(chunk).is_err() {
+            self.line = None;
+            self.requests.clear();
+        }
+        // The leader waits for an acknowledgement before it sends the rest.
+        if self.line.is_none() || chunk.backlog > 0 || self.has_news() {
+            self.urgency = Urgency::Due;
+        }
+    }
+
+    fn read(&mut self, chunk: &Chunk) -> Result<(), Malformed> {
+        let Line { stream, codec } = self.line.as_mut().ok_or(Malformed)?;
+        stream.take(chunk)?;
+        while let Some(bytes) = stream.read()? {
+            self.requests.push_back(codec.decode(&bytes).map_err(|_| Malformed)?);
+        }
+        Ok(())
+    }
+
+    /// Whether a query is waiting for this tick.
+    pub fn is_asked_for(&self, wanted: Tick) -> bool {
+        self.requests.iter().any(|request| matches!(request, Request::Query { tick, .. } if *tick == wanted))
+    }
+
+    /// Deals with every request and judged tick that the history allows.
+    pub fn advance(&mut self, source: &mut Source) {
+        while self.line.is_some() {
+            let checked = self.checked.as_ref().map(|(tick, _)| *tick);
+            let is_ready = |request: &mut Request| match request {
+                Request::Direct(direction) => Some(direction.tick) <= checked,
+                Request::Query { tick, .. } => *tick <= source.sealed,
+                Request::Reserve(_) => true,
+            };
+            if let Some(request) = self.requests.pop_front_if(is_ready) {
+                self.serve(request, source);
+            } else if let Some(tick) = self.next_tick(source.sealed) {
+                self.check(tick, source);
+            } else {
+                break;
+            }
+        }
+    }
+
+    /// The judged tick to check now, if there is one. Ticks may be skipped only while the last update vouches for none.
+    fn next_tick(&self, sealed: Tick) -> Option<Tick> {
+        let interval = self.terms.interval;
+        let next = self.checked.as_ref().map_or(self.terms.from, |(tick, _)| *tick + interval);
+        if next > sealed || !self.may_skip() {
+            return (next <= sealed).then_some(next);
+        }
+        let latest = next + sealed.since(next) / interval * interval;
+        match self.requests.front() {
+            Some(&Request::Direct(Direction { tick, .. })) if tick <= latest => {
+                Some(next + tick.since(next).next_multiple_of(interval))
+            }
+            _ if self.is_out_of_window() => None,
+            _ if self.checked.is_some() || latest.since(next) > MOST_BEHIND * interval => Some(latest),
+            _ => Some(next),
+        }
+    }
+
+    fn may_skip(&self) -> bool {
+        self.said.as_ref().is_none_or(|said| said.again)
+    }
+
+    fn is_out_of_window(&self) -> bool {
+        self.line.as_ref().is_some_and(|line| line.stream.unacked() > self.window)
+    }
+
+    fn check(&mut self, tick: Tick, source: &mut Source) {
+        let Snapshot { window, table, .. } = source.at(tick);
+        // With no table the update says nothing of any key. Withdrawing the statements would only mean sending them again.
+        if !window.gaps.has(&Caveat::Filling) {
+            self.book.check(&table, source.ids, tick);
+        }
+        self.checked = Some((tick, window));
+        let mut update = self.update();
+        let has_changes = !update.changes.is_empty();
+        self.news_rate += NEWS_WEIGHT * (f32::from(has_changes) - self.news_rate);
+        update.again |=
+            self.is_out_of_window() || source.sealed.since(tick) > MOST_BEHIND * self.terms.interval;
+        let urgency = match &self.said {
+            None => Urgency::Due,
+            Some(said) if said.again => Urgency::Routine,
+            Some(said) if has_changes || update.again || is_news(&update, said) => Urgency::News,
+            Some(_) => return,
+        };
+        self.write(&Frame::Update(update), urgency);
+    }
+
+    /// An update of the last tick that was checked.
+    fn update(&mut self) -> Update {
+        let (tick, mut window) = self.checked.clone().unwrap_or_default();
+        self.book.left_out().into_iter().for_each(|keys| window.leave_unwatched(keys));
+        let is_busy = self.terms.pushes_all || self.book.pushes_records() || self.news_rate > 0.5;
+        #[expect(
+            clippy::cast_possible_truncation,
+            clippy::cast_sign_loss,
+            reason = "it saturates, to 0 for none"
+        )]
+        let size = (4.0 * libm::log2(self.book.records() as f64)) as u8;
+        Update { tick, window, again: self.every_round || is_busy, size, changes: self.book.take_changes() }
+    }
+
+    fn serve(&mut self, request: Request, source: &mut Source) {
+        let frame = match request {
+            Request::Direct(direction) => Frame::Reply(self.reply(&direction, source)),
+            Request::Query { tick, buckets } => Frame::Answer(answer(tick, &buckets, source)),
+            Request::Reserve(keys) => {
+                let kept = MAX_RESERVED.saturating_sub(keys.len()).min(self.reserved.len());
+                self.reserved =
+                    self.reserved[self.reserved.len() - kept..].iter().cloned().chain(keys).collect();
+                return;
+            }
+        };
+        self.write(&frame, Urgency::Due);
+    }
+
+    fn reply(&mut self, direction: &Direction, source: &mut Source) -> Reply {
+        let (tick, interval) = (self.checked.as_ref().map_or(direction.tick, |it| it.0), self.terms.interval);
+        let buckets = Vec::from_iter(direction.directives.iter().map(|(bucket, _)| *bucket));
+        let behind = (tick.since(direction.tick) / interval).min(Reply::MAX_EARLIER as u64);
+        let earlier =
+            (1..=behind).rev().map(|back| answer(tick - back * interval, &buckets, source)).collect();
+        let names = names([direction.tick, tick], &direction.names, source);
+        self.book.direct(&direction.directives, source.ids, tick);
+        let mut update = self.update();
+        // Ticks may have been sealed meanwhile, which it has skipped for want of room.
+        update.again |= source.sealed.since(tick) >= interval && self.may_skip();
+        Reply { update, earlier, names }
+    }
+
+    fn write(&mut self, frame: &Frame, urgency: Urgency) {
+        if let Frame::Update(update) | Frame::Reply(Reply { update, .. }) = frame {
+            let Update { tick, ref window, again, size, .. } = *update;
+            self.said = Some(Update { tick, window: window.clone(), again, size, changes: Vec::new() });
+        }
+        if let Some(Line { stream, codec }) = &mut self.line {
+            stream.write(&codec.encode(frame));
+        }
+        self.urgency = self.urgency.max(urgency);
+    }
+
+    /// Whether it has bytes that it may send, or lacks some.
+    pub fn has_news(&self) -> bool {
+        self.line.as_ref().is_some_and(|line| line.stream.has_news(self.window))
+    }
+
+    /// Its section of a report, with at most `most` bytes. `repeats` says that the last may have been lost.
+    pub fn report(&mut self, most: usize, repeats: bool) -> LedgerReport {
+        let chunk = match &mut self.line {
+            Some(line) => line.stream.chunk(self.window, most, repeats),
+            // No stream is that long, so the leader gives this one up too.
+            None => Chunk { received: u64::MAX, ..Chunk::default() },
+        };
+        self.urgency = if self.has_news() { Urgency::Due } else { Urgency::Silent };
+        LedgerReport { stream: self.id, start: self.start, chunk }
+    }
+}
+
+/// Whether an update with no changes is worth a message of its own.
+fn is_news(update: &Update, said: &Update) -> bool {
+    let (new, old) = (&update.window, &said.window);
+    new.gaps.is_news(&old.gaps)
+        || new.gaps.has(&Caveat::Filling) != old.gaps.has(&Caveat::Filling)
+        || (new.crowded, &new.unwatched) != (old.crowded, &old.unwatched)
+        || said.size.max(SMALL_SIZE).abs_diff(update.size.max(SMALL_SIZE)) >= SIZE_STEP
+}
+
+fn answer(tick: Tick, buckets: &[Bucket], source: &mut Source) -> Answer {
+    let Snapshot { window, table, .. } = source.at(tick);
+    let indexed = source.ids.index(&table);
+    let rows = |&bucket: &Bucket| {
+        indexed.members(&indexed.slots(bucket)).into_iter().map(|key| (key.id, key.sums)).collect()
+    };
+    Answer { tick, window, rows: buckets.iter().map(rows).collect() }
+}
+
+/// The keys of some buckets, at the first of these ticks that has a table.
+fn names(ticks: [Tick; 2], buckets: &[Bucket], source: &mut Source) -> Vec<GroupKey> {
+    let mut snapshots = ticks.into_iter().filter(|_| !buckets.is_empty()).map(|tick| source.at(tick));
+    let Some(Snapshot { table, .. }) = snapshots.find(|it| !it.window.gaps.has(&Caveat::Filling)) else {
+        return Vec::new();
+    };
+    let indexed = source.ids.index(&table);
+    let slots = buckets.iter().flat_map(|&bucket| indexed.slots(bucket));
+    slots.filter_map(|(_, slot)| Some(table.key(slot)?.to_key())).collect()
+}
