@@ -11,7 +11,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use clap::ArgGroup;
 use indicatif::ProgressBar;
-use safezone_rules::RuleSet;
+use safezone_rules::{Rule, RuleSet};
 use safezone_simnet::Loss;
 use safezone_zones::Limit;
 
@@ -19,7 +19,7 @@ use crate::trace::{ArrayRule, Cells, Layout, Logs, Npy, Statistic, Step, Trace};
 use crate::{Options, Protocol, RoundTrips, RuleSettings, plot, replay, text};
 
 const DEFAULT_LEASE: Duration = Duration::from_secs(10);
-/// Sites wait for the coordinator at every tick, so more threads than this mostly idle.
+/// Sites wait for the coordinator at every tick, so more threads than this mostly idle unless the sites have keys.
 const DEFAULT_THREADS: usize = 16;
 
 /// Replay traffic in simulated time: when would the rules have fired, and at what cost?
@@ -91,7 +91,7 @@ pub struct Replay {
     /// Seeds the round trips, the losses, and the traffic if it is generated
     #[arg(long, value_name = "N", default_value_t = 1)]
     pub seed: u64,
-    /// How many threads to use [default: one for each core; up to 16 for one replay]
+    /// How many threads to use [default: one for each core; up to 16 for one replay with no keys]
     #[arg(long, value_name = "N")]
     pub threads: Option<NonZeroUsize>,
     /// Draw the value, the limit, the status and the traffic over time
@@ -110,13 +110,15 @@ impl Replay {
 
     /// The same for any other traffic.
     pub fn run_on(&self, trace: &mut dyn Trace) -> Result<()> {
+        let has_keys = trace.rules().rules().iter().any(Rule::is_keyed);
+        let threads = if has_keys { cores() } else { cores().min(DEFAULT_THREADS) };
         let options = Options {
             protocols: if self.compare { Protocol::ALL.into() } else { vec![self.protocol] },
             round_trips: RoundTrips::Between(self.rtt.clone()),
             seed: self.seed,
             coordinators: self.coordinators.unwrap_or(if self.coordinators_apart.is_some() { 3 } else { 1 }),
             coordinators_apart_ms: self.coordinators_apart.unwrap_or(0),
-            threads: self.threads.map_or_else(|| cores().min(DEFAULT_THREADS), usize::from),
+            threads: self.threads.map_or(threads, usize::from),
             ..Options::default()
         }
         .losing(self.loss);

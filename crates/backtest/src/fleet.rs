@@ -14,9 +14,9 @@ use super::totals::Totals;
 use super::trace::Trace;
 use super::truth::{Input, Truth};
 
-/// Sites are handed to threads this many at a time. One with groups is far more work.
+/// Sites are handed to threads this many at a time. One with groups is far more work, and the largest far more than the rest.
 pub(super) fn shard_sites(rules: &RuleSet) -> usize {
-    if rules.rules().iter().any(Rule::is_keyed) { 8 } else { 50 }
+    if rules.rules().iter().any(Rule::is_keyed) { 1 } else { 50 }
 }
 
 /// For each site, some consecutive ticks.
@@ -59,7 +59,7 @@ impl Fleet {
             Vec::from_iter(source.ticks.clone().map(|_| Vec::from_iter(source.keyed.iter().map(totals))));
         let shards =
             self.windows.par_chunks_mut(shard_sites).zip(block.par_chunks_mut(shard_sites)).enumerate();
-        let shards = shards.map(|(shard, (windows, block))| {
+        let shards = shards.with_max_len(1).map(|(shard, (windows, block))| {
             let (mut inputs, mut input) = (Inputs::new(source), Input::default());
             for ((site, window), sealed) in (shard * shard_sites..).zip(windows).zip(block) {
                 sealed.clear();

@@ -167,7 +167,7 @@ fn worlds(rules: &Arc<RuleSet>, shape: Shape, fleet: &Fleet, options: &Options) 
             Protocol::Fgm => rivals::fleet::<Fgm>(start, rules, shape.sites),
             Protocol::Push => rivals::fleet::<Push>(start, rules, shape.sites),
         };
-        World::new(hub, edges, options, start.unix_ms)
+        World::new(rules, hub, edges, options, start.unix_ms)
     };
     options.protocols.iter().map(world).collect()
 }

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
+use rayon::prelude::*;
 use safezone_protocol::coordinator::STEP_MS;
 use safezone_protocol::{CoordinatorId, Now, SiteId, TICK_MS, Tick};
 use safezone_rules::RuleSet;
@@ -13,6 +14,7 @@ use super::tables::Tables;
 use super::wire::{Codec, Down, Layout, Message, Up};
 use super::{Method, Next, least_push_ticks, push_ticks};
 use crate::Change;
+use crate::fleet::shard_sites;
 use crate::machine::{COMMIT_MS, Hub, HubOutput};
 
 const CUT_DEADLINE_MS: u64 = 1_400;
@@ -23,6 +25,8 @@ struct Link {
     sending: Codec,
     receiving: Codec,
     stamp: u8,
+    /// The messages that have come since the last step, each after its place among those of all links.
+    unread: Vec<(u64, Vec<u8>)>,
 }
 
 struct Cut {
@@ -37,6 +41,8 @@ pub(super) struct RivalHub<M> {
     rules: Arc<RuleSet>,
     layout: Arc<Layout>,
     links: Vec<Option<Link>>,
+    /// How many messages have come since the last step.
+    unread: u64,
     /// When each lease began; `None` for a missing site.
     heard_ms: Vec<Option<u64>>,
     /// No lease ends before this.
@@ -58,6 +64,7 @@ impl<M: Method> RivalHub<M> {
         Self {
             layout,
             links: (0..sites).map(|_| None).collect(),
+            unread: 0,
             heard_ms: vec![Some(now.steady_ms); sites],
             next_expiry_ms: 0,
             cut: None,
@@ -82,6 +89,43 @@ impl<M: Method> RivalHub<M> {
             link.stamp = link.stamp.wrapping_add(1);
             let bytes = link.sending.encode(Message { tick, stamp: link.stamp, body });
             self.outputs.push_back(HubOutput::Send(CoordinatorId(0), site, bytes));
+        }
+    }
+
+    /// Decodes the links side by side, and takes their messages in the order in which they came.
+    fn read_messages(&mut self) {
+        if std::mem::take(&mut self.unread) == 0 {
+            return;
+        }
+        let links =
+            (0..).map(SiteId).zip(&mut self.links).filter_map(|(site, link)| Some((site, link.as_mut()?)));
+        let links = Vec::from_iter(links.filter(|(_, link)| !link.unread.is_empty()));
+        let links = links.into_par_iter().with_min_len(shard_sites(&self.rules));
+        let mut messages: Vec<_> = links
+            .flat_map_iter(|(site, Link { unread, receiving, .. })| {
+                unread.drain(..).map(move |(place, bytes)| (place, site, receiving.decode(&bytes)))
+            })
+            .collect();
+        messages.sort_by_key(|(place, ..)| *place);
+        messages.into_iter().for_each(|(_, site, message)| self.handle_message(site, message));
+    }
+
+    fn handle_message(&mut self, from: SiteId, Message { tick, stamp, body }: Message<Up>) {
+        let is_current = self.links[from.0 as usize].as_ref().is_some_and(|link| link.stamp == stamp);
+        let body = match body {
+            Up::Tables(sums, updates) => {
+                updates.into_iter().for_each(|update| self.tables[update.rule].apply(from.0, update));
+                Up::Sums(sums)
+            }
+            other => other,
+        };
+        match (body, &mut self.cut, &mut self.watch) {
+            (Up::Sums(sums), Some(cut), _) if cut.tick == tick && cut.awaited.contains(&from) => {
+                cut.awaited.remove(&from);
+                cut.answers.insert(from, sums);
+            }
+            (report, _, Some((_, method))) if is_current => method.handle(from, tick, report),
+            _ => {}
         }
     }
 
@@ -168,8 +212,9 @@ impl<M: Method> Hub for RivalHub<M> {
     }
 
     fn handle_link(&mut self, _: Now, _: CoordinatorId, site: SiteId, up: bool) {
-        let link =
-            || Link { sending: Codec::new(&self.layout), receiving: Codec::new(&self.layout), stamp: 0 };
+        self.read_messages();
+        let codec = || Codec::new(&self.layout);
+        let link = || Link { sending: codec(), receiving: codec(), stamp: 0, unread: Vec::new() };
         self.links[site.0 as usize] = up.then(link);
         self.tables.iter_mut().for_each(|tables| tables.forget(site.0));
         self.resync |= up && M::uses_zones(&self.rules);
@@ -177,29 +222,15 @@ impl<M: Method> Hub for RivalHub<M> {
 
     fn handle_bytes(&mut self, now: Now, _: CoordinatorId, from: SiteId, bytes: &[u8]) {
         let Some(link) = &mut self.links[from.0 as usize] else { return };
-        let Message { tick, stamp, body } = link.receiving.decode(bytes);
-        self.heard_ms[from.0 as usize] = Some(now.steady_ms);
-        let body = match body {
-            Up::Tables(sums, updates) => {
-                updates.into_iter().for_each(|update| self.tables[update.rule].apply(from.0, update));
-                Up::Sums(sums)
-            }
-            other => other,
-        };
-        match (body, &mut self.cut, &mut self.watch) {
-            (Up::Sums(sums), Some(cut), _) if cut.tick == tick && cut.awaited.contains(&from) => {
-                cut.awaited.remove(&from);
-                cut.answers.insert(from, sums);
-            }
-            (report, _, Some((_, method))) if stamp == link.stamp => method.handle(from, tick, report),
-            _ => {}
-        }
+        link.unread.push((self.unread, bytes.to_vec()));
+        (self.unread, self.heard_ms[from.0 as usize]) = (self.unread + 1, Some(now.steady_ms));
     }
 
     fn advance(&mut self, now: Now) {
         if !now.steady_ms.is_multiple_of(STEP_MS) {
             return;
         }
+        self.read_messages();
         self.end_leases(now);
         if let Some(cut) = self.cut.take_if(|cut| cut.awaited.is_empty() || now.steady_ms >= cut.deadline_ms)
         {

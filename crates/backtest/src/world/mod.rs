@@ -2,11 +2,12 @@
 
 mod agenda;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use rand::Rng;
 use rayon::prelude::*;
-use safezone_protocol::{CoordinatorId, SiteId, TICK_MS};
+use safezone_protocol::{CoordinatorId, Now, SiteId, TICK_MS};
+use safezone_rules::RuleSet;
 use safezone_simnet::{Agenda as _, HELLO_BYTES, Network, Node, Segment, Socket};
 
 use self::agenda::{Agenda, Event};
@@ -25,16 +26,33 @@ struct Station {
     edge: Box<dyn Edge>,
     round_trip_ms: u64,
     timeout_ms: Option<u64>,
+    /// What has come in this millisecond, and has not been handed over.
+    inbox: Vec<Input>,
+}
+
+/// Something for a site that may be much work. Sites do it side by side.
+enum Input {
+    Bytes(CoordinatorId, Vec<u8>),
+    Timeout,
 }
 
 /// What a site asks for: messages to be sent, and perhaps to be woken at a new time.
 type Requests = (Vec<(CoordinatorId, Vec<u8>)>, Option<u64>);
 
 impl Station {
-    fn drive(&mut self, input: impl FnOnce(&mut dyn Edge)) -> Requests {
+    /// Hands over the inbox, and then one more input.
+    fn drive(&mut self, now: Now, input: impl FnOnce(&mut dyn Edge)) -> Requests {
+        let mut sends = Vec::new();
+        for input in self.inbox.drain(..) {
+            match input {
+                Input::Bytes(from, bytes) => self.edge.handle_bytes(now, from, &bytes),
+                Input::Timeout => self.edge.handle_timeout(now),
+            }
+            sends.extend(std::iter::from_fn(|| self.edge.poll_send()));
+        }
         input(self.edge.as_mut());
-        let (sends, timeout_ms) =
-            (std::iter::from_fn(|| self.edge.poll_send()).collect(), self.edge.poll_timeout());
+        sends.extend(std::iter::from_fn(|| self.edge.poll_send()));
+        let timeout_ms = self.edge.poll_timeout();
         let is_new = std::mem::replace(&mut self.timeout_ms, timeout_ms) != timeout_ms;
         (sends, timeout_ms.filter(|_| is_new))
     }
@@ -51,6 +69,9 @@ pub(super) struct World {
     pub meter: Meter,
     pub changes: Vec<Change>,
     stations: Vec<Station>,
+    /// The sites that have something in their inbox.
+    waiting: BTreeSet<usize>,
+    shard_sites: usize,
     hub: Box<dyn Hub>,
     /// The dialer's end of the latest link from a node to a coordinator. A site that is down has none.
     links: BTreeMap<(Node, CoordinatorId), Socket>,
@@ -61,13 +82,22 @@ pub(super) struct World {
 
 impl World {
     /// A fleet whose sites have no links, that is to be counted from `start_ms`.
-    pub fn new(hub: Box<dyn Hub>, edges: Vec<Box<dyn Edge>>, options: &Options, start_ms: u64) -> Self {
+    pub fn new(
+        rules: &RuleSet,
+        hub: Box<dyn Hub>,
+        edges: Vec<Box<dyn Edge>>,
+        options: &Options,
+        start_ms: u64,
+    ) -> Self {
         let round_trips_ms = options.round_trips_ms(edges.len());
-        let station = |(edge, round_trip_ms)| Station { edge, round_trip_ms, timeout_ms: None };
+        let station =
+            |(edge, round_trip_ms)| Station { edge, round_trip_ms, timeout_ms: None, inbox: Vec::new() };
         let mut world = Self {
             meter: Meter::new(start_ms),
             changes: Vec::new(),
             stations: edges.into_iter().zip(round_trips_ms).map(station).collect(),
+            waiting: BTreeSet::new(),
+            shard_sites: shard_sites(rules),
             hub,
             links: BTreeMap::new(),
             stopped: None,
@@ -85,10 +115,15 @@ impl World {
 
     /// Hands every site one tick of a block.
     pub fn seal(&mut self, now_ms: u64, block: &Block, index: usize) {
-        let stations =
-            self.stations.par_iter_mut().zip(block).with_min_len(shard_sites(&block[0][index].rules));
-        let requests = stations
-            .map(|(station, sealed)| station.drive(|edge| edge.handle_sealed(at(now_ms), &sealed[index])));
+        let stations = self
+            .stations
+            .par_iter_mut()
+            .zip(block)
+            .with_min_len(self.shard_sites)
+            .with_max_len(self.shard_sites);
+        let requests = stations.map(|(station, sealed)| {
+            station.drive(at(now_ms), |edge| edge.handle_sealed(at(now_ms), &sealed[index]))
+        });
         for (site, requests) in requests.collect::<Vec<_>>().into_iter().enumerate() {
             self.carry_out(site, requests);
         }
@@ -121,6 +156,7 @@ impl World {
             while let Some(event) = self.agenda.pop_due() {
                 self.handle(event);
             }
+            self.drive_waiting();
             self.hub.advance(at(self.agenda.now_ms));
             self.drain_hub();
             self.agenda.now_ms += 1;
@@ -135,14 +171,13 @@ impl World {
     }
 
     fn handle(&mut self, event: Event) {
-        let now = at(self.agenda.now_ms);
         match (event, &mut self.stopped) {
             (event @ Event::Segment(to, ..), Some(stopped)) if to == node_of(stopped.id) => {
                 stopped.backlog.push(event);
             }
             (Event::Segment(to, socket, segment), _) => self.receive(to, socket, segment),
             (Event::Network(event), _) => self.network.handle(&mut self.agenda, event),
-            (Event::Timeout(site), _) => self.drive(site, |edge| edge.handle_timeout(now)),
+            (Event::Timeout(site), _) => self.post(site, Input::Timeout),
             (Event::Redial(from, to, lost), _) => self.redial(from, to, lost),
             (Event::StopLeader(failover), _) => self.stop_leader(&failover),
             (Event::StartAgain, _) => self.start_again(),
@@ -163,9 +198,7 @@ impl World {
             self.redial_later(to, id_of(from), socket);
         }
         match (from, to, segment) {
-            (_, Node::Site(site), Segment::Data(bytes)) => {
-                self.drive(site, |edge| edge.handle_bytes(now, id_of(from), &bytes));
-            }
+            (_, Node::Site(site), Segment::Data(bytes)) => self.post(site, Input::Bytes(id_of(from), bytes)),
             (_, Node::Site(site), _) => self.drive(site, |edge| edge.handle_link(now, id_of(from), false)),
             (Node::Site(site), _, Segment::Data(bytes)) => {
                 self.hub.handle_bytes(now, id_of(to), site_id(site), &bytes);
@@ -181,7 +214,8 @@ impl World {
 
     /// Makes a link at once, in place of any that there was.
     fn connect(&mut self, from: Node, to: CoordinatorId) {
-        // What the coordinators have encoded for the old link must not go out on the new one.
+        // What either end has to say on the old link must not go out on the new one.
+        self.drive_waiting();
         self.drain_hub();
         let (now, one_way_ms) = (at(self.agenda.now_ms), self.round_trip_ms(from).div_ceil(2).max(1));
         let socket = self.network.connect(from, node_of(to), one_way_ms);
@@ -249,8 +283,27 @@ impl World {
         }
     }
 
+    fn post(&mut self, site: usize, input: Input) {
+        self.stations[site].inbox.push(input);
+        self.waiting.insert(site);
+    }
+
+    /// Nothing that a site sends can arrive within the millisecond, so the order of the sites does not matter.
+    fn drive_waiting(&mut self) {
+        if self.waiting.is_empty() {
+            return;
+        }
+        let (now, mut rest, mut skipped) = (at(self.agenda.now_ms), self.stations.iter_mut(), 0);
+        let stations = std::mem::take(&mut self.waiting)
+            .into_iter()
+            .filter_map(|site| Some((site, rest.nth(site - std::mem::replace(&mut skipped, site + 1))?)));
+        let stations = Vec::from_iter(stations).into_par_iter().with_min_len(self.shard_sites);
+        let requests: Vec<_> = stations.map(|(site, station)| (site, station.drive(now, |_| {}))).collect();
+        requests.into_iter().for_each(|(site, requests)| self.carry_out(site, requests));
+    }
+
     fn drive(&mut self, site: usize, input: impl FnOnce(&mut dyn Edge)) {
-        let requests = self.stations[site].drive(input);
+        let requests = self.stations[site].drive(at(self.agenda.now_ms), input);
         self.carry_out(site, requests);
     }
 

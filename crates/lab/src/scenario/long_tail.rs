@@ -49,6 +49,9 @@ pub struct LongTail {
     /// How many made-up keys fail once each in the last 200 s
     #[arg(long, value_name = "KEYS", default_value_t = 0, value_parser = clap::value_parser!(u32).range(..1 << 30))]
     pub scan: u32,
+    /// Write only every Nth customer and made-up key, for a quick estimate
+    #[arg(long, value_name = "N", default_value_t = 1, value_parser = clap::value_parser!(u32).range(1..))]
+    pub sample: u32,
 }
 
 struct Customer {
@@ -87,7 +90,8 @@ impl LongTail {
     /// Streams the rows `[step, site, key, requests, errors]`.
     pub fn write_cells(&self, mut out: impl Write + Send) -> io::Result<()> {
         let fleet = self.fleet();
-        let mut customers: Vec<_> = (0..self.keys).into_par_iter().map(|key| self.customer(key)).collect();
+        let keys = (0..self.keys).into_par_iter().step_by(self.sample as usize);
+        let mut customers: Vec<_> = keys.map(|key| self.customer(key)).collect();
         let mut ready = Vec::new();
         let mut write = |sites: &[Vec<u8>]| sites.iter().try_for_each(|bytes| out.write_all(bytes));
         for second in 0..self.seconds {
@@ -122,7 +126,7 @@ impl LongTail {
             shares,
         };
         let harmonic: f64 = (1..=self.keys).map(|rank| 1.0 / f64::from(rank)).sum();
-        for key in 0..self.keys {
+        for key in (0..self.keys).step_by(self.sample as usize) {
             let rate = f64::from(self.rate) * f64::from(self.sites) / harmonic / f64::from(key + 1);
             if rng.random_bool(0.15 + 0.85 * 3000.0 / (3000.0 + f64::from(key))) {
                 fleet.everywhere.push(key, rate);
@@ -167,7 +171,8 @@ impl LongTail {
             let pair = u64::from(spell) << 48 | u64::from(site) << 32 | u64::from(key);
             SmallRng::seed_from_u64(pair ^ self.seed.reverse_bits()).random::<f64>()
         };
-        let swell = |key: u32| f64::from(moments[key as usize].swell) * 2.0 * fixed(key, 0);
+        let moment = |key: u32| moments[(key / self.sample) as usize];
+        let swell = |key: u32| f64::from(moment(key).swell) * 2.0 * fixed(key, 0);
         let mut cells = Vec::new();
         let crowds = [
             (&fleet.everywhere, share),
@@ -188,7 +193,7 @@ impl LongTail {
         for same in cells.chunk_by(|a, b| a.0 == b.0) {
             let (key, requests) = (same[0].0, same.iter().map(|it| it.1).sum::<u32>());
             let paths_errors = 0.3 * f64::from(fixed(key, 1 + second / 10) < 0.001);
-            let chance = (f64::from(moments[key as usize].errors) + sites_errors + paths_errors).min(1.0);
+            let chance = (f64::from(moment(key).errors) + sites_errors + paths_errors).min(1.0);
             put(
                 key,
                 requests,
@@ -200,7 +205,9 @@ impl LongTail {
                 f64::from(second - self.event().start) + fleet.shares[..index].iter().sum::<f64>();
             let [first, end] =
                 [before, before + share].map(|at| (at * f64::from(self.scan) / f64::from(EVENT_S)) as u32);
-            (first..end).for_each(|key| put(self.keys + key, 1, 1));
+            (first..end)
+                .filter(|key| key.is_multiple_of(self.sample))
+                .for_each(|key| put(self.keys + key, 1, 1));
         }
         bytes
     }
@@ -282,6 +289,7 @@ mod tests {
             failing_keys,
             failing_sites,
             scan: 20_000,
+            sample: 1,
         };
         let mut bytes = Vec::new();
         traffic.write_cells(&mut bytes).unwrap();

@@ -4,7 +4,7 @@
 
 use std::collections::VecDeque;
 
-/// A window with more pushes than this is not remembered, since each push takes a byte for every key.
+/// A window with more pushes than this is not remembered, since each push takes about a byte for every key with records.
 const MAX_PUSHES: usize = 400;
 /// Stands for an amount that does not fit a byte.
 const UNKNOWN: u8 = u8::MAX;
@@ -15,14 +15,50 @@ pub(super) struct Entered {
     pushes: f32,
     seen: f32,
     /// For each push that reaches into the window, oldest first, an amount for each key.
-    amounts: VecDeque<Vec<u8>>,
+    amounts: VecDeque<Sparse>,
+}
+
+/// Amounts of which most are 0. A byte has a count of zeros to skip in its upper bits. Its lowest two are the amount after
+/// those, where 0 stands for none and 3 for the next byte.
+#[derive(Debug)]
+struct Sparse {
+    len: usize,
+    bytes: Box<[u8]>,
+}
+
+impl Sparse {
+    const MOST_ZEROS: u8 = 63;
+
+    fn of(amounts: &[u8]) -> Self {
+        let (mut bytes, mut zeros) = (Vec::new(), 0);
+        for &amount in amounts {
+            zeros += u8::from(amount == 0);
+            if amount > 0 || zeros == Self::MOST_ZEROS {
+                bytes.push(std::mem::take(&mut zeros) << 2 | amount.min(3));
+                bytes.extend((amount >= 3).then_some(amount));
+            }
+        }
+        Self { len: amounts.len(), bytes: bytes.into() }
+    }
+
+    fn amounts(&self) -> Vec<u8> {
+        let (mut amounts, mut bytes, mut at) = (vec![0; self.len], self.bytes.iter().copied(), 0);
+        while let Some(byte) = bytes.next() {
+            at += usize::from(byte >> 2);
+            if byte & 3 > 0 {
+                amounts[at] = if byte & 3 == 3 { bytes.next().unwrap_or(UNKNOWN) } else { byte & 3 };
+                at += 1;
+            }
+        }
+        amounts
+    }
 }
 
 /// What is known of the records that are leaving now.
-pub(super) struct Past<'a> {
+pub(super) struct Past {
     /// They entered at these two pushes. Both are empty until a window has gone by.
-    older: &'a [u8],
-    newer: &'a [u8],
+    older: Vec<u8>,
+    newer: Vec<u8>,
     older_part: f32,
     /// The part of a window that lies between two pushes.
     share: f32,
@@ -35,9 +71,9 @@ impl Entered {
         Self { pushes: pushes.max(1.0), seen: 0.0, amounts: VecDeque::new() }
     }
 
-    pub fn a_window_ago(&self) -> Past<'_> {
+    pub fn a_window_ago(&self) -> Past {
         let (is_full, older_part) = (self.amounts.len() as f32 >= self.pushes, self.pushes.fract());
-        let at = |index| self.amounts.get(index).filter(|_| is_full).map_or(&[][..], Vec::as_slice);
+        let at = |index| self.amounts.get(index).filter(|_| is_full).map_or_else(Vec::new, Sparse::amounts);
         // In the first window what left is as uncertain as what entered. It is better known with each further one.
         let windows = (self.seen / self.pushes).floor();
         let (older, newer) = (at(0), at(usize::from(older_part > 0.0)));
@@ -45,18 +81,18 @@ impl Entered {
     }
 
     /// Takes every key's [`Past::estimate`] for one more push.
-    pub fn push(&mut self, amounts: Vec<u8>) {
+    pub fn push(&mut self, amounts: &[u8]) {
         self.seen += 1.0;
         if self.amounts.len() as f32 >= self.pushes {
             self.amounts.pop_front();
         }
         if self.pushes <= MAX_PUSHES as f32 {
-            self.amounts.push_back(amounts);
+            self.amounts.push_back(Sparse::of(amounts));
         }
     }
 }
 
-impl Past<'_> {
+impl Past {
     /// What usually enters a sum between two pushes.
     #[inline]
     pub fn usual(&self, sum: f32) -> f32 {

@@ -4,8 +4,11 @@
 //! What leaves is what entered a window ago, which both ends can estimate from the changes that they saw then.
 //! Keys whose sums are about as large share their odds, so those are learnt within a few messages.
 
+use safezone_protocol::Integers;
+
 use super::entered::Entered;
 use super::numbers::{Coder, Series, half_octaves, roughly, whole};
+use crate::rivals::tables::Changes;
 
 const SERIES_MEMORY: u16 = 256;
 
@@ -48,7 +51,8 @@ impl Spelling {
 /// One of a rule's sums, for every key on a link.
 #[derive(Debug)]
 pub(super) struct Column {
-    sums: Vec<i128>,
+    keys: usize,
+    sums: Integers,
     entered: Entered,
     /// For the table that a link begins with.
     first: Series,
@@ -83,38 +87,41 @@ impl Leaving {
 impl Column {
     /// For a sum that is pushed this many times in its window.
     pub fn new(pushes: f32) -> Self {
-        let first = Series::new(SERIES_MEMORY);
-        Self { sums: Vec::new(), entered: Entered::new(pushes), first, errors: Vec::new() }
+        let (sums, first) = (Integers::default(), Series::new(SERIES_MEMORY));
+        Self { keys: 0, sums, entered: Entered::new(pushes), first, errors: Vec::new() }
     }
 
-    /// Carries `values`, of which there are `new_keys` more than last time. A reader overwrites them.
-    pub fn code(&mut self, coder: &mut impl Coder, new_keys: usize, values: &mut Vec<i128>) {
-        let is_first = self.sums.is_empty();
-        self.sums.resize(self.sums.len() + new_keys, 0);
-        values.resize(self.sums.len(), 0);
-        if is_first {
-            values.iter_mut().for_each(|value| *value = self.first.digits(coder, *value));
-        } else {
-            self.code_changes(coder, values);
-        }
-        self.sums.copy_from_slice(values);
-    }
-
-    fn code_changes(&mut self, coder: &mut impl Coder, values: &mut [i128]) {
-        let (past, mut entering) = (self.entered.a_window_ago(), Vec::with_capacity(values.len()));
-        for (key, (&sum, value)) in self.sums.iter().zip(values).enumerate() {
-            let size = roughly(sum);
-            let (usual, leaving) = (past.usual(size), past.leaving(key, size));
-            let predicted = sum + leaving.map_or(0, |leaving| whole(usual) - whole(leaving));
-            let size = usize::from(half_octaves(size));
-            if size >= self.errors.len() {
-                self.errors.resize(size + 1, std::array::from_fn(|_| Series::new(SERIES_MEMORY)));
+    /// Carries the changes of a table that has `new_keys` more than last time. A reader overwrites them.
+    pub fn code(&mut self, coder: &mut impl Coder, new_keys: usize, changes: &mut Changes) {
+        let is_first = self.keys == 0;
+        self.keys += new_keys;
+        let (past, mut entering) = (self.entered.a_window_ago(), Vec::with_capacity(self.keys));
+        let mut given = std::mem::take(changes).into_iter().peekable();
+        for (number, key) in (0..).zip(0..self.keys) {
+            let mut change = given.next_if(|(next, _)| *next == number).map_or(0, |(_, change)| change);
+            if is_first {
+                change = self.first.digits(coder, change);
+            } else {
+                let sum = self.sums.get(key);
+                let size = roughly(sum);
+                let (usual, leaving) = (past.usual(size), past.leaving(key, size));
+                let predicted = leaving.map_or(0, |leaving| whole(usual) - whole(leaving));
+                let size = usize::from(half_octaves(size));
+                if size >= self.errors.len() {
+                    self.errors.resize(size + 1, std::array::from_fn(|_| Series::new(SERIES_MEMORY)));
+                }
+                let errors = &mut self.errors[size][Leaving::of(leaving) as usize];
+                change = predicted + errors.code(coder, change - predicted);
+                let amount = roughly(change) + leaving.unwrap_or(usual);
+                entering.push(past.estimate(usual, amount, roughly(sum + change)));
             }
-            *value =
-                predicted + self.errors[size][Leaving::of(leaving) as usize].code(coder, *value - predicted);
-            let amount = roughly(*value - sum) + leaving.unwrap_or(usual);
-            entering.push(past.estimate(usual, amount, roughly(*value)));
+            if change != 0 {
+                self.sums.add(key, change);
+                changes.push((number, change));
+            }
         }
-        self.entered.push(entering);
+        if !is_first {
+            self.entered.push(&entering);
+        }
     }
 }

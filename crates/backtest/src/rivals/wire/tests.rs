@@ -8,7 +8,7 @@ struct Link {
     sending: Codec,
     receiving: Codec,
     tick: u64,
-    keys: usize,
+    columns: [Vec<i128>; 2],
 }
 
 impl Link {
@@ -20,14 +20,24 @@ impl Link {
                     {{ name = 'keyed', value = 'mean(x)', above = 1, by = ['key'] }}]"
         );
         let layout = Arc::new(Layout::of(&RuleSet::parse(&rules).unwrap()));
-        Self { sending: Codec::new(&layout), receiving: Codec::new(&layout), tick: 0, keys: 0 }
+        Self {
+            sending: Codec::new(&layout),
+            receiving: Codec::new(&layout),
+            tick: 0,
+            columns: Default::default(),
+        }
     }
 
     /// Checks that one push arrives as it was sent, and returns its size in bytes.
     fn push(&mut self, sums: [i128; 2], columns: [Vec<i128>; 2]) -> usize {
-        let new_keys = (self.keys..columns[0].len()).map(|key| format!("key-{key}").into_bytes()).collect();
-        (self.tick, self.keys) = (self.tick + 15, columns[0].len());
-        let update = Update { rule: 1, new_keys, columns: columns.into() };
+        let new_keys = (self.columns[0].len()..columns[0].len()).map(|key| format!("key-{key}").into_bytes());
+        let changes = |(new, old): (&Vec<i128>, &Vec<i128>)| {
+            let changes = new.iter().zip(old.iter().chain(std::iter::repeat(&0))).map(|(new, old)| new - old);
+            (0..).zip(changes).filter(|(_, change)| *change != 0).collect()
+        };
+        let changes = columns.iter().zip(&self.columns).map(changes).collect();
+        let update = Update { rule: 1, new_keys: new_keys.collect(), columns: changes };
+        (self.tick, self.columns) = (self.tick + 15, columns);
         let body = Up::Tables(sums.into(), vec![update.clone()]);
         let bytes = self.sending.encode(Message { tick: Tick(self.tick), stamp: 3, body });
         let Message { tick, stamp: 3, body: Up::Tables(read, updates) } = self.receiving.decode(&bytes)
