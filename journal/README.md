@@ -49,6 +49,7 @@ Older entries use the names that the code had then:
 | [log](site-log.md), [window](site-window.md), [clock](site-clock.md) | What survives a crash, a change of rules, and a step in time |
 | [groups](site-groups.md), [their shared table](shared-table.md), [checkpoints](site-checkpoints.md) | Sums for keys that nobody declared, long windows, and a quick start |
 | [a site's past](site-past.md) | What a site keeps through an edit, silent keys included, and groups on demand |
+| [fitting a fleet](fitting-a-fleet.md) | Scraping exporters, importing Prometheus's rules, and sites that add themselves |
 | [bad input](bad-input.md), [tail](tail.md) | Records that are flawed, late, refused or sent twice |
 | [costs](site-costs.md), [estimates](estimates.md) | Processor, memory and disk, and how well `rules check` foresees a rule's cost |
 

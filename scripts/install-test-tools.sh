@@ -21,6 +21,7 @@ tools=(
     ss:iproute2
     strace:strace
     curl:curl
+    openssl:openssl
     jq:jq
     useradd:passwd
     dpkg-deb:dpkg

@@ -21,7 +21,7 @@ use crate::membership;
 
 /// How to run a coordinator.
 #[derive(Clone, Debug, clap::Args)]
-#[command(group = clap::ArgGroup::new("fleet").required(true))]
+#[command(group = clap::ArgGroup::new("fleet"))]
 pub struct Options {
     /// This coordinator's name
     #[arg(long, default_value = "coordinator-0")]
@@ -30,11 +30,17 @@ pub struct Options {
     #[arg(long, value_name = "FILE")]
     pub config: PathBuf,
     /// The first fleet: site-0 to site-(N-1). Once the store has a fleet, only `safezone sites` changes it
-    #[arg(long, value_name = "N", group = "fleet")]
+    #[arg(long, value_name = "N", group = "fleet", required_unless_present_any = ["site_names", "admit_sites"])]
     pub sites: Option<u32>,
     /// A member of the first fleet. Repeat it for each
     #[arg(long = "site", value_name = "NAME", group = "fleet")]
     pub site_names: Vec<String>,
+    // Off by default. It saves an administrator's call for each new site, a gain that was not measured. It is off
+    // because whoever can get a site's certificate can then add sums to every rule, or keep them UNCERTAIN by leaving.
+    // Turn it on where automation issues certificates and retires sites. See journal/fitting-a-fleet.md.
+    /// Add any site that has a good certificate to the fleet, with the labels that it brings, unless it was retired
+    #[arg(long)]
+    pub admit_sites: bool,
     /// Where a lone coordinator keeps its store. Replicas keep nothing but what is in etcd
     #[arg(long, value_name = "DIR", required_unless_present = "etcd")]
     pub data: Option<PathBuf>,
@@ -155,7 +161,8 @@ impl Options {
     /// What stands in for an empty store.
     pub(crate) fn seed(&self, set: RuleSet) -> anyhow::Result<Stored> {
         let numbered = (0..self.sites.unwrap_or(0)).map(|index| format!("site-{index}"));
-        let add = numbered.chain(self.site_names.iter().cloned()).collect();
+        let add: Vec<_> = numbered.chain(self.site_names.iter().cloned()).collect();
+        ensure!(self.admit_sites || !add.is_empty(), "a fleet needs at least one site, or --admit-sites");
         let fleet =
             membership::changed(&Fleet::default(), &FleetChange { add, ..FleetChange::default() }, 0)?;
         Ok(Stored::new(Rules { version: 1, set: Arc::new(set).file().clone() }, Arc::new(fleet)))

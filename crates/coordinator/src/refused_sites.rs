@@ -12,21 +12,35 @@ use crate::json::RefusedSite;
 /// Longer than a refused site waits before it tries again.
 const REMEMBERED: Duration = Duration::from_secs(60);
 
+/// A site that has not tried again for this long has stopped, and would only be missing if it were added.
+const KNOCKING: Duration = Duration::from_secs(3);
+
 /// Names come from outside, so they are bounded.
 const NAMES_MAX: usize = 1000;
 
-/// When each was last refused.
+type Labels = BTreeMap<String, String>;
+
+/// When each was last refused, and its labels if it is to be admitted.
 #[derive(Clone, Default)]
-pub struct RefusedSites(watch::Sender<BTreeMap<String, Instant>>);
+pub struct RefusedSites(watch::Sender<BTreeMap<String, (Instant, Option<Labels>)>>);
 
 impl RefusedSites {
-    pub fn note(&self, name: &str) {
+    pub fn note(&self, name: &str, joins_with: Option<Labels>) {
         self.0.send_modify(|refused| {
-            refused.retain(|_, at| at.elapsed() < REMEMBERED);
+            refused.retain(|_, (at, _)| at.elapsed() < REMEMBERED);
             if refused.len() < NAMES_MAX {
-                refused.insert(name.to_owned(), Instant::now());
+                refused.insert(name.to_owned(), (Instant::now(), joins_with));
             }
         });
+    }
+
+    /// Those that are to be admitted, and have never been members.
+    pub fn newcomers(&self, fleet: &Fleet) -> Vec<(String, Labels)> {
+        let ever_members: HashSet<_> = fleet.sites.iter().map(|site| &site.name).collect();
+        let refused = self.0.borrow();
+        let new =
+            refused.iter().filter(|(name, (at, _))| at.elapsed() < KNOCKING && !ever_members.contains(name));
+        new.filter_map(|(name, (_, labels))| Some((name.clone(), labels.clone()?))).collect()
     }
 
     /// Those that were refused lately, and have not been added to the fleet since.
@@ -34,8 +48,9 @@ impl RefusedSites {
         let members: HashSet<_> = fleet.members().map(|(_, name)| name).collect();
         let ever_members: HashSet<_> = fleet.sites.iter().map(|site| &site.name).collect();
         let refused = self.0.borrow();
-        let lately =
-            refused.iter().filter(|(name, at)| at.elapsed() < REMEMBERED && !members.contains(name.as_str()));
+        let lately = refused
+            .iter()
+            .filter(|(name, (at, _))| at.elapsed() < REMEMBERED && !members.contains(name.as_str()));
         lately
             .map(|(name, _)| RefusedSite { name: name.clone(), retired: ever_members.contains(name) })
             .collect()

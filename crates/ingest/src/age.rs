@@ -61,6 +61,12 @@ impl Decoded {
         })
     }
 
+    /// Takes every record out of the batch, and counts it as late.
+    pub fn drop_all_as_late(&mut self) {
+        self.flaws.late += self.batch.records;
+        self.batch.retain(&vec![false; self.batch.records]);
+    }
+
     /// Takes the records that are older than `max_age_ms` out of the batch, and counts them as late. A record whose time
     /// cannot be read may be of any age, and so is late too. One that has no time stays.
     pub fn drop_late(&mut self, now_unix_ms: i64, max_age_ms: u64) {

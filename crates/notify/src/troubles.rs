@@ -144,7 +144,9 @@ impl Inspector {
                 Reason::MissingSites | Reason::Maintenance => None,
                 Reason::DuplicateSite(site)
                 | Reason::LateRecords(site)
-                | Reason::Incomplete(site, Caveat::LostInput | Caveat::InputBlocked) => Some(site),
+                | Reason::Incomplete(site, Caveat::LostInput | Caveat::InputBlocked | Caveat::SourceDown) => {
+                    Some(site)
+                }
                 _ => {
                     troubles.add(trouble_for(reason));
                     continue;

@@ -31,6 +31,8 @@ pub enum Caveat {
     LateRecords,
     /// Records steadily lacked this required field, or had it in a form that cannot be read.
     AbsentField(String),
+    /// A shipper that sends at a steady interval, such as `scrape`, was silent or could not get its input.
+    SourceDown,
 }
 
 /// What a gap means for the sums.
@@ -54,6 +56,7 @@ impl Caveat {
             Self::TooManyGroups => "too_many_groups",
             Self::LateRecords => "late_records",
             Self::AbsentField(_) => "no_keys",
+            Self::SourceDown => "source_down",
         }
     }
 
@@ -63,7 +66,9 @@ impl Caveat {
             Self::Filling | Self::LacksField(_) | Self::ShortLog | Self::LostInput | Self::TooManyGroups => {
                 GapKind::Unseen
             }
-            Self::InputBlocked | Self::LateRecords | Self::AbsentField(_) => GapKind::Refused,
+            Self::InputBlocked | Self::LateRecords | Self::AbsentField(_) | Self::SourceDown => {
+                GapKind::Refused
+            }
         }
     }
 

@@ -78,6 +78,12 @@ impl ConfigError {
         text.trim_end().to_owned()
     }
 
+    /// The first mistake on one line, without its place.
+    pub fn first(&self) -> String {
+        let parts = self.mistakes.iter().take(1).flat_map(|it| [&it.message].into_iter().chain(&it.help));
+        Vec::from_iter(parts.cloned()).join("; ")
+    }
+
     fn report(&self, mistake: &Mistake, name: &str) -> Report {
         let parts = sections::parts(&self.source);
         let part = sections::part_at(&parts, mistake.span.start);

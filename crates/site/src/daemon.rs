@@ -13,7 +13,7 @@ use prometheus_client::registry::Registry;
 use safezone_ingest::Limits;
 use safezone_net::SecurityArgs;
 use safezone_net::http::Server;
-use safezone_net::link::{Dialer, Hello, Traffic};
+use safezone_net::link::{Dialer, Hello, Membership, Traffic};
 use safezone_protocol::TICK_MS;
 use safezone_rules::RuleSet;
 use tokio::runtime::Builder;
@@ -42,6 +42,9 @@ pub struct SiteArgs {
     /// A coordinator's link address; give every one, in the order of their --peer flags
     #[arg(long = "coordinator", value_name = "HOST:PORT")]
     pub coordinators: Vec<String>,
+    /// A label to join with, such as region=eu, if the coordinators have --admit-sites. Give it once for each
+    #[arg(long = "label", value_name = "NAME=VALUE", value_parser = crate::parse_label)]
+    pub labels: Vec<(String, String)>,
     /// Where `safezone audit` finds this site [default: from --listen]
     #[arg(long, value_name = "URL")]
     pub advertise_url: Option<String>,
@@ -80,9 +83,10 @@ pub fn run(args: &SiteArgs) -> anyhow::Result<()> {
     files::create_dir(&args.data).with_context(cannot_open)?;
     let _lock = files::lock(&args.data.join("lock")).with_context(cannot_open)?;
     let metrics = Metrics::register(&mut registry);
+    let membership = Membership::default();
     let dialers = |url: &str, incarnation| -> Vec<Dialer> {
         let dialer = |address| {
-            Dialer::new(&security, address, Hello { incarnation, ..Hello::site(&args.name, url) }, &traffic)
+            Dialer::new(&security, address, args.hello(url, incarnation), &traffic).noting(&membership)
         };
         args.coordinators.iter().map(dialer).collect()
     };
@@ -102,6 +106,10 @@ pub fn run(args: &SiteArgs) -> anyhow::Result<()> {
 
     let server = Server::bind(args.listen, &security)?;
     let url = args.advertise_url.clone().unwrap_or_else(|| default_url(&server));
+    anyhow::ensure!(
+        args.hello(&url, Some(u64::MAX)).fits(),
+        "--name, --advertise-url and --label are too long together"
+    );
     tracing::info!(
         site = args.name,
         url,
@@ -112,7 +120,8 @@ pub fn run(args: &SiteArgs) -> anyhow::Result<()> {
         max_bytes: usize::try_from(args.max_body_size.as_u64()).unwrap_or(usize::MAX),
         ..Limits::default()
     };
-    let router = http::router(Arc::clone(&shared), &args.data, &security, registry, limits);
+    let router =
+        http::router(Arc::clone(&shared), &args.data, &security, registry, limits, membership.clone());
     let dialers = |incarnation| dialers(&url, Some(incarnation));
 
     let uplink_runtime = Builder::new_current_thread().enable_all().build()?;
@@ -157,6 +166,10 @@ fn spawn<'scope, T: Send + 'scope>(
 }
 
 impl SiteArgs {
+    fn hello(&self, url: &str, incarnation: Option<u64>) -> Hello {
+        Hello { incarnation, labels: self.labels.iter().cloned().collect(), ..Hello::site(&self.name, url) }
+    }
+
     /// Those of `--config`. A mistake there stops only a site that has no rules of its own.
     fn rules(&self) -> anyhow::Result<RuleSet> {
         self.configured_rules().or_else(|error| {

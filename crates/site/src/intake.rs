@@ -5,6 +5,7 @@ use std::collections::VecDeque;
 use safezone_protocol::{Caveat, Gap, Gaps, InputHealth, RecentInput, SealedTick, TICK_MS};
 
 use crate::metrics::Metrics;
+use crate::sources::Sources;
 
 /// The counters are noted this often.
 const READING_MS: u64 = 1_000;
@@ -28,8 +29,9 @@ pub struct Intake {
     /// For how long the site had been refusing them at the last sealed tick, if it still was.
     refused_ms: Option<u64>,
     blocked: bool,
-    /// The stretches in which every batch was refused, apart from brief ones.
+    /// The stretches in which every batch was refused, apart from brief ones, and those that a source has missed.
     pub gaps: Gaps,
+    pub sources: Sources,
     /// The counters of [`RecentInput`] as they stood within its span, oldest first, and as they stood before that.
     readings: VecDeque<(u64, [u64; 4])>,
     old_counts: [u64; 4],
@@ -102,13 +104,16 @@ impl Intake {
         });
         self.gaps.retain(|gap| tick.since(gap.through) < rules.longest_window_ticks());
         self.gaps.extend(current.clone().filter(|_| self.refused_ms > Some(BRIEF_MS)));
-        if current.is_none() && self.gaps.is_empty() {
+        let mut lasting = self.sources.gaps(tick, &mut self.gaps);
+        lasting.extend(current.map(|gap| Gap { through: tick, is_growing: self.blocked, ..gap }));
+        if lasting.is_empty() && self.gaps.is_empty() {
             return;
         }
-        let current = current.map(|gap| Gap { through: tick, is_growing: self.blocked, ..gap });
         let of_rule = |(index, rule)| {
             let mut gaps = Gaps::of_rule(&sealed.gaps, index).clone();
-            gaps.extend(self.gaps.iter().chain(&current).filter(|gap| gap.concerns(rule, tick)).cloned());
+            gaps.extend(
+                self.gaps.iter().chain(lasting.iter()).filter(|gap| gap.concerns(rule, tick)).cloned(),
+            );
             gaps.shorten();
             (!gaps.is_empty()).then_some((index, gaps))
         };

@@ -25,8 +25,10 @@ mod known_rules;
 mod log;
 mod metrics;
 mod recovery;
+pub mod scrape;
 pub mod sequencer;
 mod shared;
+mod sources;
 mod state;
 pub mod tail;
 mod uplink;
@@ -46,6 +48,11 @@ pub use http::ingest::Answer;
 pub use log::RECORD_TICKS;
 #[cfg(fuzzing)]
 pub use log::{columns, format, frame};
+
+fn parse_label(text: &str) -> Result<(String, String), &'static str> {
+    let label = text.split_once('=').filter(|_| !text.contains(char::is_control));
+    label.map(|(name, value)| (name.into(), value.into())).ok_or("write it as NAME=VALUE, on one line")
+}
 
 fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
     mutex.lock().expect("no thread panics while it holds a lock")

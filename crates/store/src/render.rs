@@ -204,6 +204,7 @@ pub fn code(reason: &Reason) -> ReasonCode {
         Reason::Incomplete(_, Caveat::ShortLog) => ReasonCode::ShortLog,
         Reason::Incomplete(_, Caveat::LostInput) => ReasonCode::LostInput,
         Reason::Incomplete(_, Caveat::InputBlocked) => ReasonCode::InputBlocked,
+        Reason::Incomplete(_, Caveat::SourceDown) => ReasonCode::SourceDown,
         Reason::Incomplete(_, Caveat::TooManyGroups) => ReasonCode::TooManyGroups,
         Reason::NoSites => ReasonCode::NoSites,
         Reason::Maintenance => ReasonCode::Maintenance,
@@ -242,6 +243,9 @@ pub fn explain(reason: &Reason, missing: &[SiteId], fleet: &Fleet) -> String {
         }
         Reason::Incomplete(site, Caveat::InputBlocked) => {
             format!("{} has been unable to take records", name(site))
+        }
+        Reason::Incomplete(site, Caveat::SourceDown) => {
+            format!("an exporter that {} scrapes is down, or its scraper is", name(site))
         }
         Reason::NoSites => "no site has the labels that its `sites` and `by` ask for".into(),
         Reason::Maintenance => "all of its sites are away for maintenance".into(),

@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
-use safezone_net::link::{Incoming, Listener, Role};
+use safezone_net::link::{Hello, Incoming, Listener, Role};
 use safezone_protocol::store::Fleet;
 use safezone_protocol::{CoordinatorId, SiteId};
 use tokio::runtime::Handle;
@@ -13,6 +13,7 @@ use tokio::task::AbortHandle;
 use super::allowance::{Allowance, SizeLimit};
 use super::{LinkId, peers, site};
 use crate::driver::Input;
+use crate::membership;
 use crate::refused_sites::RefusedSites;
 use crate::replica::Replica;
 use crate::store::Store;
@@ -23,6 +24,7 @@ pub struct Acceptor {
     has_read_store: watch::Receiver<bool>,
     inputs: mpsc::Sender<Input>,
     refused: RefusedSites,
+    admits_sites: bool,
     peers_runtime: Handle,
     peer_ids: HashMap<String, CoordinatorId>,
     peer_links: HashMap<CoordinatorId, AbortHandle>,
@@ -35,7 +37,12 @@ pub struct Acceptor {
 }
 
 impl Acceptor {
-    pub fn new(replica: &Replica, peers_runtime: Handle, has_read_store: watch::Receiver<bool>) -> Self {
+    pub fn new(
+        replica: &Replica,
+        peers_runtime: Handle,
+        has_read_store: watch::Receiver<bool>,
+        admits_sites: bool,
+    ) -> Self {
         let (store, inputs) = (replica.store.clone(), replica.driver.inputs.clone());
         let peer_ids = replica.others().map(|(id, peer)| (peer.name.clone(), id)).collect();
         let (peer_links, fleet, site_ids) = Default::default();
@@ -44,6 +51,7 @@ impl Acceptor {
             has_read_store,
             inputs,
             refused: replica.refused_sites.clone(),
+            admits_sites,
             peers_runtime,
             peer_ids,
             peer_links,
@@ -81,13 +89,7 @@ impl Acceptor {
     }
 
     fn greet_site(&mut self, incoming: Incoming) {
-        let name = &incoming.hello.name;
-        let Some(site) = self.site_id(name) else {
-            self.refused.note(name);
-            let why = format!("{name} is not in the fleet; add it with `safezone sites add {name}`");
-            tokio::spawn(incoming.refuse(why));
-            return;
-        };
+        let Some(site) = self.site_id(&incoming.hello.name) else { return self.greet_stranger(incoming) };
         self.links_made += 1;
         let allowance =
             self.allowances.entry(site).or_insert_with(|| Allowance::new(self.size_limit.clone()));
@@ -98,6 +100,18 @@ impl Acceptor {
             allowance.clone(),
             self.inputs.clone(),
         ));
+    }
+
+    fn greet_stranger(&self, incoming: Incoming) {
+        let Hello { name, labels, .. } = &incoming.hello;
+        let may_join = self.admits_sites && self.fleet.sites.iter().all(|site| site.name != *name);
+        let (joins_with, advice) = match may_join.then(|| membership::check_newcomer(name, labels)) {
+            None => (None, format!("add it with `safezone sites add {name}`")),
+            Some(Err(mistake)) => (None, mistake.to_string()),
+            Some(Ok(())) => (Some(labels.clone()), "the leader will add it".into()),
+        };
+        self.refused.note(name, joins_with);
+        tokio::spawn(incoming.refuse_stranger(advice));
     }
 
     fn greet_peer(&mut self, incoming: Incoming) {

@@ -126,24 +126,33 @@ impl Authority {
         self.dir.join("nodes").join(name)
     }
 
-    /// Gives new nodes their credentials. `{name}` in a host stands for each one's name.
-    pub fn issue(&mut self, kind: Kind, names: &[String], hosts: &[String], days: u16) -> anyhow::Result<()> {
+    /// Gives credentials to those of the nodes that have none yet, and names them. `{name}` in a host stands for each one's name.
+    pub fn issue(
+        &mut self,
+        kind: Kind,
+        names: &[String],
+        hosts: &[String],
+        days: u16,
+    ) -> anyhow::Result<Vec<String>> {
+        let mut new = BTreeMap::new();
         for name in names {
             check_name(name)?;
-            hosts.iter().try_for_each(|host| check_host(&host.replace("{name}", name)))?;
-            ensure!(
-                !self.holders().contains_key(name),
-                "{name} has credentials already; renew or revoke them"
-            );
-        }
-        for name in names {
             let hosts: Vec<_> = hosts.iter().map(|host| host.replace("{name}", name)).collect();
-
-            self.register
-                .holders
-                .insert(name.clone(), Holder { kind, hosts, expires_unix_s: 0, serials: Vec::new() });
+            hosts.iter().try_for_each(|host| check_host(host))?;
+            let known = self.holders().get(name);
+            ensure!(
+                known.is_none_or(|it| it.kind == kind && it.hosts == hosts),
+                "{name} has credentials already, of another kind or for other hosts; revoke them first"
+            );
+            // One with no date was cut short before its files were written.
+            if known.is_none_or(|it| it.expires_unix_s == 0) {
+                let serials = known.map(|it| it.serials.clone()).unwrap_or_default();
+                new.insert(name.clone(), Holder { kind, hosts, expires_unix_s: 0, serials });
+            }
         }
-        self.renew(names, days)
+        let names = Vec::from_iter(new.keys().cloned());
+        self.register.holders.extend(new);
+        self.renew(&names, days).map(|()| names)
     }
 
     /// Gives nodes new keys and certificates, and brings their lists of tokens up to date.

@@ -1,6 +1,7 @@
 //! The end of a link that calls.
 
 use std::ops::Range;
+use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use safezone_protocol::wire::Message;
@@ -8,7 +9,7 @@ use tokio::net::TcpStream;
 use tokio::time::{sleep, timeout};
 
 use super::frame::Frames;
-use super::greeting::{MAX_GREETING_BYTES, read_answer};
+use super::greeting::{MAX_GREETING_BYTES, NO_MEMBER, read_answer};
 use super::{GREETING_TIMEOUT, Hello, Link, LinkError, Role, Traffic, WRITE_PATIENCE};
 use crate::{Security, socket};
 
@@ -29,6 +30,29 @@ const PEER_IDLE: Duration = Duration::from_secs(1);
 /// they took so long that a healthy leader stepped down. See `a_coordinator_does_not_queue_megabytes_in_the_kernel`.
 const PEER_UNSENT_BYTES: u32 = 16 << 10;
 
+/// Whether a site is in the fleet, by the last coordinator that has said so. Its clones share that.
+#[derive(Clone, Debug, Default)]
+pub struct Membership(Arc<Mutex<Option<String>>>);
+
+impl Membership {
+    /// That coordinator's words, if it is not.
+    pub fn refusal(&self) -> Option<String> {
+        self.lock().clone()
+    }
+
+    fn note(&self, answer: &Result<(), LinkError>) {
+        match answer {
+            Ok(()) => *self.lock() = None,
+            Err(LinkError::Refused(why)) if why.contains(NO_MEMBER) => *self.lock() = Some(why.clone()),
+            Err(_) => {}
+        }
+    }
+
+    fn lock(&self) -> std::sync::MutexGuard<'_, Option<String>> {
+        self.0.lock().expect("nothing panics with it locked")
+    }
+}
+
 /// Makes links to one coordinator.
 #[derive(Debug)]
 pub struct Dialer {
@@ -37,6 +61,7 @@ pub struct Dialer {
     hello: Hello,
     traffic: Traffic,
     must_pause: bool,
+    membership: Membership,
 }
 
 impl Dialer {
@@ -48,7 +73,13 @@ impl Dialer {
             hello,
             traffic: traffic.clone(),
             must_pause: false,
+            membership: Membership::default(),
         }
+    }
+
+    /// Has it keep `membership` up to date.
+    pub fn noting(self, membership: &Membership) -> Self {
+        Self { membership: membership.clone(), ..self }
     }
 
     /// Dials until a link is up. An attempt comes after a pause, unless it is the first or the last timed out.
@@ -94,7 +125,9 @@ impl Dialer {
             frames.reader.flow = self.traffic.received.clone();
         }
         frames.writer.write(&self.hello.encode()).await?;
-        read_answer(&frames.reader.read(MAX_GREETING_BYTES).await?)?;
+        let answer = read_answer(&frames.reader.read(MAX_GREETING_BYTES).await?);
+        self.membership.note(&answer);
+        answer?;
         Ok(Link::new(frames, &self.traffic, certified, None))
     }
 }

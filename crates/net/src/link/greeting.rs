@@ -1,10 +1,11 @@
 //! The first frame in each direction. Its layout never changes, so any two releases can either talk or tell each other
 //! why they cannot.
 //!
-//! A hello is [`MAGIC`], the dialer's wire version in two bytes, the role in one, and lines of text: the name, the URL
-//! and the incarnation. An answer that admits is a zero byte and the listener's version in two. Any other is the reason
+//! A hello is [`MAGIC`], the dialer's wire version in two bytes, the role in one, and lines of text: the name, the URL,
+//! the incarnation, and any labels with tabs between them. An answer that admits is a zero byte and the listener's version in two. Any other is the reason
 //! for refusing. Further lines of a hello and further bytes of an admission are skipped.
 
+use std::collections::BTreeMap;
 use std::fmt;
 
 use safezone_protocol::wire::{VERSION, WireError};
@@ -15,6 +16,9 @@ const MAGIC: &[u8] = b"SZLK";
 
 /// The longest hello, and the longest answer.
 pub(super) const MAX_GREETING_BYTES: usize = 2048;
+
+/// Part of the reason for refusing a site that nobody has added, or that was retired.
+pub(super) const NO_MEMBER: &str = " is not in the fleet; ";
 
 /// The answer that opens a link.
 pub(super) fn admission() -> Vec<u8> {
@@ -68,22 +72,38 @@ pub struct Hello {
     pub url: Option<String>,
     /// The process of a site that will report on this link, as its reports name it.
     pub incarnation: Option<u64>,
+    /// The labels that a site would like to join with. They have no control characters.
+    pub labels: BTreeMap<String, String>,
 }
 
 impl Hello {
     /// A site's hello.
     pub fn site(name: impl Into<String>, url: impl Into<String>) -> Self {
-        Self { role: Role::Site, name: name.into(), url: Some(url.into()), incarnation: None }
+        Self {
+            role: Role::Site,
+            name: name.into(),
+            url: Some(url.into()),
+            incarnation: None,
+            labels: BTreeMap::new(),
+        }
     }
 
     /// A coordinator's hello to another.
     pub fn peer(name: impl Into<String>) -> Self {
-        Self { role: Role::Peer, name: name.into(), url: None, incarnation: None }
+        Self { role: Role::Peer, name: name.into(), url: None, incarnation: None, labels: BTreeMap::new() }
+    }
+
+    /// Whether a coordinator would read all of it.
+    pub fn fits(&self) -> bool {
+        self.encode().len() <= MAX_GREETING_BYTES
     }
 
     pub(super) fn encode(&self) -> Vec<u8> {
         let incarnation = self.incarnation.map(|it| format!("{it:x}")).unwrap_or_default();
-        let text = format!("{}\n{}\n{incarnation}", self.name, self.url.as_deref().unwrap_or_default());
+        let labels = Vec::from_iter(self.labels.iter().map(|(name, value)| format!("{name}={value}")));
+        let labels = if labels.is_empty() { String::new() } else { format!("\n{}", labels.join("\t")) };
+        let text =
+            format!("{}\n{}\n{incarnation}{labels}", self.name, self.url.as_deref().unwrap_or_default());
         [MAGIC, &VERSION.to_be_bytes(), &[self.role as u8], text.as_bytes()].concat()
     }
 
@@ -107,7 +127,9 @@ impl Hello {
         )?;
         let incarnation =
             line().map(|it| u64::from_str_radix(it, 16)).transpose().map_err(|_| malformed())?;
-        Ok(Self { role, name, url, incarnation })
+        let labels = line().unwrap_or_default().split('\t').filter_map(|label| label.split_once('='));
+        let labels = labels.map(|(name, value)| (name.to_owned(), value.to_owned())).collect();
+        Ok(Self { role, name, url, incarnation, labels })
     }
 }
 
@@ -117,7 +139,9 @@ mod tests {
 
     #[test]
     fn a_hello_is_read_as_it_was_written() {
-        let site = Hello { incarnation: Some(u64::MAX), ..Hello::site("site-7", "http://127.0.0.1:9100") };
+        let labels = [("a".into(), "b=c".into()), ("region".into(), "eu west".into())].into();
+        let site =
+            Hello { incarnation: Some(u64::MAX), labels, ..Hello::site("site-7", "http://127.0.0.1:9100") };
         for hello in [site, Hello::peer("coordinator-1")] {
             assert_eq!(Hello::decode(&hello.encode()).unwrap(), hello);
         }
@@ -134,7 +158,7 @@ mod tests {
 
     #[test]
     fn what_a_later_release_adds_to_a_greeting_is_skipped() {
-        assert_eq!(Hello::decode(b"SZLK\0\x07\x01a\n\n\nmore").unwrap(), Hello::peer("a"));
+        assert_eq!(Hello::decode(b"SZLK\0\x07\x01a\n\n\n\nmore=1").unwrap(), Hello::peer("a"));
         read_answer(b"\0\0\x07more").unwrap();
     }
 

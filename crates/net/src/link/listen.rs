@@ -10,10 +10,10 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout};
 
 use super::frame::{Frames, frame};
-use super::greeting::{MAX_GREETING_BYTES, admission};
+use super::greeting::{MAX_GREETING_BYTES, NO_MEMBER, admission};
 use super::{GREETING_TIMEOUT, Hello, Link, LinkError, Role, Traffic, WRITE_PATIENCE};
 use crate::Security;
-use crate::security::Certified;
+use crate::security::{Certified, identity};
 use crate::socket::{self, Accepted, Hangup, Port};
 
 /// Room for 10,000 sites, each with a dead link that has not been noticed yet.
@@ -82,8 +82,8 @@ async fn greet(accepted: Accepted, security: Security, traffic: Traffic) -> Resu
     let greeting = frames.reader.read(MAX_GREETING_BYTES).await?;
     let hello = Hello::decode(&greeting).and_then(|hello| match &certified {
         Some(certified) if !certified.is(hello.role, &hello.name) => Err(LinkError::Refused(format!(
-            "the certificate is not that of {} {:?}; check --name and --credentials",
-            hello.role, hello.name
+            "the certificate is not that of {} {:?}; check --name and --credentials, and that it has the URI {}",
+            hello.role, hello.name, identity(hello.role, &hello.name)
         ))),
         _ => Ok(hello),
     });
@@ -124,6 +124,12 @@ impl Incoming {
         }
         self.frames.writer.write(&admission()).await?;
         Ok(Link::new(self.frames, &self.traffic, self.certified, Some(self.permit)))
+    }
+
+    /// Refuses a site that is not in the fleet, in words by which it knows that.
+    pub async fn refuse_stranger(self, advice: String) {
+        let why = format!("{}{NO_MEMBER}{advice}", self.hello.name);
+        self.refuse(why).await;
     }
 
     /// Closes the connection, with a reason for the dialer's log.

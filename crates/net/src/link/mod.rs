@@ -14,7 +14,7 @@ use std::io;
 use std::time::Duration;
 
 pub use connection::{Arrived, Link, Receiver, Sender};
-pub use dial::Dialer;
+pub use dial::{Dialer, Membership};
 pub use greeting::{Hello, Role};
 pub use listen::{Incoming, Listener};
 use safezone_protocol::wire::WireError;

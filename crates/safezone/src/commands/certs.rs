@@ -24,7 +24,7 @@ pub struct Args {
 enum Action {
     /// Make a new authority, with a read token and an admin token
     Init,
-    /// Make a directory of credentials for each of some new nodes
+    /// Make a directory of credentials for each of some nodes. One that has them already is left as it is
     Issue {
         /// What the nodes are
         kind: Kind,
@@ -98,9 +98,14 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             Vec::new()
         }
         Action::Issue { kind, names, host, lifetime } => {
-            authority.issue(kind, &names, &host, lifetime.days)?;
-            eprintln!("Copy each directory to its node.");
-            names
+            let new = authority.issue(kind, &names, &host, lifetime.days)?;
+            match names.iter().filter(|name| !new.contains(name)).count() {
+                0 => eprintln!("Copy each directory to its node."),
+                old => {
+                    eprintln!("Left as they were: {old}. New, to be copied to their nodes: {}.", new.len())
+                }
+            }
+            Vec::from_iter(names.into_iter().filter(|name| new.contains(name)))
         }
         Action::Renew { names, all, lifetime } => {
             let names = if all { everyone } else { names };

@@ -8,6 +8,7 @@ mod coordinator;
 mod demo;
 mod local;
 mod rules;
+mod scrape;
 mod site;
 mod sites;
 mod status;
@@ -21,6 +22,7 @@ safezone_cli::commands! {
     Site => site,
     Local => local,
     Tail => tail,
+    Scrape => scrape,
     Coordinator => coordinator,
 
     // Operate it.

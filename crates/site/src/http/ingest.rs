@@ -72,6 +72,7 @@ struct Upload<'a> {
     first_attempt_age_ms: Option<u64>,
     check_age: bool,
     weight_field: Option<String>,
+    is_backlog: bool,
     body: body::Held<'a>,
     room: Arc<OwnedSemaphorePermit>,
 }
@@ -109,7 +110,7 @@ enum KeySource {
 #[utoipa::path(
     post,
     path = "/v1/records",
-    params(Options, ("Idempotency-Key" = Option<String>, Header, description = "A repeat adds nothing"),
+    params(Options, crate::sources::Notice, ("Idempotency-Key" = Option<String>, Header, description = "A repeat adds nothing"),
         ("Batch-Number" = Option<u32>, Header, description = "Rises with each batch under one key"),
         ("Batch-Digest" = Option<u64>, Header, description = "A hash of the batch, which a retry repeats"),
         ("First-Attempt-Age-Ms" = Option<u64>, Header, description = "How long ago this batch was first sent")),
@@ -203,6 +204,7 @@ impl Api {
         }
         let digest = retries::digest(&head.headers)?;
         let first_attempt_age_ms = retries::first_attempt_age_ms(&head.headers)?;
+        let source = self.source_of(&head.uri)?;
         let upload = Upload {
             format,
             encoding,
@@ -211,6 +213,7 @@ impl Api {
             first_attempt_age_ms,
             check_age,
             weight_field,
+            is_backlog: source.as_ref().is_some_and(|source| source.is_backlog),
             log_format,
             body,
             room: Arc::new(room),
@@ -222,7 +225,10 @@ impl Api {
                 Err(error) => return Ok((format, self.first_answer_or(error, key).await?)),
             };
             match outcome.await.map_err(|_| ApiError::unavailable("the site is stopping"))? {
-                Ok((log, receipt)) => return Ok((format, Answer::new(log, receipt, problems))),
+                Ok((log, receipt)) => {
+                    source.into_iter().for_each(|source| self.hear(source));
+                    return Ok((format, Answer::new(log, receipt, problems)));
+                }
                 Err(Refusal::RulesChanged) => {}
                 Err(refusal) => return Err(self.refused(&refusal)),
             }
@@ -264,6 +270,9 @@ impl Api {
         // wrong, and a record is late only if it is late by both.
         let now_unix_ms = now.unix_ms.min(safezone_net::now().unix_ms);
         decoded.drop_late(now_unix_ms.cast_signed(), decoders.max_age_ms);
+        if upload.is_backlog {
+            decoded.drop_all_as_late();
+        }
         let Decoded { batch, flaws, .. } = decoded;
         let limit = self.room.max_body_bytes();
         let pane = Pane::within(&rules, &batch, limit);
@@ -299,7 +308,7 @@ impl Api {
         Ok((outcome, problems))
     }
 
-    fn now(&self) -> Now {
+    pub(super) fn now(&self) -> Now {
         lock(&self.shared.core).now()
     }
 

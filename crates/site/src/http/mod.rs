@@ -6,6 +6,7 @@ mod decoders;
 pub mod ingest;
 mod otlp_errors;
 pub mod retries;
+mod sources;
 mod sums;
 
 use std::path::{Path, PathBuf};
@@ -48,6 +49,7 @@ pub fn router(
     security: &Security,
     registry: Registry,
     limits: Limits,
+    membership: safezone_net::link::Membership,
 ) -> Router {
     let api = Arc::new(Api {
         shared: Arc::clone(&shared),
@@ -64,7 +66,9 @@ pub fn router(
         .route("/v1/sums/{rule}", get(sums::group_sums).layer(CompressionLayer::new()))
         .route("/v1/audit", post(audit::audit));
     let ready = move || {
-        let fault = lock(&shared.fault).clone();
+        // A coordinator whose store is behind may refuse a site that the others have admitted.
+        let refusal = membership.refusal().filter(|_| shared.metrics.links.get() == 0);
+        let fault = refusal.or_else(|| lock(&shared.fault).clone());
         fault.or_else(|| lock(&shared.intake).blockage().map(str::to_owned)).map_or(Ok(()), Err)
     };
     security

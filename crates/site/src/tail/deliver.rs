@@ -19,7 +19,7 @@ use crate::http::retries::{BATCH_DIGEST, BATCH_NUMBER, FIRST_ATTEMPT_AGE_MS, IDE
 const RETRY: Duration = Duration::from_millis(500);
 const MAX_ANSWER_BYTES: usize = 1 << 20;
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(30);
-const WILL_NOT_TAKE: &str = "the site will not take the log; no line has been skipped";
+const WILL_NOT_TAKE: &str = "the site will not take the records; none has been skipped";
 
 pub enum Delivery {
     /// The batch needs no more sending. These are the site's answers to the parts that it took.

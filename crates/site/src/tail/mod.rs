@@ -22,7 +22,9 @@ use safezone_ingest::{LogFormat, Problem};
 use safezone_net::ClientArgs;
 use tokio::time::sleep;
 
-use self::deliver::{Delivery, deliver, path_for};
+use self::deliver::path_for;
+pub(crate) use self::deliver::{Delivery, deliver};
+pub(crate) use self::follower::Batch;
 use self::follower::Follower;
 use crate::{Answer, files};
 

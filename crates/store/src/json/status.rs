@@ -48,6 +48,8 @@ pub enum ReasonCode {
     LostInput,
     /// A site has been unable to take records for a lease.
     InputBlocked,
+    /// An exporter that a site scrapes is down, or its scraper is.
+    SourceDown,
     /// Some groups are not watched, as their keys are too many or too long.
     TooManyGroups,
     /// The window holds too few records.

@@ -2,6 +2,7 @@
 
 mod apply;
 mod check;
+mod import;
 mod test;
 
 use std::collections::BTreeMap;
@@ -24,6 +25,7 @@ enum Action {
     Check(check::Args),
     Test(test::Args),
     Apply(apply::Args),
+    Import(import::Args),
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
@@ -31,6 +33,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         Action::Check(args) => check::run(args),
         Action::Test(args) => test::run(args),
         Action::Apply(args) => apply::run(args),
+        Action::Import(args) => import::run(args),
     }
 }
 

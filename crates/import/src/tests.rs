@@ -1,0 +1,120 @@
+use std::collections::BTreeSet;
+
+use super::{Import, prometheus};
+
+const GUIDE: &str = include_str!("../../../docs/guides/promql.md");
+
+fn import(yaml: &str) -> Import {
+    prometheus(yaml, &BTreeSet::from(["region".to_owned()])).unwrap()
+}
+
+fn alerts<'a>(exprs: impl IntoIterator<Item = &'a str>) -> String {
+    let alert = |(number, expr)| format!("  - {{ alert: A{number}, expr: {expr:?} }}\n");
+    format!("groups:\n- name: g\n  rules:\n{}", String::from_iter(exprs.into_iter().enumerate().map(alert)))
+}
+
+/// The value and the limit of one expression, or why it is skipped.
+fn translate(expr: &str) -> String {
+    let Import { text, mut notes, .. } = import(&alerts([expr]));
+    let Some(text) = text else { return notes.remove(0).replace("skipped A0: ", "") };
+    let rule = &text.parse::<toml::Table>().unwrap()["rule"][0];
+    let limits = ["above", "below", "min_records"].into_iter();
+    let limits = limits.filter_map(|name| Some(format!(", {name} {}", rule.get(name)?)));
+    rule["value"].as_str().unwrap().to_owned() + &String::from_iter(limits)
+}
+
+#[test]
+fn every_shape_in_the_guide_is_translated() {
+    let exprs = GUIDE.split("```promql\n").skip(1).map(|rest| rest.split_once("```").unwrap().0);
+    let Import { text, imported, notes, .. } = import(&alerts(exprs));
+    assert_eq!((imported, notes), (10, vec![]));
+    insta::assert_snapshot!(text.unwrap());
+}
+
+#[test]
+fn comparisons_keep_their_meaning_at_the_limit() {
+    for (expr, expected) in [
+        ("sum(increase(r[1m])) >= 10", "count(), above 9.5"),
+        ("sum(increase(r[1m])) <= 10.7", "count(), below 10.5"),
+        ("2 >= sum(rate(r[10s]))", "rate(), below 2.05"),
+        ("sum(rate(r[10s])) == 0", "rate(), below 0.05"),
+        ("sum(rate(r{a='b'}[1m])) / sum(rate(r[1m])) >= 0.5", "mean(a == 'b'), above 0.4999999995"),
+        ("sum(rate(r[5m])) > 2 * sum(rate(r[5m] offset 1w))", "rate() - (2 * rate() offset 7d), above 0.0"),
+        ("sum(rate(r[1m])) > 9 or sum(rate(r[1m])) < 1", "max(rate(), 10 - rate()), above 9.0"),
+        ("sum(rate(r[1m])) > 1 and sum(rate(r{a='b'}[1m])) > 5", "rate(a == 'b'), above 5.0, min_records 61"),
+    ] {
+        assert_eq!(translate(expr), expected, "{expr}");
+    }
+}
+
+#[test]
+fn histograms_and_several_metrics_are_translated() {
+    for (expr, expected) in [
+        ("sum(rate(h_sum[5m])) / sum(rate(h_count[5m])) > 0.2", "mean(__mean__), above 0.2"),
+        ("sum(rate(h_bucket{le='0.5'}[5m])) / sum(rate(h_count[5m])) < 0.99", "mean(le <= 0.5), below 0.99"),
+        (
+            "sum(rate(e[5m])) / sum(rate(r[5m])) > 0.1 and sum(rate(r[5m])) > 4",
+            "min(rate(__name__ == 'e') / rate(__name__ == 'r'), rate(__name__ == 'r') * 0.1 / 4), above 0.1",
+        ),
+    ] {
+        assert_eq!(translate(expr), expected, "{expr}");
+    }
+}
+
+#[test]
+fn what_has_no_counterpart_is_skipped_with_the_reason() {
+    for (expr, reason) in [
+        ("up == 0", "reads `up` as a gauge"),
+        ("rate(r[1m]) > 1", "for each series"),
+        ("absent(r)", "`absent` has no counterpart"),
+        ("max(rate(r[1m])) > 1", "`max` over series"),
+        ("sum(irate(r[1m])) > 1", "is not the `rate` or `increase`"),
+        ("sum without (a) (rate(r[1m])) > 1", "`without`"),
+        ("sum by (a) (rate(r[1m])) / on () group_left sum(rate(r[1m])) > 1", "different labels"),
+        ("sum(rate(r[1m])) > bool 1", "`bool`"),
+        ("sum(rate(r[1m]))", "not compared"),
+        ("sum(rate(r{region='eu'}[1m])) / sum(rate(r[1m])) > 1", "different sites"),
+        ("sum(rate(h_bucket[1m])) > 1", "a histogram's buckets"),
+        ("sum(rate(r[1y])) > 1", "at most 30 days"),
+        ("sum(", "not PromQL"),
+    ] {
+        assert!(translate(expr).contains(reason), "{expr}: {}", translate(expr));
+    }
+}
+
+#[test]
+fn waits_labels_annotations_and_recording_rules_carry_over() {
+    let Import { text, notes, .. } = import(
+        r#"
+kind: PrometheusRule
+spec:
+  groups:
+  - name: g
+    labels: { team: edge }
+    rules:
+    - record: job:errors:ratio
+      expr: sum by (job) (rate(r{code=~"5\\d\\d"}[5m])) / sum by (job) (rate(r[5m]))
+    - { record: circle, expr: circle }
+    - alert: Errors
+      expr: job:errors:ratio{job!="batch"} > 0.05
+      for: 1h30m
+      keep_firing_for: 5m
+      labels: { severity: page, tier: 1 }
+      annotations:
+        summary: |
+          {{ $labels.job }} has "{{ $value | humanizePercentage }}"
+        query: '{{ with query "up" }}{{ end }}'
+    - { alert: Errors, expr: "job:errors:ratio > 0.01", for: 0s }
+    - { alert: Circle, expr: circle > 1 }
+"#,
+    );
+    assert_eq!(notes.len(), 3);
+    insta::assert_snapshot!(text.unwrap());
+}
+
+#[test]
+fn a_file_with_no_alerts_or_a_misspelt_setting_is_refused() {
+    let error = |yaml| prometheus(yaml, &BTreeSet::new()).unwrap_err().to_string();
+    assert_eq!(error("scrape_configs: []"), "it has no alert under `groups`");
+    assert!(error("groups: [{ rules: [{ alert: A, expr: a, fro: 1m }] }]").contains("fro"));
+}

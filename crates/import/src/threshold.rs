@@ -1,0 +1,108 @@
+//! From a condition, which may have several limits, to one value and one limit.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+
+use crate::formula::{Formula, Shared, Test, Total, tidy};
+use crate::promql::{Condition, Side};
+
+/// A value that fires when it is strictly beyond a limit.
+pub struct Threshold {
+    pub value: Formula,
+    pub side: Side,
+    pub limit: f64,
+    pub min_records: Option<u64>,
+    /// Those of any total.
+    pub metrics: BTreeSet<String>,
+    /// Those of every total.
+    pub tests: BTreeSet<Test>,
+    /// The longest.
+    pub window: Duration,
+}
+
+struct Limited {
+    value: Formula,
+    side: Side,
+    limit: f64,
+}
+
+impl Threshold {
+    pub fn of(condition: &Condition) -> anyhow::Result<Self> {
+        let all = join(condition);
+        let totals = all.value.totals();
+        let window = totals.iter().map(|total| total.window).max().context("it reads no counter")?;
+        let metrics = BTreeSet::from_iter(totals.iter().flat_map(|total| total.metrics.clone()));
+        let mut tests = totals[0].tests.clone();
+        tests.retain(|test| totals.iter().all(|total| total.tests.contains(test)));
+
+        let shared = Shared { metrics: &metrics, tests: &tests, window, limit: all.limit };
+        let has_offset = totals.iter().any(|total| !total.offset.is_zero());
+        let guarded = guard(condition, &shared).filter(|_| !has_offset);
+        let (Limited { value, side, limit }, min_records) =
+            guarded.map_or_else(|| (join(condition), None), |(rest, records)| (join(rest), Some(records)));
+        ensure!(limit.is_finite(), "its limit is not a number");
+        let quantiles = value.totals().iter().filter(|it| it.field == Some(crate::formula::OBSERVED)).count();
+        ensure!(
+            quantiles == 0
+                || matches!(&value, Formula::Quantile(_, it) if it.tests == tests && it.metrics == metrics),
+            "a quantile cannot be combined with other values, except with the least count of the same series"
+        );
+        Ok(Self { value, side, limit, min_records, metrics, tests, window })
+    }
+
+    pub fn spell_value(&self) -> String {
+        let Self { metrics, tests, window, limit, .. } = self;
+        self.value.spell(&Shared { metrics, tests, window: *window, limit: *limit })
+    }
+}
+
+/// Splits `rest and count >= records`, in either order.
+#[expect(clippy::cast_possible_truncation, clippy::cast_sign_loss, reason = "it is whole, and saturates")]
+fn guard<'a>(condition: &'a Condition, shared: &Shared) -> Option<(&'a Condition, u64)> {
+    let Condition::Both(first, second) = condition else { return None };
+    [(first, second), (second, first)].into_iter().find_map(|(rest, guard)| {
+        let Limited { value: Formula::Total(total), side: Side::Above, limit } = join(guard) else {
+            return None;
+        };
+        let seconds = if total.is_rate { total.window.as_secs_f64() } else { 1.0 };
+        total.counts_all(shared).then(|| (&**rest, tidy(limit * seconds).floor() as u64 + 1))
+    })
+}
+
+fn join(condition: &Condition) -> Limited {
+    let (first, second, needs_both) = match condition {
+        Condition::Crosses { value, side, limit, is_strict } => {
+            let limit = if *is_strict { *limit } else { just_inside(value, *side, *limit) };
+            return Limited { value: value.clone(), side: *side, limit };
+        }
+        Condition::Both(first, second) => (join(first), join(second), true),
+        Condition::Either(first, second) => (join(first), join(second), false),
+    };
+    let Limited { value, side, limit } = first;
+    // The second value is moved so that it crosses the first one's limit just when it crosses its own.
+    let (number, is_alike) = (Formula::Number, second.side == side);
+    let moved = match second.limit {
+        own if is_alike && own == limit => second.value,
+        own if is_alike && own > 0.0 && limit > 0.0 => {
+            Formula::binary(Formula::binary(second.value, '*', number(limit)), '/', number(own))
+        }
+        own if is_alike => Formula::binary(second.value, '+', number(tidy(limit - own))),
+        own => Formula::binary(number(tidy(limit + own)), '-', second.value),
+    };
+    let function = if needs_both == (side == Side::Above) { "min" } else { "max" };
+    Limited { value: Formula::Call(function, vec![value, moved]), side, limit }
+}
+
+/// A limit that the value is strictly beyond when it has reached `limit`.
+fn just_inside(value: &Formula, side: Side, limit: f64) -> f64 {
+    let toward_safe = if side == Side::Above { -1.0 } else { 1.0 };
+    let Formula::Total(Total { field: None, is_rate, window, .. }) = value else {
+        return tidy(limit + toward_safe * 1e-9 * if limit == 0.0 { 1.0 } else { limit.abs() });
+    };
+    // Counts are whole, so halfway to the next one is exact.
+    let seconds = if *is_rate { window.as_secs_f64() } else { 1.0 };
+    let last_across = toward_safe * tidy(toward_safe * limit * seconds).floor();
+    tidy((last_across + toward_safe / 2.0) / seconds)
+}
