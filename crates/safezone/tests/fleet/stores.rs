@@ -20,11 +20,17 @@ fn copy(from: &Path, to: &Path) {
 
 /// A node's disk as a crash would leave it now.
 fn snapshot(cluster: &Cluster, node: Node) -> PathBuf {
-    let (data, snapshot) = (&cluster[node].entry.data, cluster[node].entry.data.with_extension("old"));
     cluster[node].pause();
-    copy(data, &snapshot);
+    let snapshot = copy_disk(cluster, node);
     cluster[node].resume();
     snapshot
+}
+
+fn copy_disk(cluster: &Cluster, node: Node) -> PathBuf {
+    let data = &cluster[node].entry.data;
+    let old = data.with_extension("old");
+    copy(data, &old);
+    old
 }
 
 /// Kills the nodes, and starts them on these disks, or on empty ones.
@@ -69,8 +75,12 @@ async fn epochs_rise_though_all_of_etcd_returns_on_old_disks_and_then_empty_ones
     let traffic = lasting_crossings(3);
     let mut trial = start(on_etcd(lone(&traffic)), &traffic).await;
     let members = trial.cluster.nodes(Role::Etcd);
-    let old: Vec<_> =
-        members.iter().map(|&member| (member, Some(snapshot(&trial.cluster, member)))).collect();
+    // The disks are of one moment. Otherwise two members could outvote what the third has applied, and it would never be healthy.
+    let from_ms = clock::unix_ms();
+    members.iter().for_each(|&member| trial.cluster[member].pause());
+    let old = Vec::from_iter(members.iter().map(|&member| (member, Some(copy_disk(&trial.cluster, member)))));
+    members.iter().for_each(|&member| trial.cluster[member].resume());
+    trial.note_fault(FaultKind::StoreDown, from_ms..clock::unix_ms());
     let empty: Vec<_> = members.iter().map(|&member| (member, None)).collect();
     let mut epoch = one_alert(&trial, 0).await;
     for disks in [old, empty] {
