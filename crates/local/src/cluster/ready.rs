@@ -52,8 +52,7 @@ impl Cluster {
     pub async fn answering(&mut self, node: Node) -> anyhow::Result<()> {
         let path = match node {
             Node::Etcd(_) => "/health",
-            Node::Coordinator(_) => "/healthz",
-            Node::Site(_) => "/readyz",
+            Node::Coordinator(_) | Node::Site(_) => "/healthz",
         };
         let what = format!("{} answers; see {}", self[node].entry.name, self[node].log.display());
         wait_until(&what, START_PATIENCE, async || match self.still_runs(node) {
