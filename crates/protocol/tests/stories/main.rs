@@ -31,6 +31,7 @@ mod scopes;
 mod shorter_beat;
 mod stage;
 mod storms;
+mod tap;
 mod tell;
 mod unknowns;
 mod waits;

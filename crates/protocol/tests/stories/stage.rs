@@ -85,6 +85,11 @@ fn as_keys_of<'a>(rule: &Rule, customers: &'a Customers) -> Cow<'a, Customers> {
     Cow::Owned(keys)
 }
 
+/// The first few customers of each site, which a transcript can name.
+fn keys_in(customers: &[Customers]) -> Vec<&String> {
+    customers.iter().flat_map(|it| it.keys().take(20)).collect()
+}
+
 /// Gives one piece of advice, and then no more.
 #[derive(Debug)]
 struct Once(Arc<Mutex<Option<Advice>>>);
@@ -100,6 +105,7 @@ pub struct Stage {
     sites: Vec<Site>,
     coordinators: Vec<Coordinator>,
     records: Records,
+    tap: crate::tap::Tap,
     /// What those add up to.
     store: Stored,
     in_flight: VecDeque<(u64, Packet)>,
@@ -226,6 +232,7 @@ impl Stage {
             records: Records::new(store.clone(), coordinators),
             store,
             in_flight: VecDeque::new(),
+            tap: Default::default(),
             windows: [CALM; 3],
             second_windows: [CALM; 3],
             growth: [[0; 2]; 3],
@@ -630,7 +637,8 @@ impl Stage {
                     self.editions[site] = Some(edition);
                 }
                 if let site::Output::Send(CoordinatorId(to), report) = output {
-                    self.note(&format!("site-{site} → c{to}  {}", tell::report(&report)));
+                    let words = self.tap.report(site, &report, &keys_in(&self.customers));
+                    self.note(&format!("site-{site} → c{to}  {}", tell::report(&report, words)));
                     let bytes = encode(&report).len();
                     let due_ms =
                         self.now_ms + ONE_WAY_MS + if bytes > 1_400 { self.bulk_delay_ms } else { 0 };
@@ -656,7 +664,8 @@ impl Stage {
             while let Some(output) = self.coordinators[usize::from(id)].poll_output() {
                 match output {
                     coordinator::Output::Site(site, message) => {
-                        self.note(&format!("c{id} → site-{site}  {}", tell::to_site(&message)));
+                        let words = self.tap_order(site, &message);
+                        self.note(&format!("c{id} → site-{site}  {}", tell::to_site(&message, words)));
                         self.in_flight
                             .push_back((self.now_ms + ONE_WAY_MS, Packet::Down(id, site.index(), message)));
                     }
@@ -677,6 +686,11 @@ impl Stage {
                 }
             }
         }
+    }
+
+    fn tap_order(&mut self, site: SiteId, message: &ToSite) -> Vec<String> {
+        let ToSite::Order(order) = message else { return Vec::new() };
+        self.tap.order(site.index(), order, self.store.rules.set.with_incoming(), &keys_in(&self.customers))
     }
 
     fn transact(&mut self, id: u8, mut request: Request) -> Option<Reply> {

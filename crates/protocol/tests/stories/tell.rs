@@ -10,7 +10,7 @@ use safezone_rules::GroupKey;
 
 use crate::stage::START_MS;
 
-fn time(tick: Tick) -> String {
+pub fn time(tick: Tick) -> String {
     format!("{:.1}", (tick.end_ms() as f64 - START_MS as f64) / 1e3)
 }
 
@@ -19,7 +19,7 @@ fn sentence(words: impl IntoIterator<Item = String>, otherwise: &str) -> String 
     if words.is_empty() { otherwise.to_owned() } else { words.join(", ") }
 }
 
-pub fn report(report: &Report) -> String {
+pub fn report(report: &Report, of_streams: Vec<String>) -> String {
     let samples = report.samples.iter().map(|sample| {
         let floors = match sample.promise.as_ref().map(|promise| &promise.floors[..]) {
             None => "",
@@ -32,12 +32,12 @@ pub fn report(report: &Report) -> String {
     let ack =
         report.standing.as_ref().filter(|standing| standing.wants_ack).map(|_| "please confirm".to_owned());
     sentence(
-        samples.chain(report.keyed.iter().flat_map(|(_, keyed)| keyed_report(keyed))).chain(ack),
+        samples.chain(report.keyed.iter().flat_map(|(_, keyed)| keyed_report(keyed))).chain(of_streams).chain(ack),
         "heartbeat",
     )
 }
 
-pub fn to_site(message: &ToSite) -> String {
+pub fn to_site(message: &ToSite, of_streams: Vec<String>) -> String {
     let order = match message {
         ToSite::Order(order) => order,
         ToSite::ProbeLink(coordinator) => return format!("test your link to c{coordinator}"),
@@ -51,7 +51,7 @@ pub fn to_site(message: &ToSite) -> String {
         Directive::Floors(..) => "new reference".to_owned(),
     });
     let asks = order.asks.iter().map(|ask| format!("send sums at {}", time(ask.tick)));
-    let asks = asks.chain(order.keyed.iter().flat_map(|(_, keyed)| keyed_order(keyed)));
+    let asks = asks.chain(order.keyed.iter().flat_map(|(_, keyed)| keyed_order(keyed))).chain(of_streams);
     sentence(order.probe.then(|| "probe".to_owned()).into_iter().chain(directives).chain(asks), "order")
 }
 
