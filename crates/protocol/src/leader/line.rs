@@ -92,3 +92,70 @@ impl Line {
         self.shut_out_ms.get(&site).copied()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn at(steady_ms: u64) -> Now {
+        Now { steady_ms, unix_ms: steady_ms }
+    }
+
+    fn backlog(site: u32, waiting: u64) -> Backlog {
+        Backlog { site: SiteId(site), waiting, on_its_way: 0, last: (0, 0), moved_ms: 0 }
+    }
+
+    /// So many sites that are 100 ms away each announce so many bytes. Gives the time until all have come, and the
+    /// longest queue.
+    fn gather(mut line: Line, (sites, bytes): (u32, u64), bytes_per_ms: u64) -> (u64, u64) {
+        let mut backlogs = Vec::from_iter((0..sites).map(|site| backlog(site, bytes)));
+        let (mut on_the_line, mut free_us, mut longest_ms) = (VecDeque::<(u64, SiteId)>::new(), 0, 0);
+        for ms in (0..).step_by(10) {
+            while let Some((_, site)) = on_the_line.pop_front_if(|(due_us, _)| *due_us <= ms * 1_000) {
+                let backlog = backlogs.iter_mut().find(|it| it.site == site).unwrap();
+                line.note_delivered(vec![(backlog.last.1, std::mem::take(&mut backlog.on_its_way))]);
+                backlog.moved_ms = ms;
+            }
+            backlogs.retain(|it| it.waiting + it.on_its_way > 0);
+            if backlogs.is_empty() {
+                return (ms, longest_ms);
+            }
+            let grants = line.share(at(ms), &backlogs, sites as usize);
+            for (it, bytes) in backlogs.iter_mut().zip(grants).filter(|(_, bytes)| *bytes > 0) {
+                *it = Backlog { waiting: it.waiting - bytes, on_its_way: bytes, last: (bytes, ms), moved_ms: ms, ..*it };
+                free_us = free_us.max((ms + 100) * 1_000) + bytes * 1_000 / bytes_per_ms;
+                longest_ms = longest_ms.max(free_us / 1_000 - ms - 100);
+                on_the_line.push_back((free_us, it.site));
+            }
+        }
+        unreachable!("the times do not end")
+    }
+
+    #[test]
+    fn a_slow_line_is_kept_busy_and_its_queue_short() {
+        let (total_ms, queue_ms) = gather(Line::default(), (800, 50_000), 4_000);
+        assert!(total_ms < 10_500 && queue_ms < 400, "{total_ms} ms, with a queue of {queue_ms}");
+    }
+
+    #[test]
+    fn a_fast_line_is_soon_used_in_full() {
+        let (total_ms, _) = gather(Line::default(), (800, 50_000), 125_000);
+        assert!(total_ms < 800, "{total_ms} ms");
+    }
+
+    #[test]
+    fn a_site_on_a_fast_line_sends_a_storm_in_two_round_trips() {
+        let (total_ms, _) = gather(Line { proven: 1 << 20, ..Line::default() }, (1, 320_000), 125_000);
+        assert!(total_ms < 300, "{total_ms} ms");
+    }
+
+    #[test]
+    fn one_site_cannot_fill_the_line_however_many_rules_it_announces_bytes_for() {
+        let (mut line, mut backlogs) = (Line::default(), vec![backlog(0, 1 << 20); 9]);
+        let grants = line.share(at(0), &backlogs, 3);
+        backlogs.iter_mut().zip(grants).for_each(|(it, bytes)| it.on_its_way = bytes);
+        assert!(!line.is_full());
+        backlogs.push(backlog(1, 50_000));
+        assert!(line.share(at(10), &backlogs, 3)[9] > 0);
+    }
+}

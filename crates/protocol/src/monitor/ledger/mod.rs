@@ -115,9 +115,9 @@ pub(crate) struct LedgerProver {
 impl LedgerProver {
     pub fn new(subject: &Subject, schedule: Schedule, session: u64, scope: &Scope, bounds: Bounds) -> Self {
         let rule = subject.names.rule().clone();
-        // Sites keep their modes by bucket, so every leader must come to the same ids.
+        // Sites keep their modes by bucket, and share ids among rules, so every monitor must come to the same ones.
         let first_site = scope.fleet.sites.first().map_or("", |site| &site.name);
-        let secret = xxhash_rust::xxh3::xxh3_64(format!("{first_site} {}", rule.name).as_bytes());
+        let secret = xxhash_rust::xxh3::xxh3_64(first_site.as_bytes());
         let hashing = Hashing { secret, bits: bounds.bucket_bits };
         let (feeds, book, panel, open, notable, pushed, news, answered, at_hand, last_words, left_out) =
             Default::default();

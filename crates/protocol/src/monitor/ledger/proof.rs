@@ -202,3 +202,70 @@ impl Tally {
 fn covers(margin: f64, floors: i128) -> bool {
     !margin.is_nan() && (margin.floor() as i128).saturating_add(floors) >= 0
 }
+
+#[cfg(test)]
+mod tests {
+    use proptest::collection::vec;
+    use proptest::prelude::*;
+    use safezone_rules::RuleSet;
+    use safezone_zones::Side;
+
+    use super::super::Book;
+    use super::*;
+    use crate::message::ledger::floor_under;
+
+    const RULES: &str = "fields = { key.type = 'string', x.type = 'number' }
+        rule = [
+            { name = 'ratio', by = ['key'], value = 'mean(x >= 1)', above = 0.1, min_records = 100 },
+            { name = 'total', by = ['key'], value = 'sum(x >= 1)', above = 12 },
+        ]";
+    const SHARE: Share = Share(1 << 29);
+
+    /// What an honest site may state of a bucket with two keys. `choice` picks among those.
+    fn statement(zones: &KeyZones, sums: [Vec<i128>; 2], choice: u8) -> Statement {
+        let share = SHARE.fraction();
+        let debts = sums.each_ref().map(|sums| floor_under(zones.tilted(share, sums)).unwrap().min(0));
+        let is_alone = sums[1].iter().all(|sum| *sum == 0);
+        match choice {
+            0 if debts[1] == 0 => Statement::Owes { key: Some(0), floor: debts[0] },
+            1 if debts[1] == 0 => Statement::Lends { key: 0, floor: floor_under(zones.calm(share, &sums[0])).unwrap() },
+            2 if is_alone => {
+                let floor = floor_under(zones.firing(share, &sums[0])).unwrap();
+                Statement::Fires { key: 0, floor, records: u64::try_from(sums[0][0]).unwrap() }
+            }
+            3 => Statement::Pushes((0..).zip(sums).filter(|(_, sums)| sums[0] > 0).collect()),
+            _ => Statement::Owes { key: None, floor: debts[0].min(debts[1]) },
+        }
+    }
+
+    proptest! {
+        #![proptest_config(ProptestConfig::with_cases(20_000))]
+
+        #[test]
+        fn a_proof_is_true_of_the_sums_behind_the_statements(
+            rule in 0..2_usize,
+            sites in vec(([(0..200_i128, 0..20_i128), (-200..200_i128, 0..20_i128)], 0..5_u8), 1..4),
+        ) {
+            let rules = RuleSet::parse(RULES).unwrap();
+            let condition = &rules.rules()[rule].condition;
+            let (zones, dims) = (condition.key_zones().unwrap(), condition.dims());
+            let (mut book, mut panel, mut totals) = (Book::default(), Panel::default(), [(); 2].map(|()| vec![0; dims]));
+            for (site, (keys, choice)) in (0..).map(SiteId).zip(sites) {
+                let sums = keys.map(|(all, bad)| [all.max(0), bad.min(all.max(0))][..dims].to_vec());
+                for (total, sums) in totals.iter_mut().zip(&sums) {
+                    *total = crate::monitor::add_up(dims, [&total[..], sums]);
+                }
+                panel.add(site, SHARE, false);
+                book.state(site, false, 0, statement(&zones, sums, choice));
+            }
+            let is_across = totals.each_ref().map(|sums| condition.judge(sums).side() == Some(Side::Across));
+            let tally = panel.tally(book.get(0), dims);
+            match tally.proof(condition, Some(&zones)) {
+                Proof::Calm => prop_assert_eq!(is_across, [false, false]),
+                Proof::Firing(key) => prop_assert_eq!((key, is_across), (0, [true, false])),
+                Proof::Exact => prop_assert!(tally.keys.iter().all(|key| key.sums[..] == totals[usize::from(key.id > 0)])),
+                Proof::Open => {}
+            }
+        }
+    }
+}
