@@ -122,7 +122,13 @@ mod tests {
             }
             let grants = line.share(at(ms), &backlogs, sites as usize);
             for (it, bytes) in backlogs.iter_mut().zip(grants).filter(|(_, bytes)| *bytes > 0) {
-                *it = Backlog { waiting: it.waiting - bytes, on_its_way: bytes, last: (bytes, ms), moved_ms: ms, ..*it };
+                *it = Backlog {
+                    waiting: it.waiting - bytes,
+                    on_its_way: bytes,
+                    last: (bytes, ms),
+                    moved_ms: ms,
+                    ..*it
+                };
                 free_us = free_us.max((ms + 100) * 1_000) + bytes * 1_000 / bytes_per_ms;
                 longest_ms = longest_ms.max(free_us / 1_000 - ms - 100);
                 on_the_line.push_back((free_us, it.site));

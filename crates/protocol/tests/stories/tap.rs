@@ -58,7 +58,12 @@ impl Tap {
                 let all = if section.terms.pushes_all { " of every key" } else { "" };
                 words.push(format!("start a stream{all} at {}", time(section.terms.from)));
                 let requests = (Bytes::default(), SiteCodec::new(hashing, dims));
-                Tapped { hashing, dims, requests, frames: (Bytes::default(), LeaderCodec::new(hashing, dims)) }
+                Tapped {
+                    hashing,
+                    dims,
+                    requests,
+                    frames: (Bytes::default(), LeaderCodec::new(hashing, dims)),
+                }
             });
             let (frames, rest) = tapped.requests.0.take(&section.chunk);
             for request in Vec::from_iter(frames.iter().filter_map(|it| tapped.requests.1.decode(it).ok())) {
@@ -113,7 +118,9 @@ impl Tapped {
             Request::Query { tick, buckets: asked } => {
                 vec![format!("send {} at {}", buckets(asked).unwrap_or("a cut".to_owned()), time(*tick))]
             }
-            Request::Reserve(keys) => Vec::from_iter(list(keys, name).map(|it| format!("keep room for {it}"))),
+            Request::Reserve(keys) => {
+                Vec::from_iter(list(keys, name).map(|it| format!("keep room for {it}")))
+            }
         }
     }
 

@@ -32,7 +32,10 @@ pub fn report(report: &Report, of_streams: Vec<String>) -> String {
     let ack =
         report.standing.as_ref().filter(|standing| standing.wants_ack).map(|_| "please confirm".to_owned());
     sentence(
-        samples.chain(report.keyed.iter().flat_map(|(_, keyed)| keyed_report(keyed))).chain(of_streams).chain(ack),
+        samples
+            .chain(report.keyed.iter().flat_map(|(_, keyed)| keyed_report(keyed)))
+            .chain(of_streams)
+            .chain(ack),
         "heartbeat",
     )
 }

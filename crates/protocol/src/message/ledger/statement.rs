@@ -82,7 +82,7 @@ pub enum Statement {
     Fires {
         /// The key. It need not have records.
         key: KeyId,
-        /// Under its firing margin.
+        /// Under its firing margin with a share of 0.
         floor: i64,
         /// Under its count of records.
         records: u64,

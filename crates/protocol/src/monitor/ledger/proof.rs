@@ -73,7 +73,7 @@ impl Panel {
                 }
                 Statement::Fires { key, floor, records } => {
                     let firing = &mut tally.of(key).firing;
-                    (firing.sites, firing.share) = (firing.sites + 1, firing.share + u64::from(share.0));
+                    firing.sites += 1;
                     firing.floors += i128::from(floor);
                     firing.records += i128::from(records);
                 }
@@ -127,7 +127,6 @@ pub(crate) struct KeyTally {
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct FiringTally {
     pub sites: usize,
-    pub share: u64,
     pub floors: i128,
     pub records: i128,
 }
@@ -177,7 +176,7 @@ impl Tally {
         let share = self.share();
         if let [KeyTally { id, sums, firing, .. }] = &self.keys[..]
             && firing.sites == self.with_floors
-            && covers(zones.firing(1.0 - firing.share as f64 / Share::WHOLE, sums), firing.floors - 1)
+            && covers(zones.firing(1.0, sums), firing.floors - 1)
             && condition.count(sums).saturating_add(firing.records) >= zones.least_records().into()
         {
             return Proof::Firing(*id);
@@ -228,9 +227,11 @@ mod tests {
         let is_alone = sums[1].iter().all(|sum| *sum == 0);
         match choice {
             0 if debts[1] == 0 => Statement::Owes { key: Some(0), floor: debts[0] },
-            1 if debts[1] == 0 => Statement::Lends { key: 0, floor: floor_under(zones.calm(share, &sums[0])).unwrap() },
+            1 if debts[1] == 0 => {
+                Statement::Lends { key: 0, floor: floor_under(zones.calm(share, &sums[0])).unwrap() }
+            }
             2 if is_alone => {
-                let floor = floor_under(zones.firing(share, &sums[0])).unwrap();
+                let floor = floor_under(zones.firing(0.0, &sums[0])).unwrap();
                 Statement::Fires { key: 0, floor, records: u64::try_from(sums[0][0]).unwrap() }
             }
             3 => Statement::Pushes((0..).zip(sums).filter(|(_, sums)| sums[0] > 0).collect()),
