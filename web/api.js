@@ -9,8 +9,8 @@ const CHECK_EVERY_MS = 100;
 const RETRY_MS = 3000;
 
 /** Paths are relative, so that a proxy may serve the page under a prefix. */
-export async function call(path, method = "GET") {
-  const options = { method, cache: "no-store", signal: AbortSignal.timeout(GIVE_UP_MS) };
+export async function call(path, method = "GET", more = {}) {
+  const options = { method, cache: "no-store", signal: AbortSignal.timeout(GIVE_UP_MS), ...more };
   const response = await fetch(`v1/${path}`, options).catch((error) => {
     throw new Error(error.name === "TimeoutError" ? "it does not answer" : "it cannot be reached");
   });
@@ -19,6 +19,13 @@ export async function call(path, method = "GET") {
   const refusal = await response.json().catch(() => ({}));
   throw new Error(refusal.error ?? `it answers ${response.status}`, { cause: response.status });
 }
+
+export const post = (path, body, patienceMs) =>
+  call(path, "POST", {
+    body: JSON.stringify(body),
+    headers: { "content-type": "application/json" },
+    signal: AbortSignal.timeout(patienceMs),
+  });
 
 /**
  * Calls `load(previous data)` over and over, afresh whenever `key` changes.

@@ -10,6 +10,7 @@ import { groupQuery, ruleLink } from "../routes.js";
 import { lookOf, rulePath } from "../rules.js";
 import { CutCard } from "./cut.js";
 import { Definition, Fires } from "./definition.js";
+import { ExplainCard } from "./explain.js";
 import { History } from "./history.js";
 import { Evidence, Notices, Since } from "./status.js";
 import { GroupTrend, ValueFact, ValueNotices, useGroupValue } from "./value.js";
@@ -21,6 +22,9 @@ export function GroupView({ rule, group, epoch, nowMs, leaseMs }) {
   const history = useAnswer(`${path}/history?${query}`, status?.epoch);
   const value = useGroupValue(`${path}/value?${query}`);
   const silence = usePoll(`${path}/silence?${query}`, 5000).data;
+  // A key that has only just had its first records fires before the sites are asked about it again.
+  const isOutdated = value.data?.latest?.seen === false && status?.status === "FIRING" && status.cut_tick > value.data.latest.tick;
+  if (isOutdated) value.data = { ...value.data, latest: null };
   const latest = value.data?.latest;
   const look = status ? lookOf(status, rule) : "UNKNOWN";
   const coverage = useCoverage([]);
@@ -60,6 +64,7 @@ export function GroupView({ rule, group, epoch, nowMs, leaseMs }) {
       <${Evidence} status=${status} rule=${rule} nowMs=${nowMs} leaseMs=${leaseMs} />
     </dl>
     <${GroupTrend} rule=${rule} answer=${value} incident=${chosen} changes=${changes} nowMs=${nowMs} />
+    <${ExplainCard} key=${path + query} rule=${rule} group=${status.group} />
     <div class="columns">
       ${(own || epoch) && html`<${CutCard} rule=${rule} status=${own ?? status} epoch=${epoch} />`}
       <div class="stack">

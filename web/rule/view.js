@@ -10,6 +10,7 @@ import { Badge, Fact, Value } from "../parts.js";
 import { rulePath } from "../rules.js";
 import { CutCard } from "./cut.js";
 import { Definition, Fires } from "./definition.js";
+import { ExplainCard } from "./explain.js";
 import { Groups } from "./groups.js";
 import { History } from "./history.js";
 import { Evidence, Notices, Since } from "./status.js";
@@ -53,6 +54,7 @@ function Single({ rule, epoch, nowMs, leaseMs }) {
       <${Evidence} status=${current} rule=${rule} nowMs=${nowMs} leaseMs=${leaseMs} />
     </dl>
     <${Trend} rule=${rule} incident=${chosen} changes=${changes} nowMs=${nowMs} />
+    <${ExplainCard} key=${rule.name} rule=${rule} />
     ${
       current &&
       html`
@@ -88,5 +90,6 @@ function Grouped({ rule, nowMs, leaseMs }) {
       <${Groups} rule=${rule} nowMs=${nowMs} />
       ${current && html`<${Incidents} rule=${rule} nowMs=${nowMs} />`}
     </div>
+    <${ExplainCard} key=${rule.name} rule=${rule} />
   `;
 }

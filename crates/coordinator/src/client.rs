@@ -13,7 +13,9 @@ use safezone_net::{ClientArgs, ClientError};
 use serde::de::DeserializeOwned;
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::json::{Applied, CURRENT_THROUGH, FleetChange, FleetVersion, RuleStatus};
+use crate::json::{
+    Applied, CURRENT_THROUGH, ExplainRequest, Explanation, FleetChange, FleetVersion, RuleStatus,
+};
 
 /// How long to keep asking: several failovers' worth.
 const PATIENCE: Duration = Duration::from_secs(10);
@@ -54,6 +56,13 @@ impl Client {
     /// The same for one that the leader may have to ask the sites for.
     pub async fn ask<T: DeserializeOwned>(&self, path: &str) -> Result<T, ClientError> {
         self.call(CHANGE_TIMEOUT, |replica| replica.post(path)).await
+    }
+
+    /// Has the sites split a rule's window.
+    pub async fn explain(&self, rule: &str, request: &ExplainRequest) -> Result<Explanation, ClientError> {
+        let rule = String::from_iter(form_urlencoded::byte_serialize(rule.as_bytes()));
+        let path = format!("/v1/rules/{rule}/explain");
+        self.call(crate::explain::TIMEOUT, |replica| replica.post(&path).json(request)).await
     }
 
     /// Makes a file's rules the running ones, or only compares them.

@@ -10,6 +10,7 @@ pub mod client;
 mod daemon;
 mod distance;
 mod driver;
+mod explain;
 mod group_sampling;
 mod group_values;
 mod housekeeping;

@@ -15,6 +15,7 @@ use tokio::time::{Instant, timeout_at};
 
 use crate::distance::Apart;
 use crate::driver::Handle;
+use crate::explain::Explainer;
 use crate::group_values::GroupValues;
 use crate::links::{Linked, Peer};
 use crate::outages::Outages;
@@ -49,6 +50,7 @@ pub struct Replica {
     pub refused_sites: RefusedSites,
     pub site_views: SiteViews,
     pub group_values: GroupValues,
+    pub explainer: Explainer,
     pub outages: Outages,
     /// Whether this replica's event streams go on: see [`StreamGrace`].
     pub in_touch: watch::Sender<bool>,
@@ -73,6 +75,7 @@ impl Replica {
             refused_sites: RefusedSites::default(),
             site_views,
             group_values: GroupValues::default(),
+            explainer: Explainer::default(),
             outages: Outages::default(),
             in_touch: watch::Sender::new(false),
             store_read: watch::Sender::new(None),

@@ -82,6 +82,9 @@ pub struct Alert {
     /// The id that its incident had before the store was lost or restored, and still has in Alertmanager.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub former_incident: Option<Epoch>,
+    /// The rows that do most to take the value across, by the rule's `explain_by`, once they are known.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub explanation: Option<String>,
 }
 
 impl Alert {
@@ -107,6 +110,7 @@ impl Alert {
             fleet,
             incident,
             former_incident,
+            explanation: None,
         }
     }
 
@@ -164,6 +168,7 @@ impl Alert {
         let texts = [&self.labels, &self.group, &self.annotations].into_iter().flatten();
         OTHER_FIELDS
             + self.evidence.summary.len()
+            + self.explanation.as_ref().map_or(0, String::len)
             + texts.map(|(name, text)| name.len() + text.len()).sum::<usize>()
     }
 

@@ -202,7 +202,7 @@ fn beside(value: f64, limit: f64) -> f64 {
 
 /// A value with the seven digits or so that a person would read.
 #[expect(clippy::cast_possible_truncation, reason = "losing digits is the purpose")]
-pub(crate) fn short(value: f64) -> f32 {
+pub fn short(value: f64) -> f32 {
     value as f32
 }
 

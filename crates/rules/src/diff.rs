@@ -118,6 +118,7 @@ fn rule_settings(rule: &Rule) -> Settings {
         (side, Some(limit.to_string())),
         ("recover_at", rule.recover_at.map(|limit| limit.to_string())),
         ("by", rule.is_grouped().then(|| rule.by_names.join(", "))),
+        ("explain_by", (!rule.explain_by.is_empty()).then(|| rule.explain_by.join(", "))),
         ("sites", rule.sites.as_ref().map(|sites| sites.as_str().to_owned())),
         ("max_groups", rule.is_keyed().then(|| rule.key_limits.max_groups.to_string())),
         ("max_key_bytes", rule.is_keyed().then(|| rule.key_limits.max_key_bytes.to_string())),

@@ -16,6 +16,7 @@ pub mod audit;
 mod checkpoint;
 mod clock;
 mod daemon;
+mod explain;
 mod files;
 mod http;
 mod inbox;

@@ -6,6 +6,7 @@ use std::thread;
 use std::time::Duration;
 
 use safezone_net::link::Dialer;
+use safezone_protocol::message::lookup::Question;
 use safezone_protocol::message::{FromSite, ToSite};
 use safezone_protocol::site::{Output, Site};
 use safezone_protocol::{Caveat, CoordinatorId, Now, SealedTick};
@@ -13,6 +14,7 @@ use safezone_rules::RuleSet;
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 
+use crate::explain::Explainer;
 use crate::lock;
 use crate::log::reread;
 use crate::metrics::gauge_value;
@@ -38,6 +40,7 @@ struct Uplink {
     /// The newest rules, which may not be running yet.
     rules: Arc<RuleSet>,
     filler: Option<thread::JoinHandle<()>>,
+    explainer: Explainer,
 }
 
 /// Runs until it is dropped. `dialers` makes one for each coordinator, in their order, for an incarnation.
@@ -53,6 +56,7 @@ pub async fn run(shared: Arc<Shared>, dialers: impl Fn(u64) -> Vec<Dialer>) {
             site: Site::new(boot),
             outboxes: vec![None; links.len()],
             filler: None,
+            explainer: Explainer::new(Arc::clone(&shared)),
         };
         let mut event = None;
         while let Some(pause) = uplink.turn(event) {
@@ -145,7 +149,13 @@ impl Uplink {
                         .ask(|requests| requests.lost_through = requests.lost_through.max(lost_through));
                 }
                 if let ToSite::Lookup(lookup) = &message {
-                    outbox.take_if(|link| link.try_send(FromSite::Found(self.site.look_up(lookup))).is_err());
+                    if let (Question::Explain(question), Some(link)) = (&lookup.question, &*outbox) {
+                        self.explainer.ask(lookup.id, question.clone(), link);
+                    } else {
+                        outbox.take_if(|link| {
+                            link.try_send(FromSite::Found(self.site.look_up(lookup))).is_err()
+                        });
+                    }
                 }
                 self.site.handle_message(now, from, message);
             }

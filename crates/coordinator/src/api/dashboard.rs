@@ -42,6 +42,7 @@ const FILES: &[(&str, &str)] = files![
     "rule/chart.js",
     "rule/cut.js",
     "rule/definition.js",
+    "rule/explain.js",
     "rule/group.js",
     "rule/groups.js",
     "rule/history.js",

@@ -2,6 +2,7 @@
 
 mod admin;
 mod coverage;
+mod explain;
 mod fleet;
 mod trend;
 
@@ -9,6 +10,7 @@ pub use admin::{Applied, Confirmed, Leader, RunningConfig, Switch};
 pub use coverage::{
     Coverage, GroupReading, GroupSeries, GroupValue, Keys, RuleCoverage, WorstGroup, WorstGroups,
 };
+pub use explain::{ExplainChoices, ExplainRequest, ExplainedRow, Explanation, SiteProblem};
 pub use fleet::{
     FleetChange, FleetVersion, Input, InputState, Leave, Maintenance, RefusedSite, Site, SiteDetail, Sites,
 };

@@ -7,6 +7,7 @@ mod peers;
 mod site;
 
 pub use accept::Acceptor;
+pub use allowance::most_cost;
 pub use backlog::Waiting;
 pub use peers::{Linked, Peer, Peers};
 pub use site::{LinkId, SiteLink, SiteLinks, SiteUrls};

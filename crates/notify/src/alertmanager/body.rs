@@ -72,6 +72,7 @@ fn annotations(alert: &Alert, storms: &Storms, links: &Links) -> BTreeMap<String
     let facts = [
         // Alertmanager keeps a resolved alert until it next notifies, by when the rest of its storm may be over too.
         ("storm", storm::words_for(alert, storms).filter(|_| alert.is_firing()).cloned()),
+        ("explanation", alert.explanation.clone()),
         ("waiting", evidence.waiting.clone()),
         ("incomplete", evidence.incomplete.clone()),
         ("epoch", Some(evidence.epoch.to_string())),

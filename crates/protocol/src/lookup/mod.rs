@@ -3,6 +3,7 @@
 //! It stands beside the kernel, which never sees these messages, so an answer that is wrong, late or lost cannot change a
 //! status. The caller bounds how often it asks.
 
+mod exchange;
 mod keys;
 mod sums;
 
@@ -10,6 +11,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use safezone_rules::Rule;
 
+use self::exchange::Exchange;
+pub use self::exchange::Route;
 pub use self::keys::KeyCount;
 use self::keys::KeyTally;
 pub use self::sums::GroupReading;
@@ -58,6 +61,7 @@ pub(crate) struct Setting<'a> {
 pub(crate) struct Lookups {
     last_id: u64,
     open: BTreeMap<u64, Open>,
+    pub exchange: Exchange,
 }
 
 #[derive(Clone, Debug)]
@@ -116,6 +120,9 @@ impl Lookups {
 
     /// Takes a site's first answer to a lookup that it was asked.
     pub fn take(&mut self, site: SiteId, found: Found) {
+        if let Answer::Explain(answer) = found.answer {
+            return self.exchange.take(site, found.id, answer);
+        }
         let Some(open) = self.open.get_mut(&found.id) else { return };
         match (open.awaited.remove(&site), &mut open.tally, found.answer) {
             (true, Tally::Sums(tally), Answer::Sums(sums)) => tally.add(site, sums),
@@ -125,6 +132,7 @@ impl Lookups {
                 }
             }
             (false, ..)
+            | (true, _, Answer::Explain(_))
             | (true, Tally::Sums(_), Answer::Keys(_))
             | (true, Tally::Keys(_), Answer::Sums(_)) => {}
         }

@@ -33,6 +33,8 @@ pub enum Question {
     },
     /// Which keys each of these rules has.
     Keys(Vec<u64>),
+    /// A question of `safezone-explain`, which the daemon answers from the log, in its own time.
+    Explain(Opaque),
 }
 
 /// A site's answer to a [`Lookup`].
@@ -51,7 +53,13 @@ pub enum Answer {
     Sums(Vec<Option<SiteSums>>),
     /// For [`Question::Keys`].
     Keys(Vec<Option<KeySample>>),
+    /// For [`Question::Explain`]. It is empty from a site that has no log to answer from.
+    Explain(Opaque),
 }
+
+/// Bytes that only the daemons read, and not on the threads that carry reports.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Opaque(pub Vec<u8>);
 
 /// One group's sums at one site and one tick.
 #[derive(Clone, Debug, PartialEq, Eq)]

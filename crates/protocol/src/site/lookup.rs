@@ -19,6 +19,7 @@ impl Site {
                 Answer::Sums(ticks.iter().take(MAX_TICKS).map(sums_at).collect())
             }
             Question::Keys(rules) => Answer::Keys(rules.iter().map(|&rule| self.keys_of(rule)).collect()),
+            Question::Explain(_) => Answer::Explain(Default::default()),
         };
         Found { id: *id, answer }
     }

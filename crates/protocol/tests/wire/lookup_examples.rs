@@ -1,6 +1,6 @@
 //! Every kind of lookup and answer.
 
-use safezone_protocol::message::lookup::{Answer, Found, KeySample, Lookup, Question, SiteSums};
+use safezone_protocol::message::lookup::{Answer, Found, KeySample, Lookup, Opaque, Question, SiteSums};
 use safezone_protocol::message::{FromSite, PeerMessage, ToSite};
 use safezone_protocol::{SiteId, Tick};
 use safezone_rules::GroupKey;
@@ -13,6 +13,7 @@ pub fn to_site() -> Vec<ToSite> {
         Question::Sums { rule: u64::MAX, key: Some(GroupKey::new(["acme", "/é"])), ticks: ticks() },
         Question::Sums { rule: 7, key: None, ticks: ticks() },
         Question::Keys(vec![7, u64::MAX]),
+        Question::Explain(Opaque(vec![0, 200, 7])),
     ];
     (ID..).zip(questions).map(|(id, question)| ToSite::Lookup(Lookup { id, question })).collect()
 }
@@ -22,6 +23,7 @@ fn answers() -> impl Iterator<Item = Found> {
     let answers = [
         Answer::Sums(vec![None, Some(known), Some(SiteSums { sums: None, is_whole: false })]),
         Answer::Keys(vec![Some(KeySample { count: 3, hashes: vec![5, 1 << 20, 1 << 39] }), None]),
+        Answer::Explain(Opaque(vec![3, 255])),
     ];
     (ID..).zip(answers).map(|(id, answer)| Found { id, answer })
 }

@@ -7,7 +7,7 @@ use toml::Spanned;
 use super::Text;
 use crate::error::Mistake;
 use crate::selector::SITE_PREFIX;
-use crate::{Field, GroupBy};
+use crate::{Field, GroupBy, RuleSet};
 
 const MAX_BY: usize = 8;
 
@@ -37,16 +37,43 @@ impl Bound {
 }
 
 pub(super) fn group_by(written: &[Text], fields: &[Field]) -> Result<Vec<GroupBy>, Mistake> {
+    let by = entries("by", written, fields)?;
+    let is_unnamed = |index: usize| fields[index].default().is_some_and(|default| default.text.is_empty());
+    match written.iter().zip(&by).find(|(_, entry)| entry.field().is_some_and(is_unnamed)) {
+        Some((text, _)) => {
+            let message = format!("a group needs a name, and the `default` of `{}` is empty", text.get_ref());
+            Err(Mistake::new(&text.span(), message, r#"write one such as default = "none""#))
+        }
+        None => Ok(by),
+    }
+}
+
+/// The names in an `explain_by`, checked.
+pub(super) fn explain_by(written: &[Text], fields: &[Field]) -> Result<Vec<String>, Mistake> {
+    entries("explain_by", written, fields)?;
+    Ok(written.iter().map(|name| name.get_ref().clone()).collect())
+}
+
+impl RuleSet {
+    /// The fields and site labels that these names stand for, as in a `by`, or else what is wrong with them.
+    pub fn split_by(&self, names: &[String]) -> Result<Vec<GroupBy>, String> {
+        let written = Vec::from_iter(names.iter().map(|name| Text::new(0..0, name.clone())));
+        entries("by", &written, self.fields())
+            .map_err(|mistake| format!("{}; {}", mistake.message, mistake.help.unwrap_or_default()))
+    }
+}
+
+fn entries(setting: &str, written: &[Text], fields: &[Field]) -> Result<Vec<GroupBy>, Mistake> {
     let mut by = Vec::new();
     for text in written {
         let entry = one(text, fields)?;
         if by.contains(&entry) {
-            return Err(Mistake::new(&text.span(), "`by` names this twice", "remove one"));
+            return Err(Mistake::new(&text.span(), format!("`{setting}` names this twice"), "remove one"));
         }
         if by.len() == MAX_BY {
             return Err(Mistake::new(
                 &text.span(),
-                format!("`by` has at most {MAX_BY} names"),
+                format!("`{setting}` has at most {MAX_BY} names"),
                 "remove some",
             ));
         }
@@ -71,10 +98,6 @@ fn one(text: &Text, fields: &[Field]) -> Result<GroupBy, Mistake> {
             Err(Mistake::new(&text.span(), "the label has no name", r#"write "site.region""#))
         }
         (Some(label), None) => Ok(GroupBy::SiteLabel(label.to_owned())),
-        (None, Some(index)) if fields[index].default().is_some_and(|default| default.text.is_empty()) => {
-            let message = format!("a group needs a name, and the `default` of `{name}` is empty");
-            Err(Mistake::new(&text.span(), message, r#"write one such as default = "none""#))
-        }
         (None, Some(index)) => Ok(GroupBy::Field(index)),
         (None, None) => {
             let mut mistake = Mistake::unknown(&text.span(), "field", name, names());

@@ -8,7 +8,7 @@ use serde::Deserialize;
 use toml::Spanned;
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::groups::{MAX_GROUPS, MAX_KEY_BYTES, group_by};
+use super::groups::{MAX_GROUPS, MAX_KEY_BYTES, explain_by, group_by};
 use super::{Text, duration_ms, limits, window_ticks};
 use crate::compile::{Compiled, Compiler, Dialect};
 use crate::duration::TICK_MS;
@@ -43,6 +43,11 @@ pub(super) struct RuleEntry {
     recover_at: Option<Spanned<f64>>,
     #[serde(default)]
     pub by: Vec<Text>,
+    // Off by default. With it a page names the rows that did most, a second or two after it opens. It is off because only
+    // the operator knows which fields matter, and their values then leave the sites. Set it on any rule that pages. See
+    // journal/explain.md.
+    #[serde(default)]
+    explain_by: Vec<Text>,
     sites: Option<Text>,
     max_groups: Option<Spanned<i64>>,
     max_key_bytes: Option<Spanned<i64>>,
@@ -143,6 +148,7 @@ impl<'a> Rules<'a> {
             condition,
             by,
             by_names: entry.by.iter().map(|name| name.get_ref().clone()).collect(),
+            explain_by: explain_by(&entry.explain_by, self.fields)?,
             sites: sites.transpose()?,
             window_ticks,
             windows,

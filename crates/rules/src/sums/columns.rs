@@ -151,26 +151,39 @@ impl<L: Lane> Columns<L> {
 
     /// Visits each record that passes a tally, by its place in the chunk, with the tally's sum that it adds to and how much.
     #[inline]
-    pub fn tally(&self, tally: Tally, weights: Option<&[u32]>, mut add: impl FnMut(usize, usize, i128)) {
+    pub fn tally(&self, tally: Tally, weights: Option<&[u32]>, add: impl FnMut(usize, usize, i128)) {
+        self.tally_among(Mask(u64::MAX), tally, weights, add);
+    }
+
+    /// The same for some of the chunk's records.
+    #[inline]
+    pub fn tally_among(
+        &self,
+        among: Mask,
+        tally: Tally,
+        weights: Option<&[u32]>,
+        mut add: impl FnMut(usize, usize, i128),
+    ) {
         match weights {
-            None => self.tally_once(tally, add),
+            None => self.tally_once(among, tally, add),
             Some(weights) => {
-                self.tally_once(tally, |at, bin, term| add(at, bin, term * i128::from(weights[at])))
+                self.tally_once(among, tally, |at, bin, term| add(at, bin, term * i128::from(weights[at])))
             }
         }
     }
 
     #[inline]
-    fn tally_once(&self, tally: Tally, mut add: impl FnMut(usize, usize, i128)) {
+    fn tally_once(&self, among: Mask, tally: Tally, mut add: impl FnMut(usize, usize, i128)) {
+        let passing = |test| Mask(self.mask(test).0 & among.0);
         match tally {
-            Tally::Count(test) => self.mask(test).for_each_index(|at| add(at, 0, 1)),
+            Tally::Count(test) => passing(test).for_each_index(|at| add(at, 0, 1)),
             Tally::Total(test, term) => {
                 let values = self.values(term);
-                self.mask(test).for_each_index(|at| add(at, 0, values[at].as_term()));
+                passing(test).for_each_index(|at| add(at, 0, values[at].as_term()));
             }
             Tally::Histogram(test, term, bins) => {
                 let values = self.values(term);
-                self.mask(test).for_each_index(|at| add(at, values[at].as_bin().min(bins - 1), 1));
+                passing(test).for_each_index(|at| add(at, values[at].as_bin().min(bins - 1), 1));
             }
         }
     }

@@ -14,6 +14,7 @@ mod meaning;
 mod merged;
 mod recipe;
 mod requirement;
+mod split;
 
 pub(crate) use self::graph::Graph;
 use self::graph::key_of;
@@ -25,6 +26,7 @@ pub(crate) use self::merged::MergedRecipe;
 pub(crate) use self::recipe::Recipe;
 pub use self::requirement::Lacking;
 pub(crate) use self::requirement::Requirement;
+pub use self::split::{Split, SplitRows};
 pub use crate::pattern::{Pattern, WholeRegex};
 
 /// One walk over a batch, which yields one sum, or one for each bin.

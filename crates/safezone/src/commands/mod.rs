@@ -6,6 +6,7 @@ mod certs;
 mod completions;
 mod coordinator;
 mod demo;
+mod explain;
 mod local;
 mod rules;
 mod scrape;
@@ -27,6 +28,7 @@ safezone_cli::commands! {
 
     // Operate it.
     Status => status,
+    Explain => explain,
     Watch => watch,
     Rules => rules,
     Sites => sites,

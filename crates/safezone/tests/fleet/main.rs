@@ -11,6 +11,7 @@ mod clocks;
 mod commands;
 mod dashboard;
 mod demo;
+mod explain;
 mod failover;
 mod gaps;
 mod harness;

@@ -33,22 +33,44 @@ pub fn pack(batch: &Batch) -> Vec<u8> {
 }
 
 /// Reads what [`pack`] wrote into `batch`, whose columns are reused.
-pub fn unpack(mut bytes: &[u8], records: usize, fields: &[Field], batch: &mut Batch) -> Option<()> {
+pub fn unpack(bytes: &[u8], records: usize, fields: &[Field], batch: &mut Batch) -> Option<()> {
+    unpack_some(bytes, records, fields, |_| true, batch)
+}
+
+/// The same for the fields that are wanted, by index. The others' columns and dictionaries are left empty.
+pub fn unpack_some(
+    mut bytes: &[u8],
+    records: usize,
+    fields: &[Field],
+    is_wanted: impl Fn(usize) -> bool,
+    batch: &mut Batch,
+) -> Option<()> {
     batch.records = records;
     batch.columns.resize_with(fields.len(), Vec::new);
-    for column in &mut batch.columns {
+    for (field, column) in batch.columns.iter_mut().enumerate() {
         column.clear();
-        while column.len() < records {
-            unpack_block(&mut bytes, BLOCK_VALUES.min(records - column.len()), column)?;
+        let is_wanted = is_wanted(field);
+        for start in (0..records).step_by(BLOCK_VALUES) {
+            unpack_block(&mut bytes, BLOCK_VALUES.min(records - start), is_wanted.then_some(column))?;
         }
     }
     unpack_weights(&mut bytes, batch)?;
     batch.dictionaries.resize_with(fields.len(), Dictionary::default);
     batch.dictionaries.iter_mut().for_each(Dictionary::clear);
+    // Dictionaries come in the order of their fields.
+    let last_string =
+        (0..fields.len()).rfind(|&field| fields[field].kind == FieldKind::String && is_wanted(field));
     while !bytes.is_empty() {
-        let dictionary = batch.dictionaries.get_mut(usize::try_from(varint::take(&mut bytes)?).ok()?)?;
+        let field = usize::try_from(varint::take(&mut bytes)?).ok()?;
+        let (dictionary, is_wanted) = (batch.dictionaries.get_mut(field)?, is_wanted(field));
+        if Some(field) > last_string {
+            break;
+        }
         for _ in 0..varint::take(&mut bytes)? {
-            dictionary.push(str::from_utf8(varint::take_bytes(&mut bytes)?).ok()?);
+            let text = varint::take_bytes(&mut bytes)?;
+            if is_wanted {
+                dictionary.push(str::from_utf8(text).ok()?);
+            }
         }
     }
     let fits = |(index, field): (usize, &Field)| {
@@ -128,11 +150,13 @@ fn pack_block(block: &[i64], out: &mut Vec<u8>) {
     out.extend_from_slice(&word.to_le_bytes()[..used.div_ceil(8) as usize]);
 }
 
-fn unpack_block(bytes: &mut &[u8], values: usize, column: &mut Vec<i64>) -> Option<()> {
+/// Without a column, it skips the block.
+fn unpack_block(bytes: &mut &[u8], values: usize, column: Option<&mut Vec<i64>>) -> Option<()> {
     let min = i64::try_from(varint::take_signed(bytes)?).ok()?;
     let flags = *bytes.split_off_first()?;
     let width = Some(u32::from(flags & !HAS_ABSENT)).filter(|&width| width <= u64::BITS)?;
     let packed = bytes.split_off(..(values * width as usize).div_ceil(8))?;
+    let Some(column) = column else { return Some(()) };
 
     // With padding, every value can be read with one load.
     let mut padded = [0; BLOCK_VALUES * 8 + 16];

@@ -59,6 +59,11 @@ impl Catalog {
         self.segments.iter().map(|segment| segment.bytes).sum()
     }
 
+    /// The segments that may hold batches of these ticks.
+    pub fn segments_of(&self, ticks: &Range<Tick>) -> impl DoubleEndedIterator<Item = &Segment> {
+        self.segments.iter().filter(|it| it.last.tick >= ticks.start && it.first.tick < ticks.end)
+    }
+
     /// Whether batches are missing between two segments, and may have been of these ticks.
     pub fn has_hole_in(&self, ticks: &Range<Tick>) -> bool {
         let mut before = self.removed.unwrap_or_default();

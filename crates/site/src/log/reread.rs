@@ -1,4 +1,4 @@
-//! Sums worked out again from the logged records, for new rules and for audits.
+//! Reads the logged records again, for new rules, audits and explanations.
 
 use std::io;
 use std::ops::Range;
@@ -13,6 +13,20 @@ use super::translate::Translation;
 use super::{Catalog, Segment, columns};
 use crate::window::{Fill, Pane, UnseenGaps};
 
+/// What is done with the logged batches.
+pub trait Visitor {
+    /// Whether it looks at a field. The columns of the others may be left empty.
+    fn needs(&self, _field: usize) -> bool {
+        true
+    }
+
+    /// Takes a batch.
+    fn batch(&mut self, tick: Tick, batch: &Batch);
+
+    /// These batches, all of one tick, have been given. Another segment may have more of that tick.
+    fn end_of_tick(&mut self, _tick: Tick, _span: Span) {}
+}
+
 /// Sums the batches of `ticks` for `rules`, and hands each tick's pane to `sink`, perhaps in parts.
 pub fn reread(
     catalog: &Catalog,
@@ -20,21 +34,63 @@ pub fn reread(
     ticks: Range<Tick>,
     sink: impl FnMut(Tick, Span, &Pane),
 ) -> anyhow::Result<UnseenGaps> {
+    let is_read = |field| rules.rules().iter().any(|rule| rule.fields.contains(&field));
+    let mut summer = Summer { rules, pane: None, sink };
+    let mut gaps = UnseenGaps::default();
+    if let Some(removed) = catalog.removed {
+        gaps.note(Caveat::ShortLog, removed.tick);
+    }
+    gaps.merge(visit(catalog.segments_of(&ticks), rules, is_read, ticks.clone(), &mut summer)?);
+    Ok(gaps)
+}
+
+struct Summer<'a, Sink> {
+    rules: &'a RuleSet,
+    pane: Option<Pane>,
+    sink: Sink,
+}
+
+impl<Sink> Summer<'_, Sink> {
+    fn take_pane(&mut self) -> Pane {
+        self.pane.take().unwrap_or_else(|| Pane::from(vec![0; self.rules.pane_keys().len()]))
+    }
+}
+
+impl<Sink: FnMut(Tick, Span, &Pane)> Visitor for Summer<'_, Sink> {
+    fn batch(&mut self, _: Tick, batch: &Batch) {
+        let mut pane = self.take_pane();
+        pane.add(&Pane::of(self.rules, batch));
+        self.pane = Some(pane);
+    }
+
+    fn end_of_tick(&mut self, tick: Tick, span: Span) {
+        let pane = self.take_pane();
+        (self.sink)(tick, span, &pane);
+    }
+}
+
+/// Gives `visitor` the batches of `ticks` in these segments, with the columns of `rules`.
+///
+/// It is a gap if a batch lacks a field that `is_read`.
+pub fn visit<'a>(
+    segments: impl Iterator<Item = &'a Segment>,
+    rules: &Arc<RuleSet>,
+    is_read: impl Fn(usize) -> bool,
+    ticks: Range<Tick>,
+    visitor: &mut impl Visitor,
+) -> anyhow::Result<UnseenGaps> {
     let mut reader = Reader {
         rules,
+        is_read: (0..rules.fields().len()).map(is_read).collect(),
         logged_rules: Arc::clone(rules),
-        ticks: ticks.clone(),
-        sink,
+        ticks,
+        visitor,
         gaps: UnseenGaps::default(),
         logged: Batch::default(),
         translated: Batch::default(),
     };
-    if let Some(removed) = catalog.removed {
-        reader.gaps.note(Caveat::ShortLog, removed.tick);
-    }
     let mut buffer = Vec::new();
-    for segment in catalog.segments.iter().filter(|s| s.last.tick >= ticks.start && s.first.tick < ticks.end)
-    {
+    for segment in segments {
         match segment.read(&mut buffer) {
             Ok(_) => reader.read(segment, &Contents::parse(&buffer))?,
             // It has grown old since the catalog was copied.
@@ -64,29 +120,30 @@ fn build(catalog: &Catalog, mut fill: Fill) -> anyhow::Result<Fill> {
     Ok(fill)
 }
 
-struct Reader<'a, Sink> {
+struct Reader<'a, V> {
     rules: &'a Arc<RuleSet>,
+    is_read: Vec<bool>,
     logged_rules: Arc<RuleSet>,
     ticks: Range<Tick>,
-    sink: Sink,
+    visitor: &'a mut V,
     gaps: UnseenGaps,
     logged: Batch,
     translated: Batch,
 }
 
-impl<Sink: FnMut(Tick, Span, &Pane)> Reader<'_, Sink> {
+impl<V: Visitor> Reader<'_, V> {
     fn read(&mut self, segment: &Segment, contents: &Contents<'_>) -> anyhow::Result<()> {
         if let Some(header) = contents.header {
             self.logged_rules = segment.rules(header, &self.logged_rules)?;
         }
-        let translation = Translation::new(&self.logged_rules, self.rules);
+        let is_changed = self.logged_rules.fields() != self.rules.fields();
+        let translation = is_changed.then(|| Translation::new(&self.logged_rules, self.rules));
         let mut next = segment.first.position;
         for groups in contents.groups.chunk_by(|a, b| a.tick == b.tick) {
             let (tick, first) = (groups[0].tick, groups[0].first);
-            let mut pane = Pane::from(vec![0; self.rules.pane_keys().len()]);
             for group in groups {
                 let unreadable =
-                    self.ticks.contains(&tick) && self.add(group, &translation, &mut pane).is_none();
+                    self.ticks.contains(&tick) && self.add(group, translation.as_ref()).is_none();
                 if unreadable || group.first != next {
                     self.note_damage(segment, tick);
                 }
@@ -95,7 +152,7 @@ impl<Sink: FnMut(Tick, Span, &Pane)> Reader<'_, Sink> {
             if tick >= self.ticks.end {
                 return Ok(());
             } else if tick >= self.ticks.start {
-                (self.sink)(tick, Span { first, last: next - 1 }, &pane);
+                self.visitor.end_of_tick(tick, Span { first, last: next - 1 });
             }
         }
         if next <= segment.last.position {
@@ -104,16 +161,27 @@ impl<Sink: FnMut(Tick, Span, &Pane)> Reader<'_, Sink> {
         Ok(())
     }
 
-    fn add(&mut self, group: &BatchGroup<'_>, translation: &Translation, pane: &mut Pane) -> Option<()> {
+    fn add(&mut self, group: &BatchGroup<'_>, translation: Option<&Translation>) -> Option<()> {
         for batch in &group.batches {
-            let fields = self.logged_rules.fields();
-            columns::unpack(batch.columns, batch.accepted as usize, fields, &mut self.logged)?;
+            let (fields, records) = (self.logged_rules.fields(), batch.accepted as usize);
+            let Some(translation) = translation else {
+                columns::unpack_some(
+                    batch.columns,
+                    records,
+                    fields,
+                    |field| self.visitor.needs(field),
+                    &mut self.logged,
+                )?;
+                self.visitor.batch(group.tick, &self.logged);
+                continue;
+            };
+            columns::unpack(batch.columns, records, fields, &mut self.logged)?;
             translation.apply(&self.logged, &mut self.translated, |field| {
-                if self.rules.rules().iter().any(|rule| rule.fields.contains(&field)) {
+                if self.is_read[field] {
                     self.gaps.note(Caveat::LacksField(self.rules.fields()[field].name.clone()), group.tick);
                 }
             });
-            pane.add(&Pane::of(self.rules, &self.translated));
+            self.visitor.batch(group.tick, &self.translated);
         }
         Some(())
     }

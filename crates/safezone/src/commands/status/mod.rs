@@ -14,6 +14,8 @@ use crate::print;
 
 mod one_group;
 
+pub use one_group::parse_label;
+
 /// How many groups are shown under each rule, unless one rule is asked for.
 const GROUPS_SHOWN: usize = 10;
 

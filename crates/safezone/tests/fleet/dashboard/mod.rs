@@ -3,6 +3,7 @@
 mod any_customer;
 mod browser;
 mod coverage;
+mod explain;
 mod full_size;
 mod incidents;
 mod storm;

@@ -1,0 +1,92 @@
+// Why the value is what it is: the window, split by the fields that on-call picks. The sites are asked only at a click.
+
+import { html, useEffect, useRef, useState } from "../vendor/preact-htm.js";
+import { post, useAnswer } from "../api.js";
+import { clock, count, duration, endOfTickMs, number, plain, printable, TICK_MS } from "../format.js";
+import { Absent, Card, Command, Notice, SiteNames, joined } from "../parts.js";
+import { useKept } from "../routes.js";
+import { rulePath } from "../rules.js";
+
+/** As long as the leader may take. */
+const PATIENCE_MS = 25_000;
+const NAMED_PROBLEMS = 5;
+
+/** @param {string} word */
+const quoted = (word) => (/^[\w.,:=/-]+$/.test(word) ? word : `'${word.replaceAll("'", "'\\''")}'`);
+
+export function ExplainCard({ rule, group }) {
+  const path = `${rulePath(rule.name)}/explain`;
+  const choices = useAnswer(path);
+  const [picked, setPicked] = useKept("explainBy", null);
+  const [state, setState] = useState({});
+  const latest = useRef();
+  useEffect(() => () => (latest.current = null), []);
+  if (!choices.data) return html`<${Card} title="Why"><${Absent} problem=${choices.problem} /><//>`;
+
+  const names = choices.data.names.filter((name) => !(name in (group ?? {})));
+  const by = (picked ?? choices.data.explain_by).filter((name) => names.includes(name));
+  const toggle = (name) => setPicked(by.includes(name) ? by.filter((it) => it !== name) : [...by, name]);
+  const ask = async (event) => {
+    event.preventDefault();
+    const asking = (latest.current = post(path, { group, by }, PATIENCE_MS));
+    setState({ isAsking: true });
+    const outcome = await asking.then(
+      (data) => ({ data }),
+      (error) => ({ problem: error.message }),
+    );
+    if (latest.current === asking) setState(outcome);
+  };
+  const choice = (name) => html`
+    <label><input type="checkbox" value=${name} checked=${by.includes(name)} onChange=${() => toggle(name)} />${name}</label>
+  `;
+  return html`
+    <${Card} title="Why">
+      <form class="split" onSubmit=${ask}>
+        <fieldset><legend>Split the window by</legend>${names.map(choice)}</fieldset>
+        <button disabled=${by.length === 0 || state.isAsking}>${state.isAsking ? "Asking the sites…" : "Ask the sites"}</button>
+      </form>
+      ${state.problem && html`<${Absent} problem=${state.problem} />`}
+      ${state.data && html`<${Explanation} answer=${state.data} rule=${rule} />`}
+    <//>
+  `;
+}
+
+function Explanation({ answer, rule }) {
+  const { rows, by, tick, missing_sites: missing, excluded_sites: excluded, cut_short_at_tick: first } = answer;
+  const value = (it) => (it === null ? "—" : number(it, rule.limit));
+  const cell = (values) => (name) =>
+    html`<span><small>${name}</small> <bdi>${values[name] === null ? html`<i>none</i>` : printable(values[name])}</bdi></span>`;
+  const row = ({ values, records, value: own, value_without: without, pushes_across: pushes }) => html`
+    <tr>
+      <th scope="row">${joined(by.map(cell(values)), " ")}</th>
+      <td>${plain(records)}</td>
+      <td>${pushes ? html`<b class="across">${value(own)}</b>` : value(own)}</td>
+      <td>${value(without)}</td>
+    </tr>
+  `;
+  const problem = ({ site, detail }) => html`<p>${site}: ${detail}.</p>`;
+  const words = ["explain", rule.name, ...Object.entries(answer.group).map((it) => it.join("=")), "--by", by.join(",")];
+  return html`
+    ${
+      missing.length + answer.problems.length > 0 &&
+      html`
+      <${Notice} look="UNCERTAIN" title="Some records are left out">
+        ${missing.length > 0 && html`<p>No answer from <${SiteNames} names=${missing} />.</p>`}
+        ${answer.problems.slice(0, NAMED_PROBLEMS).map(problem)}
+      <//>
+    `
+    }
+    <table class="explained">
+      <thead><tr><th></th><th>Records</th><th>Value</th><th>Without them</th></tr></thead>
+      <tbody>${rows.map(row)}</tbody>
+      <tfoot><tr><th scope="row">All</th><td>${plain(answer.records)}</td><td>${value(answer.value)}</td><td></td></tr></tfoot>
+    </table>
+    <p class="note">
+      At ${clock(endOfTickMs(tick))}, from ${count(answer.sites, "site")}. The rows that do most to take the value across come first.
+      ${first !== null && ` Only the last ${duration((tick + 1 - first) * TICK_MS)} count, as the logs do not reach over the window.`}
+      ${!answer.proved && ` Each row is exact, but ${answer.proved_rows} of them are proved to be the top ones, and no more.`}
+      ${excluded.length > 0 && html` Away for maintenance: <${SiteNames} names=${excluded} />.`}
+    </p>
+    <p class="note"><${Command} words=${words.map(quoted).join(" ")} /></p>
+  `;
+}
