@@ -20,6 +20,7 @@ mod membership;
 mod memory;
 mod metrics;
 mod options;
+mod outage_watch;
 mod outages;
 mod page_source;
 mod refused_sites;

@@ -3,19 +3,11 @@
 //! The history cannot show them: nobody was there to write a change, and the next leader may restate the same status.
 //! So each replica notes when it holds a read lease, and the leader keeps what they all know in the store.
 
-use std::time::Duration;
-
-use safezone_net::now;
 use safezone_protocol::timing::PROMISE_MS;
 use tokio::sync::watch;
-use tokio::time::sleep;
 
 use crate::json::Outage;
-use crate::replica::Replica;
 
-const NOTE: &str = "watched";
-const SAMPLE_EVERY: Duration = Duration::from_millis(100);
-const SHARE_EVERY: Duration = Duration::from_secs(2);
 const OUTAGES_MAX: usize = 100;
 
 /// The spans of Unix time with a read lease, oldest first. They are over 3 s apart, as a shorter gap can hide no alert.
@@ -31,33 +23,11 @@ impl Outages {
         self.0.borrow().windows(2).map(between).filter(|outage| outage.to_unix_ms <= now_ms).collect()
     }
 
-    /// Runs for ever.
-    pub async fn run(self, replica: Replica) {
-        tokio::join!(self.keep_sampling(&replica), self.keep_sharing(&replica));
+    pub fn spans(&self) -> Vec<(u64, u64)> {
+        self.0.borrow().clone()
     }
 
-    async fn keep_sampling(&self, replica: &Replica) {
-        loop {
-            self.add(replica.read_local(|_| now().unix_ms).map(|ms| (ms, ms)));
-            sleep(SAMPLE_EVERY).await;
-        }
-    }
-
-    async fn keep_sharing(&self, replica: &Replica) {
-        loop {
-            let note = replica.store.note(NOTE).await.unwrap_or_default();
-            self.add(postcard::from_bytes::<Vec<_>>(&note).unwrap_or_default());
-            let term =
-                replica.read_local(|leased| (leased.view.leader == replica.id).then_some(leased.view.term));
-            if let Some(term) = term.flatten() {
-                let note = postcard::to_stdvec(&*self.0.borrow()).expect("spans are plain data");
-                replica.store.set_note(term, NOTE, note).await;
-            }
-            sleep(SHARE_EVERY).await;
-        }
-    }
-
-    fn add(&self, more: impl IntoIterator<Item = (u64, u64)>) {
+    pub fn add(&self, more: impl IntoIterator<Item = (u64, u64)>) {
         self.0.send_modify(|spans| {
             spans.extend(more);
             spans.sort_unstable();

@@ -6,6 +6,7 @@ pub mod authority;
 mod client;
 pub mod http;
 pub mod link;
+mod outgoing;
 mod process;
 mod security;
 mod socket;

@@ -3,7 +3,7 @@
 use reqwest::Url;
 use serde::{Deserialize, Serialize};
 
-use crate::webhook::fingerprint;
+use crate::fingerprint::fingerprint;
 
 /// Where an outbox's pages go. It holds only digests, since it is stored.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

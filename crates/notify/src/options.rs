@@ -6,8 +6,9 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use reqwest::{Certificate, Url, redirect};
 
+use crate::fingerprint::fingerprint;
 use crate::links::Links;
-use crate::webhook::{Secret, fingerprint};
+use crate::webhook::Secret;
 
 /// Where pages go. Every coordinator must be given the same.
 #[derive(Clone, Debug, clap::Args)]

@@ -13,7 +13,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::Source;
 use crate::destination::{Access, Destination};
-use crate::saving::read;
+use crate::notes::read;
 
 /// The leader asks once its requests have not got through for this long.
 const SUSPECT_MS: u64 = 200;

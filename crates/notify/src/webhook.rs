@@ -9,17 +9,18 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use base64::Engine;
-use base64::prelude::{BASE64_STANDARD, BASE64_URL_SAFE_NO_PAD};
+use base64::prelude::BASE64_STANDARD;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use reqwest::header::{HeaderMap, HeaderValue};
-use ring::{digest, hmac};
+use ring::hmac;
 use safezone_net::now;
 use serde_json::{Value, json};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::destination::Destination;
+use crate::fingerprint::fingerprint;
 use crate::links::Links;
 use crate::paging::Outcome;
 use crate::patience::{Patience, TIMEOUT};
@@ -167,11 +168,6 @@ fn body_of(Page { alert, epoch, .. }: &Page, links: &Links, storms: &Storms) -> 
 
 fn lock(patience: &Mutex<Patience>) -> MutexGuard<'_, Patience> {
     patience.lock().unwrap_or_else(PoisonError::into_inner)
-}
-
-/// A short name for a text, the same on every coordinator, that does not give the text away.
-pub(crate) fn fingerprint(text: &str) -> String {
-    BASE64_URL_SAFE_NO_PAD.encode(&digest::digest(&digest::SHA256, text.as_bytes()).as_ref()[..15])
 }
 
 #[cfg(test)]

@@ -9,7 +9,7 @@ use axum::extract::Request;
 use hyper::body::{Frame, SizeHint};
 use tokio::time::{Instant, Sleep, sleep_until};
 
-use super::IDLE_TIMEOUT;
+use crate::outgoing::IDLE_TIMEOUT;
 
 /// Each byte buys this much more time, so a sender must keep up 8 kB a second. If any byte renewed the whole timeout,
 /// a few thousand connections could be held for ever at no cost.

@@ -10,7 +10,6 @@ mod unread;
 pub use error::ApiError;
 pub(crate) use error::ErrorBody;
 pub use operations::{fixed_json, operations};
-pub(crate) use server::IDLE_TIMEOUT;
 pub use server::Server;
 pub use unread::{Holds, Kept, Unread};
 

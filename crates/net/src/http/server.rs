@@ -19,6 +19,7 @@ use super::error::Withheld;
 use super::origin;
 use super::unread::{self, ANSWERS_BYTES, Unread};
 use crate::Security;
+use crate::outgoing::IDLE_TIMEOUT;
 use crate::socket::{self, Accepted, Port};
 
 const MAX_CONNECTIONS: usize = 4096;
@@ -27,9 +28,6 @@ const MAX_CONNECTIONS: usize = 4096;
 const BUFFER_BYTES: usize = 64 << 10;
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
-
-/// How long a client may take to send a request's head, to send more of its body, or to read more of an answer.
-pub(crate) const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// How long requests may run on after shutdown begins. Event streams never end by themselves.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(1);

@@ -57,7 +57,7 @@ impl NodeClient {
 }
 
 fn build(trust: Option<&Arc<Trust>>, settings: Settings) -> reqwest::Result<Client> {
-    let builder = settings(crate::client::builder());
+    let builder = settings(crate::outgoing::builder());
     let Some(trust) = trust else { return builder.build() };
     let tls = client_builder().dangerous().with_custom_certificate_verifier(trust.clone());
     let mut tls = tls.with_client_cert_resolver(trust.clone());

@@ -6,7 +6,7 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use serde_json::{Value, json};
 
-use super::listing::Held;
+use super::listing::{Held, watchdog_labels};
 use crate::evidence::short;
 use crate::labels::{FLEET, INCIDENT, Labels};
 use crate::links::Links;
@@ -16,10 +16,6 @@ use crate::{Alert, CategoryShare, OwnValue};
 
 /// Far shorter than an alert's lifetime, so that on-call hears of our death before it can look like a recovery.
 const WATCHDOG_LIFETIME_MS: u64 = 30_000;
-
-pub(super) fn watchdog_labels(fleet: &str) -> Labels {
-    [("alertname".into(), "SafezoneWatchdog".into()), (FLEET.into(), fleet.into())].into()
-}
 
 /// An alert's labels in Alertmanager.
 fn labels_of(alert: &Alert) -> Labels {

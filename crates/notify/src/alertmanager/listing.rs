@@ -6,9 +6,8 @@ use std::time::UNIX_EPOCH;
 use safezone_protocol::store::Stored;
 use serde::Deserialize;
 
-use super::body::watchdog_labels;
 use crate::PagingState;
-use crate::labels::Labels;
+use crate::labels::{FLEET, Labels};
 use crate::paging::{ALERT_LIFETIME_MS, Fate};
 
 /// How far Alertmanager's clock may be behind ours, for an alert that the store has forgotten to resolve there.
@@ -102,4 +101,8 @@ impl Comparison {
     pub fn dropped(&self, paging: &mut PagingState) -> usize {
         if self.has_watchdog { paging.feed().replica(self.replica).unlisted(self.asked_ms) } else { 0 }
     }
+}
+
+pub(super) fn watchdog_labels(fleet: &str) -> Labels {
+    [("alertname".into(), "SafezoneWatchdog".into()), (FLEET.into(), fleet.into())].into()
 }

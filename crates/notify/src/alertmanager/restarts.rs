@@ -12,7 +12,7 @@ use tokio::time::{Instant, sleep, timeout};
 use super::{ASK_EVERY, Informer, RETRY, TIMEOUT};
 use crate::Source;
 use crate::destination::Destination;
-use crate::saving::read;
+use crate::notes::read;
 
 /// Time for other fleets, which repeat their alerts every second, to tell a restarted Alertmanager what fires. A group that
 /// got a resolution first would be notified as resolved, although another of its alerts goes on.
@@ -35,7 +35,7 @@ enum Mending {
 
 impl<S: Source> Informer<'_, S> {
     pub(super) async fn keep_watching_for_restarts(&self) {
-        let name = format!("repeated/{}", crate::webhook::fingerprint(&self.to.name));
+        let name = format!("repeated/{}", crate::fingerprint::fingerprint(&self.to.name));
         let note = timeout(RETRY, read::<Option<Repeated>>(&**self.session.source, &name)).await;
         let (note, mut known, mut mending) = (note.unwrap_or_default(), None, Mending::Done);
         loop {

@@ -4,26 +4,13 @@
 //! the head of the checkpoint, and pages for them. Meanwhile it takes over the crowded rules in just the same way on another
 //! thread, and then joins the two. Until then it saves no checkpoint, and its other notes say of those rules what they did.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use safezone_protocol::{Reason, SiteId};
 
-use super::saved::Saved;
+use super::saved::{Saved, largest};
 use super::{Bounds, Notes, PagingState, Takeover};
 use crate::News;
-
-/// The rules to leave out, largest first, so that the sizes of the rest add up to at most `room`.
-pub(super) fn largest<'a>(sizes: impl Iterator<Item = (&'a str, usize)>, room: usize) -> BTreeSet<String> {
-    let mut by_rule = BTreeMap::<_, usize>::new();
-    sizes.for_each(|(rule, size)| *by_rule.entry(rule).or_default() += size);
-    let (mut by_size, mut total) = (Vec::from_iter(by_rule), 0);
-    by_size.sort_by_key(|(_, size)| *size);
-    let fits = |(_, size): &(&str, usize)| {
-        total += size;
-        total <= room
-    };
-    by_size.into_iter().skip_while(fits).map(|(rule, _)| rule.to_owned()).collect()
-}
 
 /// What it takes to take over the crowded rules.
 pub(crate) struct Crowded {

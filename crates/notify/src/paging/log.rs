@@ -13,9 +13,10 @@ use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
 
 use super::outbox::URGENT_MAX;
-use super::tickets::SavedWait;
 use super::{Bounds, Page};
 use crate::Alert;
+use crate::labels::Labels;
+use crate::troubles::Cause;
 
 /// For each alert and page in a checkpoint, how long the next one waits: while pages are waiting for it, while the recent
 /// note is large, and at most. That keeps what is written in a second from growing with the storm.
@@ -235,3 +236,7 @@ impl Log {
         self.recent = recent;
     }
 }
+
+/// A ticket's labels, since when it has been called for, and by which cause.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(super) struct SavedWait(pub Labels, pub u64, #[serde(default)] pub Cause);

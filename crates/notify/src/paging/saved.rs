@@ -8,12 +8,12 @@ use serde::{Deserialize, Serialize};
 
 use super::adoption::Adoptions;
 use super::book::Book;
-use super::crowded::largest;
 use super::feed::{Feed, Heard};
 use super::forgotten::Blanks;
+use super::log::SavedWait;
 use super::log::{Checkpoint, Entry, Log, Recent};
 use super::outbox::{Outbox, Progress, SavedOutbox};
-use super::tickets::{SavedWait, Tickets};
+use super::tickets::Tickets;
 use super::{Bounds, PagingState};
 use crate::addresses::Address;
 use crate::{Alert, News};
@@ -335,4 +335,17 @@ impl PagingState {
     pub(crate) fn recent_saved(&mut self, recent: Recent) {
         self.book.log.recent_saved(recent);
     }
+}
+
+/// The rules to leave out, largest first, so that the sizes of the rest add up to at most `room`.
+pub(super) fn largest<'a>(sizes: impl Iterator<Item = (&'a str, usize)>, room: usize) -> BTreeSet<String> {
+    let mut by_rule = BTreeMap::<_, usize>::new();
+    sizes.for_each(|(rule, size)| *by_rule.entry(rule).or_default() += size);
+    let (mut by_size, mut total) = (Vec::from_iter(by_rule), 0);
+    by_size.sort_by_key(|(_, size)| *size);
+    let fits = |(_, size): &(&str, usize)| {
+        total += size;
+        total <= room
+    };
+    by_size.into_iter().skip_while(fits).map(|(rule, _)| rule.to_owned()).collect()
 }

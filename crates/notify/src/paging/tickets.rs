@@ -3,16 +3,11 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use serde::{Deserialize, Serialize};
-
 use super::book::Book;
+use super::log::SavedWait;
 use crate::labels::{Labels, subject_of_ticket};
 use crate::troubles::{Cause, HEARING_MS, Trouble, Troubles};
 use crate::{Alert, Evidence};
-
-/// A ticket's labels, since when it has been called for, and by which cause.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub(super) struct SavedWait(Labels, pub u64, #[serde(default)] Cause);
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Tickets {
