@@ -132,6 +132,14 @@ pub struct PagedIntegers {
     pages: Vec<Arc<Integers>>,
 }
 
+impl PartialEq for PagedIntegers {
+    fn eq(&self, other: &Self) -> bool {
+        let mut is_equal = true;
+        self.differences(other, |_| is_equal = false);
+        is_equal
+    }
+}
+
 impl PagedIntegers {
     /// The value at an index.
     #[inline]

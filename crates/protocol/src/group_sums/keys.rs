@@ -98,7 +98,14 @@ impl GroupKeys {
         self.set_dictionary(dictionary);
     }
 
-    /// Visits each slot that has one key here and another there, and perhaps some that have a key only in one of the two.
+    /// Whether each slot has the same key as in another.
+    pub fn is_like(&self, other: &Self) -> bool {
+        let mut is_like = true;
+        self.differences(other, |_| is_like = false);
+        is_like
+    }
+
+    /// Visits each slot that has one key here, and another or none there, or the other way round.
     pub(super) fn differences(&self, other: &Self, mut visit: impl FnMut(usize)) {
         let mut compare = |slot| {
             if self.key(slot) != other.key(slot) {

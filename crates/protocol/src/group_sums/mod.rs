@@ -4,16 +4,20 @@
 //! those, and two tables are compared by looking only at the pages that they do not share.
 
 mod dictionary;
+mod filter;
 mod integers;
 mod keys;
 #[cfg(test)]
 mod tests;
+
+use std::sync::Arc;
 
 use fixedbitset::FixedBitSet;
 use safezone_rules::{GroupKey, KeyRef};
 use smallvec::SmallVec;
 
 pub use self::dictionary::Dictionary;
+pub use self::filter::{KeyBits, KeyFilter};
 pub use self::integers::{Integers, PagedIntegers};
 pub use self::keys::GroupKeys;
 use crate::{KeySet, Tick};
@@ -24,15 +28,16 @@ use crate::{KeySet, Tick};
 /// key has left, another may take its slot, and slots are dealt afresh after [`Filling`](crate::Caveat::Filling).
 #[derive(Clone, Debug, Default)]
 pub struct GroupSums {
-    keys: GroupKeys,
+    keys: Arc<GroupKeys>,
     /// The slots whose keys are in this table.
-    present: FixedBitSet,
-    dims: usize,
-    /// A row of `dims` sums for each slot.
-    sums: PagedIntegers,
+    present: Arc<FixedBitSet>,
+    /// For each sum of a row, its value in each slot.
+    columns: Vec<Arc<PagedIntegers>>,
     turned_away: KeySet,
+    /// The keys that were turned away when that set was full.
+    unlisted: Vec<KeyFilter>,
     /// For each slot, the tick since which its key has been in the table, if that is known.
-    arrivals: PagedIntegers,
+    arrivals: Arc<PagedIntegers>,
 }
 
 /// One group's sums.
@@ -42,9 +47,22 @@ pub type Row = SmallVec<[i128; 4]>;
 pub(crate) type Seniority = (Tick, usize);
 
 impl GroupSums {
-    /// A table of the slots that are `present`, each of which has a key. `sums` has a row of `dims` for every slot.
-    pub fn new(keys: GroupKeys, present: FixedBitSet, dims: usize, sums: PagedIntegers) -> Self {
-        Self { keys, present, dims, sums, turned_away: KeySet::ALL, arrivals: PagedIntegers::default() }
+    /// A table of the slots that are `present`, each of which has a key. It has a column for each sum of a row.
+    pub fn new(
+        keys: GroupKeys,
+        present: FixedBitSet,
+        columns: impl IntoIterator<Item = PagedIntegers>,
+    ) -> Self {
+        let columns = columns.into_iter().map(Arc::new).collect();
+        Self { keys: keys.into(), present: present.into(), columns, ..Self::default() }
+    }
+
+    /// The same keys, with only the sums at these places of a row.
+    pub fn project(&self, places: &[usize]) -> Self {
+        Self {
+            columns: places.iter().map(|&place| Arc::clone(&self.columns[place])).collect(),
+            ..self.clone()
+        }
     }
 
     /// The same table, which knows the keys that it has had no room for.
@@ -52,9 +70,14 @@ impl GroupSums {
         Self { turned_away, ..self }
     }
 
+    /// The same table, which has had no room for these keys either.
+    pub fn with_unlisted(self, unlisted: Vec<KeyFilter>) -> Self {
+        Self { unlisted, ..self }
+    }
+
     /// The same table, which knows for each slot the tick since which its key has been there.
     pub fn with_arrivals(self, arrivals: PagedIntegers) -> Self {
-        Self { arrivals, ..self }
+        Self { arrivals: arrivals.into(), ..self }
     }
 
     /// A rank that is lower for the keys that came before a flood than for the flood's, and highest for one that has no slot.
@@ -63,9 +86,17 @@ impl GroupSums {
     }
 
     /// The keys that it may lack, besides those that are too long, while its rule has
-    /// [`TooManyGroups`](crate::Caveat::TooManyGroups).
+    /// [`TooManyGroups`](crate::Caveat::TooManyGroups). A key that it has is exact, whether or not it is among them.
     pub fn turned_away(&self) -> &KeySet {
-        &self.turned_away
+        static ALL: KeySet = KeySet::ALL;
+        if self.unlisted.is_empty() { &self.turned_away } else { &ALL }
+    }
+
+    /// The same question of one key that it does not have. If not, the key's sums are zero. This tells keys apart in a
+    /// flood for which [`Self::turned_away`] stands for every key.
+    pub fn may_lack(&self, key: &[u8]) -> bool {
+        let bits = KeyBits::of(key);
+        self.turned_away.contains(key) || self.unlisted.iter().any(|filter| filter.contains(bits))
     }
 
     /// A table of these distinct keys, with slots in their order.
@@ -73,14 +104,15 @@ impl GroupSums {
         dims: usize,
         rows: impl IntoIterator<Item = (GroupKey, Sums)>,
     ) -> Self {
-        let (mut keys, mut present, mut sums): (GroupKeys, FixedBitSet, PagedIntegers) = Default::default();
+        let (mut keys, mut present): (GroupKeys, FixedBitSet) = Default::default();
+        let mut columns = vec![PagedIntegers::default(); dims];
         for (slot, (key, row)) in rows.into_iter().enumerate() {
             assert_eq!(row.as_ref().len(), dims, "every key has a whole row");
             keys.put(slot, key.as_bytes());
             present.grow_and_insert(slot);
-            sums.add_all((slot * dims..).zip(row.as_ref().iter().copied()));
+            columns.iter_mut().zip(row.as_ref()).for_each(|(column, &sum)| column.set(slot, sum));
         }
-        Self::new(keys, present, dims, sums)
+        Self::new(keys, present, columns)
     }
 
     /// Each group's slot, key and sums, in the order of the slots.
@@ -95,21 +127,24 @@ impl GroupSums {
 
     /// The slots for which [`Self::at`] gives anything else than it does in another table, in order.
     pub fn changed_since(&self, earlier: &Self) -> Vec<usize> {
-        let (mut changed, kept) = (&self.present | &earlier.present, self.kept_since(earlier));
-        if self.dims == earlier.dims {
-            changed.difference_with(&kept);
-            self.sums.differences(&earlier.sums, |index| {
-                if kept.contains(index / self.dims) {
-                    changed.insert(index / self.dims);
-                }
-            });
+        let mut changed = &*self.present | &*earlier.present;
+        if self.columns.len() == earlier.columns.len() {
+            let mut same = self.kept_since(earlier);
+            for (ours, theirs) in self.columns.iter().zip(&earlier.columns) {
+                ours.differences(theirs, |slot| {
+                    if slot < same.len() {
+                        same.remove(slot);
+                    }
+                });
+            }
+            changed.difference_with(&same);
         }
         changed.ones().collect()
     }
 
     /// The slots that have the same key as in another table.
     pub(crate) fn kept_since(&self, earlier: &Self) -> FixedBitSet {
-        let mut kept = &self.present & &earlier.present;
+        let mut kept = &*self.present & &*earlier.present;
         if !kept.is_clear() {
             self.keys.differences(&earlier.keys, |slot| {
                 if slot < kept.len() {
@@ -180,13 +215,14 @@ impl GroupSums {
 
     /// The memory that it keeps alive, whether or not other tables share that.
     pub fn held_bytes(&self) -> usize {
-        self.keys.held_bytes() + self.sums.held_bytes() + self.arrivals.held_bytes() + self.slots() / 8
+        let sums: usize = self.columns.iter().map(|column| column.held_bytes()).sum();
+        self.keys.held_bytes() + sums + self.arrivals.held_bytes() + self.slots() / 8
     }
 
     #[inline]
     fn read_row(&self, slot: usize) -> Row {
-        let mut row = Row::from_elem(0, self.dims);
-        row.iter_mut().zip(slot * self.dims..).for_each(|(sum, index)| *sum = self.sums.get(index));
+        let mut row = Row::from_elem(0, self.columns.len());
+        row.iter_mut().zip(&self.columns).for_each(|(sum, column)| *sum = column.get(slot));
         row
     }
 }

@@ -64,7 +64,7 @@ proptest! {
     fn the_slots_that_changed_are_just_those_that_read_differently(
         steps in prop::collection::vec(prop::collection::vec((0..8_usize, 0..4_u8, value()), 0..6), 1..10)
     ) {
-        let (mut keys, mut present, mut sums): (GroupKeys, FixedBitSet, PagedIntegers) = Default::default();
+        let (mut keys, mut present, mut sums): (GroupKeys, FixedBitSet, [PagedIntegers; 2]) = Default::default();
         let (mut tables, mut names) = (vec![GroupSums::default()], (0..).map(|name: u32| name.to_string()));
         for changes in steps {
             for (slot, action, value) in changes.into_iter().map(|(slot, action, value)| (slot * 90, action, value)) {
@@ -78,9 +78,9 @@ proptest! {
                     keys.put(slot, names.next().unwrap().as_bytes());
                 }
                 present.set(slot, action != 1);
-                sums.add_all((action > 1).then(|| (2 * slot + usize::from(action) - 2, value)).into_iter());
+                sums[usize::from(action % 2)].add_all((action > 1).then_some((slot, value)).into_iter());
             }
-            let table = GroupSums::new(keys.clone(), present.clone(), 2, sums.clone());
+            let table = GroupSums::new(keys.clone(), present.clone(), sums.clone());
             tables.push(GroupSums::from_rows(2, table.iter().map(|(_, key, sums)| (key.to_key(), sums))));
             tables.push(table);
         }
@@ -95,4 +95,12 @@ proptest! {
 #[test]
 fn a_dictionary_with_a_key_twice_is_refused() {
     assert!(Dictionary::of([Some(&b"a"[..]), None, Some(b"a")].into_iter()).is_none());
+}
+
+#[test]
+fn a_full_filter_has_all_of_its_keys_and_few_others() {
+    let (mut filter, bits) = (KeyFilter::default(), |key: usize| KeyBits::of(&key.to_le_bytes()));
+    (0..KeyFilter::CAPACITY).for_each(|key| _ = filter.insert(bits(key)));
+    assert!((0..KeyFilter::CAPACITY).all(|key| filter.contains(bits(key))));
+    assert!((KeyFilter::CAPACITY..).take(100_000).filter(|&key| filter.contains(bits(key))).count() < 50);
 }

@@ -18,7 +18,7 @@ pub(super) struct Bound {
     range: RangeInclusive<usize>,
 }
 
-pub(super) const MAX_GROUPS: Bound = Bound { name: "max_groups", default: 120_000, range: 1..=10_000_000 };
+pub(super) const MAX_GROUPS: Bound = Bound { name: "max_groups", default: 2_000_000, range: 1..=10_000_000 };
 pub(super) const MAX_KEY_BYTES: Bound = Bound { name: "max_key_bytes", default: 256, range: 1..=1024 };
 
 impl Bound {

@@ -22,8 +22,8 @@ const MAX_NAME_BYTES: usize = 128;
 const MAX_SUMS: usize = 1 << 15;
 /// Each keeps a table of keys at every site, and takes its own pass over every batch.
 const MAX_KEYED_RULES: usize = 100;
-/// A rule with many sums watches fewer keys by default, so that their sums take no more than 64 MiB.
-const DEFAULT_MAX_KEYED_SUMS: usize = 1 << 22;
+/// A rule with many sums watches fewer keys by default, so that it has at most this many totals.
+const DEFAULT_MAX_KEYED_SUMS: usize = 1 << 26;
 const DEFAULT_FORGET_AFTER_MS: u64 = 3_600_000;
 
 #[derive(Deserialize)]

@@ -3,6 +3,8 @@
 //! A cell is one such sum. Its byte holds how many zeros come before it and its value, in four bits each.
 //! Either follows as a varint if it does not fit.
 
+use bytes::Bytes;
+
 use crate::varint;
 
 const LONG_GAP: u8 = 15;
@@ -26,6 +28,13 @@ pub fn pack(sums: impl Iterator<Item = (usize, i128)>, out: &mut Vec<u8>) {
         }
         next = index + 1;
     }
+}
+
+/// The same in a buffer of just the right size.
+pub fn to_bytes(sums: impl Iterator<Item = (usize, i128)>) -> Bytes {
+    let mut bytes = Vec::new();
+    pack(sums, &mut bytes);
+    Bytes::copy_from_slice(&bytes)
 }
 
 /// Each cell's index and value, from bytes that were packed here or have been [visited](visit).

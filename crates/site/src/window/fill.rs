@@ -36,7 +36,7 @@ pub(super) struct SavedFill {
 impl Fill {
     pub(super) fn new(rules: Arc<RuleSet>, waiting: Vec<usize>, ticks: Range<Tick>) -> Self {
         Self {
-            tables: Tables::new(&rules),
+            tables: Tables::apart(&rules),
             generation: Generation::new(rules, Tick(0)),
             ticks,
             waiting,

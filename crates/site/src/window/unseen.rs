@@ -5,7 +5,7 @@ use safezone_rules::{Rule, RuleSet};
 use serde::{Deserialize, Serialize};
 
 /// Gaps in acknowledged input, each a cause and its last tick. None has a known beginning.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct UnseenGaps(Vec<(Caveat, Tick)>);
 
 impl UnseenGaps {

@@ -1,4 +1,4 @@
-//! A load of three keyed rules over many customers, and the check of every group's sums.
+//! A load of keyed rules over many customers, and the check of every group's sums.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -46,6 +46,27 @@ by = ["customer"]
 above = 1e12
 "#;
 
+/// What further rules take the mean of.
+const MORE_MEANS: [&str; 17] = [
+    "latency_ms",
+    "bytes",
+    "status >= 400",
+    "status == 502",
+    "status == 404",
+    "status == 429",
+    "status == 304",
+    "status < 300",
+    "latency_ms > 30",
+    "latency_ms > 100",
+    "latency_ms > 300",
+    "latency_ms > 2000",
+    "latency_ms * (status >= 500)",
+    "bytes < 300",
+    "bytes > 500000",
+    "bytes > 1000000",
+    "bytes * (status >= 500)",
+];
+
 /// The bodies hold this many records for each customer, which is enough for the rarest of a million to have one.
 const RECORDS_PER_CUSTOMER: usize = 15;
 /// They also last several seconds, so that the keys of one pane are not the same as those of the next.
@@ -53,7 +74,10 @@ const MIN_RECORDS: usize = 600_000;
 
 /// Bodies in which the customer of rank r sends in proportion to 1/r.
 pub fn pool(plan: &SitePlan) -> anyhow::Result<Pool> {
-    let rules = Arc::new(RuleSet::parse(RULES)?);
+    let more = MORE_MEANS.iter().zip(3..plan.rules).map(|(term, index)| {
+        format!("[[rule]]\nname = 'r{index}'\nvalue = 'mean({term})'\nby = ['customer']\nabove = 1e9\nmin_records = 1000\n")
+    });
+    let rules = Arc::new(RuleSet::parse(&(RULES.to_owned() + &String::from_iter(more)))?);
     let encoder = Encoder::new(plan.format, &rules);
     let customers = plan.customers as usize;
     let records = MIN_RECORDS.max(RECORDS_PER_CUSTOMER * customers) as f64;

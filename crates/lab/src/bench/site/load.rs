@@ -20,7 +20,6 @@ use crate::load::{Encoder, Format, Receipt};
 use crate::scenario::Traffic;
 
 const BODIES: u64 = 64;
-const CONNECTIONS: u32 = 8;
 /// About what the log takes for a value.
 const BARE_BYTES_PER_VALUE: usize = 2;
 
@@ -77,7 +76,7 @@ pub async fn run(cluster: &Cluster, pool: &Pool, plan: &SitePlan) -> anyhow::Res
     let url = format!("{}/v1/records", cluster.url(SITE));
     let connection = async |lane: u32| {
         let mut sent = Vec::new();
-        for number in (lane..).step_by(CONNECTIONS as usize) {
+        for number in (lane..).step_by(plan.connections as usize) {
             let mut due = start + period * number;
             if due.max(Instant::now()) >= end {
                 break;
@@ -94,7 +93,7 @@ pub async fn run(cluster: &Cluster, pool: &Pool, plan: &SitePlan) -> anyhow::Res
         }
         Ok(sent)
     };
-    let sent = try_join_all((0..CONNECTIONS).map(connection)).await?;
+    let sent = try_join_all((0..plan.connections).map(connection)).await?;
     Ok((sent.into_iter().flatten().collect(), bare.await??))
 }
 

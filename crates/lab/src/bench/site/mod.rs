@@ -30,11 +30,17 @@ const MIB: f64 = (1 << 20) as f64;
 /// The flags of `safezone-lab bench-site`.
 #[derive(Clone, Debug, clap::Args)]
 pub struct SitePlan {
-    /// Gives the rules and the records: kestrel has 2 rules, many-rules 64, and customers 3 that are grouped by customer
+    /// Gives the rules and the records: kestrel has 2 rules, many-rules 64, and customers some that are grouped by customer
     pub scenario: String,
     /// How many customers the load `customers` has
     #[arg(long, default_value_t = 10_000, value_parser = clap::value_parser!(u32).range(1..=1_000_000))]
     pub customers: u32,
+    /// How many rules it has
+    #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u32).range(3..=20))]
+    pub rules: u32,
+    /// How many batches may be under way at once
+    #[arg(long, default_value_t = 8, value_parser = clap::value_parser!(u32).range(1..))]
+    pub connections: u32,
     /// Records a second
     #[arg(long, default_value_t = 150_000)]
     pub rate: u32,

@@ -5,7 +5,7 @@ use std::ops::Range;
 use safezone_protocol::{NoKeys, Tick};
 use serde::{Deserialize, Serialize};
 
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(in crate::window) struct Arrivals {
     /// The first tick whose window holds no record with a key.
     keys_until: Tick,

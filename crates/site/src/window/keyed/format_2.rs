@@ -11,10 +11,10 @@ use serde::Deserialize;
 use super::queue::{KeyedPane, SavedQueue};
 use super::saved::{SavedEntry, SavedTables};
 use super::table::{self, Dropped, SavedDictionary, SavedSlots, SavedTable, Stay};
-use super::turned_away::TurnedAway;
+use super::turned_away::Listed;
 use super::{Arrivals, Shape, Tables};
-use crate::window::UnseenGaps;
 use crate::window::lookback::first_tick;
+use crate::window::{UnseenGaps, cells};
 
 #[derive(Clone, Deserialize)]
 pub(in crate::window) struct Entry {
@@ -46,7 +46,7 @@ struct Table {
 #[derive(Clone, Deserialize)]
 struct TableDetails {
     arrivals: Vec<Tick>,
-    turned_away: TurnedAway,
+    turned_away: Listed,
     /// One for each queue.
     blurred: Vec<Option<RangeInclusive<Tick>>>,
 }
@@ -60,9 +60,9 @@ pub(in crate::window) fn migrate(
     details: &[EntryDetails],
     first_batch_from: impl Fn(Tick) -> u64,
 ) -> Option<SavedTables> {
-    let (tables, layout) = (Tables::new(rules), rules.format_2_layout()?);
+    let (tables, layout) = (Tables::apart(rules), rules.format_2_layout()?);
     let (mut shapes, mut places) = (Vec::new(), Vec::new());
-    for &(rule, _) in &tables.rules {
+    for rule in tables.rules.iter().map(|rule| rule.index) {
         let shape =
             Shape { sum_keys: layout.sum_keys[rule].clone(), ..Shape::of(rules, &rules.rules()[rule]) };
         let shared = shapes.iter().position(|known| *known == shape);
@@ -71,16 +71,20 @@ pub(in crate::window) fn migrate(
     }
     (shapes.len() == entries.len()).then_some(())?;
     let mut dictionaries = Vec::new();
-    let migrate_entry = |today: &super::Entry| {
+    let migrate_entry = |(index, today): (usize, &super::Entry)| {
         let place = places[today.source];
         let (Entry { table, fill_until, gaps }, more) = (entries[place].clone(), details.get(place));
         let mut migrate = |table: Table, details| {
             table.migrate(details, &today.table, &mut dictionaries, &first_batch_from)
         };
         let past = more.and_then(|it| it.past.clone());
-        SavedEntry {
-            table: migrate(table, more.map(|it| it.table.clone())),
-            past: past.map(|(table, details, gaps, _)| (migrate(table, Some(details)), gaps)),
+        Some(SavedEntry {
+            users: tables.users_of(index),
+            table: migrate(table, more.map(|it| it.table.clone()))?,
+            past: match past {
+                Some((table, details, gaps, _)) => Some((migrate(table, Some(details))?, gaps)),
+                None => None,
+            },
             gaps,
             fill_until,
             fill_from: more.and_then(|it| it.fill_from),
@@ -89,9 +93,9 @@ pub(in crate::window) fn migrate(
             turned_away_through: more.and_then(|it| it.turned_away_through),
             arrivals: arrivals.get(place).cloned().unwrap_or_default(),
             sought: more.map(|it| it.sought.clone()).unwrap_or_default(),
-        }
+        })
     };
-    let entries = tables.entries.iter().map(migrate_entry).collect();
+    let entries = tables.entries.iter().enumerate().map(migrate_entry).collect::<Option<_>>()?;
     Some(SavedTables { dictionaries, entries })
 }
 
@@ -102,24 +106,45 @@ impl Table {
         today: &table::Table,
         dictionaries: &mut Vec<SavedDictionary>,
         first_batch_from: impl Fn(Tick) -> u64,
-    ) -> SavedTable {
+    ) -> Option<SavedTable> {
         let Self { slots, queues, dropped } = self;
         let TableDetails { arrivals, turned_away, blurred } = details.unwrap_or_else(|| TableDetails {
             arrivals: vec![Tick(0); slots.len()],
-            turned_away: TurnedAway::any_until(dropped.no_slot),
+            turned_away: Listed::any_until(dropped.no_slot),
             blurred: Vec::new(),
         });
         let mut blurred = blurred.into_iter();
-        let queue = |(panes, step_ticks): (Vec<(Tick, Bytes)>, u64)| {
+        let queue = |(panes, (step_ticks, width)): (Vec<(Tick, Bytes)>, (u64, usize))| {
             let first_batch = |until| first_batch_from(first_tick(until, step_ticks));
-            let pane = |(until, cells)| KeyedPane { until, first_batch: first_batch(until), cells };
-            SavedQueue { panes: panes.into_iter().map(pane).collect(), blurred: blurred.next().flatten() }
+            let pane = |(until, rows): (_, Bytes)| {
+                Some(KeyedPane::of(until, first_batch(until), by_sum(&rows, width)?))
+            };
+            Some(SavedQueue {
+                panes: panes.into_iter().map(pane).collect::<Option<_>>()?,
+                blurred: blurred.next().flatten(),
+            })
         };
-        let queues = queues.into_iter().zip(today.steps()).map(queue).collect();
+        let queues = queues.into_iter().zip(today.layout()).map(queue).collect::<Option<_>>()?;
         dictionaries.push(SavedDictionary::of(slots.iter().map(|slot| Some(slot.as_ref()?.0.as_bytes()))));
         let arrival = |slot: usize| arrivals.get(slot).copied().unwrap_or_default();
         let stays = slots.into_iter().enumerate().filter_map(|(slot, it)| Some((slot, it?.1)));
         let slots = SavedSlots::of(stays.map(|(slot, stay)| (slot, slot, stay, arrival(slot))));
-        SavedTable { dictionary: dictionaries.len() - 1, slots, queues, dropped, turned_away }
+        let (dictionary, turned_away) = (dictionaries.len() - 1, turned_away.into());
+        Some(SavedTable {
+            dictionary,
+            slots,
+            queues,
+            dropped,
+            turned_away,
+            waiting: Default::default(),
+            busy: 0,
+        })
     }
+}
+
+/// The cells of each sum, from those of a row of `width` sums for each slot. `None` if they are malformed.
+fn by_sum(rows: &[u8], width: usize) -> Option<impl Iterator<Item = Bytes> + use<>> {
+    let mut sums = vec![Vec::new(); width];
+    cells::visit(rows, |index, value| sums[index % width].push((index / width, value)))?;
+    Some(sums.into_iter().map(|sum| cells::to_bytes(sum.into_iter())))
 }

@@ -45,7 +45,7 @@ struct Older<'a>(&'a Tables, &'a RuleSet);
 impl<'a> Older<'a> {
     fn all(self) -> impl Iterator<Item = (&'a Rule, &'a Entry)> {
         let Self(tables, rules) = self;
-        tables.rules.iter().map(|&(index, entry)| (&rules.rules()[index], &tables.entries[entry]))
+        tables.rules.iter().map(|it| (&rules.rules()[it.index], &tables.entries[it.entry]))
     }
 
     /// The same rule as it was, if it had keys of the same fields. Labels of sites make no difference to a site.
@@ -116,10 +116,11 @@ impl Tables {
                 entry.prepend(past.get().clone(), from);
             }
         }
-        let (older, mut next) = (Older(&self, old_rules), Self::new(rules));
+        let apart = self.split(|_| true);
+        let (older, mut next) = (Older(&apart, old_rules), Self::apart(rules));
         for (place, entry) in next.entries.iter_mut().enumerate() {
-            let sharers = next.rules.iter().filter(|(_, its)| *its == place);
-            let sharers: Vec<&Rule> = sharers.map(|(index, _)| &rules.rules()[*index]).collect();
+            let sharers = next.rules.iter().filter(|it| it.entry == place);
+            let sharers: Vec<&Rule> = sharers.map(|it| &rules.rules()[it.index]).collect();
             match older.keep(&sharers, &entry.table.shape, from) {
                 Some(kept) => *entry = Entry { source: entry.source, named: BTreeMap::new(), ..kept },
                 None => {
@@ -134,15 +135,15 @@ impl Tables {
                 }
             }
         }
-        next
+        drop(apart);
+        next.joined()
     }
 
     /// Has the empty tables of a fill work out the older parts for those that wait for it. See [`Self::convert_pasts`].
     pub fn share_pasts_of(&mut self, waiting: &Self) {
-        self.entries
-            .iter_mut()
-            .zip(&waiting.entries)
-            .for_each(|(ours, theirs)| ours.past.clone_from(&theirs.past));
+        for entry in &mut self.entries {
+            entry.past.clone_from(&waiting.entries[waiting.rules[entry.source].entry].past);
+        }
     }
 
     /// Works out every older part that comes from an old table. This takes a while.
@@ -158,11 +159,12 @@ impl Tables {
 
     /// Puts the tables of a fill, which ends before `until`, in front of those that wait for them.
     pub fn take_older(&mut self, older: Self, until: Tick, gaps: impl Fn(usize) -> UnseenGaps, now: Tick) {
-        for Entry { table, mut arrivals, .. } in older.entries {
+        *self = std::mem::take(self).split(|entry| entry.fill_until == Some(until));
+        for Entry { table, mut arrivals, .. } in older.split(|_| true).entries {
             let waits =
                 |entry: &&mut Entry| entry.fill_until == Some(until) && entry.table.shape == table.shape;
             let Some(entry) = self.entries.iter_mut().find(waits) else { continue };
-            let gaps = gaps(self.rules[entry.source].0);
+            let gaps = gaps(self.rules[entry.source].index);
             let logged = Past { table, gaps, names_dropped_keys: false };
             let log_gap = logged.gaps.last_tick();
             arrivals.append(&entry.arrivals);
@@ -185,6 +187,7 @@ impl Tables {
             }
             entry.end_search(until, log_gap);
         }
+        *self = std::mem::take(self).joined();
     }
 }
 

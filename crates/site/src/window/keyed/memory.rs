@@ -131,7 +131,8 @@ impl Tables {
     /// Gives the empty tables of a fill the keys of those that wait for it, so that a flood in the log cannot take
     /// their room.
     pub fn reserve_keys_of(&mut self, waiting: &Self, now: Tick) {
-        for (entry, waiting) in self.entries.iter_mut().zip(&waiting.entries) {
+        for entry in &mut self.entries {
+            let waiting = &waiting.entries[waiting.rules[entry.source].entry];
             if waiting.fill_until.is_some() && waiting.table.keeps_silent_keys() {
                 entry.table.remember_keys_of(&waiting.table, now, |key| Some(key.clone()));
             }

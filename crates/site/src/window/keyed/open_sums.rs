@@ -26,12 +26,12 @@ impl OpenSums {
 
     /// Its [`cells`].
     pub fn pack(&self) -> Bytes {
-        pack(self.touched.ones().map(|index| (index, self.values.get(index))))
+        cells::to_bytes(self.touched.ones().map(|index| (index, self.values.get(index))))
     }
 
     /// The same, and leaves it empty.
     pub fn take(&mut self) -> Bytes {
-        let packed = pack(self.touched.ones().map(|index| {
+        let packed = cells::to_bytes(self.touched.ones().map(|index| {
             let value = self.values.get(index);
             self.values.set(index, 0);
             (index, value)
@@ -45,10 +45,4 @@ impl OpenSums {
         let packed = std::mem::take(self).pack();
         self.add_cells(&packed);
     }
-}
-
-fn pack(sums: impl Iterator<Item = (usize, i128)>) -> Bytes {
-    let mut bytes = Vec::new();
-    cells::pack(sums, &mut bytes);
-    Bytes::copy_from_slice(&bytes)
 }

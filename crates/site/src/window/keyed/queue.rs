@@ -1,10 +1,10 @@
-//! The panes of those sums of a keyed rule that share a window and an offset.
+//! The panes of those sums of a table that share a window and an offset.
 
 use std::collections::VecDeque;
 use std::ops::RangeInclusive;
 
 use bytes::Bytes;
-use safezone_protocol::{PagedIntegers, Tick};
+use safezone_protocol::{Integers, PagedIntegers, Tick};
 use serde::{Deserialize, Serialize};
 
 use super::open_sums::OpenSums;
@@ -15,22 +15,29 @@ use crate::window::{Lookback, cells};
 pub(super) struct Queue {
     lookback: Lookback,
     step_ticks: u64,
-    /// Which of the rule's sums these are. A pane has a row of them for each slot.
-    columns: Vec<usize>,
-    /// The pane that is still growing, in two parts: the one that is in the table's totals, and the one that came since.
-    counted: OpenSums,
-    uncounted: OpenSums,
-    /// The tick that it ends with, and its first batch.
+    /// One for each of its sums.
+    columns: Vec<Column>,
+    /// The tick that the growing pane ends with, and its first batch.
     open_until: Option<Tick>,
     open_batch: u64,
     /// Oldest first.
     panes: VecDeque<KeyedPane>,
     /// How many of the oldest panes are in the totals. The others wait for the offset to pass.
     entered: usize,
-    /// The part of a closed pane that was counted while it grew. The next slide takes that out, as the whole pane enters.
-    counted_early: Vec<Bytes>,
     /// The ticks whose records came from an old table with longer panes, and so count as older than they are.
     pub blurred: Option<RangeInclusive<Tick>>,
+}
+
+/// One sum of every slot.
+#[derive(Clone, Debug, Default)]
+struct Column {
+    /// Over the panes that are in the window.
+    totals: PagedIntegers,
+    /// The pane that is still growing, in two parts: the one that is in the totals, and the one that came since.
+    counted: OpenSums,
+    uncounted: OpenSums,
+    /// The part of a closed pane that was counted while it grew. The next slide takes that out, as the whole pane enters.
+    counted_early: Vec<Bytes>,
 }
 
 /// Every key's sums over one step.
@@ -40,7 +47,8 @@ pub(super) struct KeyedPane {
     pub until: Tick,
     /// The position of its first batch. A cut thus names the batches of the very panes that it adds up.
     pub first_batch: u64,
-    pub cells: Bytes,
+    /// A sum's place in the queue, and its [`cells`] by slot. A sum that is zero for all is left out, and one may come twice.
+    pub sums: Vec<(usize, Bytes)>,
 }
 
 /// A queue as a checkpoint holds it.
@@ -52,19 +60,16 @@ pub(super) struct SavedQueue {
 
 impl Queue {
     /// A lookback that slides in steps gets a pane for each, and any other one for every `pane_ticks`.
-    pub fn new(lookback: Lookback, pane_ticks: u64, columns: Vec<usize>) -> Self {
+    pub fn new(lookback: Lookback, pane_ticks: u64, width: usize) -> Self {
         let step_ticks = lookback.step_ticks.max(pane_ticks);
         Self {
             lookback,
             step_ticks,
-            columns,
-            counted: OpenSums::default(),
-            uncounted: OpenSums::default(),
+            columns: vec![Column::default(); width],
             open_until: None,
             open_batch: 0,
             panes: VecDeque::new(),
             entered: 0,
-            counted_early: Vec::new(),
             blurred: None,
         }
     }
@@ -109,8 +114,7 @@ impl Queue {
 
     /// The tick that ends the newest pane in which the sum at this place is not zero for every slot.
     pub fn last_pane_with(&self, place: usize) -> Option<Tick> {
-        let has_it =
-            |pane: &KeyedPane| cells::iter(&pane.cells).any(|(index, _)| index % self.width() == place);
+        let has_it = |pane: &KeyedPane| pane.sums.iter().any(|(its, _)| *its == place);
         self.panes().rfind(has_it).map(|pane| pane.until)
     }
 
@@ -119,10 +123,20 @@ impl Queue {
         round_up(tick, self.step_ticks) + self.lookback.offset_ticks + self.lookback.ticks
     }
 
-    /// Gives back the memory of slots that have been freed.
-    pub fn shrink(&mut self) {
-        self.counted.shrink();
-        self.uncounted.shrink();
+    /// The totals of the sum at a place, by slot.
+    pub fn totals(&self, place: usize) -> &PagedIntegers {
+        &self.columns[place].totals
+    }
+
+    /// Gives back the memory of the slots from `end` on, which are free. If `is_much`, the growing pane's too.
+    pub fn truncate(&mut self, end: usize, is_much: bool) {
+        for column in &mut self.columns {
+            column.totals.truncate(end);
+            if is_much {
+                column.counted.shrink();
+                column.uncounted.shrink();
+            }
+        }
     }
 
     /// Makes [`Self::add`] add to the pane that holds `tick`, for batches from this position on.
@@ -135,59 +149,110 @@ impl Queue {
         self.open_batch = self.open_batch.min(position);
     }
 
-    /// Adds to the sum at this place among its columns.
+    /// Adds to some slots' sums at this place.
     #[inline]
-    pub fn add(&mut self, slot: usize, place: usize, value: i128) {
-        self.uncounted.add(slot * self.columns.len() + place, value);
+    pub fn add(&mut self, place: usize, terms: impl IntoIterator<Item = (usize, i128)>) {
+        let open = &mut self.columns[place].uncounted;
+        terms.into_iter().for_each(|(slot, value)| open.add(slot, value));
     }
 
-    /// Slides the window so that it ends at `tick`, which takes no more input. `totals` has a row of `dims` for each slot.
-    pub fn slide_to(&mut self, tick: Tick, totals: &mut PagedIntegers, dims: usize) {
+    /// Adds to a slot's sum in the pane that holds an earlier `tick`, unless that has left.
+    pub fn add_late(&mut self, tick: Tick, place: usize, slot: usize, value: i128) {
+        let until = round_up(tick, self.step_ticks);
+        if self.open_until == Some(until) {
+            self.add(place, [(slot, value)]);
+        } else if let Ok(index) = self.panes.binary_search_by_key(&until, |pane| pane.until)
+            && value != 0
+        {
+            let packed = cells::to_bytes([(slot, value)].into_iter());
+            if index < self.entered {
+                self.columns[place].add(&packed);
+            }
+            self.panes[index].sums.push((place, packed));
+        }
+    }
+
+    /// Slides the window so that it ends at `tick`, which takes no more input.
+    pub fn slide_to(&mut self, tick: Tick) {
         if self.open_until.is_some_and(|until| until <= tick) {
             self.close();
         }
-        let (edges, Self { panes, entered, columns, counted_early, .. }) =
-            (Edges::of(self.lookback, tick), self);
-        counted_early.drain(..).for_each(|cells| apply(&cells, -1, columns, totals, dims));
-        while let Some(pane) = panes.get(*entered).filter(|pane| edges.has_entered(pane.until)) {
-            apply(&pane.cells, 1, columns, totals, dims);
-            *entered += 1;
+        let (edges, Self { panes, entered, columns, .. }) = (Edges::of(self.lookback, tick), self);
+        for column in columns.iter_mut().filter(|column| !column.counted_early.is_empty()) {
+            std::mem::take(&mut column.counted_early).iter().for_each(|cells| column.take_out(cells));
         }
         while let Some(pane) = panes.pop_front_if(|pane| edges.has_left(pane.until)) {
-            apply(&pane.cells, -1, columns, totals, dims);
-            *entered -= 1;
+            if *entered > 0 {
+                pane.sums.iter().for_each(|(place, cells)| columns[*place].take_out(cells));
+                *entered -= 1;
+            }
+        }
+        while let Some(pane) = panes.get(*entered).filter(|pane| edges.has_entered(pane.until)) {
+            pane.sums.iter().for_each(|(place, cells)| columns[*place].add(cells));
+            *entered += 1;
         }
     }
 
     /// Brings the totals up to date with the pane that is still growing, which counts unless there is an offset.
-    pub fn count_open_pane(&mut self, totals: &mut PagedIntegers, dims: usize) {
+    pub fn count_open_pane(&mut self) {
         if self.open_until.is_some() && self.lookback.offset_ticks == 0 {
-            let more = self.uncounted.take();
-            apply(&more, 1, &self.columns, totals, dims);
-            self.counted.add_cells(&more);
+            for column in &mut self.columns {
+                let more = column.uncounted.take();
+                column.add(&more);
+                column.counted.add_cells(&more);
+            }
         }
     }
 
     /// Takes over the panes of a queue that began where this one ends. `slots` gives the slot here for each there.
     pub fn append(&mut self, newer: &Self, slots: &[Option<usize>]) {
-        let width = self.columns.len();
         for pane in newer.panes() {
             self.open_at(pane.until, pane.first_batch);
-            for (index, value) in cells::iter(&pane.cells) {
-                if let Some(slot) = slots[index / width] {
-                    self.add(slot, index % width, value);
-                }
+            for (place, packed) in &pane.sums {
+                self.add(*place, cells::iter(packed).filter_map(|(slot, value)| Some((slots[slot]?, value))));
             }
         }
     }
 
+    /// Whether its panes are of the same ticks and batches as another's, and have come as far.
+    pub fn is_in_step_with(&self, other: &Self) -> bool {
+        let frame = |it: &Self| {
+            (it.lookback, it.step_ticks, it.entered, it.open_until.map(|until| (until, it.open_batch)))
+        };
+        let ends = |pane: &KeyedPane| (pane.until, pane.first_batch);
+        frame(self) == frame(other)
+            && self.blurred == other.blurred
+            && self.panes.iter().map(ends).eq(other.panes.iter().map(ends))
+    }
+
+    /// A queue of some sums, each given as a queue and its place there. Those queues are [in step](Self::is_in_step_with).
+    pub fn assemble(sums: &[(&Self, usize)]) -> Self {
+        let first = sums[0].0;
+        let mut panes: VecDeque<_> =
+            first.panes.iter().map(|pane| KeyedPane { sums: Vec::new(), ..*pane }).collect();
+        let mut next = 0;
+        for run in sums.chunk_by(|a, b| std::ptr::eq(a.0, b.0)) {
+            let mut targets = vec![Vec::new(); run[0].0.width()];
+            run.iter().zip(next..).for_each(|((_, source), target)| targets[*source].push(target));
+            next += run.len();
+            for (pane, theirs) in panes.iter_mut().zip(&run[0].0.panes) {
+                for (source, cells) in &theirs.sums {
+                    pane.sums.extend(targets[*source].iter().map(|&target| (target, cells.clone())));
+                }
+            }
+        }
+        let columns = sums.iter().map(|(queue, place)| queue.columns[*place].clone()).collect();
+        Self { columns, panes, blurred: first.blurred.clone(), ..*first }
+    }
+
     /// Every pane, the growing one included, oldest first.
     pub fn panes(&self) -> impl DoubleEndedIterator<Item = KeyedPane> {
-        let open = |until| {
-            let mut whole = self.uncounted.clone();
-            whole.add_cells(&self.counted.pack());
-            KeyedPane { until, first_batch: self.open_batch, cells: whole.pack() }
+        let whole = |column: &Column| {
+            let mut whole = column.uncounted.clone();
+            whole.add_cells(&column.counted.pack());
+            whole.pack()
         };
+        let open = |until| KeyedPane::of(until, self.open_batch, self.columns.iter().map(whole));
         self.panes.iter().cloned().chain(self.open_until.map(open))
     }
 
@@ -196,41 +261,64 @@ impl Queue {
     }
 
     /// Takes back what was saved at `tick`, unless it is out of order, malformed, or has sums of a slot
-    /// that is not `kept_until` they leave. It counts from the next slide on.
+    /// that is not `kept_until` they leave.
     pub fn restore(
         &mut self,
         SavedQueue { panes, blurred }: SavedQueue,
         tick: Tick,
-        kept_until: impl Fn(usize) -> Option<Tick>,
+        kept_until: &[Tick],
     ) -> Option<()> {
         let mut fits = panes.is_sorted_by_key(|pane| pane.until);
+        let (edges, mut totals) =
+            (Edges::of(self.lookback, tick - 1), vec![Integers::default(); self.width()]);
         for pane in &panes {
             (pane.until <= round_up(tick, self.step_ticks)).then_some(())?;
-            let (expiry, width) = (self.expiry(pane.until), self.columns.len());
-            cells::visit(&pane.cells, |index, _| fits &= Some(expiry) <= kept_until(index / width))?;
+            let (expiry, has_entered) = (self.expiry(pane.until), edges.has_entered(pane.until));
+            self.entered += usize::from(has_entered);
+            for (place, packed) in &pane.sums {
+                let totals = totals.get_mut(*place)?;
+                cells::visit(packed, |slot, value| {
+                    match kept_until.get(slot).is_some_and(|kept| expiry <= *kept) {
+                        true if has_entered => totals.add(slot, value),
+                        is_kept => fits &= is_kept,
+                    }
+                })?;
+            }
+        }
+        for (column, totals) in self.columns.iter_mut().zip(totals) {
+            column.totals.add_all(
+                (0..kept_until.len()).map(|slot| (slot, totals.get(slot))).filter(|(_, sum)| *sum != 0),
+            );
         }
         fits.then(|| (self.panes, self.blurred) = (panes.into(), blurred))
     }
 
     fn close(&mut self) {
+        let whole = |column: &mut Column| {
+            let counted = column.counted.take();
+            column.uncounted.add_cells(&counted);
+            column.counted_early.extend((!counted.is_empty()).then_some(counted));
+            column.uncounted.take()
+        };
         if let Some(until) = self.open_until.take() {
-            let counted = self.counted.take();
-            self.uncounted.add_cells(&counted);
-            self.counted_early.extend((!counted.is_empty()).then_some(counted));
-            self.panes.push_back(KeyedPane {
-                until,
-                first_batch: self.open_batch,
-                cells: self.uncounted.take(),
-            });
+            self.panes.push_back(KeyedPane::of(until, self.open_batch, self.columns.iter_mut().map(whole)));
         }
     }
 }
 
-/// Adds a pane of these columns to totals that have `dims` of them, or with a negative `sign` takes it out.
-fn apply(pane: &[u8], sign: i8, columns: &[usize], totals: &mut PagedIntegers, dims: usize) {
-    let width = columns.len();
-    totals.add_all(cells::iter(pane).map(|(index, value)| {
-        let index = if width == dims { index } else { index / width * dims + columns[index % width] };
-        (index, if sign < 0 { value.wrapping_neg() } else { value })
-    }));
+impl KeyedPane {
+    /// A pane with these cells for each sum.
+    pub fn of(until: Tick, first_batch: u64, sums: impl Iterator<Item = Bytes>) -> Self {
+        Self { until, first_batch, sums: sums.enumerate().filter(|(_, cells)| !cells.is_empty()).collect() }
+    }
+}
+
+impl Column {
+    fn add(&mut self, packed: &[u8]) {
+        self.totals.add_all(cells::iter(packed));
+    }
+
+    fn take_out(&mut self, packed: &[u8]) {
+        self.totals.add_all(cells::iter(packed).map(|(slot, value)| (slot, value.wrapping_neg())));
+    }
 }

@@ -22,6 +22,8 @@ pub(in crate::window) struct SavedTables {
 /// See [`Entry`] for each field's meaning.
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) struct SavedEntry {
+    /// The places among the keyed rules of those that use it, in order.
+    pub(super) users: Vec<usize>,
     pub(super) table: SavedTable,
     pub(super) past: Option<(SavedTable, UnseenGaps)>,
     pub(super) gaps: UnseenGaps,
@@ -36,7 +38,8 @@ pub(super) struct SavedEntry {
 impl Tables {
     pub fn save(&self) -> SavedTables {
         let mut dictionaries = Vec::new();
-        let saved = |entry: &Entry| SavedEntry {
+        let saved = |(place, entry): (usize, &Entry)| SavedEntry {
+            users: self.users_of(place),
             table: entry.table.save(&mut dictionaries),
             past: entry
                 .past
@@ -51,18 +54,25 @@ impl Tables {
             sought: entry.sought.clone(),
             arrivals: entry.arrivals.clone(),
         };
-        let entries = self.entries.iter().map(saved).collect();
+        let entries = self.entries.iter().enumerate().map(saved).collect();
         let pack = |all: &Dictionary| SavedDictionary::of((0..all.end()).map(|id| all.key(id)));
         SavedTables { dictionaries: dictionaries.iter().map(pack).collect(), entries }
     }
 
     /// `None` unless what was saved at `tick` fits these rules, which have run since `from`.
     pub fn restore(saved: SavedTables, rules: &RuleSet, from: Tick, tick: Tick) -> Option<Self> {
-        let mut tables = Self::new(rules);
+        let mut tables = Self { entries: Vec::new(), ..Self::apart(rules) };
         let dictionaries = saved.dictionaries.into_iter().map(|saved| saved.restore());
         let dictionaries: Vec<Dictionary> = dictionaries.collect::<Option<_>>()?;
-        (saved.entries.len() == tables.entries.len()).then_some(())?;
-        for (entry, saved) in tables.entries.iter_mut().zip(saved.entries) {
+        let mut users = Vec::from_iter(saved.entries.iter().flat_map(|entry| entry.users.iter().copied()));
+        users.sort_unstable();
+        users.into_iter().eq(0..tables.rules.len()).then_some(())?;
+        for saved in saved.entries {
+            let mut entry = Entry::new(Table::new(tables.shape_for(&saved.users)?), saved.users[0]);
+            let can_join = |&user: &usize| tables.rules[entry.source].can_join(&tables.rules[user]);
+            // A table that has an older part to come is not shared by different shapes.
+            let is_alone = saved.users.iter().all(|&user| *tables.rules[user].shape == entry.table.shape);
+            (saved.users.iter().all(can_join) && (is_alone || saved.past.is_none())).then_some(())?;
             entry.table.restore(saved.table, &dictionaries, tick)?;
             if let Some((saved, gaps)) = saved.past {
                 let mut table = Table::new(entry.table.shape.clone());
@@ -76,7 +86,8 @@ impl Tables {
             entry.lacks_keys_through = saved.lacks_keys_through;
             entry.turned_away_through = saved.turned_away_through;
             entry.misses_keys_through().is_none_or(|last| last.0 < MAX_COUNT).then_some(())?;
+            tables.add_entry(entry, &saved.users);
         }
-        Some(tables)
+        Some(tables.joined())
     }
 }

@@ -33,7 +33,7 @@ fn a_flood_of_keys_disturbs_neither_other_rules_nor_the_groups_already_watched()
 }
 
 #[test]
-fn a_group_admitted_after_an_overflow_is_hidden_until_it_is_exact() {
+fn a_group_that_has_waited_for_room_is_exact_as_soon_as_it_has_some() {
     let mut site = Site::new(rules(&[("mean(x)", 60, "by = ['key']\nmax_groups = 1")]));
     site.take("first", 1);
     let mut seen = Vec::new();
@@ -42,7 +42,8 @@ fn a_group_admitted_after_an_overflow_is_hidden_until_it_is_exact() {
         seen.push(at_next_beat(&mut site));
     }
     seen.dedup();
-    assert_eq!(seen, [watching(&["first"], true), watching(&[], true), watching(&["late"], false)]);
+    let full = [&["first"][..], &[], &["late"]].map(|keys| watching(keys, true));
+    assert_eq!(seen, [&full[..], &[watching(&["late"], false)]].concat());
 }
 
 #[test]
@@ -129,11 +130,9 @@ fn a_full_table_has_room_for_as_many_named_keys_again() {
     let named = ["early", "moved", "third"];
     site.window
         .reserve(site.window.rules().rules()[0].fingerprint, named.map(|it| GroupKey::new([it])).into());
-    for round in 0..6 {
+    for _ in 0..6 {
         ["a", "b", "flood"].iter().chain(&named).for_each(|key| site.take(key, 1));
-        // The key that lost a record before it was named is exact only once that has left the window.
-        let watched = if round < 4 { &["a", "b", "moved"][..] } else { &["a", "b", "early", "moved"] };
-        assert_eq!(at_next_beat(&mut site), watching(watched, true));
+        assert_eq!(at_next_beat(&mut site), watching(&["a", "b", "early", "moved"], true));
     }
 }
 

@@ -1,3 +1,4 @@
+mod floods;
 mod groups;
 mod short_log;
 

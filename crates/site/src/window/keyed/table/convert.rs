@@ -154,7 +154,7 @@ impl Conversion<'_> {
         }
         panes.sort_by_key(|(first, ..)| *first);
         let inexact = gaps.last_of_a_field().cloned();
-        for (first, KeyedPane { until, first_batch, cells }, places) in panes {
+        for (first, KeyedPane { until, first_batch, sums }, places) in panes {
             if let Some((cause, _)) = inexact.as_ref().filter(|(_, through)| first <= *through) {
                 gaps.note(cause.clone(), until.min(now));
                 continue;
@@ -163,10 +163,9 @@ impl Conversion<'_> {
                 queue.blur(&(first..=until));
             }
             queue.open_at(first, first_batch);
-            for (index, value) in cells::iter(&cells) {
-                if let Some(slot) = slots[index / places.len()] {
-                    places[index % places.len()].iter().for_each(|&place| queue.add(slot, place, value));
-                }
+            for (source, packed) in &sums {
+                let terms = || cells::iter(packed).filter_map(|(slot, value)| Some((slots[slot]?, value)));
+                places[*source].iter().for_each(|&place| queue.add(place, terms()));
             }
         }
     }

@@ -1,14 +1,16 @@
-//! One keyed rule's window: which groups are watched, and their sums.
+//! The window of some keyed rules that count the same records: which groups are watched, and their sums.
 
+mod admission;
 mod convert;
+mod joining;
 mod reserve;
 mod saved;
 mod stays;
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
-use safezone_protocol::{Dictionary, GroupKeys, GroupSums, PagedIntegers, Tick};
-use safezone_rules::sums::Member;
+use safezone_protocol::{Dictionary, GroupKeys, GroupSums, Tick};
 use safezone_rules::{GroupKey, KeyRef};
 use serde::{Deserialize, Serialize};
 
@@ -17,12 +19,10 @@ pub(super) use self::saved::{SavedDictionary, SavedSlots, SavedTable};
 pub(super) use self::stays::Stay;
 use self::stays::Stays;
 use super::Shape;
-use super::columns::{Columns, Key};
+use super::columns::Columns;
 use super::queue::Queue;
 use super::turned_away::TurnedAway;
-
-/// A full table looks for groups that have left no more often than this, since that walks every key.
-const SWEEP_TICKS: u64 = 15;
+use super::waiting_room::WaitingRoom;
 
 #[derive(Clone, Debug)]
 pub(super) struct Table {
@@ -31,20 +31,21 @@ pub(super) struct Table {
     stays: Stays,
     /// The slots that have no key, with the lowest last.
     free: Vec<usize>,
-    /// A row for each slot, with the sums of the panes that are in the window.
-    totals: PagedIntegers,
-    /// One for each of the rule's lookbacks.
+    /// One for each of its lookbacks.
     queues: Vec<Queue>,
-    /// For each of the rule's sums, its queue and its place there.
+    /// For each of its sums, its queue and its place there.
     places: Vec<(usize, usize)>,
     dropped: Dropped,
     turned_away: TurnedAway,
+    waiting: Arc<WaitingRoom>,
+    /// How many of its keys beyond `max_groups` were let in for being busy.
+    busy: usize,
     reserve: Reserve,
     swept: Tick,
 }
 
 /// For each reason to drop records, the first tick whose window holds none that were dropped for it.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct Dropped {
     pub no_slot: Tick,
     key_too_long: Tick,
@@ -57,10 +58,10 @@ impl Table {
             let columns: Vec<usize> =
                 (0..places.len()).filter(|&sum| shape.lookbacks[sum] == lookback).collect();
             columns.iter().enumerate().for_each(|(place, &sum)| places[sum] = (queues.len(), place));
-            queues.push(Queue::new(lookback, shape.pane_ticks, columns));
+            queues.push(Queue::new(lookback, shape.pane_ticks, columns.len()));
         }
-        let (keys, stays, free, totals, dropped, turned_away, reserve, swept) = Default::default();
-        Self { shape, keys, stays, free, totals, queues, places, dropped, turned_away, reserve, swept }
+        let (keys, stays, free, dropped, turned_away, waiting, busy, reserve, swept) = Default::default();
+        Self { shape, keys, stays, free, queues, places, dropped, turned_away, waiting, busy, reserve, swept }
     }
 
     /// How many slots have a key.
@@ -103,38 +104,43 @@ impl Table {
         self.dropped.key_too_long = self.expiry(tick);
     }
 
-    /// Adds its rule's part of some rows of the `tick` that has begun. Their keys are in its dictionary.
-    pub fn add(&mut self, tick: Tick, columns: &Columns, member: &Member) {
-        let (until, ours) = (self.forgets_at(tick), columns.sums[member.records].iter().map(|(key, _)| *key));
+    /// Adds its part of some rows of the `tick` that has begun. Their keys are in its dictionary.
+    ///
+    /// `records` is the column that says how many records a row has for it, and `inputs` has the column of each of its sums.
+    pub fn add(&mut self, tick: Tick, columns: &Columns, records: usize, inputs: &[usize]) {
+        let (until, ours) = (self.forgets_at(tick), &columns.sums[records]);
         let (mut slots, mut new) = (vec![None; columns.keys.len()], Vec::new());
         // Each loop touches one array, and no step waits for the one before, so their cache misses overlap.
-        ours.clone().for_each(|key| slots[key] = self.keys.slot_of_id(columns.keys[key].id));
-        for key in ours {
-            match slots[key] {
+        ours.iter().for_each(|&(row, _)| slots[row] = self.keys.slot_of_id(columns.ids[row]));
+        for &(row, records) in ours {
+            match slots[row] {
                 Some(slot) => self.stays.note_record(slot, tick, until),
-                None => new.push(key),
+                None => new.push((row, records)),
             }
         }
         // Room goes to the keys that came first. Ids depend on the other tables, and must decide nothing.
-        new.sort_unstable_by_key(|&key| columns.keys[key].first_row);
-        for key in new {
-            let Key { id, bytes, .. } = columns.keys[key];
-            slots[key] = self.admit(bytes, tick).inspect(|&slot| {
-                self.keys.put_id(slot, id);
-                self.stays.note_record(slot, tick, until);
-            });
+        for (row, records) in new {
+            let sum = |place: usize| {
+                let column = &columns.sums[inputs[place]];
+                column.binary_search_by_key(&row, |(row, _)| *row).map_or(0, |found| column[found].1)
+            };
+            let records = records.try_into().unwrap_or(u64::MAX);
+            slots[row] = self.take_row(columns.keys[row], columns.ids[row], tick, records, sum);
         }
-        for (&(queue, place), &column) in self.places.iter().zip(&member.sums) {
-            let queue = &mut self.queues[queue];
-            for &(key, value) in &columns.sums[column] {
-                slots[key].into_iter().for_each(|slot| queue.add(slot, place, value));
-            }
+        for (&(queue, place), &input) in self.places.iter().zip(inputs) {
+            let terms = columns.sums[input].iter().filter_map(|&(row, value)| Some((slots[row]?, value)));
+            self.queues[queue].add(place, terms);
         }
     }
 
-    /// Adds each row that is not all zeros.
-    pub fn add_sums<'a>(&mut self, tick: Tick, rows: impl Iterator<Item = (&'a GroupKey, &'a [i128])>) {
-        let (until, mut keys, mut sums) = (self.forgets_at(tick), Vec::new(), Vec::new());
+    /// Adds each row that is not all zeros. For each of its sums, `inputs` has the place in a row, if the rows have it.
+    pub fn add_sums<'a>(
+        &mut self,
+        tick: Tick,
+        rows: impl Iterator<Item = (&'a GroupKey, &'a [i128])>,
+        inputs: &[Option<usize>],
+    ) {
+        let (mut keys, mut sums) = (Vec::new(), Vec::new());
         for (key, row) in rows.filter(|(_, row)| row.iter().any(|&sum| sum != 0)) {
             if key.as_bytes().len() > self.shape.limits.max_key_bytes {
                 self.note_long_key(tick);
@@ -144,14 +150,12 @@ impl Table {
             }
         }
         for ((id, key), row) in self.keys.intern_all(&keys).into_iter().zip(keys).zip(sums) {
-            let known = self.keys.slot_of_id(id);
-            if let Some(slot) =
-                known.or_else(|| self.admit(key, tick).inspect(|&slot| self.keys.put_id(slot, id)))
+            let sum = |place: usize| inputs[place].map_or(0, |input| row[input]);
+            let Some(slot) = self.take_row(key, id, tick, 1, sum) else { continue };
+            for (value, &(queue, place)) in
+                (0..inputs.len()).map(sum).zip(&self.places).filter(|(sum, _)| *sum != 0)
             {
-                self.stays.note_record(slot, tick, until);
-                for (&(queue, place), &value) in self.places.iter().zip(row).filter(|(_, sum)| **sum != 0) {
-                    self.queues[queue].add(slot, place, value);
-                }
+                self.queues[queue].add(place, [(slot, value)]);
             }
         }
     }
@@ -173,6 +177,9 @@ impl Table {
         let (old, new) = (self.shape.limits.forget_after_ticks, shape.limits.forget_after_ticks);
         if !self.is_overflowing(tick) {
             (self.dropped, self.turned_away) = Default::default();
+        }
+        if shape.sum_keys != self.shape.sum_keys || !self.is_overflowing(tick) {
+            self.waiting = Arc::default();
         }
         if !shape.limits.are_as_wide_as(self.shape.limits) {
             self.slide_to(tick - 1);
@@ -282,7 +289,7 @@ impl Table {
 
     /// Slides the window so that it ends at `tick`.
     fn slide_to(&mut self, tick: Tick) {
-        self.queues.iter_mut().for_each(|queue| queue.slide_to(tick, &mut self.totals, self.places.len()));
+        self.queues.iter_mut().for_each(|queue| queue.slide_to(tick));
     }
 
     /// The groups whose sums are exact at `tick`.
@@ -292,12 +299,14 @@ impl Table {
         if 2 * self.stays.remembered_at(tick) < self.occupied() {
             self.sweep(tick);
         }
-        let dims = self.places.len();
-        self.queues.iter_mut().for_each(|queue| queue.count_open_pane(&mut self.totals, dims));
-        let turned_away = self.turned_away.at(tick - self.shape.limits.forget_after_ticks);
-        GroupSums::new(self.keys.clone(), self.stays.present_at(tick), dims, self.totals.clone())
-            .with_turned_away(turned_away)
-            .with_arrivals(self.stays.arrivals())
+        if !self.waiting.is_empty() && !self.is_overflowing(tick) {
+            self.waiting = Arc::default();
+        }
+        self.queues.iter_mut().for_each(Queue::count_open_pane);
+        let totals = self.places.iter().map(|&(queue, place)| self.queues[queue].totals(place).clone());
+        let table = GroupSums::new(self.keys.clone(), self.stays.present_at(tick), totals);
+        self.turned_away
+            .mark(table.with_arrivals(self.stays.arrivals()), tick - self.shape.limits.forget_after_ticks)
     }
 
     /// Takes over a table of the same shape that began where this one ends, and has come as far as `now`.
@@ -311,7 +320,8 @@ impl Table {
                 self.stays.hide_until(slot, newer.turned_away.whole_from(key));
             }
         }
-        self.reserve(newer.reserve.keys());
+        self.waiting = Arc::default();
+        self.keep_room_for(newer.reserve.keys());
         let mut slots = vec![None; newer.stays.end()];
         for (theirs, ours) in slots.iter_mut().enumerate() {
             *ours = live(theirs).and_then(|key| self.slot_for(key.as_bytes(), now));
@@ -335,29 +345,6 @@ impl Table {
         self.queues.iter().map(|queue| queue.expiry(tick)).max().unwrap_or(tick)
     }
 
-    fn slot_for(&mut self, key: &[u8], tick: Tick) -> Option<usize> {
-        self.keys.find(key).or_else(|| self.admit(key, tick).inspect(|&slot| self.keys.put(slot, key)))
-    }
-
-    /// Begins the stay of a new key, if there is a slot for it. The caller puts the key there.
-    ///
-    /// A key that was turned away earlier stays out of sight until the records that it lost have left the window.
-    fn admit(&mut self, key: &[u8], tick: Tick) -> Option<usize> {
-        if self.occupied() >= self.shape.limits.max_groups && tick >= self.swept + SWEEP_TICKS {
-            self.slide_to(tick - 1);
-            self.sweep(tick - 1);
-        }
-        if !self.claim_room(key) {
-            let expiry = self.expiry(tick);
-            self.dropped.no_slot = self.dropped.no_slot.max(expiry);
-            self.turned_away.add(key, expiry);
-            return None;
-        }
-        let slot = self.free.pop().unwrap_or(self.stays.end());
-        self.stays.begin(slot, Stay { from: self.whole_from(key), until: tick + 1 }, tick);
-        Some(slot)
-    }
-
     /// Frees the slots of the groups that have left. The window has slid to `tick`, so their sums are zero.
     fn sweep(&mut self, tick: Tick) {
         self.swept = tick;
@@ -372,9 +359,7 @@ impl Table {
         let end = (0..before).rfind(|&slot| self.keys.id(slot).is_some()).map_or(0, |last| last + 1);
         self.free = (0..end).rev().filter(|&slot| self.keys.id(slot).is_none()).collect();
         self.stays.truncate(end);
-        self.totals.truncate(end * self.places.len());
-        if 2 * end < before {
-            self.queues.iter_mut().for_each(Queue::shrink);
-        }
+        self.busy = self.busy.min(self.occupied().saturating_sub(self.shape.limits.max_groups));
+        self.queues.iter_mut().for_each(|queue| queue.truncate(end, 2 * end < before));
     }
 }

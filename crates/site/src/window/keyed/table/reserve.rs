@@ -17,8 +17,16 @@ use crate::window::keyed::turned_away::TurnedAway;
 pub(super) type Reserve = Arc<HashMap<GroupKey, Tick>>;
 
 impl Table {
-    /// Keeps room for these keys, in place of those that were named before.
-    pub fn reserve<'a>(&mut self, named: impl Iterator<Item = &'a GroupKey>) {
+    /// Keeps room for these keys from `tick` on, in place of those that were named before, and lets in those that wait.
+    pub fn reserve<'a>(&mut self, named: impl Iterator<Item = &'a GroupKey> + Clone, tick: Tick) {
+        self.keep_room_for(named.clone());
+        if !self.waiting.is_empty() {
+            named.for_each(|key| self.admit_waiter(key.as_bytes(), tick));
+        }
+    }
+
+    /// The same, but none is let in before its next record.
+    pub fn keep_room_for<'a>(&mut self, named: impl Iterator<Item = &'a GroupKey>) {
         let whole_from = |key: &GroupKey| {
             let slot = self.keys.find(key.as_bytes());
             (
@@ -32,19 +40,16 @@ impl Table {
     /// Takes in the keys that have lost records elsewhere than in this table.
     pub(super) fn add_turned_away(&mut self, more: &TurnedAway) {
         self.turned_away.merge(more);
+        self.waiting = Arc::default();
         for (key, whole_from) in Arc::make_mut(&mut self.reserve) {
             *whole_from = more.whole_from(key.as_bytes()).max(*whole_from);
         }
     }
 
-    /// Whether a key that has no slot may have one. If not, it is about to lose a record.
-    pub(super) fn claim_room(&mut self, key: &[u8]) -> bool {
-        let is_named = self.reserve.contains_key(key);
-        let has_room = self.occupied() < self.shape.limits.max_groups * if is_named { 2 } else { 1 };
-        if is_named && !has_room {
-            Arc::make_mut(&mut self.reserve).remove(key);
-        }
-        has_room
+    /// A key that has no slot gets one while the table has fewer keys than this.
+    pub(super) fn room_for(&self, key: &[u8]) -> usize {
+        let max_groups = self.shape.limits.max_groups;
+        if self.reserve.contains_key(key) { 2 * max_groups + self.busy } else { max_groups }
     }
 
     /// The first tick whose window lacks no record of a key that has no slot.

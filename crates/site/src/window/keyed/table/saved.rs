@@ -1,5 +1,7 @@
 //! A table as a checkpoint holds it.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use safezone_protocol::{Dictionary, Tick};
 use safezone_rules::KeyRef;
@@ -9,6 +11,7 @@ use super::{Dropped, Stay, Table};
 use crate::varint;
 use crate::window::keyed::queue::{Queue, SavedQueue};
 use crate::window::keyed::turned_away::TurnedAway;
+use crate::window::keyed::waiting_room::WaitingRoom;
 
 /// The totals are left out, and added up again from the panes.
 #[derive(Debug, Serialize, Deserialize)]
@@ -19,6 +22,8 @@ pub(in crate::window::keyed) struct SavedTable {
     pub queues: Vec<SavedQueue>,
     pub dropped: Dropped,
     pub turned_away: TurnedAway,
+    pub waiting: Arc<WaitingRoom>,
+    pub busy: usize,
 }
 
 /// For each id, 0 if it is free, or else one more than its key's length and then the key.
@@ -79,6 +84,8 @@ impl Table {
             queues: self.queues.iter().map(Queue::save).collect(),
             dropped: self.dropped,
             turned_away: self.turned_away.clone(),
+            waiting: Arc::clone(&self.waiting),
+            busy: self.busy,
         }
     }
 
@@ -86,13 +93,14 @@ impl Table {
     pub fn restore(&mut self, saved: SavedTable, dictionaries: &[Dictionary], tick: Tick) -> Option<()> {
         self.keys.set_dictionary(dictionaries.get(saved.dictionary)?);
         self.restore_slots(&saved.slots.0)?;
+        self.busy = saved.busy;
         self.list_free_slots();
         self.dropped = saved.dropped;
         self.turned_away.merge(&saved.turned_away);
-        (saved.queues.len() == self.queues.len()).then_some(())?;
-        let kept_until = |slot| (slot < self.stays.end()).then(|| self.stays.until(slot));
+        (saved.queues.len() == self.queues.len() && saved.waiting.fits(tick)).then_some(())?;
+        self.waiting = saved.waiting;
         let mut queues = self.queues.iter_mut().zip(saved.queues);
-        queues.try_for_each(|(queue, saved)| queue.restore(saved, tick, kept_until))
+        queues.try_for_each(|(queue, saved)| queue.restore(saved, tick, self.stays.untils()))
     }
 
     fn restore_slots(&mut self, mut bytes: &[u8]) -> Option<()> {
@@ -113,8 +121,8 @@ impl Table {
         Some(())
     }
 
-    /// The length of each queue's panes.
-    pub fn steps(&self) -> impl Iterator<Item = u64> {
-        self.queues.iter().map(Queue::step_ticks)
+    /// The length of each queue's panes, and how many sums it has.
+    pub fn layout(&self) -> impl Iterator<Item = (u64, usize)> {
+        self.queues.iter().map(|queue| (queue.step_ticks(), queue.width()))
     }
 }

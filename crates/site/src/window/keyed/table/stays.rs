@@ -18,6 +18,8 @@ pub(in crate::window::keyed) struct Stay {
 #[derive(Clone, Debug, Default)]
 pub(super) struct Stays {
     from: PagedIntegers,
+    /// No stay begins later.
+    latest_from: Tick,
     until: Vec<Tick>,
     /// For each slot, the tick of the record that began its stay.
     arrivals: PagedIntegers,
@@ -49,6 +51,15 @@ impl Stays {
         self.until[slot]
     }
 
+    /// The same for every slot.
+    pub fn untils(&self) -> &[Tick] {
+        &self.until
+    }
+
+    pub fn is_like(&self, other: &Self) -> bool {
+        (&self.until, &self.from, &self.arrivals) == (&other.until, &other.from, &other.arrivals)
+    }
+
     pub fn arrival(&self, slot: usize) -> Tick {
         self.arrivals.tick(slot)
     }
@@ -64,6 +75,7 @@ impl Stays {
             self.blocks.resize(slot / BLOCK_SLOTS + 1, Block::default());
         }
         self.from.set(slot, stay.from.0);
+        self.latest_from = self.latest_from.max(stay.from);
         self.arrivals.set(slot, arrival.0);
         self.set_until(slot, stay.until);
     }
@@ -77,6 +89,7 @@ impl Stays {
     pub fn hide_until(&mut self, slot: usize, from: Tick) {
         if from > self.from.tick(slot) {
             self.from.set(slot, from.0);
+            self.latest_from = self.latest_from.max(from);
             self.blocks[slot / BLOCK_SLOTS].holds_until = Tick(0);
         }
     }
@@ -122,11 +135,18 @@ impl Stays {
         let blocks = self.blocks.iter_mut().zip(self.until.chunks(BLOCK_SLOTS)).enumerate();
         for (number, (block, untils)) in blocks.filter(|(_, (block, _))| block.holds_until <= tick) {
             *block = Block { holds_until: Tick(u64::MAX), ..Block::default() };
-            for (place, &until) in untils.iter().enumerate().filter(|(_, until)| tick < **until) {
+            // Which stays have ended cannot be predicted, so they are found without a branch.
+            for (place, &until) in untils.iter().enumerate() {
+                block.remembered |= Bits::from(tick < until) << place;
+                block.holds_until = block.holds_until.min(if tick < until { until } else { Tick(u64::MAX) });
+            }
+            block.present = block.remembered;
+            for place in 0..if tick < self.latest_from { untils.len() } else { 0 } {
                 let from = self.from.tick(number * BLOCK_SLOTS + place);
-                block.remembered |= 1 << place;
-                block.present |= Bits::from(from <= tick) << place;
-                block.holds_until = block.holds_until.min(if from <= tick { until } else { from.min(until) });
+                if tick < from {
+                    block.present &= !(1 << place);
+                    block.holds_until = block.holds_until.min(from);
+                }
             }
         }
         self.blocks.iter()
