@@ -60,9 +60,9 @@ pub struct SiteArgs {
     /// The most idempotency keys to hold, at about 60 bytes each; beyond that, new keys get 429
     #[arg(long, value_name = "N", default_value_t = 4_000_000)]
     pub max_keys: u32,
-    /// How many threads parse records
-    #[arg(long, value_name = "N", default_value = "2")]
-    pub threads: NonZero<usize>,
+    /// How many threads parse records [default: one for each core that it may use, from 2 to 8]
+    #[arg(long, value_name = "N")]
+    pub threads: Option<NonZero<usize>>,
     #[command(flatten)]
     #[expect(missing_docs, reason = "clap would print it as the command's help")]
     pub security: SecurityArgs,
@@ -71,7 +71,9 @@ pub struct SiteArgs {
 /// Runs a site until SIGTERM or SIGINT.
 pub fn run(args: &SiteArgs) -> anyhow::Result<()> {
     anyhow::ensure!(args.max_body_size <= ByteSize::mib(256), "--max-body-size may be at most 256MiB");
-    let runtime = Builder::new_multi_thread().worker_threads(args.threads.get()).enable_all().build()?;
+    let usual_threads = || thread::available_parallelism().map_or(0, NonZero::get).clamp(2, 8);
+    let threads = args.threads.map_or_else(usual_threads, NonZero::get);
+    let runtime = Builder::new_multi_thread().worker_threads(threads).enable_all().build()?;
     let entered = runtime.enter();
     let shutdown = safezone_net::daemon_shutdown_signal();
     let security = args.security.load()?;

@@ -1,7 +1,7 @@
 //! What the other threads ask of the writer. Asking never waits for the disk.
 
 use std::sync::{Arc, Condvar, Mutex};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use safezone_protocol::message::Predecessor;
 use safezone_protocol::{Edition, Epoch, LogId, Term, Tick};
@@ -65,6 +65,8 @@ pub enum Refusal {
 #[derive(Default)]
 pub struct Requests {
     pub batches: Vec<Submission>,
+    /// When the last of those came.
+    pub last_batch_at: Option<Instant>,
     pub inquiries: Vec<Inquiry>,
     pub term: Option<Term>,
     pub edition: Option<Edition>,
@@ -88,6 +90,13 @@ impl Inbox {
     pub fn ask(&self, request: impl FnOnce(&mut Requests)) {
         request(lock(&self.requests).get_or_insert_default());
         self.changed.notify_one();
+    }
+
+    pub fn submit(&self, batch: Submission) {
+        self.ask(|requests| {
+            requests.batches.push(batch);
+            requests.last_batch_at = Some(Instant::now());
+        });
     }
 
     /// Has the writer see to its state.

@@ -304,7 +304,7 @@ impl Api {
             reply,
             _room: Box::new((Arc::clone(&upload.room), more_room)),
         };
-        self.shared.inbox.ask(|requests| requests.batches.push(submission));
+        self.shared.inbox.submit(submission);
         Ok((outcome, problems))
     }
 

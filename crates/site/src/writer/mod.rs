@@ -2,6 +2,7 @@
 
 mod checkpoints;
 mod maintenance;
+mod pacing;
 mod rewind;
 mod room;
 #[cfg(test)]
@@ -18,6 +19,7 @@ use safezone_protocol::Epoch;
 use safezone_rules::RuleSet;
 
 use self::checkpoints::Checkpoints;
+use self::pacing::Pacing;
 use crate::inbox::{Inquiry, Outcome, Refusal, Submission};
 use crate::keys::{Keys, Receipt, Seen};
 use crate::log::format::Logged;
@@ -59,8 +61,12 @@ impl Writer {
     /// Runs until it is told to stop, or its log has to be begun again and cannot be.
     pub fn run(mut self) -> anyhow::Result<()> {
         let (started, mut maintained) = (Instant::now(), Instant::now());
+        let mut pacing = Pacing::new(started);
         loop {
             let requests = self.shared.inbox.take(MAINTENANCE_INTERVAL);
+            pacing
+                .handle_taken(Instant::now(), requests.last_batch_at.filter(|_| requests.batches.len() > 1));
+            let records = requests.batches.iter().map(|batch| u64::from(batch.accepted)).sum();
             self.rewind()?;
             self.keep_state(&requests);
             self.commit_all(requests.batches);
@@ -76,6 +82,7 @@ impl Writer {
                     self.log_failure("check the older segments", scrub);
                 }
             }
+            std::thread::sleep(pacing.pause(Instant::now(), records));
         }
     }
 
