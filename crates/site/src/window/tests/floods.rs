@@ -1,6 +1,8 @@
 //! A table that is full, and tables that rules share.
 
-use rand::prelude::*;
+use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
 use safezone_protocol::{GroupSums, KeySet};
 
 use super::*;
@@ -104,7 +106,7 @@ fn shared_tables_are_exact_through_floods_edits_fills_and_restarts() {
     ];
     for seed in 0..40 {
         let mut random = StdRng::seed_from_u64(seed);
-        let by = format!("by = ['key']\nmax_groups = {}", [3, 20, 500][seed as usize % 3]);
+        let by = format!("by = ['key']\nmax_groups = {}", [3, 20, 500].choose(&mut random).unwrap());
         let mut ticks = *[30, 45, 7200].choose(&mut random).unwrap();
         let mut settings = Vec::from_iter(values.iter().map(|value| (*value, ticks, by.as_str())));
         let mut site = Site::new(rules(&settings));
