@@ -22,6 +22,8 @@ pub enum Lack {
     Unknown,
     /// The input of these ticks, which went with a disk. The site cannot tell whether it took more before it returned.
     Lost(Range<u64>),
+    /// The input of these ticks, if the process that is believed is a second one that was copied before them.
+    Copied(Range<u64>),
     /// Records that it turned away, which at these ticks were all that it got. No ledger has those.
     Refused(Range<u64>),
 }
@@ -63,6 +65,10 @@ impl Absences {
             };
             let Some(site) = fault.kind.site() else { continue };
             add(site, lack, fault.from_ms..fault.until_ms, DEADLINE_TICKS);
+            if let FaultKind::Duplicate { lacks_from, .. } = fault.kind {
+                let lack = Lack::Copied(lacks_from.0..Tick::at(fault.until_ms).0 + DEADLINE_TICKS);
+                add(site, lack, fault.from_ms..fault.until_ms, DEADLINE_TICKS);
+            }
             if matches!(fault.kind, FaultKind::InputLost { noticeable: false, .. }) {
                 add(site, Lack::Unknown, fault.from_ms..fault.until_ms, DEADLINE_TICKS);
             }

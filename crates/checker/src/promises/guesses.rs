@@ -218,7 +218,7 @@ impl<'a> Guesses<'a> {
         // Only a guess that holds a page back runs out.
         let overdue_ticks = silent_since
             .filter(|_| lean == Lean::NotAcross && is_gone)
-            .map_or(0, |since| tick.saturating_sub(since + PATIENCE_TICKS));
+            .map_or(0, |since| tick.saturating_sub(self.missed_at(site, since) + PATIENCE_TICKS));
         let most = self.part_left_after(overdue_ticks);
 
         let mut choices = Vec::from_iter((overdue_ticks == 0 && !must_guess).then_some(truth));
@@ -242,12 +242,24 @@ impl<'a> Guesses<'a> {
         Some(choices)
     }
 
+    /// When a site that fell silent at a tick became missing: as clients were told so, and at the latest as its lease ended.
+    fn missed_at(&self, site: usize, silent: u64) -> u64 {
+        let reports = self.absences().reported_ms.iter().filter(|(it, _)| *it == site);
+        let told = reports.filter(|(_, ms)| Tick::at(ms.end).0 > silent).map(|(_, ms)| Tick::at(ms.start).0);
+        told.fold(silent + self.case.definition.longest_lease_ms() / TICK_MS, u64::min).max(silent)
+    }
+
     /// Each thing that a finding may have of an absent site, and the least part of the window that this leaves uncovered.
     fn remains(&self, own: &History, site: usize, tick: u64) -> Vec<(Sums, f64)> {
         let (lacks, truth) = (self.absences().at(site, tick).map(|it| &it.lack), own.at(tick));
         let mut remains = Vec::new();
         if lacks.clone().any(|lack| matches!(lack, Lack::Silent | Lack::Unsteady | Lack::Unknown)) {
             remains.push((vec![0; truth.len()], 1.0));
+        }
+        for lack in lacks.clone() {
+            if let Lack::Copied(ticks) = lack {
+                remains.push((added(&truth, &own.part_at(tick, ticks), -1.0), 0.0));
+            }
         }
         if lacks.clone().any(|lack| !matches!(lack, Lack::Silent | Lack::Unsteady)) {
             let lost =

@@ -589,7 +589,8 @@ impl Log {
     /// what was so at those still counts.
     fn seal(&mut self, tick: Tick, node: Node, outside: &mut Outside) {
         let first = (std::mem::replace(&mut self.sealed, tick) + 1).min(tick);
-        let (Node::Site(site), [oldest, ..]) = (node, &self.entries[..]) else { return };
+        let (Node::Site(host), [oldest, ..]) = (node, &self.entries[..]) else { return };
+        let site = outside.site_of_host[host];
         for tick in (first.max(oldest.tick).0..=tick.0).map(Tick).filter(|tick| self.is_mostly_late(*tick)) {
             note_refusing_late(outside, site, tick);
         }

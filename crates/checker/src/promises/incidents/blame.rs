@@ -1,9 +1,13 @@
 //! Which sites are at fault for an incident.
 //!
 //! A site's part of a failure is how far the value goes back if that site alone has its sums of before. "Before" is no
-//! single tick, so a site is at fault, or clear, only if it is so by each of several.
+//! single tick, so a site is at fault, or clear, only if it is so by each of several. A leader may have no sums of before,
+//! and a failure may move, so to be clear a site must also have done little to keep the value across.
 
 use std::collections::{BTreeMap, BTreeSet};
+
+use safezone_protocol::Tick;
+use safezone_protocol::timing::BEAT_STEP_TICKS;
 
 use super::super::guesses::added;
 use super::{Incidents, Paged};
@@ -52,6 +56,34 @@ impl Blame {
         let all = nows.into_iter().flat_map(|now| befores.map(|before| parts(now, before)));
         let absent = guesses.absences().sites(paged.opening.clone()).collect();
         Self { parts: all.collect::<Option<_>>().unwrap_or_default(), absent }
+    }
+
+    /// Each site's part of how far the value is across without it: at the opening, and at every beat after that for the sites
+    /// that were then across by themselves.
+    pub fn while_open(incidents: &Incidents, paged: &Paged) -> Self {
+        let (Incidents { case, alert, .. }, guesses) = (incidents, incidents.guesses());
+        let parts = |now: u64| {
+            let is_gone = |site: &usize| guesses.absences().is_gone(*site, &(now..now + 1));
+            let away =
+                BTreeSet::from_iter((0..case.record.sites).filter(is_gone).chain(guesses.outsiders(now)));
+            let sums = guesses.sums_without(&away, alert, now)?;
+            let excess = guesses.excess(&sums).filter(|it| *it > 0.0)?;
+            let (mut parts, mut whole) = (BTreeMap::new(), 0.0);
+            for site in (0..case.record.sites).filter(|site| !away.contains(site)) {
+                let own = guesses.history(Some(site), alert)?.at(now);
+                let part = (excess - guesses.excess(&added(&sums, &own, -1.0)).unwrap_or(0.0)).max(0.0);
+                whole += part;
+                if now == paged.cut || guesses.excess(&own).is_some_and(|it| it > 0.0) {
+                    parts.insert(site, part);
+                }
+            }
+            parts.values_mut().for_each(|part| *part /= whole);
+            (whole > 0.0).then_some(parts)
+        };
+        let end = Tick::at(paged.open_ms.end.min(case.record.until_ms)).0;
+        let beats =
+            (paged.cut..end).filter(|tick| *tick == paged.cut || tick.is_multiple_of(BEAT_STEP_TICKS));
+        Self { parts: beats.filter_map(parts).chain([BTreeMap::new()]).collect(), absent: Vec::new() }
     }
 
     /// The sites that are at fault beyond doubt.

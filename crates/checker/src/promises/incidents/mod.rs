@@ -7,6 +7,7 @@ mod owed;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
+use std::rc::Rc;
 
 use safezone_coordinator::json::State;
 use safezone_protocol::{TICK_MS, Tick};
@@ -16,6 +17,7 @@ use super::guesses::{Guesses, Lean, Recall};
 use super::sides::Side;
 use super::timeline::Timeline;
 use super::{Alert, Case, FaultKind, Page, Promise, SLACK_MS, Sighting, Verdict, pages, ranges};
+use crate::oracle::History;
 
 /// With more sites than this absent at once, there are too many ways to choose those that an incident waits for.
 const HOLDERS_MAX: usize = 4;
@@ -27,6 +29,8 @@ struct Paged<'a> {
     open_ms: Range<u64>,
     /// The ticks at whose cuts it may have opened.
     opening: Range<u64>,
+    /// The tick of that cut, if clients were told. Otherwise the last of those.
+    cut: u64,
 }
 
 /// Judges the pages of one alert.
@@ -107,7 +111,12 @@ impl Incidents<'_> {
                     let cut = change.and_then(|seen| seen.status.cut_tick);
                     let likely = self.cuts_behind(at_ms);
                     let opening = cut.map_or(likely.start, |cut| cut.min(likely.start))..likely.end;
-                    paged.push(Paged { id, open_ms: at_ms..u64::MAX, opening });
+                    paged.push(Paged {
+                        id,
+                        open_ms: at_ms..u64::MAX,
+                        opening,
+                        cut: cut.unwrap_or(likely.end),
+                    });
                 }
             }
             for it in paged.iter_mut().filter(|it| !open.values().any(|id| *id == it.id)) {
@@ -194,7 +203,7 @@ impl Incidents<'_> {
                     },
                 )
         };
-        let between = last.opening.end.min(it.opening.start)..it.opening.end;
+        let between = last.cut.min(it.opening.start)..it.opening.end;
         // Under an earlier rule it may have eased at any time that a site was absent.
         let earlier = between.start..self.case.judged_ticks().start.min(between.end);
         let may_have_eased = !earlier.is_empty()
@@ -213,13 +222,32 @@ impl Incidents<'_> {
     fn may_be(&self, lean: Lean, tick: u64, recall: Recall) -> bool {
         let is_true = lean.fits(self.timeline.whole.at(self.alert.key, tick));
         // A silent key is back once it is forgotten, or once the only sites that knew of it no longer count.
-        let may_be_forgotten =
-            lean == Lean::Back && is_true && Side::rests_on_memory(self.case.oracle.rule, &[]);
+        let may_be_forgotten = || {
+            lean == Lean::Back
+                && Side::rests_on_memory(self.case.oracle.rule, &[])
+                && (is_true || self.is_forgotten_as_last_heard(tick))
+        };
         match self.guesses().absences().sites(tick..tick + 1).next() {
             _ if ranges::holds(&self.alert.unwatched, tick) => true,
             None => is_true,
-            Some(_) => may_be_forgotten || self.guesses().allow(self.alert, tick, recall, lean),
+            Some(_) => may_be_forgotten() || self.guesses().allow(self.alert, tick, recall, lean),
         }
+    }
+
+    /// Whether every site has forgotten a silent key, if the absent ones have had no record of it since they were last heard.
+    fn is_forgotten_as_last_heard(&self, tick: u64) -> bool {
+        let (case, guesses) = (self.case, self.guesses());
+        let first =
+            (tick + case.grace_ticks()).saturating_sub(case.oracle.rule.key_limits.forget_after_ticks);
+        let has_forgotten = |site: usize| {
+            let left = guesses.absences().at(site, tick).next().map(|_| guesses.absences().since(site, tick));
+            let last = left.map_or(tick, |left| left.saturating_sub(case.grace_ticks()).min(tick));
+            let is_silent =
+                |own: Rc<History>| (first.min(last)..=last).all(|it| own.at(it).iter().all(|sum| *sum == 0));
+            guesses.history(Some(site), self.alert).is_some_and(is_silent)
+        };
+        let outsiders = guesses.outsiders(tick);
+        (0..case.record.sites).filter(|site| !outsiders.contains(site)).all(has_forgotten)
     }
 }
 

@@ -100,12 +100,9 @@ impl Incidents<'_> {
         recovery.breaks = ranges::merged(recovery.breaks.iter().chain(self.blind).cloned());
         // An incident that replaces another goes on waiting for that one's sites.
         let first = paged.windows(2).rposition(|pair| pair[0].open_ms.end < pair[1].open_ms.start);
-        let blames = LazyCell::new(|| {
-            paged[first.map_or(0, |index| index + 1)..]
-                .iter()
-                .map(|it| Blame::of(self, it))
-                .collect::<Vec<_>>()
-        });
+        let chain = &paged[first.map_or(0, |index| index + 1)..];
+        let blames = LazyCell::new(|| Vec::from_iter(chain.iter().map(|it| Blame::of(self, it))));
+        let later = LazyCell::new(|| Vec::from_iter(chain.iter().map(|it| Blame::while_open(self, it))));
         // A site is back once the failure has been seen to be over with it at hand.
         let was_back = |site: usize, tick: u64| {
             let left = guesses.absences().since(site, tick).saturating_sub(case.grace_ticks());
@@ -133,6 +130,7 @@ impl Incidents<'_> {
                     || !is_restored
                         && case.judged_ticks().start <= it.opening.start
                         && blames.iter().all(|blame| blame.is_under(part, &sites))
+                        && later.iter().all(|blame| blame.is_under(part, &sites))
             };
             tick >= it.opening.end
                 && (rule.resolve_on_partial || absent().next().is_none())

@@ -133,7 +133,8 @@ fn a_forgotten_key_is_owed_under_a_longer_window_only_if_its_site_returns_while_
     let mut record = wrong_or_late::sound(&Saved::load(&path).unwrap().plan);
     // The key's last record leaves the new window 5 s after the edit.
     let edited_ms = record.configs[1].settled_ms;
-    let absences = record.faults.iter_mut().filter(|fault| fault.kind.site() == Some(2));
+    // Site 0 returns too, since a total that fires `below` waits for any missing site after an edit.
+    let absences = record.faults.iter_mut().filter(|fault| matches!(fault.kind.site(), Some(0 | 2)));
     absences.for_each(|fault| fault.until_ms = fault.until_ms.min(edited_ms + 100));
     let broken = promises::check(&record).broken;
     assert!(broken.iter().any(|it| it.to_string().contains(r#"["quiet-7"] has owed Firing"#)), "{broken:#?}");

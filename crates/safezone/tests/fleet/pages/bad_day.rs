@@ -75,14 +75,19 @@ async fn an_alert_that_cannot_resolve_while_a_site_is_down_does_not_mute_the_nex
     swing(&fleet, 0).await?;
     fleet.notifications("/on-call", 2).await?;
     let_alertmanager_settle().await;
-    assert_eq!(fleet.notifications("/on-call", 2).await?[1..], ["firing high high"]);
+    // The new page is sent before the old one resolves, and Alertmanager may flush its group between the two.
+    let told = fleet.notifications("/on-call", 2).await?;
+    assert!(told.len() <= 3 && told.iter().all(|it| it == "firing high high"), "{told:?}");
+    let last = fleet.received("/on-call").pop().unwrap();
+    let resolved = last["alerts"].as_array().unwrap().iter().filter(|alert| alert["status"] == "resolved");
+    assert_eq!(Vec::from_iter(resolved.map(|it| &it["labels"]["incident"])), [&held["labels"]["incident"]]);
     for incidents in paged(&fleet, "incident") {
         assert!(incidents.len() == 2 && incidents.contains(held["labels"]["incident"].as_str().unwrap()));
     }
 
     fleet.command(&["sites", "maintenance", "site-2", "--for", "2h"]);
     swing(&fleet, 1).await?;
-    assert_eq!(fleet.notifications("/on-call", 3).await?[2..], ["resolved high high"]);
+    assert_eq!(fleet.notifications("/on-call", told.len() + 1).await?[told.len()..], ["resolved high high"]);
     Ok(())
 }
 
