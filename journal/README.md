@@ -104,10 +104,8 @@ A name such as `bad_sector_stops_site`, given as a bug's reproduction or with ho
 - [After a cold start in a flood, a watched key that crosses is UNCERTAIN until it fires](bug-cold-start-in-a-flood-doubts-watched-keys.md)
 - [After every coordinator restarts with a long history, the first answers can be late](bug-cold-start-with-a-long-history-is-late.md)
 - [After a clone was believed, its site can be doubted for longer than is promised](bug-doubt-after-a-duplicate-lasts-too-long.md)
-- [An edit of a limit can resolve a page on a cut from before the edit](bug-edit-resolves-on-an-older-cut.md)
 - [A large flood puts every calm customer in doubt while it lasts](bug-flood-at-several-sites-doubts-all.md)
 - [Four fresh seeds are late, and are not traced](bug-four-untraced-late-seeds.md)
-- [A key's page resolves when its failures move to a full site](bug-full-site-resolves-page.md)
 - [A jammed site holds up a lone coordinator that starts on a wrong clock](bug-jammed-site-holds-up-the-clock.md)
 - [A key can be late just after another rule is edited](bug-key-is-late-after-an-edit.md)
 - [Single keys are late after a failover under packet loss](bug-keys-are-late-after-a-failover-under-loss.md)
@@ -115,13 +113,10 @@ A name such as `bad_sector_stops_site`, given as a bug's reproduction or with ho
 - [A change is late if the leader loses a store that is slow](bug-leader-loses-a-slow-store.md)
 - [A list of unwatched keys that takes over half a report puts every calm key in doubt](bug-long-list-of-unwatched-keys-does-not-fit-a-report.md)
 - [A rule whose keys change by tens of thousands at once is late, and has no status meanwhile](bug-mass-change-is-slow-to-store.md)
-- [A page resolves if its failure has moved to a site that is lost together with the leader](bug-moved-failure-resolves-with-the-leader.md)
 - [A new leader gives up keys that fire, if they do not fit into one query](bug-new-leader-gives-up-keys-that-fire.md)
-- [A page can resolve with no cut while the store lacks an edit](bug-page-resolves-while-the-store-is-behind.md)
 - [A partial finding can be a few tenths of a second late after sites return, or after a takeover](bug-partial-finding-is-late-after-a-return.md)
-- [About one seed in a thousand still gives a wrong page or status](bug-rare-wrong-pages.md)
+- [Rare seeds give a wrong page or status](bug-rare-wrong-pages.md)
 - [A finding can be late if the majority returns with a coordinator that cannot read the store](bug-restart-without-the-store-delays-the-majority.md)
-- [A site that returns still failing after more than a window can page again](bug-site-that-returns-failing-pages-again.md)
 - [The first storm after calm is late if the leader's direct links die](bug-small-storm-is-late-on-dead-links.md)
 - [On a narrow line, statuses are late after a takeover or a site's return](bug-state-outgrows-the-line.md)
 - [A storm that meets a failover is late](bug-storm-across-a-failover-is-late.md)
@@ -220,6 +215,7 @@ Each has two worlds that look the same to the product, and need opposite answers
 - [An edit in the last seconds of a key's wait can start that wait again](bug-edit-near-the-end-of-a-wait-restarts-it.md)
 - [Listing the value that fails as "other" resolves its page](bug-edit-of-a-by-field-resolves-page.md)
 - [An edit of a setting put thousands of firing keys in doubt for a moment](bug-edit-of-a-setting-doubts-firing-keys.md)
+- [An edit of a limit can resolve a page on a cut from before the edit](bug-edit-resolves-on-an-older-cut.md)
 - [An edit resolves a page while a site is missing](bug-edit-resolves-partial-page.md)
 - [Quick edits of labels during a flood make a watched key UNCERTAIN for a moment](bug-edits-in-a-flood-doubt-a-watched-key.md)
 - [Edits in a row keep a new leader from serving a rule whose keys need many queries](bug-edits-in-a-row-keep-a-new-leader-from-serving.md)
@@ -257,6 +253,7 @@ Each has two worlds that look the same to the product, and need opposite answers
 - [During a mass change, a fresh stream began with the rule's old SAFE](bug-fresh-stream-begins-with-an-old-safe.md)
 - [A fresh event stream left out groups that fire, just after a takeover](bug-fresh-stream-omits-firing-groups.md)
 - [A site never recovers from a full Btrfs disk](bug-full-btrfs-wedges-site.md)
+- [A key's page resolves when its failures move to a full site](bug-full-site-resolves-page.md)
 - [The fuzz targets do not compile](bug-fuzz-targets-compile.md)
 - [After a gap in the history, a new leader could tell Alertmanager of a finished incident as new](bug-gap-pages-a-finished-incident.md)
 - [Keys that had long gone went on firing, because they outnumbered a query](bug-given-up-key-fires-on.md)
@@ -328,6 +325,7 @@ Each has two worlds that look the same to the product, and need opposite answers
 - [When the site with the keys is missing, a healthy one is accused of lacking a field](bug-missing-site-with-the-keys-opens-rule-ticket.md)
 - [The pager's model of Alertmanager accused an alert that truly fired](bug-model-of-alertmanager-miscounts-incidents.md)
 - [Keeping one more decimal place paged for a short burst](bug-more-decimals-page-falsely.md)
+- [A page resolves if its failure has moved to a site that is lost together with the leader](bug-moved-failure-resolves-with-the-leader.md)
 - [Listing one more value of a category pages on steady traffic](bug-new-category-value-pages.md)
 - [A site on an empty disk pages for a total that fires `below`](bug-new-disk-pages-a-total-that-fires-below.md)
 - [An everyday edit pages for every customer](bug-new-field-pages-everyone.md)
@@ -351,6 +349,7 @@ Each has two worlds that look the same to the product, and need opposite answers
 - [A grouped rule's own partial finding could be untrue for a moment](bug-own-finding-comes-before-its-keys.md)
 - [A keyed rule's own partial finding left out the keys that are not watched](bug-own-finding-leaves-out-unwatched-keys.md)
 - [For a formula over one test, a page counted the successes as failures](bug-page-counts-successes-as-failures.md)
+- [A page can resolve with no cut while the store lacks an edit](bug-page-resolves-while-the-store-is-behind.md)
 - [Other rules' pages were late if the leader was lost in a flood](bug-pages-are-late-in-a-flood.md)
 - [A long storm grew each member of etcd by 1 GiB an hour](bug-pages-note-fills-etcds-memory.md)
 - [After two failovers in a row, a partial finding paged before its `for` was over](bug-partial-finding-pages-early.md)
@@ -433,6 +432,7 @@ Each has two worlds that look the same to the product, and need opposite answers
 - [One site could end a term every second](bug-site-cuts-coordinators-apart.md)
 - [One site could take all of a standby's memory](bug-site-exhausts-standby-memory.md)
 - [A field named `rule` or `3ds` spoilt the scrape of a site's sums](bug-site-sums-break-the-scrape.md)
+- [A site that returns still failing after more than a window can page again](bug-site-that-returns-failing-pages-again.md)
 - [The list of sites could lack one that had just been added](bug-sites-list-lacks-added-site.md)
 - [A forgotten page never resolved at an Alertmanager whose clock was behind](bug-skewed-alertmanager-keeps-forgotten-page.md)
 - [A slow Alertmanager never got more than a storm's first 500 groups](bug-slow-alertmanager-never-gets-past-500.md)

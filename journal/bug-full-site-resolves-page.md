@@ -1,7 +1,7 @@
 # A key's page resolves when its failures move to a full site
 
-**Open** only while a full site has no reserve for the key: for a round after its table fills, or after a restart before a checkpoint.
-`an_incident_does_not_end_when_its_failures_move_to_a_full_site` shows that, and is expected to fail. The rest is fixed. A full site [keeps room](gaps.md#the-reserve) for the keys that have an alert. The test is `a_key_whose_failures_move_to_a_full_site_is_resolved_only_once_they_end`, on real processes.
+**Fixed.** A full site [keeps room](gaps.md#the-reserve) for the keys that have an alert, and one that has turned a key away all the same holds its incident. A failure elsewhere then pages anew.
+The tests are `an_incident_does_not_end_when_its_failures_move_to_a_full_site` and, on real processes, `a_key_whose_failures_move_to_a_full_site_is_resolved_only_once_they_end`.
 
 What follows was written while it was open.
 

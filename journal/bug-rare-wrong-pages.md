@@ -1,19 +1,32 @@
-# About one seed in a thousand still gives a wrong page or status
+# Rare seeds give a wrong page or status
 
-**Open.** These are what is left of the [sweep of 20,000 seeds](judging-pages-by-incident.md#sweeps). Its two commonest causes are fixed. Each plan below is a known failure.
+**Open** for one plan. In `stand-in-lacks-records-that-were-refused`, an entropy lies within 0.002 of `recover_at` while a site at fault turns its records away.
+Its stand-in is rounded to whole records, which takes the presumed value back, and no guess of the checker's is. The page resolves.
 
-| Plan, or seed | What happens | What is known of the cause |
+The rest of what the [sweep of 20,000 seeds](judging-pages-by-incident.md#sweeps) left had these causes. Printing both values, the movers and the stand-ins at each round showed each in minutes.
+
+## In the product
+
+| Plan | The cause | The rule now |
 |---|---|---|
-| `held-incident-does-not-resume`, `checker-fault-breaks-the-wait-after-a-blind-spell`; 820014558, 820016637 | A held incident's site returns with the value across. It is FIRING, and stays held. If a site then goes missing, the partial finding says "not across" of a value that is, and the same failure may page again | The value is across without the holder too, so a wait for a new incident is running. To resume at once would swallow a real second failure, so that was not done |
-| `old-disk-ends-an-incident` | The only failing site restarts on an old disk. The page resolves, and pages again a second later | It is held for one cut, and ends at the next, while the gap still covers most of the window. Untraced |
-| `takeover-ends-an-incident-without-its-site` | The site that did most of the failure pauses together with the leader. The next leader resolves the page on its first partial cut | The kernel and the checker may blame different sites for an entropy. Untraced |
-| `silent-key-ends-while-its-site-is-missing` | A key's page resolves under a total with `below`, and pages again when the site returns | It seems to be forgotten after `forget_after`, although the missing site has a record of it. The leader may have no way to know that |
-| `minor-site-holds-a-page` | A site with under 30% of the failure holds the page for as long as it is missing | The key has a handful of records, and its rule compares two windows. Untraced |
-| `clone-hides-late-records` | A key is SAFE for 4 s while its site turns records away | A clone of that site runs during a takeover, and is probably believed. Untraced |
-| 820011291, 820016640 | A page while a clone passes for a site that cannot be heard | Probably the clone's sums, which the guarantees do not promise to notice and the checker does not guess |
-| 820006353, 820006499 | An incident that refused input holds is FIRING for its `keep_firing_for` after its only site was briefly missing, though the value has long been back | A cut of no site starts the recovery again |
-| 820002222 | A page is wrong after three quick edits, the last of which removes the rule | Its ids are no longer lost. The rest is untraced |
-| 820000136, 820019093, 820019698 | Two false pages of a total with `below`, and a recovery that is 0.8 s overdue | Untraced. The shrunk plan of the first now passes |
-| 830000426, 830004633, 830001443, 830003496 | From the next 5,000 seeds: two false pages, one that is stuck and one that is repeated | Untraced |
+| `old-disk-ends-an-incident`, `chief-site-stops-holding-a-key-with-no-records` | For a key with too few records, an empty list of unheard sites took the place of its chief movers | Either list holds. And what is left of a window that was mostly lost is no stand-in |
+| `held-incident-does-not-resume`, `held-finding-is-lost-at-a-takeover` | That a held incident's finding was across again was only in the leader's memory | It is stored |
+| `holder-is-relabelled-away` | A holder that no longer counted never returned, so its incident never resumed | The first cut without it counts as its return |
+| `refused-incident-fires-again-after-an-absence` | A site's absence started `keep_firing_for` again, although the counted value had long recovered | A recovery that is complete stays so while the data at hand are back |
+| `takeover-ends-an-incident-without-its-site` | The site had been failing since before the cut that blame was measured from | [Sites that fail now are stored too](bug-moved-failure-resolves-with-the-leader.md) |
+| `few-sites-fall-and-page-for-all` | Sites with a sixth of a total fell silent, and the dark ones were presumed to have fallen with them | The sites at hand must have had half of it |
+| `short-window-drains-before-lateness-grows` | A site reports lateness as it begins, and next after 5 s. The leader's gap stood still meanwhile | Such a gap runs on for up to 10 s |
+| `flapping-site-leaves-no-finding` | An old cut was judged again, and left the alert with none. No other was asked for | A plain rule with no cut asks for one |
 
-Sixteen more seeds were only late, mostly by under half a second. They were not traced. Four of them lack a partial finding while a site is in doubt, for up to 7 s.
+## In the judge
+
+[The guarantees](../docs/guarantees.md) list what each of these now allows.
+
+| Plan, or seed | Its mistake |
+|---|---|
+| `minor-site-holds-a-page`, 830001443 | It measured blame only against earlier sums, which a leader does not have of a key. A site is now clear only if its absence changes little too |
+| `checker-believed-clone-pages` | It never guessed the sums of a clone that is believed. Merging those with a lost disk's was a wrong first try, since it dropped the guess that has only the latter |
+| `checker-incident-is-held-on-its-opening-cut` | It looked for the easing only after the page, and not on the cut that opened it |
+| `silent-key-ends-while-its-site-is-missing` | It wanted a page kept open for a record that only a dark site had had |
+| `clone-hides-late-records` | The simulator booked a clone's lateness under its host's number, which every region then owned |
+| 186, and 18 with `--never-whole` | It counted the two minutes from a site's silence, and not from when it was missing |

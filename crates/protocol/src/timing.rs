@@ -36,6 +36,9 @@ pub const READ_LEASE_MS: u64 = 600;
 /// lost unnoticed.
 pub(crate) const MARKS_MS: u64 = 10_000;
 
+/// A site is mostly late if it has turned away most records of this span, 10 s.
+pub const LATE_SPAN_TICKS: u64 = 10_000 / TICK_MS;
+
 /// A site that has been missing for less than this, two minutes, may only be restarting, so its last sums count in full.
 pub const ABSENCE_TICKS: u64 = 120_000 / TICK_MS;
 

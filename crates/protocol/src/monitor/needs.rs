@@ -1,40 +1,43 @@
 //! The cuts that the statuses are waiting for, and asking the prover for them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use super::prover::Need;
 use super::watch::Watch;
-use super::{Monitor, Prover, Scope};
+use super::watches::Mark;
+use super::{Cover, Monitor, Prover, Scope};
 use crate::cadence::Cadence;
 use crate::{Cut, Now, Tick};
 
 impl<P: Prover + ?Sized> Monitor<P> {
     pub(super) fn find_needs(&self, scope: &Scope) -> Vec<Need> {
         let Some(cover) = &self.cover else { return vec![Need::Whole(Tick(0))] };
-        // A key that has found room is UNCERTAIN until its wait ends, so that cut is not left to the next heartbeat.
-        // See the plan `key-that-found-room-waits-out-its-for`.
-        let cut_for = |(slot, end)| {
-            if self.keys.has_found_room(slot) { end } else { self.subject.cadence.cut_for(end) }
-        };
-        let wait_ends = self.keys.wait_ends().map(cut_for).min();
+        let wait_ends = self.keys.first_wait_end();
         // A cut of no site is a finding only while sites are missing and none is present. A total that fires `below` is across
         // on it, so the floors of those that return would prove that side for ever. See the plan `cut-of-no-site-outlasts-a-return`.
         let is_empty =
             |cut: &Arc<Cut>| cut.inputs.is_empty() && (scope.missing.is_empty() || !scope.present.is_empty());
         // A site that an incident may be waiting for is looked at as it returns.
-        let lacks_holder = |cut: &Arc<Cut>| {
-            !scope.present.iter().all(|site| cut.covers(*site))
-                && self.keys.alerts().any(|(_, it)| it.is_held())
-        };
+        let lacks_holder =
+            |cut: &Arc<Cut>| !scope.present.iter().all(|site| cut.covers(*site)) && self.keys.any(Mark::Held);
         let lacks_cut = self
             .latest
             .as_ref()
             .and_then(|latest| latest.cut.as_ref())
             .is_none_or(|cut| is_empty(cut) || lacks_holder(cut))
-            || self.keys.alerts().any(|(_, watch)| !watch.is_judged);
+            || self.keys.any(Mark::Unjudged)
+            // An older cut that was judged again may have left the one key with none.
+            || (!self.rule().is_keyed() && self.keys.alerts().any(|(_, watch)| watch.last_cut().is_none()));
         let is_outdated = (self.flaw().is_some() && self.doubt.is_none())
             || (lacks_cut && !scope.is_filling(self.subject.index) && !scope.has_no_site());
+        let whole = is_outdated.then(|| self.next_whole_cut(cover, scope)).flatten().map(Need::Whole);
+        let open = self.keys.is_any_due_at(cover.tick).then_some(Need::Open(cover.tick));
+        [wait_ends.map(Need::WaitEnds), whole, open].into_iter().flatten().collect()
+    }
+
+    /// The first tick at which a cut of all alerts would do, unless the open keys must be cut first.
+    fn next_whole_cut(&self, cover: &Cover, scope: &Scope) -> Option<Tick> {
         let judged =
             self.keys.alerts().map(|(_, watch)| watch.judged).chain(self.latest.iter().map(|it| it.tick));
         // A cut that was only put off can be had again at once. See the plan `put-off-finding-waits-for-a-later-tick`.
@@ -44,9 +47,7 @@ impl<P: Prover + ?Sized> Monitor<P> {
         let skips_ticks = from > cover.tick
             && self.rule().is_keyed()
             && self.keys.open().any(|slot| self.keys.has_alert(slot) && self.keys.must_wait(slot));
-        let whole = (is_outdated && !skips_ticks).then_some(Need::Whole(from));
-        let open = self.keys.is_any_due_at(cover.tick).then_some(Need::Open(cover.tick));
-        [wait_ends.map(Need::WaitEnds), whole, open].into_iter().flatten().collect()
+        (!skips_ticks).then_some(from)
     }
 
     pub(super) fn ask_for_needs(&mut self, now: Now, scope: &Scope) {
@@ -62,14 +63,15 @@ impl<P: Prover + ?Sized> Monitor<P> {
         let Some((need, tick)) = self.needs.iter().filter(is_due).find_map(next) else { return };
         let wanted = match need {
             Need::WaitEnds(_) => {
-                self.keys.wait_ends().filter(|(_, end)| *end <= tick).map(|(slot, _)| (slot, tick)).collect()
+                let due = BTreeSet::from_iter(self.keys.wait_ends(tick).map(|(slot, _)| (slot, tick)));
+                due.into_iter().collect()
             }
             Need::Open(_) => self.keys.wanted(),
             Need::Whole(_) => {
                 // Those that are whole already are left out, or else a storm would never get past its first query.
                 // None can be whole during a doubt, so until each has had a turn, those with any cut are left out.
                 // See the plan `keyed-rule-is-late-after-edits-beside-a-hostile-site`.
-                let takes_turns = self.doubt.is_some() && self.keys.alerts().any(|(_, it)| !it.is_judged);
+                let takes_turns = self.doubt.is_some() && self.keys.any(Mark::Unjudged);
                 let lacks_cut = |watch: &Watch| {
                     ((watch.flaw.is_some() && !takes_turns) || watch.last_cut().is_none())
                         && watch.crowded_site().is_none()

@@ -14,8 +14,8 @@ use crate::{Caveat, Gap, GapKind, Gaps, SiteId, Tick, Uncovered};
 /// Until sums cover [`ABSENCE_TICKS`], the rest of their window may hold this many times what they suggest.
 const UNKNOWN_TIMES: f64 = (1 << 20) as f64;
 
-/// The sites at hand show how a total has fallen only if they had this part of it.
-const TELLING_PART: f64 = 0.1;
+/// The sites at hand show how a total has fallen only if they had this part of it. A few may fall for reasons of their own.
+const TELLING_PART: f64 = 0.5;
 
 /// What the sums of a cut lack of one site.
 #[derive(Clone, Debug)]
@@ -144,11 +144,11 @@ impl<'a> Absences<'a> {
         self.parts.iter().map(|(site, _)| *site)
     }
 
-    fn is_at_hand(&self, site: SiteId) -> bool {
+    pub fn is_at_hand(&self, site: SiteId) -> bool {
         self.parts.binary_search_by_key(&site, |(site, _)| *site).is_ok()
     }
 
-    fn part(&self, site: SiteId, key: KeyId) -> Option<&[i128]> {
+    pub fn part(&self, site: SiteId, key: KeyId) -> Option<&[i128]> {
         let nth = self.parts.binary_search_by_key(&site, |(site, _)| *site).ok()?;
         self.parts[nth].1.get_or_init(|| (self.part_of)(site)).get(key)
     }
@@ -164,12 +164,17 @@ impl<'a> Absences<'a> {
         let (rule, aged_at) = (self.rule, filling.aged_at);
         let stand_in = absent.stand_in.filter(|stand_in| stand_in.counts_at(rule, aged_at))?;
         let row = stand_in.word.sums.get(key)?;
-        let refused = |it: &Uncovered| if filling.up_to == GapKind::Refused { it.refused } else { 0.0 };
-        let parts = absent
-            .uncovered
-            .iter()
+        let refused = |it: &Uncovered, window| match &absent.lack {
+            // A site may have been refusing records for a while before it knew, and its last word lacks those.
+            Lack::Gaps(gaps) if filling.up_to == GapKind::Refused && stand_in.word.gaps.is_empty() => {
+                it.refused * (1.0 + stretch(gaps.uncovered(window, stand_in.word.tick).refused))
+            }
+            _ if filling.up_to == GapKind::Refused => it.refused,
+            _ => 0.0,
+        };
+        let parts = (absent.uncovered.iter().zip(&rule.windows))
             .zip(stand_in.weights_at(rule, aged_at))
-            .map(|(it, most)| most.min(it.unseen + refused(it)));
+            .map(|((it, window), most)| most.min(it.unseen + refused(it, *window)));
         let mut sums = vec![0; row.len()];
         add_scaled(rule, &mut sums, row, parts);
         Some(sums)

@@ -26,6 +26,8 @@ pub(super) struct Reading<'a> {
     pub is_whole: bool,
     /// The sites that have not been heard since the store lost the past.
     pub unheard: &'a [SiteId],
+    /// A site that has followed an edit which the store lacks. The failing site may be lacking with it.
+    pub ahead: Option<SiteId>,
     /// Its last cut, if this leader has had one.
     pub last: Option<&'a Cut>,
     /// Whether the seen value was back there.
@@ -77,7 +79,9 @@ impl Reading<'_> {
                 && self.is_over(GapKind::Unseen);
         }
         // Input that never counted may hold an incident, and may neither delay nor end one.
-        if state.incident.is_some()
+        if state.incident.is_some() && self.ahead.is_some() {
+            sides.is_hidden = sides.is_presumed_back;
+        } else if state.incident.is_some()
             && !self.absences.fires_on_silence
             && sides.is_presumed_back
             && self.refusal().is_some()
@@ -116,20 +120,15 @@ impl Reading<'_> {
         hold
     }
 
-    /// The refused input to name, if that is all that keeps an incident from ending.
+    /// The refused input or the lost edit to name, if that is all that keeps an incident from ending.
     pub fn refusal(&self) -> Option<Reason> {
         let reason = |absent: &Absent<'_>| {
             let Lack::Gaps(gaps) = &absent.lack else { return None };
             let cause = gaps.causes().find(|cause| cause.kind() == GapKind::Refused)?;
             Some((self.blame_of(absent.site), Reason::of_gap(absent.site, cause)))
         };
-        self.absences
-            .sites
-            .iter()
-            .rev()
-            .filter_map(reason)
-            .max_by_key(|(part, _)| *part)
-            .map(|(_, reason)| reason)
+        let worst = || self.absences.sites.iter().rev().filter_map(reason).max_by_key(|(part, _)| *part);
+        self.ahead.map(Reason::StoreBehind).or_else(|| Some(worst()?.1))
     }
 
     fn rule(&self) -> &Rule {
@@ -256,12 +255,15 @@ impl Reading<'_> {
         let sees_nothing = self.finding == Finding::Undefined(Undefined::TooFewRecords)
             && state.presumed == Recovery::NotBegun
             && (self.was_back || self.last.is_none_or(|cut| unheard.iter().any(|site| cut.covers(*site))));
-        if state.movers.is_empty() || sees_nothing || self.part_of(&unheard) >= HOLDING_PART {
+        let may_be_failing =
+            state.movers.is_empty() || sees_nothing || self.part_of(&unheard) >= HOLDING_PART;
+        if may_be_failing && !unheard.is_empty() {
             unheard
         } else if self.part_of(&movers) >= CHIEF_PART {
             movers
         } else {
-            Vec::new()
+            // A site turns a key away only if it has records of it.
+            crowded().collect()
         }
     }
 
@@ -342,7 +344,11 @@ impl Reading<'_> {
             .absences
             .at_hand()
             .filter(|site| holders.binary_search(site).is_ok() || (holders.is_empty() && last.is_some()));
-        !was_pending && awaited.any(|site| is_new(&site) && !self.crowded.contains(&site))
+        // One that no longer counts will never return, so whichever sites have taken its place answer for it.
+        let has_gone = |site: &SiteId| self.is_complete(*site) && !self.absences.is_at_hand(*site);
+        !was_pending
+            && (awaited.any(|site| is_new(&site) && !self.crowded.contains(&site))
+                || holders.iter().any(has_gone))
     }
 
     /// Whether the seen value, which is not back, is the held incident going on.

@@ -6,6 +6,7 @@ use super::past::Unjudged;
 use super::presumed::{Absences, Absent, Lack};
 use super::prover::{Round, Source};
 use super::watch::Basis;
+use super::watches::Mark;
 use super::{Cover, Monitor, Prover, Scope, lacks_sums};
 use crate::timing::PROMISE_MS;
 use crate::{Caveat, Now, Reason, SiteId, TICK_MS, Tick};
@@ -29,10 +30,15 @@ impl<P: Prover + ?Sized> Monitor<P> {
         if scope.site_ahead().is_some() {
             self.past.doubt(Unjudged::Gap, Tick(0), scope);
         }
+        if matches!(self.blindness, Some(Reason::StoreBehind(_))) && scope.site_ahead().is_none() {
+            for slot in Vec::from_iter(self.keys.marked(Mark::Held).map(|(slot, _)| slot)) {
+                self.keys.watch(slot, None).reconsider(|_| {});
+            }
+        }
         if doubt.is_some() {
             self.cover.iter_mut().for_each(|cover| cover.flaw.clone_from(&doubt));
             self.latest.iter_mut().for_each(|latest| latest.flaw.clone_from(&doubt));
-            self.keys.watches_mut().for_each(|(_, watch)| watch.flaw.clone_from(&doubt));
+            self.keys.change_all(|_, watch| watch.flaw.clone_from(&doubt));
         }
         (self.doubt, self.blindness) = (doubt, blindness);
         true
@@ -79,6 +85,8 @@ impl<P: Prover + ?Sized> Monitor<P> {
             unjudged: self.past.cause(),
             unheard: self.past.unheard(scope),
             crowded: Vec::new(),
+            returning: scope.returning(now, tick),
+            ahead: scope.site_ahead(),
         };
         if round.is_of_all_keys {
             self.extend_cover(now, &round, basis.flaw.clone());

@@ -134,6 +134,13 @@ impl StandIns {
         }
         if !word.gaps.is_empty() {
             let uncovered = Vec::from_iter(rule.windows.iter().map(|it| word.gaps.uncovered(*it, word.tick)));
+            // What is left after most of a window was lost says nothing of what the site had.
+            if old.is_none()
+                && word.gaps.has(&Caveat::LostInput)
+                && uncovered.iter().any(|it| it.unseen > 0.5)
+            {
+                return;
+            }
             let rows = word.sums.numbers.chunks_exact_mut(rule.condition.dims());
             for (key, row) in word.sums.keys.iter().zip(rows) {
                 match old.and_then(|old| old.sums.get(*key)) {
@@ -142,7 +149,12 @@ impl StandIns {
                     }
                     None => {
                         let covered = row.to_vec();
-                        add_scaled(rule, row, &covered, uncovered.iter().map(|it| stretch(it.unseen)));
+                        add_scaled(
+                            rule,
+                            row,
+                            &covered,
+                            uncovered.iter().map(|it| stretch(it.unseen + it.refused)),
+                        );
                     }
                 }
             }

@@ -2,15 +2,32 @@
 
 use super::Validity;
 use super::watch::Watch;
+use super::watches::Mark;
 use super::{Changes, Monitor, Prover, Scope, Slot, lacks_sums, stand_ins};
 use crate::timing::{BEAT_TICKS, PATIENCE_MS};
-use crate::{Now, Status, TICK_MS};
+use crate::{Now, Reason, Status, TICK_MS};
 
 /// The statuses wait no longer than this for a cut that is not void: the longest beat, and a query.
 const MAX_HOLD_MS: u64 = BEAT_TICKS * TICK_MS + 2 * PATIENCE_MS;
 
 /// So many keys of a storm may get their movers at each later cut.
 const EXPLAINED_LATE: usize = 1_024;
+
+/// All that a key's status depends on besides its own watch. Only when this changes is every key looked at.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub(super) struct Setting {
+    blindness: Option<Reason>,
+    has_no_site: bool,
+    lacks_sites: bool,
+    is_time_presumed: bool,
+}
+
+impl Setting {
+    fn of(blindness: Option<Reason>, scope: &Scope) -> Self {
+        let (has_no_site, lacks_sites) = (scope.has_no_site(), !scope.missing.is_empty());
+        Self { blindness, has_no_site, lacks_sites, is_time_presumed: scope.is_time_presumed }
+    }
+}
 
 impl<P: Prover + ?Sized> Monitor<P> {
     /// Whether the statuses can wait for the next cut, if the last lacked a site's sums although nothing is in doubt.
@@ -32,7 +49,8 @@ impl<P: Prover + ?Sized> Monitor<P> {
         let unheard = scope.missing.iter().filter(|site| self.stand_ins.of(**site).is_none());
         let last_left = unheard.filter_map(|site| scope.missing_since(*site)).max();
         let unexplained = |(slot, watch): (Slot, &Watch)| Some((slot, watch.unexplained(cut, last_left)?));
-        let mut due = Vec::from_iter(self.keys.watches().filter_map(unexplained).take(EXPLAINED_LATE));
+        let mut due =
+            Vec::from_iter(self.keys.marked(Mark::Unexplained).filter_map(unexplained).take(EXPLAINED_LATE));
         let decisions = due.iter_mut().map(|(slot, decision)| (*slot, decision)).collect();
         for (slot, blames) in self.prover.explain(decisions, scope) {
             self.keys.watch(slot, None).alert.blame(blames);
@@ -43,14 +61,21 @@ impl<P: Prover + ?Sized> Monitor<P> {
         if self.rule().is_keyed() && !stand_ins::fires_on_silence(self.rule()) {
             self.catch_up_on_movers(scope);
         }
+        self.review(scope);
         let can_wait = self.can_wait(now);
         let is_held = |watch: &Watch| can_wait && lacks_sums(&watch.flaw) && watch.last_cut().is_none();
         let (names, mut statuses) = (&self.subject.names, Vec::new());
         if self.doubt.is_some() && names.rule().is_keyed() {
             self.keys.limit_lingering();
         }
-        let mut opened = Vec::new();
-        for (slot, watch) in self.keys.watches_mut().filter(|(_, watch)| !is_held(watch)) {
+        let setting = Setting::of(self.blindness.clone(), scope);
+        if std::mem::replace(&mut self.setting, setting.clone()) != setting {
+            self.keys.change_all(|_, _| {});
+        }
+        let (round, watches, mut opened) = (self.keys.round(), self.keys.watches_mut(), Vec::new());
+        let touched = watches.take_touched();
+        for &slot in &touched {
+            let Some(mut watch) = watches.publishing(slot).filter(|watch| !is_held(watch)) else { continue };
             opened.extend(watch.has_just_opened().then_some(slot));
             if let Some(verdict) = watch.publish(names.rule(), self.blindness.as_ref(), scope) {
                 let is_certain = !matches!(verdict.status, Status::Uncertain { .. });
@@ -64,11 +89,20 @@ impl<P: Prover + ?Sized> Monitor<P> {
         let decisions = statuses.iter_mut().filter_map(|(slot, it)| Some((*slot, it.status.decision_mut()?)));
         let blames = self.prover.explain(decisions.collect(), scope);
         for (slot, blames) in blames.into_iter().filter(|(slot, _)| opened.binary_search(slot).is_ok()) {
-            self.keys.watch(slot, None).alert.blame(blames);
+            watches
+                .publishing(slot)
+                .into_iter()
+                .for_each(|mut watch| watch.alert.blame(blames.iter().copied()));
         }
-        let round = self.keys.round();
-        for (slot, watch) in self.keys.watches_mut().filter(|(_, watch)| !is_held(watch)) {
-            if let Some(state) = watch.take_state(names.rule(), round) {
+        for slot in touched {
+            let Some(mut watch) = watches.publishing(slot) else { continue };
+            // The state of a key that was cut since the last round depends on when the next comes.
+            if is_held(&watch) || watch.judged > round {
+                watch.keep_touched();
+            }
+            if !is_held(&watch)
+                && let Some(state) = watch.take_state(names.rule(), round)
+            {
                 changes.states.extend(names.id_of(self.prover.key(slot)).map(|id| (id, state)));
             }
         }

@@ -2,9 +2,8 @@
 
 use std::sync::Arc;
 
-use super::watch::Watch;
-use super::{Monitor, Prover, Scope, Slot, Summary, Validity};
-use crate::status::Gist;
+use super::watches::Mark;
+use super::{Monitor, Prover, Scope, Summary, Validity};
 use crate::{Cut, Reason};
 
 impl<P: Prover + ?Sized> Monitor<P> {
@@ -16,9 +15,7 @@ impl<P: Prover + ?Sized> Monitor<P> {
         let of_cut = self.latest.as_ref().and_then(|latest| latest.flaw.as_ref());
         // A key that has been given up may never be cut again, and keeps the flaw of a doubt that is long over.
         // See the plan `given-up-key-keeps-an-old-doubt`.
-        let has_room =
-            |(slot, watch): &(Slot, &Watch)| watch.crowded_site().is_none() && !self.keys.is_given_up(*slot);
-        let mut with_room = self.keys.alerts().filter(has_room);
+        let mut with_room = self.keys.marked(Mark::Flawed).filter(|(slot, _)| !self.keys.is_given_up(*slot));
         self.doubt
             .as_ref()
             .or(of_round)
@@ -30,7 +27,7 @@ impl<P: Prover + ?Sized> Monitor<P> {
     /// The `latest` cut, unless every key that is across is still open at it, and so may have recovered. Then it is the last cut
     /// of one of those. See `a_grouped_rule_fires_only_on_a_cut_on_which_a_key_is_across`.
     fn cut_with_a_key_across(&self, latest: Arc<Cut>, is_whole: bool) -> Arc<Cut> {
-        let across = || self.keys.alerts().filter(|(_, watch)| watch.shown.gist.is_some_and(Gist::is_across));
+        let across = || self.keys.marked(Mark::ShownAcross);
         let tick = latest.tick.min(self.keys.round());
         if !self.rule().is_keyed() || across().any(|(slot, _)| self.keys.settled_through(slot) >= tick) {
             return latest;
@@ -60,19 +57,14 @@ impl<P: Prover + ?Sized> Monitor<P> {
     }
 
     pub(super) fn summarize(&mut self, scope: &Scope) {
-        let shown = || self.keys.alerts().filter_map(|(_, watch)| watch.shown.gist);
-        let (fires, firing) = (shown().any(|gist| gist == Gist::Firing), shown().any(Gist::is_across));
-        let lacks_a_value = shown().any(Gist::has_no_value);
+        let [fires, firing, lacks_a_value] =
+            [Mark::ShownFiring, Mark::ShownAcross, Mark::ShownWithoutValue].map(|it| self.keys.any(it));
         let (flaw, cut) = (self.flaw(), self.latest.as_ref().and_then(|latest| latest.cut.clone()));
         let are_settled = self.cover.as_ref().is_some_and(|cover| self.keys.are_settled_at(cover.tick));
         let crowded = self.cover.as_ref().and_then(|cover| cover.crowded_site);
         let unwatched = crowded.or_else(|| Some(self.keys.unwatched().next()?.1));
         self.unwatched = unwatched.or(self.unwatched.filter(|_| !are_settled));
-        let unconfirmed = || {
-            let mut unsettled =
-                self.keys.alerts().filter(|(_, it)| it.alert.must_recover() && !it.is_firing());
-            unsettled.find_map(|(_, it)| it.why_not_safe())
-        };
+        let unconfirmed = || self.keys.marked(Mark::Unconfirmed).find_map(|(_, it)| it.why_not_safe());
         let reason = flaw.clone().or(self.blind_spot(scope).or_else(unconfirmed).filter(|_| !fires));
         let has_basis = cut.is_some() || reason.is_some();
         // In a storm some key is open at every moment, so the first statuses wait only for each to have had its turn.
@@ -117,10 +109,9 @@ impl<P: Prover + ?Sized> Monitor<P> {
             let calm = self.summary.as_ref().filter(|old| flaw.is_none() && !old.firing);
             let cut = cut.filter(is_known).or_else(|| calm?.cut.clone().filter(|_| !is_settled && !firing));
             let cut = cut.filter(|cut| scope.can_date(cut));
-            let lacks_keys =
-                self.crowded_site(scope).is_some() || self.keys.alerts().any(|(_, it)| it.is_undecided());
+            let lacks_keys = self.crowded_site(scope).is_some() || self.keys.any(Mark::Undecided);
             let is_whole = flaw.is_none();
-            let has_unknown_alerts = self.keys.alerts().any(|(_, it)| it.alert.state().is_unknown());
+            let has_unknown_alerts = self.keys.any(Mark::Unknown);
             self.summary = Some(Summary {
                 reason,
                 firing,

@@ -20,7 +20,10 @@ pub struct AlertState {
     pub presumed: Recovery,
     /// The sites that a held incident waits for, in order.
     pub holders: Vec<SiteId>,
-    /// The sites that did most to take the value across. It is empty if they are not known.
+    /// Whether a held incident's finding is across, as after a cut of every site while a new incident is pending.
+    #[serde(default)]
+    pub is_across_again: bool,
+    /// The sites that did most to take the value across, and those that fail now. It is empty if they are not known.
     pub movers: Vec<Blame>,
     /// The rule's two [`Rule::wait_fingerprints`], side by side.
     pub fingerprint: u64,

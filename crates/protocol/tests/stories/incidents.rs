@@ -141,6 +141,85 @@ fn a_site_that_all_of_a_keys_records_have_moved_to_holds_its_incident_if_it_is_l
     }
 }
 
+/// By 45 s, the failure of site 1 has moved to site 0.
+fn moved(config: &str) -> Stage {
+    let mut stage = paged_beside_a_missing_site(config);
+    set_failing(&mut stage, 0, true);
+    set_failing(&mut stage, 1, false);
+    stage.run_to(45.0);
+    stage
+}
+
+fn lose_with_the_leader(stage: &mut Stage, site: usize) {
+    stage.cut_off.insert((site, 0));
+    stage.restore(stage.back_up());
+    stage.run(30_000);
+}
+
+#[test]
+fn a_site_that_a_failure_has_moved_to_holds_its_incident_if_it_is_lost_with_the_leader() {
+    for config in with_any_waits() {
+        let mut stage = moved(&config);
+        lose_with_the_leader(&mut stage, 0);
+        assert_held_by(&stage, 0, &config);
+        set_failing(&mut stage, 1, true);
+        stage.run(10_000);
+        assert_eq!(told(&stage), ["firing", "firing", "resolved"], "{config}");
+    }
+}
+
+#[test]
+fn a_site_that_a_failure_has_left_again_does_not_hold_its_incident() {
+    for config in with_any_waits() {
+        let mut stage = moved(&config);
+        set_failing(&mut stage, 1, true);
+        set_failing(&mut stage, 0, false);
+        stage.run_to(65.0);
+        lose_with_the_leader(&mut stage, 0);
+        set_failing(&mut stage, 1, false);
+        stage.run(10_000);
+        assert_eq!(told(&stage), ["firing", "resolved"], "{config}");
+    }
+}
+
+#[test]
+fn a_holder_whose_first_failures_come_just_after_its_return_pages_nobody() {
+    for config in configs("") {
+        let mut stage = held_by_a_dark_site(&config);
+        stage.windows[1] = [0, 0];
+        stage.set(1, "acme", [0, 0]);
+        stage.run_to(59.6);
+        bring_back(&mut stage, 1);
+        stage.run(700);
+        set_failing(&mut stage, 1, true);
+        stage.run(10_000);
+        assert_eq!(told(&stage), ["firing"], "{config}");
+        set_failing(&mut stage, 1, false);
+        stage.run(3_000);
+        set_failing(&mut stage, 0, true);
+        stage.run(3_000);
+        assert_eq!(told(&stage), ["firing", "resolved", "firing"], "{config}");
+    }
+}
+
+#[test]
+fn an_open_incident_is_restated_within_a_minute_if_its_value_moves_and_otherwise_never() {
+    for config in configs("") {
+        let mut stage = paged_beside_a_missing_site(&config);
+        let (before, told_so_far) = (last_of_incident(&stage).clone(), stage.changes.len());
+        stage.run(120_000);
+        assert_eq!(stage.changes.len(), told_so_far, "{config}");
+        set_failing(&mut stage, 1, false);
+        stage.windows[0] = [9_000_000, 50_000];
+        stage.set(0, "acme", [20_000, 19_000]);
+        stage.run(60_000);
+        let [old, new] = [&before, last_of_incident(&stage)].map(|it| it.status.decision().unwrap());
+        assert_ne!(old.value, new.value, "{config}");
+        assert_eq!([old, new].map(|it| it.movers[0].site), [SiteId(1), SiteId(0)], "{config}");
+        assert_eq!(told(&stage), ["firing"], "{config}");
+    }
+}
+
 #[test]
 fn a_holder_that_returns_failing_pages_nobody() {
     for config in with_any_waits() {
@@ -254,9 +333,8 @@ fn the_next_incident_pages_although_every_site_has_a_gap_and_the_leader_is_repla
     }
 }
 
-/// A known issue: see journal/bug-full-site-resolves-page.md. Acme's failures move to site 2, which has no room for it.
+/// Acme's failures move to site 2, which has no room for it.
 #[test]
-#[should_panic(expected = "it resolves while the failures are hidden")]
 fn an_incident_does_not_end_when_its_failures_move_to_a_full_site() {
     let mut stage = Stage::keyed(1, ERRORS);
     stage.customers.iter_mut().for_each(|customers| customers.clear());
@@ -268,6 +346,13 @@ fn an_incident_does_not_end_when_its_failures_move_to_a_full_site() {
     stage.set(0, "acme", HEALTHY);
     stage.run(15_000);
     assert_eq!(told(&stage), ["firing"], "it resolves while the failures are hidden");
+    stage.set(1, "acme", FAILING);
+    stage.run(5_000);
+    assert_eq!(told(&stage), ["firing", "firing", "resolved"], "a failure elsewhere pages");
+    stage.set(1, "acme", HEALTHY);
+    (stage.crowded, stage.turned_away) = (None, KeySet::of([]));
+    stage.run(15_000);
+    assert_eq!(told(&stage), ["firing", "firing", "resolved", "resolved"]);
 }
 
 #[test]

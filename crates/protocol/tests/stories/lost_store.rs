@@ -5,6 +5,7 @@ use safezone_protocol::{Edition, Reason, SiteId, Status, Tick};
 
 use crate::floods::are_vouched_for;
 use crate::groups::{ERRORS, FAILING, seconds_to_fire};
+use crate::incidents::told;
 use crate::stage::{CALM, KEYED_CONFIG, SKEWED, Stage, config};
 
 fn is_behind(stage: &Stage) -> bool {
@@ -327,6 +328,21 @@ fn a_group_fires_after_its_wait_and_through_a_failover_while_the_store_is_behind
     stage.set(1, "acme", [2_000, 0]);
     let transcript = stage.run(20_000);
     assert!(is_behind(&stage) && !transcript.contains("SAFE"), "{transcript}");
+}
+
+#[test]
+fn no_incident_ends_while_the_store_is_behind_and_the_next_still_pages() {
+    let (mut stage, [_, old]) = edited(1, edit_rules);
+    stage.restore(old);
+    for (window, pages) in [(SKEWED, 1), (CALM, 1), (SKEWED, 3), (CALM, 3)] {
+        stage.windows[1] = window;
+        stage.run(15_000);
+        assert_eq!(told(&stage).len(), pages);
+    }
+    edit_rules(&mut stage);
+    stage.run(3_000);
+    assert!(is_safe(&stage));
+    assert_eq!(told(&stage), ["firing", "firing", "resolved", "resolved"]);
 }
 
 #[test]

@@ -2,12 +2,10 @@
 
 use std::collections::VecDeque;
 
+use safezone_protocol::timing::LATE_SPAN_TICKS;
 use safezone_protocol::{Caveat, Gap, Gaps, TICK_MS, Tick};
 use safezone_rules::RuleSet;
 use serde::{Deserialize, Serialize};
-
-/// Records are counted over the last 10 s.
-const SPAN_TICKS: u64 = 10_000 / TICK_MS;
 
 /// Once most records have been late, it takes a share of at most this to end that at once. A share that hovers about
 /// one half would otherwise change every rule's status at every beat.
@@ -63,7 +61,7 @@ impl Lateness {
     /// A spell begins when most of 10 s are late. It ends a lease after that was last so, or once far fewer are.
     fn judge(&mut self, tick: Tick, rules: &RuleSet) {
         self.judged = tick;
-        while self.recent.pop_front_if(|(old, _)| tick.since(*old) >= SPAN_TICKS).is_some() {}
+        while self.recent.pop_front_if(|(old, _)| tick.since(*old) >= LATE_SPAN_TICKS).is_some() {}
         let sum =
             |of: fn(&Offered) -> u64| self.recent.iter().map(|(_, it)| u128::from(of(it))).sum::<u128>();
         let (accepted, late) = (sum(|it| it.accepted), sum(|it| it.late));

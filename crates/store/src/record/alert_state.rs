@@ -22,6 +22,7 @@ impl From<&AlertState> for schema::AlertState {
             wait_fingerprints: Some(state.fingerprint),
             changed: state.changed.0,
             gap: state.gap,
+            is_across_again: state.is_across_again,
             ..Self::default()
         }
     }
@@ -48,6 +49,7 @@ impl From<schema::AlertState> for AlertState {
             fingerprint: stored.wait_fingerprints.unwrap_or(stored.fingerprint),
             changed: Tick(stored.changed),
             gap: stored.gap,
+            is_across_again: stored.is_across_again,
         };
         let Some(tracks) = stored.whole.zip(stored.partial) else { return state };
         let was_blind = reason.is_some() && state.unknown.is_none();

@@ -398,6 +398,8 @@ pub struct AlertState {
     pub movers: Vec<u32>,
     #[prost(uint32, repeated, tag = "15")]
     pub mover_parts: Vec<u32>,
+    #[prost(bool, tag = "16")]
+    pub is_across_again: bool,
 }
 
 #[derive(Clone, PartialEq, Message)]

@@ -101,7 +101,7 @@ impl Explainer {
 }
 
 /// The sums that each site states of some keys.
-fn stated_parts(
+pub(super) fn stated_parts(
     slots: impl Iterator<Item = Slot>,
     dims: usize,
     streams: &Streams,

@@ -32,7 +32,7 @@ pub(crate) use self::orders::{Backlog, Posting, Route};
 pub(crate) use self::proof::{Panel, Tally};
 use self::query::Query;
 use super::keyed::seats::Seats;
-use super::prover::{Need, Prover, Round, Slot, Wanted};
+use super::prover::{Need, Parts, Prover, Round, Slot, Wanted};
 use super::stand_ins::{KeyId, LastWord, Rows};
 use super::unwatched::{KeyProver, LeftOut};
 use super::{Keys, Monitor, Regrouping, Scope, Subject};
@@ -284,6 +284,14 @@ impl Prover for LedgerProver {
 
     fn explain(&mut self, decisions: Vec<(Slot, &mut Decision)>, scope: &Scope) -> Vec<(Slot, Vec<Blame>)> {
         self.add_movers(decisions, scope)
+    }
+
+    fn newest_parts(&self, slots: &[Slot]) -> Vec<(Slot, Parts)> {
+        let owned = |(site, sums): (SiteId, &[i128])| (site, sums.to_vec());
+        let pushed = |slot: &Slot| {
+            Some((*slot, self.pushed_parts(self.named.id(*slot))?.into_iter().map(owned).collect()))
+        };
+        slots.iter().filter_map(pushed).collect()
     }
 
     fn take_last_words(&mut self) -> Vec<(SiteId, LastWord)> {

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use safezone_rules::Rule;
 
 use super::{CompletedCut, KEY_ID, Part};
+use crate::monitor::prover::Parts;
 use crate::monitor::stand_ins::{LastWord, fires_on_silence};
 use crate::monitor::{add_up, difference};
 use crate::{SiteId, Tick};
@@ -89,6 +90,11 @@ impl Heard {
                 },
             )
         }));
+    }
+
+    /// Each site's newest sums.
+    pub fn parts(&self) -> Parts {
+        self.by_site.iter().map(|(site, newest)| (*site, newest.part.sample.sums.to_vec())).collect()
     }
 
     pub fn take_last_words(&mut self) -> Vec<(SiteId, LastWord)> {
