@@ -2,27 +2,72 @@
 """Times a mass change on real processes: many keys fire at once, the leader is killed, they recover, and all coordinators restart.
 
 Every key must fire and recover with its own value, and keep one incident. It exits with 1 if not. The times are printed, and not judged.
+While the keys fire, one more key and another rule cross. Those are timed to the event stream, a webhook and a stand-in for Alertmanager.
 """
 
 import argparse
+import http.server
 import itertools
 import json
+import math
 import random
 import signal
 import sys
 import threading
 import time
 from collections import defaultdict
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import web
 from cluster import Cluster, Node
 
-CONFIG = """fields = {{ y.type = "number", customer.type = "string" }}
+CONFIG = """fields = {{ y.type = "number", z = {{ type = "number", default = 0 }}, customer.type = "string" }}
 rule = [{{ name = "keyed", value = "sum(y)", by = ["customer"], above = 100, for = "{wait}s", max_groups = {room} }},
-        {{ name = "plain", value = "count()", above = 1e12 }}]
+        {{ name = "plain", value = "sum(z)", above = 100 }}]
 """
 BATCH, PATIENCE_S = 100_000, 90
+
+# What shows a page or an event of the key and of the rule that cross during the storm.
+LATECOMERS = {"a new key": b'"customer":"latecomer"', "another rule": b'"rule":"plain"'}
+
+
+class Receiver:
+    """Takes pages at the pace of a real receiver, and notes when the latecomers' came. It parses nothing, so that it leaves the cores alone."""
+
+    def __init__(self, pause_s: float) -> None:
+        self.first: dict[str, float] = {}
+        self.pages, self.last = 0, 0.0
+        receiver = self
+
+        class Handler(http.server.BaseHTTPRequestHandler):
+            protocol_version = "HTTP/1.1"
+
+            def do_POST(self) -> None:
+                body = self.rfile.read(int(self.headers["Content-Length"]))
+                receiver.take(body)
+                time.sleep(pause_s)
+                self.wfile.write(b"HTTP/1.1 200 OK\r\nContent-Length: 0\r\n\r\n")
+
+            def do_GET(self) -> None:
+                self.wfile.write(b"HTTP/1.1 404 Not Found\r\nContent-Length: 0\r\n\r\n")
+
+            def log_message(self, *_: object) -> None:
+                pass
+
+        class Server(http.server.ThreadingHTTPServer):
+            def handle_error(self, *_: object) -> None:
+                """Senders are killed in the middle of their requests."""
+
+        server = Server(("127.0.0.1", 0), Handler)
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        self.url = f"http://127.0.0.1:{server.server_port}/"
+
+    def take(self, body: bytes) -> None:
+        self.pages, self.last = self.pages + body.count(b'"alertname":"keyed"'), time.time()
+        for name, mark in LATECOMERS.items():
+            if name not in self.first and mark in body:
+                self.first[name] = time.time()
 
 
 class Watcher:
@@ -71,13 +116,28 @@ class Watcher:
         return f"{rule}: {sum(code != 200 for _, code in polls)} refused, longest gap {gap:.2f} s"
 
 
-def send(site: Node, values: dict[str, int]) -> None:
-    lines = [f'{{"customer":"{key}","y":{y}}}\n' for key, y in values.items()]
+def post(site: Node, lines: list[str]) -> None:
     for first in range(0, len(lines), BATCH):
         body = "".join(lines[first : first + BATCH]).encode()
         code, answer = web.Client(site.url, 30).call("/v1/records", body, {"Content-Type": "application/x-ndjson"})
         if code != 200:
             sys.exit(f"the site answered {code}: {answer}")
+
+
+def send(sites: list[Node], values: dict[str, int]) -> None:
+    lines = [f'{{"customer":"{key}","y":{y}}}\n' for key, y in values.items()]
+    with ThreadPoolExecutor(len(sites)) as pool:
+        list(pool.map(post, sites, [lines[nth :: len(sites)] for nth in range(len(sites))]))
+
+
+def time_latecomers(site: Node, watcher: Watcher, receivers: dict[str, Receiver]) -> None:
+    post(site, ['{"customer":"latecomer","y":1000,"z":1000}\n'])
+    began = time.time()
+    web.wait_for(lambda: all(len(it.first) == len(LATECOMERS) for it in receivers.values()), PATIENCE_S)
+    for name, mark in LATECOMERS.items():
+        times = {where: it.first.get(name, math.inf) for where, it in receivers.items()}
+        times["stream"] = next((at for at, chunk in watcher.chunks if at > began and mark in chunk), math.inf)
+        print(f"{name} in the storm: " + ", ".join(f"{where} after {at - began:.2f} s" for where, at in times.items()))
 
 
 def time_cold_start(cluster: Cluster) -> None:
@@ -107,29 +167,37 @@ def count_wrong_keys(events: list[tuple[float, dict]], values: dict[str, int]) -
     return sum(not is_right(key) for key in values)
 
 
-def run(cluster: Cluster, keys: int, wait_s: int) -> int:
+def run(cluster: Cluster, receivers: dict[str, Receiver], keys: int, wait_s: int, kills_in_storm: bool) -> int:
     dice = random.Random()
     values = {dice.randbytes(8).hex(): 101 + int(dice.paretovariate(0.5)) % 10**6 for _ in range(keys)}
-    send(cluster.sites[0], dict.fromkeys(values, 0))
+    send(cluster.sites, dict.fromkeys(values, 0))
     time.sleep(5)
-    watched = next(node for node in reversed(cluster.coordinators) if node is not cluster.leader())
+    leader = cluster.leader()
+    watched = next(node for node in reversed(cluster.coordinators) if node is not leader)
     watcher, phases = Watcher(watched.url), []
-    for name, sign in ("firing", 1), ("takeover", 0), ("recovery", -1):
-        due = watcher.turns + keys
+    for name, sign in [("firing", 1), *[("takeover", 0)] * (not kills_in_storm), ("recovery", -1)]:
+        before = watcher.turns
         if sign:
-            send(cluster.sites[0], {key: sign * y for key, y in values.items()})
-        elif (leader := cluster.leader()) is not watched:
+            send(cluster.sites, {key: sign * y for key, y in values.items()})
+        else:
             leader.signal(signal.SIGKILL)
         began = time.time()
-        web.wait_for(lambda due=due: watcher.turns >= due, PATIENCE_S if sign else 5 + keys / 25_000)
+        if sign > 0:
+            web.wait_for(lambda before=before: watcher.turns > before, PATIENCE_S)
+            if kills_in_storm:
+                leader.signal(signal.SIGKILL)
+            time_latecomers(cluster.sites[0], watcher, receivers)
+        web.wait_for(lambda before=before: watcher.turns >= before + keys, PATIENCE_S if sign else 5 + keys / 100_000)
         time.sleep(3)
         phases.append((name, began + wait_s * (sign > 0), time.time()))
+        print(f"{name}: " + ", ".join(f"{where} had {it.pages} pages after {it.last - began:.2f} s" for where, it in receivers.items()))
     time_cold_start(cluster)
     for name, began, ended in phases:
-        events = watcher.events(began - 0.5, ended)
+        events = [(at, status) for at, status in watcher.events(began - 0.5, ended) if status["group"]["customer"] in values]
         last = max((at - began for at, _ in events), default=0)
         storing = max((at - status["changed_at_unix_ms"] / 1000 for at, status in events), default=0)
-        print(f"{name}: {len(events)} changes, the last after {last:.2f} s, and none over {storing:.2f} s after it was decided")
+        first = min((at - began for at, _ in events), default=0)
+        print(f"{name}: {len(events)} changes from {first:.2f} to {last:.2f} s, and none over {storing:.2f} s after it was decided")
         print(f"    {watcher.answers('keyed', began, ended)}; {watcher.answers('plain', began, ended)}")
     return count_wrong_keys(watcher.events(0, time.time()), values)
 
@@ -140,10 +208,14 @@ if __name__ == "__main__":
     parser.add_argument("--binary", type=Path, default="target/release/safezone")
     parser.add_argument("--keys", type=int, default=100_000)
     parser.add_argument("--for", dest="wait", type=int, default=0, help="the rule's `for` in seconds, which is taken off the times")
+    parser.add_argument("--sites", type=int, default=4)
+    parser.add_argument("--kill-in-storm", action="store_true", help="kill the leader once the first key has fired, and not after the last")
     args = parser.parse_args()
     args.out.mkdir()
     config = CONFIG.format(wait=args.wait, room=args.keys * 6 // 5)
-    with Cluster(args.binary.resolve(), args.out.resolve(), config, 1, 3) as started:
-        wrong = run(started, args.keys, args.wait)
+    pagers = {"webhook": Receiver(0.005), "alertmanager": Receiver(0.02)}
+    flags = [word for flag, it in pagers.items() for word in (f"--{flag}", it.url)]
+    with Cluster(args.binary.resolve(), args.out.resolve(), config, args.sites, 3, *flags) as started:
+        wrong = run(started, pagers, args.keys, args.wait, args.kill_in_storm)
     print(f"{wrong} keys did not fire and recover as they should")
     sys.exit(wrong > 0)

@@ -57,6 +57,8 @@ pub struct Wall {
 pub struct SiteTraffic {
     /// Packets with data, those that were sent again included.
     pub packets: u64,
+    /// Their bytes, with what each packet adds.
+    pub bytes: u64,
     /// The bytes of the packets that were sent again, with what each packet adds.
     pub resent_bytes: u64,
 }
@@ -272,6 +274,7 @@ impl Network {
         let (bytes, now_ms) = (packet.bytes + PACKET_OVERHEAD_BYTES, agenda.now_ms());
         if !self.is_between_peers(socket) {
             self.site_traffic.packets += 1;
+            self.site_traffic.bytes += bytes as u64;
             self.site_traffic.resent_bytes += if packet.is_resent { bytes as u64 } else { 0 };
         }
         let leaves_ms = self.paths.links.line_kbit_s.map_or(now_ms, |kbit_s| {

@@ -107,7 +107,7 @@ fn a_lone_lost_packet_waits_for_a_round_trip_and_the_least_timeout() {
         let mut bench = Bench::new(Links { rto_min_ms, ..Links::default() });
         bench.send_and_lose(99);
         assert_eq!(bench.arrivals_ms(), [arrival_ms]);
-        assert_eq!(bench.network.site_traffic(), SiteTraffic { packets: 2, resent_bytes: 226 });
+        assert_eq!(bench.network.site_traffic(), SiteTraffic { packets: 2, bytes: 452, resent_bytes: 226 });
     }
 }
 

@@ -2,6 +2,7 @@
 
 mod backtest;
 mod bench;
+mod bench_failovers;
 mod bench_leader;
 mod bench_pages;
 mod bench_site;
@@ -23,6 +24,7 @@ safezone_cli::commands! {
     LongTail => long_tail,
     Load => load,
     Bench => bench,
+    BenchFailovers => bench_failovers,
     BenchLeader => bench_leader,
     BenchPages => bench_pages,
     BenchSite => bench_site,

@@ -7,6 +7,7 @@
 mod agenda;
 mod clients;
 mod draw;
+mod failovers;
 mod faults;
 mod flows;
 mod input;
@@ -35,6 +36,7 @@ use std::io::Write;
 pub use self::agenda::Detail;
 use self::agenda::Trace;
 pub use self::draw::{Feature, Generator};
+pub use self::failovers::{FailoverReport, Failovers};
 pub use self::flows::Flow;
 pub use self::input::{Input, Recipe};
 pub use self::lies::Lie;
@@ -59,6 +61,8 @@ pub struct Outcome {
     pub reached: Reached,
     /// The instant from which the plan's times count.
     pub start_ms: u64,
+    /// The bytes of all packets with data between sites and coordinators.
+    pub site_bytes: u64,
 }
 
 /// Runs a plan until everything has healed and settled, and judges it.
@@ -86,5 +90,5 @@ fn judge(mut world: World, falsify: impl FnOnce(&mut Record)) -> Outcome {
     let mut reached = world.outside.reached;
     reached.note(Sometimes::AlertOwedInFailover, verdict.counts.alerts_in_failover > 0);
     reached.note(Sometimes::LineFull, !record.full_lines.is_empty());
-    Outcome { verdict, record, reached, start_ms }
+    Outcome { verdict, record, reached, start_ms, site_bytes: world.outside.network.site_traffic().bytes }
 }

@@ -43,8 +43,13 @@ fn tear_before_crossing(ramp_at: f64) -> Option<Outcome> {
     let is_same_leader = terms.iter().filter(|term| term.0 > 0).count() == 1;
     let newest = references.values().max()?;
     let on_newest = references.values().filter(|reference| *reference == newest).count();
-    let outcome =
-        Outcome { verdict: promises::check(&record), record, reached: Reached::default(), start_ms };
+    let outcome = Outcome {
+        verdict: promises::check(&record),
+        record,
+        reached: Reached::default(),
+        start_ms,
+        site_bytes: 0,
+    };
     assert_one_timely_alert(&outcome);
     (torn_ms <= crossing_ms
         && on_newest == 400
