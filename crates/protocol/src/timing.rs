@@ -20,6 +20,9 @@ pub const MAX_ELECTION_TIMEOUT_MS: u64 = 300;
 /// How long an answer may take before the question is put again on every route.
 pub const PATIENCE_MS: u64 = MAX_ROUND_TRIP_MS + MAX_SKEW_MS + 50;
 
+/// The same for sums that a site pushes. By then TCP has sent a lost packet again, which costs no message.
+pub const PUSH_PATIENCE_MS: u64 = PATIENCE_MS + 200;
+
 /// How long a cut waits for a site.
 pub const CUT_DEADLINE_MS: u64 = 1_400;
 
@@ -106,7 +109,7 @@ impl Distance {
         beat_ticks
     }
 
-    /// The delay of an alert if the leader and etcd's leader die just as the leader is about to commit it.
+    /// The delay of an alert if the leader and etcd's leader die just as the leader is about to commit it, and no packet is lost.
     pub const fn worst_case_ms(self, beat_ticks: u64) -> u64 {
         let to_the_beat = (beat_ticks - 1) * TICK_MS + MAX_SKEW_MS;
         let report_and_cut = MAX_ROUND_TRIP_MS / 2 + MAX_ROUND_TRIP_MS;
@@ -116,10 +119,7 @@ impl Distance {
         let failover = if election > takeover_and_cut { election } else { takeover_and_cut };
         // A write takes one round trip to etcd's leader, and one from there to a majority.
         let claim_commit_and_deliver = 300 + 4 * self.extra_ms() + self.extra_ms() / 2;
-        // Long paths lose packets. Linux sends one again after a round trip and 200 ms.
-        let is_long = self.round_trip_ms() > Self::Nearby.round_trip_ms();
-        let retransmission = if is_long { self.round_trip_ms() + 200 } else { 0 };
-        to_the_beat + report_and_cut + failover + claim_commit_and_deliver + retransmission
+        to_the_beat + report_and_cut + failover + claim_commit_and_deliver
     }
 }
 
@@ -185,8 +185,8 @@ mod tests {
     #[test]
     fn the_beat_shortens_with_distance_and_the_heartbeat_does_not() {
         let schedules = [1, 25, 30, 70, 120, 150].map(|ms| Schedule::new(10_000, Distance::of(ms)));
-        assert_eq!(schedules.map(|schedule| schedule.beat_ticks), [15, 15, 10, 5, 5, 5]);
+        assert_eq!(schedules.map(|schedule| schedule.beat_ticks), [15, 15, 10, 10, 5, 5]);
         assert_eq!(schedules.map(|schedule| schedule.heartbeat_ticks), [90; 6]);
-        assert_eq!(schedules.map(Schedule::spare_ms), [200, 88, 150, 395, 55, 0]);
+        assert_eq!(schedules.map(Schedule::spare_ms), [200, 88, 400, 175, 375, 0]);
     }
 }

@@ -8,6 +8,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use xxhash_rust::xxh3::xxh3_64;
+
 use crate::route::Route;
 use crate::timing::{PATIENCE_MS, Schedule};
 use crate::{CoordinatorId, Now, TICK_MS, Tick};
@@ -31,6 +33,8 @@ pub(super) struct Links {
     route: Route,
     unacked: Option<Unacked>,
     last_test: Option<LinkTest>,
+    /// Spreads the sites' tests over the beats and the standbys. All at once they would queue on one link between coordinators.
+    phase: u64,
     /// The standbys that have lost a report or the lead, as a paused one does, and for how many more of their turns.
     suspects: BTreeMap<CoordinatorId, u32>,
 }
@@ -53,6 +57,11 @@ struct Unacked {
 }
 
 impl Links {
+    /// `seed` differs from site to site.
+    pub fn new(seed: u64) -> Self {
+        Self { phase: xxh3_64(&seed.to_le_bytes()) >> u32::BITS, ..Self::default() }
+    }
+
     pub fn set_link(&mut self, now: Now, coordinator: CoordinatorId, up: bool) {
         if !up {
             self.links.remove(&coordinator);
@@ -98,11 +107,15 @@ impl Links {
     ) -> Vec<CoordinatorId> {
         let usual = self.usual_links();
         let is_direct = self.leader.is_some_and(|leader| usual == [leader]);
-        let is_due = self.last_test.is_none_or(|test| beat >= test.beat + schedule.heartbeat_ticks);
+        let turn_at = |beat: Tick| (beat.0 + self.phase) / schedule.heartbeat_ticks;
+        let is_due = self.last_test.is_none_or(|test| turn_at(beat) > turn_at(test.beat));
         let has_room = schedule.heartbeat_ticks * TICK_MS + PROBE_WITHIN_MS <= lease_ms;
         let last = self.last_test.map(|test| test.standby);
         let standbys = self.links.iter().copied().filter(|link| Some(*link) != self.leader);
-        let next = standbys.min_by_key(|link| Some(*link) <= last);
+        let count = standbys.clone().count().max(1) as u64;
+        let first =
+            || (0..).zip(standbys.clone()).find(|(nth, _)| *nth == self.phase % count).map(|(_, it)| it);
+        let next = last.map_or_else(first, |last| standbys.clone().min_by_key(|link| *link <= last));
         let Some(standby) = next.filter(|_| is_direct && is_due && has_room) else { return usual };
         let turns = self.suspects.remove(&standby);
         let suspect_turns = if turns.is_some() { SUSPECT_TURNS } else { FIRST_SUSPECT_TURNS };

@@ -164,7 +164,7 @@ impl Site {
             history: History::default(),
             keyed: KeyedRules::default(),
             ledgers: Ledgers::default(),
-            links: Links::default(),
+            links: Links::new(boot.incarnation),
             asks: BTreeMap::new(),
             checked: Tick(0),
             next_due: Tick(0),

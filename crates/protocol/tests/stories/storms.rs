@@ -238,7 +238,7 @@ fn a_storm_of_long_names_fires_in_time_across_a_takeover() {
 
 /// Another customer fails at each beat, while a lost packet holds up the query for the first. Gives the ticks of the cuts at which they fire.
 fn cuts_after_a_slow_query(options: &str) -> Vec<Tick> {
-    let config = format!("coordinators_apart = '70ms'\n{KEYED_CONFIG}{ERRORS}\n{options}");
+    let config = format!("coordinators_apart = '100ms'\n{KEYED_CONFIG}{ERRORS}\n{options}");
     let mut stage = Stage::with_config(3, &config);
     set_customers(&mut stage, 0..100, [[1_000, 0], [100, 0], [100, 0]]);
     for (nth, at) in [20.1, 20.6, 21.1].into_iter().enumerate() {
