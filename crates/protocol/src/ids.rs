@@ -93,7 +93,8 @@ impl SiteId {
 }
 
 impl Epoch {
-    /// How many epochs one term has.
+    /// How far apart the first epochs of two terms in a row are. A term that needs more runs on into those of the terms
+    /// that the fleet's time has passed by, and the next term begins above them.
     pub const PER_TERM: u64 = 1_000_000;
 
     /// The epoch just before the first change of a term.
@@ -101,7 +102,7 @@ impl Epoch {
         Self(term.0 * Self::PER_TERM)
     }
 
-    /// The term that gave it out.
+    /// At least the term that gave it out, and less than any later one.
     pub fn term(self) -> Term {
         Term(self.0 / Self::PER_TERM)
     }

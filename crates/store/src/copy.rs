@@ -162,7 +162,7 @@ impl LocalCopy {
     /// and the store is known to have lost none that came after it. A term's first commit says whether it is.
     pub fn in_force(&self) -> impl Iterator<Item = &Arc<Published>> {
         let term = self.stored.term;
-        let whole_since = if self.stored.epoch.term() == term { self.succession.restated_in } else { term };
+        let whole_since = if self.stored.epoch.term() >= term { self.succession.restated_in } else { term };
         self.statuses.notable().filter(move |last| {
             last.stamp.term >= if matches!(last.change.status, Status::Safe(_)) { term } else { whole_since }
         })

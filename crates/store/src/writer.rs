@@ -97,7 +97,9 @@ impl Writer {
                 }
                 return Step::Reply(Reply::Claimed(base.stored));
             }
-            (&Request::Claim { expected, .. }, progress) if known.term <= expected && known.term < term => {
+            (&Request::Claim { expected, .. }, progress)
+                if known.term <= expected && known.term.max(base.stored.epoch.term()) < term =>
+            {
                 let mut follows = known;
                 if let Progress::StoreBehind { head, theirs } = progress {
                     (follows, self.mended_in) = (*head, term);

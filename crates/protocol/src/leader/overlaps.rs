@@ -8,10 +8,8 @@ use safezone_rules::RuleSet;
 
 use super::rules::RunningRule;
 use crate::monitor::{Changes, Scope};
-use crate::store::{AlertState, Wait};
+use crate::store::{AlertState, States, Wait};
 use crate::{AlertId, Caveat, Gap, Now, TICK_MS, Tick};
-
-type States = BTreeMap<AlertId, AlertState>;
 
 /// The rules whose statuses are published.
 pub(super) fn deciding(running: &[RunningRule]) -> &[RunningRule] {
@@ -43,7 +41,7 @@ impl Overlaps {
         let waiting = rules.with_incoming().rules().iter().filter(|rule| rule.is_incoming && rule.for_ms > 0);
         let end = |for_ms: u64| now.tick() + (for_ms + rules.lease_ms()).div_ceil(TICK_MS);
         let not_before = waiting.map(|rule| (rule.name.clone(), end(rule.for_ms))).collect();
-        Self { states: States::new(), not_before }
+        Self { states: States::default(), not_before }
     }
 
     pub fn states(&self) -> &States {
@@ -53,10 +51,7 @@ impl Overlaps {
     /// Takes what the incoming versions' monitors have found.
     pub fn note(&mut self, changes: Changes) {
         for (id, state) in changes.states {
-            match state {
-                Some(state) => self.states.insert(id, state),
-                None => self.states.remove(&id),
-            };
+            self.states.set(&id, state.as_ref());
         }
     }
 
@@ -105,7 +100,8 @@ impl Overlaps {
     /// Forgets the overlaps that have ended.
     pub fn follow_edit(&mut self, rules: &RuleSet) {
         let switches = BTreeMap::from_iter(rules.switches());
-        self.states.retain(|id, _| switches.contains_key(id.rule.as_str()));
+        let lasting = self.states.iter().filter(|(id, _)| switches.contains_key(id.rule.as_str()));
+        self.states = States::over(lasting.map(|(id, state)| (id.clone(), state.clone())).collect());
         self.not_before.retain(|name, _| switches.contains_key(name.as_str()));
     }
 }

@@ -18,7 +18,7 @@ use crate::policy::Tuner;
 use crate::policy::keyed::KeyedPolicy;
 use crate::renumbering::Renumbering;
 use crate::sites::SiteTracker;
-use crate::store::{AlertState, Fleet};
+use crate::store::{Fleet, States};
 use crate::timing::Schedule;
 use crate::{AlertId, Bounds, Caveat, Group, KeySet, Now, Reason, SiteId, Tick};
 
@@ -33,9 +33,9 @@ pub(super) struct Setting<'a> {
     pub bounds: Bounds,
     pub sites: &'a SiteTracker,
     /// The alerts' states in the store.
-    pub saved: &'a BTreeMap<AlertId, AlertState>,
+    pub saved: &'a States,
     /// The same for incoming versions, whose states are not stored.
-    pub unseen: &'a BTreeMap<AlertId, AlertState>,
+    pub unseen: &'a States,
     /// No new monitor starts a wait before this tick.
     pub watched_since: Tick,
 }

@@ -1,12 +1,11 @@
 //! From a monitor's keys to the names of their alerts, and back.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use safezone_rules::{GroupBy, GroupKey, Rule};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::store::AlertState;
+use crate::store::{AlertState, States};
 use crate::{AlertId, Group};
 
 /// A rule, and the labels in its `by` that one monitor's sites have in common.
@@ -37,9 +36,10 @@ impl Names {
 
     /// Whether an alert is one of these.
     pub fn include(&self, id: &AlertId) -> bool {
+        let labels = self.rule.by.iter().zip(id.group.0.iter()).filter(|(entry, _)| entry.field().is_none());
         id.rule == self.rule.name
             && id.group.0.iter().map(|(name, _)| name).eq(&self.rule.by_names)
-            && id.group.split(&self.rule).1 == self.labels
+            && labels.map(|(_, label)| label).eq(self.labels.0.iter())
     }
 
     /// The alert of a key. A rule that is grouped by labels which no site has cannot name any.
@@ -56,16 +56,11 @@ impl Names {
     }
 
     /// The keys that have an alert from the start, with their stored states. A rule with no keys always has its one.
-    pub(super) fn own_states(
-        &self,
-        saved: &BTreeMap<AlertId, AlertState>,
-    ) -> Vec<(Option<GroupKey>, Option<AlertState>)> {
+    pub(super) fn own_states(&self, saved: &States) -> Vec<(Option<GroupKey>, Option<AlertState>)> {
         if !self.rule.is_keyed() {
             return vec![(None, self.id_of(None).and_then(|id| saved.get(&id).cloned()))];
         }
-        let of_rule =
-            saved.range(AlertId::of_rule(&self.rule.name)..).take_while(|(id, _)| id.rule == self.rule.name);
-        let own = of_rule.filter(|(id, _)| self.include(id));
+        let own = saved.of_rule(&self.rule.name).filter(|(id, _)| self.include(id));
         own.map(|(id, state)| (id.group.split(&self.rule).0, Some(state.clone()))).collect()
     }
 }

@@ -65,6 +65,16 @@ impl Backlog {
         owing.filter_map(Queue::oldest_version).min()
     }
 
+    /// Forgets the changes of all other rules. Their states are still stored.
+    pub fn keep_changes_of(&mut self, rules: &BTreeSet<&str>) {
+        for (_, queue) in self.queues.iter_mut().filter(|(rule, _)| !rules.contains(rule.as_str())) {
+            let entries = std::mem::take(queue).entries;
+            self.changes -= entries.iter().filter(|entry| entry.change.is_some()).count();
+            let states = entries.into_iter().filter(|entry| entry.state.is_some());
+            queue.extend(states.map(|entry| Entry { change: None, ..entry }).collect(), 0);
+        }
+    }
+
     /// About the most changes that fit into so many bytes.
     pub fn changes_in(room: usize) -> usize {
         room / CHANGE_BYTES

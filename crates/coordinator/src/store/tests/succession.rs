@@ -99,3 +99,12 @@ async fn a_leader_that_saw_changes_which_the_store_lost_inherits_none() {
     let (standby, mut witness) = after_a_loss(directory.path()).await;
     assert_eq!((take_over(&mut witness).await, firing(&witness), firing(&standby)), (0, vec![], vec![]));
 }
+
+#[tokio::test]
+async fn a_term_that_has_run_on_is_followed_only_by_one_above_its_epochs() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut author = with_three_firing(directory.path()).await;
+    assert!(author.commits(commit(5, &[("a", Epoch::PER_TERM + 1)])).await);
+    assert_eq!(author.store.copy().in_force().count(), 4);
+    assert_eq!((author.claims(5, 6).await, author.claims(5, 7).await), (false, true));
+}
