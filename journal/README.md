@@ -64,7 +64,7 @@ Older entries use the names that the code had then:
 |---|---|
 | [store](store.md), [under load](coordinator-under-load.md) | Terms, epochs and failover |
 | [a store for groups](store-for-groups.md), [charts](charts.md) | Thousands of changes at once, formats with versions, and a day of history |
-| [election](election.md), [distance](distance.md), [half-open links](half-open-links.md) | Who takes over and when, across regions, and how sites find them |
+| [election](election.md), [distance](distance.md), [the beat under loss](beat-under-loss.md), [half-open links](half-open-links.md) | Who takes over and when, across regions, and how sites find them |
 | [pages](pages.md), [pages on a bad day](pages-on-a-bad-day.md), [one incident, one page](one-incident-one-page.md), [dashboard](dashboard.md), [credentials](credentials.md) | What on-call sees, and who may connect |
 | [any customer](any-customer.md) | The value of a group that no site has mentioned, and counting keys that the leader does not know |
 | [demo](demo.md) | How its saving is measured, and the settings in which there was none |
@@ -103,30 +103,27 @@ A name such as `bad_sector_stops_site`, given as a bug's reproduction or with ho
 - [`audit` can neither confirm nor contradict the SAFE of a forgotten key](bug-audit-cannot-judge-a-forgotten-key.md)
 - [After a cold start in a flood, a watched key that crosses is UNCERTAIN until it fires](bug-cold-start-in-a-flood-doubts-watched-keys.md)
 - [After every coordinator restarts with a long history, the first answers can be late](bug-cold-start-with-a-long-history-is-late.md)
-- [After a clone was believed, its site can be doubted for longer than is promised](bug-doubt-after-a-duplicate-lasts-too-long.md)
 - [A large flood puts every calm customer in doubt while it lasts](bug-flood-at-several-sites-doubts-all.md)
 - [Four fresh seeds are late, and are not traced](bug-four-untraced-late-seeds.md)
 - [A jammed site holds up a lone coordinator that starts on a wrong clock](bug-jammed-site-holds-up-the-clock.md)
 - [A key can be late just after another rule is edited](bug-key-is-late-after-an-edit.md)
 - [Single keys are late after a failover under packet loss](bug-keys-are-late-after-a-failover-under-loss.md)
 - [On saturated cores with a slow disk, alerts and pages are late](bug-late-on-saturated-cores.md)
-- [A change is late if the leader loses a store that is slow](bug-leader-loses-a-slow-store.md)
 - [A list of unwatched keys that takes over half a report puts every calm key in doubt](bug-long-list-of-unwatched-keys-does-not-fit-a-report.md)
 - [A rule whose keys change by tens of thousands at once is late, and has no status meanwhile](bug-mass-change-is-slow-to-store.md)
 - [A new leader gives up keys that fire, if they do not fit into one query](bug-new-leader-gives-up-keys-that-fire.md)
 - [A partial finding can be a few tenths of a second late after sites return, or after a takeover](bug-partial-finding-is-late-after-a-return.md)
 - [Rare seeds give a wrong page or status](bug-rare-wrong-pages.md)
-- [A finding can be late if the majority returns with a coordinator that cannot read the store](bug-restart-without-the-store-delays-the-majority.md)
 - [The first storm after calm is late if the leader's direct links die](bug-small-storm-is-late-on-dead-links.md)
 - [On a narrow line, statuses are late after a takeover or a site's return](bug-state-outgrows-the-line.md)
 - [A storm that meets a failover is late](bug-storm-across-a-failover-is-late.md)
 - [A storm that begins at a takeover is in doubt until it fires, although its keys fit](bug-storm-at-a-takeover-overfills-a-query.md)
-- [Two more seeds are late when the leader is lost beside a hostile site](bug-two-more-late-seeds.md)
 
 ### Limits
 
 Each has two worlds that look the same to the product, and need opposite answers.
 
+- [After a clone was believed, its site can be doubted for longer than is promised](bug-doubt-after-a-duplicate-lasts-too-long.md)
 - [A window that is shortened to finer steps is UNCERTAIN for its new length](bug-finer-steps-are-in-doubt.md)
 - [An alert that a restored store has forgotten can be SAFE if the sites do not remember it](bug-forgotten-alert-that-no-site-remembers-is-safe.md)
 - [A key that finds room stays UNCERTAIN for longer than the guarantees allow](bug-key-that-found-room-waits-out-its-for.md)
@@ -290,6 +287,7 @@ Each has two worlds that look the same to the product, and need opposite answers
 - [What a site said of its sums was lost if the report came late](bug-late-report-loses-its-caveats.md)
 - [After a restore, a site that came back late could make an alert fire again](bug-late-witness-revives-a-judged-alert.md)
 - [A leader that alone could not reach Alertmanager kept its place, and nobody was paged](bug-leader-cannot-reach-receivers.md)
+- [A change is late if the leader loses a store that is slow](bug-leader-loses-a-slow-store.md)
 - [A page was 11 s late if the leader lost etcd just after storing the alert](bug-leader-loses-store-after-commit.md)
 - [A stream on a leader that had lost the store got the next leader's changes a second late](bug-leader-loses-the-store-beside-a-paused-standby.md)
 - [One false report keeps a site missing after it has been mended](bug-liar-locks-out-its-successor.md)
@@ -395,6 +393,7 @@ Each has two worlds that look the same to the product, and need opposite answers
 - [A restart of Alertmanager resolved a group whose incident went on](bug-restart-resolves-group-that-fires.md)
 - [A restart of Alertmanager can resolve a group in which a slower fleet still fires](bug-restart-resolves-slower-fleets-group.md)
 - [A restart brings back a key that had been forgotten](bug-restart-revives-forgotten-key.md)
+- [A finding can be late if the majority returns with a coordinator that cannot read the store](bug-restart-without-the-store-delays-the-majority.md)
 - [A site that restarted while nobody led was called missing, and its rule was late](bug-restarted-site-is-missing-under-two-leaders.md)
 - [A site that turns half of its records away can make its rules UNCERTAIN when it restarts](bug-restarted-site-is-mostly-late-at-one-half.md)
 - [After a lost store was mended, a key that had fired was answered as SAFE](bug-restore-calls-firing-key-safe.md)
@@ -491,6 +490,7 @@ Each has two worlds that look the same to the product, and need opposite answers
 - [A healthy site's return paged after a turn had resolved the page](bug-turn-then-return-pages-falsely.md)
 - [Two dead links keep a restarted site missing](bug-two-dead-links-keep-a-restarted-site-missing.md)
 - [After a restore, two sites that came back late could page for an alert that was over](bug-two-late-witnesses-revive-a-judged-alert.md)
+- [Two more seeds are late when the leader is lost beside a hostile site](bug-two-more-late-seeds.md)
 - [Making a string of a category started every wait again](bug-type-edit-restarts-wait.md)
 - [The input of a process that was not believed could be left out with no doubt](bug-unbelieved-input-after-a-dated-loss.md)
 - [A group that was asked for by a value that no key can have was SAFE](bug-undeclared-value-is-safe.md)

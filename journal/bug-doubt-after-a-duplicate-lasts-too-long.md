@@ -1,6 +1,11 @@
 # After a clone was believed, its site can be doubted for longer than is promised
 
-**Open.** The plan `believed-clone-is-doubted-too-long` is a known failure.
+**Limit.** A calm clone that stopped as the leader was lost looks just like one that took input until the next leader's first probe. Only the later date cannot say SAFE over lost input.
+[The guarantees](../docs/guarantees.md#when-an-answer-may-be-late) now count the window from the end of that failover, for which the simulator allows 1.5 s. The plan passes under 300 timings.
+
+## As it was found
+
+The plan `believed-clone-is-doubted-too-long` is a known failure.
 
 Found by a sweep of the simulator.
 

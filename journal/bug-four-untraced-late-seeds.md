@@ -21,3 +21,5 @@ A later seed is shrunk and not traced. In the plan `key-is-doubted-for-missing-s
 
 923000096 is now shrunk and traced. Two of three sites are missing, for separate reasons. One becomes reachable, and takes 1.85 s to make a new link. The leader then holds its partial finding for 1.2 s,
 [in case the other follows](bug-healing-links-page.md). A shorter hold would bring back the false pages that it prevents, so it was left.
+
+`key-is-doubted-for-missing-sites-that-are-back` now passes under 300 timings, though nothing was aimed at it. 923000096 still fails under 2 of 12.

@@ -1,6 +1,12 @@
 # A change is late if the leader loses a store that is slow
 
-**Open.** It is late, and not wrong. It is the cost of [the fix for a slow disk under etcd](bug-slow-etcd-disk-stops-statuses.md).
+**Fixed.** While a write waits for a slow store, the coordinator asks every member for the list of members, which etcd answers from memory. If none answers within 250 ms, the store's delay counts as 0,
+and the leader falls silent as soon as it would under a quick store. A stale read was not used, since we expect it to wait for etcd's sync too. `a_leader_that_loses_a_slow_store_falls_silent_in_time` now shows that in the client of etcd.
+A leader that reaches only its own member, which has lost its quorum, still waits the longer time. The trial below was not run again.
+
+## As it was found
+
+It is late, and not wrong. It is the cost of [the fix for a slow disk under etcd](bug-slow-etcd-disk-stops-statuses.md).
 
 Found by the outside check in `checks/`.
 

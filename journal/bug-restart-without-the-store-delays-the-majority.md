@@ -1,6 +1,11 @@
 # A finding can be late if the majority returns with a coordinator that cannot read the store
 
-**Open.** It is late, and not wrong. No fix has been tried.
+**Fixed**, in the promise and not in the product. A coordinator that cannot read the store cannot tell whether it has helped to begin a term, so it must outwait any leader of an older one before it votes.
+[The guarantees](../docs/guarantees.md#when-an-answer-may-be-late) now count it toward the majority only after those 2 s, and the simulator tells the checker so. Both plans pass under 300 timings.
+
+## As it was found
+
+It is late, and not wrong. No fix has been tried.
 
 Found by a sweep of the simulator.
 

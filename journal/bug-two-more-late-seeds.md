@@ -1,6 +1,11 @@
 # Two more seeds are late when the leader is lost beside a hostile site
 
-**Open.** They are shrunk but not traced, and no fix has been tried. `e27d5a00` has both too.
+**Fixed.** In 960098969 the hostile site ended a lone coordinator's first term after 0.7 s, and the second gave that site a whole deadline again. A coordinator that stands again now carries such waits over,
+and leaves a site at least 0.7 s. Both plans pass under 300 timings. 960086339 was not traced, so another change may have mended it.
+
+## As it was found
+
+They are shrunk but not traced, and no fix has been tried. `e27d5a00` has both too.
 
 Found by a sweep of the simulator.
 

@@ -8,7 +8,7 @@ A request to etcd was repeated every 20 ms, each time on a new connection. And t
 
 - **The distance is a setting**, `coordinators_apart`. At first it was measured: [see below](#from-a-measurement-to-a-setting).
 - **Measure with the pings that the election already sends**, to warn of a wrong setting. The least sample of 3 s leaves out queues and retransmissions.
-- **Beats of 1.5, 1 and 0.5 s only**, since sites keep keyed sums in panes of 0.5 s. At 70 ms the budget would allow 0.8 s, so pushing
+- **Beats of 1.5, 1 and 0.5 s only** ([70 ms now gets 1 s](beat-under-loss.md)), since sites keep keyed sums in panes of 0.5 s. At 70 ms the budget would allow 0.8 s, so pushing
   costs 2 messages a second where 1.25 would do. [docs/guides/replicas.md](../docs/guides/replicas.md#coordinators-that-are-far-apart) has the prices.
 - **gRPC through `reqwest` and `prost`**, with the dozen messages written out. `etcd-client` needs `protoc`, and would not use the TLS
   settings that follow renewed certificates. Attempts now share a connection, so the shared backlog of [store.md](store.md) is gone. The first

@@ -5,6 +5,7 @@ use std::ops::Range;
 
 use safezone_protocol::Tick;
 use safezone_protocol::message::FromSite;
+use safezone_protocol::timing::{CUT_DEADLINE_MS, PROMISE_MS};
 use safezone_simnet::Node;
 
 use super::world::World;
@@ -173,7 +174,11 @@ impl World<'_> {
                 concerns && other.from_ms <= ended_ms + RELINK_MS && *from_ms <= other.until_ms + RELINK_MS
             };
             if faults.iter().any(hides_site) {
-                *until_ms = (ended_ms + window_ms).max(*until_ms);
+                // Only a probe that goes unanswered shows that it has stopped, and a new leader must send its own.
+                let losses = faults.iter().filter(|it| matches!(it.kind, FaultKind::CoordinatorLost(_)));
+                let near = losses.filter(|it| it.from_ms <= ended_ms + CUT_DEADLINE_MS);
+                let probed_ms = near.map(|it| it.from_ms + PROMISE_MS / 2).fold(ended_ms, u64::max);
+                *until_ms = (probed_ms + window_ms).max(*until_ms);
                 let new_log =
                     FaultSpan { kind: FaultKind::NewLog(*site), from_ms: *from_ms, until_ms: *until_ms };
                 self.doubts.push((self.outside.record.faults.len(), ended_ms));

@@ -115,6 +115,7 @@ impl Replica {
         let mut machine = Coordinator::new(now, self.id(), coordinators as u8, copy.stored.clone());
         if !has_read_store {
             machine = machine.without_the_store();
+            outside.lost_votes.push((self.index, since_ms..since_ms + STORE_WAIT_MS));
             outside.wake(self.node(), RETRY_MS, Input::Replica(ReplicaTimer::Follow));
         }
         machine.set_bounds(outside.plan.bounds);

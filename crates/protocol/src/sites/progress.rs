@@ -89,6 +89,8 @@ pub(super) struct SiteProgress {
     pub rules_digest: Option<u64>,
     /// Whether it has sent a report as a follower of this term.
     pub follows_term: bool,
+    /// Since when it has owed this coordinator its sums, if that began in the term before. It counts until it follows this one.
+    pub owed_since_ms: Option<u64>,
     edition: Option<Edition>,
     /// Its edition, if the store lacks that.
     pub lost_edition: Option<Edition>,

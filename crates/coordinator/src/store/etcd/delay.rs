@@ -39,6 +39,11 @@ impl Delay {
         }
     }
 
+    /// The store cannot be reached, so its slowness explains nothing.
+    pub fn forget(&mut self) {
+        self.0.clear();
+    }
+
     /// The second slowest spell. One alone says nothing of the next answer, and must not put off a takeover.
     pub fn get(&self) -> Duration {
         let recent = self.0.iter().filter(|(ended, _)| ended.elapsed() < MEMORY);

@@ -127,6 +127,11 @@ impl Member {
         Ok(answer)
     }
 
+    /// A call that it answers from its memory, however slow its disk is. Even a stale read waits for a sync.
+    pub async fn ping(&self) -> Result<(), Failure> {
+        self.call("Cluster/MemberList", &()).await
+    }
+
     pub async fn compact(&self, revision: i64) -> Result<(), Failure> {
         self.call("KV/Compact", &CompactionRequest { revision }).await
     }

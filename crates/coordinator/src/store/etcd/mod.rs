@@ -11,9 +11,10 @@ use std::time::Duration;
 
 use anyhow::Context;
 use async_trait::async_trait;
+use futures::future::select_ok;
 use safezone_protocol::Term;
 use safezone_store::record::{Packed, Stamp};
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep, timeout};
 
 use self::grpc::{Failure, Member};
 use self::hedge::{GAP, Members, SLOW_GAP};
@@ -30,6 +31,10 @@ const BYTES_PER_EXTRA_MS: usize = 4096;
 
 /// etcd's default `--max-request-bytes`.
 pub(super) const REQUEST_BYTES_MAX: usize = 1536 << 10;
+
+/// While a write waits for a slow store, the members are pinged this long apart, and one must answer within so long.
+const PING_GAP: Duration = Duration::from_millis(50);
+const PING_PATIENCE: Duration = Duration::from_millis(250);
 
 /// An etcd cluster.
 pub struct Etcd {
@@ -156,9 +161,29 @@ impl Etcd {
             head_in(answer.responses.pop().and_then(|response| response.range).context("etcd gave no head")?)
         };
         let began = Instant::now();
-        let head = self.members.hedge(gap, |member| append(member.clone())).await;
+        let head = tokio::select! {
+            head = self.members.hedge(gap, |member| append(member.clone())) => head,
+            never = self.tell_slow_from_lost() => never,
+        };
         self.members.delay().note_write(began);
         head
+    }
+
+    /// Whether any member answers in time for a leader to fall silent as early as it does under a quick store.
+    pub(super) async fn is_in_reach(&self) -> bool {
+        let pings = self.members.all.iter().map(|member| Box::pin(member.ping()));
+        timeout(PING_PATIENCE, select_ok(pings)).await.is_ok_and(|answer| answer.is_ok())
+    }
+
+    /// A leader waits longer for a store that is slow, since a standby would be no quicker. But it must not if it alone has
+    /// lost that store. Runs for ever.
+    async fn tell_slow_from_lost<T>(&self) -> T {
+        loop {
+            sleep(PING_GAP).await;
+            if !self.delay().is_zero() && !self.is_in_reach().await {
+                self.members.delay().forget();
+            }
+        }
     }
 
     /// Lets etcd forget old versions of keys. Nothing reads them.
@@ -276,6 +301,14 @@ impl Etcd {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_leader_that_loses_a_slow_store_falls_silent_in_time() {
+        let etcd = Etcd::after_slow_answers(Duration::from_millis(300)).await;
+        let write = etcd.append(Stamp::default(), Stamp::default(), Packed(Default::default()));
+        assert!(timeout(Duration::from_millis(310), write).await.is_err());
+        assert_eq!(etcd.delay(), Duration::ZERO, "a standby takes over too late");
+    }
 
     #[tokio::test(start_paused = true)]
     async fn a_write_to_a_slow_store_is_not_repeated_while_it_is_on_its_way() {

@@ -143,6 +143,17 @@ async fn commits_and_copies_wait_for_no_paused_member() {
 }
 
 #[tokio::test]
+async fn the_store_is_in_reach_while_any_member_runs_even_without_a_quorum() {
+    let mut cluster = lay_out();
+    start(&mut cluster).await;
+    let etcd = Etcd::new(&cluster.urls(Role::Etcd), "test/", &safezone_net::Security::default()).unwrap();
+    (0..2).for_each(|member| cluster[Node::Etcd(member)].pause());
+    timeout(SOON, async { while !etcd.is_in_reach().await {} }).await.unwrap();
+    cluster[Node::Etcd(2)].kill();
+    assert!(!etcd.is_in_reach().await);
+}
+
+#[tokio::test]
 async fn a_reader_notices_an_election_in_etcd_however_unchanged_the_head() {
     let (mut cluster, mut leader, standby) = two_replicas().await;
     assert!(leader.claims(0, 5).await);

@@ -198,17 +198,18 @@ fn a_page_resolves_for_a_new_by_only_if_its_rule_has_had_one() {
         let mut pages = record.pages.iter().flatten();
         pages.rfind(|page| page.rule == "origin-concentration").unwrap().clone()
     };
-    let mut resolved = None;
-    let verdict = falsified(name, |record| resolved = Some(resolution(record)));
-    assert_eq!(verdict.broken, []);
-
+    let plan = Saved::load(&saved::folder().join(format!("checker-{name}.toml"))).unwrap().plan;
     // The same run, in which that edit changes only an annotation, gets the same resolution.
-    let mut plan = Saved::load(&saved::folder().join(format!("checker-{name}.toml"))).unwrap().plan;
-    plan.next_configs[3] = plan.next_configs[1].clone();
-    let mut record = sound(&plan);
-    assert!(resolution(&record).is_firing);
-    let (pages, resolved) = (record.pages.as_mut().unwrap(), resolved.unwrap());
-    assert!(!resolved.is_firing);
+    let mut annotated = plan.clone();
+    annotated.next_configs[3] = annotated.next_configs[1].clone();
+    // The pager must read the store between two edits, which it does only under some timings.
+    let resolves_for_that_edit = |timing| {
+        let [resolved, record] = [&plan, &annotated].map(|plan| sound(&plan.with_timing(timing)));
+        let [resolved, open] = [&resolved, &record].map(resolution);
+        (!resolved.is_firing && open.is_firing).then_some((resolved, record))
+    };
+    let (resolved, mut record) = (0..9).find_map(resolves_for_that_edit).unwrap();
+    let pages = record.pages.as_mut().unwrap();
     pages.insert(pages.partition_point(|page| page.at_ms <= resolved.at_ms), resolved);
     find(&promises::check(&record), Promise::IncidentLasts, Wrong);
 }
