@@ -12,6 +12,9 @@ pub struct Bounds {
     /// The keys that all sites' streams together may have a number for. Each takes 12 bytes. A site can always have
     /// its equal part, so a flood can take them to nearly twice this.
     pub key_numbers: usize,
+    /// Under a rule that fires on silence, a site with no more keys than this pushes them all, until it has twice as many.
+    /// That is cheap, and its sums can then stand in for it while it is missing. Any other site only gives witnesses.
+    pub few_keys: usize,
     /// The bytes that the rule may take in one report. Sites keep to it, and a coordinator closes a link that does not.
     pub report_bytes: usize,
     /// About the bytes of changes and states in one commit, which all rules share, if each were stored whole. That is some
@@ -28,6 +31,7 @@ impl Default for Bounds {
         Self {
             sums: 32_000_000,
             key_numbers: 16_000_000,
+            few_keys: 1_000,
             report_bytes: 4 << 20,
             commit_bytes: 2 << 20,
             bucket_bits: 26,

@@ -181,11 +181,16 @@ impl<'a> Absences<'a> {
     }
 
     /// Whether a site may only be restarting, and nothing tells how many records it has. A takeover or an edit has lost
-    /// its stand-in, and it has no covered part to go by.
-    pub fn has_unknown_share(&self) -> bool {
-        self.sites.iter().filter(|absent| absent.stand_in.is_none()).any(|absent| match &absent.lack {
-            Lack::Missing(_) => absent.departure.is_some_and(|it| self.tick < it.missed + ABSENCE_TICKS),
-            Lack::Gaps(gaps) => gaps.iter().any(|gap| gap.cause == Caveat::LostInput && self.is_recent(gap)),
+    /// its stand-in, or it was only a witness for the key, and it has no covered part to go by.
+    pub fn has_unknown_share(&self, key: KeyId) -> bool {
+        let lacks_key = |it: &StandIn| it.word.may_lack_keys && it.word.sums.get(key).is_none();
+        self.sites.iter().filter(|absent| absent.stand_in.is_none_or(lacks_key)).any(|absent| {
+            match &absent.lack {
+                Lack::Missing(_) => absent.departure.is_some_and(|it| self.tick < it.missed + ABSENCE_TICKS),
+                Lack::Gaps(gaps) => {
+                    gaps.iter().any(|gap| gap.cause == Caveat::LostInput && self.is_recent(gap))
+                }
+            }
         })
     }
 

@@ -179,7 +179,9 @@ impl Reading<'_> {
             return (!self.has_lost_sight()).then_some(false).filter(|_| !self.has_no_site());
         }
         // An unknown share of a total may be all that it lacks. A wait that has begun was not put off by it.
-        if self.absences.fires_on_silence && self.state.opening.is_none() && self.absences.has_unknown_share()
+        if self.absences.fires_on_silence
+            && self.state.opening.is_none()
+            && self.absences.has_unknown_share(self.key)
         {
             return Some(false);
         }

@@ -50,6 +50,8 @@ pub(crate) struct LastWord {
     /// What those sums already lacked.
     pub gaps: Gaps,
     pub sums: Rows,
+    /// Whether the site may have been a witness for keys that `sums` lacks.
+    pub may_lack_keys: bool,
     /// The same keys' sums over the sites at hand, if the rule [fires on silence](fires_on_silence).
     pub totals: Rows,
     /// Those sites include all whose last words came at this tick or later, or together with this one.

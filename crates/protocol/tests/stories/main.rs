@@ -35,6 +35,7 @@ mod tap;
 mod tell;
 mod unknowns;
 mod waits;
+mod witnesses;
 
 use insta::assert_snapshot;
 use safezone_protocol::store::{Fleet, Maintenance};

@@ -94,6 +94,7 @@ pub fn bounds(dice: &mut Dice, plan: &Plan) -> Bounds {
     Bounds {
         sums: keys * (dims + 1),
         key_numbers: keys * dice.pick(&[2, 100]),
+        few_keys: keys / plan.traffic.sites() / 4,
         report_bytes: 2048,
         ..Bounds::default()
     }

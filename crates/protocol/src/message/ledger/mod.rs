@@ -117,6 +117,8 @@ pub struct Update {
     pub again: bool,
     /// Four times the binary logarithm of the records in the window, or 0 with none. The largest sites are asked first.
     pub size: u8,
+    /// The same for one more than the keys in its table.
+    pub keys: u8,
     /// In order. Each replaces the site's statement about its bucket.
     pub changes: Vec<(Bucket, Statement)>,
 }

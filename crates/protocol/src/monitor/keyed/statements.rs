@@ -112,6 +112,7 @@ impl Statements {
         let rows = || self.rows(table.dims());
         let lent = |named: &Named| Some((table.id(named.slot? as Slot), [named.floor.value()]));
         LastWord {
+            may_lack_keys: false,
             tick: self.tick,
             log: self.log,
             gaps: self.window.gaps.clone(),

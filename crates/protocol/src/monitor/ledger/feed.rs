@@ -86,6 +86,8 @@ pub(crate) struct Feed {
     pub(super) skipped: Option<Tick>,
     /// The size in its last update.
     size: u8,
+    /// The keys in its last update that had a table.
+    keys: Option<u8>,
 }
 
 impl Line {
@@ -98,8 +100,8 @@ impl Line {
 impl Feed {
     pub(super) fn new(session: u64, terms: Terms, dims: usize) -> Self {
         let line = Line::new(StreamId { session, attempt: 0 }, terms, dims);
-        let (grant, steps, stated, is_present, skipped, size) = Default::default();
-        Self { line, grant, steps, stated, is_present, skipped, size }
+        let (grant, steps, stated, is_present, skipped, size, keys) = Default::default();
+        Self { line, grant, steps, stated, is_present, skipped, size, keys }
     }
 
     pub fn id(&self) -> StreamId {
@@ -123,6 +125,16 @@ impl Feed {
     )]
     pub fn records(&self) -> u64 {
         if self.size == 0 { 0 } else { libm::exp2(f64::from(self.size) / 4.0) as u64 }
+    }
+
+    /// About how many keys the site has, once it has said.
+    #[expect(
+        clippy::cast_possible_truncation,
+        clippy::cast_sign_loss,
+        reason = "it is positive, and saturates"
+    )]
+    pub fn keys(&self) -> Option<usize> {
+        self.keys.map(|keys| libm::exp2(f64::from(keys) / 4.0) as usize - 1)
     }
 
     pub(super) fn stream(&self) -> &Stream {
@@ -233,7 +245,7 @@ impl Feed {
     }
 
     fn take_update(&mut self, report: &Report, update: Update, is_news: bool) -> Result<(), Malformed> {
-        let (Update { tick, window, again, size, changes }, terms) = (update, self.line.terms);
+        let (Update { tick, window, again, size, keys, changes }, terms) = (update, self.line.terms);
         let is_sound = self.line.heard.is_none_or(|(last, _)| last <= tick)
             && tick <= report.through
             && tick.0.is_multiple_of(terms.interval)
@@ -244,7 +256,7 @@ impl Feed {
         }
         let start = self.line.heard.replace((tick, again)).is_none().then_some(terms);
         let through = Some(if again { tick } else { Tick(u64::MAX) });
-        self.size = size;
+        (self.size, self.keys) = (size, if window.is_blank() { self.keys } else { Some(keys) });
         self.queue(Step { tick, log: report.log, window, through, start, is_news, changes });
         Ok(())
     }

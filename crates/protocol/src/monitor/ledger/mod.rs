@@ -122,7 +122,7 @@ impl LedgerProver {
         let (feeds, book, panel, open, notable, pushed, news, answered, at_hand, last_words, left_out) =
             Default::default();
         Self {
-            zones: rule.condition.key_zones().filter(|zones| !zones.needs_witness()),
+            zones: rule.condition.key_zones(),
             rule,
             schedule,
             cadence: subject.cadence,
@@ -146,7 +146,7 @@ impl LedgerProver {
             at_hand,
             last_words,
             left_out,
-            orders: orders::Orders::new(bounds.key_numbers, scope.members.len()),
+            orders: orders::Orders::new(bounds, scope.members.len()),
         }
     }
 

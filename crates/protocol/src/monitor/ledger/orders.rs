@@ -9,7 +9,7 @@ use crate::advice::LedgerAdvice;
 use crate::message::Report;
 use crate::message::ledger::{LedgerOrder, LedgerReport, Request};
 use crate::monitor::prover::{Finding, Slot};
-use crate::{Now, SiteId, Tick};
+use crate::{Bounds, Now, SiteId, Tick};
 
 /// An order has at most this many bytes of one rule's requests…
 const DIRECT_BYTES: usize = 128 << 10;
@@ -64,6 +64,7 @@ pub(super) struct Orders {
     unnamed_debt: u64,
     /// Sites speak at every round until this tick.
     speak_until: Tick,
+    pub few_keys: usize,
     budget: usize,
     credit: usize,
     /// The keys that each stream has been asked to keep room for.
@@ -74,7 +75,7 @@ pub(super) struct Orders {
 }
 
 impl Orders {
-    pub fn new(budget: usize, sites: usize) -> Self {
+    pub fn new(Bounds { key_numbers: budget, few_keys, .. }: Bounds, sites: usize) -> Self {
         let (posted, is_storm, unheard, unnamed_debt, speak_until, reserved, backlogged, delivered) =
             Default::default();
         let credit = credit::level(budget, vec![0; sites]);
@@ -84,6 +85,7 @@ impl Orders {
             unheard,
             unnamed_debt,
             speak_until,
+            few_keys,
             budget,
             credit,
             reserved,
@@ -112,7 +114,8 @@ impl Orders {
 
 impl LedgerProver {
     /// Works out what the sites must be told after a round with these findings.
-    pub(super) fn plan_orders(&mut self, _: Now, findings: &[(Slot, Finding)]) {
+    pub(super) fn plan_orders(&mut self, now: Now, findings: &[(Slot, Finding)]) {
+        self.follow_terms(now);
         let stated =
             || self.feeds.iter().filter_map(|(site, feed)| Some((*site, feed.stated_at(self.tick)?)));
         // A site learns this with its next order, which it gets in any round that needs its word.

@@ -173,7 +173,7 @@ impl Tally {
         let Some(zones) = zones.filter(|_| !self.is_exact()) else {
             return if self.is_exact() { Proof::Exact } else { Proof::Open };
         };
-        let share = self.share();
+        let share = if zones.needs_witness() { 1.0 } else { self.share() };
         if let [KeyTally { id, sums, firing, .. }] = &self.keys[..]
             && firing.sites == self.with_floors
             && covers(zones.firing(1.0, sums), firing.floors - 1)

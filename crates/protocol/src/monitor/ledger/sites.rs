@@ -35,8 +35,20 @@ impl LedgerProver {
             share: Share(seat.share),
             interval,
             from: seat.from.max(self.tick + if is_judged { interval } else { 0 }),
-            pushes_all: self.zones.is_none() || self.orders.wants_every_key_of(site),
+            pushes_all: self.zones.is_none()
+                || self.orders.wants_every_key_of(site)
+                || self.is_too_small_for_witnesses(site),
         }
+    }
+
+    /// See [`Bounds::few_keys`](crate::Bounds::few_keys).
+    fn is_too_small_for_witnesses(&self, site: SiteId) -> bool {
+        let has_few = |feed: &Feed| {
+            let most = self.orders.few_keys.saturating_mul(1 + usize::from(feed.terms().pushes_all));
+            feed.keys().is_some_and(|keys| keys <= most)
+        };
+        self.zones.as_ref().is_some_and(|zones| zones.needs_witness())
+            && self.feeds.get(&site).is_some_and(has_few)
     }
 
     /// Gives each member a stream, takes the missing out of the round, and lets those that have returned into it.

@@ -162,6 +162,11 @@ impl Book {
         (!all.is_empty()).then(|| &*self.unwatched.get_or_insert_with(hashes))
     }
 
+    /// How many keys the table has.
+    pub fn keys(&self) -> usize {
+        self.table.len()
+    }
+
     /// How many records the table has.
     pub fn records(&self) -> u128 {
         self.records

@@ -9,6 +9,7 @@ use super::Urgency;
 use super::book::Book;
 use super::choice::Chooser;
 use super::ids::KeyIds;
+use crate::Tick;
 use crate::message::RuleIndex;
 use crate::message::keyed::Window;
 use crate::message::ledger::{
@@ -18,7 +19,6 @@ use crate::message::ledger::{
 use crate::site::history::{History, Snapshot};
 use crate::stream::{Malformed, Stream};
 use crate::wire::ledger::SiteCodec;
-use crate::{Caveat, Tick};
 
 /// A site that is more judged ticks behind than this skips to its latest.
 const MOST_BEHIND: u64 = 4;
@@ -27,8 +27,8 @@ const MOST_BEHIND: u64 = 4;
 /// ticks promises to speak at the next one. It weighs the last tick by this much.
 const NEWS_WEIGHT: f32 = 0.1;
 
-/// A site with nothing else to say tells the leader when the records in its window have changed fourfold, as they do
-/// while it fills. Sizes are in quarters of a doubling, and those under 64 records count as the same.
+/// A site with nothing else to say tells the leader when its records or its keys have changed fourfold, as they do
+/// while it fills. Sizes are in quarters of a doubling, and those under 64 count as the same.
 const SIZE_STEP: u8 = 8;
 const SMALL_SIZE: u8 = 24;
 
@@ -183,7 +183,7 @@ impl Sender {
     fn check(&mut self, tick: Tick, source: &mut Source) {
         let Snapshot { window, table, .. } = source.at(tick);
         // With no table the update says nothing of any key. Withdrawing the statements would only mean sending them again.
-        if !window.gaps.has(&Caveat::Filling) {
+        if !window.is_blank() {
             self.book.check(&table, source.ids, tick);
         }
         self.checked = Some((tick, window));
@@ -206,13 +206,9 @@ impl Sender {
         let (tick, mut window) = self.checked.clone().unwrap_or_default();
         self.book.left_out().into_iter().for_each(|keys| window.leave_unwatched(keys));
         let is_busy = self.terms.pushes_all || self.book.pushes_records() || self.news_rate > 0.5;
-        #[expect(
-            clippy::cast_possible_truncation,
-            clippy::cast_sign_loss,
-            reason = "it saturates, to 0 for none"
-        )]
-        let size = (4.0 * libm::log2(self.book.records() as f64)) as u8;
-        Update { tick, window, again: self.every_round || is_busy, size, changes: self.book.take_changes() }
+        let (size, keys) = (in_quarters(self.book.records()), in_quarters(1 + self.book.keys() as u128));
+        let (again, changes) = (self.every_round || is_busy, self.book.take_changes());
+        Update { tick, window, again, size, keys, changes }
     }
 
     fn serve(&mut self, request: Request, source: &mut Source) {
@@ -245,8 +241,8 @@ impl Sender {
 
     fn write(&mut self, frame: &Frame, urgency: Urgency) {
         if let Frame::Update(update) | Frame::Reply(Reply { update, .. }) = frame {
-            let Update { tick, ref window, again, size, .. } = *update;
-            self.said = Some(Update { tick, window: window.clone(), again, size, changes: Vec::new() });
+            let Update { tick, ref window, again, size, keys, .. } = *update;
+            self.said = Some(Update { tick, window: window.clone(), again, size, keys, changes: Vec::new() });
         }
         if let Some(Line { stream, codec }) = &mut self.line {
             stream.write(&codec.encode(frame));
@@ -274,10 +270,18 @@ impl Sender {
 /// Whether an update with no changes is worth a message of its own.
 fn is_news(update: &Update, said: &Update) -> bool {
     let (new, old) = (&update.window, &said.window);
+    let has_moved = |old: u8, new: u8| old.max(SMALL_SIZE).abs_diff(new.max(SMALL_SIZE)) >= SIZE_STEP;
     new.gaps.is_news(&old.gaps)
-        || new.gaps.has(&Caveat::Filling) != old.gaps.has(&Caveat::Filling)
+        || new.is_blank() != old.is_blank()
         || (new.crowded, &new.unwatched) != (old.crowded, &old.unwatched)
-        || said.size.max(SMALL_SIZE).abs_diff(update.size.max(SMALL_SIZE)) >= SIZE_STEP
+        || has_moved(said.size, update.size)
+        || has_moved(said.keys, update.keys)
+}
+
+/// See [`Update::size`].
+#[expect(clippy::cast_possible_truncation, clippy::cast_sign_loss, reason = "it saturates, to 0 for none")]
+fn in_quarters(count: u128) -> u8 {
+    (4.0 * libm::log2(count as f64)) as u8
 }
 
 fn answer(tick: Tick, buckets: &[Bucket], source: &mut Source) -> Answer {
@@ -292,7 +296,7 @@ fn answer(tick: Tick, buckets: &[Bucket], source: &mut Source) -> Answer {
 /// The keys of some buckets, at the first of these ticks that has a table.
 fn names(ticks: [Tick; 2], buckets: &[Bucket], source: &mut Source) -> Vec<GroupKey> {
     let mut snapshots = ticks.into_iter().filter(|_| !buckets.is_empty()).map(|tick| source.at(tick));
-    let Some(Snapshot { table, .. }) = snapshots.find(|it| !it.window.gaps.has(&Caveat::Filling)) else {
+    let Some(Snapshot { table, .. }) = snapshots.find(|it| !it.window.is_blank()) else {
         return Vec::new();
     };
     let indexed = source.ids.index(&table);

@@ -31,6 +31,7 @@ pub struct Frames {
     kind: u8,
     tick: u64,
     size: u64,
+    keys: u64,
     windows: Windows,
     name: Vec<u8>,
 }
@@ -45,6 +46,7 @@ impl Frames {
             kind: UPDATE,
             tick: 0,
             size: 0,
+            keys: 0,
             windows: Windows::default(),
             name: Vec::new(),
         }
@@ -118,12 +120,15 @@ impl Frames {
         let window = self.windows.code(coder, self.kind.into(), &update.window)?;
         let again = coder.flag(Topic::Flag.given([self.kind.into()]), update.again);
         let size = coder.after(Topic::Size.given([]), &mut self.size, update.size.into())?;
-        let size = size.try_into().map_err(|_| WireError("a site's size is out of range"))?;
+        let keys = coder.after(Topic::Size.given([1]), &mut self.keys, update.keys.into())?;
+        let (Ok(size), Ok(keys)) = (size.try_into(), keys.try_into()) else {
+            return Err(WireError("a site's size is out of range"));
+        };
         let changes = self.changes(coder, directives, &update.changes)?;
         for (bucket, statement) in &changes {
             self.held.set(*bucket, statement, self.shape.dims)?;
         }
-        Ok(Update { tick, window, again, size, changes })
+        Ok(Update { tick, window, again, size, keys, changes })
     }
 
     /// A bucket that had a directive is not named. One that is held is named by its place, and any other in full.

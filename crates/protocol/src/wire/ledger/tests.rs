@@ -85,6 +85,7 @@ fn update(hashing: Hashing, directed: Vec<Bucket>) -> impl Strategy<Value = Upda
         window,
         again,
         size,
+        keys: size / 3,
         changes,
     })
 }

@@ -1,0 +1,63 @@
+//! A keyed rule that fires on silence, at sites that have too many keys to push them all.
+
+use safezone_protocol::Bounds;
+
+use crate::incidents::told;
+use crate::stage::Stage;
+use crate::tell::changes;
+
+/// Each site has successes from 50 customers. It pushes them all if they are `few_keys` or fewer.
+fn settled(few_keys: usize) -> Stage {
+    let mut stage = Stage::keyed(1, "value = 'sum(status < 500)'\nbelow = 1\n");
+    stage.set_bounds(Bounds { few_keys, ledger: true, ..Bounds::default() });
+    stage.customers.iter_mut().for_each(|customers| customers.clear());
+    set_all(&mut stage, 1_000);
+    stage.run(30_000);
+    // The stage begins with a past in which nobody had a success.
+    stage.changes.clear();
+    stage
+}
+
+fn set_all(stage: &mut Stage, successes: i128) {
+    for (site, key) in (0..3).flat_map(|site| (0..50).map(move |key| (site, key))) {
+        stage.set(site, &format!("key-{key}"), [successes; 2]);
+    }
+}
+
+/// The messages of a minute in which every key's sums change at every beat.
+fn messages_of_a_busy_minute(stage: &mut Stage) -> usize {
+    let beat = |beat: i128| {
+        set_all(stage, 1_000 + beat);
+        stage.run(1_500).matches('→').count()
+    };
+    (0..40).map(beat).sum()
+}
+
+#[test]
+fn sites_with_many_keys_only_send_heartbeats_while_each_key_has_records() {
+    assert!(messages_of_a_busy_minute(&mut settled(10)) <= 3 * 7);
+    assert!(messages_of_a_busy_minute(&mut settled(50)) >= 3 * 40);
+}
+
+#[test]
+fn a_key_fires_once_it_has_no_witness_and_until_it_is_forgotten() {
+    let mut stage = settled(10);
+    (0..2).for_each(|site| stage.set(site, "key-7", [0, 0]));
+    assert_eq!(changes(&stage.run(60_000)), [""; 0]);
+    stage.set(2, "key-7", [0, 0]);
+    assert_eq!(changes(&stage.run(3_000)), ["{customer=\"key-7\"} FIRING", "FIRING"]);
+    stage.customers.iter_mut().for_each(|customers| _ = customers.remove("key-7"));
+    assert_eq!(changes(&stage.run(3_000)), ["{customer=\"key-7\"} SAFE", "SAFE"]);
+}
+
+#[test]
+fn a_witness_that_is_away_for_a_minute_pages_nobody_and_one_that_stays_away_does() {
+    let mut stage = settled(10);
+    stage.cut_off.insert((2, 0));
+    stage.run(15_000);
+    (0..2).for_each(|site| stage.set(site, "key-7", [0, 0]));
+    stage.run(45_000);
+    assert_eq!(told(&stage), [""; 0]);
+    stage.run(80_000);
+    assert_eq!(told(&stage), ["firing"]);
+}
