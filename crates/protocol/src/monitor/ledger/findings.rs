@@ -97,6 +97,9 @@ impl LedgerProver {
         let all = nameless.first().map(|_| &KeySet::ALL);
         let left_out = KeySet::union(reading.crowded.iter().map(|(_, it)| &it.unwatched).chain(all));
         let is_whole = flaw.is_none() && scope.missing.is_empty();
+        self.plan_orders(now, &findings);
+        // Such a key is among those that are left out, so it is not taken to be calm.
+        findings.retain(|(slot, finding)| keys.has_alert(*slot) || !self.awaits_room(*slot, finding));
         let unwatched = self.left_out.name_site(crowded, is_whole, scope);
         let returned = self.leave_out((left_out, is_whole), &findings, keys);
 
@@ -107,7 +110,6 @@ impl LedgerProver {
             let before = self.tick - NAME_ROUNDS * self.cadence.interval;
             self.named.sweep(before, self.tick, |_, slot| keys.holds(slot) || is_listed(slot));
         }
-        self.plan_orders(now, &findings);
         let tick = self.tick;
         Some(Round {
             tick,

@@ -20,6 +20,9 @@ const RELAYED_BYTES: usize = 16 << 10;
 /// Sites speak at every round for this many after the last that needed a cut.
 const SPEAKING_ROUNDS: u64 = 4;
 
+/// A full site has let a key in by this many rounds after it was asked to.
+const ROOM_ROUNDS: u64 = 2;
+
 /// How an order will travel.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Route {
@@ -67,8 +70,8 @@ pub(super) struct Orders {
     pub few_keys: usize,
     budget: usize,
     credit: usize,
-    /// The keys that each stream has been asked to keep room for.
-    reserved: BTreeMap<SiteId, BTreeSet<GroupKey>>,
+    /// The keys that each stream has been asked to keep room for, and after which round.
+    reserved: BTreeMap<SiteId, BTreeMap<GroupKey, Tick>>,
     /// The sites that may have bytes to send, and what has come from them promptly, each with when it was asked for.
     backlogged: BTreeSet<SiteId>,
     delivered: Vec<(u64, u64)>,
@@ -144,8 +147,8 @@ impl LedgerProver {
         for (slot, site) in findings.iter().flat_map(|(slot, _)| full.iter().map(|site| (*slot, *site))) {
             let (key, reserved) = (self.named.key(slot), self.orders.reserved.entry(site).or_default());
             let has_room = reserved.len() < self.rule.key_limits.max_groups;
-            if has_room && !reserved.contains(key) {
-                reserved.insert(key.clone());
+            if has_room && !reserved.contains_key(key) {
+                reserved.insert(key.clone(), self.tick);
                 lacking.entry(site).or_default().push(key.clone());
             }
         }
@@ -153,6 +156,14 @@ impl LedgerProver {
             self.feeds.entry(site).and_modify(|feed| feed.write(&Request::Reserve(keys)));
             self.orders.post(site, Posting::Upkeep);
         }
+    }
+
+    /// Whether a key may only seem silent, since a full site has yet to let it in with the records that wait there.
+    pub(super) fn awaits_room(&self, slot: Slot, finding: &Finding) -> bool {
+        let Finding::Exact(_, without_room) = finding else { return false };
+        let asked = |site: &SiteId| self.orders.reserved.get(site)?.get(self.named.key(slot)).copied();
+        let is_recent = |asked: Tick| self.tick < asked + ROOM_ROUNDS * self.cadence.interval;
+        self.rule.key_limits.forget_after_ticks > 0 && without_room.iter().filter_map(asked).any(is_recent)
     }
 
     /// Starts over the streams that do not push every key and should, or do and need not.
