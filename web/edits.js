@@ -23,7 +23,7 @@ export function Edits({ edits }) {
       <span>${summary}</span>
       <small>
         <${Author} ...${author} /> ·${" "}
-        ${subject === "rules" ? html`<a href="v1/config/${version}">rules version ${version}</a>` : `fleet version ${version}`}
+        ${subject === "rules" ? html`<a href="v1/config/${version}">rules version ${version}</a>` : `${subject} version ${version}`}
       </small>
     </li>
   `;

@@ -157,7 +157,7 @@ function Sparkline({ points, limit }) {
   const y = linear(valueRange(points, limit), [height, 0]);
   return html`
     <svg class="sparkline" viewBox="0 0 ${width} ${height}" aria-hidden="true">
-      <path class="limit" d="M0 ${y(limit)}H${width}" />
+      ${!Number.isNaN(limit) && html`<path class="limit" d="M0 ${y(limit)}H${width}" />`}
       <path class="trend" d=${line(points, x, y)} />
       <path class="now" d=${dots(points.slice(-1), x, y)} />
     </svg>

@@ -8,7 +8,8 @@ export const linear =
 
 /** A range that holds the limit and every point, with some air around them. */
 export function valueRange(points, limit) {
-  const values = [limit, ...points.map((point) => point.value)];
+  const values = [limit, ...points.map((point) => point.value)].filter((value) => !Number.isNaN(value));
+  if (values.length === 0) return [0, 1];
   const [low, high] = [Math.min(...values), Math.max(...values)];
   const air = (high - low || Math.abs(limit) || 1) * 0.14;
   return [low - air, high + air];

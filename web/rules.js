@@ -48,6 +48,22 @@ function lookOfRule(rule) {
   return own === "CALM" && rule.groups?.out_of_domain ? "UNCERTAIN" : own;
 }
 
+/** A rule's `limit`, which is NaN if only rows give one, and its `condition` in words. `above` is null only if it fires below. */
+function limitOf({ above, below, table }) {
+  const [limit, column] = [above ?? below ?? NaN, table?.above ?? table?.below];
+  const side = (above ?? table?.above ?? null) === null ? "below" : "above";
+  const usual = Number.isNaN(limit) ? "" : `, or else ${plain(limit, 6)}`;
+  const condition = column ? `${side} its ${column}${usual}` : `${side} ${plain(limit, 6)}`;
+  return { limit, condition, above: side === "above" ? limit : null };
+}
+
+/** A rule as it is for a key with this limit. One with none keeps its rule's words. */
+export function withOwnLimit(rule, own) {
+  if (!rule.table || (own?.limit ?? null) === null) return rule;
+  const side = rule.above === null ? "below" : "above";
+  return { ...rule, ...limitOf({ [side]: own.limit }), recover_at: own.recover_at ?? null };
+}
+
 /**
  * The rules of `GET /v1/rules`, the worst first. Without contact each is UNKNOWN, and keeps only a bad
  * last look, as `was`.
@@ -57,8 +73,6 @@ export function judge(answer, inContact) {
     .toSorted((a, b) => LOOKS.indexOf(lookOfRule(a)) - LOOKS.indexOf(lookOfRule(b)))
     .map((rule) => {
       const look = lookOfRule(rule);
-      const limit = rule.above ?? rule.below;
-      const condition = `${rule.above === null ? "below" : "above"} ${plain(limit, 6)}`;
       const was = ["SAFE", "CALM"].includes(look) ? null : look;
       const known = inContact
         ? { look, reading: reading(rule, answer.now_unix_ms) }
@@ -66,8 +80,7 @@ export function judge(answer, inContact) {
       return {
         ...rule,
         outages: answer.outages ?? [],
-        limit,
-        condition,
+        ...limitOf(rule),
         isGrouped: rule.by.length > 0,
         isKeyed: !rule.by.every(isSiteLabel),
         ...known,

@@ -104,7 +104,7 @@ export function Chart({ rule, series, changes, incident, ticks, nowMs }) {
       onPointerMove=${onPointer} onPointerLeave=${hide} onKeyDown=${onKey} onBlur=${hide}>
       <svg width=${width} height=${HEIGHT}>
         <${Axes} x=${x} y=${y} ticks=${ticks} values=${values} across=${across} />
-        <${Limit} rule=${rule} y=${y(rule.limit)} across=${across} />
+        ${!Number.isNaN(rule.limit) && html`<${Limit} rule=${rule} y=${y(rule.limit)} across=${across} />`}
         ${incident && html`<${Bounds} incident=${incident} x=${x} ticks=${ticks} />`}
         ${strip.map((stretch) => html`<${Stretch} look=${stretch.look} from=${x(stretch.from)} to=${x(stretch.to)} />`)}
         <path class="estimate ${points.length > width ? "dense" : ""}" d=${line(points, x, y, gapAfter)} />

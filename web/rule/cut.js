@@ -89,7 +89,7 @@ const Inputs = ({ cut, rule }) => html`
   <dl class="inputs">
     <dt>${cut.partial ? "Partial cut" : "Cut"}</dt>
     <dd>
-      ${cut.value !== null && `${number(cut.value, rule.limit)} `}at ${moment(endOfTickMs(cut.tick))},${" "}
+      ${cut.value !== null && `${number(cut.value, cut.limit ?? rule.limit)} `}at ${moment(endOfTickMs(cut.tick))},${" "}
       from ${count(cut.sites.length, "site")}
     </dd>
     ${cut.excluded_sites.length > 0 && html`<dt>Left out</dt><dd><${SiteNames} names=${cut.excluded_sites} />, for maintenance</dd>`}

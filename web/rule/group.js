@@ -5,9 +5,9 @@ import { useAnswer, usePoll } from "../api.js";
 import { InputNotices, lacksInput, useCoverage } from "../coverage.js";
 import { SilentCulprits, useSilentCulprits } from "../incidents/culprits.js";
 import { Incidents, useChosenIncident, useLastIncident } from "../incidents/history.js";
-import { Absent, Badge, GroupName, Notice } from "../parts.js";
+import { Absent, Badge, Fact, GroupName, Notice } from "../parts.js";
 import { groupQuery, ruleLink } from "../routes.js";
-import { lookOf, rulePath } from "../rules.js";
+import { lookOf, rulePath, withOwnLimit } from "../rules.js";
 import { CutCard } from "./cut.js";
 import { Definition, Fires } from "./definition.js";
 import { ExplainCard } from "./explain.js";
@@ -15,12 +15,13 @@ import { History } from "./history.js";
 import { Evidence, Notices, Since } from "./status.js";
 import { GroupTrend, ValueFact, ValueNotices, useGroupValue } from "./value.js";
 
-export function GroupView({ rule, group, epoch, nowMs, leaseMs }) {
-  const [path, query] = [`${rulePath(rule.name)}/group`, groupQuery(group)];
+export function GroupView({ rule: shared, group, epoch, nowMs, leaseMs }) {
+  const [path, query] = [`${rulePath(shared.name)}/group`, groupQuery(group)];
+  const value = useGroupValue(`${path}/value?${query}`);
+  const rule = withOwnLimit(shared, value.data);
   const { data, problem } = usePoll(`${path}?${query}`, 1000);
   const status = rule.current && !problem ? data : null;
   const history = useAnswer(`${path}/history?${query}`, status?.epoch);
-  const value = useGroupValue(`${path}/value?${query}`);
   const silence = usePoll(`${path}/silence?${query}`, 5000).data;
   // A key that has only just had its first records fires before the sites are asked about it again.
   const isOutdated = value.data?.latest?.seen === false && status?.status === "FIRING" && status.cut_tick > value.data.latest.tick;
@@ -60,6 +61,7 @@ export function GroupView({ rule, group, epoch, nowMs, leaseMs }) {
     <dl class="card facts">
       <${ValueFact} answer=${value} rule=${rule} />
       <${Fires} rule=${rule} />
+      ${rule.table && value.data && html`<${Row} table=${rule.table.name} cells=${value.data.row} />`}
       <${Since} status=${status} rule=${rule} changes=${changes} lastIncident=${lastIncident} nowMs=${nowMs} />
       <${Evidence} status=${status} rule=${rule} nowMs=${nowMs} leaseMs=${leaseMs} />
     </dl>
@@ -73,6 +75,11 @@ export function GroupView({ rule, group, epoch, nowMs, leaseMs }) {
       </div>
     </div>
   `;
+}
+
+function Row({ table, cells }) {
+  const text = Object.entries(cells).map(([column, cell]) => `${column}: ${cell}`).join(" · ");
+  return html`<${Fact} name="Its row" note=${text}>${text ? `in ${table}` : `none in ${table}`}<//>`;
 }
 
 /** A name that was mistyped is SAFE too, and so is a group whose failures no longer arrive. Neither may look healthy. */

@@ -15,6 +15,7 @@ mod product;
 mod report;
 mod rivals;
 mod settings;
+pub mod table_files;
 #[cfg(test)]
 mod tests;
 pub mod text;

@@ -4,7 +4,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
-use bytes::BytesMut;
+use bytes::{Bytes, BytesMut};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use reqwest::header::IF_MATCH;
@@ -14,7 +14,7 @@ use serde::de::DeserializeOwned;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::json::{
-    Applied, CURRENT_THROUGH, ExplainRequest, Explanation, FleetChange, FleetVersion, RuleStatus,
+    Applied, CURRENT_THROUGH, ExplainRequest, Explanation, FleetChange, FleetVersion, RuleStatus, TableEdit,
 };
 
 /// How long to keep asking: several failovers' worth.
@@ -23,6 +23,7 @@ const PATIENCE: Duration = Duration::from_secs(10);
 /// How long a replica may take to read, and to make a change. One that takes longer is paused or cut off.
 const READ_TIMEOUT: Duration = Duration::from_secs(2);
 const CHANGE_TIMEOUT: Duration = Duration::from_secs(6);
+const TABLE_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// A stream has a comment twice a second, so one that is silent for this long is lost.
 const STREAM_SILENCE: Duration = Duration::from_millis(1200);
@@ -34,6 +35,11 @@ const STREAM_SILENCE_AMONG_SEVERAL: Duration = Duration::from_millis(800);
 const HEAD_START: Duration = Duration::from_millis(200);
 
 const RETRY: Duration = Duration::from_millis(50);
+
+/// How much longer an edit of this size may take. Coordinators that are 70 ms apart store about a megabyte a second.
+pub(crate) fn time_to_store(bytes: usize) -> Duration {
+    Duration::from_micros(4 * bytes as u64)
+}
 
 /// A client for one or more replicas.
 pub struct Client {
@@ -85,6 +91,23 @@ impl Client {
         self.edit(|replica| replica.put(&path).header(IF_MATCH, &version).body(source.to_owned())).await
     }
 
+    /// Replaces a table with a CSV file, or only compares them.
+    pub async fn apply_table(&self, name: &str, csv: Bytes, dry_run: bool) -> Result<TableEdit, ClientError> {
+        let path = format!("/v1/tables/{name}?dry_run={dry_run}");
+        self.edit_bulk(csv.len(), |replica| replica.put(&path).body(csv.clone())).await
+    }
+
+    /// Removes a table.
+    pub async fn remove_table(&self, name: &str) -> Result<TableEdit, ClientError> {
+        self.edit(|replica| replica.delete(&format!("/v1/tables/{name}"))).await
+    }
+
+    /// A table as a CSV file.
+    pub async fn table(&self, name: &str) -> Result<Bytes, ClientError> {
+        let request = |replica: &safezone_net::Client| replica.get(&format!("/v1/tables/{name}"));
+        self.call_for(TABLE_TIMEOUT, request, Response::bytes).await
+    }
+
     /// Changes the fleet: its members, their labels or their maintenance.
     pub async fn change_fleet(&self, change: &FleetChange) -> Result<FleetVersion, ClientError> {
         self.edit(|replica| replica.post("/v1/sites").json(change)).await
@@ -96,29 +119,49 @@ impl Client {
         Events { client: self, after, current_through: None, response, unread, changes, lost: false }
     }
 
-    /// Every attempt has the same key, so the edit is made once even if an answer is lost.
     async fn edit<T: DeserializeOwned>(
         &self,
         request: impl Fn(&safezone_net::Client) -> RequestBuilder,
     ) -> Result<T, ClientError> {
-        let key = format!("{:032x}", rand::random::<u128>());
-        self.call(CHANGE_TIMEOUT, |replica| request(replica).header("idempotency-key", &key)).await
+        self.edit_bulk(0, request).await
     }
 
-    /// Every call of the API may be repeated, so this repeats it until there is a definite answer.
+    /// Every attempt has the same key, so the edit is made once even if an answer is lost.
+    async fn edit_bulk<T: DeserializeOwned>(
+        &self,
+        bytes: usize,
+        request: impl Fn(&safezone_net::Client) -> RequestBuilder,
+    ) -> Result<T, ClientError> {
+        let key = format!("{:032x}", rand::random::<u128>());
+        self.call(CHANGE_TIMEOUT + time_to_store(bytes), |replica| {
+            request(replica).header("idempotency-key", &key)
+        })
+        .await
+    }
+
     async fn call<T: DeserializeOwned>(
         &self,
         attempt_timeout: Duration,
         request: impl Fn(&safezone_net::Client) -> RequestBuilder,
     ) -> Result<T, ClientError> {
-        let deadline = Instant::now() + PATIENCE;
+        self.call_for(attempt_timeout, request, Response::json).await
+    }
+
+    /// Every call of the API may be repeated, so this repeats it until there is a definite answer.
+    async fn call_for<T, F: Future<Output = reqwest::Result<T>>>(
+        &self,
+        attempt_timeout: Duration,
+        request: impl Fn(&safezone_net::Client) -> RequestBuilder,
+        read: impl Fn(Response) -> F,
+    ) -> Result<T, ClientError> {
+        let deadline = Instant::now() + PATIENCE.max(attempt_timeout);
         let mut alone_and_first = self.replicas.len() == 1;
         loop {
             let replica = self.replica();
             let attempt = async {
                 let response = replica.send(request(replica).timeout(attempt_timeout)).await?;
                 let url = replica.url().to_owned();
-                response.json().await.map_err(|source| ClientError::Unreachable { url, source })
+                read(response).await.map_err(|source| ClientError::Unreachable { url, source })
             };
             match attempt.await {
                 // With nobody there at all, the address is more likely wrong than the replica restarting.

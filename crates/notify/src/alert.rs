@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use safezone_protocol::{Epoch, Group, Incident, Phase};
 use safezone_rules::Rule;
+use safezone_rules::table::Tables;
 use serde::{Deserialize, Serialize};
 
 use crate::labels::{self, Labels};
@@ -89,11 +90,19 @@ pub struct Alert {
 
 impl Alert {
     /// The page of an incident of a rule, or of one of its groups.
-    pub(crate) fn of_incident(rule: &Rule, group: &Group, incident: Incident, evidence: Evidence) -> Self {
-        let mut labels = labels::of_rule(Kind::Crossing, rule, group, evidence.value);
+    pub(crate) fn of_incident(
+        rule: &Rule,
+        tables: &Tables,
+        group: &Group,
+        incident: Incident,
+        evidence: Evidence,
+    ) -> Self {
+        let row = labels::row_of(tables, rule, group);
+        let mut labels = labels::of_rule(Kind::Crossing, rule, group, &row, evidence.value);
         labels.insert(labels::INCIDENT.into(), incident.id.to_string());
         let alert = Self::new(Kind::Crossing, labels, incident.started_at_unix_ms, evidence);
-        Self { group: group.0.iter().cloned().collect(), incident: Some(incident), ..alert }.worded_by(rule)
+        Self { group: group.0.iter().cloned().collect(), incident: Some(incident), ..alert }
+            .worded_by(rule, tables)
     }
 
     /// A firing alert with no group and no annotations.
@@ -115,9 +124,11 @@ impl Alert {
     }
 
     /// The same alert with this rule's annotations.
-    pub(crate) fn worded_by(self, rule: &Rule) -> Self {
+    pub(crate) fn worded_by(self, rule: &Rule, tables: &Tables) -> Self {
+        let row = tables
+            .cells_for(rule, rule.by_names.iter().map_while(|name| Some(self.group.get(name)?.as_str())));
         let fill = |(name, text): (&String, &String)| {
-            let text = safezone_rules::template::fill(text, &self.labels, self.evidence.value);
+            let text = safezone_rules::template::fill(text, &self.labels, &row, self.evidence.value);
             (name.clone(), clipped(text, ANNOTATION_BYTES))
         };
         // A rule's own words say that it has crossed its limit, which an UNCERTAIN rule may well not have.

@@ -66,6 +66,8 @@ impl Evidence {
     /// `reason` says why the change is UNCERTAIN, if it is.
     pub(crate) fn of(change: &Change, rule: &Rule, fleet: &Fleet, reason: Option<String>) -> Self {
         let decision = change.status.decision();
+        let own_rule = decision.and_then(|it| it.limit).map(|own| rule.judged_by(own));
+        let rule = own_rule.as_ref().unwrap_or(rule);
         let incomplete = reason.as_ref().map(|reason| clipped(reason, SUMMARY_BYTES));
         let reason = reason.map(|reason| clipped(reason, PART_BYTES));
         let (status, missing) = match &change.status {
@@ -183,6 +185,7 @@ fn finding(rule: &Rule, decision: &Decision) -> Option<String> {
         Limit::Below(limit) => ("below", limit),
     };
     let verdict = match (rule.condition.limit.is_across(value), decision.across) {
+        _ if rule.own_limit().threshold().is_none() => "and it has no limit".into(),
         (true, true) => format!("{side} {limit}"),
         (true, false) => format!("{side} {limit}, but not yet for long enough"),
         (false, true) => format!("no longer {side} {limit}, but not yet recovered"),

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use safezone_protocol::Group;
 use safezone_protocol::store::Member;
+use safezone_rules::table::Tables;
 use safezone_rules::{Rule, template};
 
 use crate::Kind;
@@ -24,11 +25,11 @@ pub(crate) fn of_group(rule: &Rule, group: &Group) -> Labels {
 }
 
 /// All but [`INCIDENT`] and [`FLEET`], for an alert that begins at this `value`.
-pub(crate) fn of_rule(kind: Kind, rule: &Rule, group: &Group, value: Option<f64>) -> Labels {
+pub(crate) fn of_rule(kind: Kind, rule: &Rule, group: &Group, row: &Labels, value: Option<f64>) -> Labels {
     let mut ours = of_group(rule, group);
     ours.insert("alertname".into(), kind.alertname().unwrap_or(&rule.name).into());
     let fill = |(name, text): (&String, &String)| {
-        (name.clone(), clipped(template::fill(text, &ours, value), SUMMARY_BYTES.max(text.len())))
+        (name.clone(), clipped(template::fill(text, &ours, row, value), SUMMARY_BYTES.max(text.len())))
     };
     let own = rule.labels.iter().filter(|(name, _)| !Rule::TAKEN_LABELS.contains(&name.as_str()));
     let mut labels = Labels::from_iter(own.map(fill));
@@ -36,6 +37,11 @@ pub(crate) fn of_rule(kind: Kind, rule: &Rule, group: &Group, value: Option<f64>
     // As in Prometheus, a label with an empty value is the same as no label. Alertmanager lists the alert without it.
     labels.retain(|_, value| !value.is_empty());
     labels
+}
+
+/// The cells that a group has in its rule's table.
+pub(crate) fn row_of(tables: &Tables, rule: &Rule, group: &Group) -> Labels {
+    tables.cells_for(rule, group.0.iter().map(|(_, value)| value.as_str()))
 }
 
 /// The group of `rule` that an alert with these labels would be about.

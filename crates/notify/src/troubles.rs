@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 use safezone_protocol::store::{Member, Stored};
 use safezone_protocol::{Caveat, Group, LogId, Reason, RecentInput, RuleView, SiteId, SiteView, TICK_MS};
 use safezone_rules::Rule;
+use safezone_rules::table::Tables;
 
 use crate::evidence::filter_of;
 use crate::labels::{self, Labels};
@@ -274,7 +275,7 @@ fn of_rule(now_ms: u64, rule: &Rule, reason: &Reason, explanation: &str) -> Trou
         }
         _ => (Cause::Lasting, rule.uncertain_for_ms),
     };
-    let labels = labels::of_rule(Kind::Uncertain, rule, &Group::default(), None);
-    let alert = Alert::new(Kind::Uncertain, labels, now_ms, evidence).worded_by(rule);
+    let labels = labels::of_rule(Kind::Uncertain, rule, &Group::default(), &labels::Labels::new(), None);
+    let alert = Alert::new(Kind::Uncertain, labels, now_ms, evidence).worded_by(rule, &Tables::default());
     Trouble { alert, seen: Some(seen), may_hide_causes: false }
 }

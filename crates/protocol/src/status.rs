@@ -4,6 +4,7 @@ use std::fmt;
 use std::mem::{Discriminant, discriminant};
 use std::sync::Arc;
 
+use safezone_rules::table::OwnLimit;
 use safezone_rules::{GroupKey, Rule};
 use safezone_zones::Undefined;
 use serde::{Deserialize, Serialize};
@@ -148,6 +149,9 @@ pub struct Decision {
     /// What it says of keys that it has no sums for.
     #[serde(default)]
     pub unseen: Option<Unseen>,
+    /// The limit that its key was judged by, unless that is the rule's.
+    #[serde(default)]
+    pub limit: Option<OwnLimit>,
 }
 
 /// Why a keyed rule's finding does not follow from sums alone.

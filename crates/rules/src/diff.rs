@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::duration::{TICK_MS, in_words};
 use crate::namespace::DEFAULT_NAMESPACE;
+use crate::table_use::Column;
 use crate::{FieldKind, Presence, Rule, RuleSet};
 
 /// A part of a configuration.
@@ -109,14 +110,15 @@ impl RuleSet {
 
 /// The settings that are not at their defaults.
 fn rule_settings(rule: &Rule) -> Settings {
-    let (side, limit) = side_and_limit(rule.condition.limit);
+    let (side, limit, recover_at) = limits_in_words(rule);
     let min_records = rule.condition.min_records;
     let delay = |ms: u64| (ms > 0).then(|| in_words(ms));
     let own = [
         ("namespace", (rule.namespace != DEFAULT_NAMESPACE).then(|| rule.namespace.clone())),
         ("value", Some(rule.value.clone())),
-        (side, Some(limit.to_string())),
-        ("recover_at", rule.recover_at.map(|limit| limit.to_string())),
+        ("table", rule.table.as_ref().map(|used| used.name.clone())),
+        (side, Some(limit)),
+        ("recover_at", recover_at),
         ("by", rule.is_grouped().then(|| rule.by_names.join(", "))),
         ("explain_by", (!rule.explain_by.is_empty()).then(|| rule.explain_by.join(", "))),
         ("sites", rule.sites.as_ref().map(|sites| sites.as_str().to_owned())),
@@ -158,6 +160,19 @@ fn side_by_side<'a, K: Ord, V>(
 ) -> impl Iterator<Item = (&'a K, Option<&'a V>, Option<&'a V>)> {
     let keys: BTreeSet<&K> = before.keys().chain(after.keys()).collect();
     keys.into_iter().map(|key| (key, before.get(key), after.get(key)))
+}
+
+/// The side on which a rule fires, its limit and its `recover_at`.
+pub(crate) fn limits_in_words(rule: &Rule) -> (&'static str, String, Option<String>) {
+    let (side, limit) = side_and_limit(rule.condition.limit);
+    match &rule.table {
+        Some(used) => (
+            side,
+            used.limit.to_string(),
+            (used.recover_at != Column::default()).then(|| used.recover_at.to_string()),
+        ),
+        None => (side, limit.to_string(), rule.recover_at.map(|it| it.to_string())),
+    }
 }
 
 pub(crate) fn side_and_limit(limit: Limit) -> (&'static str, f64) {

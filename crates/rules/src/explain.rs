@@ -4,7 +4,7 @@ use std::fmt;
 
 use serde::Serialize;
 
-use crate::diff::side_and_limit;
+use crate::diff::limits_in_words;
 use crate::duration::{TICK_MS, in_words};
 use crate::{Decimal, FieldKind, Rule, RuleSet};
 
@@ -103,7 +103,7 @@ impl RuleSet {
 }
 
 fn fires(rule: &Rule) -> String {
-    let (side, limit) = side_and_limit(rule.condition.limit);
+    let (side, limit, _) = limits_in_words(rule);
     let mut text = format!("when {} is {side} {limit}", rule.value);
     if rule.windows.iter().all(|window| window.ticks == rule.window_ticks) {
         text += &format!(" over {}", in_words(rule.window_ticks * TICK_MS));
@@ -112,9 +112,10 @@ fn fires(rule: &Rule) -> String {
 }
 
 fn recovers(rule: &Rule) -> Option<String> {
-    let (side, limit) = side_and_limit(rule.recovery().limit);
-    (rule.recover_at.is_some() || rule.keep_firing_for_ms > 0)
-        .then(|| format!("when it is not {side} {limit}{}", wait(rule.keep_firing_for_ms)))
+    let (side, limit, recover_at) = limits_in_words(rule);
+    (recover_at.is_some() || rule.keep_firing_for_ms > 0).then(|| {
+        format!("when it is not {side} {}{}", recover_at.unwrap_or(limit), wait(rule.keep_firing_for_ms))
+    })
 }
 
 fn wait(ms: u64) -> String {
@@ -129,7 +130,11 @@ fn groups(rule: &Rule) -> Option<String> {
         if limits.forget_after_ticks > 0 {
             text += &format!("; a silent key is kept for {}", in_words(limits.forget_after_ticks * TICK_MS));
         }
+        text.extend(rule.table.as_ref().map(|used| format!("; their rows are in the table {}", used.name)));
         text += match rule.condition.default_zone() {
+            _ if rule.table.as_ref().is_some_and(|used| used.limit.name.is_some() && !used.lists_keys) => {
+                "; a row stands for many keys, so every key costs traffic"
+            }
             Some(_) => "; a key that is safe at every site costs no traffic",
             None => "; there is no default zone, so every key costs traffic",
         };

@@ -22,6 +22,8 @@ mod sections;
 mod selector;
 pub mod sums;
 mod syntax;
+pub mod table;
+mod table_use;
 pub mod template;
 mod window;
 
@@ -205,6 +207,11 @@ impl RuleSet {
     /// The rules, in the file's order.
     pub fn rules(&self) -> &[Rule] {
         &self.rules
+    }
+
+    /// The rules that read a table.
+    pub fn readers_of(&self, table: &str) -> Vec<&Rule> {
+        self.rules.iter().filter(|rule| rule.table.as_ref().is_some_and(|used| used.name == table)).collect()
     }
 
     /// One key for each sum of a pane, which holds every distinct sum over one tick.

@@ -3,20 +3,9 @@
 use std::collections::BTreeSet;
 
 use crate::error::Mistake;
-pub use crate::sections::DEFAULT_NAMESPACE;
+pub use crate::sections::{DEFAULT_NAMESPACE, check_name};
 use crate::sections::{HEADING, Part, parts};
 use crate::{ConfigError, RuleSet};
-
-const MAX_NAME_BYTES: usize = 64;
-
-/// Whether a namespace or a table may have this name. It goes in URLs and in the names of files.
-pub fn check_name(what: &str, name: &str) -> Result<(), String> {
-    let is_plain = name.chars().all(|c| c.is_ascii_alphanumeric() || "-_".contains(c));
-    if is_plain && (1..=MAX_NAME_BYTES).contains(&name.len()) {
-        return Ok(());
-    }
-    Err(format!("{name:?} cannot name a {what}: use 1 to {MAX_NAME_BYTES} letters, digits, - and _"))
-}
 
 pub(crate) fn check_headings(parts: &[Part<'_>]) -> Result<(), Mistake> {
     parts.iter().try_for_each(|part| {

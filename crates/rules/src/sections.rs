@@ -11,6 +11,8 @@ pub const DEFAULT_NAMESPACE: &str = "default";
 /// A heading is this, the namespace, and after a space the file's name if it has one. Stores and logs hold it.
 pub(crate) const HEADING: &str = "\n#: namespace ";
 
+const MAX_NAME_BYTES: usize = 64;
+
 /// One file of a source.
 #[derive(Clone, Debug)]
 pub(crate) struct Part<'a> {
@@ -61,4 +63,13 @@ pub(crate) fn parts(source: &str) -> Vec<Part<'_>> {
 /// The file that has one of the source's bytes.
 pub(crate) fn part_at<'a, 'b>(parts: &'b [Part<'a>], offset: usize) -> &'b Part<'a> {
     &parts[parts.partition_point(|part| part.span.start <= offset).saturating_sub(1)]
+}
+
+/// Whether a namespace or a table may have this name. It goes in URLs and in the names of files.
+pub fn check_name(what: &str, name: &str) -> Result<(), String> {
+    let is_plain = name.chars().all(|c| c.is_ascii_alphanumeric() || "-_".contains(c));
+    if is_plain && (1..=MAX_NAME_BYTES).contains(&name.len()) {
+        return Ok(());
+    }
+    Err(format!("{name:?} cannot name a {what}: use 1 to {MAX_NAME_BYTES} letters, digits, - and _"))
 }

@@ -1,6 +1,6 @@
 //! The templates in labels and annotations: the part of Prometheus's that alerting rules use in practice.
 //!
-//! An action is `$value` or `$labels.NAME`, passed through any number of formatting functions. A file with any
+//! An action is `$value`, `$labels.NAME` or `$row.COLUMN`, passed through any number of formatting functions. A file with any
 //! other action is refused, so that the mistake is not first seen in a page.
 
 use std::collections::BTreeMap;
@@ -9,6 +9,7 @@ use std::sync::LazyLock;
 use regex::{Captures, Regex};
 
 use crate::error::Mistake;
+use crate::table_use::column_name;
 
 type Labels = BTreeMap<String, String>;
 
@@ -30,8 +31,9 @@ enum Value {
 }
 
 /// Finds the first action that cannot be filled in, in an alert that has these labels.
-pub(crate) fn check(template: &str, label_names: &[String]) -> Result<(), Mistake> {
+pub(crate) fn check(template: &str, label_names: &[String], has_table: bool) -> Result<(), Mistake> {
     let labels: Labels = label_names.iter().map(|name| (name.clone(), "0".into())).collect();
+    let row: Labels = columns_in(template).map(|name| (name, "0".into())).collect();
     let mut end = 0;
     while let Some(start) = template[end..].find("{{").map(|at| end + at) {
         let Some((action, _)) = template[start + 2..].split_once("}}") else {
@@ -42,8 +44,15 @@ pub(crate) fn check(template: &str, label_names: &[String]) -> Result<(), Mistak
         if let Some(name) = named.find(|name| !labels.contains_key(*name)) {
             return Err(Mistake::unknown(&(start..end), "label", name, labels.keys().map(String::as_str)));
         }
-        if evaluate(action, &labels, 0.0).is_none() {
-            let help = "write `$value` or `$labels.NAME`, and pass it to humanize, humanize1024, humanizePercentage, \
+        if !has_table && tokens(action).any(|token| column(token).is_some()) {
+            return Err(Mistake::new(
+                &(start..end),
+                "`$row` is of a table, and this rule has none",
+                r#"add table = "…""#,
+            ));
+        }
+        if evaluate(action, &labels, &row, 0.0).is_none() {
+            let help = "write `$value`, `$labels.NAME` or `$row.COLUMN`, and pass it to humanize, humanize1024, humanizePercentage, \
                         humanizeDuration, toUpper, toLower, title, or printf with the verbs v, s, q, d, f, e and g";
             return Err(Mistake::new(&(start..end), "this template cannot be filled in", help));
         }
@@ -55,16 +64,26 @@ fn label_name(operand: &str) -> Option<&str> {
     operand.strip_prefix("$labels.").or_else(|| operand.strip_prefix(".Labels."))
 }
 
+fn column(operand: &str) -> Option<String> {
+    operand.strip_prefix("$row.").filter(|name| !name.is_empty()).map(column_name)
+}
+
+/// The columns of a table that a template reads.
+pub(crate) fn columns_in(template: &str) -> impl Iterator<Item = String> {
+    let actions = template.split("{{").skip(1).filter_map(|rest| Some(rest.split_once("}}")?.0));
+    actions.flat_map(tokens).filter_map(column)
+}
+
 /// Replaces each `{{ … }}` in a text. What an action gives is never read as a template again.
 ///
 /// An action that fails, as when a label that is not a number is formatted as one, is left as it was written.
-pub fn fill(template: &str, labels: &Labels, value: Option<f64>) -> String {
+pub fn fill(template: &str, labels: &Labels, row: &Labels, value: Option<f64>) -> String {
     let (mut filled, mut rest) = (String::new(), template);
     while let Some((before, after)) = rest.split_once("{{")
         && let Some((action, after)) = after.split_once("}}")
     {
         rest = after;
-        let Some(result) = evaluate(action, labels, value.unwrap_or(f64::NAN)) else {
+        let Some(result) = evaluate(action, labels, row, value.unwrap_or(f64::NAN)) else {
             filled += &format!("{before}{{{{{action}}}}}");
             continue;
         };
@@ -82,9 +101,9 @@ fn tokens(action: &str) -> impl Iterator<Item = &str> {
     TOKEN.find_iter(action.strip_suffix(" -").unwrap_or(action)).map(|token| token.as_str())
 }
 
-fn evaluate(action: &str, labels: &Labels, value: f64) -> Option<Value> {
+fn evaluate(action: &str, labels: &Labels, row: &Labels, value: f64) -> Option<Value> {
     let tokens = Some(Vec::from_iter(tokens(action))).filter(|tokens| tokens.len() <= TOKENS_MAX)?;
-    let mut action = Action { tokens: &tokens, labels, value };
+    let mut action = Action { tokens: &tokens, labels, row, value };
     action.pipeline().filter(|_| action.tokens.is_empty())
 }
 
@@ -92,6 +111,7 @@ fn evaluate(action: &str, labels: &Labels, value: f64) -> Option<Value> {
 struct Action<'a> {
     tokens: &'a [&'a str],
     labels: &'a Labels,
+    row: &'a Labels,
     value: f64,
 }
 
@@ -134,6 +154,7 @@ impl Action<'_> {
                 Ok(toml::Value::String(text)) => text,
                 _ => token[1..].strip_suffix('"')?.to_owned(),
             },
+            _ if token.starts_with("$row.") => self.row.get(&column(token)?).cloned().unwrap_or_default(),
             _ => self.labels.get(label_name(token)?).cloned().unwrap_or_default(),
         };
         Some(Value::Text(text))
@@ -272,7 +293,7 @@ mod tests {
     use super::*;
 
     fn filled(template: &str, value: f64) -> String {
-        fill(template, &[("customer".into(), "{{ $value }}".into())].into(), Some(value))
+        fill(template, &[("customer".into(), "{{ $value }}".into())].into(), &Labels::new(), Some(value))
     }
 
     #[test]

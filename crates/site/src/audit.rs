@@ -7,6 +7,7 @@ use anyhow::Context;
 use futures::{StreamExt, stream};
 use safezone_net::Client;
 use safezone_protocol::Caveat;
+use safezone_rules::table::OwnLimit;
 use safezone_rules::{Rule, RuleSet};
 use safezone_zones::{Finding, Undefined};
 use serde::{Deserialize, Serialize};
@@ -63,6 +64,10 @@ pub struct Claim {
     pub is_of_group: bool,
     /// Whether that is across the limit.
     pub across: bool,
+    /// The limit that the cut names. It counts only for a key of a rule that has a table, which no site holds.
+    pub limit: Option<f64>,
+    /// The same for `recover_at`.
+    pub recover_at: Option<f64>,
     /// The sites in the cut.
     pub witnesses: Vec<Witness>,
 }
@@ -175,7 +180,10 @@ impl Claim {
     }
 
     fn weigh(&self, answers: Vec<anyhow::Result<Testimony>>) -> anyhow::Result<Report> {
-        let rule = self.question.compile()?;
+        let mut rule = self.question.compile()?;
+        if rule.table.is_some() && self.is_of_group {
+            rule = rule.judged_by(OwnLimit::named(rule.condition.limit, self.limit, self.recover_at));
+        }
         let condition = &rule.condition;
 
         let (mut total, mut problems) = (vec![0; condition.dims()], Vec::new());
@@ -257,6 +265,8 @@ mod tests {
             "[fields]\nx = { type = 'number' }\n[[rule]]\nname = 'r'\nvalue = 'mean(x)'\nabove = 2\n";
         let (log, first, last) = (String::from("9f"), Some(3), Some(7));
         let claim = Claim {
+            limit: None,
+            recover_at: None,
             question: Question { config: config.into(), rule: "r".into(), key: Vec::new(), tick: 100 },
             value: Some(value),
             is_of_group: false,
@@ -279,7 +289,15 @@ mod tests {
     fn a_group_that_has_lost_its_sites_is_not_contradicted_by_a_count_of_nothing() {
         let config = "[[rule]]\nname = 'r'\nvalue = 'count()'\nby = ['site.region']\nabove = 2\n".into();
         let question = Question { config, rule: "r".into(), key: Vec::new(), tick: 100 };
-        let claim = Claim { question, value: None, is_of_group: true, across: false, witnesses: Vec::new() };
+        let claim = Claim {
+            limit: None,
+            recover_at: None,
+            question,
+            value: None,
+            is_of_group: true,
+            across: false,
+            witnesses: Vec::new(),
+        };
         assert_eq!(claim.weigh(Vec::new()).unwrap().verdict, Verdict::Match);
         assert_eq!(Claim { across: true, ..claim }.weigh(Vec::new()).unwrap().verdict, Verdict::Mismatch);
     }
@@ -291,6 +309,8 @@ mod tests {
             let config = format!("fields.customer.type = 'string'\n[[rule]]\n{rule}");
             let (log, first, last) = (String::from("9f"), Some(3), Some(7));
             let claim = Claim {
+                limit: None,
+                recover_at: None,
                 question: Question { config, rule: "r".into(), key: Vec::new(), tick: 100 },
                 value: Some(count.into()),
                 is_of_group: true,
@@ -313,6 +333,8 @@ mod tests {
                       [[rule]]\nname = 'r'\nvalue = 'count()'\nby = ['customer']\nbelow = 5\n";
         let (log, first, last) = (String::from("9f"), Some(3), Some(7));
         let claim = Claim {
+            limit: None,
+            recover_at: None,
             question: Question { config: config.into(), rule: "r".into(), key: vec!["c".into()], tick: 100 },
             value: Some(0.0),
             is_of_group: true,

@@ -70,6 +70,7 @@ impl Base {
         let mut draft = self.draft(stamp);
         draft.set_rules(&self.stored.rules, Vec::new());
         draft.set_fleet(&self.stored.fleet);
+        draft.set_tables(&self.stored.tables);
         draft.set_lineage(&self.stored.lineage);
         draft.set_marks(&self.stored.marks);
         draft.set_mended_in(mended_in);
@@ -154,6 +155,14 @@ impl Base {
         if let Some(fleet) = commit.fleet.as_ref().filter(|fleet| **fleet != self.stored.fleet) {
             draft.set_fleet(fleet);
             credit(draft, Subject::Fleet, fleet.version);
+        }
+        // A commit's later records follow the one that has its first change.
+        if commit.changes.first().is_none_or(|first| first.epoch > self.stored.epoch) {
+            commit.shards.iter().for_each(|shard| draft.push_shard(shard));
+            if let Some(tables) = &commit.tables {
+                draft.set_tables(tables);
+                credit(draft, Subject::Tables, tables.version);
+            }
         }
         if let Some(lineage) = commit.lineage.as_ref().filter(|lineage| **lineage != self.stored.lineage) {
             draft.set_lineage(lineage);

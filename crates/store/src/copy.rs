@@ -15,6 +15,7 @@ use crate::json::{Config, Edit, Subject};
 use crate::record::{CheckpointPart, Packed, Record, Stamp};
 use crate::statuses::Statuses;
 use crate::succession::Succession;
+use crate::tables::StoredShards;
 
 /// How many edits of the rules are kept, and how many of the fleet.
 const EDITS_MAX: usize = 1000;
@@ -73,6 +74,7 @@ pub struct LocalCopy {
     /// The same for calls that changed nothing. A script may make any number of those, and they push out no edit.
     idle_calls: VecDeque<(Stamp, Edit)>,
     checkpoints: Checkpoints,
+    pub(crate) shards: StoredShards,
     pub(crate) succession: Succession,
     /// Its last record of each recent term.
     term_ends: BTreeMap<Term, Stamp>,
@@ -88,6 +90,7 @@ impl LocalCopy {
     pub fn new(seed: Stored, retention: Retention) -> Self {
         Self {
             stamp: Stamp::default(),
+            shards: StoredShards::of_seed(&seed.tables),
             stored: seed,
             mended_in: Term::default(),
             statuses: Statuses::default(),
@@ -122,7 +125,7 @@ impl LocalCopy {
 
     /// Whether it may hold other statuses than the leader's. It serves nothing until it has been [realigned](Self::realign).
     pub fn is_astray(&self) -> bool {
-        self.succession.is_astray()
+        self.succession.is_astray() || self.shards.is_behind()
     }
 
     /// An empty copy, to read the store afresh into.
@@ -135,6 +138,7 @@ impl LocalCopy {
         if fresh.stamp == self.stamp && !fresh.is_astray() {
             (self.statuses, self.succession) = (fresh.statuses.clone(), fresh.succession);
             (self.stored.alerts, self.checkpoints) = (fresh.stored.alerts.clone(), fresh.checkpoints.clone());
+            (self.stored.tables, self.shards) = (fresh.stored.tables.clone(), fresh.shards.clone());
             self.ended_incidents = fresh.ended_incidents.clone();
         }
     }
@@ -231,6 +235,7 @@ impl LocalCopy {
         needed.extend(self.edits.values().flatten().chain(&self.idle_calls).map(|(stamp, _)| stamp));
         needed.extend(self.ended_incidents.needed());
         needed.extend(self.checkpoints.needed());
+        needed.extend(self.shards.needed());
         needed
     }
 
@@ -255,6 +260,7 @@ impl LocalCopy {
         if let Some(in_force) = self.checkpoints.apply(&mut record, &mut self.stored) {
             self.statuses.keep_only(&in_force);
         }
+        self.shards.apply(&mut record, &mut self.stored.tables);
         if let Some(config) = &record.config {
             self.statuses.end(config.version, std::mem::take(&mut record.ended_rules));
         }

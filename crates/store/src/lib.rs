@@ -18,6 +18,7 @@ mod serve;
 mod statuses;
 mod stream_grace;
 mod succession;
+mod tables;
 mod unpaged;
 mod writer;
 

@@ -34,11 +34,14 @@ impl MemoryLog {
 
     /// Brings a copy up to the head, unless it is ahead. Says whether it had anything to learn.
     pub fn feed(&self, copy: &mut LocalCopy) -> bool {
-        let records = Unpacked::new(self.records_after(copy.stamp), &copy.stored.rules.set);
-        let is_news = copy.take_in(records.expect("a coordinator can read what another wrote"));
+        let read_into = |copy: &mut LocalCopy| {
+            let records = Unpacked::new(self.records_after(copy.stamp), &copy.stored.rules.set);
+            copy.take_in(records.expect("a coordinator can read what another wrote"))
+        };
+        let is_news = read_into(copy);
         if copy.is_astray() {
             let mut fresh = copy.blank();
-            self.feed(&mut fresh);
+            read_into(&mut fresh);
             copy.realign(&fresh);
         }
         is_news

@@ -120,7 +120,7 @@ pub fn add_waits(status: &mut json::RuleStatus, state: &AlertState) {
     }
 }
 
-/// The cut behind a change, given its own and then those of its scopes. Its categories are left empty, since naming them
+/// The cut behind a change, given its own and then those of its scopes. Its categories and its limit are left empty, since naming them
 /// takes the rule.
 pub(crate) fn cut(change: &Change, cuts: &[Cut], fleet: &Fleet) -> Option<json::Cut> {
     let (first, no_finding) = (cuts.first()?, Decision::default());
@@ -156,6 +156,8 @@ pub(crate) fn cut(change: &Change, cuts: &[Cut], fleet: &Fleet) -> Option<json::
         sites: sites.into_values().collect(),
         excluded_sites: names(&Vec::from_iter(excluded), fleet),
         regions: decision.regions.iter().map(region).collect(),
+        limit: None,
+        recover_at: None,
         categories: Vec::new(),
         accepted_losses: Vec::new(),
         movers: movers

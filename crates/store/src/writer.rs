@@ -141,6 +141,7 @@ impl Writing {
     pub fn base(&self, copy: &LocalCopy) -> Base {
         let (mut stored, mut restated_in) = (copy.stored.clone(), copy.succession.restated_in);
         if matches!(*self.request, Request::Claim { .. }) {
+            stored.lacks_shards = !copy.shards.are_all_stored(copy.mended_in);
             match copy.inheritance() {
                 Some(changes) => stored.inherited = changes.into(),
                 None => restated_in = self.term,

@@ -43,6 +43,15 @@ impl Limit {
         threshold
     }
 
+    /// A limit of the same side at another number.
+    #[must_use]
+    pub fn at(self, threshold: f64) -> Self {
+        match self {
+            Self::Above(_) => Self::Above(threshold),
+            Self::Below(_) => Self::Below(threshold),
+        }
+    }
+
     /// Whether `value` is strictly beyond the limit.
     pub fn is_across(self, value: f64) -> bool {
         match self {

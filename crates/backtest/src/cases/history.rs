@@ -2,6 +2,7 @@
 //!
 //! The alert is judged at every tick, so this is the earliest that a running fleet could reach each state.
 
+use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 
 use safezone_protocol::TICK_MS;
@@ -31,13 +32,14 @@ impl State {
 }
 
 pub(super) struct History<'a> {
-    rule: &'a Rule,
+    /// With its key's own limit.
+    rule: Cow<'a, Rule>,
     /// For each tick with input, the sums of all inputs up to and including it.
     totals: Inputs,
 }
 
 impl<'a> History<'a> {
-    pub fn new(rule: &'a Rule, mut inputs: Inputs) -> Self {
+    pub fn new(rule: Cow<'a, Rule>, mut inputs: Inputs) -> Self {
         let mut total = vec![0; rule.condition.dims()];
         for sums in inputs.values_mut() {
             total.iter_mut().zip(&*sums).for_each(|(total, sum)| *total += sum);
@@ -47,7 +49,7 @@ impl<'a> History<'a> {
     }
 
     pub fn state_at(&self, now: u64) -> State {
-        let (rule, recovery) = (self.rule, self.rule.recovery());
+        let (rule, recovery) = (&self.rule, self.rule.recovery());
         let changes: Vec<u64> = self.changes().into_iter().take_while(|tick| *tick <= now).collect();
         let mut state = State::default();
         for (index, &first) in changes.iter().enumerate() {

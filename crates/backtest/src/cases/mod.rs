@@ -9,25 +9,33 @@ mod input;
 #[cfg(test)]
 mod tests;
 
+use std::borrow::Cow;
+use std::collections::BTreeMap;
 use std::fmt;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use anyhow::{Context, ensure};
-use safezone_ingest::{Decoder, Limits};
+use safezone_ingest::Decoder;
 use safezone_protocol::TICK_MS;
-use safezone_rules::RuleSet;
+use safezone_rules::table::{Limits, Tables};
+use safezone_rules::{GroupKey, RuleSet};
 use serde::{Deserialize, Serialize};
 
 use self::blindness::{Blindness, Fields};
 use self::expectation::Expectation;
 use self::history::History;
 use self::input::Input;
+use crate::table_files::TableFiles;
 
 /// A file of test cases.
 #[derive(Debug, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Cases {
     rules: PathBuf,
+    /// The files of the tables that the rules read, by their names.
+    #[serde(default)]
+    tables: BTreeMap<String, PathBuf>,
     test: Vec<Case>,
 }
 
@@ -63,17 +71,28 @@ impl Cases {
         own_path.parent().unwrap_or(own_path).join(&self.rules)
     }
 
+    /// The tables that they name.
+    pub fn tables(&self, rules: &RuleSet, own_path: &Path) -> anyhow::Result<Tables> {
+        let files = TableFiles { tables: self.tables.clone().into_iter().collect() };
+        files.read_all(
+            rules,
+            own_path.parent().unwrap_or(own_path),
+            r#"add tables = { NAME = "FILE.csv" } at the top"#,
+        )
+    }
+
     /// Runs every case. An error means that one of them makes no sense.
-    pub fn run(&self, rules: &RuleSet) -> anyhow::Result<Vec<Outcome>> {
-        let decoder = Decoder::new(rules, Limits::default());
-        let run =
-            |case: &Case| case.run(rules, &decoder).with_context(|| format!("in the case `{}`", case.name));
+    pub fn run(&self, rules: &RuleSet, tables: &Tables) -> anyhow::Result<Vec<Outcome>> {
+        let decoder = Decoder::new(rules, safezone_ingest::Limits::default());
+        let run = |case: &Case| {
+            case.run(rules, tables, &decoder).with_context(|| format!("in the case `{}`", case.name))
+        };
         self.test.iter().map(run).collect()
     }
 }
 
 impl Case {
-    fn run(&self, rules: &RuleSet, decoder: &Decoder) -> anyhow::Result<Outcome> {
+    fn run(&self, rules: &RuleSet, tables: &Tables, decoder: &Decoder) -> anyhow::Result<Outcome> {
         ensure!(!self.expect.is_empty(), "it expects nothing, so it cannot fail");
         let arrivals = self.input.iter().map(|input| input.decode(rules, decoder));
         let arrivals = arrivals.collect::<anyhow::Result<Vec<_>>>()?;
@@ -84,7 +103,19 @@ impl Case {
             let rule = rules.rules().iter().find(|rule| rule.name == expectation.rule);
             let rule = rule.with_context(|| format!("there is no rule `{}`", expectation.rule))?;
             let groups = input::by_group(rule, &arrivals)?.into_iter();
-            let alerts = groups.map(|(group, inputs)| (group, History::new(rule, inputs))).collect();
+            let limits = Limits::new(Arc::new(rule.clone()), tables);
+            let history = |(group, inputs): (Vec<String>, _)| {
+                let fields = group.iter().zip(&rule.by).filter(|(_, entry)| entry.field().is_some());
+                let own = limits.of(&GroupKey::new(fields.map(|(value, _)| value)));
+                (
+                    group,
+                    History::new(
+                        own.map_or(Cow::Borrowed(rule), |own| Cow::Owned(rule.judged_by(own))),
+                        inputs,
+                    ),
+                )
+            };
+            let alerts = groups.map(history).collect();
             failures.extend(expectation.failure(rule, &alerts, &Blindness::new(rule, &arrivals, &fields))?);
         }
         Ok(Outcome { name: self.name.clone(), failures })

@@ -17,7 +17,7 @@ rule = [
 
 fn failures(input: &str, expect: &str) -> anyhow::Result<Vec<String>> {
     let source = format!("rules = 'r'\n[[test]]\nname = 't'\ninput = [{input}]\nexpect = [{expect}]");
-    Ok(Cases::parse(&source)?.run(&RuleSet::parse(RULES)?)?.remove(0).failures)
+    Ok(Cases::parse(&source)?.run(&RuleSet::parse(RULES)?, &Tables::default())?.remove(0).failures)
 }
 
 #[test]

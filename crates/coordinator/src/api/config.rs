@@ -186,12 +186,17 @@ async fn replace(
     let sites_run_them = before.lineage.lost.is_some_and(|(_, lost)| has_rules(lost, &rules));
     let (tick, is_behind) = (api.lead(|_, now| Ok(now.tick())).await?, before.lineage.lost.is_some());
     // The leader works the same out as it stores the rules, for a tick that may be a little later.
+    let tables = before.tables.clone();
     let plan = move || {
+        let of_tables: Result<Vec<_>, _> =
+            rules.rules().iter().filter_map(|rule| tables.check(rule).transpose()).collect();
         let rules = Arc::new(if sites_run_them { rules } else { rules.with_order_of_by(set.file()) });
-        (rules.replacing(if is_behind { &rules } else { &set }, tick.0), rules)
+        (rules.replacing(if is_behind { &rules } else { &set }, tick.0), rules, of_tables)
     };
     let planned = tokio::task::spawn_blocking(plan).await;
-    let (deciding, rules) = planned.map_err(|_| ApiError::unavailable("this coordinator is stopping"))?;
+    let (deciding, rules, of_tables) =
+        planned.map_err(|_| ApiError::unavailable("this coordinator is stopping"))?;
+    let of_tables = of_tables.map_err(ApiError::bad_request)?;
     let already_running = running.set.file().source() == rules.source();
     let switches = switches(if already_running { &running.set } else { &deciding });
     let mut differences = running.set.file().diff(&rules);
@@ -233,8 +238,13 @@ async fn replace(
         already_running,
         differences,
         switches,
-        warnings: [unmatched::warnings(&rules, &before.fleet), restarted_waits(&before, &rules), held_back]
-            .concat(),
+        warnings: [
+            unmatched::warnings(&rules, &before.fleet),
+            restarted_waits(&before, &rules),
+            of_tables,
+            held_back,
+        ]
+        .concat(),
     })
 }
 

@@ -9,6 +9,7 @@ use safezone_net::http::ApiError;
 use safezone_notify::category_shares;
 use safezone_protocol::store::{Fleet, Member};
 use safezone_protocol::{Caveat, Change, Epoch, Gap, Tick};
+use safezone_rules::table::OwnLimit;
 use safezone_rules::{Rule, RuleSet};
 
 use super::{Answer, Shared};
@@ -38,6 +39,14 @@ pub async fn cut(State(api): Shared, Path(epoch): Path<u64>) -> Answer<json::Cut
     let rule = rules.iter().flat_map(|it| it.rules()).find(|rule| rule.name == cut.rule);
     let categories = rule.and_then(|rule| categories(rule, &published.change)).unwrap_or_default();
     let accepted_losses = accepted_losses(&cut, rule, &store.stored().fleet);
+    // A grouped rule's own change is of no one key.
+    let of_rule = rule.filter(|rule| rule.table.is_none() || !cut.group.is_empty()).map(Rule::own_limit);
+    let own = published.change.status.decision().and_then(|decision| decision.limit).or(of_rule);
+    let cut = json::Cut {
+        limit: own.and_then(OwnLimit::threshold),
+        recover_at: own.and_then(|it| it.recover_at),
+        ..cut
+    };
     Ok(Json(json::Cut { categories, accepted_losses, ..cut }))
 }
 

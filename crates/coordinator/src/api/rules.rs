@@ -171,18 +171,23 @@ pub fn find<'a>(stored: &'a Stored, name: &str) -> Result<&'a Rule, ApiError> {
 
 fn describe(rule: &Rule, fleet: &Fleet, served: Option<&ServedRule>) -> json::Rule {
     let live = served.map(|served| served.live);
-    let (above, below) = match rule.condition.limit {
-        Limit::Above(limit) => (Some(limit), None),
-        Limit::Below(limit) => (None, Some(limit)),
-    };
+    let (is_above, usual) = (matches!(rule.condition.limit, Limit::Above(_)), rule.default_limit());
+    let (above, below) = (usual.threshold().filter(|_| is_above), usual.threshold().filter(|_| !is_above));
     json::Rule {
+        namespace: rule.namespace.clone(),
+        table: rule.table.as_ref().map(|used| json::RuleTable {
+            name: used.name.clone(),
+            above: used.limit.name.clone().filter(|_| is_above),
+            below: used.limit.name.clone().filter(|_| !is_above),
+            recover_at: used.recover_at.name.clone(),
+        }),
         name: rule.name.clone(),
         expression: rule.value.clone(),
         filter: rule.filter.clone(),
         by: rule.by_names.clone(),
         sites: rule.sites.as_ref().map(|selector| selector.as_str().to_owned()),
         site_count: fleet.sites.iter().filter(|member| member.group_in(rule).is_some()).count(),
-        recover_at: rule.recover_at,
+        recover_at: usual.recover_at,
         for_ms: rule.for_ms,
         keep_firing_for_ms: rule.keep_firing_for_ms,
         above,

@@ -49,6 +49,15 @@ pub struct GroupValue {
     pub fresh: bool,
     /// Its values over the last hour, at the times when it fired, was pending or was looked at.
     pub series: GroupSeries,
+    /// Its limit now, which may be from its row. Null if it has none.
+    #[serde(default)]
+    pub limit: Option<f64>,
+    /// The same for `recover_at`.
+    #[serde(default)]
+    pub recover_at: Option<f64>,
+    /// Its row in the rule's table.
+    #[serde(default)]
+    pub row: std::collections::BTreeMap<String, String>,
 }
 
 /// One group at one tick.

@@ -4,6 +4,7 @@ mod admin;
 mod coverage;
 mod explain;
 mod fleet;
+mod tables;
 mod trend;
 
 pub use admin::{Applied, Confirmed, Leader, RunningConfig, Switch};
@@ -15,6 +16,7 @@ pub use fleet::{
     FleetChange, FleetVersion, Input, InputState, Leave, Maintenance, RefusedSite, Site, SiteDetail, Sites,
 };
 pub use safezone_store::json::*;
+pub use tables::{Cells, RuleTable, TableEdit, TableList, TableSummary};
 pub use trend::{Exact, LinkTraffic, Mode, Outage, Point, Rule, Rules, Series, Sparkline, Traffic};
 
 /// The header of a fresh stream of events, with the epoch at which the statuses that it begins with are current.

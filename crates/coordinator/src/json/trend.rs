@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+use super::tables::RuleTable;
 use super::{GroupCounts, RuleStatus};
 
 /// The running rules.
@@ -40,6 +41,9 @@ pub struct Outage {
 pub struct Rule {
     /// Its name.
     pub name: String,
+    /// The namespace that has it.
+    #[serde(default)]
+    pub namespace: String,
     /// Its `value`, as written.
     pub expression: String,
     /// Its `where`, as written.
@@ -57,6 +61,9 @@ pub struct Rule {
     pub below: Option<f64>,
     /// Once it fires, it stays firing while the value is beyond this.
     pub recover_at: Option<f64>,
+    /// The table that has a row for its keys. The three numbers above are then those of a key with no row.
+    #[serde(default)]
+    pub table: Option<RuleTable>,
     /// How long the value must be across before it fires.
     pub for_ms: u64,
     /// How long the value must be back before it recovers.

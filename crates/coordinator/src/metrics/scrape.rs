@@ -157,7 +157,7 @@ impl Families {
         add("safezone_rule_estimate", "The value over each site's newest known sums", estimate);
         add("safezone_rule_exact_value", "The value at the latest cut, however old", exact_value);
         add("safezone_rule_exact_age_seconds", "How old that cut is", exact.map(|exact| age_s(exact.tick)));
-        add("safezone_rule_limit", "The limit", Some(served.rule.condition.limit.threshold()));
+        add("safezone_rule_limit", "The limit", served.rule.default_limit().threshold());
         add(
             "safezone_rule_pending",
             "Whether it, one of its groups or a partial finding is waiting out its for",

@@ -114,11 +114,13 @@ impl PagingState {
         if labels.get("alertname") != Some(&rule.name) {
             return ticket(
                 may_have_our_name
-                    && labels == labels::of_rule(Kind::Uncertain, rule, &Group::default(), None),
+                    && labels
+                        == labels::of_rule(Kind::Uncertain, rule, &Group::default(), &Labels::new(), None),
             );
         }
         let alert = AlertId { rule: rule.name.clone(), group: labels::group_in(&labels, rule) };
-        let has_our_labels = labels == labels::of_rule(Kind::Crossing, rule, &alert.group, None);
+        let row = labels::row_of(&stored.tables, rule, &alert.group);
+        let has_our_labels = labels == labels::of_rule(Kind::Crossing, rule, &alert.group, &row, None);
         if !has_our_name && !has_our_labels {
             return Fate::Foreign;
         }

@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use safezone_protocol::store::Stored;
 use safezone_protocol::{AlertId, Change, Epoch, Incident, Phase, Reason, SiteId, Status};
+use safezone_rules::table::Tables;
 use safezone_rules::{Rule, RuleSet};
 
 use super::book::Book;
@@ -21,6 +22,7 @@ use crate::{Alert, Evidence, News};
 pub(super) struct Incidents {
     /// The running rules, and each one's index by its name.
     rules: Option<(Arc<RuleSet>, HashMap<String, usize>)>,
+    tables: Tables,
     pub calm: Calm,
     /// Before this epoch the store may have gone backward, so that receivers were told things of which it knows nothing.
     pub doubted_before: Epoch,
@@ -80,6 +82,7 @@ impl Incidents {
         if has_gap || has_new_term || self.rules.is_none() {
             self.unchecked.extend(set.rules().iter().map(|it| it.name.clone()).filter(|it| rules(it)));
         }
+        self.tables.clone_from(&news.stored.tables);
         let has_new_rules = self.rules.as_ref().is_none_or(|(known, _)| !Arc::ptr_eq(known, set));
         if has_new_rules {
             self.follow_rules(book, now_ms, set);
@@ -130,7 +133,7 @@ impl Incidents {
         if let Some(incident) = live {
             going_on.iter().for_each(|page| self.carry_on(book, page, change, rule, incident, &evidence));
             if going_on.is_empty() {
-                let page = Alert::of_incident(rule, &change.group, incident, evidence.clone());
+                let page = Alert::of_incident(rule, &self.tables, &change.group, incident, evidence.clone());
                 let page = Arc::new(Alert { fleet: book.fleet.clone(), ..page });
                 let lease_ms = self.rules.as_ref().map_or(0, |(set, _)| set.lease_ms());
                 book.adoptions.note_opened(&page, over.last().map(Arc::as_ref), rule, lease_ms);
@@ -162,7 +165,9 @@ impl Incidents {
         let (waiting, incomplete) = (new.waiting.clone(), new.incomplete.clone());
         let evidence =
             if is_across { new.clone() } else { Evidence { waiting, incomplete, ..page.evidence.clone() } };
-        let next = Arc::new(Alert { incident: Some(incident), evidence, ..page.clone() }.worded_by(rule));
+        let next = Arc::new(
+            Alert { incident: Some(incident), evidence, ..page.clone() }.worded_by(rule, &self.tables),
+        );
         // A receiver may have had its resolution from a store that is gone, and is paged again now that it is found to fire.
         let is_doubted = page.evidence.epoch < self.doubted_before && change.epoch >= self.doubted_before;
         if is_across && (is_doubted || page.may_have_ended()) {
@@ -223,7 +228,7 @@ impl Incidents {
                     None => "was removed",
                     Some(rule) if group_of(rule, &page.group).is_none() => "is now grouped by something else",
                     Some(rule) => {
-                        let edited = Alert::clone(&page).worded_by(rule);
+                        let edited = Alert::clone(&page).worded_by(rule, &self.tables);
                         if edited.annotations != page.annotations {
                             book.update(Arc::new(edited));
                         }

@@ -210,6 +210,8 @@ impl Stage {
             marks: Arc::default(),
             alerts: Default::default(),
             inherited: Arc::default(),
+            tables: Default::default(),
+            lacks_shards: false,
         };
         let boot = |incarnation| Boot {
             incarnation,

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use safezone_zones::{Condition, Finding, Statistic};
+use safezone_zones::{Condition, Finding, Limit, Statistic};
 use serde::Deserialize;
 use toml::Spanned;
 use xxhash_rust::xxh3::xxh3_64;
@@ -15,6 +15,7 @@ use crate::duration::TICK_MS;
 use crate::error::Mistake;
 use crate::namespace::DEFAULT_NAMESPACE;
 use crate::syntax::{self, Ast};
+use crate::table_use::{OwnLimit, TableUse};
 use crate::{Field, FieldKind, GroupBy, KeyLimits, Rule, SiteSelector, Window, template};
 
 const MAX_NAME_BYTES: usize = 128;
@@ -34,13 +35,14 @@ pub(super) struct RuleEntry {
     #[serde(skip)]
     pub namespace: Option<String>,
     value: Text,
-    above: Option<Spanned<f64>>,
-    below: Option<Spanned<f64>>,
+    table: Option<Text>,
+    above: limits::Number,
+    below: limits::Number,
     // Off by default. With it 5% from the limit, a hover cost 0.138 messages per site per second, where the worst
     // trace without it cost 0.684 (docs/performance.md). The pages that it saves were not measured. It is off because
     // the alert then goes on firing while the value is back inside its limit. Set it for a value that hovers at its
     // limit. See journal/near-the-limit.md.
-    recover_at: Option<Spanned<f64>>,
+    recover_at: limits::Number,
     #[serde(default)]
     pub by: Vec<Text>,
     // Off by default. With it a page names the rows that did most, a second or two after it opens. It is off because only
@@ -119,7 +121,10 @@ impl<'a> Rules<'a> {
             needed_fields,
             required_fields,
         } = self.compile(entry, &by, Window::new(window_ticks, 0))?;
-        let limit = limits::limit(&entry.above, &entry.below, &statistic, &entry.name.span())?;
+        let RuleEntry { above, below, recover_at, table, .. } = entry;
+        let settings = limits::Settings { name: entry.name.span(), above, below, recover_at, table };
+        let templates = entry.labels.values().chain(entry.annotations.values());
+        let (OwnLimit { limit, recover_at }, table) = settings.check(&statistic, &by, templates)?;
         let condition = Condition { limit, min_records: entry.min_records(&statistic)?, statistic };
         self.sums += sum_names.len();
         if self.sums > MAX_SUMS {
@@ -143,8 +148,9 @@ impl<'a> Rules<'a> {
             namespace: entry.namespace.as_deref().unwrap_or(DEFAULT_NAMESPACE).to_owned(),
             value: entry.value.get_ref().clone(),
             filter: entry.r#where.as_ref().map(|filter| filter.get_ref().clone()),
-            recover_at: limits::recover_at(&entry.recover_at, limit)?,
-            key_limits: entry.key_limits(&by, &condition)?,
+            recover_at,
+            table: None,
+            key_limits: entry.key_limits(&by, &condition, table.as_ref())?,
             condition,
             by,
             by_names: entry.by.iter().map(|name| name.get_ref().clone()).collect(),
@@ -180,6 +186,12 @@ impl<'a> Rules<'a> {
             true => (by_meaning, self.wait_fingerprints_over_strings(entry, &rule)),
             false => (rule.former_wait_fingerprints, Some(by_meaning)),
         };
+        let sums = if rule.fields.iter().any(is_category) {
+            &[rule.recipe.meanings.digest()]
+        } else {
+            rule.sum_keys()
+        };
+        rule.table = table.map(|used| Arc::new(TableUse { wait_subject: rule.wait_subject(sums), ..used }));
         (rule.fingerprint, rule.sums_fingerprint) = (fingerprint(&rule), sums_fingerprint(&rule));
         Ok(rule)
     }
@@ -201,7 +213,8 @@ impl<'a> Rules<'a> {
         let mut labels = rule.group_label_names();
         labels.extend(rule.labels.keys().cloned().chain(["alertname", "rule", "incident"].map(String::from)));
         entry.annotations.values().try_for_each(|text| {
-            template::check(text.get_ref(), &labels).map_err(|mistake| locate(self.source, text, mistake))
+            template::check(text.get_ref(), &labels, entry.table.is_some())
+                .map_err(|mistake| locate(self.source, text, mistake))
         })
     }
 
@@ -247,6 +260,8 @@ fn fingerprint(rule: &Rule) -> u64 {
         rule.is_grouped().then(|| format!(" by {by_names:?}")),
         rule.is_keyed().then(|| format!(" {:?}", rule.key_limits)),
         rule.sites.as_ref().map(|sites| format!(" sites {:?}", sites.test)),
+        (rule.table.as_ref().filter(|used| used.has_limits()))
+            .map(|used| format!(" table {} {:?} {:?}", used.name, used.limit, used.recover_at)),
     ];
     let options: String = options.into_iter().flatten().collect();
     xxh3_64(format!("{name} {:?} {window_ticks} {condition:?}{options}", rule.sum_keys()).as_bytes())
@@ -254,10 +269,7 @@ fn fingerprint(rule: &Rule) -> u64 {
 
 /// `sums` stand for what the rule adds up.
 fn wait_fingerprints(rule: &Rule, sums: &[u64]) -> [u32; 2] {
-    [rule.condition.limit, rule.recovery().limit].map(|limit| {
-        let text = format!("{sums:?} {:?} {:?} {limit:?}", rule.windows, rule.condition.statistic);
-        u32::try_from(xxh3_64(text.as_bytes()) >> 32).expect("half of 64 bits fit")
-    })
+    rule.wait_fingerprints_about(&rule.wait_subject(sums))
 }
 
 /// Hashes the rule's name, and everything that its sums depend on but for the bounds on its keys.
@@ -267,15 +279,26 @@ fn sums_fingerprint(rule: &Rule) -> u64 {
 }
 
 impl RuleEntry {
-    fn key_limits(&self, by: &[GroupBy], condition: &Condition) -> Result<KeyLimits, Mistake> {
+    fn key_limits(
+        &self,
+        by: &[GroupBy],
+        condition: &Condition,
+        table: Option<&TableUse>,
+    ) -> Result<KeyLimits, Mistake> {
         let is_keyed = by.iter().any(|entry| entry.field().is_some());
         let bound = self.max_groups.as_ref().or(self.max_key_bytes.as_ref());
         if let Some(bound) = bound.filter(|_| !is_keyed) {
             let message = "only a rule with a field in `by` has keys to bound";
             return Err(Mistake::new(&bound.span(), message, "remove this, or add `by`"));
         }
-        let silence_fires =
-            is_keyed && matches!(condition.judge(&vec![0; condition.dims()]), Finding::Across(_));
+        // A row may ask for any number of records, and no row is taken to allow fewer than none.
+        let limit = match (table.filter(|used| used.limit.name.is_some()), condition.limit) {
+            (Some(_), Limit::Below(_)) => Limit::Below(f64::MAX),
+            (Some(used), Limit::Above(_)) => Limit::Above(used.limit.default.unwrap_or(0.0)),
+            (None, limit) => limit,
+        };
+        let silence = Condition { limit, ..condition.clone() }.judge(&vec![0; condition.dims()]);
+        let silence_fires = is_keyed && matches!(silence, Finding::Across(_));
         let forget_after_ms = match &self.forget_after {
             // No ticks at all would mean that silence cannot fire, and then no key is ever said to be forgotten.
             Some(text) if silence_fires => duration_ms(text)?.max(TICK_MS),
@@ -309,6 +332,15 @@ impl RuleEntry {
 /// What a new file's labels must keep to. A stored file need not: a page's own labels take the place of those of the
 /// same name, and an action that cannot be filled in stays as it was written.
 pub(super) fn check_labels(source: &str, entry: &RuleEntry, rule: &Rule) -> Result<(), Mistake> {
+    if let Some(table) =
+        entry.table.as_ref().filter(|_| rule.table.as_ref().is_some_and(|it| it.has_limits()))
+    {
+        return Err(Mistake::new(
+            &table.span(),
+            "this release cannot take a limit from a column",
+            "write a number",
+        ));
+    }
     let mut known = rule.group_label_names();
     known.extend(["alertname", "rule"].map(String::from));
     entry.labels.iter().try_for_each(|(name, text)| match name.get_ref().as_str() {
@@ -319,7 +351,8 @@ pub(super) fn check_labels(source: &str, entry: &RuleEntry, rule: &Rule) -> Resu
             let help = "remove it, and give the coordinators --fleet-name";
             Err(Mistake::new(&name.span(), "`safezone_fleet` is the fleet's name", help))
         }
-        _ => template::check(text.get_ref(), &known).map_err(|mistake| locate(source, text, mistake)),
+        _ => template::check(text.get_ref(), &known, entry.table.is_some())
+            .map_err(|mistake| locate(source, text, mistake)),
     })
 }
 

@@ -14,6 +14,7 @@ mod mistakes;
 mod namespaces;
 mod overlap;
 mod sums;
+mod tables;
 mod values;
 mod weights;
 mod windows;

@@ -72,6 +72,8 @@ async fn audit(args: &Args) -> anyhow::Result<(Cut, Report)> {
         value: cut.value,
         is_of_group: !cut.group.is_empty(),
         across: cut.across == Some(true),
+        limit: cut.limit,
+        recover_at: cut.recover_at,
         witnesses: witnesses.collect(),
     };
 
@@ -91,6 +93,9 @@ fn print(out: &mut impl Write, cut: &Cut, report: &Report) -> std::io::Result<()
     match cut.value {
         Some(value) => writeln!(out, "  the cut   {value}")?,
         None => writeln!(out, "  the cut   has no value")?,
+    }
+    if let Some(limit) = cut.limit.filter(|_| !cut.group.is_empty()) {
+        writeln!(out, "  its limit {limit}")?;
     }
     if let Some(value) = report.recomputed_value {
         writeln!(out, "  the logs  {value}, from {} records", report.records)?;

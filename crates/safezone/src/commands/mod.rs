@@ -14,6 +14,7 @@ mod site;
 mod sites;
 mod status;
 mod store;
+mod tables;
 mod tail;
 mod watch;
 
@@ -31,6 +32,7 @@ safezone_cli::commands! {
     Explain => explain,
     Watch => watch,
     Rules => rules,
+    Tables => tables,
     Sites => sites,
     Store => store,
     Audit => audit,

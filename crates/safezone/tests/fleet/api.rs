@@ -85,10 +85,15 @@ async fn every_replica_serves_every_call() {
 async fn every_path_in_the_openapi_document_is_served() {
     let cluster = Cluster::start(Spec::new(BINARY, format!("{CONFIG}{BY_REGION}"), 1)).await.unwrap();
     let epoch = swing(&cluster, 1).await.epoch.to_string();
+    client(&cluster.urls(Role::Coordinator))
+        .apply_table("owners", "customer\nacme".into(), false)
+        .await
+        .unwrap();
     let document = cluster.get(Node::Coordinator(0), "/openapi.json").await.unwrap();
     for (path, methods) in document["paths"].as_object().unwrap() {
         let path = match path.split_once("{name}") {
             Some(("/v1/sites/", _)) => "/v1/sites/site-0".into(),
+            Some(("/v1/tables/", rest)) => format!("/v1/tables/owners{}", rest.replace("{key}", "acme")),
             Some((_, rest)) if rest.starts_with("/group") => {
                 format!("/v1/rules/regions{rest}?site.region=eu")
             }

@@ -12,10 +12,10 @@ pub struct Config {
     pub source: String,
 }
 
-/// One change of the rules or of the fleet.
+/// One change of the rules, the fleet or the tables.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Edit {
-    /// Which of the two.
+    /// Which of them.
     pub subject: Subject,
     /// The version that it made.
     pub version: u64,
@@ -43,6 +43,8 @@ pub enum Subject {
     Rules,
     /// The members, their labels or their maintenance.
     Fleet,
+    /// A table, or one of its rows.
+    Tables,
 }
 
 /// Who made a change, as far as the coordinator can tell.

@@ -192,6 +192,12 @@ pub struct Cut {
     pub value: Option<f64>,
     /// Whether that is across the limit. It is null for a keyed rule's own cut if some keys were not watched, and no other is across.
     pub across: Option<bool>,
+    /// The limit that it was judged by, which may be from its key's row. Null for a key that has none.
+    #[serde(default)]
+    pub limit: Option<f64>,
+    /// The same for `recover_at`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub recover_at: Option<f64>,
     /// Whether this is the partial finding of an UNCERTAIN status.
     pub partial: bool,
     /// The version of the configuration that defines the rule.

@@ -9,6 +9,7 @@ use safezone_protocol::{
     AlertId, Caveat, Change, Crowding, Cut, Decision, Edition, Epoch, Group, Incident, Lineage, LogId, Mover,
     Phase, Reason, RegionMover, ScopeStatus, SiteId, Status, Term, Tick, Unseen,
 };
+use safezone_rules::table::{Limit, OwnLimit, Shard};
 use safezone_zones::Undefined;
 
 use super::columns::{self, AlertRuns};
@@ -32,6 +33,8 @@ pub fn record(stored: schema::Record, bytes: usize) -> anyhow::Result<Record> {
         changes,
         config: stored.config.map(|config| Config { version: config.version, source: config.source }),
         ended_rules,
+        shards: stored.shards.into_iter().map(|text| Arc::new(Shard::from_text(text))).collect(),
+        manifest: stored.manifest,
         fleet: stored.fleet.map(|fleet| Arc::new(fleet.into())),
         lineage: stored.lineage.map(|lineage| Arc::new(lineage.into())),
         mended_in: Term(stored.mended_in_term),
@@ -125,7 +128,9 @@ impl Shared {
             rest_value,
             records,
         };
+        let limit = stored.above.map(Limit::Above).or(stored.below.map(Limit::Below));
         let decision = Decision {
+            limit: limit.map(|limit| OwnLimit { limit, recover_at: stored.recover_at }),
             value: stored.value,
             across: stored.across,
             cut: cut.clone(),
@@ -479,9 +484,9 @@ impl From<Edit> for schema::Edit {
     fn from(
         Edit { subject, version, at_unix_ms, author, summary, sites, call, changed_nothing }: Edit,
     ) -> Self {
-        let is_of_fleet = subject == Subject::Fleet;
         Self {
-            is_of_fleet,
+            is_of_fleet: subject == Subject::Fleet,
+            is_of_tables: subject == Subject::Tables,
             version,
             at_unix_ms,
             token: author.token,
@@ -498,6 +503,7 @@ impl From<schema::Edit> for Edit {
     fn from(stored: schema::Edit) -> Self {
         let schema::Edit {
             is_of_fleet,
+            is_of_tables,
             version,
             at_unix_ms,
             token,
@@ -507,7 +513,11 @@ impl From<schema::Edit> for Edit {
             call,
             changed_nothing,
         } = stored;
-        let subject = if is_of_fleet { Subject::Fleet } else { Subject::Rules };
+        let subject = match (is_of_fleet, is_of_tables) {
+            (true, _) => Subject::Fleet,
+            (_, true) => Subject::Tables,
+            _ => Subject::Rules,
+        };
         Self {
             subject,
             version,

@@ -9,6 +9,7 @@ use safezone_protocol::store::{AlertState, Fleet, HighWaterMark, Rules};
 use safezone_protocol::{
     AlertId, Change, Cut, Decision, Epoch, Group, Lineage, ScopeStatus, SiteId, Status, Term, Unseen,
 };
+use safezone_rules::table::{Limit, Shard, Tables};
 
 use super::columns::{AlertRuns, ChangeRun};
 use super::{CheckpointPart, Packed, PackedInputs, Stamp, convert, schema};
@@ -55,6 +56,21 @@ impl<'a> Draft<'a> {
 
     pub fn set_fleet(&mut self, fleet: &Fleet) {
         self.record.fleet = Some(self.count(fleet.into()));
+    }
+
+    pub fn push_shard(&mut self, shard: &Shard) {
+        let text = self.count(shard.text().to_owned());
+        self.record.shards.push(text);
+    }
+
+    pub fn set_tables(&mut self, tables: &Tables) {
+        let listed = tables.by_name.iter().map(|(name, table)| schema::Table {
+            name: name.clone(),
+            columns: table.columns().to_vec(),
+            shards: table.shards().iter().map(|shard| shard.digest()).collect(),
+        });
+        self.record.manifest =
+            Some(self.count(schema::Manifest { version: tables.version, tables: listed.collect() }));
     }
 
     pub fn set_lineage(&mut self, lineage: &Lineage) {
@@ -154,7 +170,11 @@ impl<'a> Draft<'a> {
     }
 
     fn decision(&mut self, decision: &Decision) -> anyhow::Result<schema::Decision> {
+        let limit = decision.limit.map(|own| own.limit);
         Ok(schema::Decision {
+            above: limit.filter(|it| matches!(it, Limit::Above(_))).map(Limit::threshold),
+            below: limit.filter(|it| matches!(it, Limit::Below(_))).map(Limit::threshold),
+            recover_at: decision.limit.and_then(|own| own.recover_at),
             value: decision.value,
             across: decision.across,
             cut: self.cut_index(&decision.cut)?,

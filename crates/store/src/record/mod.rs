@@ -20,9 +20,11 @@ use bytes::Bytes;
 use prost::Message;
 use safezone_protocol::store::{AlertState, Fleet, HighWaterMark};
 use safezone_protocol::{AlertId, Change, Epoch, Lineage, SiteId, Term};
+use safezone_rules::table::Shard;
 
 pub(crate) use self::draft::Draft;
 pub use self::inputs::{ChangeInputs, PackedInputs};
+pub use self::schema::Manifest;
 pub use self::stamp::Stamp;
 use crate::incidents::Ended;
 use crate::json::{Config, Edit};
@@ -49,6 +51,10 @@ pub struct Record {
     pub ended_rules: BTreeSet<String>,
     /// Replaces the fleet.
     pub fleet: Option<Arc<Fleet>>,
+    /// Rows of tables.
+    pub shards: Vec<Arc<Shard>>,
+    /// Replaces the tables.
+    pub manifest: Option<Manifest>,
     /// Replaces the lineage.
     pub lineage: Option<Arc<Lineage>>,
     /// In a claim, the last term that was claimed from a store that had gone backward. Otherwise 0.

@@ -41,6 +41,33 @@ pub struct Record {
     pub restated_in_term: Option<u64>,
     #[prost(string, optional, tag = "32")]
     pub follows: Option<String>,
+    /// Rows of tables, as [`safezone_rules::table::Shard::text`] gives them.
+    #[prost(string, repeated, tag = "40")]
+    pub shards: Vec<String>,
+    #[prost(message, optional, tag = "41")]
+    pub manifest: Option<Manifest>,
+}
+
+/// One version of all the tables.
+#[derive(Clone, PartialEq, Message)]
+pub struct Manifest {
+    /// It rises with each edit.
+    #[prost(uint64, tag = "1")]
+    pub version: u64,
+    /// In the order of their names.
+    #[prost(message, repeated, tag = "2")]
+    pub tables: Vec<Table>,
+}
+
+#[derive(Clone, PartialEq, Message)]
+pub struct Table {
+    #[prost(string, tag = "1")]
+    pub name: String,
+    #[prost(string, repeated, tag = "2")]
+    pub columns: Vec<String>,
+    /// Their digests.
+    #[prost(fixed64, repeated, tag = "3")]
+    pub shards: Vec<u64>,
 }
 
 /// An incident that ends with no change to say so.
@@ -242,6 +269,13 @@ pub struct Decision {
     pub has_unwatched_keys: bool,
     #[prost(bool, tag = "11")]
     pub is_of_forgotten_key: bool,
+    /// A key's own limit is one of these two.
+    #[prost(double, optional, tag = "20")]
+    pub above: Option<f64>,
+    #[prost(double, optional, tag = "21")]
+    pub below: Option<f64>,
+    #[prost(double, optional, tag = "22")]
+    pub recover_at: Option<f64>,
 }
 
 /// A site or a region.
@@ -460,4 +494,6 @@ pub struct Edit {
     pub call: Option<u64>,
     #[prost(bool, tag = "9")]
     pub changed_nothing: bool,
+    #[prost(bool, tag = "10")]
+    pub is_of_tables: bool,
 }

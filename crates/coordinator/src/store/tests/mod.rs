@@ -7,6 +7,7 @@ mod groups;
 mod incidents;
 mod measure;
 mod succession;
+mod tables;
 mod unpaged;
 
 use std::collections::BTreeMap;
@@ -43,6 +44,8 @@ fn seed(sites: u32) -> Stored {
         marks: Arc::default(),
         alerts: Default::default(),
         inherited: Arc::default(),
+        tables: Default::default(),
+        lacks_shards: false,
     }
 }
 

@@ -405,7 +405,13 @@ fn another_sites_absence_neither_hides_a_faulty_site_nor_closes_a_rules_ticket()
 fn an_alert_that_the_store_has_forgotten_is_not_at_rest_while_its_rule_waits_out_its_for() {
     let mut story = Story::new("for = '1m'");
     story.expect(0, "safe", &[]);
-    let labels = labels::of_rule(Kind::Crossing, &rules("").rules()[0], &Group::default(), None);
+    let labels = labels::of_rule(
+        Kind::Crossing,
+        &rules("").rules()[0],
+        &Group::default(),
+        &labels::Labels::new(),
+        None,
+    );
     assert_eq!(story.paging.fate_of(&labels, false, &story.news.stored), Fate::Over);
     let id = AlertId { rule: "narrow".into(), group: Group::default() };
     story.news.stored.update_alerts([(id, Some(AlertState::default()))]);
@@ -445,7 +451,7 @@ fn a_rule_that_has_no_status_for_a_while_keeps_its_ticket() {
 fn a_group_of_a_field_that_starts_with_a_digit_has_a_label_that_alertmanager_takes() {
     let config = "fields = { 3ds = { type = 'string' } }\nrule = [{ name = 'r', value = 'count()', above = 1, by = ['3ds'] }]";
     let (set, group) = (RuleSet::parse(config).unwrap(), Group([("3ds".into(), "yes".into())].into()));
-    let labels = labels::of_rule(Kind::Crossing, &set.rules()[0], &group, None);
+    let labels = labels::of_rule(Kind::Crossing, &set.rules()[0], &group, &labels::Labels::new(), None);
     assert_eq!(labels.keys().collect::<Vec<_>>(), ["alertname", "group_3ds", "rule"]);
     assert_eq!(labels::group_in(&labels, &set.rules()[0]), group);
 }

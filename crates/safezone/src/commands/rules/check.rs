@@ -1,9 +1,10 @@
 //! `safezone rules check`.
 
 use std::io::Write;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use safezone_backtest::estimate::{Estimate, Load};
+use safezone_backtest::table_files::TableFiles;
 use safezone_protocol::TICK_MS;
 use safezone_protocol::timing::{PROMISE_MS, Schedule};
 use safezone_rules::RuleSet;
@@ -18,6 +19,8 @@ const SECONDS_A_DAY: f64 = 86_400.0;
 pub struct Args {
     /// The configuration: a file, or a folder of them
     file: PathBuf,
+    #[command(flatten)]
+    tables: TableFiles,
     /// For the estimates: how many records a site takes each second
     #[arg(long, value_name = "N", default_value_t = 150_000)]
     rate: u32,
@@ -31,6 +34,11 @@ pub struct Args {
 
 pub fn run(args: Args) -> anyhow::Result<()> {
     let rules = super::read(&args.file)?;
+    let tables = args.tables.read(&rules, Path::new(""))?;
+    for rule in rules.rules() {
+        let table = rule.table.as_ref().and_then(|used| tables.get(&used.name));
+        table.and_then(|table| table.lacks_for_pages(rule)).iter().for_each(|it| eprintln!("warning: {it}"));
+    }
     let load = Load { records_per_s: args.rate, keys: args.keys };
     let estimates = rules.rules().iter().map(|rule| load.of_rule(&rules, rule));
     let explained = rules.explain().into_iter().zip(estimates);
@@ -47,6 +55,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         writeln!(out, "{explanation}")?;
         writeln!(out, "  memory   about {} at each site", size(estimate.memory_bytes))?;
         writeln!(out, "  traffic  {}\n", traffic(estimate))?;
+    }
+    for (name, table) in tables.by_name.iter() {
+        writeln!(out, "The table {name} suits its rules. Rows: {}.\n", table.row_count())?;
     }
     writeln!(out, "{}\n", beat(&rules))?;
     let (count, total) = (rules.rules().len(), load.of_file(&rules));

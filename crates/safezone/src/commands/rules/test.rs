@@ -36,5 +36,6 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 
 fn run_file(file: &Path) -> anyhow::Result<Vec<Outcome>> {
     let cases = Cases::parse(&files::read(file)?)?;
-    cases.run(&super::read(&cases.rule_file(file))?)
+    let rules = super::read(&cases.rule_file(file))?;
+    cases.run(&rules, &cases.tables(&rules, file)?)
 }

@@ -73,6 +73,8 @@ async fn an_audit_of_a_group_sums_that_groups_records_alone() {
         let group = [("customer".into(), customer.into())].into();
         let (url, batch) = (Some(cluster.url(SITE).into()), Some(sent.position));
         let claim = Claim {
+            limit: None,
+            recover_at: None,
             question: Question::new(BY_CUSTOMER.into(), "each", &group, sent.tick).unwrap(),
             value,
             is_of_group: true,

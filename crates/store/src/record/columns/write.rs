@@ -192,8 +192,9 @@ fn are_decisions_alike(a: &Decision, b: &Decision) -> bool {
         moved_since,
         earlier_sums,
         unseen,
+        limit,
     } = a;
-    (cut, across, compares_sites, movers, regions, moved_since, earlier_sums, unseen)
+    (cut, across, compares_sites, movers, regions, moved_since, earlier_sums, unseen, limit)
         == (
             &b.cut,
             &b.across,
@@ -203,6 +204,7 @@ fn are_decisions_alike(a: &Decision, b: &Decision) -> bool {
             &b.moved_since,
             &b.earlier_sums,
             &b.unseen,
+            &b.limit,
         )
 }
 

@@ -1,0 +1,71 @@
+//! An edit of the tables on its way to the store, and from there to the monitors.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use safezone_rules::table::{Shard, Tables};
+
+use super::Leader;
+use crate::store::Stored;
+
+/// A commit takes shards until it has this many bytes of them, so that no status waits long behind a large table.
+const COMMIT_BYTES: usize = 96 << 10;
+
+/// The tables that are in force, and those that are to be.
+#[derive(Clone, Debug)]
+pub(super) struct TableEdits {
+    pub running: Tables,
+    /// The latest that were asked for, unless they are being written.
+    wanted: Option<Tables>,
+    /// With the shards that have yet to be sent.
+    writing: Option<(Tables, Vec<Arc<Shard>>)>,
+}
+
+impl TableEdits {
+    pub fn new(stored: &Stored) -> Self {
+        Self { running: stored.tables.clone(), wanted: None, writing: None }
+    }
+
+    /// The store may lack some shards, so all are written again.
+    pub fn restate(&mut self) {
+        self.writing = Some((self.running.clone(), self.running.shards().cloned().collect()));
+    }
+
+    /// What the next commit should hold. The last must be stored.
+    fn next(&mut self) -> Option<(Vec<Arc<Shard>>, Option<Tables>)> {
+        if let Some(tables) = self.wanted.take_if(|_| self.writing.is_none()) {
+            let mut known = BTreeSet::from_iter(self.running.shards().map(|shard| shard.digest()));
+            let shards = tables.shards().filter(|shard| known.insert(shard.digest())).cloned().collect();
+            self.writing = Some((tables, shards));
+        }
+        let (_, unsent) = self.writing.as_mut()?;
+        let (mut shards, mut bytes) = (Vec::new(), 0);
+        while bytes < COMMIT_BYTES
+            && let Some(shard) = unsent.pop()
+        {
+            bytes += shard.text().len();
+            shards.push(shard);
+        }
+        Some((shards, self.writing.take_if(|(_, unsent)| unsent.is_empty()).map(|(tables, _)| tables)))
+    }
+}
+
+impl Leader {
+    pub fn apply_tables(&mut self, tables: Tables) {
+        self.tables.wanted = Some(tables);
+    }
+
+    /// Any other edit goes first, and no commit has both.
+    pub(super) fn release_tables(&mut self) {
+        if !self.publisher.has_edit()
+            && let Some((shards, tables)) = self.tables.next()
+        {
+            self.publisher.set_tables(shards, tables);
+        }
+    }
+
+    /// The store holds these tables.
+    pub(super) fn follow_tables(&mut self, tables: Tables) {
+        self.tables.running = tables;
+    }
+}
