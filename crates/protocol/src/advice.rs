@@ -6,7 +6,6 @@ use std::sync::Arc;
 
 use safezone_rules::Rule;
 
-use crate::message::keyed::{Mode, Stance};
 use crate::message::ledger::{self, Bucket};
 use crate::message::{Aim, Share};
 use crate::{Now, SiteId, Tick};
@@ -103,37 +102,6 @@ pub struct Situation<'a> {
 }
 
 /// Something to order, for one keyed rule and its sites.
-#[derive(Clone, Copy, Debug)]
-pub enum KeyedAdvice {
-    /// Give a directive about the key that has this number at the leader.
-    Direct(usize, Mode),
-    /// Have a site state this of the keys that have no directive.
-    Stance(SiteId, Stance),
-    /// Ask all sites for the open keys.
-    Ask {
-        /// Whether the answers may travel with the next heartbeat. They do only if no key is due before then.
-        with_next_round: bool,
-    },
-    /// Send every site the directives that it lacks.
-    Order,
-    /// Go on to the next round if its tick has ended, although keys are open.
-    Skip,
-}
-
-/// What an [`Adviser`] is shown of a keyed rule.
-#[derive(Clone, Copy, Debug)]
-pub struct KeyedSituation<'a> {
-    /// The time.
-    pub now: Now,
-    /// Those of its sites that are present.
-    pub sites: &'a [SiteId],
-    /// How many keys the leader knows of.
-    pub keys: usize,
-    /// Whether some of them are open.
-    pub has_open_keys: bool,
-}
-
-/// Something to order, for one keyed rule and its sites.
 #[derive(Clone, Debug)]
 pub enum LedgerAdvice {
     /// Give each of these sites a directive about each of these buckets.
@@ -172,13 +140,8 @@ pub trait Advise: fmt::Debug + Send + Sync {
         None
     }
 
-    /// Advises on a keyed rule that is proved from a ledger.
-    fn advise_ledger(&self, _: LedgerSituation<'_>) -> Vec<LedgerAdvice> {
-        Vec::new()
-    }
-
     /// Advises on a keyed rule.
-    fn advise_keyed(&self, _: KeyedSituation<'_>) -> Vec<KeyedAdvice> {
+    fn advise_ledger(&self, _: LedgerSituation<'_>) -> Vec<LedgerAdvice> {
         Vec::new()
     }
 }

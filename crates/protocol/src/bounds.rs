@@ -1,41 +1,33 @@
 //! How much of a keyed rule a leader holds, and how much a site may send at once.
 
-/// Keys come from outside, so everything that holds them is bounded. Each bound but the last is for one keyed rule.
+/// Keys come from outside, so everything that holds them is bounded. Each bound but that on commits is for one keyed rule.
 ///
 /// The daemons use the defaults. The simulator makes them tiny, so that small runs reach them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 #[serde(default)]
 pub struct Bounds {
-    /// The sums that all sites together may push, or give in answer to one query. A key's number counts as one
-    /// more sum, and each takes 16 bytes.
-    pub sums: usize,
-    /// The keys that all sites' streams together may have a number for. Each takes 12 bytes. A site can always have
-    /// its equal part, so a flood can take them to nearly twice this.
-    pub key_numbers: usize,
+    /// The statements that all sites together may make unasked. Each takes about 100 bytes at the leader.
+    pub statements: usize,
     /// Under a rule that fires on silence, a site with no more keys than this pushes them all, until it has twice as many.
     /// That is cheap, and its sums can then stand in for it while it is missing. Any other site only gives witnesses.
     pub few_keys: usize,
-    /// The bytes that the rule may take in one report. Sites keep to it, and a coordinator closes a link that does not.
+    /// The bytes that the rule may take in one report. Sites keep to it, and send the rest in the next.
     pub report_bytes: usize,
     /// About the bytes of changes and states in one commit, which all rules share, if each were stored whole. That is some
     /// 12,000 keys, which one record holds in columns.
     pub commit_bytes: usize,
     /// The bits of a key's id that make its bucket. With few, many keys share one.
     pub bucket_bits: u8,
-    /// Whether keyed rules are proved from a ledger.
-    pub ledger: bool,
 }
 
 impl Default for Bounds {
     fn default() -> Self {
         Self {
-            sums: 32_000_000,
-            key_numbers: 16_000_000,
+            statements: 16_000_000,
             few_keys: 1_000,
             report_bytes: 4 << 20,
             commit_bytes: 2 << 20,
             bucket_bits: 26,
-            ledger: false,
         }
     }
 }

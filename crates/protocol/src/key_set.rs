@@ -19,9 +19,6 @@ impl KeySet {
     /// 16,000 is then taken for one of them.
     pub const MAX_KEYS: usize = 1 << 18;
 
-    /// The most that the leader holds of each site however many are flooded.
-    pub const MAX_KEYS_EACH: usize = 1 << 15;
-
     /// A union gives up on sets that have more keys than this between them, since it is made at every round.
     pub(crate) const MAX_MERGED: usize = 4 * Self::MAX_KEYS;
 

@@ -33,7 +33,6 @@ pub mod site;
 mod sites;
 mod status;
 pub mod store;
-#[allow(dead_code, reason = "its callers are not written yet")]
 mod stream;
 pub mod timing;
 mod tuning;

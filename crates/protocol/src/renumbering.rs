@@ -40,7 +40,6 @@ impl Renumbering {
     pub fn apply_to_report(&self, report: &mut Report) {
         self.apply(&mut report.gaps);
         self.apply(&mut report.uncounted.no_keys);
-        self.apply(&mut report.keyed);
         self.apply(&mut report.ledgers);
         report.samples.retain_mut(|sample| self.of(sample.rule).map(|index| sample.rule = index).is_some());
     }

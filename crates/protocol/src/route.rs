@@ -9,8 +9,6 @@ pub(crate) struct Route {
     /// The standby that relays, if the direct link does not work.
     pub via: Option<CoordinatorId>,
     direct_until_ms: u64,
-    /// Until then the direct link may only be sending a lost packet again.
-    unsure_until_ms: u64,
 }
 
 impl Route {
@@ -21,15 +19,7 @@ impl Route {
             self.direct_until_ms = now.steady_ms + PATIENCE_MS;
             self.via = None;
         } else if now.steady_ms >= self.direct_until_ms {
-            if self.via.is_none() {
-                self.unsure_until_ms = now.steady_ms + 2 * PATIENCE_MS;
-            }
             self.via = via;
         }
-    }
-
-    /// Whether messages have gone through a standby for too short a time to show that the direct link does not work.
-    pub fn is_unsure(&self, now: Now) -> bool {
-        now.steady_ms < self.unsure_until_ms
     }
 }

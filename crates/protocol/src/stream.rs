@@ -4,8 +4,9 @@
 
 use std::collections::VecDeque;
 
-/// A message that may be a repeat brings this many of the last bytes again. Most losses then cost no round trip.
-const REPEATED_BYTES: u64 = 1_000;
+/// A message that may be a repeat brings the last chunk again if that had at most this many bytes. Most losses then cost
+/// no round trip, and probes on every route cannot multiply the load of a line that is only slow.
+const REPEATED_BYTES: u64 = 256;
 
 /// A chunk on another route may only have overtaken the missing bytes, so those are asked for once in this many gaps.
 const GAPS_PER_RESEND: u64 = 4;
@@ -39,6 +40,8 @@ pub(crate) struct Stream {
     acked: u64,
     /// `acked <= sent <= written()`.
     sent: u64,
+    /// How many new bytes the last chunk with any had.
+    last_bytes: u64,
     /// What has arrived and has not been read. It ends at the offset `received`.
     incoming: Vec<u8>,
     received: u64,
@@ -71,11 +74,17 @@ impl Stream {
     /// The next chunk to send. It has at most `most` bytes, and none over `window` beyond those that are acknowledged.
     /// `repeats` says that the last may have been lost.
     pub fn chunk(&mut self, window: u64, most: usize, repeats: bool) -> Chunk {
-        let again = if repeats { REPEATED_BYTES.min(most as u64 / 2) } else { 0 };
+        let again = if repeats && self.last_bytes <= REPEATED_BYTES {
+            REPEATED_BYTES.min(most as u64 / 2)
+        } else {
+            0
+        };
         let offset = self.sent.saturating_sub(again).max(self.acked);
         let end = self.written().min(self.acked.saturating_add(window));
         let end = end.clamp(offset, offset.saturating_add(most as u64));
-        self.sent = self.sent.max(end);
+        if end > self.sent {
+            (self.last_bytes, self.sent) = (end - self.sent, end);
+        }
         Chunk {
             offset,
             bytes: self.outgoing.range(self.place_of(offset)..self.place_of(end)).copied().collect(),

@@ -25,7 +25,6 @@ use crate::shared::Shared;
 const QUEUE_MESSAGES: usize = 256;
 const FILL_RETRY: Duration = Duration::from_secs(5);
 
-#[expect(clippy::large_enum_variant, reason = "nearly every event is a message")]
 enum Event {
     Up(mpsc::Sender<FromSite>),
     Message(ToSite),

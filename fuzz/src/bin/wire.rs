@@ -1,13 +1,11 @@
-//! The messages of one link, in order, since each is decoded against the last, and the parts that a leader fetches.
+//! The messages of one link, in order, since each is decoded against the last, and the frames of a stream.
 
 #![no_main]
 
-use miniz_oxide::deflate::compress_to_vec;
-use safezone_protocol::message::keyed::KeyedReport;
+use safezone_protocol::message::ledger::Hashing;
 use safezone_protocol::message::{FromSite, PeerMessage, Report, ToSite};
+use safezone_protocol::wire::ledger::{LeaderCodec, SiteCodec};
 use safezone_protocol::wire::{Codec, Message};
-
-const MAX_PART_BYTES: usize = 4 << 20;
 
 // Each frame follows its length, in two bytes. `run.sh` writes the examples of `tests/wire` in that form.
 libfuzzer_sys::fuzz_target!(|input: &[u8]| {
@@ -19,16 +17,14 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     }
     link::<ToSite>(&frames);
     link::<PeerMessage>(&frames);
-    let reports = link::<FromSite>(&frames).into_iter().filter_map(|message| match message {
-        FromSite::Report(report) | FromSite::Clock(_, Some(report)) => Some(report),
-        _ => None,
-    });
-    for report in reports.chain(link::<Report>(&frames)) {
-        report.keyed.iter().for_each(|(_, section)| part(section, frames[frames.len() - 1]));
+    link::<FromSite>(&frames);
+    link::<Report>(&frames);
+    let hashing = Hashing { secret: 0, bits: 26 };
+    let (mut leader, mut site) = (LeaderCodec::new(hashing, 2), SiteCodec::new(hashing, 2));
+    for request in frames.iter().map_while(|frame| site.decode(frame).ok()) {
+        leader.encode(&request);
     }
-    for frame in &frames {
-        KeyedReport::from_bytes(frame, MAX_PART_BYTES);
-    }
+    frames.iter().map_while(|frame| leader.decode(frame).ok()).for_each(drop);
 });
 
 /// Whatever is decoded must also come unchanged through a second link, as it would when relayed.
@@ -42,16 +38,4 @@ fn link<M: Message + std::fmt::Debug>(frames: &[&[u8]]) -> Vec<M> {
         assert_eq!(format!("{:?}", receiver.decode(&bytes).unwrap()), format!("{message:?}"));
     }
     messages
-}
-
-/// A section must come back from a compressed part. Random bytes would seldom inflate, so that part is then damaged.
-fn part(section: &KeyedReport, damage: &[u8]) {
-    let mut plain = Vec::new();
-    Codec::default().encode(section, &mut plain);
-    let mut compressed = [&[0], &compress_to_vec(&plain, 1)[..]].concat();
-    compressed.resize(compressed.len().max(plain.len().div_ceil(16)), 0);
-    assert_eq!(KeyedReport::from_bytes(&compressed, MAX_PART_BYTES).map(|(it, _)| it).as_ref(), Some(section));
-    let [at, damage @ ..] = damage else { return };
-    compressed.iter_mut().skip(1 + usize::from(*at)).zip(damage).for_each(|(byte, flips)| *byte ^= flips);
-    KeyedReport::from_bytes(&compressed, MAX_PART_BYTES);
 }

@@ -155,9 +155,8 @@ impl Configs {
 
     /// How many keys of any one rule a leader has room for under these bounds, if they are not the product's own.
     pub fn room(&self, bounds: Bounds, sites: usize) -> Option<usize> {
-        let keyed = self.0.iter().flat_map(|rules| rules.rules()).filter(|rule| rule.is_keyed());
-        let dims = keyed.map(|rule| rule.condition.dims()).max().filter(|_| bounds != Bounds::default())?;
-        Some((bounds.sums / (dims + 1)).min(bounds.key_numbers) / sites)
+        // Credit is a power of two.
+        (bounds != Bounds::default()).then(|| 1 << (bounds.statements / sites).max(1).ilog2())
     }
 }
 

@@ -6,10 +6,7 @@ use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use safezone_protocol::SiteId;
-use safezone_protocol::advice::{
-    Advice, Advise, Adviser, KeyedAdvice, KeyedSituation, LedgerAdvice, LedgerSituation, Situation, Why,
-};
-use safezone_protocol::message::keyed::{KeyFloor, Mode, Stance};
+use safezone_protocol::advice::{Advice, Advise, Adviser, LedgerAdvice, LedgerSituation, Situation, Why};
 use safezone_protocol::message::{Aim, Goal, Share, ledger};
 use safezone_zones::Side;
 use serde::{Deserialize, Serialize};
@@ -54,33 +51,6 @@ impl Advise for Dice {
         let rng = &mut crate::lock(&self.0);
         (0..3).filter_map(|_| advise_ledger(rng, situation)).collect()
     }
-
-    fn advise_keyed(&self, situation: KeyedSituation<'_>) -> Vec<KeyedAdvice> {
-        let rng = &mut crate::lock(&self.0);
-        (0..3).filter_map(|_| advise_keyed(rng, situation)).collect()
-    }
-}
-
-/// It is asked a hundred times a second, and speaks more often while keys are open, when it can do most harm.
-fn advise_keyed(rng: &mut SmallRng, situation: KeyedSituation<'_>) -> Option<KeyedAdvice> {
-    let KeyedSituation { sites, keys, has_open_keys, .. } = situation;
-    if keys > 0 && rng.random_ratio(1, 40) {
-        let mut gap = || KeyFloor::under(*[0.0, 0.01, 1.0, 100.0, 1e9, -1.0].choose(rng)?);
-        let mode = *[Mode::Push, Mode::Default, Mode::Floor(gap()?, gap()?)].choose(rng)?;
-        return Some(KeyedAdvice::Direct(rng.random_range(0..=2 * keys), mode));
-    }
-    if !rng.random_ratio(1, if has_open_keys { 30 } else { 300 }) {
-        return None;
-    }
-    Some(match rng.random_range(0..6) {
-        0 => KeyedAdvice::Skip,
-        1 | 2 => KeyedAdvice::Order,
-        3 => KeyedAdvice::Stance(
-            *sites.choose(rng)?,
-            *[Stance::Exceptions, Stance::Lend, Stance::Push].choose(rng)?,
-        ),
-        _ => KeyedAdvice::Ask { with_next_round: rng.random() },
-    })
 }
 
 /// It is asked a hundred times a second, and speaks most while buckets are open, when it can do most harm.

@@ -212,7 +212,6 @@ impl Replica {
             let is_cue = self.cue.take_if(|cue| counts_down(cue, &output)).is_some();
             match output {
                 Output::Site(site, message) => {
-                    outside.reached.see_order(&message);
                     for link in process.sites.entry(site).or_default().values_mut() {
                         link.send(&mut outside.network, &mut outside.agenda, &message);
                     }

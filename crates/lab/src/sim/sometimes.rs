@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
 use clap::ValueEnum;
-use safezone_protocol::message::{FromSite, ToSite};
+use safezone_protocol::message::FromSite;
 use safezone_protocol::store::Stored;
 use safezone_protocol::{Caveat, Change, Reason, SiteId, Status};
 use safezone_rules::Subject;
@@ -52,10 +52,8 @@ pub enum Sometimes {
     OffsetFires,
     /// a site has no room for a key, or finds it too long
     SiteHasNoRoom,
-    /// the leader gives up a key that the sites have room for
+    /// a site has no credit for a key that it has room for
     KeyGivenUp,
-    /// a query has no room for one more key
-    QueryAtBound,
     /// a rule is edited while it fires
     FiringRuleEdited,
     /// a rule is edited during a wait
@@ -79,7 +77,7 @@ impl Sometimes {
             | EndsWithMajority | SiteReturns => &[],
             WaitAcrossFailover | WaitWithSiteMissing => &[Feature::Options],
             NoKeys | SilentKeyFires | Storm | SteppedWindowFires | OffsetFires => &[Feature::Customers],
-            SiteHasNoRoom | KeyGivenUp | QueryAtBound => &[Feature::Customers, Feature::Bounds],
+            SiteHasNoRoom | KeyGivenUp => &[Feature::Customers, Feature::Bounds],
             FiringRuleEdited | LeaseEditedInIncident => &[Feature::Edits],
             WaitingRuleEdited | LabelEditedInIncident => &[Feature::Options, Feature::Edits],
             CloneNoticed => &[Feature::Clones],
@@ -115,21 +113,9 @@ impl Reached {
 
     pub(super) fn see_report(&mut self, site: SiteId, message: &FromSite) {
         let (FromSite::Report(report) | FromSite::Clock(_, Some(report))) = message else { return };
-        if report.gaps.iter().any(|(_, gaps)| gaps.has(&Caveat::TooManyGroups))
-            || report.keyed.iter().any(|(_, keyed)| keyed.windows().any(|window| window.crowded))
-        {
+        if report.gaps.iter().any(|(_, gaps)| gaps.has(&Caveat::TooManyGroups)) {
             self.crowded.insert(site);
             self.states.insert(Sometimes::SiteHasNoRoom);
-        }
-    }
-
-    pub(super) fn see_order(&mut self, message: &ToSite) {
-        let ToSite::Order(order) = message else { return };
-        for (query, room) in
-            order.keyed.iter().filter_map(|(_, keyed)| Some((keyed.query.as_ref()?, keyed.room)))
-        {
-            let rows: usize = query.depths.iter().copied().map(usize::from).sum();
-            self.note(Sometimes::QueryAtBound, rows + query.depth() > room as usize);
         }
     }
 

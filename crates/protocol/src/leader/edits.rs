@@ -142,10 +142,6 @@ impl Leader {
             after.moved.extend(self.sites.members());
         }
         self.orders.follow_edit(after.moved);
-        self.transfers.follow_edit(|old| {
-            let running = &self.running[places.of(old.rule)?];
-            Some(running.monitored[running.place_of(old.site, &self.scopes)?].source(old.site))
-        });
         self.queue(now, changes);
         self.end_lost_alerts(now, after.ended, &regions - &self.keyless_alerts());
     }

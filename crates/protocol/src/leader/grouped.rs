@@ -7,7 +7,8 @@ use std::sync::Arc;
 use safezone_rules::Rule;
 
 use self::scopes::Scopes;
-use crate::monitor::{KeyProver, Monitor, Scope, Summary};
+use crate::monitor::ledger::LedgerMonitor;
+use crate::monitor::{Scope, Summary};
 use crate::status::{Gist, Verdict};
 use crate::{AlertId, Cut, Decision, Group, Reason, ScopeStatus, SiteId, Status, Unseen};
 
@@ -17,7 +18,7 @@ pub(super) struct Part<'a> {
     pub labels: &'a Group,
     pub scope: &'a Scope,
     pub summary: &'a Summary,
-    pub keyed: Option<&'a Monitor<dyn KeyProver>>,
+    pub keyed: Option<&'a LedgerMonitor>,
 }
 
 /// A rule's own status, with what it takes for that to be a change.

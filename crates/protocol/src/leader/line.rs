@@ -6,10 +6,12 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use crate::message::keyed::PACKET_BYTES;
-use crate::monitor::ledger::Backlog;
+use crate::monitor::ledger::{Allowance, Backlog};
 use crate::timing::{CUT_DEADLINE_MS, MAX_ROUND_TRIP_MS};
 use crate::{Now, SiteId};
+
+/// The window starts at about a packet for each site.
+const PACKET_BYTES: usize = 1_400;
 
 /// No less than this is asked for at a time, as each request costs two messages.
 const LEAST_BYTES: u64 = 3 * PACKET_BYTES as u64;
@@ -24,8 +26,20 @@ const MOST_BYTES: u64 = 4 << 20;
 /// Bytes that come within this long of being asked for show what the line can carry.
 const PROMPT_MS: u64 = MAX_ROUND_TRIP_MS + 50;
 
+/// What cannot wait its turn may take this many times what the line has carried promptly, which takes it a second, or
+/// this much on any line.
+const URGENT_TIMES_PROVEN: u64 = 4;
+const LEAST_URGENT_BYTES: u64 = 96 << 10;
+
+/// Any line is taken to carry this much promptly.
+const LEAST_PROVEN_BYTES: u64 = 16 << 10;
+
 #[derive(Clone, Debug, Default)]
 pub(super) struct Line {
+    /// Until then, bytes that have not come are taken to be slow, since others have been.
+    slow_until_ms: u64,
+    /// The bytes that have lately been asked for again, and until when they count.
+    copied: (u64, u64),
     /// When each of the latest chunks was asked for, and its bytes.
     delivered: VecDeque<(u64, u64)>,
     /// The most bytes that the line has carried promptly.
@@ -39,15 +53,20 @@ pub(super) struct Line {
 }
 
 impl Line {
-    pub fn note_delivered(&mut self, chunks: Vec<(u64, u64)>) {
+    /// Each chunk has when it was asked for, and its bytes.
+    pub fn note_delivered(&mut self, now: Now, chunks: Vec<(u64, u64)>) {
+        if chunks.iter().any(|(asked_ms, _)| now.steady_ms > asked_ms + 2 * PROMPT_MS) {
+            self.slow_until_ms = now.steady_ms + CUT_DEADLINE_MS;
+        }
         self.delivered.extend(chunks);
     }
 
     /// How many more bytes each of these streams may send now, in a fleet of so many sites. The most urgent come first.
     pub fn share(&mut self, now: Now, backlogs: &[Backlog], sites: usize) -> Vec<u64> {
         self.delivered.retain(|(asked_ms, _)| now.steady_ms <= asked_ms + PROMPT_MS);
-        self.proven = self.proven.max(self.delivered.iter().map(|(_, bytes)| bytes).sum());
-        let window = (2 * self.proven).max((sites * PACKET_BYTES) as u64).max(2 * LEAST_BYTES);
+        self.proven =
+            self.proven.max(self.delivered.iter().map(|(_, bytes)| bytes).sum()).max(LEAST_PROVEN_BYTES);
+        let window = (2 * self.proven).max((sites * PACKET_BYTES) as u64);
         let share = (window / backlogs.len().max(1) as u64).max(LEAST_BYTES);
         let mut by_site = BTreeMap::<SiteId, u64>::new();
         for backlog in backlogs {
@@ -82,6 +101,29 @@ impl Line {
         grants
     }
 
+    /// The equal part of each of so many sites.
+    pub fn allowance(&self, sites: usize) -> Allowance {
+        let sites = sites.max(1) as u64;
+        let urgent = (URGENT_TIMES_PROVEN * self.proven).max(LEAST_URGENT_BYTES) / sites;
+        Allowance { standing: (self.proven / sites).min(FIRST_BYTES), urgent: urgent.min(MOST_BYTES) }
+    }
+
+    /// Whether to ask again, this early, for bytes that may only be slow. It may come through a standby, ahead of the
+    /// leader's heartbeats. A rule that is not urgent can wait and see, unless it is just a packet.
+    pub fn afford_copy(&mut self, now: Now, bytes: u64, is_urgent: bool) -> bool {
+        let (spent, until_ms) = &mut self.copied;
+        if now.steady_ms >= *until_ms {
+            (*spent, *until_ms) = (0, now.steady_ms + CUT_DEADLINE_MS);
+        }
+        let most = (URGENT_TIMES_PROVEN * self.proven).clamp(LEAST_URGENT_BYTES / 2, MOST_BYTES / 2);
+        let may = (is_urgent || bytes <= PACKET_BYTES as u64)
+            && !self.is_full
+            && now.steady_ms >= self.slow_until_ms
+            && *spent + bytes <= most;
+        *spent += if may { bytes } else { 0 };
+        may
+    }
+
     /// Whether the line may be so busy that other messages are lost on it.
     pub fn is_full(&self) -> bool {
         self.is_full
@@ -113,7 +155,7 @@ mod tests {
         for ms in (0..).step_by(10) {
             while let Some((_, site)) = on_the_line.pop_front_if(|(due_us, _)| *due_us <= ms * 1_000) {
                 let backlog = backlogs.iter_mut().find(|it| it.site == site).unwrap();
-                line.note_delivered(vec![(backlog.last.1, std::mem::take(&mut backlog.on_its_way))]);
+                line.note_delivered(at(ms), vec![(backlog.last.1, std::mem::take(&mut backlog.on_its_way))]);
                 backlog.moved_ms = ms;
             }
             backlogs.retain(|it| it.waiting + it.on_its_way > 0);

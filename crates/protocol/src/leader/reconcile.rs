@@ -6,16 +6,14 @@ use std::sync::Arc;
 
 use safezone_rules::{Rule, RuleSet};
 
-use super::rules::{Keyed, Kind, Ledgered, Monitored, Plain, RunningRule};
+use super::rules::{Keyed, Kind, Monitored, Plain, RunningRule};
 use super::stopwatch::Stopwatch;
 use crate::cadence::Cadence;
 use crate::message::RuleIndex;
-use crate::monitor::keyed::KeyedProver;
 use crate::monitor::ledger::LedgerProver;
 use crate::monitor::plain::PlainProver;
 use crate::monitor::{Changes, Monitor, Names, Regrouping, Scope, Subject};
 use crate::policy::Tuner;
-use crate::policy::keyed::KeyedPolicy;
 use crate::renumbering::Renumbering;
 use crate::sites::SiteTracker;
 use crate::store::{Fleet, States};
@@ -207,14 +205,10 @@ impl Reconciler<'_> {
         let watched_since = watched_since.max(fleet.same_sites_since(&rule, names.labels()));
         let subject = Subject { names, index, lease_ms, cadence, watched_since };
         let sites = &self.after.scopes[scope];
-        let kind = if rule.is_keyed() && bounds.ledger {
+        let kind = if rule.is_keyed() {
             let prover = LedgerProver::new(&subject, schedule, session, sites, bounds);
             let monitor = Monitor::new(now, subject, prover, sites, saved);
-            Kind::Ledgered(Box::new(Ledgered { monitor, policy: Default::default() }))
-        } else if rule.is_keyed() {
-            let prover = KeyedProver::new(&subject, schedule, session, sites.members.len(), bounds);
-            let monitor = Monitor::new(now, subject, prover, sites, saved);
-            Kind::Keyed(Box::new(Keyed { monitor, policy: KeyedPolicy::new() }))
+            Kind::Keyed(Box::new(Keyed { monitor, policy: Default::default() }))
         } else {
             let monitor = Monitor::new(now, subject, PlainProver::new(rule, index, cadence), sites, saved);
             let tuner = Tuner::new(cadence, rules.rules().iter().map(|rule| rule.range.len()).sum());
@@ -235,7 +229,8 @@ fn inherit_notes(heir: &mut Monitored, old: &Monitored, old_scope: &Scope) {
     if let Some(((heir, _), old)) = heir.plain_mut().zip(old.plain()) {
         heir.monitor.keep_baseline(&old.monitor);
     }
-    if let Some((heir, old)) = heir.with_keys_mut().zip(old.with_keys()) {
+    if let Some((Keyed { monitor: heir, .. }, Keyed { monitor: old, .. })) = heir.keyed_mut().zip(old.keyed())
+    {
         // The list leaves out keys that were too long, so any key may be one that has just found room.
         let crowded = old.crowded_site(old_scope);
         let is_let_in = heir.rule().key_limits.max_key_bytes > old.rule().key_limits.max_key_bytes;

@@ -7,14 +7,11 @@ use safezone_rules::Rule;
 
 use super::grouped::{GroupedRule, Part};
 use super::stopwatch::Stopwatch;
-use super::transfers::Source;
 use crate::message::{Aim, RuleIndex};
-use crate::monitor::keyed::KeyedMonitor;
 use crate::monitor::ledger::LedgerMonitor;
 use crate::monitor::plain::PlainMonitor;
-use crate::monitor::{KeyProver, Monitor, Prover, Scope};
+use crate::monitor::{Monitor, Prover, Scope};
 use crate::policy::Tuner;
-use crate::policy::keyed::KeyedPolicy;
 use crate::policy::ledger::LedgerPolicy;
 use crate::sites::{Blindness, SiteTracker};
 use crate::status::Verdict;
@@ -32,7 +29,6 @@ pub(super) struct Monitored {
 pub(super) enum Kind {
     Plain(Box<Plain>),
     Keyed(Box<Keyed>),
-    Ledgered(Box<Ledgered>),
 }
 
 #[derive(Clone, Debug)]
@@ -48,55 +44,30 @@ pub(super) struct Plain {
 
 #[derive(Clone, Debug)]
 pub(super) struct Keyed {
-    pub monitor: KeyedMonitor,
-    pub policy: KeyedPolicy,
-}
-
-#[derive(Clone, Debug)]
-pub(super) struct Ledgered {
     pub monitor: LedgerMonitor,
     pub policy: LedgerPolicy,
 }
 
 impl Monitored {
-    pub fn ledgered(&self) -> Option<&Ledgered> {
-        if let Kind::Ledgered(it) = &self.kind { Some(it) } else { None }
+    pub fn keyed(&self) -> Option<&Keyed> {
+        if let Kind::Keyed(it) = &self.kind { Some(it) } else { None }
     }
 
-    pub fn ledgered_mut(&mut self) -> Option<&mut Ledgered> {
-        if let Kind::Ledgered(it) = &mut self.kind { Some(it) } else { None }
-    }
-
-    /// Its monitor, if its rule has keys.
-    pub fn with_keys(&self) -> Option<&Monitor<dyn KeyProver>> {
-        match &self.kind {
-            Kind::Plain(_) => None,
-            Kind::Keyed(it) => Some(&it.monitor),
-            Kind::Ledgered(it) => Some(&it.monitor),
-        }
-    }
-
-    pub fn with_keys_mut(&mut self) -> Option<&mut Monitor<dyn KeyProver>> {
-        match &mut self.kind {
-            Kind::Plain(_) => None,
-            Kind::Keyed(it) => Some(&mut it.monitor),
-            Kind::Ledgered(it) => Some(&mut it.monitor),
-        }
+    pub fn keyed_mut(&mut self) -> Option<&mut Keyed> {
+        if let Kind::Keyed(it) = &mut self.kind { Some(it) } else { None }
     }
 
     pub fn monitor(&self) -> &Monitor<dyn Prover> {
         match &self.kind {
             Kind::Plain(plain) => &plain.monitor,
-            Kind::Keyed(keyed) => &keyed.monitor,
-            Kind::Ledgered(it) => &it.monitor,
+            Kind::Keyed(it) => &it.monitor,
         }
     }
 
     pub fn monitor_mut(&mut self) -> &mut Monitor<dyn Prover> {
         match &mut self.kind {
             Kind::Plain(plain) => &mut plain.monitor,
-            Kind::Keyed(keyed) => &mut keyed.monitor,
-            Kind::Ledgered(it) => &mut it.monitor,
+            Kind::Keyed(it) => &mut it.monitor,
         }
     }
 
@@ -107,16 +78,6 @@ impl Monitored {
     /// With the index of its scope.
     pub fn plain_mut(&mut self) -> Option<(&mut Plain, usize)> {
         if let Kind::Plain(plain) = &mut self.kind { Some((plain, self.scope)) } else { None }
-    }
-
-    /// What a site sends it, as the source of a transfer.
-    pub fn source(&self, site: SiteId) -> Source {
-        let session = self.keyed().map_or(0, |keyed| keyed.monitor.session_of(site));
-        Source { is_slow: self.monitor().cadence().is_slow, rule: self.monitor().index(), site, session }
-    }
-
-    pub fn keyed(&self) -> Option<&Keyed> {
-        if let Kind::Keyed(keyed) = &self.kind { Some(keyed) } else { None }
     }
 }
 
@@ -186,7 +147,7 @@ impl RunningRule {
         let own = self.own.as_mut()?;
         own.note_changes(&self.rule, changes);
         let parts = self.monitored.iter().map(|it| {
-            let (monitor, keyed) = (it.monitor(), it.with_keys());
+            let (monitor, keyed) = (it.monitor(), it.keyed().map(|keyed| &keyed.monitor));
             Some(Part {
                 labels: monitor.names().labels(),
                 scope: &scopes[it.scope],

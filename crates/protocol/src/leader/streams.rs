@@ -4,30 +4,46 @@ use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
 use super::Leader;
-use super::rules::{Ledgered, Monitored};
+use super::rules::{Keyed, Monitored};
 use crate::advice::LedgerSituation;
-use crate::message::Report;
+use crate::message::{Report, ToSite};
 use crate::monitor::ledger::Posting;
+use crate::outbox::Outbox;
 use crate::{Now, SiteId};
 
 impl Leader {
     /// A keyed rule's sections name their stream and their offsets themselves, so they can be taken from any report.
-    pub(super) fn take_streams(&mut self, now: Now, site: SiteId, report: &mut Report) {
+    pub(super) fn take_streams(&mut self, now: Now, site: SiteId, is_direct: bool, report: &mut Report) {
         let sections = std::mem::take(&mut report.ledgers);
         for (index, running) in self.running.iter_mut().enumerate() {
             let monitored = running.monitored_at(site, &self.scopes);
-            let Some(Ledgered { monitor, .. }) = monitored.and_then(Monitored::ledgered_mut) else {
+            let Some(Keyed { monitor, .. }) = monitored.and_then(Monitored::keyed_mut) else {
                 continue;
             };
             let own = sections.iter().filter(|(rule, _)| *rule == index).map(|(_, section)| section);
-            monitor.take_report(now, site, report, own);
+            if is_direct {
+                monitor.note_direct_link(now, site);
+            }
+            let is_urgent = !monitor.cadence().is_slow;
+            monitor.take_report(now, site, report, own, |bytes| self.line.afford_copy(now, bytes, is_urgent));
         }
+    }
+
+    /// Whether a rule that cannot wait has many bytes under way to a site or from it.
+    pub(super) fn has_urgent_bytes_with(&self, now: Now, site: SiteId) -> bool {
+        let mut keyed = self.monitored_at(site).filter_map(Monitored::keyed);
+        keyed.any(|it| !it.monitor.cadence().is_slow && it.monitor.is_busy_with(site, now.steady_ms))
+    }
+
+    /// Whether a site has yet to start some stream, to send bytes that it is known to have, or to answer.
+    pub(super) fn owes_updates(&self, site: SiteId) -> bool {
+        self.monitored_at(site).filter_map(Monitored::keyed).any(|it| it.monitor.lacks_updates(site))
     }
 
     pub(super) fn advise_streams(&mut self, now: Now) {
         for monitored in self.running.iter_mut().flat_map(|running| &mut running.monitored) {
             let scope = &self.scopes[monitored.scope];
-            let Some(Ledgered { monitor, policy }) = monitored.ledgered_mut() else { continue };
+            let Some(Keyed { monitor, policy }) = monitored.keyed_mut() else { continue };
             let advice = match &self.adviser {
                 Some(adviser) => {
                     let open = monitor.prover().turn().map_or(&[][..], |(open, _)| open);
@@ -41,15 +57,15 @@ impl Leader {
     }
 
     /// Shares out the line, and drafts the orders that ask for something. Gives the sites that need an order which does not.
-    pub(super) fn post_streams(&mut self, now: Now) -> BTreeSet<SiteId> {
+    pub(super) fn post_streams(&mut self, now: Now, outbox: &mut Outbox) -> BTreeSet<SiteId> {
         let monitored = self.running.iter_mut().flat_map(|running| &mut running.monitored);
         let mut monitors =
-            Vec::from_iter(monitored.filter_map(Monitored::ledgered_mut).map(|it| &mut it.monitor));
+            Vec::from_iter(monitored.filter_map(Monitored::keyed_mut).map(|it| &mut it.monitor));
         // A slow rule can wait.
         monitors.sort_by_key(|monitor| monitor.cadence().is_slow);
         let (mut backlogs, mut owners) = (Vec::new(), Vec::new());
         for (nth, monitor) in monitors.iter_mut().enumerate() {
-            self.line.note_delivered(monitor.take_delivered());
+            self.line.note_delivered(now, monitor.take_delivered());
             backlogs.extend(monitor.backlogs().into_iter().filter(|it| self.sites.is_attending(it.site)));
             owners.resize(backlogs.len(), nth);
         }
@@ -58,6 +74,10 @@ impl Leader {
             backlogs.iter().zip(owners).zip(grants).filter(|(_, bytes)| *bytes > 0)
         {
             monitors[owner].widen(now, backlog.site, bytes);
+            // The short answer to this comes just ahead of the bytes, and so tells a slow link from a dead one.
+            if !monitors[owner].cadence().is_slow && self.sites.addressee(backlog.site).via.is_none() {
+                outbox.send(backlog.site, None, ToSite::ProbeLink(self.me));
+            }
         }
         let mut upkeep = BTreeSet::new();
         for (site, posting) in monitors.into_iter().flat_map(|monitor| monitor.take_postings()) {

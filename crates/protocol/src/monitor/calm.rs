@@ -2,7 +2,8 @@
 
 use std::sync::Arc;
 
-use super::{KeyProver, Monitor, Scope};
+use super::Scope;
+use super::ledger::LedgerMonitor;
 use crate::{Caveat, Cut, Reason};
 
 /// The status that the calm keys of one scope have in common.
@@ -12,7 +13,7 @@ pub(crate) struct Calm {
     pub doubt: Option<Reason>,
     /// The cut on which they are not across.
     pub cut: Option<Arc<Cut>>,
-    /// Why neither holds for the [keys that are not watched](Monitor::unwatched_keys).
+    /// Why neither holds for the [keys that are not watched](LedgerMonitor::unwatched_keys).
     pub crowding: Option<Reason>,
 }
 
@@ -29,13 +30,12 @@ impl Calm {
     }
 }
 
-impl<P: KeyProver + ?Sized> Monitor<P> {
+impl LedgerMonitor {
     /// The status of its calm keys, once it has a summary. `shown` is the last that clients were told.
     pub fn calm(&self, scope: &Scope, shown: Option<&Calm>) -> Option<Calm> {
         let (summary, reason) = (self.summary.as_ref()?, self.reason(scope));
         let doubt = reason.clone().filter(|_| !self.doubts_only_some_keys());
-        let has_left_out =
-            self.prover.left_out().keys.as_ref().is_some_and(|keys| keys.hashes() != Some(&[]));
+        let has_left_out = self.prover.left_out.keys.as_ref().is_some_and(|keys| keys.hashes() != Some(&[]));
         let crowding = reason.clone().filter(|_| self.unwatched.is_some() || has_left_out);
         // While keys are open there may be no cut to go by, and the last finding stands until the next has come.
         let standing = shown.filter(|shown| shown.doubt == doubt).and_then(|shown| shown.cut.as_ref());

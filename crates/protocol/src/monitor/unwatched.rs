@@ -1,6 +1,7 @@
 //! Which keys a flood has left unwatched, so that a replica can still answer SAFE for the others.
 
-use super::{Keys, Monitor, Prover, Scope};
+use super::ledger::LedgerMonitor;
+use super::{Keys, Prover, Scope};
 use crate::{KeySet, SiteId};
 
 /// The keys that the sites left out at the last round, or that were not watched before an edit.
@@ -10,12 +11,6 @@ pub(crate) struct LeftOut {
     pub keys: Option<KeySet>,
     /// The site that is named for them.
     pub site: Option<SiteId>,
-}
-
-/// The prover of a rule that has keys.
-pub(crate) trait KeyProver: Prover {
-    fn left_out(&self) -> &LeftOut;
-    fn left_out_mut(&mut self) -> &mut LeftOut;
 }
 
 impl LeftOut {
@@ -41,21 +36,21 @@ impl Keys {
     }
 }
 
-impl<P: KeyProver + ?Sized> Monitor<P> {
+impl LedgerMonitor {
     /// Goes on from the keys that were not watched before an edit or a takeover, if those are known.
     pub fn keep_unwatched_keys(&mut self, keys: Option<KeySet>, site: Option<SiteId>) {
-        let left_out = self.prover.left_out_mut();
+        let left_out = &mut self.prover.left_out;
         *left_out = LeftOut { keys, site: site.or(left_out.site) };
     }
 
     /// The keys that are not watched, if they are known, apart from those that are too long.
     pub fn unwatched_keys(&self) -> Option<KeySet> {
-        Some(self.keys.and_unwatched(&[self.prover.left_out().keys.as_ref()?], &self.prover))
+        Some(self.keys.and_unwatched(&[self.prover.left_out.keys.as_ref()?], &self.prover))
     }
 
     /// Whether there may be any such key.
     pub fn may_have_unwatched_keys(&self) -> bool {
-        self.prover.left_out().keys != Some(KeySet::empty()) || self.keys.unwatched().next().is_some()
+        self.prover.left_out.keys != Some(KeySet::empty()) || self.keys.unwatched().next().is_some()
     }
 
     /// Whether all other keys are watched, and nothing else is in doubt. While the past is unknown, any key may have fired.
@@ -65,6 +60,6 @@ impl<P: KeyProver + ?Sized> Monitor<P> {
         is_whole
             && self.blindness.is_none()
             && self.past.cause().is_none()
-            && self.prover.left_out().keys.is_some()
+            && self.prover.left_out.keys.is_some()
     }
 }

@@ -72,11 +72,6 @@ impl<P: Prover + ?Sized> Monitor<P> {
         if is_new { cadence.first_patience_ms() } else { PATIENCE_MS }
     }
 
-    /// Whether some open key must be cut now.
-    pub fn has_due_keys(&self) -> bool {
-        self.cover.as_ref().is_some_and(|cover| self.keys.is_any_due_at(cover.tick))
-    }
-
     /// Why a key that has no status of its own is not SAFE, if the findings are whole.
     pub fn blind_spot(&self, scope: &Scope) -> Option<Reason> {
         let past = self.may_hide_past_alerts().then_some(Reason::UnknownPast);

@@ -5,7 +5,6 @@
 mod budget;
 mod estimate;
 mod funds;
-pub(crate) mod keyed;
 pub(crate) mod ledger;
 mod shares;
 mod token_bucket;

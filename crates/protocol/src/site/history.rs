@@ -9,7 +9,7 @@ use std::sync::Arc;
 use safezone_rules::{KeyLimits, Rule, RuleSet};
 
 use crate::cadence::{Cadence, MISSED_TICKS};
-use crate::message::keyed::Window;
+use crate::message::ledger::Window;
 use crate::message::{Ask, RuleIndex, Sample};
 use crate::timing::Schedule;
 use crate::{Caveat, Gaps, GroupSums, SealedTick, Tick, Uncounted};
@@ -26,7 +26,6 @@ const RECENT_GROUPS_TICKS: u64 = 45;
 /// A keyed rule's part of a sealed tick.
 #[derive(Clone, Debug)]
 pub(super) struct Snapshot {
-    pub tick: Tick,
     pub window: Window,
     pub table: Arc<GroupSums>,
 }
@@ -112,7 +111,6 @@ impl History {
     /// A keyed rule's groups at a tick. If they are not at hand it gives none, and says that they are no use.
     pub fn groups_at(&self, tick: Tick, index: RuleIndex, rule: &Rule) -> Snapshot {
         self.at(tick).and_then(|sealed| groups(sealed, index, rule)).unwrap_or_else(|| Snapshot {
-            tick,
             window: Window { gaps: Gaps::up_to(Caveat::Filling, tick), ..Window::default() },
             table: Arc::default(),
         })
@@ -153,7 +151,7 @@ pub(super) fn groups(sealed: &SealedTick, index: RuleIndex, rule: &Rule) -> Opti
         window.leave_unwatched(table.turned_away());
     }
     let is_filled = !gaps.has(&Caveat::Filling);
-    is_filled.then(|| Snapshot { tick: sealed.tick, window, table: Arc::clone(table) })
+    is_filled.then(|| Snapshot { window, table: Arc::clone(table) })
 }
 
 /// One rule's part of a sealed tick. Ticks sealed before the rule came have zeros, and say so.

@@ -7,7 +7,6 @@ mod constraint;
 mod context;
 mod forecast;
 mod history;
-mod keyed;
 mod ledger;
 mod links;
 mod lookup;
@@ -23,7 +22,6 @@ use std::sync::Arc;
 use safezone_rules::{GroupKey, Rule, RuleSet};
 
 use self::history::History;
-use self::keyed::KeyedRules;
 use self::ledger::{Ledgers, Urgency};
 use self::links::Links;
 use self::plan::SitePlan;
@@ -109,7 +107,6 @@ pub struct Site {
     plan: SitePlan,
     sources: Sources,
     history: History,
-    keyed: KeyedRules,
     ledgers: Ledgers,
     links: Links,
     /// Sums to send once their tick is sealed, and to whom if not to the leader.
@@ -162,7 +159,6 @@ impl Site {
             plan: SitePlan::none(boot.rules.clone(), Distance::set_by(&boot.rules)),
             sources: Sources::default(),
             history: History::default(),
-            keyed: KeyedRules::default(),
             ledgers: Ledgers::default(),
             links: Links::new(boot.incarnation),
             asks: BTreeMap::new(),
@@ -179,7 +175,6 @@ impl Site {
 
     /// Replaces the default bounds, which must be those of the coordinators. Call it before anything else.
     pub fn set_bounds(&mut self, bounds: Bounds) {
-        self.keyed.bounds = bounds;
         self.ledgers.bounds = bounds;
     }
 
@@ -194,7 +189,6 @@ impl Site {
         let mut served = self.plan.rules.rules().iter().filter(|rule| rule.can_use_sums_of(running));
         served.any(|rule| {
             schedules.iter().any(|schedule| schedule.seals_groups_at(rule, tick))
-                || self.keyed.is_asked_for(rule, tick)
                 || self.ledgers.is_asked_for(rule, tick)
         })
     }
@@ -202,10 +196,9 @@ impl Site {
     /// A tick has been sealed. Ticks come in order; some may be skipped after a long pause.
     pub fn handle_sealed(&mut self, now: Now, sealed: SealedTick) {
         let tick = sealed.tick;
-        let named = self.keyed.named_keys(&sealed, &self.plan.rules).chain(self.ledgers.named_keys(&sealed));
+        let named = self.ledgers.named_keys(&sealed);
         self.outputs.extend(named.map(|(rule, keys)| Output::Reserve(rule.fingerprint, keys)));
         self.history.push(sealed, self.plan.schedule);
-        self.keyed.handle_sealed(tick, &self.history, &self.plan.rules);
         self.ledgers.handle_sealed(tick, &self.history);
         let beat = self.plan.schedule.beat_at(tick);
         // Ticks that are replayed after a pause or a restart are history: only the latest beat matters.
@@ -248,13 +241,6 @@ impl Site {
             ToSite::Ack { .. } | ToSite::Clock(_) | ToSite::Lookup(_) => {}
             ToSite::ProbeLink(coordinator) => self.aside(coordinator),
             ToSite::Witness(epoch) => self.witness(epoch),
-            ToSite::Fetch(fetch) => {
-                for section in self.keyed.fetch(fetch) {
-                    let report =
-                        self.facts(Vec::new()).map(|it| Report { keyed: vec![(fetch.rule, section)], ..it });
-                    self.outputs.extend(report.map(|report| Output::Send(from, report)));
-                }
-            }
             ToSite::Order(order) if order.term < self.term => self.aside(from),
             ToSite::Order(order) if order.claimed => self.follow(now, from, &order),
             // A candidate needs to hear that it is not cut off, even from a site that cannot give it sums.
@@ -263,8 +249,6 @@ impl Site {
                 self.note_asks(now, &order, Some(from));
                 // A candidate's order can come late, by another link, after it has begun to lead.
                 if order.term > self.term {
-                    self.keyed.handle_candidate(from, &self.plan.rules, &order);
-                    self.keyed.advance(&self.history, &self.plan.rules);
                     self.ledgers.handle_candidate(from, &self.plan.rules, &order, now.tick());
                     self.ledgers.advance(&self.history);
                 }
@@ -303,7 +287,7 @@ impl Site {
             || (is_beat && Gaps::have_news(&self.gaps(), &self.reported_gaps))
             || self.has_become_whole()
             || self.raises_alarm(tick, beat);
-        let keyed = self.keyed.urgency().max(self.ledgers.urgency());
+        let keyed = self.ledgers.urgency();
         let news = news || keyed == Urgency::News;
         let is_asked =
             keyed == Urgency::Due || self.asks.keys().any(|&(asked, _, to)| asked <= tick && to.is_none());
@@ -341,7 +325,6 @@ impl Site {
             self.term = order.term;
             self.outputs.push_back(Output::SaveTerm(order.term));
             self.start_over(self.plan.rules.clone(), order.distance);
-            self.keyed.follow(order.leader);
             self.ledgers.follow(order.leader);
         }
         self.witness(order.stored);
@@ -364,14 +347,11 @@ impl Site {
                 if order.replaces_edition {
                     self.run_plan();
                 }
-                self.keyed.handle_order(None, &self.plan.rules, order);
                 self.ledgers.handle_order(None, &self.plan.rules, order);
             } else {
-                self.keyed.handle_overtaken(&self.plan.rules, order);
                 self.ledgers.handle_overtaken(&self.plan.rules, order);
             }
             self.ledgers.advance(&self.history);
-            self.keyed.advance(&self.history, &self.plan.rules);
             self.plan.adopt(order, self.history.latest().map_or(Tick(0), |sealed| sealed.tick));
             self.note_asks(now, order, None);
         }
@@ -383,8 +363,7 @@ impl Site {
         let confirms_edit = !is_probed && followed != (self.plan.rules.digest(), self.edition);
         self.answer(
             now,
-            (confirms_edit || self.keyed.urgency().max(self.ledgers.urgency()) > Urgency::Silent)
-                .then_some(Occasion::Due),
+            (confirms_edit || self.ledgers.urgency() > Urgency::Silent).then_some(Occasion::Due),
         );
     }
 
@@ -411,7 +390,6 @@ impl Site {
             let renumber = |((tick, rule, to), aim)| Some(((tick, places.of(rule)?, to), aim));
             self.asks = std::mem::take(&mut self.asks).into_iter().filter_map(renumber).collect();
             self.fit_heartbeat();
-            self.keyed.follow(order.leader);
             self.ledgers.follow(order.leader);
             if !order.replaces_edition {
                 self.outputs.push_back(Output::AllowAudits(self.plan.rules.clone()));
@@ -452,14 +430,12 @@ impl Site {
     fn answer(&mut self, now: Now, occasion: Option<Occasion>) {
         let Some(through) = self.history.latest().map(|sealed| sealed.tick) else { return };
         let askers = self.asks.keys().take_while(|ask| ask.0 <= through).map(|ask| ask.2);
-        let askers: BTreeSet<_> =
-            askers.chain(self.keyed.candidates().chain(self.ledgers.candidates()).map(Some)).collect();
+        let askers: BTreeSet<_> = askers.chain(self.ledgers.candidates().map(Some)).collect();
         for &candidate in askers.iter().flatten() {
             let asks = self.take_asks(through, Some(candidate));
             let samples = asks.into_iter().map(|ask| self.history.answer(ask, &self.plan.rules)).collect();
-            let keyed = self.keyed.take_reports(Some(candidate), false, 1);
             let ledgers = self.ledgers.take_reports(Some(candidate), true);
-            let report = self.facts(samples).map(|report| Report { keyed, ledgers, ..report });
+            let report = self.facts(samples).map(|report| Report { ledgers, ..report });
             self.outputs.extend(report.map(|report| Output::Send(candidate, report)));
         }
         if let Some(occasion) = occasion.or(askers.contains(&None).then_some(Occasion::Due)) {
@@ -494,7 +470,6 @@ impl Site {
         let renew_until = (occasion != Occasion::Probed).then_some(self.next_due);
         let samples = self.plan.take_samples(&self.history, &asks, renew_until, complete);
         let Some(mut report) = self.facts(samples) else { return };
-        report.keyed = self.keyed.take_reports(None, occasion == Occasion::Doubt, links.len());
         report.ledgers = self.ledgers.take_reports(None, complete);
         self.number += 1;
         self.reported_gaps.clone_from(&report.gaps);
@@ -530,7 +505,6 @@ impl Site {
             gaps: self.gaps(),
             uncounted: self.history.uncounted(&self.plan.rules),
             samples,
-            keyed: Vec::new(),
             ledgers: Vec::new(),
             standing: None,
         })

@@ -3,8 +3,10 @@
 use safezone_rules::GroupKey;
 
 use super::*;
-use crate::message::keyed::{Directives, KeyedOrder, Mode, Query};
+use crate::message::ledger::{Frame, Hashing, LedgerOrder, Request, StreamId, Terms};
 use crate::message::source::Patch;
+use crate::stream::Stream;
+use crate::wire::ledger::LeaderCodec;
 use crate::{GroupSums, Now};
 
 const FIELDS: &str = "fields = { customer.type = 'string', status.type = 'number' }";
@@ -13,27 +15,21 @@ const KEYED: &str = "value = 'mean(status >= 500)'\nabove = 0.1\nfor = '1m'\nby 
 const HEARTBEAT_TICKS: u64 = 90;
 const START: Tick = Tick(100 * HEARTBEAT_TICKS);
 
+const HASHING: Hashing = Hashing { secret: 0, bits: 26 };
+
+/// The leader's end of a stream in which it has asked for acme at a tick.
+fn query(tick: Tick, dims: usize) -> (Stream, LeaderCodec) {
+    let (mut stream, mut codec) = (Stream::default(), LeaderCodec::new(HASHING, dims));
+    stream.write(&codec.encode(&Request::Query { tick, buckets: vec![HASHING.bucket(HASHING.id(b"acme"))] }));
+    (stream, codec)
+}
+
 fn rules(rule: &str) -> Arc<RuleSet> {
     Arc::new(RuleSet::parse(&format!("{FIELDS}\n[[rule]]\nname = 'errors'\n{rule}")).unwrap())
 }
 
-/// An order of the coordinator that stands for the term with its own number, and holds updates up to `have`.
-pub(super) fn order(leader: u8, have: u64) -> Order {
-    let keyed = KeyedOrder {
-        session: leader.into(),
-        share: 1,
-        room: 10,
-        interval: 5,
-        every_round: false,
-        stance: None,
-        have,
-        resend: false,
-        from: Tick(0),
-        directives: Default::default(),
-        query: None,
-        allowance: None,
-        space: None,
-    };
+/// An order of the coordinator that stands for the term with its own number.
+pub(super) fn order(leader: u8) -> Order {
     Order {
         leader: CoordinatorId(leader),
         term: Term(leader.into()),
@@ -48,7 +44,6 @@ pub(super) fn order(leader: u8, have: u64) -> Order {
         since: 0,
         directives: Vec::new(),
         asks: Vec::new(),
-        keyed: vec![(0, keyed)],
         ledgers: Vec::new(),
         probe: false,
         repair: None,
@@ -130,19 +125,20 @@ impl Rig {
 
     /// The leader asks for the sums of a rule, which may be an edited one, at a tick.
     fn ask(&mut self, rule: &str, tick: Tick) {
-        let (rules, mut order) = (rules(rule), order(1, 0));
+        let (rules, mut order) = (rules(rule), order(1));
         (order.rules_digest, order.rules) = (rules.digest(), Some(Patch::whole(&rules).into()));
         if rules.rules()[0].is_keyed() {
-            let (keyed, names) = (&mut order.keyed[0].1, vec![GroupKey::new(["acme"])]);
-            (keyed.interval, keyed.from) = (HEARTBEAT_TICKS, START);
-            keyed.directives = Arc::new(Directives {
-                since: 0,
-                version: 1,
-                serials: vec![0],
-                modes: vec![Mode::Default],
-                names,
-            });
-            keyed.query = Some(Arc::new(Query { id: 1, tick, delay: 0, serials: vec![0], depths: vec![1] }));
+            let (share, interval) = (Default::default(), HEARTBEAT_TICKS);
+            let section = LedgerOrder {
+                stream: StreamId { session: 1, attempt: tick.0 },
+                terms: Terms { hashing: HASHING, share, interval, from: START, pushes_all: false },
+                every_round: false,
+                unnamed_debt: 0,
+                credit: 10,
+                window: 1 << 20,
+                chunk: query(tick, rules.rules()[0].condition.dims()).0.chunk(1_000, 1_000, false),
+            };
+            order.ledgers.push((0, section));
         } else {
             order.asks.push(Ask { tick, rule: 0, aim: None });
         }
@@ -152,13 +148,19 @@ impl Rig {
 
     /// The requests at the tick that was asked for, or why the answer is no use. `None` if there is no answer yet.
     fn answer(&self, tick: Tick) -> Option<Result<i128, Caveat>> {
+        let dims = self.site.plan.rules.rules()[0].condition.dims();
+        let (mut stream, mut codec) = query(tick, dims);
         self.site.outputs.iter().find_map(|output| {
             let Output::Send(_, report) = output else { return None };
-            let plain = report.samples.iter().find(|sample| sample.tick == tick);
-            let keyed = report.keyed.iter().find_map(|(_, keyed)| keyed.answer.as_ref());
-            let (caveat, sums) = (plain.map(|sample| (sample.gaps.flaw(), &sample.sums)))
-                .or(keyed.map(|answer| (answer.windows[0].gaps.flaw(), &answer.sums)))?;
-            Some(caveat.cloned().map_or_else(|| Ok(sums[0]), Err))
+            if let Some(sample) = report.samples.iter().find(|sample| sample.tick == tick) {
+                return Some(sample.gaps.flaw().cloned().map_or_else(|| Ok(sample.sums[0]), Err));
+            }
+            stream.take(&report.ledgers.first()?.1.chunk).unwrap();
+            let mut frames = std::iter::from_fn(|| Some(codec.decode(&stream.read().unwrap()?).unwrap()));
+            let answer =
+                frames.find_map(|frame| if let Frame::Answer(it) = frame { Some(it) } else { None })?;
+            let requests = answer.rows[0].iter(dims).map(|(_, sums)| sums[0]).sum();
+            Some(answer.window.gaps.flaw().cloned().map_or(Ok(requests), Err))
         })
     }
 }

@@ -6,7 +6,6 @@ use std::collections::BTreeMap;
 
 use super::MAX_LEAD_MS;
 use crate::message::Report;
-use crate::message::keyed::KeyedReport;
 use crate::store::Stored;
 use crate::{Epoch, Now, SiteId, Term, Tick};
 
@@ -42,19 +41,11 @@ impl Screen {
         // A loss of input is dated by the start of the process that shows it, so that may not lie in the future.
         let latest_start = Tick::at(now.unix_ms + 2 * MAX_LEAD_MS.unsigned_abs()).max(report.through + 1);
         report.process.boot_tick <= latest_start
-            && report.keyed.iter().all(|(_, section)| Self::is_well_formed_section(section, report.through))
             && report.samples.iter().flat_map(|it| &it.promise).all(|it| it.floors.len() <= MAX_FLOORS)
             && report.gaps.is_sorted_by(|a, b| a.0 < b.0)
             && report.gaps.iter().all(|(_, gaps)| gaps.fits())
             && report.samples.iter().all(|sample| sample.gaps.fits())
             && report.uncounted.no_keys.is_sorted_by(|a, b| a.0 < b.0)
-    }
-
-    /// The same for a keyed rule's section, from a site that has sealed the tick `through`.
-    pub fn is_well_formed_section(section: &KeyedReport, through: Tick) -> bool {
-        // An update's ticks count from the update before it, or from 0, so they never reach past the last sealed tick.
-        section.updates.iter().all(|update| update.ticks <= through.0)
-            && section.windows().all(|window| window.gaps.fits())
     }
 
     /// Whether this process has had any report of a site.

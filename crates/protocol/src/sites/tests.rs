@@ -80,7 +80,6 @@ impl Coordinator {
             position,
             input: InputHealth::default(),
             samples: Vec::new(),
-            keyed: Vec::new(),
             ledgers: Vec::new(),
             standing: Some(Standing { number, complete: true, wants_ack: false, version: 1, next_due }),
         }

@@ -28,7 +28,7 @@ pub enum Fault {
     StoreRollback,
     /// The store comes back empty, and every coordinator restarts, so that only the sites and the clock remember.
     StoreWiped,
-    /// The site that sees the crossing has more keys across the limit than the leader can cut in time.
+    /// The site that sees the crossing has more keys across the limit than it has credit for.
     Flood,
     /// As many keys are across at each site alone, but not over both. They never fire, and floors never prove that.
     Junk,

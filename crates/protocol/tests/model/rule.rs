@@ -13,7 +13,7 @@ use safezone_rules::{GroupKey, RuleSet};
 use crate::fault::Fault;
 use crate::world::{LEASE_MS, SITES};
 
-/// At one key to a query, these take longer to cut than the rule's deadline.
+/// Far more than a site of a cramped rule has credit for.
 const FLOOD_KEYS: usize = 80;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -75,7 +75,7 @@ impl Rule {
             rows.remove(0);
         }
         if faults.contains(&Fault::Junk) || (host == 0 && faults.contains(&Fault::Flood)) {
-            // These are further across than acme, so the leader asks for them first.
+            // These are further across than acme, so they get the credit.
             let sums = if host == 0 { vec![9_000_000, 1, 0] } else { vec![1, 9_000_000, 0] };
             rows.extend((0..FLOOD_KEYS).map(|nth| (format!("flood-{nth:02}"), sums.clone())));
         }
@@ -100,8 +100,7 @@ impl Rule {
 
     pub fn set_up(self, coordinator: &mut Coordinator) {
         if self == Self::Cramped {
-            // A key takes its number and three sums at each site.
-            coordinator.set_bounds(Bounds { sums: 4 * SITES, ..Bounds::default() });
+            coordinator.set_bounds(Bounds { statements: SITES, ..Bounds::default() });
             coordinator.set_adviser(Arc::new(NoAdvice));
         }
     }

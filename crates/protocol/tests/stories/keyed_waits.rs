@@ -125,7 +125,7 @@ fn a_key_whose_wait_lapses_while_the_leader_is_fetching_is_not_safe() {
     stage.run_to(17.0);
     assert!(stage.is_pending("acme"));
     stage.bulk_delay_ms = 700;
-    (0..25_000).for_each(|key| stage.set(1, &junk(key, 2), [1_000, 0]));
+    (0..25_000).for_each(|key| stage.set(1, &junk(key, 2), [2, 1]));
     stage.run_to(21.5);
     assert_fires_before_it_is_safe(&mut stage, "acme");
 }

@@ -83,11 +83,9 @@ fn a_page_stays_open_whenever_the_leader_is_lost_around_the_switch() {
             stage.run((18 + wait_s) * 1000 - lead_ms + offset_ms);
             stage.dead = Some(0);
             stage.run(60_000);
-            assert_eq!(
-                open_pages(&stage),
-                ["other", "cove other", "cove"],
-                "{wait_s} s, {lead_ms} - {offset_ms} ms"
-            );
+            // A new leader may open the one page and end the other in a single step.
+            let pages = Vec::from_iter(open_pages(&stage).into_iter().filter(|open| open != "cove other"));
+            assert_eq!(pages, ["other", "cove"], "{wait_s} s, {lead_ms} - {offset_ms} ms");
         }
     }
 }

@@ -5,9 +5,6 @@ use safezone_protocol::Bounds;
 use crate::floods::{ERRORS, acme_fires_in_time, junk, settled};
 use crate::stage::Stage;
 
-/// What a link carries in one message.
-const MAX_MESSAGE_BYTES: usize = 16 << 20;
-
 /// So many more keyed rules with this value.
 fn other_rules(count: usize, value: &str) -> String {
     let rule = |nth| {
@@ -16,18 +13,17 @@ fn other_rules(count: usize, value: &str) -> String {
     (0..count).map(rule).collect()
 }
 
-/// The keys' alerts come from the store, so no site's quota pays for their names.
 #[test]
-fn an_order_does_not_name_more_firing_keys_than_fit() {
+fn an_order_for_many_long_keys_that_fire_is_short() {
     let mut stage = Stage::keyed(1, &format!("{ERRORS}max_key_bytes = 1024"));
     stage.store_firing((0..18_000).map(|nth| junk(nth, 1_000)));
     stage.run(6_000);
-    assert!((1 << 20..MAX_MESSAGE_BYTES).contains(&stage.longest_order), "{} bytes", stage.longest_order);
+    assert!(stage.longest_order < 18_000 * 3, "{} bytes", stage.longest_order);
     assert!(acme_fires_in_time(&mut stage, 1));
 }
 
 #[test]
-fn idle_rules_leave_the_room_for_names_to_one_that_has_a_storm() {
+fn idle_rules_do_not_hold_up_one_that_has_a_storm() {
     let mut stage = settled(&other_rules(49, "count()"), Bounds::default());
     (0..1_000).for_each(|nth| stage.set(1, &junk(nth, 240), [200, 100]));
     assert_eq!(stage.run(3_000).matches("\"} FIRING").count(), 1_000);

@@ -2,16 +2,17 @@
 
 use safezone_protocol::{Bounds, KeySet};
 
-use crate::floods::{ERRORS, are_vouched_for, junk, settled};
+use crate::floods::{ERRORS, are_vouched_for, junk, settled, with_little_credit};
 use crate::stage::Stage;
 use crate::tell::changes;
 
 const OLD_KEYS: usize = 30;
 
-/// The sites have had some healthy customers for a while, and are then each sent more failing keys than the leader takes.
+/// The sites have had some healthy customers for a while, and are then each sent more failing keys than they have credit for.
 fn flooded(coordinators: u8, sites: &[usize]) -> Stage {
-    let mut stage = Stage::keyed(coordinators, &format!("{ERRORS}max_groups = 10"));
-    // Their names come after the flood's, and the site is too small to be asked to lend.
+    let mut stage = Stage::keyed(coordinators, ERRORS);
+    stage.set_bounds(with_little_credit());
+    // Their names come after the flood's.
     (0..OLD_KEYS).for_each(|nth| stage.set(2, &format!("zz-{nth}"), [1, 0]));
     stage.run(15_000);
     for &site in sites {
@@ -47,8 +48,8 @@ fn a_new_leader_finds_room_for_old_keys_whichever_site_it_hears_first() {
 }
 
 #[test]
-fn the_doubt_ends_with_the_flood_although_the_leader_refused_more_keys_than_it_has_hashes_for() {
-    let mut stage = settled("max_groups = 40000", Bounds { key_numbers: 300, ..Bounds::default() });
+fn the_doubt_ends_with_the_flood_although_a_site_had_no_credit_for_34_000_keys() {
+    let mut stage = settled("max_groups = 40000", Bounds { statements: 300, ..Bounds::default() });
     (0..34_000).for_each(|nth| stage.set(2, &junk(nth, 0), [1, 1]));
     assert!(changes(&stage.run(4_500)).iter().any(|change| change.contains("TooManyGroups")));
     stage.customers[2].retain(|name, _| !name.starts_with('z'));
@@ -56,20 +57,8 @@ fn the_doubt_ends_with_the_flood_although_the_leader_refused_more_keys_than_it_h
 }
 
 #[test]
-fn one_sites_old_keys_leave_room_in_each_query_for_a_new_key_of_another() {
-    let mut stage = Stage::keyed(1, ERRORS).with_room_for(16).without_policy();
-    (0..16).for_each(|nth| stage.set(2, &format!("zz-{nth}"), [1, 0]));
-    stage.run(15_000);
-    (0..16).for_each(|nth| stage.set(2, &format!("zz-{nth}"), [200, 100]));
-    stage.set(1, "dune", [200, 100]);
-    let told = stage.run(3_000);
-    let place = |key: &str| told.find(&format!("{key}\"}} FIRING")).unwrap();
-    assert!((0..16).any(|nth| place(&format!("zz-{nth}")) > place("dune")));
-}
-
-#[test]
 fn an_old_key_is_not_in_doubt_although_all_sites_together_leave_more_keys_unwatched_than_one_can_list() {
-    let mut stage = settled("max_groups = 40000", Bounds { key_numbers: 300, ..Bounds::default() });
+    let mut stage = settled("max_groups = 40000", Bounds { statements: 300, ..Bounds::default() });
     (0..36_000).for_each(|nth| stage.set(nth % 3, &junk(nth, 0), [1, 1]));
     stage.run(4_500);
     assert_eq!(are_vouched_for(&mut stage, ["acme", &junk(9_999, 0)]), [true, false]);
@@ -77,7 +66,8 @@ fn an_old_key_is_not_in_doubt_although_all_sites_together_leave_more_keys_unwatc
 
 #[test]
 fn old_keys_fire_in_time_although_a_flood_came_calm_and_its_newest_keys_fail_first() {
-    let mut stage = Stage::keyed(1, &format!("{ERRORS}max_groups = 10"));
+    let mut stage = Stage::keyed(1, ERRORS);
+    stage.set_bounds(with_little_credit());
     (0..OLD_KEYS).for_each(|nth| stage.set(2, &format!("zz-{nth}"), [1, 0]));
     stage.run(15_000);
     for (wave, sums) in [(0, [1, 0]), (1, [1, 0]), (2, [2, 1]), (1, [2, 1]), (0, [2, 1])] {
@@ -110,7 +100,8 @@ fn an_old_key_is_not_in_doubt_although_one_site_turns_away_60_000_keys() {
 #[test]
 fn a_key_that_fires_and_loses_its_room_to_an_older_one_does_not_resolve() {
     for (wait, step_ms) in [("", 3_000), ("for = '2s'", 6_000), ("for = '10s'", 30_000)] {
-        let mut stage = Stage::keyed(3, &format!("{ERRORS}max_groups = 10\n{wait}"));
+        let mut stage = Stage::keyed(3, &format!("{ERRORS}{wait}"));
+        stage.set_bounds(with_little_credit());
         stage.run(15_000);
         let failing = [200, 100];
         for (wave, sums) in [(0, [1, 0]), (1, [1, 0]), (2, failing), (1, failing), (0, failing)] {

@@ -1,7 +1,5 @@
 //! A site restarts while the leader is fetching something large from it.
 
-use safezone_protocol::message::keyed::{Part, Piece};
-
 use crate::floods::{ERRORS, junk};
 use crate::stage::{KEYED_CONFIG, Stage};
 
@@ -24,20 +22,6 @@ fn a_site_that_restarts_while_its_answer_is_fetched_does_not_hold_up_the_rule() 
         stage.run(1_000);
         assert_eq!(stage.answer_for("acme"), Some("SAFE"), "after a restart at {restart_ms} ms");
     }
-}
-
-/// A fetch that was meant for a site's last process reaches the next, whose numbers are lower.
-#[test]
-fn a_site_does_not_owe_an_update_that_it_says_it_does_not_have() {
-    let mut stage = Stage::keyed(1, ERRORS);
-    stage.forgery = Some(|report| {
-        let gone = Piece { part: Part::Update(57), length: 0, offset: 0, bytes: Vec::new() };
-        report.keyed.iter_mut().for_each(|(_, section)| section.pieces.push(gone.clone()));
-    });
-    stage.run(5_000);
-    stage.forgery = None;
-    let story = stage.run(10_000);
-    assert!(!story.contains("probe") && !stage.was_uncertain_since(5.0), "{story}");
 }
 
 /// A replica serves under a lease only once the store has the lease's epoch. See journal/bug-no-rules-no-lease.md.

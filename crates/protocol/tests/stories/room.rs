@@ -15,9 +15,10 @@ fn assert_never_safe(stage: &mut Stage, customer: &str, duration_ms: u64) {
     }
 }
 
-/// A rule whose queries have room for 20 rows, after one failed request for each of so many made-up hosts.
+/// A rule with little credit, after one failed request for each of so many made-up hosts.
 fn with_junk(hosts: usize, options: &str) -> Stage {
-    let mut stage = Stage::keyed(1, &format!("{ERRORS}min_records = 100\n{options}")).with_room_for(20);
+    let mut stage = Stage::keyed(1, &format!("{ERRORS}min_records = 100\n{options}"));
+    stage.set_bounds(crate::floods::with_little_credit());
     stage.run(15_000);
     (0..hosts).for_each(|host| stage.set(0, &format!("junk-{host}"), [1, 1]));
     stage
@@ -26,32 +27,13 @@ fn with_junk(hosts: usize, options: &str) -> Stage {
 #[test]
 fn a_customer_fires_in_time_although_made_up_hosts_have_taken_the_room() {
     for (wait, deadline_ms) in [("0s", 3_000), ("1m", 80_000)] {
-        let mut stage = with_junk(22, &format!("for = '{wait}'"));
+        let mut stage = with_junk(220, &format!("for = '{wait}'"));
         stage.run(deadline_ms * 2);
         stage.set(1, "acme", FAILING);
         stage.run(deadline_ms);
         assert_eq!(stage.answer_for("acme"), Some("FIRING"), "with for = {wait}");
         assert_never_safe(&mut stage, "acme", 20_000);
     }
-}
-
-/// A query takes 100 ms here, so these keys cannot all be cut within the deadline. The policy would have the sites push
-/// every key, and they would then say for themselves that they lack room.
-#[test]
-fn a_key_that_is_given_up_is_not_safe_and_holds_up_no_other() {
-    let mut stage = Stage::keyed(1, ERRORS).with_room_for(20).without_policy();
-    stage.run(15_000);
-    let customers = Vec::from_iter((0..1_000).map(|nth| format!("failing-{nth}")));
-    customers.iter().for_each(|customer| stage.set(0, customer, FAILING));
-    stage.run(3_000);
-    let mut has_given_up = false;
-    for _ in 0..100 {
-        let answers = Vec::from_iter(customers.iter().map(|customer| stage.answer_for(customer)));
-        assert!(!answers.contains(&Some("SAFE")));
-        has_given_up |= answers.contains(&Some("UNCERTAIN")) && answers.contains(&Some("FIRING"));
-        stage.run(100);
-    }
-    assert!(has_given_up);
 }
 
 /// It crosses just after the beat at 16.6 s. The next leaves it open, and its query waits in vain for site 2.
@@ -78,10 +60,9 @@ fn a_key_that_a_site_has_no_room_for_is_not_safe_when_another_fires() {
     );
 }
 
-/// By the time that these keys are due, each is wanted at several ticks, and they no longer fit into one query.
 #[test]
 fn a_storm_after_many_small_incidents_pages_every_customer_in_time() {
-    let mut stage = Stage::keyed(1, &format!("{ERRORS}for = '1m'")).with_room_for(700);
+    let mut stage = Stage::keyed(1, &format!("{ERRORS}for = '1m'"));
     let customers = Vec::from_iter((0..600).map(|nth| format!("customer-{nth}")));
     for (site, customer) in (0..3).flat_map(|site| customers.iter().map(move |it| (site, it))) {
         stage.set(site, customer, [1_000, 0]);
@@ -99,9 +80,8 @@ fn a_storm_after_many_small_incidents_pages_every_customer_in_time() {
     assert_eq!(customers.iter().filter(|it| stage.answer_for(it) != Some("FIRING")).count(), 0);
 }
 
-/// Each of their findings was partial, and the whole cuts that replace those do not fit into one query.
 #[test]
-fn more_alerts_than_fit_into_a_query_are_all_decided_when_a_site_returns() {
+fn many_alerts_are_all_decided_when_a_site_returns() {
     let mut stage = with_junk(0, "");
     let customers = Vec::from_iter((0..50).map(|nth| format!("failing-{nth}")));
     customers.iter().for_each(|customer| stage.set(0, customer, FAILING));
@@ -132,11 +112,9 @@ fn a_key_that_has_found_room_is_not_safe_until_its_wait_is_decided() {
     }
 }
 
-/// See journal/bug-storm-at-a-takeover-overfills-a-query.md.
 #[test]
-#[should_panic(expected = "keys that fit were in doubt")]
-fn keys_that_fit_into_a_query_and_cross_at_a_takeover_are_never_in_doubt() {
-    let mut stage = Stage::keyed(3, &format!("{ERRORS}for = '5s'")).with_room_for(20).without_policy();
+fn keys_that_cross_at_a_takeover_are_never_in_doubt() {
+    let mut stage = Stage::keyed(3, &format!("{ERRORS}for = '5s'")).without_policy();
     stage.run(15_000);
     (0..18).for_each(|nth| stage.set(2, &format!("failing-{nth}"), [200, 100]));
     stage.dead = Some(0);

@@ -337,13 +337,6 @@ impl Stage {
         self.sites.iter_mut().for_each(|site| site.set_bounds(bounds));
     }
 
-    /// Leaves room for so many keys to be pushed, and so many rows in a query. Call it before the first step.
-    pub fn with_room_for(mut self, rows: usize) -> Self {
-        // A row is a key's number and its two sums, at each of the three sites.
-        self.set_bounds(Bounds { sums: rows * 3 * 3, ..Bounds::default() });
-        self
-    }
-
     /// Has the store say that these customers fire. Call it before the first step.
     pub fn store_firing(&mut self, customers: impl Iterator<Item = String>) {
         let state = AlertState {

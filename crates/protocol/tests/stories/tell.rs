@@ -2,11 +2,8 @@
 
 use std::ops::RangeInclusive;
 
-use safezone_protocol::message::keyed::{KeyedOrder, KeyedReport, Mode, Stance};
 use safezone_protocol::message::{Directive, Report, ToSite};
 use safezone_protocol::{Change, Status, Tick};
-
-use safezone_rules::GroupKey;
 
 use crate::stage::START_MS;
 
@@ -31,13 +28,7 @@ pub fn report(report: &Report, of_streams: Vec<String>) -> String {
     });
     let ack =
         report.standing.as_ref().filter(|standing| standing.wants_ack).map(|_| "please confirm".to_owned());
-    sentence(
-        samples
-            .chain(report.keyed.iter().flat_map(|(_, keyed)| keyed_report(keyed)))
-            .chain(of_streams)
-            .chain(ack),
-        "heartbeat",
-    )
+    sentence(samples.chain(of_streams).chain(ack), "heartbeat")
 }
 
 pub fn to_site(message: &ToSite, of_streams: Vec<String>) -> String {
@@ -46,7 +37,6 @@ pub fn to_site(message: &ToSite, of_streams: Vec<String>) -> String {
         ToSite::ProbeLink(coordinator) => return format!("test your link to c{coordinator}"),
         ToSite::Witness(_) => return "save the epoch".to_owned(),
         ToSite::Lookup(_) => return "look up".to_owned(),
-        ToSite::Fetch(fetch) => return format!("fetch {} bytes", fetch.end - fetch.start),
         _ => return "confirmed".to_owned(),
     };
     let directives = order.directives.iter().map(|(_, directive)| match directive {
@@ -54,51 +44,8 @@ pub fn to_site(message: &ToSite, of_streams: Vec<String>) -> String {
         Directive::Floors(..) => "new reference".to_owned(),
     });
     let asks = order.asks.iter().map(|ask| format!("send sums at {}", time(ask.tick)));
-    let asks = asks.chain(order.keyed.iter().flat_map(|(_, keyed)| keyed_order(keyed))).chain(of_streams);
+    let asks = asks.chain(of_streams);
     sentence(order.probe.then(|| "probe".to_owned()).into_iter().chain(directives).chain(asks), "order")
-}
-
-fn names(keys: &[GroupKey]) -> String {
-    keys.iter().flat_map(GroupKey::values).collect::<Vec<_>>().join(" and ")
-}
-
-fn keyed_report(report: &KeyedReport) -> Vec<String> {
-    let mut words = Vec::new();
-    for update in &report.updates {
-        words.extend(update.start.map(|_| format!("new stream at {}", time(Tick(update.ticks)))));
-        words.extend((!update.names.is_empty()).then(|| format!("names {}", names(&update.names))));
-        words.extend((!update.floors.is_empty()).then(|| format!("floors {:?}", update.floors)));
-        words.extend((!update.moved.is_empty()).then(|| format!("sums move by {:?}", update.differences)));
-        words.extend((!update.has_news()).then(|| "no change".to_owned()));
-    }
-    words.extend(report.answer.iter().map(|answer| format!("answers {:?}", answer.sums)));
-    words.extend(report.pieces.iter().map(|piece| match piece.bytes.len() {
-        0 => format!("announces {} bytes", piece.length),
-        bytes => format!("a piece of {bytes} bytes"),
-    }));
-    words
-}
-
-fn keyed_order(order: &KeyedOrder) -> Vec<String> {
-    let directives = &order.directives;
-    let mut words =
-        Vec::from_iter((order.have == 0).then(|| format!("start a stream at {}", time(order.from))));
-    words.extend((order.stance == Some(Stance::Lend)).then(|| "lend".to_owned()));
-    words.extend((!directives.names.is_empty()).then(|| format!("names {}", names(&directives.names))));
-    let mode = |mode: &Mode| match mode {
-        Mode::Push => "push",
-        Mode::Floor(..) => "keep a floor for",
-        Mode::Default => "stop pushing",
-    };
-    words.extend(
-        directives
-            .modes
-            .iter()
-            .zip(&directives.serials)
-            .map(|(it, serial)| format!("{} #{serial}", mode(it))),
-    );
-    words.extend(order.query.iter().map(|query| format!("send {:?} at {}", query.serials, time(query.tick))));
-    words
 }
 
 pub fn change(change: &Change) -> String {

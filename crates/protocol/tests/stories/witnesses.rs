@@ -9,7 +9,7 @@ use crate::tell::changes;
 /// Each site has successes from 50 customers. It pushes them all if they are `few_keys` or fewer.
 fn settled(few_keys: usize) -> Stage {
     let mut stage = Stage::keyed(1, "value = 'sum(status < 500)'\nbelow = 1\n");
-    stage.set_bounds(Bounds { few_keys, ledger: true, ..Bounds::default() });
+    stage.set_bounds(Bounds { few_keys, ..Bounds::default() });
     stage.customers.iter_mut().for_each(|customers| customers.clear());
     set_all(&mut stage, 1_000);
     stage.run(30_000);

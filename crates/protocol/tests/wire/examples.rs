@@ -39,7 +39,6 @@ pub fn pushed(nth: u64, sums: Vec<i128>) -> Report {
         gaps: Vec::new(),
         input: InputHealth { rejected: 11, late: 22, unreadable: 33, ..InputHealth::default() },
         samples: vec![Sample { rule: 0, tick, span, sums, gaps: Default::default(), promise: None }],
-        keyed: Vec::new(),
         ledgers: Vec::new(),
         standing: Some(Standing {
             number: nth + 1,
@@ -127,7 +126,6 @@ pub fn ask(nth: u64, distance: Distance) -> Order {
         since: 2 + nth,
         directives: Vec::new(),
         asks: vec![Ask { tick: START + 15 * nth, rule: 1, aim: None }],
-        keyed: Vec::new(),
         ledgers: Vec::new(),
         probe: false,
         repair: None,

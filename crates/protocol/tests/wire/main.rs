@@ -37,11 +37,8 @@ fn conversations() -> Vec<(&'static str, Vec<Vec<u8>>)> {
         ("to a site", send(examples::to_site())),
         ("between coordinators", send(examples::between_peers())),
         ("a keyed rule, from a site", send([keyed_examples::report()])),
-        ("a keyed rule, to a site", send(keyed_examples::orders(Some(4_200)))),
-        ("unwatched keys, from a site", send([keyed_examples::flooded_report()])),
+        ("a keyed rule, to a site", send(keyed_examples::orders())),
         ("unwatched keys, between coordinators", send([1..4, 2..5].map(examples::flooded_view))),
-        ("pieces, from a site", send(keyed_examples::pieces())),
-        ("pieces, to a site", send([keyed_examples::fetch()])),
         ("lookups, to a site", send(lookup_examples::to_site())),
         ("lookups, from a site", send(lookup_examples::from_site())),
         ("lookups, between coordinators", send(lookup_examples::between_peers())),
@@ -53,8 +50,6 @@ fn conversations() -> Vec<(&'static str, Vec<Vec<u8>>)> {
         ("an edition, to a site", send([examples::order_with_an_edition()])),
         ("a store that is behind", send([examples::heartbeat_with(Reason::StoreBehind(SiteId(3)))])),
         ("a relayed sign of life", send([relayed])),
-        ("a leader that is short of room", send([keyed_examples::order_when_short_of_room()])),
-        ("the ages of keys", send([keyed_examples::report_with_ages()])),
     ]
 }
 
@@ -80,7 +75,7 @@ fn fields_that_a_later_release_appends_are_skipped_and_spoil_no_later_message() 
         }
     }
     check([examples::from_site(), vec![keyed_examples::report()], examples::from_site()].concat());
-    check([examples::to_site(), keyed_examples::orders(Some(4_200)).into()].concat());
+    check([examples::to_site(), keyed_examples::orders().into()].concat());
     check(examples::between_peers());
 }
 
@@ -148,22 +143,6 @@ fn a_relay_that_is_too_long_for_its_link_is_left_out_and_spoils_no_later_message
 }
 
 #[test]
-fn the_keyed_lists_of_one_report_cannot_claim_much_memory_together() {
-    use safezone_protocol::message::keyed::{KeyedReport, Update};
-
-    // Each list takes 16 MiB, and 128 KiB on the wire.
-    let update = std::sync::Arc::new(Update { differences: vec![0; 1 << 20], ..Update::default() });
-    let decode = |sections: usize, updates: usize| {
-        let section = KeyedReport { updates: vec![update.clone(); updates], ..KeyedReport::default() };
-        let mut bytes = Vec::new();
-        Codec::default()
-            .encode(&Report { keyed: vec![(0, section); sections], ..pushed(0, vec![]) }, &mut bytes);
-        Codec::<Report>::default().decode(&bytes).is_ok()
-    };
-    assert_eq!([decode(1, 2), decode(1, 4), decode(4, 1)], [true, false, false]);
-}
-
-#[test]
 fn more_sums_and_rules_than_a_link_remembers_still_arrive() {
     let report = |nth: u64| {
         let mut report = pushed(nth, (0..70_000).map(|sum| sum * i128::from(nth)).collect());
@@ -208,7 +187,7 @@ proptest! {
         read_damaged::<FromSite>(examples::from_site(), at, flip);
         read_damaged::<ToSite>(examples::to_site(), at, flip);
         read_damaged::<FromSite>(vec![keyed_examples::report()], at, flip);
-        read_damaged::<ToSite>(keyed_examples::orders(Some(4_200)).into(), at, flip);
+        read_damaged::<ToSite>(keyed_examples::orders().into(), at, flip);
         read_damaged::<PeerMessage>(examples::between_peers(), at, flip);
         read_damaged::<PeerMessage>(lookup_examples::between_peers(), at, flip);
     }

@@ -230,7 +230,6 @@ async fn flood(address: String, falsify: fn(&mut Report)) {
                 input: InputHealth::default(),
                 samples: Vec::new(),
                 standing: None,
-                keyed: Vec::new(),
                 ledgers: Vec::new(),
             };
             falsify(&mut report);

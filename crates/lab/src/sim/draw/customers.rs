@@ -89,12 +89,13 @@ pub fn declare_fields(config: &mut Config) {
 
 /// Bounds under which the leader has room for a few keys of each rule, and a report for a few long ones.
 pub fn bounds(dice: &mut Dice, plan: &Plan) -> Bounds {
-    let dims = plan.rules.rules().iter().map(|rule| rule.condition.dims()).max().unwrap_or(1);
-    let keys = plan.traffic.sites() * dice.pick(&[2, 4, 8, 32, 200]);
+    let each = dice.pick(&[2, 4, 8, 32, 200]);
+    let keys = plan.traffic.sites() * each;
     Bounds {
-        sums: keys * (dims + 1),
-        key_numbers: keys * dice.pick(&[2, 100]),
-        few_keys: keys / plan.traffic.sites() / 4,
+        // With so few buckets, most keys share one.
+        bucket_bits: if matches!(each, 4 | 32) { 3 } else { Bounds::default().bucket_bits },
+        statements: keys * dice.pick(&[2, 100]),
+        few_keys: each / 4,
         report_bytes: 2048,
         ..Bounds::default()
     }

@@ -5,7 +5,8 @@ use std::collections::BTreeMap;
 use safezone_rules::Rule;
 
 use super::finding_on;
-use crate::monitor::{Calm, KeyProver, Monitor, Scope};
+use crate::monitor::ledger::LedgerMonitor;
+use crate::monitor::{Calm, Scope};
 use crate::status::Verdict;
 use crate::{AlertId, Crowding, Group, KeySet, ScopeStatus, SiteId, Status};
 
@@ -46,11 +47,10 @@ impl Scopes {
     }
 
     /// Looks at every scope again. The lists of unwatched keys are long, and change only if a monitor `has_judged`.
-    pub fn refresh(&mut self, parts: &[(&Monitor<dyn KeyProver>, &Scope)], has_judged: bool) {
+    pub fn refresh(&mut self, parts: &[(&LedgerMonitor, &Scope)], has_judged: bool) {
         if !self.shown.keys().eq(parts.iter().map(|(monitor, _)| monitor.names().labels())) {
-            let stays = |(monitor, _): &(&Monitor<dyn KeyProver>, _)| {
-                self.shown.remove_entry(monitor.names().labels())
-            };
+            let stays =
+                |(monitor, _): &(&LedgerMonitor, _)| self.shown.remove_entry(monitor.names().labels());
             (self.shown, self.is_outdated) = (parts.iter().filter_map(stays).collect(), true);
         }
         for (monitor, scope) in parts {
@@ -72,9 +72,9 @@ impl Scopes {
     }
 
     /// The statuses for a change of the rule itself.
-    pub fn state(&mut self, parts: &[(&Monitor<dyn KeyProver>, &Scope)]) -> Vec<ScopeStatus> {
+    pub fn state(&mut self, parts: &[(&LedgerMonitor, &Scope)]) -> Vec<ScopeStatus> {
         (self.calm_changes, self.is_outdated) = (0, false);
-        let state = |(monitor, scope): &(&Monitor<dyn KeyProver>, &Scope)| {
+        let state = |(monitor, scope): &(&LedgerMonitor, &Scope)| {
             let (labels, Shown { calm, unwatched }) = self.shown.get_key_value(monitor.names().labels())?;
             let crowding = calm.crowding.clone().zip(unwatched.as_ref());
             Some(ScopeStatus {

@@ -1,15 +1,16 @@
-//! What the leader and a site say about a keyed rule that is proved from a ledger. docs/internals/ledger.md explains it.
+//! What the leader and a site say about a keyed rule. docs/internals/ledger.md explains it.
 //!
 //! They share one [`Stream`](crate::stream::Stream). The leader writes [`Request`]s to it, and the site [`Frame`]s.
 //! Orders and reports only carry its bytes.
 
 mod statement;
+mod window;
 
 use safezone_rules::GroupKey;
 
 pub use self::statement::{Bucket, Hashing, KeyId, Mode, Rows, Statement, floor_under, gap_under};
+pub use self::window::Window;
 use super::Share;
-use super::keyed::Window;
 use crate::Tick;
 pub use crate::stream::Chunk;
 
@@ -22,7 +23,7 @@ pub struct StreamId {
     pub attempt: u64,
 }
 
-/// The part of an order that is about one such rule. An order that has none for a rule ends the site's stream.
+/// The part of an order that is about one keyed rule. An order that has none for a rule ends the site's stream.
 #[derive(Clone, Debug, PartialEq)]
 pub struct LedgerOrder {
     /// A site that has another stream starts this one.
@@ -57,7 +58,7 @@ pub struct Terms {
     pub pushes_all: bool,
 }
 
-/// The part of a report that is about one such rule. Every report that is `complete` has it, even with no bytes.
+/// The part of a report that is about one keyed rule. Every report that is `complete` has it, even with no bytes.
 #[derive(Clone, Debug, PartialEq)]
 pub struct LedgerReport {
     /// The stream.

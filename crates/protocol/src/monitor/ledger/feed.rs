@@ -2,9 +2,9 @@
 
 use std::collections::VecDeque;
 
-use super::grant::Grant;
+use super::grant::{Allowance, Grant};
 use crate::message::Report;
-use crate::message::keyed::Window;
+use crate::message::ledger::Window;
 use crate::message::ledger::{
     Answer, Bucket, Chunk, Direction, Frame, LedgerReport, Mode, Reply, Request, Statement, StreamId, Terms,
     Update,
@@ -15,7 +15,11 @@ use crate::{LogId, Now, Tick};
 use safezone_rules::GroupKey;
 
 /// Fewer bytes than this take no longer than any message.
-const BUSY_BYTES: u64 = 4_200;
+const BUSY_BYTES: u64 = 1_400;
+
+/// A site that breaks its stream again and again gets another this often, after so many.
+const START_MS: u64 = 1_000;
+const STARTS_IN_A_ROW: u64 = 3;
 
 /// A change of a site's statements, which waits for the round of its tick.
 #[derive(Clone, Debug)]
@@ -71,6 +75,8 @@ struct Line {
     asked: VecDeque<Asked>,
     /// The tick of the last update, and whether another must follow at the next.
     heard: Option<(Tick, bool)>,
+    /// Whether the site has sent what no correct one could.
+    is_broken: bool,
 }
 
 #[derive(Clone, Debug)]
@@ -84,6 +90,7 @@ pub(crate) struct Feed {
     pub(super) is_present: bool,
     /// A round that has had to do without it.
     pub(super) skipped: Option<Tick>,
+    starts_paid_ms: u64,
     /// The size in its last update.
     size: u8,
     /// The keys in its last update that had a table.
@@ -92,16 +99,25 @@ pub(crate) struct Feed {
 
 impl Line {
     fn new(id: StreamId, terms: Terms, dims: usize) -> Self {
-        let (peer, stream, asked, heard) = Default::default();
-        Self { id, terms, peer, stream, codec: LeaderCodec::new(terms.hashing, dims), asked, heard }
+        let (peer, stream, asked, heard, is_broken) = Default::default();
+        Self {
+            id,
+            terms,
+            peer,
+            stream,
+            codec: LeaderCodec::new(terms.hashing, dims),
+            asked,
+            heard,
+            is_broken,
+        }
     }
 }
 
 impl Feed {
     pub(super) fn new(session: u64, terms: Terms, dims: usize) -> Self {
         let line = Line::new(StreamId { session, attempt: 0 }, terms, dims);
-        let (grant, steps, stated, is_present, skipped, size, keys) = Default::default();
-        Self { line, grant, steps, stated, is_present, skipped, size, keys }
+        let (grant, steps, stated, is_present, skipped, starts_paid_ms, size, keys) = Default::default();
+        Self { line, grant, steps, stated, is_present, skipped, starts_paid_ms, size, keys }
     }
 
     pub fn id(&self) -> StreamId {
@@ -141,9 +157,9 @@ impl Feed {
         &self.line.stream
     }
 
-    /// Whether the site has yet to start its stream, or to send bytes that it is known to have.
+    /// Whether the site has yet to start its stream, to send bytes that it is known to have, or to answer.
     pub fn lacks_updates(&self) -> bool {
-        self.line.heard.is_none() || self.line.stream.lacks_bytes()
+        self.line.heard.is_none() || self.line.stream.lacks_bytes() || !self.line.asked.is_empty()
     }
 
     /// Whether its silence says nothing of a tick.
@@ -201,21 +217,53 @@ impl Feed {
     }
 
     /// The site's window, for an order that is about to be sent.
-    pub(super) fn window(&mut self) -> u64 {
-        self.grant.window(&self.line.stream)
+    pub(super) fn window(&mut self, allowance: Allowance) -> u64 {
+        self.grant.window(&self.line.stream, allowance)
     }
 
-    pub(super) fn is_busy(&self) -> bool {
+    /// Whether many bytes have been under way to the site or from it since then, on the steady clock.
+    pub(super) fn is_busy_since(&self, since_ms: u64) -> bool {
+        self.is_busy() || self.grant.busy_ms > since_ms
+    }
+
+    fn is_busy(&self) -> bool {
         let stream = &self.line.stream;
         stream.unacked().max(stream.announced() - stream.received()) > BUSY_BYTES
     }
 
-    /// Takes in any report of the site's, with its section if that is of this stream. After an error it must start over.
+    /// Takes in any report of the site's, with its section if that is of this stream. After an error it must start over,
+    /// and until then its silence proves nothing. `affords` says whether the line can carry so many bytes a second time.
     pub(super) fn take(
         &mut self,
         now: Now,
         report: &Report,
         section: Option<&LedgerReport>,
+        affords: impl FnOnce(u64) -> bool,
+    ) -> Result<Brought, Malformed> {
+        if self.is_busy() || section.is_some_and(|it| it.chunk.bytes.len() as u64 > BUSY_BYTES) {
+            self.grant.busy_ms = now.steady_ms;
+        }
+        let brought =
+            if self.line.is_broken { Err(Malformed) } else { self.read(now, report, section, affords) };
+        if brought.is_err() {
+            (self.line.heard, self.line.is_broken) = (None, true);
+        }
+        brought
+    }
+
+    /// A new stream costs a pass through the whole book, so a site gets only a few in a row.
+    pub(super) fn afford_start(&mut self, now: Now) -> bool {
+        let may = self.starts_paid_ms <= now.steady_ms + STARTS_IN_A_ROW * START_MS;
+        self.starts_paid_ms = self.starts_paid_ms.max(now.steady_ms) + if may { START_MS } else { 0 };
+        may
+    }
+
+    fn read(
+        &mut self,
+        now: Now,
+        report: &Report,
+        section: Option<&LedgerReport>,
+        affords: impl FnOnce(u64) -> bool,
     ) -> Result<Brought, Malformed> {
         let (Line { peer, stream, .. }, mut brought) = (&mut self.line, Brought::default());
         if *peer.0.get_or_insert(report.process.incarnation) != report.process.incarnation {
@@ -226,7 +274,15 @@ impl Feed {
             return Err(Malformed);
         }
         let before = stream.received();
-        stream.take(&section.chunk)?;
+        let lost = section.chunk.offset.saturating_sub(before);
+        // On a slow line a chunk is more often overtaken than lost, and a copy would slow it further.
+        if lost > 0 && !self.grant.is_overdue(now) && (self.grant.has_begun(stream) || !affords(lost)) {
+            let Chunk { ref bytes, backlog, .. } = section.chunk;
+            let backlog = backlog.saturating_add(lost).saturating_add(bytes.len() as u64);
+            stream.take(&Chunk { offset: before, bytes: Vec::new(), backlog, ..section.chunk })?;
+        } else {
+            stream.take(&section.chunk)?;
+        }
         self.grant.note_received(now, before..stream.received());
         while let Some(bytes) = self.line.stream.read()? {
             match self.line.codec.decode(&bytes).map_err(|_| Malformed)? {
@@ -326,10 +382,14 @@ impl Feed {
 
     /// Takes that step, and gives the changes that it makes in the book.
     pub(super) fn take_step(&mut self) -> Vec<(Bucket, Statement)> {
-        let Some(Step { tick, log, window, through, start, changes, .. }) = self.steps.pop_front() else {
+        let Some(Step { tick, log, mut window, through, start, changes, .. }) = self.steps.pop_front() else {
             return Vec::new();
         };
         let holding = self.stated.as_ref().filter(|it| (it.tick..=it.through).contains(&tick));
+        // Sums say nothing of the keys that the statements leave out for lack of credit.
+        if let Some(holding) = holding.filter(|it| through.is_none() && it.window.crowded) {
+            window.leave_unwatched(&holding.window.unwatched);
+        }
         let terms = start.or(self.stated.as_ref().map(|it| it.terms));
         let Some((terms, through)) = terms.zip(through.or(holding.map(|it| it.through))) else {
             return Vec::new();

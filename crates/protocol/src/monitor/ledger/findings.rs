@@ -4,7 +4,7 @@ use safezone_rules::{GroupKey, Rule};
 
 use super::LedgerProver;
 use super::settle::Listed;
-use crate::message::keyed::Window;
+use crate::message::ledger::Window;
 use crate::message::ledger::{KeyId, Statement};
 use crate::monitor::cut::source_of;
 use crate::monitor::prover::{Finding, Round, Slot, Source};
@@ -40,14 +40,18 @@ impl<'a> Reading<'a> {
         }
     }
 
-    /// `sums` are those of the sites that have a row for the key, if any has. `is_at` says whether a site has its records.
-    pub fn finding(
+    /// `sums` are those of the sites that have a row for the key, if any has. `row_at` gives one site's.
+    pub fn finding<'b>(
         &self,
         key: &GroupKey,
         sums: Option<Vec<i128>>,
         has_alert: bool,
-        is_at: impl Fn(SiteId) -> bool,
+        row_at: impl Fn(SiteId) -> Option<&'b [i128]>,
     ) -> Finding {
+        // A key that a site has is exact there. But a row of zeros may outlast its key, unless silent keys are remembered.
+        let is_at = |site| {
+            row_at(site).is_some_and(|row| self.rule.key_limits.forget_after_ticks > 0 || has_records(row))
+        };
         let lacks =
             |(site, window): &&(SiteId, &Window)| window.may_lack(key, self.rule.key_limits) && !is_at(*site);
         let without_room = Vec::from_iter(self.crowded.iter().filter(lacks).map(|(site, _)| *site));
@@ -84,8 +88,8 @@ impl LedgerProver {
         let windows = Vec::from_iter(stated().map(|(site, it)| (site, &it.window)));
         let reading = Reading::new(&self.rule, &windows, scope);
         let exact = |(slot, sums): (Slot, Option<Vec<i128>>)| {
-            let is_at = |site| self.row_at(site, self.named.id(slot)).is_some_and(has_records);
-            (slot, reading.finding(self.named.key(slot), sums, keys.has_alert(slot), is_at))
+            let row_at = |site| self.row_at(site, self.named.id(slot));
+            (slot, reading.finding(self.named.key(slot), sums, keys.has_alert(slot), row_at))
         };
         let firing = listed.firing.into_iter().map(|slot| (slot, Finding::Proved { across: true }));
         let mut findings = Vec::from_iter(listed.exact.into_iter().map(exact).chain(firing));

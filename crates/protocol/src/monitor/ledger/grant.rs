@@ -4,15 +4,29 @@ use std::ops::Range;
 
 use crate::Now;
 use crate::stream::Stream;
+use crate::timing::PATIENCE_MS;
 
 /// A site may always send this many bytes unasked…
-const LEAST_STANDING_BYTES: u64 = 4_096;
+const LEAST_STANDING_BYTES: u64 = 1_400;
 
 /// …or as many as this many of its usual rounds take, so that few orders are sent only to acknowledge them.
 const STANDING_ROUNDS: u64 = 16;
 
 /// It is acknowledged once it has room for fewer rounds than this.
 const SPARE_ROUNDS: u64 = 3;
+
+/// About the bytes of a key's id and sums, and of its name.
+const KEY_BYTES: usize = 16;
+const NAME_BYTES: usize = 64;
+
+/// One site's equal part of the line.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Allowance {
+    /// What it may send unasked.
+    pub standing: u64,
+    /// A rule with the 3 s deadline has no time to make room for a reply, so up to this much of one comes on top.
+    pub urgent: u64,
+}
 
 /// A site's window. Most of what it sends fits a standing one, and the leader's line has the rest sent in turn.
 #[derive(Clone, Debug, Default)]
@@ -26,6 +40,14 @@ pub(super) struct Grant {
     delivered: u64,
     /// When bytes last came, on the steady clock.
     came_ms: u64,
+    /// What the next order makes room for, on top of the standing window.
+    expected: u64,
+    /// Since when bytes have been seen to be missing, or since they were last asked for again.
+    gap_ms: Option<u64>,
+    /// When many bytes were last seen to be under way, in either direction.
+    pub busy_ms: u64,
+    /// When the site was last heard on its direct link.
+    pub direct_ms: u64,
     /// The bytes of the last two rounds, and of this one so far.
     rounds: [u64; 3],
 }
@@ -34,7 +56,21 @@ impl Grant {
     pub fn note_received(&mut self, now: Now, offsets: Range<u64>) {
         self.rounds[2] += offsets.end - offsets.start;
         self.delivered += offsets.end.min(self.bulk.end).saturating_sub(offsets.start.max(self.bulk.start));
-        self.came_ms = if offsets.is_empty() { self.came_ms } else { now.steady_ms };
+        if !offsets.is_empty() {
+            (self.came_ms, self.gap_ms) = (now.steady_ms, None);
+        }
+    }
+
+    /// Bytes are missing. True if they have been for so long that they are to be asked for again, whatever that costs.
+    pub fn is_overdue(&mut self, now: Now) -> bool {
+        let is_overdue = now.steady_ms >= *self.gap_ms.get_or_insert(now.steady_ms) + 2 * PATIENCE_MS;
+        self.gap_ms = self.gap_ms.filter(|_| !is_overdue);
+        is_overdue
+    }
+
+    /// Whether the direct link has worked since the line made room for bytes that have yet to come.
+    pub fn has_begun(&self, stream: &Stream) -> bool {
+        stream.received() < self.bulk.end && self.direct_ms > self.bulk_ms
     }
 
     pub fn note_round(&mut self) {
@@ -46,16 +82,24 @@ impl Grant {
         self.rounds[0].min(self.rounds[1])
     }
 
+    /// The site is about to be asked for the sums of so many keys, and so many names.
+    pub fn expect(&mut self, keys: usize, names: usize) {
+        self.expected = (keys * KEY_BYTES + names * NAME_BYTES) as u64;
+    }
+
     /// The window for an order that is about to be sent.
-    pub fn window(&mut self, stream: &Stream) -> u64 {
-        let standing = (STANDING_ROUNDS * self.usual_round()).max(LEAST_STANDING_BYTES).next_power_of_two();
-        self.limit = self.limit.max(stream.received() + standing);
+    pub fn window(&mut self, stream: &Stream, allowance: Allowance) -> u64 {
+        // A power of two seldom changes, and then takes no bytes in an order.
+        let standing = 1 << (STANDING_ROUNDS * self.usual_round()).max(allowance.standing).max(1).ilog2();
+        let room =
+            LEAST_STANDING_BYTES.max(standing) + std::mem::take(&mut self.expected).min(allowance.urgent);
+        self.limit = self.limit.max(stream.received() + room);
         self.limit - stream.received()
     }
 
     /// Whether the site is about to run out of room, although it has nothing waiting.
     pub fn is_running_out(&self, stream: &Stream) -> bool {
-        let spare = (SPARE_ROUNDS * self.usual_round()).max(LEAST_STANDING_BYTES / 4);
+        let spare = (SPARE_ROUNDS * self.usual_round()).max(LEAST_STANDING_BYTES / 3);
         self.limit > 0 && !stream.lacks_bytes() && self.limit.saturating_sub(stream.received()) < spare
     }
 
@@ -64,9 +108,9 @@ impl Grant {
         stream.announced().saturating_sub(self.limit)
     }
 
-    /// The bytes that the line has made room for, and that have not come.
+    /// The bytes that it has room for, and that have not come.
     pub fn on_its_way(&self, stream: &Stream) -> u64 {
-        self.bulk.end.saturating_sub(stream.received().max(self.bulk.start))
+        stream.announced().min(self.limit).saturating_sub(stream.received())
     }
 
     /// How many bytes the line last made room for, and when.

@@ -15,6 +15,7 @@ mod named;
 mod orders;
 mod proof;
 mod query;
+mod seats;
 mod settle;
 mod sites;
 
@@ -27,14 +28,15 @@ use safezone_zones::KeyZones;
 pub(crate) use self::book::Book;
 use self::explain::AtHand;
 use self::feed::Feed;
+pub(crate) use self::grant::Allowance;
 use self::named::Named;
 pub(crate) use self::orders::{Backlog, Posting, Route};
 pub(crate) use self::proof::{Panel, Tally};
 use self::query::Query;
-use super::keyed::seats::Seats;
+use self::seats::Seats;
 use super::prover::{Need, Parts, Prover, Round, Slot, Wanted};
 use super::stand_ins::{KeyId, LastWord, Rows};
-use super::unwatched::{KeyProver, LeftOut};
+use super::unwatched::LeftOut;
 use super::{Keys, Monitor, Regrouping, Scope, Subject};
 use crate::cadence::Cadence;
 use crate::message::ledger::{Bucket, Hashing};
@@ -70,6 +72,14 @@ struct Attempt {
     is_fresh: bool,
     /// How many times sites have been directed.
     steps: u32,
+    /// While only some sites have been asked: when to stop waiting for them, and ask the others too.
+    patient_until_ms: Option<u64>,
+}
+
+impl Attempt {
+    fn new(since_ms: u64, is_fresh: bool) -> Self {
+        Self { since_ms, is_fresh, steps: 0, patient_until_ms: None }
+    }
 }
 
 #[derive(Clone, Debug)]
@@ -108,7 +118,7 @@ pub(crate) struct LedgerProver {
     answered: VecDeque<Round>,
     at_hand: AtHand,
     last_words: Vec<(SiteId, LastWord)>,
-    left_out: LeftOut,
+    pub(super) left_out: LeftOut,
     orders: orders::Orders,
 }
 
@@ -156,7 +166,7 @@ impl LedgerProver {
 
     fn open_round(&mut self, now: Now, tick: Tick) {
         let since_ms = now.steady_ms + tick.end_ms().saturating_sub(now.unix_ms);
-        (self.tick, self.phase) = (tick, Phase::Gathering(Attempt { since_ms, is_fresh: true, steps: 0 }));
+        (self.tick, self.phase) = (tick, Phase::Gathering(Attempt::new(since_ms, true)));
         self.at_hand.forget_round();
         for feed in self.feeds.values_mut() {
             feed.await_nothing();
@@ -220,7 +230,7 @@ impl Prover for LedgerProver {
             let is_held_up =
                 self.query.is_some() || (keys.is_any_due_at(self.tick) && self.queries.1 < self.tick);
             if self.news.revises_round() {
-                self.phase = Phase::Gathering(Attempt { since_ms: now.steady_ms, is_fresh: false, steps: 0 });
+                self.phase = Phase::Gathering(Attempt::new(now.steady_ms, false));
             } else if next <= latest && !is_held_up {
                 self.open_round(now, self.next_round(now, latest));
                 self.apply_steps();
@@ -318,16 +328,6 @@ impl Prover for LedgerProver {
         let entry = self.book.get(self.hashing.bucket(self.named.id(slot)));
         let holder = entry.and_then(|entry| Some(entry.cells().first()?.0));
         self.left_out.site.or(holder).or(self.feeds.keys().next().copied()).unwrap_or_default()
-    }
-}
-
-impl KeyProver for LedgerProver {
-    fn left_out(&self) -> &LeftOut {
-        &self.left_out
-    }
-
-    fn left_out_mut(&mut self) -> &mut LeftOut {
-        &mut self.left_out
     }
 }
 

@@ -42,6 +42,10 @@ impl Named {
         self.slots.get(&id).copied()
     }
 
+    pub fn len(&self) -> usize {
+        self.slots.len()
+    }
+
     pub fn has_any(&self, ids: RangeInclusive<KeyId>) -> bool {
         self.slots.range(ids).next().is_some()
     }

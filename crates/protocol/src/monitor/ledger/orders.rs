@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use safezone_rules::GroupKey;
 
-use super::{LedgerMonitor, LedgerProver, credit};
+use super::{Allowance, LedgerMonitor, LedgerProver, credit};
 use crate::advice::LedgerAdvice;
 use crate::message::Report;
 use crate::message::ledger::{LedgerOrder, LedgerReport, Request};
@@ -49,7 +49,7 @@ pub(crate) struct Backlog {
     pub site: SiteId,
     /// Those that it has no room for.
     pub waiting: u64,
-    /// Those that the line has made room for, and that have not come.
+    /// Those that it has room for, and that have not come.
     pub on_its_way: u64,
     /// How many the line last made room for, and when on the steady clock.
     pub last: (u64, u64),
@@ -78,7 +78,7 @@ pub(super) struct Orders {
 }
 
 impl Orders {
-    pub fn new(Bounds { key_numbers: budget, few_keys, .. }: Bounds, sites: usize) -> Self {
+    pub fn new(Bounds { statements: budget, few_keys, .. }: Bounds, sites: usize) -> Self {
         let (posted, is_storm, unheard, unnamed_debt, speak_until, reserved, backlogged, delivered) =
             Default::default();
         let credit = credit::level(budget, vec![0; sites]);
@@ -196,18 +196,30 @@ impl LedgerMonitor {
         }
     }
 
-    /// Takes in any report of a site's, with its sections for this rule.
+    /// A report of a site's has come on its direct link.
+    pub fn note_direct_link(&mut self, now: Now, site: SiteId) {
+        self.prover.feeds.entry(site).and_modify(|feed| feed.grant.direct_ms = now.steady_ms);
+    }
+
+    /// Takes in any report of a site's, with its sections for this rule. `affords` says whether the line can carry so
+    /// many bytes a second time.
     pub fn take_report<'a>(
         &mut self,
         now: Now,
         site: SiteId,
         report: &Report,
         mut sections: impl Iterator<Item = &'a LedgerReport>,
+        affords: impl FnOnce(u64) -> bool,
     ) {
         let prover = &mut self.prover;
         let Some(feed) = prover.feeds.get_mut(&site) else { return };
         let section = sections.find(|section| section.stream == feed.id());
-        let Ok(brought) = feed.take(now, report, section) else { return prover.start_over(now, site) };
+        let Ok(brought) = feed.take(now, report, section, affords) else {
+            if feed.afford_start(now) {
+                prover.start_over(now, site);
+            }
+            return;
+        };
         let window = RELAYED_BYTES as u64;
         let (stream, delivered) = (feed.stream(), feed.grant.last_bulk().1);
         if stream.has_news(window) || feed.grant.is_running_out(stream) {
@@ -256,9 +268,19 @@ impl LedgerMonitor {
     }
 
     /// What a site is to be told. `repeats` says that the last order may have been lost.
-    pub fn order_for(&mut self, site: SiteId, route: Route, repeats: bool) -> Option<LedgerOrder> {
+    pub fn order_for(
+        &mut self,
+        site: SiteId,
+        route: Route,
+        repeats: bool,
+        allowance: Allowance,
+    ) -> Option<LedgerOrder> {
         let prover = &mut self.prover;
         let feed = prover.feeds.get_mut(&site)?;
+        if !prover.cadence.is_slow && feed.stream().received() == 0 {
+            // It goes on pushing the keys that have an alert.
+            feed.grant.expect(prover.named.len(), 0);
+        }
         let (window, most) = match route {
             Route::Direct => (DIRECT_BYTES as u64, DIRECT_BYTES),
             Route::Relayed => (RELAYED_BYTES as u64, RELAYED_BYTES),
@@ -270,19 +292,24 @@ impl LedgerMonitor {
             every_round: prover.cadence.is_slow || prover.tick <= prover.orders.speak_until,
             unnamed_debt: prover.orders.unnamed_debt,
             credit: prover.orders.credit as u64,
-            window: feed.window(),
+            window: feed.window(allowance),
             chunk: feed.chunk(window, most, repeats),
         })
     }
 
-    /// Whether a site has yet to start its stream, or to send bytes that it is known to have.
+    /// Whether a site has yet to start its stream, to send bytes that it is known to have, or to answer.
     pub fn lacks_updates(&self, site: SiteId) -> bool {
         self.prover.feeds.get(&site).is_none_or(|feed| feed.lacks_updates())
     }
 
-    /// Whether more than a few packets are under way to a site or from it.
-    pub fn is_busy_with(&self, site: SiteId) -> bool {
-        self.prover.feeds.get(&site).is_some_and(super::Feed::is_busy)
+    /// Whether more than a few packets have been under way to a site or from it since then, on the steady clock.
+    pub fn is_busy_with(&self, site: SiteId, since_ms: u64) -> bool {
+        self.prover.feeds.get(&site).is_some_and(|feed| feed.is_busy_since(since_ms))
+    }
+
+    /// When bytes last came from a site, or it was given room for more, on the steady clock.
+    pub fn moved_ms(&self, site: SiteId) -> u64 {
+        self.prover.feeds.get(&site).map_or(0, |feed| feed.grant.moved_ms())
     }
 
     /// The streams that have bytes to come.

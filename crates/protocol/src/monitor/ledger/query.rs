@@ -3,9 +3,9 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use super::feed::Feed;
-use super::findings::{self, has_records};
+use super::findings;
 use super::named::Named;
-use crate::message::keyed::Window;
+use crate::message::ledger::Window;
 use crate::message::ledger::{Answer, Bucket, Hashing, KeyId, Rows};
 use crate::monitor::cut::source_of;
 use crate::monitor::prover::{Round, Slot, Source};
@@ -81,6 +81,11 @@ impl Query {
         self.layers.iter().for_each(|layer| feed.query(self.serial, layer.tick, layer.buckets.clone()));
     }
 
+    /// How many keys it asks for.
+    pub fn keys(&self) -> usize {
+        self.layers.last().map_or(0, |layer| layer.buckets.len())
+    }
+
     pub fn cut(&self) -> &PendingCut<impl Sized> {
         &self.cut
     }
@@ -125,7 +130,7 @@ impl Answers {
             let reading = findings::Reading::new(rule, &windows, scope);
             let finding = |&slot: &Slot| {
                 let id = named.id(slot);
-                let row_at = |site| self.row(&self.by_site[&site][nth], id).is_some_and(has_records);
+                let row_at = |site| self.row(&self.by_site[&site][nth], id);
                 (slot, reading.finding(named.key(slot), totals.remove(&id), keys.has_alert(slot), row_at))
             };
             let findings = layer.slots.iter().map(finding).collect();

@@ -9,6 +9,7 @@ use super::{Attempt, LedgerProver, NEWS_MS, Phase};
 use crate::message::ledger::{Bucket, Direction, KeyId, Mode, Statement};
 use crate::monitor::prover::{Round, Slot};
 use crate::monitor::{Keys, Scope};
+use crate::timing::PATIENCE_MS;
 use crate::{Now, SiteId};
 
 /// One step of the leader goes through about this many statements, which takes some 20 ms, and leaves the rest to the next.
@@ -51,7 +52,10 @@ impl LedgerProver {
         let Phase::Gathering(attempt) = self.phase else { return None };
         let news_ms = if self.silent_sites().next().is_some() { NEWS_MS } else { 0 };
         let is_early = now.unix_ms < self.tick.end_ms() + news_ms;
-        if is_early || (attempt.is_fresh && self.query.is_some()) || self.owing().next().is_some() {
+        // Sites keep a tick's sums only in memory, so one slow site must not delay asking the others for long.
+        let is_impatient = attempt.patient_until_ms.is_some_and(|until_ms| now.steady_ms >= until_ms);
+        let is_awaited = |(site, _): (SiteId, u64)| !is_impatient || self.feeds[&site].owes_update(self.tick);
+        if is_early || (attempt.is_fresh && self.query.is_some()) || self.owing().any(is_awaited) {
             return None;
         }
         self.seat_panel();
@@ -175,14 +179,19 @@ impl LedgerProver {
                 return advised.into_iter().for_each(|(site, it)| self.direct(site, it, None));
             }
         };
-        self.phase = Phase::Gathering(Attempt { steps: attempt.steps + 1, ..attempt });
         let is_open = |(bucket, _): &(Bucket, Mode)| lacks.open.binary_search(bucket).is_ok();
         let is_cheap = attempt.steps + 1 < ADVISED_STEPS
             && (self.cadence.is_slow || now.unix_ms <= self.tick.end_ms() + CHEAP_STEP_MS)
             && advised.values().any(|direction| direction.directives.iter().any(is_open));
+        // In the first round nobody lends yet, so it is worth waiting for the large sites.
+        let patience_ms = if self.rounds == 0 { self.cadence.first_patience_ms() } else { PATIENCE_MS };
+        let patient_until_ms = is_cheap.then_some(now.steady_ms + patience_ms);
+        self.phase = Phase::Gathering(Attempt { steps: attempt.steps + 1, patient_until_ms, ..attempt });
         if !is_cheap {
             advised.values_mut().for_each(|direction| direction.directives.retain(|it| !is_open(it)));
-            self.add_directives(&mut advised, self.panel.sites(), &lacks.open, Mode::Push);
+            let has_replied = |site: &SiteId| self.feeds[site].owes_reply().is_none();
+            let sites = Vec::from_iter(self.panel.sites().iter().copied().filter(has_replied));
+            self.add_directives(&mut advised, &sites, &lacks.open, Mode::Push);
         }
         // An open key may turn out to be across, and with the 3 s deadline there is no time to ask again.
         let may_need_cut = lacks.needs_cut || (!self.cadence.is_slow && !lacks.open.is_empty());
@@ -272,6 +281,9 @@ impl LedgerProver {
         direction.directives.dedup_by_key(|(bucket, _)| *bucket);
         direction.names.sort_unstable();
         direction.names.dedup();
+        if awaited_ms.is_some() && !self.cadence.is_slow {
+            feed.grant.expect(direction.directives.len(), direction.names.len());
+        }
         feed.direct(Direction { tick: self.tick, ..direction }, awaited_ms);
         self.orders.post_request(site, self.tick);
     }

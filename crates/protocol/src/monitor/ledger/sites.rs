@@ -76,11 +76,11 @@ impl LedgerProver {
         self.news.has_other_sites = true;
         let mut attempt = match self.phase {
             Phase::Gathering(attempt) | Phase::Directing(attempt, _) => attempt,
-            Phase::Closed => Attempt { since_ms: now.steady_ms, is_fresh: false, steps: 0 },
+            Phase::Closed => Attempt::new(now.steady_ms, false),
         };
         if !returned.is_empty() {
             // A site that returns speaks of the round's tick, so that the statuses need not wait for the next.
-            attempt = Attempt { since_ms: attempt.since_ms.max(now.steady_ms), is_fresh: true, steps: 0 };
+            attempt = Attempt::new(attempt.since_ms.max(now.steady_ms), true);
         }
         self.phase = Phase::Gathering(attempt);
         for site in returned {
@@ -108,6 +108,7 @@ impl LedgerProver {
     pub(super) fn put_query_to(&mut self, now: Now, site: SiteId) {
         if let Some((query, feed)) = self.query.as_mut().zip(self.feeds.get_mut(&site)) {
             query.put_to(now, site, feed);
+            feed.grant.expect(if self.cadence.is_slow { 0 } else { query.keys() }, 0);
             self.orders.post_request(site, query.tick());
         }
     }

@@ -11,7 +11,7 @@ use super::choice::Chooser;
 use super::ids::KeyIds;
 use crate::Tick;
 use crate::message::RuleIndex;
-use crate::message::keyed::Window;
+use crate::message::ledger::Window;
 use crate::message::ledger::{
     Answer, Bucket, Chunk, Direction, Frame, LedgerOrder, LedgerReport, Reply, Request, StreamId, Terms,
     Update,

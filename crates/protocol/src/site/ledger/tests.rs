@@ -6,7 +6,7 @@ use proptest::sample::select;
 
 use super::*;
 use crate::message::Share;
-use crate::message::keyed::Window;
+use crate::message::ledger::Window;
 use crate::message::ledger::{
     Bucket, Direction, Frame, LedgerOrder, Mode, Request, Statement, StreamId, Terms, Update,
 };
@@ -133,7 +133,7 @@ impl Rig {
     fn send_order(&mut self) {
         let chunk = self.stream.chunk(u64::MAX, usize::MAX, true);
         let ledgers = vec![(0, LedgerOrder { chunk, ..self.order.clone() })];
-        self.ledgers.handle_order(None, &self.rules, &Order { ledgers, ..crate::site::tests::order(0, 0) });
+        self.ledgers.handle_order(None, &self.rules, &Order { ledgers, ..crate::site::tests::order(0) });
         self.ledgers.advance(&self.history);
     }
 

@@ -5,7 +5,7 @@ use proptest::prelude::*;
 use safezone_rules::GroupKey;
 
 use super::*;
-use crate::message::keyed::Window;
+use crate::message::ledger::Window;
 use crate::message::ledger::{Answer, Bucket, Mode, Reply, Rows, Statement};
 use crate::{Caveat, Gap, Gaps, KeySet, Span, Tick};
 

@@ -1,7 +1,7 @@
 //! What a frame's sums are made of, given the same for the frame before.
 
 use super::coder::{Coder, Topic};
-use crate::message::keyed::Window;
+use crate::message::ledger::Window;
 use crate::wire::WireError;
 use crate::{Gaps, KeySet, Span};
 

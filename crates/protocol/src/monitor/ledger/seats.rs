@@ -2,15 +2,16 @@
 
 use std::collections::BTreeMap;
 
-use super::table::WHOLE_SHARE;
 use crate::{SiteId, Tick};
+
+const WHOLE_SHARE: u64 = 1 << 32;
 
 /// The leader keeps at least this part of the whole share, where it covers the sites that exceed theirs.
 const LEAST_OWN_SHARE: u64 = WHOLE_SHARE / 8;
 
 /// The terms of one site's stream.
 #[derive(Clone, Copy, Debug)]
-pub(crate) struct Seat {
+pub(super) struct Seat {
     pub session: u64,
     pub share: u32,
     /// The stream need not speak of any earlier tick.
@@ -18,7 +19,7 @@ pub(crate) struct Seat {
 }
 
 #[derive(Clone, Debug)]
-pub(crate) struct Seats {
+pub(super) struct Seats {
     /// That of the sites which the monitor began with, and how many those were.
     first: Seat,
     first_sites: usize,
@@ -35,8 +36,7 @@ impl Seats {
         self.later.get(&site).copied().unwrap_or(self.first)
     }
 
-    /// Whether so many sites can be added to those that `stay`. The monitor's bounds were set for its first sites, and
-    /// allow for twice as many.
+    /// Whether so many sites can be added to those that `stay`. The first sites' shares allow for twice as many.
     pub fn have_room(&self, stay: &[SiteId], added: usize) -> bool {
         let sites = stay.len() + added;
         let kept: u64 = stay.iter().map(|site| u64::from(self.of(*site).share)).sum();
