@@ -16,7 +16,7 @@ use safezone_simnet::Loss;
 use safezone_zones::Limit;
 
 use crate::trace::{ArrayRule, Cells, Layout, Logs, Npy, Statistic, Step, Trace};
-use crate::{Options, Protocol, RoundTrips, RuleSettings, plot, replay, text};
+use crate::{Options, Protocol, RoundTrips, RuleSettings, Work, plot, replay, text};
 
 const DEFAULT_LEASE: Duration = Duration::from_secs(10);
 /// Sites wait for the coordinator at every tick, so more threads than this mostly idle unless the sites have keys.
@@ -97,6 +97,9 @@ pub struct Replay {
     /// Draw the value, the limit, the status and the traffic over time
     #[arg(long, value_name = "FILE.svg")]
     plot: Option<PathBuf>,
+    /// Also say, on standard error, how much real time the coordinators took
+    #[arg(long)]
+    timing: bool,
     /// Print one line of JSON for each protocol
     #[arg(long)]
     json: bool,
@@ -127,6 +130,14 @@ impl Replay {
         progress.finish_and_clear();
         let outcome = outcome?;
         trace.warnings().iter().for_each(|warning| eprintln!("warning: {warning}"));
+        for report in outcome.reports.iter().filter(|_| self.timing) {
+            let Work { total, longest, long } = report.work;
+            let (protocol, cores) = (report.protocol, total.as_secs_f64() / report.seconds);
+            eprintln!(
+                "{protocol}: the coordinators took {cores:.3} cores. The longest step took {longest:.1?}, and {long} took over {:?}.",
+                Work::LONG
+            );
+        }
         if let Some(path) = &self.plot {
             std::fs::write(path, plot::svg(&outcome))
                 .with_context(|| format!("cannot write {}", path.display()))?;

@@ -39,7 +39,7 @@ use self::fleet::{Block, Fleet, Source};
 use self::machine::{Edge, Hub};
 pub use self::options::{Failover, Options, RoundTrips, Stop};
 use self::product::{ProductEdge, ProductHub};
-pub use self::report::{Change, Report, State, percentile};
+pub use self::report::{Change, Report, State, Work, percentile};
 use self::rivals::{Classic, Fgm, Push};
 pub use self::settings::RuleSettings;
 use self::trace::{Shape, Trace};
@@ -202,7 +202,7 @@ impl Outcome {
         self.truth.judge(changes).broken_promises
     }
 
-    fn report(&mut self, protocol: Protocol, World { meter, changes, .. }: World) -> Report {
+    fn report(&mut self, protocol: Protocol, World { meter, changes, work, .. }: World) -> Report {
         let Shape { sites, fill_ticks, ticks } = self.shape;
         let Judgment { broken_promises, late_under_loss, alert_delays_ms } = self.truth.judge(&changes);
         Report {
@@ -216,6 +216,7 @@ impl Outcome {
             broken_promises,
             late_under_loss,
             changes,
+            work,
             messages_per_tick: meter.messages_per_tick,
             packets_per_tick: meter.packets_per_tick,
         }

@@ -1,6 +1,7 @@
 //! What one protocol did in one replay.
 
 use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
 
 use safezone_coordinator::json::ReasonCode;
 pub use safezone_coordinator::json::State;
@@ -36,6 +37,30 @@ pub struct Change {
     pub reason_code: Option<ReasonCode>,
 }
 
+/// The real time that the coordinators and their store took. Unlike all else, it differs from run to run.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Work {
+    /// In all.
+    pub total: Duration,
+    /// For the longest step or message.
+    pub longest: Duration,
+    /// How many steps and messages took over [`Self::LONG`].
+    pub long: u64,
+}
+
+impl Work {
+    /// A step of the leader should take no longer.
+    pub const LONG: Duration = Duration::from_millis(50);
+
+    pub(crate) fn time(&mut self, work: impl FnOnce()) {
+        let start = Instant::now();
+        work();
+        let took = start.elapsed();
+        (self.total, self.longest) = (self.total + took, self.longest.max(took));
+        self.long += u64::from(took > Self::LONG);
+    }
+}
+
 /// The cost and the answers of one protocol.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Report {
@@ -65,6 +90,9 @@ pub struct Report {
     /// The same for packets with data, those that TCP sent again included.
     #[serde(skip)]
     pub packets_per_tick: Vec<u64>,
+    /// How long the coordinators worked.
+    #[serde(skip)]
+    pub work: Work,
 }
 
 impl Report {

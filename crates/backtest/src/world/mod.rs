@@ -15,7 +15,7 @@ use super::fleet::{Block, shard_sites};
 use super::machine::{Edge, Hub, HubOutput, at};
 use super::meter::Meter;
 use super::options::{Failover, Options, Stop};
-use super::report::Change;
+use super::report::{Change, Work};
 
 /// The payloads of a new link's greeting and of its answer, which come before the protocol's messages.
 const GREETING_BYTES: [usize; 2] = [HELLO_BYTES, 0];
@@ -68,6 +68,7 @@ struct Stopped {
 pub(super) struct World {
     pub meter: Meter,
     pub changes: Vec<Change>,
+    pub work: Work,
     stations: Vec<Station>,
     /// The sites that have something in their inbox.
     waiting: BTreeSet<usize>,
@@ -95,6 +96,7 @@ impl World {
         let mut world = Self {
             meter: Meter::new(start_ms),
             changes: Vec::new(),
+            work: Work::default(),
             stations: edges.into_iter().zip(round_trips_ms).map(station).collect(),
             waiting: BTreeSet::new(),
             shard_sites: shard_sites(rules),
@@ -157,7 +159,7 @@ impl World {
                 self.handle(event);
             }
             self.drive_waiting();
-            self.hub.advance(at(self.agenda.now_ms));
+            self.work.time(|| self.hub.advance(at(self.agenda.now_ms)));
             self.drain_hub();
             self.agenda.now_ms += 1;
             if self.agenda.now_ms.is_multiple_of(TICK_MS) {
@@ -201,7 +203,7 @@ impl World {
             (_, Node::Site(site), Segment::Data(bytes)) => self.post(site, Input::Bytes(id_of(from), bytes)),
             (_, Node::Site(site), _) => self.drive(site, |edge| edge.handle_link(now, id_of(from), false)),
             (Node::Site(site), _, Segment::Data(bytes)) => {
-                self.hub.handle_bytes(now, id_of(to), site_id(site), &bytes);
+                self.work.time(|| self.hub.handle_bytes(now, id_of(to), site_id(site), &bytes));
             }
             (Node::Site(site), _, _) => self.hub.handle_link(now, id_of(to), site_id(site), false),
             (_, _, Segment::Data(bytes)) => {
