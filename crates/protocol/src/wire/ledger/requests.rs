@@ -10,17 +10,22 @@ use crate::wire::WireError;
 
 const MODES: [Mode; 4] = [Mode::Owe, Mode::Lend, Mode::Fire, Mode::Push];
 
+/// Beyond this many directed buckets, both ends forget them and begin again.
+const MAX_DIRECTED: usize = 1 << 18;
+
 /// What earlier requests tell of the next.
 #[derive(Clone, Debug)]
 pub struct Requests {
     shape: Shape,
     tick: u64,
     name: Vec<u8>,
+    /// The buckets that have had a directive, in order.
+    directed: Vec<Bucket>,
 }
 
 impl Requests {
     pub fn new(shape: Shape) -> Self {
-        Self { shape, tick: 0, name: Vec::new() }
+        Self { shape, tick: 0, name: Vec::new(), directed: Vec::new() }
     }
 
     pub fn code(&mut self, coder: &mut Coder<'_>, request: &Request) -> Result<Request, WireError> {
@@ -49,20 +54,54 @@ impl Requests {
         coder.after(Topic::Tick.given([]), &mut self.tick, tick.0).map(Tick)
     }
 
+    /// Most directives are about buckets that have had one before. Those are named by their places among such buckets.
     fn directives(
-        &self,
+        &mut self,
         coder: &mut Coder<'_>,
         directives: &[(Bucket, Mode)],
     ) -> Result<Vec<(Bucket, Mode)>, WireError> {
-        let buckets = Vec::from_iter(directives.iter().map(|(bucket, _)| *bucket));
-        let buckets = coder.subset(Topic::Count.given([2]), self.shape.buckets(), &buckets)?;
-        let (mut modes, mut last) = (directives.iter().map(|(_, mode)| *mode), 0);
-        let with_mode = |bucket| {
-            last = coder.symbol(Topic::Mode.given([last.into()]), 2, modes.next().unwrap_or_default() as u8);
-            (bucket, MODES[usize::from(last)])
-        };
-        Ok(buckets.into_iter().map(with_mode).collect())
+        let (mut again, mut new) = (Vec::new(), Vec::new());
+        for &(bucket, mode) in directives {
+            match self.directed.binary_search(&bucket).ok().and_then(|place| u32::try_from(place).ok()) {
+                Some(place) => again.push((place, mode)),
+                None => new.push((bucket, mode)),
+            }
+        }
+        let mut read = with_modes(coder, 0, self.directed.len() as u64, &again)?;
+        read.iter_mut().for_each(|(place, _)| *place = self.directed[*place as usize]);
+        let new = with_modes(coder, 1, self.shape.buckets(), &new)?;
+        if new.iter().any(|(bucket, _)| self.directed.binary_search(bucket).is_ok()) {
+            return Err(WireError("a bucket is named in two ways"));
+        }
+        if self.directed.len() + new.len() > MAX_DIRECTED {
+            self.directed = Vec::new();
+        }
+        if !new.is_empty() {
+            self.directed.extend(new.iter().take(MAX_DIRECTED).map(|(bucket, _)| *bucket));
+            self.directed.sort();
+        }
+        read.extend(new);
+        read.sort();
+        Ok(read)
     }
+}
+
+/// Some of the numbers below `range`, each with a mode.
+fn with_modes(
+    coder: &mut Coder<'_>,
+    list: u32,
+    range: u64,
+    given: &[(u32, Mode)],
+) -> Result<Vec<(u32, Mode)>, WireError> {
+    let numbers = Vec::from_iter(given.iter().map(|(number, _)| *number));
+    let numbers = coder.subset(Topic::Count.given([4 + list]), range, &numbers)?;
+    let (mut modes, mut last) = (given.iter().map(|(_, mode)| *mode), 0);
+    let with_mode = |number| {
+        last =
+            coder.symbol(Topic::Mode.given([list, last.into()]), 2, modes.next().unwrap_or_default() as u8);
+        (number, MODES[usize::from(last)])
+    };
+    Ok(numbers.into_iter().map(with_mode).collect())
 }
 
 /// Keys by name. Each is told by how it differs from the last.

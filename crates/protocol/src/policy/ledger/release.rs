@@ -1,0 +1,135 @@
+//! Finding the pushed keys that floors would prove, and choosing when to tell their sites.
+
+use std::collections::BTreeMap;
+
+use fixedbitset::FixedBitSet;
+
+use crate::SiteId;
+use crate::advice::LedgerAdvice;
+use crate::message::ledger::{Bucket, Mode, Statement, floor_under};
+use crate::monitor::ledger::LedgerMonitor;
+
+/// A review goes through about this many statements in one step of the leader, and for each tick of its round.
+const CELLS_PER_STEP: usize = 100_000;
+const CELLS_PER_TICK: usize = 50_000;
+
+/// A bucket takes as long to find as this many statements to add up.
+const CELLS_PER_BUCKET: usize = 8;
+
+/// An order and its reply are worth sending only to release this many keys, or any key after this many rounds.
+const RELEASES_FOR_AN_ORDER: usize = 16;
+const RELEASE_ROUNDS: u64 = 20;
+
+/// With the 3 s deadline, a site that would then push nothing is told after this many, since it can then fall silent.
+const LAST_RELEASE_ROUNDS: u64 = 3;
+
+/// A key that fires is given floors only if it has this many times the records that it needs.
+const SPARE_RECORDS: i128 = 2;
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct Releases {
+    /// The review goes on from this bucket, for this many more statements.
+    next: Bucket,
+    cells_left: usize,
+    /// What each site could keep floors for, and has yet to be told.
+    found: BTreeMap<SiteId, Vec<(Bucket, Mode)>>,
+    /// The sites that would still push something.
+    pushing: FixedBitSet,
+}
+
+impl Releases {
+    /// A round has closed, so what was found before it is out of date.
+    pub fn begin_review(&mut self, monitor: &LedgerMonitor) {
+        let ticks = usize::try_from(monitor.cadence().interval).unwrap_or(1);
+        *self = Self { next: self.next, cells_left: CELLS_PER_TICK.saturating_mul(ticks), ..Self::default() };
+    }
+
+    /// Goes on with the review. True if it ends with this step.
+    pub fn review(&mut self, monitor: &LedgerMonitor) -> bool {
+        if self.cells_left == 0 {
+            return false;
+        }
+        let (prover, until) = (monitor.prover(), self.cells_left.saturating_sub(CELLS_PER_STEP));
+        for &bucket in prover.pushed().range(self.next..) {
+            if self.cells_left <= until {
+                self.next = bucket;
+                return until == 0;
+            }
+            let cells = prover.book().get(bucket).map_or(&[][..], |entry| entry.cells());
+            self.cells_left = self.cells_left.saturating_sub(CELLS_PER_BUCKET + cells.len()).max(until);
+            let mode = mode_for(monitor, bucket);
+            for (site, _) in cells.iter().filter(|(_, statement)| statement.mode() == Mode::Push) {
+                match mode {
+                    Some(mode) => self.found.entry(*site).or_default().push((bucket, mode)),
+                    None => self.pushing.grow_and_insert(site.index()),
+                }
+            }
+        }
+        (self.next, self.cells_left) = (0, 0);
+        true
+    }
+
+    /// These buckets, which are in order, are open again.
+    pub fn withdraw(&mut self, open: &[Bucket]) {
+        self.found.values_mut().for_each(|all| all.retain(|(bucket, _)| open.binary_search(bucket).is_err()));
+    }
+
+    /// Those of some sites, which are in order.
+    pub fn of_sites(&mut self, sites: &[SiteId]) -> Vec<LedgerAdvice> {
+        self.found.extract_if(.., |site, _| sites.binary_search(site).is_ok()).flat_map(advice).collect()
+    }
+
+    /// Those of the sites that have enough for an order of their own.
+    pub fn worth_an_order(&mut self, monitor: &LedgerMonitor, round: u64) -> Vec<LedgerAdvice> {
+        let is_worth = |site: &SiteId, all: &mut Vec<_>| {
+            let may_fall_silent = !monitor.cadence().is_slow && !self.pushing.contains(site.index());
+            all.len() >= RELEASES_FOR_AN_ORDER
+                || round.is_multiple_of(if may_fall_silent { LAST_RELEASE_ROUNDS } else { RELEASE_ROUNDS })
+        };
+        self.found.extract_if(.., is_worth).flat_map(advice).collect()
+    }
+}
+
+fn advice((site, all): (SiteId, Vec<(Bucket, Mode)>)) -> impl Iterator<Item = LedgerAdvice> {
+    [Mode::Lend, Mode::Fire].into_iter().filter_map(move |mode| {
+        let buckets = Vec::from_iter(all.iter().filter(|(_, its)| *its == mode).map(|(bucket, _)| *bucket));
+        (!buckets.is_empty()).then(|| LedgerAdvice::Direct { sites: vec![site], buckets, mode })
+    })
+}
+
+/// The mode in which the sites that push a bucket's one key would prove it with room for its usual noise.
+fn mode_for(monitor: &LedgerMonitor, bucket: Bucket) -> Option<Mode> {
+    let (prover, keys, condition) = (monitor.prover(), monitor.keys(), &monitor.rule().condition);
+    let (zones, tally, dims) = (prover.zones()?, prover.tally(bucket), condition.dims());
+    let [key] = &tally.keys[..] else { return None };
+    let records = condition.count(&key.sums).saturating_add(key.firing.records);
+    let has_spare_records = records >= SPARE_RECORDS * i128::from(zones.least_records());
+    let (mode, floors) = match prover.slot_of(key.id).filter(|slot| keys.has_alert(*slot)) {
+        None => (Mode::Lend, key.floors + tally.unnamed_debt),
+        Some(slot) if keys.is_firing(slot) && keys.is_whole(slot) && has_spare_records => {
+            (Mode::Fire, key.firing.floors)
+        }
+        Some(_) => return None,
+    };
+    // The leader keeps the whole of a limit on a total in a proof that a key fires. Otherwise each site takes its share.
+    let margin = |share: f64, sums: &[i128]| match mode {
+        Mode::Fire => zones.firing(share, sums),
+        _ => zones.calm(share, sums),
+    };
+    let mut share = if mode == Mode::Fire { 1.0 } else { tally.share() };
+    // A margin moves by about the root of the bad records in it, and near the limit those are what the good ones allow.
+    let allowed = (zones.calm(0.0, &key.sums) - zones.tilted(0.0, &key.sums)) / 0.4;
+    let room = ((allowed - zones.calm(0.0, &key.sums)).max(0.0) + 1.0).sqrt();
+    let mut cover = floors as f64;
+    if cover + margin(share, &key.sums) < room {
+        return None;
+    }
+    for (site, statement) in prover.book().get(bucket)?.cells() {
+        if let (Statement::Pushes(rows), true) = (statement, prover.panel().is_selective(*site)) {
+            let own = if mode == Mode::Fire { 0.0 } else { prover.panel().share_of(*site)?.fraction() };
+            cover += floor_under(margin(own, rows.get(key.id, dims)?))? as f64;
+            share -= own;
+        }
+    }
+    (cover + margin(share, &vec![0; dims]) >= room).then_some(mode)
+}
