@@ -54,6 +54,7 @@ pub struct Costs {
     link: Vec<Spell>,
     kernel: Vec<Spell>,
     peak_rss_kib: BTreeMap<Node, u64>,
+    pub steps_within_ms: u64,
 }
 
 impl Costs {
@@ -67,7 +68,10 @@ impl Costs {
                     *peak = peak_rss_kib.max(*peak);
                     (&mut costs.cpu, [cpu_ms, 0])
                 }
-                Spent::Link { messages, bytes } => (&mut costs.link, [messages, bytes]),
+                Spent::Link { messages, bytes, steps_within_ms } => {
+                    costs.steps_within_ms = steps_within_ms.max(costs.steps_within_ms);
+                    (&mut costs.link, [messages, bytes])
+                }
                 Spent::Kernel { packets, bytes } => (&mut costs.kernel, [packets, bytes]),
             };
             // A node's first reading covers its start-up, and belongs to no stretch.
@@ -140,7 +144,7 @@ mod tests {
         let reading = |(at_ms, messages)| Reading {
             at_ms,
             node: Node::Coordinator(0),
-            spent: Spent::Link { messages, bytes: 0 },
+            spent: Spent::Link { messages, bytes: 0, steps_within_ms: 0 },
         };
         let costs = Costs::new(2, [(1000, 999), (3000, 8), (5000, 16)].map(reading).into());
         assert_eq!(costs.over(&(0..4000)).messages_per_site_s, (8.0 + 16.0 / 2.0) / 2.0 / 4.0);

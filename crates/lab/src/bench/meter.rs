@@ -40,6 +40,9 @@ pub enum Spent {
         messages: u64,
         /// Their bytes, framed.
         bytes: u64,
+        /// No step of the protocol has yet taken longer, from when it was due.
+        #[serde(default)]
+        steps_within_ms: u64,
     },
     /// On a site's links, both ways, by the kernel's count.
     Kernel {
@@ -89,7 +92,10 @@ impl Meter {
         // A count that fell has started again, as Prometheus would assume.
         let before = self.link.insert(node, now).filter(|before| before.0 <= now.0).unwrap_or_default();
         let (messages, bytes) = (now.0.saturating_sub(before.0), now.1.saturating_sub(before.1));
-        Some(reading(node, Spent::Link { messages, bytes }))
+        Some(reading(
+            node,
+            Spent::Link { messages, bytes, steps_within_ms: highest_ms(&text, "safezone_step_seconds") },
+        ))
     }
 }
 
@@ -101,6 +107,14 @@ fn reading(node: Node, spent: Spent) -> Reading {
 fn total(metrics: &str, name: &str) -> u64 {
     let series = metrics.lines().filter(|line| line.starts_with(name));
     series.filter_map(|line| line.rsplit(' ').next()?.parse::<u64>().ok()).sum()
+}
+
+/// The upper edge of the highest bucket that a histogram of seconds has used.
+fn highest_ms(metrics: &str, name: &str) -> u64 {
+    let (count, prefix) = (total(metrics, &format!("{name}_count")), format!("{name}_bucket{{le=\""));
+    let buckets = metrics.lines().filter_map(|line| line.strip_prefix(&prefix)?.split_once("\"} "));
+    let full = buckets.filter(|(_, within)| within.parse() == Ok(count));
+    full.filter_map(|(edge, _)| Some((edge.parse::<f64>().ok()? * 1e3).round() as u64)).min().unwrap_or(0)
 }
 
 pub(super) fn cpu_ms(pid: u32) -> Option<u64> {

@@ -82,6 +82,8 @@ pub struct Report {
     pub site_rss_mib_max: f64,
     /// The most that a coordinator held.
     pub leader_rss_mib: f64,
+    /// No step of a coordinator took longer. It is the edge of a histogram's bucket.
+    pub steps_within_ms: u64,
     /// The median wait for an acknowledgement.
     pub ack_p50_ms: Option<f64>,
     /// Its 99th percentile.
@@ -140,6 +142,7 @@ impl Evidence {
             stretches: stretches.iter().map(|(name, ms)| (name.clone(), figures(ms))).collect(),
             site_rss_mib_max: costs.peak_rss_mib(|node| matches!(node, Node::Site(_))),
             leader_rss_mib: costs.peak_rss_mib(|node| matches!(node, Node::Coordinator(_))),
+            steps_within_ms: costs.steps_within_ms,
             ack_p50_ms: ack_ms(50),
             ack_p99_ms: ack_ms(99),
             retries: intake.retries,

@@ -32,6 +32,7 @@ impl Display for Report {
             "memory          {:.1} MiB at a site, {:.1} MiB at the leader",
             self.site_rss_mib_max, self.leader_rss_mib
         )?;
+        writeln!(f, "longest step    under {} ms", self.steps_within_ms)?;
         if let (Some(p50), Some(p99)) = (self.ack_p50_ms, self.ack_p99_ms) {
             writeln!(f, "acknowledged    in {p50:.1} ms, p99 {p99:.1} ms; {} retries", self.retries)?;
         }

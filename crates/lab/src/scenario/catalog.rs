@@ -19,11 +19,11 @@ pub const SCENARIOS: &[(&str, &str)] = embed!("scenarios":
     "median", "shallow", "hover-recover", "jump", "jump-one",
     "many-rules", "many-calm", "failover", "failover-hover", "testbed", "testbed-customers", "testbed-failovers",
     "testbed-calm-again", "testbed-customer-failovers",
-    "customers", "customers-calm", "customers-sparse", "customers-bad-day", "customers-sparse-bad-day"
+    "customers", "customers-calm", "customers-sparse", "customers-bad-day", "customers-sparse-bad-day", "many-keys"
 );
 const STATISTICS: &[(&str, &str)] =
     embed!("scenarios/rules": "entropy", "correlation", "expression", "builtins");
-const OTHER_RULES: &[(&str, &str)] = embed!("scenarios/rules": "many", "customers", "full");
+const OTHER_RULES: &[(&str, &str)] = embed!("scenarios/rules": "many", "customers", "full", "many-keys");
 const EXAMPLES: &[(&str, &str)] = embed!("examples": "kestrel");
 
 /// A scenario, and the text of its configuration.

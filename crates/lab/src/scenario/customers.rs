@@ -3,6 +3,7 @@
 //! Customers' sizes follow Zipf's law. Each region has its own favourites, and each site differs again. Every
 //! customer has an error ratio over the whole fleet, which some sites and some pairs of site and customer exceed.
 
+use std::collections::HashMap;
 use std::f64::consts::TAU;
 use std::ops::Range;
 use std::sync::OnceLock;
@@ -87,6 +88,27 @@ impl Default for Settings {
 /// Whether this module generates a field.
 pub fn owns(field: &safezone_rules::Field) -> bool {
     [CUSTOMER, STATUS].contains(&field.name.as_str())
+}
+
+/// Replaces each rule that is grouped by customer with copies. A filter that every record passes gives each its own sums.
+pub fn copy_rules(config: &mut toml::Table, copies: u16) {
+    let Some(rules) = config.get_mut("rule").and_then(toml::Value::as_array_mut) else { return };
+    let copies_of = |rule: toml::Value| {
+        let text = |key: &str| rule.get(key).and_then(toml::Value::as_str);
+        let (Some(name), Some(table)) = (text("name"), rule.as_table()) else { return vec![rule] };
+        if table.get("by") != Some(&vec![CUSTOMER].into()) {
+            return vec![rule];
+        }
+        let own = text("where").map_or(String::new(), |own| format!("({own}) and "));
+        let copy = |nth: u16| {
+            let filter = format!("{own}{STATUS} != {}", 1_000 + u32::from(nth));
+            let changes = [("name", format!("{name}-{nth}")), ("where", filter)];
+            let changes = changes.map(|(key, text)| (key.to_string(), text.into()));
+            toml::Value::Table(table.clone().into_iter().chain(changes).collect())
+        };
+        (0..copies).map(copy).collect()
+    };
+    *rules = std::mem::take(rules).into_iter().flat_map(copies_of).collect();
 }
 
 /// The customers of one run.
@@ -298,10 +320,11 @@ impl Customers {
     /// Gives each of a batch's records a customer and a status.
     pub fn fill(&self, stage: &Stage, site: usize, tick: u64, batch: &mut Batch) {
         let ([customer_field, status_field], mut names) = (self.fields, Dictionary::default());
-        let mut indexes = vec![None; self.keys.len()];
+        let mut indexes = HashMap::new();
         for (customer, failed) in self.requests(stage, site, tick).take(batch.records) {
-            let index = indexes[customer]
-                .get_or_insert_with(|| names.push(self.keys[customer].values().next().unwrap_or("")));
+            let index = indexes
+                .entry(customer)
+                .or_insert_with(|| names.push(self.keys[customer].values().next().unwrap_or("")));
             batch.columns[customer_field].push(*index);
             batch.columns[status_field].push(STATUSES[usize::from(failed)]);
         }

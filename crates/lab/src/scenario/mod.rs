@@ -64,6 +64,8 @@ pub struct Options {
     pub lease: Option<Duration>,
     /// How many customers there are, in a scenario that has them.
     pub customers: Option<usize>,
+    /// Puts this many rules in the place of each one that is grouped by customer. Each has sums of its own.
+    pub copies: Option<u16>,
     /// The busiest site's rate, over the mean.
     pub busiest: Option<f64>,
     /// Leaves out the chance in each tick's counts, which steering does not foresee. Far below a scenario's own
@@ -123,6 +125,7 @@ impl Scenario {
                 config.insert(key.into(), humantime::format_duration(duration).to_string().into());
             }
         }
+        options.copies.into_iter().for_each(|copies| customers::copy_rules(&mut config, copies));
         let written = RuleSet::parse(&toml::to_string(&config)?)?;
         let rate = options.rate.unwrap_or(self.script.rate);
         ensure!(rate.is_finite() && rate > 0.0, "the rate must be above 0");

@@ -1,6 +1,4 @@
 //! What to ask of the sites of a keyed rule. It is only advice: it can waste bytes or time, and cannot change a status.
-//!
-//! journal/ledger-traffic.md has what each part gains, and what was tried in its place.
 
 mod release;
 mod unrest;
