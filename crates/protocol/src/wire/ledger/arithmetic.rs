@@ -50,6 +50,32 @@ impl<'a> Arithmetic<'a> {
             End::Reader { next, .. } => next <= middle,
         };
         (self.low, self.high) = if yes { (self.low, middle) } else { (middle + 1, self.high) };
+        self.shift();
+        yes
+    }
+
+    /// The same for the lowest bits of a number, up to [`CHANCE_BITS`] of them, each with an even chance.
+    #[inline]
+    pub fn even(&mut self, count: u32, bits: u64) -> u64 {
+        let (width, last) = ((self.high - self.low) >> count, (1 << count) - 1);
+        if width == 0 {
+            return (0..count)
+                .rev()
+                .fold(0, |read, bit| read << 1 | u64::from(self.decide(EVEN, bits >> bit & 1 == 1)));
+        }
+        let bits = match self.end {
+            End::Writer(_) => bits & last,
+            End::Reader { next, .. } => ((next - self.low) / width).min(last),
+        };
+        self.low += bits * width;
+        self.high = if bits == last { self.high } else { self.low + (width - 1) };
+        self.shift();
+        bits
+    }
+
+    /// Writes or passes the bytes that are settled.
+    #[inline]
+    fn shift(&mut self) {
         while (self.low ^ self.high) >> 56 == 0 {
             match &mut self.end {
                 End::Writer(bytes) => bytes.push(self.low.to_be_bytes()[0]),
@@ -60,7 +86,6 @@ impl<'a> Arithmetic<'a> {
             }
             (self.low, self.high) = (self.low << 8, self.high << 8 | 0xff);
         }
-        yes
     }
 
     /// How many bytes a reader has beyond those that a writer would give for the decisions so far. It is negative once

@@ -142,10 +142,15 @@ impl<'a> Coder<'a> {
     }
 
     /// The lowest bits of a number, which nothing predicts.
-    pub fn bits(&mut self, count: u32, bits: u128) -> u128 {
-        (0..count)
-            .rev()
-            .fold(0, |read, bit| read << 1 | u128::from(self.arithmetic.decide(EVEN, bits >> bit & 1 == 1)))
+    #[expect(clippy::cast_possible_truncation, reason = "only the low bits are wanted")]
+    pub fn bits(&mut self, mut count: u32, bits: u128) -> u128 {
+        let mut read = 0;
+        while count > 0 {
+            let some = count.min(CHANCE_BITS);
+            count -= some;
+            read = read << some | u128::from(self.arithmetic.even(some, (bits >> count) as u64));
+        }
+        read
     }
 
     /// A number that is expected to have `width` binary digits. How many it has is told by steps from there.
