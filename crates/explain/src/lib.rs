@@ -14,5 +14,5 @@ mod weights;
 
 pub use inquiry::{Inquiry, Outcome, Row};
 pub use message::{Answer, MAX_MESSAGE_BYTES, Question, Request, Rows, Scope, decode, encode};
-pub use table::Table;
+pub use table::{RowList, Table};
 pub use weights::Weights;

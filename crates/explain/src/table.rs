@@ -1,5 +1,7 @@
 //! One site's window, split into rows.
 
+use std::hint::black_box;
+
 use hashbrown::HashTable;
 use safezone_rules::KeyRef;
 use safezone_rules::sums::SplitRows;
@@ -15,32 +17,25 @@ const FEW_BYTES: usize = 4 << 10;
 /// Room for the rest of a message.
 const ENVELOPE_BYTES: usize = 512;
 
-/// The sums for each key.
+/// So many rows are looked up together, so that their cache misses overlap.
+const LOOKED_UP_AT_ONCE: usize = 64;
+
+/// Rows in the order in which they came. A key may have several.
 #[derive(Debug)]
-pub struct Table {
+pub struct RowList {
     dims: usize,
-    /// Keys come from outside, so whoever sends them must not know their hashes.
-    seed: u64,
-    /// Each row's index, and half of its key's hash.
-    index: HashTable<(u32, u32)>,
     /// All keys, end to end, and where each begins and the last ends.
     keys: Vec<u8>,
     bounds: Vec<usize>,
     sums: Vec<i128>,
 }
 
-impl SplitRows for Table {
+impl SplitRows for RowList {
     fn row(&mut self, key: KeyRef) -> usize {
-        let hash = self.hash(key);
-        self.find(key, hash).unwrap_or_else(|| {
-            let row = self.len();
-            let index = u32::try_from(row).expect("the caller bounds a table's memory");
-            self.index.insert_unique(widen(hash), (index, hash), |(_, hash)| widen(*hash));
-            self.keys.extend_from_slice(key.as_bytes());
-            self.bounds.push(self.keys.len());
-            self.sums.resize(self.sums.len() + self.dims, 0);
-            row
-        })
+        self.keys.extend_from_slice(key.as_bytes());
+        self.bounds.push(self.keys.len());
+        self.sums.resize(self.sums.len() + self.dims, 0);
+        self.len() - 1
     }
 
     fn sums(&mut self) -> &mut [i128] {
@@ -48,77 +43,17 @@ impl SplitRows for Table {
     }
 }
 
-/// The table takes a slot from the low bits, and a tag from the high ones.
-fn widen(hash: u32) -> u64 {
-    u64::from(hash) << 32 | u64::from(hash)
-}
-
-impl Table {
-    /// A table with no rows, for a rule with so many sums.
-    pub fn new(dims: usize, seed: u64) -> Self {
-        Self { dims, seed, index: HashTable::new(), keys: Vec::new(), bounds: vec![0], sums: Vec::new() }
+impl RowList {
+    /// No rows, for a rule with so many sums.
+    pub fn new(dims: usize) -> Self {
+        Self { dims, keys: Vec::new(), bounds: vec![0], sums: Vec::new() }
     }
 
-    /// About the memory that it takes.
-    pub fn bytes(&self) -> usize {
-        self.keys.len()
-            + size_of_val(&self.sums[..])
-            + size_of_val(&self.bounds[..])
-            + 9 * self.index.capacity()
-    }
-
-    /// Adds the rows of another.
-    pub fn merge(&mut self, other: &Self) {
-        for theirs in 0..other.len() {
-            let start = self.row(other.key(theirs)) * self.dims;
-            self.sums[start..]
-                .iter_mut()
-                .zip(other.sums_of(theirs))
-                .for_each(|(sum, more)| *sum = sum.wrapping_add(*more));
-        }
-    }
-
-    /// The rows that the leader has asked for.
-    pub fn answer(&self, condition: &Condition, request: &Request) -> Rows {
-        let mut total = vec![0i128; self.dims];
-        for row in self.sums.chunks(self.dims) {
-            total.iter_mut().zip(row).for_each(|(sum, more)| *sum = sum.wrapping_add(*more));
-        }
-        let weights = request.weights.clone().unwrap_or_else(|| Weights::at(condition, &total));
-        let mut room =
-            request.max_bytes.min(MAX_MESSAGE_BYTES).saturating_sub(ENVELOPE_BYTES + size_of(&total));
-        let mut fits = |bytes: usize| room.checked_sub(bytes).inspect(|left| room = *left).is_some();
-
-        let sums_of = |key: KeyRef| self.find(key, self.hash(key)).map(|row| self.sums_of(row).to_vec());
-        let asked = request.keys.iter().map(|key| sums_of(KeyRef::new(key.as_bytes())));
-        let asked = asked.take_while(|sums| fits(size_of(sums))).collect();
-
-        let entry = |row: usize| (self.key(row).to_key(), self.sums_of(row).to_vec());
-        let is_few = self.len() <= FEW_BYTES / 4
-            && (0..self.len()).map(|row| size_of(&entry(row))).sum::<usize>() <= FEW_BYTES;
-        let (limit, floor) =
-            if is_few { (self.len(), f64::NEG_INFINITY) } else { (request.limit, request.floor) };
-        let limit = limit.min(MAX_MESSAGE_BYTES);
-        let ranked = self.ranked(&weights, request.skip.saturating_add(limit + 1));
-        let ranked = ranked.get(request.skip..).unwrap_or_default();
-        let wanted = ranked.iter().take(limit).take_while(|(score, _)| *score > floor);
-        let best =
-            Vec::from_iter(wanted.map(|(_, row)| entry(*row)).take_while(|entry| fits(size_of(entry))));
-        Rows { total, asked, rest: ranked.get(best.len()).map(|(score, _)| *score), best }
-    }
-
-    /// The best rows and their scores, in an order that does not depend on how the table was filled.
-    fn ranked(&self, weights: &Weights, count: usize) -> Vec<(f64, usize)> {
-        let order = |a: &(f64, usize), b: &(f64, usize)| {
-            b.0.total_cmp(&a.0).then_with(|| self.key(a.1).as_bytes().cmp(self.key(b.1).as_bytes()))
-        };
-        let mut rows = Vec::from_iter(self.sums.chunks(self.dims).map(|sums| weights.score(sums)).zip(0..));
-        if count < rows.len() {
-            rows.select_nth_unstable_by(count, order);
-            rows.truncate(count);
-        }
-        rows.sort_unstable_by(order);
-        rows
+    /// Removes every row, and keeps the memory.
+    pub fn clear(&mut self) {
+        self.keys.clear();
+        self.bounds.truncate(1);
+        self.sums.clear();
     }
 
     fn len(&self) -> usize {
@@ -132,6 +67,118 @@ impl Table {
     fn sums_of(&self, row: usize) -> &[i128] {
         &self.sums[row * self.dims..][..self.dims]
     }
+}
+
+/// The sums for each key.
+#[derive(Debug)]
+pub struct Table {
+    /// Keys come from outside, so whoever sends them must not know their hashes.
+    seed: u64,
+    /// Each row's index, and half of its key's hash.
+    index: HashTable<(u32, u32)>,
+    rows: RowList,
+}
+
+/// The table takes a slot from the low bits, and a tag from the high ones.
+fn widen(hash: u32) -> u64 {
+    u64::from(hash) << 32 | u64::from(hash)
+}
+
+impl Table {
+    /// A table with no rows, for a rule with so many sums.
+    pub fn new(dims: usize, seed: u64) -> Self {
+        Self { seed, index: HashTable::new(), rows: RowList::new(dims) }
+    }
+
+    /// About the memory that it takes.
+    pub fn bytes(&self) -> usize {
+        let RowList { keys, bounds, sums, .. } = &self.rows;
+        keys.len() + size_of_val(&sums[..]) + size_of_val(&bounds[..]) + 9 * self.index.capacity()
+    }
+
+    /// Adds the rows of another.
+    pub fn merge(&mut self, other: &Self) {
+        self.add(&other.rows);
+    }
+
+    /// Adds some rows.
+    pub fn add(&mut self, more: &RowList) {
+        for start in (0..more.len()).step_by(LOOKED_UP_AT_ONCE) {
+            let theirs = start..more.len().min(start + LOOKED_UP_AT_ONCE);
+            let mut hashes = [0; LOOKED_UP_AT_ONCE];
+            hashes.iter_mut().zip(theirs.clone()).for_each(|(hash, row)| *hash = self.hash(more.key(row)));
+            self.preload(&hashes[..theirs.len()]);
+            for (theirs, hash) in theirs.zip(hashes) {
+                let start = self.row(more.key(theirs), hash) * more.dims;
+                let sums = self.rows.sums[start..].iter_mut().zip(more.sums_of(theirs));
+                sums.for_each(|(sum, more)| *sum = sum.wrapping_add(*more));
+            }
+        }
+    }
+
+    /// Brings the rows that these hashes likely stand for into the cache. No load of one pass waits for another.
+    fn preload(&self, hashes: &[u32]) {
+        let (RowList { dims, keys, bounds, sums }, mut rows) = (&self.rows, [0; LOOKED_UP_AT_ONCE]);
+        for (row, &hash) in rows.iter_mut().zip(hashes) {
+            *row =
+                self.index.find(widen(hash), |(_, known)| *known == hash).map_or(0, |(row, _)| *row as usize);
+        }
+        black_box(rows.map(|row| bounds[row]).map(|start| keys.get(start).copied()));
+        black_box(rows.map(|row| sums.get(row * dims).copied()));
+    }
+
+    fn row(&mut self, key: KeyRef, hash: u32) -> usize {
+        self.find(key, hash).unwrap_or_else(|| {
+            let row = self.rows.row(key);
+            let index = u32::try_from(row).expect("the caller bounds a table's memory");
+            self.index.insert_unique(widen(hash), (index, hash), |(_, hash)| widen(*hash));
+            row
+        })
+    }
+
+    /// The rows that the leader has asked for.
+    pub fn answer(&self, condition: &Condition, request: &Request) -> Rows {
+        let mut total = vec![0i128; self.rows.dims];
+        for row in self.rows.sums.chunks(self.rows.dims) {
+            total.iter_mut().zip(row).for_each(|(sum, more)| *sum = sum.wrapping_add(*more));
+        }
+        let weights = request.weights.clone().unwrap_or_else(|| Weights::at(condition, &total));
+        let mut room =
+            request.max_bytes.min(MAX_MESSAGE_BYTES).saturating_sub(ENVELOPE_BYTES + size_of(&total));
+        let mut fits = |bytes: usize| room.checked_sub(bytes).inspect(|left| room = *left).is_some();
+
+        let sums_of = |key: KeyRef| self.find(key, self.hash(key)).map(|row| self.rows.sums_of(row).to_vec());
+        let asked = request.keys.iter().map(|key| sums_of(KeyRef::new(key.as_bytes())));
+        let asked = asked.take_while(|sums| fits(size_of(sums))).collect();
+
+        let entry = |row: usize| (self.rows.key(row).to_key(), self.rows.sums_of(row).to_vec());
+        let is_few = self.rows.len() <= FEW_BYTES / 4
+            && (0..self.rows.len()).map(|row| size_of(&entry(row))).sum::<usize>() <= FEW_BYTES;
+        let (limit, floor) =
+            if is_few { (self.rows.len(), f64::NEG_INFINITY) } else { (request.limit, request.floor) };
+        let limit = limit.min(MAX_MESSAGE_BYTES);
+        let ranked = self.ranked(&weights, request.skip.saturating_add(limit + 1));
+        let ranked = ranked.get(request.skip..).unwrap_or_default();
+        let wanted = ranked.iter().take(limit).take_while(|(score, _)| *score > floor);
+        let best =
+            Vec::from_iter(wanted.map(|(_, row)| entry(*row)).take_while(|entry| fits(size_of(entry))));
+        Rows { total, asked, rest: ranked.get(best.len()).map(|(score, _)| *score), best }
+    }
+
+    /// The best rows and their scores, in an order that does not depend on how the table was filled.
+    fn ranked(&self, weights: &Weights, count: usize) -> Vec<(f64, usize)> {
+        let order = |a: &(f64, usize), b: &(f64, usize)| {
+            b.0.total_cmp(&a.0).then_with(|| self.rows.key(a.1).as_bytes().cmp(self.rows.key(b.1).as_bytes()))
+        };
+        let mut rows =
+            Vec::from_iter(self.rows.sums.chunks(self.rows.dims).map(|sums| weights.score(sums)).zip(0..));
+        if count < rows.len() {
+            rows.select_nth_unstable_by(count, order);
+            rows.truncate(count);
+        }
+        rows.sort_unstable_by(order);
+        rows
+    }
 
     #[expect(clippy::cast_possible_truncation, reason = "half of a hash is a hash")]
     fn hash(&self, key: KeyRef) -> u32 {
@@ -139,7 +186,7 @@ impl Table {
     }
 
     fn find(&self, key: KeyRef, hash: u32) -> Option<usize> {
-        let is_it = |&(row, known): &(u32, u32)| known == hash && self.key(row as usize) == key;
+        let is_it = |&(row, known): &(u32, u32)| known == hash && self.rows.key(row as usize) == key;
         self.index.find(widen(hash), is_it).map(|(row, _)| *row as usize)
     }
 }

@@ -21,11 +21,12 @@ fn condition(rule: &str) -> Condition {
 }
 
 fn table(records: &Records, dims: usize) -> Table {
-    let mut table = Table::new(dims, 7);
+    let (mut table, mut rows) = (Table::new(dims, 7), RowList::new(dims));
     for (key, sums) in records {
-        let start = table.row(KeyRef::new(key.as_bytes())) * dims;
-        table.sums()[start..].iter_mut().zip(sums).for_each(|(sum, more)| *sum += more);
+        let start = rows.row(KeyRef::new(key.as_bytes())) * dims;
+        rows.sums()[start..].copy_from_slice(sums);
     }
+    table.add(&rows);
     table
 }
 

@@ -6,7 +6,7 @@ use std::thread;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use safezone_explain::{Scope, Table};
+use safezone_explain::{RowList, Scope, Table};
 use safezone_protocol::{Caveat, Tick};
 use safezone_rules::sums::Split;
 use safezone_rules::{Batch, Rule, RuleSet};
@@ -134,7 +134,13 @@ impl Job<'_> {
         let next = || self.segments.get(self.taken.fetch_add(1, Ordering::Relaxed)).copied();
         let segments = std::iter::from_fn(next).take_while(|_| has_room() && is_wanted());
         let table = Table::new(self.rule.condition.dims(), rand::random());
-        let mut adder = Adder { job: self, table, bytes: 0, is_in_window: Vec::new() };
+        let mut adder = Adder {
+            job: self,
+            table,
+            rows: RowList::new(self.rule.condition.dims()),
+            bytes: 0,
+            is_in_window: Vec::new(),
+        };
         let is_read = |field| self.split.reads(field);
         let gaps = reread::visit(segments, self.rules, is_read, self.ticks.clone(), &mut adder)?;
         ensure!(
@@ -149,6 +155,8 @@ impl Job<'_> {
 struct Adder<'a> {
     job: &'a Job<'a>,
     table: Table,
+    /// Those of one batch.
+    rows: RowList,
     /// The table's part of the job's bytes.
     bytes: usize,
     is_in_window: Vec<bool>,
@@ -165,7 +173,9 @@ impl Visitor for Adder<'_> {
         self.is_in_window
             .extend(rule.windows.iter().map(|it| it.ticks_at(ticks.end.0 - 1).contains(&tick.0)));
         if self.is_in_window.contains(&true) && table_bytes.load(Ordering::Relaxed) <= MAX_TABLE_BYTES {
-            split.add(batch, &self.is_in_window, &mut self.table);
+            self.rows.clear();
+            split.add(batch, &self.is_in_window, &mut self.rows);
+            self.table.add(&self.rows);
             let before = std::mem::replace(&mut self.bytes, self.table.bytes());
             if self.bytes > before {
                 table_bytes.fetch_add(self.bytes - before, Ordering::Relaxed);
