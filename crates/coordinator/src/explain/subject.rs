@@ -6,6 +6,7 @@ use std::sync::Arc;
 use safezone_explain::Row;
 use safezone_protocol::store::{Fleet, Stored};
 use safezone_protocol::{Group, Now, SiteId, SiteView};
+use safezone_rules::table::{Limits, OwnLimit};
 use safezone_rules::{GroupBy, GroupKey, Rule};
 use safezone_store::render;
 use safezone_zones::Condition;
@@ -63,7 +64,8 @@ impl Subject {
         if let Some(label) = by.iter().filter_map(label_of).find(is_unknown) {
             return Err(format!("no site has the label `{label}`; `site.name` splits by site"));
         }
-        Ok(Self { rule: rule.clone(), key, top, group, by, fleet: stored.fleet.clone(), sites, classes })
+        let rule = with_own_limit(stored, rule, key.as_ref());
+        Ok(Self { rule, key, top, group, by, fleet: stored.fleet.clone(), sites, classes })
     }
 
     /// `None` if the site does not count.
@@ -140,6 +142,14 @@ impl Subject {
             (entry.0.clone(), value.filter(|value| !value.is_empty()).map(str::to_owned))
         })
     }
+}
+
+/// Rows are ranked against the key's own limit, or the default one for all keys together. With no limit, that is 0.
+fn with_own_limit(stored: &Stored, rule: &Rule, key: Option<&GroupKey>) -> Rule {
+    let of_key =
+        |key| Limits::new(Arc::new(rule.clone()), &stored.tables).of(key).unwrap_or(rule.own_limit());
+    let own = key.map_or(rule.default_limit(), of_key);
+    rule.judged_by(OwnLimit::named(own.limit, own.threshold().or(Some(0.0)), None))
 }
 
 fn label_of((_, entry): &(String, GroupBy)) -> Option<&str> {
