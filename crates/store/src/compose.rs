@@ -6,7 +6,7 @@ use safezone_protocol::store::{AlertState, Commit, Member, Stored};
 use safezone_protocol::{AlertId, Epoch, Phase, SiteId, Term};
 use safezone_rules::RuleSet;
 
-use crate::incidents::Ended;
+use crate::ended::Ended;
 use crate::json::{Edit, Subject};
 use crate::record::{CheckpointPart, Draft, Packed, Stamp};
 

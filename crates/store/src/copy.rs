@@ -9,9 +9,10 @@ use safezone_protocol::{Change, Epoch, Status, Term};
 use safezone_rules::RuleSet;
 
 use crate::checkpoints::Checkpoints;
-use crate::history::{History, Published, Retention};
+use crate::history::{History, Retention};
 use crate::incidents::{EndedIncidents, Incidents};
 use crate::json::{Config, Edit, Subject};
+use crate::published::Published;
 use crate::record::{CheckpointPart, Packed, Record, Stamp};
 use crate::statuses::Statuses;
 use crate::succession::Succession;

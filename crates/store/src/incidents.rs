@@ -5,25 +5,11 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use safezone_protocol::store::Stored;
-use safezone_protocol::{AlertId, Change, Epoch, Incident, SiteId};
+use safezone_protocol::{AlertId, Epoch, Incident, SiteId};
 
+use crate::ended::Ended;
 use crate::record::{Record, Stamp};
 use crate::{GroupFilter, Retention, json, render};
-
-/// An incident that is over.
-#[derive(Clone, Debug)]
-pub(crate) struct Ended {
-    pub alert: AlertId,
-    pub incident: Incident,
-    pub at_unix_ms: u64,
-}
-
-impl Ended {
-    fn by(change: &Change) -> Option<Self> {
-        let incident = change.incident.filter(|it| !it.is_live())?;
-        Some(Self { alert: change.alert(), incident, at_unix_ms: change.at_unix_ms })
-    }
-}
 
 /// The incidents that one record ended. It stays in the store for as long as they are listed.
 #[derive(Debug)]

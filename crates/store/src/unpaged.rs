@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use safezone_protocol::Epoch;
 
-use crate::history::Published;
+use crate::published::Published;
 
 /// The most changes, and their size. It is enough for every key of the largest storm to fire and resolve twice over, while no page at all can be saved.
 pub const UNPAGED_MAX: (usize, usize) = (500_000, 256 << 20);

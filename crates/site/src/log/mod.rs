@@ -23,9 +23,8 @@ pub use segment::{Place, Segment};
 
 use crate::lock;
 use crate::sequencer::Unsynced;
+pub use crate::window::RECORD_TICKS;
 
-/// The log keeps the records of a window, but for no longer than this. Beyond it, checkpoints keep their sums.
-pub const RECORD_TICKS: u64 = 6000;
 /// A segment is read whole, so this is also the memory that a restart or an audit takes.
 const SEGMENT_BYTES: u64 = 4 << 20;
 /// A quiet site closes its segments too, so that old records are removed.

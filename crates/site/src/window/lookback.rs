@@ -4,6 +4,9 @@ use safezone_protocol::Tick;
 /// A sum's length, offset and step. Here "window" means all that a site keeps, so it goes by another name.
 pub use safezone_rules::Window as Lookback;
 
+/// The log keeps the records of a window, but for no longer than this. Beyond it, checkpoints keep their sums.
+pub const RECORD_TICKS: u64 = 6000;
+
 /// The tick with which the step that holds `tick` ends.
 pub fn round_up(tick: Tick, step_ticks: u64) -> Tick {
     Tick(tick.0.next_multiple_of(step_ticks))

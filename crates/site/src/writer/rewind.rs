@@ -6,7 +6,7 @@ use anyhow::Context;
 use safezone_protocol::Tick;
 
 use super::Writer;
-use super::maintenance::LOG_DIR;
+use super::room::LOG_DIR;
 use crate::log::{Log, Place};
 use crate::recovery::{self, Recovered};
 use crate::sequencer::Horizon;

@@ -8,11 +8,12 @@ use safezone_protocol::clock::SiteClock;
 use safezone_rules::{Rule, RuleSet};
 
 use super::Writer;
-use super::maintenance::LOG_DIR;
 use crate::files;
 use crate::log::{Place, RECORD_TICKS, Segment};
 use crate::sequencer::CATCH_UP_TICKS;
 use crate::state::StateFile;
+
+pub(super) const LOG_DIR: &str = "log";
 
 impl Writer {
     pub(super) fn make_room(&mut self) {

@@ -14,7 +14,7 @@ use safezone_zones::Undefined;
 
 use super::columns::{self, AlertRuns};
 use super::{ChangeInputs, CheckpointPart, PackedInputs, Record, Stamp, schema};
-use crate::incidents::Ended;
+use crate::ended::Ended;
 use crate::json::{Author, Config, Edit, Subject};
 
 const BAD_COLUMNS: &str = "its columns do not fit together";

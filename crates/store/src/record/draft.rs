@@ -13,7 +13,7 @@ use safezone_rules::table::{Limit, Shard, Tables};
 
 use super::columns::{AlertRuns, ChangeRun};
 use super::{CheckpointPart, Packed, PackedInputs, Stamp, convert, schema};
-use crate::incidents::Ended;
+use crate::ended::Ended;
 use crate::json::Edit;
 
 /// What a field's tag and length add to its message, at most.

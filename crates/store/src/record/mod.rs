@@ -26,7 +26,7 @@ pub(crate) use self::draft::Draft;
 pub use self::inputs::{ChangeInputs, PackedInputs};
 pub use self::schema::Manifest;
 pub use self::stamp::Stamp;
-use crate::incidents::Ended;
+use crate::ended::Ended;
 use crate::json::{Config, Edit};
 
 /// The first byte of every record. A new field does not raise it, since older releases skip fields that they do

@@ -11,8 +11,8 @@ use safezone_rules::{Rule, RuleSet};
 
 use super::table::Table;
 use super::{Entry, Shape, Tables};
-use crate::log::RECORD_TICKS;
 use crate::window::UnseenGaps;
+use crate::window::lookback::RECORD_TICKS;
 
 /// The older part of a new table, as far as an old table had it.
 #[derive(Clone, Debug)]
