@@ -16,6 +16,8 @@ pub struct Bounds {
     /// About the bytes of changes and states in one commit, which all rules share, if each were stored whole. That is some
     /// 12,000 keys, which one record holds in columns.
     pub commit_bytes: usize,
+    /// About how many keys the leader judges or publishes in one step, which takes it some 20 ms. All rules share them.
+    pub slice: usize,
     /// The bits of a key's id that make its bucket. With few, many keys share one.
     pub bucket_bits: u8,
 }
@@ -27,6 +29,7 @@ impl Default for Bounds {
             few_keys: 1_000,
             report_bytes: 4 << 20,
             commit_bytes: 2 << 20,
+            slice: 4_096,
             bucket_bits: 26,
         }
     }

@@ -86,6 +86,8 @@ impl Checkpoints {
         }
         let in_force = part.and_then(|part| self.apply_part(record.stamp, part, stored));
         self.differences += differences;
+        // In order, each finds most of its way through the tree in the cache. The sort is stable.
+        record.alerts.sort_by(|(a, _), (b, _)| a.cmp(b));
         stored.update_alerts(record.alerts.drain(..));
         in_force
     }

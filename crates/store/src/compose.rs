@@ -93,11 +93,14 @@ impl Base {
         self.add_settings(&mut draft, commit, edit);
 
         let stored = commit.changes.partition_point(|change| change.epoch <= self.stored.epoch);
-        let is_news = |(id, state): &&StateUpdate| self.stored.alerts.get(id) != state.as_ref();
-        let update = |index: &usize| &commit.alerts[*index];
-        let states = plan.with_changes[stored..].iter().map(|index| index.as_ref().map(update));
+        let news = |index: &usize| {
+            let update = &commit.alerts[*index];
+            let old = self.stored.alerts.get(&update.0);
+            (old != update.1.as_ref()).then_some((update, old))
+        };
+        let states = plan.with_changes[stored..].iter().map(|index| index.as_ref().and_then(news));
         let changes = commit.changes[stored..].iter().map(Some).zip(states);
-        let alone = plan.alone.iter().map(update).filter(is_news).map(|update| (None, Some(update)));
+        let alone = plan.alone.iter().filter_map(news).map(|update| (None, Some(update)));
         for (taken, (change, update)) in changes.chain(alone).enumerate() {
             if taken > 0 && draft.bytes() >= FULL_BYTES {
                 return Ok((draft.pack()?, false));
@@ -105,9 +108,9 @@ impl Base {
             if let Some(change) = change {
                 draft.push_change(change)?;
             }
-            if let Some(update @ (id, state)) = update.filter(is_news) {
+            if let Some((update @ (id, state), old)) = update {
                 draft.push_alert(id, state.as_ref());
-                let displaced = self.displaced(update, commit.at_unix_ms);
+                let displaced = old.and_then(|old| Self::displaced(old, update, commit.at_unix_ms));
                 if let Some(ended) = displaced.filter(|it| !plan.ended.contains(&it.incident.id)) {
                     draft.push_ended(ended);
                 }
@@ -117,8 +120,8 @@ impl Base {
     }
 
     /// The incident that an alert loses with its new state: another has replaced it, or its rule has been removed.
-    fn displaced(&self, (id, state): &StateUpdate, at_unix_ms: u64) -> Option<Ended> {
-        let old = self.stored.alerts.get(id)?.incident.filter(|it| it.is_numbered())?;
+    fn displaced(old: &AlertState, (id, state): &StateUpdate, at_unix_ms: u64) -> Option<Ended> {
+        let old = old.incident.filter(|it| it.is_numbered())?;
         let new = state.as_ref().and_then(|state| state.incident);
         new.is_none_or(|new| new.id != old.id).then(|| Ended {
             alert: id.clone(),

@@ -86,6 +86,7 @@ impl Leader {
 
     /// Waits that are handed over go into the same commit, so that the next leader would have them.
     fn store_rules(&mut self, now: Now, rules: Rules) {
+        self.finish_steps(now);
         self.queue(now, self.overlaps.hand_over(&self.running, &rules.set, &self.saved));
         self.lengthened = self.lengthened_by(&rules.set);
         self.publisher.set_rules(rules);
@@ -119,6 +120,7 @@ impl Leader {
         fleet: Option<Arc<Fleet>>,
         may_go_on: bool,
     ) {
+        self.finish_steps(now);
         if let Some(fleet) = fleet {
             self.edits.note_fleet_stored(now);
             self.sites.set_fleet(now, &fleet);

@@ -35,11 +35,13 @@ struct Own {
 pub(super) struct GroupedRule {
     shown: Option<Own>,
     scopes: Scopes,
+    /// Whether it has a change that must wait for a scope whose keys are half judged.
+    is_held_up: bool,
 }
 
 impl GroupedRule {
     pub fn has_status(&self) -> bool {
-        self.shown.is_some()
+        self.shown.is_some() && !self.is_held_up
     }
 
     /// Takes note of changes of the rule's groups.
@@ -56,7 +58,9 @@ impl GroupedRule {
         let own = Own::of(parts);
         let is_news =
             own.as_ref().is_some_and(|own| self.shown.as_ref().is_none_or(|shown| own.replaces(shown)));
-        if !is_news && !self.scopes.is_outdated() {
+        let is_interrupted = keyed.iter().any(|(monitor, _)| monitor.is_interrupted());
+        self.is_held_up = is_interrupted && (is_news || self.scopes.is_wrong());
+        if is_interrupted || (!is_news && !self.scopes.is_outdated()) {
             return None;
         }
         self.shown = own.or(self.shown.take());

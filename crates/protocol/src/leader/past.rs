@@ -33,6 +33,7 @@ impl Leader {
 
     /// The store has gone backward, so any alert may have fired or recovered without a trace in it.
     pub(super) fn note_restore(&mut self, now: Now, restore: Restore) {
+        self.finish_steps(now);
         if restore == Restore::Proved {
             self.publisher.edit_lineage(Lineage::note_restore);
         }
@@ -42,7 +43,8 @@ impl Leader {
     }
 
     /// An operator has given up what the store has lost.
-    pub(super) fn start_afresh(&mut self) {
+    pub(super) fn start_afresh(&mut self, now: Now) {
+        self.finish_steps(now);
         self.monitors_mut().for_each(|(monitor, scope)| monitor.start_afresh(scope));
     }
 

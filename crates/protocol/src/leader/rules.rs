@@ -162,4 +162,8 @@ impl RunningRule {
     pub fn is_ready(&self) -> bool {
         self.monitored.iter().all(|monitored| monitored.monitor().summary().is_some())
     }
+
+    pub fn is_interrupted(&self) -> bool {
+        self.monitored.iter().any(|monitored| monitored.monitor().is_interrupted())
+    }
 }

@@ -44,6 +44,9 @@ impl Leader {
         for monitored in self.running.iter_mut().flat_map(|running| &mut running.monitored) {
             let scope = &self.scopes[monitored.scope];
             let Some(Keyed { monitor, policy }) = monitored.keyed_mut() else { continue };
+            if monitor.is_interrupted() {
+                continue;
+            }
             let advice = match &self.adviser {
                 Some(adviser) => {
                     let open = monitor.prover().turn().map_or(&[][..], |(open, _)| open);

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use super::past::Unjudged;
 use super::presumed::{Absences, Absent, Lack};
 use super::prover::{Round, Source};
+use super::slices::Work;
 use super::watch::Basis;
 use super::watches::Mark;
 use super::{Cover, Monitor, Prover, Scope, lacks_sums};
@@ -20,10 +21,14 @@ impl<P: Prover + ?Sized> Monitor<P> {
         scope.is_healing(now) && (self.rule().is_keyed() || !scope.missing.iter().all(has_stand_in))
     }
 
+    /// What its sites put in doubt, and what they keep it from seeing.
+    pub(super) fn doubts_in(&self, ended: Tick, scope: &Scope) -> (Option<Reason>, Option<Reason>) {
+        (scope.doubt(self.subject.index, self.rule(), ended), scope.blindness(self.subject.index))
+    }
+
     /// Marks every finding at hand as flawed while there is a doubt. It stays so afterward. True if anything is new.
     pub(super) fn note_doubts(&mut self, ended: Tick, scope: &Scope) -> bool {
-        let (doubt, blindness) =
-            (scope.doubt(self.subject.index, self.rule(), ended), scope.blindness(self.subject.index));
+        let (doubt, blindness) = self.doubts_in(ended, scope);
         if (&doubt, &blindness) == (&self.doubt, &self.blindness) {
             return false;
         }
@@ -44,7 +49,8 @@ impl<P: Prover + ?Sized> Monitor<P> {
         true
     }
 
-    pub(super) fn take(&mut self, now: Now, round: Round, scope: &Scope) {
+    /// Takes in all of a round but its findings, which it gives to be judged.
+    pub(super) fn take(&mut self, now: Now, mut round: Round, scope: &Scope) -> Work {
         for (site, word) in self.prover.take_last_words() {
             self.stand_ins.add(self.subject.names.rule(), site, word, now.tick());
         }
@@ -104,11 +110,12 @@ impl<P: Prover + ?Sized> Monitor<P> {
                 _ => self.latest = Some(basis.clone()),
             }
         }
-        self.judge(round, &basis, scope);
+        self.keys.begin(&mut round, &basis);
+        Work::judging(round, basis)
     }
 
     /// Has the alerts take in a round's findings, with stand-ins for what those lack.
-    fn judge(&mut self, round: Round, basis: &Basis, scope: &Scope) {
+    pub(super) fn judge(&mut self, round: &mut Round, basis: &Basis, scope: &Scope) {
         let Self { subject, keys, prover, stand_ins, .. } = self;
         let (rule, tick) = (&**subject.names.rule(), round.tick);
         let at_hand = match &round.source {
@@ -135,7 +142,9 @@ impl<P: Prover + ?Sized> Monitor<P> {
         }
         let absent =
             |(site, lack)| Absent::new(rule, tick, site, lack, scope.departure(site), stand_ins.of(site));
-        let part_of = |site| basis.cut.as_ref().map(|cut| prover.part_of(cut, site)).unwrap_or_default();
+        let slots = Vec::from_iter(round.findings.iter().map(|(slot, _)| *slot));
+        let part_of =
+            |site| basis.cut.as_ref().map(|cut| prover.part_of(cut, site, &slots)).unwrap_or_default();
         let (sites, lease_ticks) =
             (lacks.into_iter().filter_map(absent).collect(), subject.lease_ms / TICK_MS);
         let absences = Absences::new(rule, (tick, lease_ticks), sites, &at_hand, &part_of);

@@ -1,6 +1,7 @@
 //! Telling the store and clients what has changed for single keys.
 
 use super::Validity;
+use super::slices::KEY_COST;
 use super::watch::Watch;
 use super::watches::Mark;
 use super::{Changes, Monitor, Prover, Scope, Slot, lacks_sums, stand_ins};
@@ -27,6 +28,16 @@ impl Setting {
         let (has_no_site, lacks_sites) = (scope.has_no_site(), !scope.missing.is_empty());
         Self { blindness, has_no_site, lacks_sites, is_time_presumed: scope.is_time_presumed }
     }
+}
+
+/// A publication that has begun.
+#[derive(Clone, Debug)]
+pub(super) struct Publishing {
+    /// The keys that it has yet to look at.
+    touched: std::vec::IntoIter<Slot>,
+    can_wait: bool,
+    /// Whether its first keys have got their movers. The others go without.
+    has_explained: bool,
 }
 
 impl<P: Prover + ?Sized> Monitor<P> {
@@ -57,24 +68,40 @@ impl<P: Prover + ?Sized> Monitor<P> {
         }
     }
 
-    pub(super) fn publish(&mut self, now: Now, scope: &Scope, changes: &mut Changes) {
+    /// Finds the keys that may have news.
+    pub(super) fn begin_publishing(&mut self, now: Now, scope: &Scope) -> Publishing {
         if self.rule().is_keyed() && !stand_ins::fires_on_silence(self.rule()) {
             self.catch_up_on_movers(scope);
         }
         self.review(scope);
-        let can_wait = self.can_wait(now);
-        let is_held = |watch: &Watch| can_wait && lacks_sums(&watch.flaw) && watch.last_cut().is_none();
-        let (names, mut statuses) = (&self.subject.names, Vec::new());
-        if self.doubt.is_some() && names.rule().is_keyed() {
+        if self.doubt.is_some() && self.rule().is_keyed() {
             self.keys.limit_lingering();
         }
         let setting = Setting::of(self.blindness.clone(), scope);
         if std::mem::replace(&mut self.setting, setting.clone()) != setting {
             self.keys.change_all(|_, _| {});
         }
-        let (round, watches, mut opened) = (self.keys.round(), self.keys.watches_mut(), Vec::new());
-        let touched = watches.take_touched();
-        for &slot in &touched {
+        let touched = self.keys.watches_mut().take_touched().into_iter();
+        Publishing { touched, can_wait: self.can_wait(now), has_explained: false }
+    }
+
+    /// Publishes the next of those, until the step's cost comes to `end`. True if they were the last.
+    pub(super) fn publish(
+        &mut self,
+        now: Now,
+        (progress, end): (&mut Publishing, usize),
+        scope: &Scope,
+        changes: &mut Changes,
+    ) -> bool {
+        let can_wait = progress.can_wait;
+        let is_held = |watch: &Watch| can_wait && lacks_sums(&watch.flaw) && watch.last_cut().is_none();
+        let (names, round, watches) = (&self.subject.names, self.keys.round(), self.keys.watches_mut());
+        let (mut touched, mut opened, mut statuses) = (Vec::new(), Vec::new(), Vec::new());
+        while changes.cost < end
+            && let Some(slot) = progress.touched.next()
+        {
+            touched.push(slot);
+            changes.cost += 1;
             let Some(mut watch) = watches.publishing(slot).filter(|watch| !is_held(watch)) else { continue };
             opened.extend(watch.has_just_opened().then_some(slot));
             if let Some(verdict) = watch.publish(names.rule(), self.blindness.as_ref(), scope) {
@@ -84,10 +111,12 @@ impl<P: Prover + ?Sized> Monitor<P> {
                     "a site is in doubt"
                 );
                 statuses.push((slot, verdict));
+                changes.cost += KEY_COST;
             }
         }
         let decisions = statuses.iter_mut().filter_map(|(slot, it)| Some((*slot, it.status.decision_mut()?)));
-        let blames = self.prover.explain(decisions.collect(), scope);
+        let blames = self.prover.explain(decisions.filter(|_| !progress.has_explained).collect(), scope);
+        progress.has_explained |= !blames.is_empty() && self.prover.slice() >= EXPLAINED_LATE;
         for (slot, blames) in blames.into_iter().filter(|(slot, _)| opened.binary_search(slot).is_ok()) {
             watches
                 .publishing(slot)
@@ -110,8 +139,12 @@ impl<P: Prover + ?Sized> Monitor<P> {
             .into_iter()
             .filter_map(|(slot, status)| Some((names.id_of(self.prover.key(slot))?, status)));
         changes.statuses.extend(named);
+        if progress.touched.len() > 0 {
+            return false;
+        }
         let is_held = can_wait && lacks_sums(&self.flaw());
         self.held_since_ms = self.held_since_ms.or(Some(now.steady_ms)).filter(|_| is_held);
         self.summarize(scope);
+        true
     }
 }

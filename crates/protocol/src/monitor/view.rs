@@ -44,7 +44,8 @@ impl<P: Prover + ?Sized> Monitor<P> {
 
     /// The tick through which all its alerts have been judged.
     pub fn watermark(&self) -> Option<Tick> {
-        let judged = self.past.watermark()?;
+        let behind = if self.is_interrupted() { self.subject.cadence.interval } else { 0 };
+        let judged = self.past.watermark()? - behind;
         Some(self.keys.all_settled_through().map_or(judged, |tick| tick.min(judged)))
     }
 

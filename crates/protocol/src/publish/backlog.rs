@@ -112,9 +112,20 @@ impl Backlog {
     /// Queues all that the commit has of these rules. As in the store's own records, an alert's last state goes with its last
     /// change, and the states of alerts that have no change come last.
     fn keep(&mut self, commit: &mut Commit, rules: &BTreeSet<&str>) {
-        for &rule in rules {
-            let mut entries =
-                Vec::from_iter(commit.changes.extract_if(.., |it| it.rule == rule).map(Entry::of));
+        let mut by_rule = BTreeMap::from_iter(rules.iter().map(|rule| (*rule, (Vec::new(), Vec::new()))));
+        for change in std::mem::take(&mut commit.changes) {
+            match by_rule.get_mut(change.rule.as_str()) {
+                Some((entries, _)) => entries.push(Entry::of(change)),
+                None => commit.changes.push(change),
+            }
+        }
+        for state in std::mem::take(&mut commit.alerts) {
+            match by_rule.get_mut(state.0.rule.as_str()) {
+                Some((_, states)) => states.push(state),
+                None => commit.alerts.push(state),
+            }
+        }
+        for (rule, (mut entries, states)) in by_rule {
             let changes = entries.len();
             let mut last = HashTable::with_capacity(changes);
             for (index, entry) in entries.iter().enumerate() {
@@ -125,7 +136,7 @@ impl Backlog {
                 )
                 .insert(index);
             }
-            for state in commit.alerts.extract_if(.., |(id, _)| id.rule == rule) {
+            for state in states {
                 let hash = hash_of(rule, &state.0.group);
                 let found = last.entry(
                     hash,

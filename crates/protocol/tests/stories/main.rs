@@ -29,6 +29,7 @@ mod restarts;
 mod room;
 mod scopes;
 mod shorter_beat;
+mod slices;
 mod stage;
 mod storms;
 mod tap;

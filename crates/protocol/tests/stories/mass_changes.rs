@@ -5,12 +5,16 @@ use safezone_protocol::{Bounds, Status};
 use crate::floods::ERRORS;
 use crate::stage::{CALM, KEYED_CONFIG, SKEWED, Stage};
 
-const OTHER: &str = "[[rule]]\nname = 'other'\nvalue = 'entropy(origin)'\nbelow = 0.8\n";
+pub const OTHER: &str = "[[rule]]\nname = 'other'\nvalue = 'entropy(origin)'\nbelow = 0.8\n";
+
+/// These rules, with the fields of a keyed one and of the other.
+pub fn config_with(rules: &str) -> String {
+    let origin = "fields = { origin = { type = 'category', values = ['east', 'west'] },";
+    KEYED_CONFIG.replace("fields = {", origin) + rules
+}
 
 fn settled(customers: usize) -> Stage {
-    let origin = "fields = { origin = { type = 'category', values = ['east', 'west'] },";
-    let config = KEYED_CONFIG.replace("fields = {", origin);
-    let mut stage = Stage::with_config(1, &format!("{config}{ERRORS}{OTHER}"));
+    let mut stage = Stage::with_config(1, &config_with(&format!("{ERRORS}{OTHER}")));
     stage.set_bounds(Bounds { commit_bytes: 10_000, ..Bounds::default() });
     set_errors(&mut stage, customers, 0);
     stage.run(5_000);
@@ -18,14 +22,14 @@ fn settled(customers: usize) -> Stage {
     stage
 }
 
-fn set_errors(stage: &mut Stage, customers: usize, errors: i128) {
+pub fn set_errors(stage: &mut Stage, customers: usize, errors: i128) {
     for (site, nth) in (0..3).flat_map(|site| (0..customers).map(move |nth| (site, nth))) {
         stage.set(site, &format!("c{nth}"), [200, errors]);
     }
 }
 
 /// The last epoch of the read lease, if that covers the rule.
-fn served_through(stage: &mut Stage, rule: &str) -> Option<u64> {
+pub fn served_through(stage: &mut Stage, rule: &str) -> Option<u64> {
     let (leader, now) = stage.first();
     leader.view(now).filter(|view| view.rules.iter().any(|it| it.name == rule)).map(|view| view.epoch.0)
 }

@@ -97,6 +97,7 @@ pub fn bounds(dice: &mut Dice, plan: &Plan) -> Bounds {
         statements: keys * dice.pick(&[2, 100]),
         few_keys: each / 4,
         report_bytes: 2048,
+        slice: 16,
         ..Bounds::default()
     }
 }

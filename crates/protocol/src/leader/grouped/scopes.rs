@@ -35,11 +35,16 @@ impl Scopes {
         self.is_outdated || self.calm_changes >= CALM_CHANGES_MAX
     }
 
+    /// Whether it is more than due: some key that goes by it would get a wrong status.
+    pub fn is_wrong(&self) -> bool {
+        self.is_outdated
+    }
+
     /// The kernel says no more of a key once it is SAFE. So if its scope is in doubt, it must go by that at once.
     pub fn note_changes(&mut self, rule: &Rule, changes: &[(AlertId, Verdict)]) {
         for (id, verdict) in changes.iter().filter(|(_, verdict)| verdict.is_calm()) {
             self.calm_changes += 1;
-            if !self.is_outdated() && matches!(verdict.status, Status::Safe(_)) {
+            if !self.is_outdated && matches!(verdict.status, Status::Safe(_)) {
                 self.is_outdated =
                     self.shown.get(&id.group.split(rule).1).is_some_and(|it| !it.calm.is_safe());
             }
@@ -53,7 +58,7 @@ impl Scopes {
                 |(monitor, _): &(&LedgerMonitor, _)| self.shown.remove_entry(monitor.names().labels());
             (self.shown, self.is_outdated) = (parts.iter().filter_map(stays).collect(), true);
         }
-        for (monitor, scope) in parts {
+        for (monitor, scope) in parts.iter().filter(|(monitor, _)| !monitor.is_interrupted()) {
             let labels = monitor.names().labels();
             let old = self.shown.get_mut(labels);
             let Some(calm) = monitor.calm(scope, old.as_ref().map(|old| &old.calm)) else { continue };

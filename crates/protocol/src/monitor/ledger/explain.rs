@@ -96,11 +96,11 @@ impl LedgerProver {
         blames
     }
 
-    /// One site's sums in a cut whose parts are at hand.
-    pub(super) fn site_part(&self, cut: &Arc<Cut>, site: SiteId) -> Rows {
+    /// One site's sums of these keys, in a cut whose parts are at hand.
+    pub(super) fn site_part(&self, cut: &Arc<Cut>, site: SiteId, slots: &[Slot]) -> Rows {
         let no_sums = vec![0; self.dims()];
         let answers = self.at_hand.answers_on(cut);
-        let slots = answers.map(Answers::slots).or(self.at_hand.listed_on(cut)).unwrap_or_default();
+        let slots = if answers.is_some() || self.at_hand.listed_on(cut).is_some() { slots } else { &[] };
         let row = |slot: &Slot| {
             let id = self.named.id(*slot);
             let sums = answers.map_or_else(|| self.row_at(site, id), |answers| answers.sums_at(site, id));

@@ -90,6 +90,7 @@ pub(crate) struct LedgerProver {
     schedule: Schedule,
     cadence: Cadence,
     hashing: Hashing,
+    slice: usize,
     seats: Seats,
     feeds: BTreeMap<SiteId, Feed>,
     book: Book,
@@ -137,6 +138,7 @@ impl LedgerProver {
             schedule,
             cadence: subject.cadence,
             hashing,
+            slice: bounds.slice,
             seats: Seats::new(session, scope.members.len().max(1)),
             feeds,
             book,
@@ -249,6 +251,10 @@ impl Prover for LedgerProver {
         self.follow_sites(now, scope);
     }
 
+    fn slice(&self) -> usize {
+        self.slice
+    }
+
     fn can_regroup(&self, change: &Regrouping) -> bool {
         self.seats.have_room(&change.stay, change.added.len())
     }
@@ -308,8 +314,8 @@ impl Prover for LedgerProver {
         std::mem::take(&mut self.last_words)
     }
 
-    fn part_of(&self, cut: &Arc<Cut>, site: SiteId) -> Rows {
-        self.site_part(cut, site)
+    fn part_of(&self, cut: &Arc<Cut>, site: SiteId, slots: &[Slot]) -> Rows {
+        self.site_part(cut, site, slots)
     }
 
     fn id_of(&self, slot: Slot) -> KeyId {

@@ -150,10 +150,6 @@ impl Answers {
     }
 
     /// The keys that were asked for at the query's own tick.
-    pub fn slots(&self) -> &[Slot] {
-        self.layers.last().map_or(&[], |layer| &layer.slots)
-    }
-
     /// One site's sums for a key at that tick.
     pub fn sums_at(&self, site: SiteId, id: KeyId) -> Option<&[i128]> {
         self.row(self.by_site.get(&site)?.last()?, id)

@@ -1,0 +1,113 @@
+//! Judging and publishing a storm a slice at a time, so that leases, heartbeats and other rules go on in between.
+//!
+//! It is one long step that is interrupted: it goes by the sites as they were at its start, and takes no other round.
+//! The summary and its validity stay as they were until the last key is done.
+
+use std::vec;
+
+use super::prover::{Finding, Round, Slot};
+use super::statuses::Publishing;
+use super::watch::Basis;
+use super::{Changes, Monitor, Prover, Scope};
+use crate::Now;
+
+/// To judge a key's sums, or to make its change, takes about so many times as long as to look at it.
+pub(super) const KEY_COST: usize = 8;
+
+/// However much other monitors have done in a step, each may do this part of a slice.
+const LEAST_PART: usize = 64;
+
+/// What is left of a step.
+#[derive(Clone, Debug, Default)]
+pub(super) struct Work {
+    /// A round without its findings, and those of them that have yet to be judged.
+    round: Option<(Round, Basis, vec::IntoIter<(Slot, Finding)>)>,
+    /// Whether the keys are then published, and how far that has got.
+    publishes: bool,
+    publishing: Option<Publishing>,
+}
+
+/// A step that goes on in the next.
+#[derive(Clone, Debug)]
+pub(super) struct Interrupted {
+    work: Work,
+    scope: Scope,
+    /// Whether the monitor is to restart afterward.
+    pub must_restart: bool,
+}
+
+impl Work {
+    pub fn judging(mut round: Round, basis: Basis) -> Self {
+        let findings = std::mem::take(&mut round.findings).into_iter();
+        Self { round: Some((round, basis, findings)), ..Self::default() }
+    }
+
+    #[must_use]
+    pub fn and_publishing(self, publishes: bool) -> Self {
+        Self { publishes, ..self }
+    }
+}
+
+impl<P: Prover + ?Sized> Monitor<P> {
+    /// Whether some of its keys are further than others. Nothing may go by their states meanwhile.
+    pub fn is_interrupted(&self) -> bool {
+        self.interrupted.is_some()
+    }
+
+    /// Does the rest of an interrupted step, however long that takes.
+    pub fn finish_step(&mut self, now: Now, scope: &Scope, changes: &mut Changes) {
+        while !self.resume(now, scope, changes) {
+            changes.cost = 0;
+        }
+    }
+
+    /// Does as much as this step has room for. True if that is all.
+    pub(super) fn work(&mut self, now: Now, mut work: Work, scope: &Scope, changes: &mut Changes) -> bool {
+        let is_done = self.work_on(now, &mut work, scope, changes);
+        if !is_done {
+            self.interrupted =
+                Some(Box::new(Interrupted { work, scope: scope.clone(), must_restart: false }));
+        }
+        is_done
+    }
+
+    /// Goes on with an interrupted step. True if there is none any more.
+    pub(super) fn resume(&mut self, now: Now, scope: &Scope, changes: &mut Changes) -> bool {
+        let Some(mut rest) = self.interrupted.take() else { return true };
+        let is_done = self.work_on(now, &mut rest.work, &rest.scope, changes);
+        // Its statuses should have changed by now, and cannot until the next step.
+        if self.doubts_in(now.tick() - 1, scope) != (self.doubt.clone(), self.blindness.clone()) {
+            self.validity = None;
+        }
+        if !is_done {
+            self.interrupted = Some(rest);
+        } else if rest.must_restart {
+            self.restart(now, scope);
+        } else {
+            self.needs = self.find_needs(scope);
+        }
+        is_done
+    }
+
+    fn work_on(&mut self, now: Now, work: &mut Work, scope: &Scope, changes: &mut Changes) -> bool {
+        let slice = self.prover.slice().saturating_mul(KEY_COST);
+        let end = slice.max(changes.cost.saturating_add((slice / LEAST_PART).max(1)));
+        if let Some((round, basis, findings)) = &mut work.round {
+            while changes.cost < end
+                && let Some((slot, finding)) = findings.next()
+            {
+                changes.cost += if matches!(finding, Finding::Proved { .. }) { 1 } else { KEY_COST };
+                round.findings.push((slot, finding));
+            }
+            self.judge(round, basis, scope);
+            if findings.len() > 0 {
+                return false;
+            }
+            work.round = None;
+        }
+        !work.publishes || {
+            let publishing = work.publishing.get_or_insert_with(|| self.begin_publishing(now, scope));
+            self.publish(now, (publishing, end), scope, changes)
+        }
+    }
+}

@@ -1,0 +1,68 @@
+//! A storm has more keys than the leader judges in one step. Here that is two of them.
+
+use safezone_protocol::{Bounds, Status};
+
+use crate::floods::ERRORS;
+use crate::mass_changes::{OTHER, config_with, served_through, set_errors};
+use crate::stage::{SKEWED, Stage};
+
+const CUSTOMERS: usize = 600;
+
+/// Until the first key has fired. The others then take some 3 s.
+fn in_a_storm() -> Stage {
+    let mut stage = Stage::with_config(1, &config_with(&format!("{ERRORS}{OTHER}")));
+    stage.set_bounds(Bounds { slice: 2, ..Bounds::default() });
+    set_errors(&mut stage, CUSTOMERS, 0);
+    stage.run(5_000);
+    set_errors(&mut stage, CUSTOMERS, 100);
+    assert!((0..1_000).any(|_| stage.run(10).contains("} FIRING")));
+    stage
+}
+
+fn keys_fired(stage: &Stage) -> usize {
+    stage.changes.iter().filter(|it| !it.group.is_empty() && matches!(it.status, Status::Firing(_))).count()
+}
+
+fn own_status(stage: &Stage) -> &Status {
+    &stage.changes.iter().rfind(|it| it.rule == "by-customer" && it.group.is_empty()).unwrap().status
+}
+
+#[test]
+fn another_rule_fires_while_a_storm_is_being_judged_whose_own_rule_fires_last() {
+    let mut stage = in_a_storm();
+    stage.second_windows[0] = SKEWED;
+    stage.run(2_000);
+    assert!(stage.changes.iter().any(|it| it.rule == "other" && matches!(it.status, Status::Firing(_))));
+    assert!(keys_fired(&stage) < CUSTOMERS && matches!(own_status(&stage), Status::Safe(_)));
+    assert!(served_through(&mut stage, "other").is_some());
+    assert_eq!(served_through(&mut stage, "by-customer"), None, "SAFE is served after its deadline");
+    stage.run(2_000);
+    assert!(keys_fired(&stage) == CUSTOMERS && matches!(own_status(&stage), Status::Firing(_)));
+}
+
+#[test]
+fn a_rule_is_not_served_as_certain_once_a_site_goes_missing_in_its_storm() {
+    let mut stage = in_a_storm();
+    stage.stop(2);
+    // The other rule's cut finds that out.
+    stage.second_windows[0] = SKEWED;
+    let mut was_missing_in_storm = false;
+    for _ in 0..1_500 {
+        stage.run(10);
+        let (leader, now) = stage.first();
+        let is_missing = leader.view(now).is_some_and(|view| !view.missing.is_empty());
+        let is_certain = !matches!(own_status(&stage), Status::Uncertain { .. });
+        was_missing_in_storm |= is_missing && keys_fired(&stage) < CUSTOMERS;
+        assert!(!(is_missing && is_certain && served_through(&mut stage, "by-customer").is_some()));
+    }
+    assert!(was_missing_in_storm && matches!(own_status(&stage), Status::Uncertain { .. }));
+    assert_eq!(stage.stored_alerts(), CUSTOMERS + 1);
+}
+
+#[test]
+fn an_edit_in_a_storm_loses_no_change_and_repeats_none() {
+    let mut stage = in_a_storm();
+    stage.apply_rules(&config_with(ERRORS));
+    stage.run(10_000);
+    assert_eq!((keys_fired(&stage), stage.stored_alerts()), (CUSTOMERS, CUSTOMERS));
+}
