@@ -14,7 +14,7 @@ use crate::incidents::{EndedIncidents, Incidents};
 use crate::json::{Config, Edit, Subject};
 use crate::published::Published;
 use crate::record::{CheckpointPart, Packed, Record, Stamp};
-use crate::statuses::{Statuses, is_of_restless_key};
+use crate::statuses::Statuses;
 use crate::succession::Succession;
 use crate::tables::StoredShards;
 
@@ -146,13 +146,16 @@ impl LocalCopy {
 
     /// The changes of keys that a new leader need not restate. None if it must restate them all.
     pub(crate) fn inheritance(&self) -> Option<Vec<Arc<Change>>> {
-        let lasts = |last: &&Arc<Published>| {
-            last.stamp.term >= self.succession.restated_in && is_of_restless_key(&last.change)
+        let lasting =
+            self.statuses.of_restless_keys().filter(|last| last.stamp.term >= self.succession.restated_in);
+        // A leader judges the keys that have a state, so the change of any other would stand for ever. Both are in order.
+        let mut states = self.stored.alerts.keys();
+        let with_a_state = |last: &Arc<Published>| {
+            states
+                .any(|id| id.group == last.change.group && id.rule == last.change.rule)
+                .then(|| last.change.clone())
         };
-        // A leader judges the keys that have a state, so the change of any other would stand for ever.
-        let judged = self.stored.alerts.keys().filter_map(|id| self.statuses.of_group(&id.rule, &id.group));
-        let changes = Vec::from_iter(judged.filter(lasts).map(|last| last.change.clone()));
-        (!self.is_astray() && changes.len() == self.statuses.all().filter(lasts).count()).then_some(changes)
+        if self.is_astray() { None } else { lasting.map(with_a_state).collect() }
     }
 
     /// The change with this epoch, if it is recent or still in force.

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use rpds::{HashTrieMapSync, ListSync};
+use rpds::{ListSync, RedBlackTreeMapSync};
 use safezone_protocol::{Change, Epoch, Group, Incident, Status, Term};
 
 use crate::Published;
@@ -21,7 +21,7 @@ pub struct Statuses {
 #[derive(Clone, Debug, Default)]
 struct OfRule {
     own: Option<Arc<Published>>,
-    groups: HashTrieMapSync<Group, Arc<Published>>,
+    groups: RedBlackTreeMapSync<Group, Arc<Published>>,
     /// Those of `groups`. A wait is no change, so none is pending.
     counts: GroupCounts,
     /// The keys' calm changes since `own`. The rule's next change speaks for those keys, so that none is kept for ever,
@@ -40,7 +40,7 @@ impl Statuses {
         self.rules.get(rule)?.groups.get(group)
     }
 
-    /// Those of a rule's groups, in no order.
+    /// Those of a rule's groups, in the order of their values.
     pub fn of_groups(&self, rule: &str) -> impl Iterator<Item = &Arc<Published>> + use<'_> {
         self.rules.get(rule).into_iter().flat_map(|statuses| statuses.groups.values())
     }
@@ -60,6 +60,11 @@ impl Statuses {
         self.all().filter(|last| !(has_key(&last.change) && last.change.is_calm()))
     }
 
+    /// Those of the keys that are not calm, in the order of their alerts.
+    pub(crate) fn of_restless_keys(&self) -> impl Iterator<Item = &Arc<Published>> {
+        self.all().filter(|last| has_key(&last.change) && !last.change.is_calm())
+    }
+
     /// Takes in the next change. `restated_in` is the last term that restates every key.
     pub(crate) fn update(&mut self, published: &Arc<Published>, restated_in: Term) {
         let change = &published.change;
@@ -72,10 +77,7 @@ impl Statuses {
         {
             return;
         }
-        let statuses = match self.rules.get_mut(&change.rule) {
-            Some(statuses) => statuses,
-            None => self.rules.entry(change.rule.clone()).or_default(),
-        };
+        let statuses = self.rules.entry(change.rule.clone()).or_default();
         if change.group.is_empty() {
             statuses.set_own(published, restated_in);
         } else {
@@ -164,10 +166,6 @@ pub(crate) fn is_across(change: &Change) -> bool {
 /// Whether its page is open, although the data at hand are not across.
 pub(crate) fn is_unresolved(change: &Change) -> bool {
     change.incident.is_some_and(Incident::is_live) && !is_across(change)
-}
-
-pub(crate) fn is_of_restless_key(change: &Change) -> bool {
-    has_key(change) && !change.is_calm()
 }
 
 fn has_key(change: &Change) -> bool {

@@ -1,6 +1,5 @@
 //! Thousands of groups, and the states of their alerts.
 
-use std::collections::BTreeSet;
 use std::time::Instant;
 
 use safezone_protocol::store::{AlertState, Blame, Maintenance, Recovery, Wait};
@@ -56,9 +55,7 @@ pub fn turn(term: u64, after: u64, customers: impl IntoIterator<Item = u64>, fir
 fn in_force(author: &Author) -> (Vec<AlertId>, Vec<AlertId>) {
     let copy = author.store.copy();
     (
-        BTreeSet::from_iter(copy.statuses.of_groups("a").map(|last| last.change.alert()))
-            .into_iter()
-            .collect(),
+        copy.statuses.of_groups("a").map(|last| last.change.alert()).collect(),
         copy.stored.alerts.keys().cloned().collect(),
     )
 }
