@@ -8,7 +8,7 @@ use std::time::Duration;
 use safezone_net::now;
 use safezone_protocol::lookup::{Outcome, Subject};
 use safezone_protocol::message::lookup::MAX_TICKS;
-use safezone_protocol::{Group, GroupView, TICK_MS};
+use safezone_protocol::{Group, GroupCursor, GroupView, TICK_MS};
 use safezone_rules::Rule;
 use safezone_store::{Leased, ServedRule, render};
 use tokio::time::sleep;
@@ -19,6 +19,9 @@ use crate::json::State;
 use crate::replica::Replica;
 
 const SAMPLE_EVERY: Duration = Duration::from_secs(1);
+
+/// With this between slices, it takes in 40,000 groups a second.
+const SLICE_REST: Duration = Duration::from_millis(100);
 
 /// The sites are asked about one group at most this often.
 const GROUP_EVERY_MS: u64 = 10_000;
@@ -92,11 +95,23 @@ pub async fn keep_sampling(replica: Replica) {
     }
 }
 
+/// A slice at a time, with rests, so that a storm's values take little time from its statuses.
 async fn sample(replica: &Replica, rule: &Rule) {
-    let fingerprint = rule.fingerprint;
-    let views = replica.driver.call(move |machine, _| machine.groups(fingerprint).ok());
-    let Some(mut views) = views.await.flatten() else { return };
-    replica.group_values.forget_ended(rule, views.iter().map(|view| &view.id.group));
+    let (fingerprint, mut next, mut open) = (rule.fingerprint, Some(GroupCursor::default()), Vec::new());
+    while let Some(from) = next {
+        let slice = replica.driver.call(move |machine, _| machine.groups(fingerprint, from).ok());
+        let Some((views, rest)) = slice.await.flatten() else { return };
+        open.extend(views.iter().map(|view| view.id.group.clone()));
+        take_in(replica, rule, views);
+        next = rest;
+        if next.is_some() {
+            sleep(SLICE_REST).await;
+        }
+    }
+    replica.group_values.forget_ended(rule, open.iter());
+}
+
+fn take_in(replica: &Replica, rule: &Rule, mut views: Vec<GroupView>) {
     let is_known =
         |view: &GroupView, line: &Line| line.latest().tick >= view.tick && line.estimate == view.estimate;
     views.retain(|view| {

@@ -54,4 +54,4 @@ pub use sealed::{InputHealth, NoKeys, RecentInput, SealedTick, Span, Uncounted};
 pub use status::{
     AlertId, BlindSpot, Change, Cut, Decision, Group, Inputs, Mover, Reason, RegionMover, Status, Unseen,
 };
-pub use view::{GroupView, Mode, Point, RuleView, SiteView, Unwatched, View};
+pub use view::{GroupCursor, GroupView, Mode, Point, RuleView, SiteView, Unwatched, View};

@@ -111,6 +111,13 @@ impl RuleView {
     }
 }
 
+/// Where a list of a rule's groups goes on. The default is its start.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct GroupCursor {
+    pub(crate) scope: usize,
+    pub(crate) key: usize,
+}
+
 /// The latest sums of one group, which the leader holds without having to ask.
 #[derive(Clone, Debug, PartialEq)]
 pub struct GroupView {

@@ -17,11 +17,13 @@ pub(super) const KEY_COST: usize = 8;
 /// However much other monitors have done in a step, each may do this part of a slice.
 const LEAST_PART: usize = 64;
 
+type Findings = vec::IntoIter<(Slot, Finding)>;
+
 /// What is left of a step.
 #[derive(Clone, Debug, Default)]
 pub(super) struct Work {
     /// A round without its findings, and those of them that have yet to be judged.
-    round: Option<(Round, Basis, vec::IntoIter<(Slot, Finding)>)>,
+    round: Option<(Round, Basis, Findings)>,
     /// Whether the keys are then published, and how far that has got.
     publishes: bool,
     publishing: Option<Publishing>,
@@ -59,6 +61,15 @@ impl<P: Prover + ?Sized> Monitor<P> {
         while !self.resume(now, scope, changes) {
             changes.cost = 0;
         }
+    }
+
+    /// The prover's next round, unless many rules have a storm at once, and this one must wait its turn.
+    pub(super) fn next_round(&mut self, now: Now, scope: &Scope, changes: &mut Changes) -> Option<Round> {
+        let is_full = changes.cost >= self.prover.slice().saturating_mul(KEY_COST);
+        if is_full && changes.is_overdrawn {
+            return None;
+        }
+        self.prover.round(now, scope, &self.keys).inspect(|_| changes.is_overdrawn |= is_full)
     }
 
     /// Does as much as this step has room for. True if that is all.

@@ -126,11 +126,14 @@ impl<P: Prover + ?Sized> Monitor<P> {
         unresolved.filter_map(|(slot, _)| self.subject.names.id_of(self.prover.key(slot)))
     }
 
-    /// Each alert's last cut, its sums, and whether they are whole.
-    pub fn last_cuts(&self) -> impl Iterator<Item = (AlertId, &Cut, &[i128], bool)> {
-        self.keys.alerts().filter_map(|(slot, watch)| {
+    /// Each alert from `first` on, with its last cut, its sums, and whether they are whole.
+    pub fn last_cuts(
+        &self,
+        first: super::Slot,
+    ) -> impl Iterator<Item = (super::Slot, AlertId, &Cut, &[i128], bool)> {
+        self.keys.alerts_from(first).filter_map(|(slot, watch)| {
             let (cut, (_, sums)) = watch.cut().zip(watch.last_cut())?;
-            Some((self.subject.names.id_of(self.prover.key(slot))?, &**cut, sums, watch.flaw.is_none()))
+            Some((slot, self.subject.names.id_of(self.prover.key(slot))?, &**cut, sums, watch.flaw.is_none()))
         })
     }
 }

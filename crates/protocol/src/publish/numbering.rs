@@ -1,7 +1,7 @@
 //! Gives incidents their ids. The kernel cannot, since a change gets its epoch only as it is sent to the store.
 
-use std::collections::BTreeMap;
-
+use foldhash::fast::FixedState;
+use hashbrown::HashMap;
 use safezone_rules::RuleSet;
 
 use crate::store::Commit;
@@ -9,7 +9,7 @@ use crate::{AlertId, Incident};
 
 /// The live incidents that got their ids in this term, as they opened.
 #[derive(Clone, Debug, Default)]
-pub(super) struct Numbering(BTreeMap<AlertId, Incident>);
+pub(super) struct Numbering(HashMap<AlertId, Incident, FixedState>);
 
 impl Numbering {
     /// Fills in the ids and the opening values that a commit lacks. Its changes have their epochs.

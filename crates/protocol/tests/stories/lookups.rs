@@ -31,7 +31,7 @@ fn readings(stage: &mut Stage, name: &str, value: &str) -> Vec<GroupReading> {
 
 fn held(stage: &mut Stage) -> Vec<GroupView> {
     let rule = stage.rules().rules()[0].fingerprint;
-    stage.first().0.groups(rule).unwrap()
+    stage.first().0.groups(rule, Default::default()).unwrap().0
 }
 
 /// A customer's latest sums, how many sites know it, and which are left out.

@@ -6,16 +6,16 @@ use crate::floods::ERRORS;
 use crate::mass_changes::{OTHER, config_with, served_through, set_errors};
 use crate::stage::{SKEWED, Stage};
 
-const CUSTOMERS: usize = 600;
+const CUSTOMERS: usize = 2_000;
 
-/// Until the first key has fired. The others then take some 3 s.
+/// Until the first key has fired. The others then take some 5 s.
 fn in_a_storm() -> Stage {
     let mut stage = Stage::with_config(1, &config_with(&format!("{ERRORS}{OTHER}")));
     stage.set_bounds(Bounds { slice: 2, ..Bounds::default() });
     set_errors(&mut stage, CUSTOMERS, 0);
     stage.run(5_000);
     set_errors(&mut stage, CUSTOMERS, 100);
-    assert!((0..1_000).any(|_| stage.run(10).contains("} FIRING")));
+    assert!((0..5_000).any(|_| stage.run(10).contains("} FIRING")));
     stage
 }
 
@@ -36,7 +36,7 @@ fn another_rule_fires_while_a_storm_is_being_judged_whose_own_rule_fires_last() 
     assert!(keys_fired(&stage) < CUSTOMERS && matches!(own_status(&stage), Status::Safe(_)));
     assert!(served_through(&mut stage, "other").is_some());
     assert_eq!(served_through(&mut stage, "by-customer"), None, "SAFE is served after its deadline");
-    stage.run(2_000);
+    stage.run(10_000);
     assert!(keys_fired(&stage) == CUSTOMERS && matches!(own_status(&stage), Status::Firing(_)));
 }
 
@@ -47,7 +47,7 @@ fn a_rule_is_not_served_as_certain_once_a_site_goes_missing_in_its_storm() {
     // The other rule's cut finds that out.
     stage.second_windows[0] = SKEWED;
     let mut was_missing_in_storm = false;
-    for _ in 0..1_500 {
+    for _ in 0..4_000 {
         stage.run(10);
         let (leader, now) = stage.first();
         let is_missing = leader.view(now).is_some_and(|view| !view.missing.is_empty());

@@ -82,6 +82,11 @@ pub(crate) struct Book {
 }
 
 impl Book {
+    /// Whether some bucket has changed since it was last judged.
+    pub(super) fn has_changed(&self) -> bool {
+        !self.changed.is_empty()
+    }
+
     pub fn get(&self, bucket: Bucket) -> Option<&Entry> {
         self.entries.get(&bucket)
     }

@@ -55,7 +55,7 @@ impl LedgerProver {
             };
             let without = self
                 .named
-                .iter()
+                .after(None)
                 .map(|(id, _)| id)
                 .filter(|id| pushes(id) && self.row_at(site, *id).is_none());
             let without = Vec::from_iter(without.map(|id| (id, &no_sums[..])));

@@ -99,6 +99,7 @@ pub(crate) struct LedgerProver {
     /// The tick of the round.
     tick: Tick,
     phase: Phase,
+    survey: Option<settle::Survey>,
     /// How many fresh rounds have closed.
     rounds: u64,
     /// The sites that the buckets were last judged over.
@@ -145,6 +146,7 @@ impl LedgerProver {
             named: Named::new(hashing),
             tick: Tick(0),
             phase: Phase::Closed,
+            survey: None,
             rounds: 0,
             panel,
             open,
@@ -169,6 +171,7 @@ impl LedgerProver {
     fn open_round(&mut self, now: Now, tick: Tick) {
         let since_ms = now.steady_ms + tick.end_ms().saturating_sub(now.unix_ms);
         (self.tick, self.phase) = (tick, Phase::Gathering(Attempt::new(since_ms, true)));
+        self.survey = None;
         self.at_hand.forget_round();
         for feed in self.feeds.values_mut() {
             feed.await_nothing();
@@ -223,6 +226,7 @@ impl Prover for LedgerProver {
             self.finish_query(now, scope, keys);
         }
         if let Some(round) = self.answered.pop_front() {
+            self.survey = None;
             return Some(round);
         }
         self.apply_steps();

@@ -1,6 +1,7 @@
 //! The few keys whose names the leader knows. The kernel goes by their slots.
 
 use std::collections::BTreeMap;
+use std::ops::Bound::{Excluded, Unbounded};
 use std::ops::RangeInclusive;
 
 use safezone_rules::GroupKey;
@@ -58,9 +59,9 @@ impl Named {
         &self.name(slot).key
     }
 
-    /// In the order of their ids.
-    pub fn iter(&self) -> impl Iterator<Item = (KeyId, Slot)> {
-        self.slots.iter().map(|(id, slot)| (*id, *slot))
+    /// In the order of their ids, from the one after `last` on.
+    pub fn after(&self, last: Option<KeyId>) -> impl Iterator<Item = (KeyId, Slot)> {
+        self.slots.range((last.map_or(Unbounded, Excluded), Unbounded)).map(|(id, slot)| (*id, *slot))
     }
 
     /// Forgets the names that have not been of use since `before`. Those that pass a test are of use at `tick`.

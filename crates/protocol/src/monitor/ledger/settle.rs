@@ -1,6 +1,9 @@
 //! Closing a round: judging the buckets that have changed, and directing the sites until none is open.
 
 use std::collections::BTreeMap;
+use std::ops::Bound::{Excluded, Unbounded};
+
+use itertools::Itertools;
 
 use safezone_zones::Side;
 
@@ -17,6 +20,9 @@ const CELLS_PER_STEP: usize = 500_000;
 
 /// A bucket takes as long to find as this many statements to add up.
 const CELLS_PER_BUCKET: usize = 8;
+
+/// To survey a key is so many times less work than for the kernel to judge it.
+const SURVEYED_SLICES: usize = 2;
 
 /// The policy advises on this many steps of a round. From the last of them on, every site pushes what is open.
 const ADVISED_STEPS: u32 = 2;
@@ -39,16 +45,27 @@ pub(super) struct Lacks {
 }
 
 /// The keys that the kernel is to be told of.
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub(super) struct Listed {
     /// With what is pushed of each, unless that is nothing.
     pub exact: Vec<(Slot, Option<Vec<i128>>)>,
     pub firing: Vec<Slot>,
 }
 
+/// How far the keys that are across or have an alert have been gone through. It holds only while nothing else changes.
+#[derive(Clone, Debug, Default)]
+pub(super) struct Survey {
+    /// The last bucket that it has had.
+    last: Option<Bucket>,
+    is_whole: bool,
+    listed: Listed,
+    lacks: Lacks,
+}
+
 impl LedgerProver {
     /// Gives the round, unless it has been given, something is awaited, or sites must be directed first.
     pub(super) fn try_to_close(&mut self, now: Now, scope: &Scope, keys: &Keys) -> Option<Round> {
+        let begun = self.survey.take();
         let Phase::Gathering(attempt) = self.phase else { return None };
         let news_ms = if self.silent_sites().next().is_some() { NEWS_MS } else { 0 };
         let is_early = now.unix_ms < self.tick.end_ms() + news_ms;
@@ -59,10 +76,20 @@ impl LedgerProver {
             return None;
         }
         self.seat_panel();
+        let is_whole = self.panel.sites().len() == scope.present.len() && scope.missing.is_empty();
+        let begun = begun.filter(|it| it.is_whole == is_whole && !self.book.has_changed());
         if !self.judge_changes() {
             return None;
         }
-        let (listed, lacks) = self.survey(scope, keys);
+        let mut survey = begun.unwrap_or_else(|| Survey { is_whole, ..Survey::default() });
+        if !self.go_on_with(&mut survey, keys) {
+            self.survey = Some(survey);
+            return None;
+        }
+        let Survey { listed, mut lacks, .. } = survey;
+        lacks.open.extend(&self.open);
+        lacks.open.sort_unstable();
+        lacks.needs_cut = !listed.exact.is_empty() || !lacks.names.is_empty();
         let lacks_cut = lacks.needs_cut && self.silent_sites().next().is_some();
         if !lacks.open.is_empty() || lacks_cut || (!lacks.names.is_empty() && attempt.steps < MAX_STEPS) {
             self.phase = Phase::Directing(attempt, lacks);
@@ -114,16 +141,23 @@ impl LedgerProver {
                 || (self.has_lost_past && may_have_fired()))
     }
 
-    /// Goes through the keys that are across or have an alert.
-    fn survey(&self, scope: &Scope, keys: &Keys) -> (Listed, Lacks) {
-        let mut buckets = BTreeMap::from_iter(self.notable.iter().map(|bucket| (*bucket, Vec::new())));
-        for (id, slot) in self.named.iter().filter(|(_, slot)| keys.has_alert(*slot)) {
-            buckets.entry(self.hashing.bucket(id)).or_default().push((id, slot));
-        }
-        let is_whole = self.panel.sites().len() == scope.present.len() && scope.missing.is_empty();
-        let (mut listed, mut lacks) = (Listed::default(), Lacks::default());
-        lacks.open.extend(&self.open);
-        for (bucket, mut alerts) in buckets {
+    /// Goes through a slice of the keys that are across or have an alert. True if that was the last.
+    fn go_on_with(&self, Survey { last, is_whole, listed, lacks }: &mut Survey, keys: &Keys) -> bool {
+        let (is_whole, room) = (*is_whole, self.slice.saturating_mul(SURVEYED_SLICES));
+        let notable = self.notable.range((last.map_or(Unbounded, Excluded), Unbounded));
+        let named = self.named.after(last.map(|bucket| *self.hashing.ids(bucket).end()));
+        let named =
+            named.map(|(id, slot)| (self.hashing.bucket(id), keys.has_alert(slot).then_some((id, slot))));
+        let all = notable.map(|bucket| (*bucket, None)).merge_by(named, |a, b| a.0 <= b.0);
+        for (nth, (bucket, entries)) in all.chunk_by(|(bucket, _)| *bucket).into_iter().enumerate() {
+            if nth >= room {
+                return false;
+            }
+            *last = Some(bucket);
+            let mut alerts = Vec::from_iter(entries.filter_map(|(_, alert)| alert));
+            if alerts.is_empty() && !self.notable.contains(&bucket) {
+                continue;
+            }
             let tally = self.tally(bucket);
             match tally.proof(&self.rule.condition, self.zones.as_ref()) {
                 Proof::Exact => {
@@ -149,9 +183,7 @@ impl LedgerProver {
                 Proof::Calm | Proof::Firing(_) => lacks.open.push(bucket),
             }
         }
-        lacks.open.sort_unstable();
-        lacks.needs_cut = !listed.exact.is_empty() || !lacks.names.is_empty();
-        (listed, lacks)
+        true
     }
 
     /// The buckets that are open, and how many steps the round has taken, if sites are about to be directed and the
