@@ -312,7 +312,10 @@ def a_lost_edit_is_never_taken_for_calm(record, truth):
             # The resolution of an incident that ended before the loss may still have been waiting.
             said = (event["status"]["status"] for event in reversed(truth.alert(word["labels"]["alertname"], ()).events) if event["at"] <= word["at"])
             was_over = next((status for status in said if status != "UNCERTAIN"), None) == "SAFE"
-            yield verdict(word["at"], word["fires"] or was_over, f"the store lacks an edit, yet {word['labels']} resolved")
+            # One that another takes the place of leaves on-call with an open page.
+            own = [it for it in (pages if word in pages else record["alertmanager_turn"]) if it["labels"]["alertname"] == word["labels"]["alertname"]]
+            is_replaced = any(int(incident or 0) > int(word["labels"].get("incident", 1 << 63)) for incident in left_open(own, word["at"]))
+            yield verdict(word["at"], word["fires"] or was_over or is_replaced, f"the store lacks an edit, yet {word['labels']} resolved")
     for poll in answered_polls(record):
         span = (poll["sent"] - 2 * PROMISE_MS, poll["at"])
         if is_behind(poll["status"]) and truth.lacks_an_edit(*span) and truth.coordinators_can_work(*span):
@@ -363,7 +366,12 @@ def pages_follow_incidents(record, truth, alert, pages, statuses):
             yield verdict(event["at"], (event["status"]["epoch"], incident, fires) in said, f"no page for {event['status']}")
     for page, (epoch, incident, fires) in zip(pages, said):
         status = statuses.get(epoch)
-        if page["at"] < truth.ended and (status or not truth.lost_store(page["at"], page["at"] + PROMISE_MS)):
+        if not fires and truth.lost_store(page["at"] - FINDS_OUT_MS, page["at"]) and not (status and status.get("incident")):
+            # The store has forgotten this page, so no change ends it. It resolves once its rule is SAFE, or has another.
+            latest = statuses.get(max((it for it in statuses if it <= epoch), default=None))
+            holds = latest and (latest["status"] == "SAFE" or open_incident(latest) not in (None, incident))
+            yield verdict(page["at"], holds, f"a forgotten page resolves at {latest}: {page['page']}")
+        elif page["at"] < truth.ended and (status or not truth.lost_store(page["at"], page["at"] + PROMISE_MS)):
             holds = status and (open_incident(status) == incident) == fires
             if holds and fires and incident != str(epoch):
                 # After an outage, an open alert is paged again at its next finding that is across.
