@@ -101,6 +101,7 @@ A name such as `bad_sector_stops_site`, given as a bug's reproduction or with ho
 
 ### Open
 
+- [An incident pages Alertmanager again if etcd is lost a second time](bug-adopted-id-is-lost-with-etcd.md)
 - [`audit` can neither confirm nor contradict the SAFE of a forgotten key](bug-audit-cannot-judge-a-forgotten-key.md)
 - [After a cold start in a flood, a watched key that crosses is UNCERTAIN until it fires](bug-cold-start-in-a-flood-doubts-watched-keys.md)
 - [After every coordinator restarts with a long history, the first answers can be late](bug-cold-start-with-a-long-history-is-late.md)

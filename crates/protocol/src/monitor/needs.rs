@@ -53,9 +53,9 @@ impl<P: Prover + ?Sized> Monitor<P> {
     pub(super) fn ask_for_needs(&mut self, now: Now, scope: &Scope) {
         let (covered, came_ms) =
             self.cover.as_ref().map(|cover| (cover.tick, cover.came_ms)).unwrap_or_default();
-        // The policy has a moment to settle open keys more cheaply.
+        // The policy has a moment to settle a plain rule more cheaply. Of a keyed one, it has had its turn within the round.
         let is_due = |need: &&Need| match need {
-            Need::Open(_) => now.steady_ms > came_ms + self.patience_ms(),
+            Need::Open(_) => self.rule().is_keyed() || now.steady_ms > came_ms + self.patience_ms(),
             Need::WaitEnds(tick) => *tick <= Cadence::horizon(now),
             Need::Whole(_) => true,
         };

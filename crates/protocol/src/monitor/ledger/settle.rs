@@ -7,6 +7,7 @@ use itertools::Itertools;
 
 use safezone_zones::Side;
 
+use super::findings::has_records;
 use super::proof::{KeyTally, Proof};
 use super::{Attempt, LedgerProver, NEWS_MS, Phase};
 use crate::message::ledger::{Bucket, Direction, KeyId, Mode, Statement};
@@ -290,7 +291,12 @@ impl LedgerProver {
             }
         }
         for &id in &lacks.names {
-            let holders = Vec::from_iter(holders(self.hashing.bucket(id), Some(id)));
+            let mut holders = Vec::from_iter(holders(self.hashing.bucket(id), Some(id)));
+            // A row of zeros may outlast its key's name.
+            let has_name = |site: &SiteId| self.row_at(*site, id).is_some_and(has_records);
+            if holders.iter().any(has_name) {
+                holders.retain(has_name);
+            }
             let first = holders.iter().find(|site| directions.contains_key(site)).or(holders.first());
             // One that has failed to give it must not be the only one to be asked again.
             let others = holders
