@@ -132,7 +132,12 @@ impl Stream {
         self.outgoing.len() as u64
     }
 
-    /// How many of those have been sent. A chunk within this window has no new ones.
+    /// How many bytes have been sent.
+    pub fn sent(&self) -> u64 {
+        self.sent
+    }
+
+    /// How many of those that are not acknowledged have been sent. A chunk within this window has no new ones.
     pub fn in_flight(&self) -> u64 {
         self.sent - self.acked
     }

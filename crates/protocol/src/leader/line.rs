@@ -6,15 +6,15 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
+use crate::message::ledger::PACKET_BYTES;
 use crate::monitor::ledger::{Allowance, Backlog};
-use crate::timing::{CUT_DEADLINE_MS, MAX_ROUND_TRIP_MS};
+use crate::timing::{CUT_DEADLINE_MS, MAX_ROUND_TRIP_MS, PROMISE_MS};
 use crate::{Now, SiteId};
-
-/// The window starts at about a packet for each site.
-const PACKET_BYTES: usize = 1_400;
 
 /// No less than this is asked for at a time, as each request costs two messages.
 const LEAST_BYTES: u64 = 3 * PACKET_BYTES as u64;
+
+const SPARE_BYTES: u64 = 256;
 
 /// The most that one site sends of one rule at first, since whatever else it has to say waits behind that on its link…
 const FIRST_BYTES: u64 = 64 << 10;
@@ -26,16 +26,19 @@ const MOST_BYTES: u64 = 4 << 20;
 /// Bytes that come within this long of being asked for show what the line can carry.
 const PROMPT_MS: u64 = MAX_ROUND_TRIP_MS + 50;
 
-/// What cannot wait its turn may take this many times what the line has carried promptly, which takes it a second, or
-/// this much on any line.
+/// What cannot wait its turn may take this many times what the line has carried promptly, which takes it a second.
 const URGENT_TIMES_PROVEN: u64 = 4;
-const LEAST_URGENT_BYTES: u64 = 96 << 10;
 
-/// Any line is taken to carry this much promptly.
+/// So many bytes may be asked for again early on any line.
+const LEAST_COPIED_BYTES: u64 = 48 << 10;
+
+/// Any line is taken to carry this much promptly, except as a term begins, when every site has something to say.
 const LEAST_PROVEN_BYTES: u64 = 16 << 10;
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Line {
+    /// When it was first shared out.
+    first_ms: Option<u64>,
     /// Until then, bytes that have not come are taken to be slow, since others have been.
     slow_until_ms: u64,
     /// The bytes that have lately been asked for again, and until when they count.
@@ -64,9 +67,11 @@ impl Line {
     /// How many more bytes each of these streams may send now, in a fleet of so many sites. The most urgent come first.
     pub fn share(&mut self, now: Now, backlogs: &[Backlog], sites: usize) -> Vec<u64> {
         self.delivered.retain(|(asked_ms, _)| now.steady_ms <= asked_ms + PROMPT_MS);
-        self.proven =
-            self.proven.max(self.delivered.iter().map(|(_, bytes)| bytes).sum()).max(LEAST_PROVEN_BYTES);
-        let window = (2 * self.proven).max((sites * PACKET_BYTES) as u64);
+        self.proven = self.proven.max(self.delivered.iter().map(|(_, bytes)| bytes).sum());
+        if now.steady_ms >= *self.first_ms.get_or_insert(now.steady_ms) + PROMISE_MS {
+            self.proven = self.proven.max(LEAST_PROVEN_BYTES);
+        }
+        let window = (2 * self.proven).max((sites * PACKET_BYTES) as u64).max(2 * LEAST_BYTES);
         let share = (window / backlogs.len().max(1) as u64).max(LEAST_BYTES);
         let mut by_site = BTreeMap::<SiteId, u64>::new();
         for backlog in backlogs {
@@ -82,7 +87,9 @@ impl Line {
             let of_others = taken - (window / 2).min(*own);
             let (last, asked_ms) = backlog.last;
             let earned = last * if backlog.moved_ms <= asked_ms + PROMPT_MS { PROMPT_GROWTH } else { 1 };
-            let bytes = backlog.waiting.min(share).min(earned.clamp(FIRST_BYTES, MOST_BYTES));
+            // The site may have written a little more by the time that it hears of this.
+            let with_more = backlog.waiting + SPARE_BYTES;
+            let bytes = with_more.min(share).min(earned.clamp(FIRST_BYTES, MOST_BYTES));
             if backlog.on_its_way > 0 || of_others + *own + bytes > window {
                 return 0;
             }
@@ -104,7 +111,7 @@ impl Line {
     /// The equal part of each of so many sites.
     pub fn allowance(&self, sites: usize) -> Allowance {
         let sites = sites.max(1) as u64;
-        let urgent = (URGENT_TIMES_PROVEN * self.proven).max(LEAST_URGENT_BYTES) / sites;
+        let urgent = URGENT_TIMES_PROVEN * self.proven / sites;
         Allowance { standing: (self.proven / sites).min(FIRST_BYTES), urgent: urgent.min(MOST_BYTES) }
     }
 
@@ -115,7 +122,7 @@ impl Line {
         if now.steady_ms >= *until_ms {
             (*spent, *until_ms) = (0, now.steady_ms + CUT_DEADLINE_MS);
         }
-        let most = (URGENT_TIMES_PROVEN * self.proven).clamp(LEAST_URGENT_BYTES / 2, MOST_BYTES / 2);
+        let most = (URGENT_TIMES_PROVEN * self.proven).clamp(LEAST_COPIED_BYTES, MOST_BYTES / 2);
         let may = (is_urgent || bytes <= PACKET_BYTES as u64)
             && !self.is_full
             && now.steady_ms >= self.slow_until_ms

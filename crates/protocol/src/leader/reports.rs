@@ -31,7 +31,7 @@ impl Leader {
         }
         // A keyed rule has a budget of its own.
         let is_only_keyed = report.samples.is_empty() && !report.ledgers.is_empty();
-        self.take_streams(now, site, arrival.via.is_none(), &mut report);
+        self.take_streams(now, site, &mut report);
         if (accepted.samples || accepted.floors != Floors::Ignore)
             && !(is_only_keyed && accepted.floors == Floors::Add)
         {

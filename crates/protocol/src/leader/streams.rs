@@ -6,14 +6,13 @@ use std::collections::BTreeSet;
 use super::Leader;
 use super::rules::{Keyed, Monitored};
 use crate::advice::LedgerSituation;
-use crate::message::{Report, ToSite};
+use crate::message::Report;
 use crate::monitor::ledger::Posting;
-use crate::outbox::Outbox;
 use crate::{Now, SiteId};
 
 impl Leader {
     /// A keyed rule's sections name their stream and their offsets themselves, so they can be taken from any report.
-    pub(super) fn take_streams(&mut self, now: Now, site: SiteId, is_direct: bool, report: &mut Report) {
+    pub(super) fn take_streams(&mut self, now: Now, site: SiteId, report: &mut Report) {
         let sections = std::mem::take(&mut report.ledgers);
         for (index, running) in self.running.iter_mut().enumerate() {
             let monitored = running.monitored_at(site, &self.scopes);
@@ -21,9 +20,6 @@ impl Leader {
                 continue;
             };
             let own = sections.iter().filter(|(rule, _)| *rule == index).map(|(_, section)| section);
-            if is_direct {
-                monitor.note_direct_link(now, site);
-            }
             let is_urgent = !monitor.cadence().is_slow;
             monitor.take_report(now, site, report, own, |bytes| self.line.afford_copy(now, bytes, is_urgent));
         }
@@ -60,7 +56,7 @@ impl Leader {
     }
 
     /// Shares out the line, and drafts the orders that ask for something. Gives the sites that need an order which does not.
-    pub(super) fn post_streams(&mut self, now: Now, outbox: &mut Outbox) -> BTreeSet<SiteId> {
+    pub(super) fn post_streams(&mut self, now: Now) -> BTreeSet<SiteId> {
         let monitored = self.running.iter_mut().flat_map(|running| &mut running.monitored);
         let mut monitors =
             Vec::from_iter(monitored.filter_map(Monitored::keyed_mut).map(|it| &mut it.monitor));
@@ -77,10 +73,6 @@ impl Leader {
             backlogs.iter().zip(owners).zip(grants).filter(|(_, bytes)| *bytes > 0)
         {
             monitors[owner].widen(now, backlog.site, bytes);
-            // The short answer to this comes just ahead of the bytes, and so tells a slow link from a dead one.
-            if !monitors[owner].cadence().is_slow && self.sites.addressee(backlog.site).via.is_none() {
-                outbox.send(backlog.site, None, ToSite::ProbeLink(self.me));
-            }
         }
         let mut upkeep = BTreeSet::new();
         for (site, posting) in monitors.into_iter().flat_map(|monitor| monitor.take_postings()) {

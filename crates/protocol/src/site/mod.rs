@@ -481,7 +481,15 @@ impl Site {
             version: self.plan.version,
             next_due: self.next_due,
         });
-        self.outputs.extend(links.iter().map(|&link| Output::Send(link, report.clone())));
+        let heralds =
+            Vec::from_iter(report.ledgers.iter().filter_map(|(rule, it)| Some((*rule, it.herald()?))));
+        let herald = self
+            .facts(Vec::new())
+            .filter(|_| !heralds.is_empty())
+            .map(|it| Report { ledgers: heralds, ..it });
+        for report in herald.iter().chain([&report]) {
+            self.outputs.extend(links.iter().map(|&link| Output::Send(link, report.clone())));
+        }
     }
 
     /// Answers a coordinator that is not the leader, and promises it nothing.

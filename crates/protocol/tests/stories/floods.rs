@@ -276,7 +276,7 @@ fn a_site_that_sends_each_large_update_only_just_in_time_cannot_hold_up_the_rule
     stage.bulk_delay_ms = 500;
     let (mut held_up_ms, mut is_named) = (0, false);
     for wave in 0..8 {
-        (0..1_500).for_each(|nth| stage.set(2, &junk(1_500 * wave + nth, 240), [100, 100]));
+        (0..2_300).for_each(|nth| stage.set(2, &junk(2_300 * wave + nth, 240), [100, 100]));
         for _ in 0..90 {
             is_named |= changes(&stage.run(100)).iter().any(|change| change.contains("MissingSites"));
             held_up_ms += 100 * u64::from(stage.answer_for("acme").is_none());

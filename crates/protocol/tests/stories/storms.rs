@@ -61,9 +61,8 @@ fn many_keys_fire_in_time_although_the_leader_is_cut_off_as_it_fetches_their_nam
     }
 }
 
-/// The names take 2.4 MB. See journal/bug-key-is-late-after-an-edit.md.
+/// The names take 2.4 MB.
 #[test]
-#[should_panic(expected = "it is late")]
 fn keys_fire_in_time_although_the_leader_is_cut_off_as_it_fetches_megabytes_of_names() {
     for cut_at in [18.7, 18.8, 18.9, 19.0] {
         assert!(page_in_time_across_a_cut(10_000, 240, cut_at), "it is late after a cut at {cut_at} s");

@@ -14,6 +14,10 @@ use super::Share;
 use crate::Tick;
 pub use crate::stream::Chunk;
 
+/// This many bytes take about one packet. A site may always send them unasked. Of a longer first update it sends nothing
+/// until it has a wider window, since all sites start together and a part is of no use.
+pub(crate) const PACKET_BYTES: usize = 1_400;
+
 /// Names a stream. Of two that one leader has begun with a site for a rule, the later is the greater.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct StreamId {
@@ -67,6 +71,22 @@ pub struct LedgerReport {
     pub start: u64,
     /// Frames.
     pub chunk: Chunk,
+}
+
+impl LedgerReport {
+    /// The first byte of a chunk that is long and no routine, to be sent just ahead of it. It tells the leader that the
+    /// link works, and that the rest is only slow.
+    pub(crate) fn herald(&self) -> Option<Self> {
+        let Chunk { offset, ref bytes, backlog, .. } = self.chunk;
+        let is_routine = offset > 0 && backlog == 0 && bytes.len() <= 8 * PACKET_BYTES;
+        (bytes.len() > PACKET_BYTES && !is_routine).then(|| {
+            let backlog = backlog + bytes.len() as u64 - 1;
+            Self {
+                chunk: Chunk { bytes: bytes[..1].to_vec(), backlog, resend: false, ..self.chunk },
+                ..*self
+            }
+        })
+    }
 }
 
 /// From the leader. A site deals with requests in order, each as soon as it has sealed its tick.

@@ -15,7 +15,7 @@ use crate::{LogId, Now, Tick};
 use safezone_rules::GroupKey;
 
 /// Fewer bytes than this take no longer than any message.
-const BUSY_BYTES: u64 = 1_400;
+const BUSY_BYTES: u64 = crate::message::ledger::PACKET_BYTES as u64;
 
 /// A site that breaks its stream again and again gets another this often, after so many.
 const START_MS: u64 = 1_000;

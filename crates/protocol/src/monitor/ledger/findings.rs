@@ -128,6 +128,15 @@ impl LedgerProver {
         })
     }
 
+    /// Whether the round has every site, and every record of each.
+    pub(super) fn is_whole(&self, scope: &Scope) -> bool {
+        let has_all = |site: &SiteId| {
+            let stated = self.feeds.get(site).and_then(|feed| feed.stated_at(self.tick));
+            stated.is_some_and(|it| it.window.gaps.flaw().is_none() && !it.window.crowded)
+        };
+        scope.missing.is_empty() && scope.present.iter().all(has_all)
+    }
+
     /// The sums that a site pushes of a key.
     pub(super) fn row_at(&self, site: SiteId, id: KeyId) -> Option<&[i128]> {
         match self.book.get(self.hashing.bucket(id))?.cell(site)? {

@@ -3,11 +3,12 @@
 use std::ops::Range;
 
 use crate::Now;
+use crate::message::ledger::PACKET_BYTES;
 use crate::stream::Stream;
 use crate::timing::PATIENCE_MS;
 
 /// A site may always send this many bytes unasked…
-const LEAST_STANDING_BYTES: u64 = 1_400;
+const LEAST_STANDING_BYTES: u64 = PACKET_BYTES as u64;
 
 /// …or as many as this many of its usual rounds take, so that few orders are sent only to acknowledge them.
 const STANDING_ROUNDS: u64 = 16;
@@ -46,8 +47,6 @@ pub(super) struct Grant {
     gap_ms: Option<u64>,
     /// When many bytes were last seen to be under way, in either direction.
     pub busy_ms: u64,
-    /// When the site was last heard on its direct link.
-    pub direct_ms: u64,
     /// The bytes of the last two rounds, and of this one so far.
     rounds: [u64; 3],
 }
@@ -68,9 +67,9 @@ impl Grant {
         is_overdue
     }
 
-    /// Whether the direct link has worked since the line made room for bytes that have yet to come.
+    /// Whether the short start of a long chunk has come, so that the rest is only slow.
     pub fn has_begun(&self, stream: &Stream) -> bool {
-        stream.received() < self.bulk.end && self.direct_ms > self.bulk_ms
+        self.on_its_way(stream) > 0 && self.came_ms > self.bulk_ms
     }
 
     pub fn note_round(&mut self) {
@@ -93,8 +92,11 @@ impl Grant {
         let standing = 1 << (STANDING_ROUNDS * self.usual_round()).max(allowance.standing).max(1).ilog2();
         let room =
             LEAST_STANDING_BYTES.max(standing) + std::mem::take(&mut self.expected).min(allowance.urgent);
-        self.limit = self.limit.max(stream.received() + room);
-        self.limit - stream.received()
+        // A site that has more to send waits for its turn on the line, however many orders it gets.
+        if self.limit == 0 || self.waiting(stream) == 0 {
+            self.limit = self.limit.max(stream.received() + room);
+        }
+        self.limit.saturating_sub(stream.received())
     }
 
     /// Whether the site is about to run out of room, although it has nothing waiting.
@@ -110,7 +112,8 @@ impl Grant {
 
     /// The bytes that it has room for, and that have not come.
     pub fn on_its_way(&self, stream: &Stream) -> u64 {
-        stream.announced().min(self.limit).saturating_sub(stream.received())
+        let is_withheld = self.limit <= LEAST_STANDING_BYTES && self.waiting(stream) > 0;
+        if is_withheld { 0 } else { stream.announced().min(self.limit).saturating_sub(stream.received()) }
     }
 
     /// How many bytes the line last made room for, and when.

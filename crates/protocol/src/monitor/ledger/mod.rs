@@ -72,13 +72,15 @@ struct Attempt {
     is_fresh: bool,
     /// How many times sites have been directed.
     steps: u32,
+    /// How many rounds in a row have been passed over for this one.
+    passed: u32,
     /// While only some sites have been asked: when to stop waiting for them, and ask the others too.
     patient_until_ms: Option<u64>,
 }
 
 impl Attempt {
     fn new(since_ms: u64, is_fresh: bool) -> Self {
-        Self { since_ms, is_fresh, steps: 0, patient_until_ms: None }
+        Self { since_ms, is_fresh, steps: 0, passed: 0, patient_until_ms: None }
     }
 }
 
@@ -242,6 +244,7 @@ impl Prover for LedgerProver {
                 self.apply_steps();
             }
         }
+        self.pass_skipped_tick(now);
         self.try_to_close(now, scope, keys)
     }
 

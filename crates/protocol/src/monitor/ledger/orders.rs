@@ -196,11 +196,6 @@ impl LedgerMonitor {
         }
     }
 
-    /// A report of a site's has come on its direct link.
-    pub fn note_direct_link(&mut self, now: Now, site: SiteId) {
-        self.prover.feeds.entry(site).and_modify(|feed| feed.grant.direct_ms = now.steady_ms);
-    }
-
     /// Takes in any report of a site's, with its sections for this rule. `affords` says whether the line can carry so
     /// many bytes a second time.
     pub fn take_report<'a>(

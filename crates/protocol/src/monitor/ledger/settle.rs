@@ -77,7 +77,7 @@ impl LedgerProver {
             return None;
         }
         self.seat_panel();
-        let is_whole = self.panel.sites().len() == scope.present.len() && scope.missing.is_empty();
+        let is_whole = self.is_whole(scope);
         let begun = begun.filter(|it| it.is_whole == is_whole && !self.book.has_changed());
         if !self.judge_changes() {
             return None;

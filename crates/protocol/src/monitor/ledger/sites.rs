@@ -8,6 +8,9 @@ use crate::monitor::stand_ins::LastWord;
 use crate::monitor::{Regrouping, Scope};
 use crate::{Now, SiteId};
 
+/// A site that keeps skipping ticks cannot keep more rounds than this in a row from closing.
+const MAX_PASSED: u32 = 2;
+
 /// What has happened since the kernel last had a round.
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct News {
@@ -91,6 +94,24 @@ impl LedgerProver {
                 self.put_query_to(now, site);
             }
         }
+    }
+
+    /// A site that was out of window may have skipped the round's tick. The round then moves on to one that it has spoken
+    /// of, and does not go without it. The kernel asks for the ticks between if a wait hangs on them.
+    pub(super) fn pass_skipped_tick(&mut self, now: Now) {
+        let Phase::Gathering(Attempt { is_fresh: true, steps: 0, passed, .. }) = self.phase else { return };
+        let has_skipped = |feed: &&Feed| feed.is_present && feed.stated_at(self.tick).is_none();
+        let later = self.feeds.values().filter(has_skipped).filter_map(|feed| feed.next_step(now.tick() - 1));
+        let Some(tick) =
+            later.map(|step| step.tick).max().filter(|tick| *tick > self.tick && passed < MAX_PASSED)
+        else {
+            return;
+        };
+        self.open_round(now, tick);
+        if let Phase::Gathering(attempt) = &mut self.phase {
+            attempt.passed = passed + 1;
+        }
+        self.apply_steps();
     }
 
     fn seat(&mut self, site: SiteId) {

@@ -13,8 +13,8 @@ use crate::Tick;
 use crate::message::RuleIndex;
 use crate::message::ledger::Window;
 use crate::message::ledger::{
-    Answer, Bucket, Chunk, Direction, Frame, LedgerOrder, LedgerReport, Reply, Request, StreamId, Terms,
-    Update,
+    Answer, Bucket, Chunk, Direction, Frame, LedgerOrder, LedgerReport, PACKET_BYTES, Reply, Request,
+    StreamId, Terms, Update,
 };
 use crate::site::history::{History, Snapshot};
 use crate::stream::{Malformed, Stream};
@@ -252,13 +252,24 @@ impl Sender {
 
     /// Whether it has bytes that it may send, or lacks some.
     pub fn has_news(&self) -> bool {
-        self.line.as_ref().is_some_and(|line| line.stream.has_news(self.window))
+        self.line.as_ref().is_some_and(|line| line.stream.has_news(self.usable_window()))
+    }
+
+    /// See [`PACKET_BYTES`].
+    fn usable_window(&self) -> u64 {
+        let is_too_long = |line: &Line| line.stream.sent() == 0 && line.stream.unacked() > self.window;
+        if self.window <= PACKET_BYTES as u64 && self.line.as_ref().is_some_and(is_too_long) {
+            0
+        } else {
+            self.window
+        }
     }
 
     /// Its section of a report, with at most `most` bytes. `repeats` says that the last may have been lost.
     pub fn report(&mut self, most: usize, repeats: bool) -> LedgerReport {
+        let window = self.usable_window();
         let chunk = match &mut self.line {
-            Some(line) => line.stream.chunk(self.window, most, repeats),
+            Some(line) => line.stream.chunk(window, most, repeats),
             // No stream is that long, so the leader gives this one up too.
             None => Chunk { received: u64::MAX, ..Chunk::default() },
         };
