@@ -150,13 +150,22 @@ impl Load {
 
     /// How many keys a site holds for a rule. A plain rule counts as one key.
     fn keys_of(self, rules: &RuleSet, rule: &Rule) -> f64 {
+        self.keys_offered(rules, rule).min(rule.key_limits.max_groups as f64).max(1.0)
+    }
+
+    /// Whether a site sees more keys for a rule than its `max_groups`.
+    pub fn overfills(self, rules: &RuleSet, rule: &Rule) -> bool {
+        rule.is_keyed() && self.keys_offered(rules, rule) > rule.key_limits.max_groups as f64
+    }
+
+    fn keys_offered(self, rules: &RuleSet, rule: &Rule) -> f64 {
         let values = |field: usize| match &rules.fields()[field].kind {
             // One more for `other`.
             FieldKind::Category { values } => values.len() as f64 + 1.0,
             _ => f64::from(self.keys),
         };
         let keys: f64 = rule.by.iter().filter_map(GroupBy::field).map(values).product();
-        keys.min(f64::from(self.keys)).min(rule.key_limits.max_groups as f64).max(1.0)
+        keys.min(f64::from(self.keys))
     }
 
     /// The size of those sums of a tally that get a record within some ticks. Records are taken to be spread evenly

@@ -73,6 +73,27 @@ pub(crate) fn find(text: &[u8], mut at: usize, test: impl Fn(Chunk) -> u32) -> u
     at + (found >> (at - last)).trailing_zeros() as usize
 }
 
+/// The value of one to eight digits, with no loop whose length the processor would have to foresee.
+#[inline(always)]
+pub(crate) fn short_whole_number(text: &[u8]) -> Option<i64> {
+    const EACH_BYTE: u64 = u64::MAX / 255;
+    let bytes = match (text.first_chunk(), text.last_chunk(), text.len()) {
+        (Some(first), Some(last), length @ ..=8) => {
+            u64::from(u32::from_le_bytes(*first)) | u64::from(u32::from_le_bytes(*last)) << (8 * (length - 4))
+        }
+        (.., length @ 1..4) => {
+            [0, length / 2, length - 1].iter().fold(0, |all, &at| all | u64::from(text[at]) << (8 * at))
+        }
+        _ => return None,
+    };
+    // Zeros come in before the first digit. Then neighbours are joined: digits, pairs and fours.
+    let digits = (bytes ^ (EACH_BYTE * u64::from(b'0'))) << (8 * (8 - text.len()));
+    let are_digits = (digits | digits.wrapping_add(EACH_BYTE * 6)) & (EACH_BYTE * 0xf0) == 0;
+    let pairs = (digits.wrapping_mul(10).wrapping_add(digits >> 8)) & 0x00ff_00ff_00ff_00ff;
+    let fours = (pairs * 100 + (pairs >> 16)) & 0x0000_ffff_0000_ffff;
+    are_digits.then_some(((fours & 0xffff) * 10_000 + (fours >> 32)).cast_signed())
+}
+
 /// Some bytes, ready to be compared.
 #[derive(Debug)]
 pub(crate) struct Literal {

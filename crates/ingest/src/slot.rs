@@ -7,7 +7,7 @@ use safezone_rules::{Batch, Decimal, Field, FieldKind, NumberError};
 
 use crate::texts::Texts;
 use crate::time::{self, Time};
-use crate::upstreams;
+use crate::{scan, upstreams};
 
 /// No honest number or time is longer. Arrow can repeat one long text a million times in a few bytes.
 const MAX_NUMBER_BYTES: usize = 256;
@@ -197,8 +197,18 @@ impl Converter<'_> {
     }
 
     /// A number as its sender spelt it. A category that does not list that spelling matches it by its value.
-    #[inline]
+    #[inline(always)]
     pub fn number(self, text: &[u8]) -> Cell {
+        if let Kind::Number { units_in_one, max_units, .. } = *self.kind
+            && let Some(units) = scan::short_whole_number(text).and_then(|it| it.checked_mul(units_in_one))
+            && units <= max_units
+        {
+            return Ok(units);
+        }
+        self.any_number(text)
+    }
+
+    fn any_number(self, text: &[u8]) -> Cell {
         match self.kind {
             Kind::String => self.text(&shortest(text)),
             Kind::Category { indexes, numbers, .. } => {
@@ -341,6 +351,14 @@ mod tests {
     use super::*;
 
     proptest! {
+        #[test]
+        fn a_short_number_gives_what_any_would(text in "[0-9]{0,10}|[+-:]{0,9}", decimals in 0u8..19, max in prop_oneof![0..99_999i64, Just(i64::MAX)]) {
+            let field = Field { name: "x".into(), path: "x".into(), kind: FieldKind::Number { decimals }, presence: Default::default() };
+            let (slot, texts) = (Slot::new(&field, max), Texts::default());
+            let slot = slot.converter(&texts);
+            prop_assert_eq!(slot.number(text.as_bytes()), slot.any_number(text.as_bytes()));
+        }
+
         #[test]
         fn a_float_gives_what_its_text_would(digits in any::<i32>(), exponent in -9i32..12, decimals in 0u8..7) {
             let field = Field { name: "x".into(), path: "x".into(), kind: FieldKind::Number { decimals }, presence: Default::default() };

@@ -84,9 +84,8 @@ impl Known {
     #[inline]
     fn index_of(&mut self, text: &[u8]) -> i64 {
         let hash = self.hasher.hash_one(text);
-        let is_text = |&(known, index): &(u64, i64)| {
-            known == hash && self.dictionary.get(index).map(str::as_bytes) == Some(text)
-        };
+        let is_text =
+            |&(known, index): &(u64, i64)| known == hash && self.dictionary.bytes(index) == Some(text);
         if let Some(&(_, index)) = self.indexes.find(hash, is_text) {
             return index;
         }
@@ -95,7 +94,9 @@ impl Known {
             self.indexes
                 .reserve(if self.indexes.is_empty() { FEW_TEXTS } else { MANY_TEXTS }, |(hash, _)| *hash);
         }
-        self.indexes.insert_unique(hash, (hash, self.dictionary.push(text)), |(hash, _)| *hash).get().1
+        let index = self.dictionary.push(text);
+        self.indexes.insert_unique(hash, (hash, index), |(hash, _)| *hash);
+        index
     }
 
     #[cold]

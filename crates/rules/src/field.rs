@@ -1,5 +1,7 @@
 //! The declared fields, and records made of them.
 
+use std::ops::Range;
+
 use crate::Decimal;
 
 /// A declared field of a record.
@@ -148,6 +150,7 @@ pub struct Dictionary {
 
 impl Dictionary {
     /// Adds a text, and returns what a column holds for it.
+    #[inline]
     pub fn push(&mut self, text: &str) -> i64 {
         self.text.push_str(text);
         self.ends.push(self.text.len());
@@ -155,10 +158,22 @@ impl Dictionary {
     }
 
     /// The text that a column's value stands for. [`Batch::ABSENT`] has none.
+    #[inline]
     pub fn get(&self, index: i64) -> Option<&str> {
+        Some(&self.text[self.span(index)?])
+    }
+
+    /// The same as bytes, which is faster.
+    #[inline]
+    pub fn bytes(&self, index: i64) -> Option<&[u8]> {
+        Some(&self.text.as_bytes()[self.span(index)?])
+    }
+
+    #[inline]
+    fn span(&self, index: i64) -> Option<Range<usize>> {
         let index = usize::try_from(index).ok()?;
         let end = *self.ends.get(index)?;
-        Some(&self.text[index.checked_sub(1).map_or(0, |before| self.ends[before])..end])
+        Some(index.checked_sub(1).map_or(0, |before| self.ends[before])..end)
     }
 
     /// The texts, by index.

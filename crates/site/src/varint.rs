@@ -2,6 +2,7 @@
 //!
 //! Readers take what they read off the front of the slice, and give `None` if it ends too soon.
 
+#[inline]
 pub fn put(out: &mut Vec<u8>, mut value: u64) {
     while value >= 0x80 {
         out.push(value.to_le_bytes()[0] | 0x80);
@@ -35,7 +36,7 @@ pub fn take_signed(bytes: &mut &[u8]) -> Option<i128> {
 
 #[inline]
 fn take_wide(bytes: &mut &[u8]) -> Option<u128> {
-    // Most sums over one tick fit in two bytes, and 128-bit shifts are slow.
+    // Most sums over one tick fit in three bytes, and 128-bit shifts are slow.
     match **bytes {
         [low @ ..0x80, ref rest @ ..] => {
             *bytes = rest;
@@ -44,6 +45,10 @@ fn take_wide(bytes: &mut &[u8]) -> Option<u128> {
         [low, high @ ..0x80, ref rest @ ..] => {
             *bytes = rest;
             Some((u32::from(low & 0x7f) | u32::from(high) << 7).into())
+        }
+        [low, middle, high @ ..0x80, ref rest @ ..] => {
+            *bytes = rest;
+            Some((u32::from(low & 0x7f) | u32::from(middle & 0x7f) << 7 | u32::from(high) << 14).into())
         }
         _ => take_long(bytes),
     }
@@ -62,6 +67,7 @@ fn take_long(bytes: &mut &[u8]) -> Option<u128> {
 }
 
 /// Bytes, with their length first.
+#[inline]
 pub fn put_bytes(out: &mut Vec<u8>, bytes: &[u8]) {
     put(out, bytes.len() as u64);
     out.extend_from_slice(bytes);

@@ -11,7 +11,7 @@ use safezone_site::window::{Pane, Window};
 
 static RULES: LazyLock<Arc<RuleSet>> = LazyLock::new(|| rules("mean(x)"));
 
-/// Has several generations, a fill, an offset, a long window and a full table of groups. It lacks its checksum.
+/// Has several generations, a fill, an offset, a long window, and full tables of groups, one of them shared. It lacks its checksum.
 static VALID: LazyLock<Vec<u8>> = LazyLock::new(|| {
     let mut window = Window::new(rules("variance(x)"), LogId(1));
     (1..4).for_each(|step| push(&mut window, Tick(90_000 + 15 * step)));
@@ -47,7 +47,9 @@ fn rules(value: &str) -> Arc<RuleSet> {
     let source = format!(
         "window = '6s'\n[fields]\nk = {{ type = 'string' }}\nx = {{ type = 'number' }}\n\
          [[rule]]\nname = 'a'\nvalue = '{value}'\nabove = 1\n\
-         [[rule]]\nname = 'b'\nvalue = 'rate()[1h] / rate() offset 3s'\nby = ['k']\nmax_groups = 3\nabove = 1\n"
+         [[rule]]\nname = 'b'\nvalue = 'rate()[1h] / rate() offset 3s'\nby = ['k']\nmax_groups = 3\nabove = 1\n\
+         [[rule]]\nname = 'd'\nvalue = 'mean(x)'\nby = ['k']\nmax_groups = 3\nabove = 1\n\
+         [[rule]]\nname = 'e'\nvalue = 'mean(x > 0)'\nby = ['k']\nmax_groups = 3\nabove = 1\n"
     );
     Arc::new(RuleSet::parse(&source).unwrap())
 }

@@ -183,7 +183,7 @@ fn write_key(by: &[(usize, FieldKind)], batch: &Filled, record: usize, key: &mut
     for (field, kind) in by {
         let value = batch.column(*field)[record];
         match *kind {
-            FieldKind::String => key.extend(batch.text(*field, value).bytes()),
+            FieldKind::String => key.extend_from_slice(batch.text(*field, value).as_bytes()),
             FieldKind::Category { ref values } => {
                 let known = usize::try_from(value).ok().and_then(|index| values.get(index));
                 key.extend(known.map_or(FieldKind::OTHER, String::as_str).bytes());

@@ -74,6 +74,17 @@ async fn a_key_whose_failures_move_to_a_full_site_is_resolved_only_once_they_end
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_heavy_key_that_is_new_to_a_full_site_fires() -> Result<()> {
+    let fleet = start("value = 'count()'\nabove = 500").await?;
+    let made_up = (0..1000).map(|nth| format!("{}\n", json!({"customer": format!("once-{nth}")})));
+    fleet.send(1, String::from_iter(made_up)).await?;
+    send_for(&fleet, 1, ["", &(flood() + &json!({"customer": "acme"}).to_string())]).await?;
+    send_for(&fleet, 2, ["", &(flood() + &acme(200).repeat(20))]).await?;
+    fleet.until(ACME, |status| status["status"] == "FIRING").await?;
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_page_stays_open_while_the_failing_site_lacks_a_field_that_the_other_has() -> Result<()> {
     let fleet = start(ERRORS).await?;
     let failing = acme(500).repeat(3);

@@ -20,6 +20,17 @@ fn on_text(subcommand: &str, text: &str) -> (bool, String) {
 }
 
 #[test]
+fn check_warns_of_more_keys_than_a_rule_has_room_for() {
+    let rule = "fields.c.type = 'string'\n[[rule]]\nname = 'r'\nvalue = 'count()'\nabove = 1\nby = ['c']\n";
+    for (bound, warns) in [("", false), ("max_groups = 999999", true)] {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        std::fs::write(&file, format!("{rule}{bound}")).unwrap();
+        let (passed, said) = rules(&["check", file.path().to_str().unwrap(), "--keys", "1000000"]);
+        assert_eq!((passed, said.contains("raise its `max_groups`")), (true, warns), "{said}");
+    }
+}
+
+#[test]
 fn the_examples_pass_their_own_cases() {
     let (passed, said) = rules(&[
         "test",

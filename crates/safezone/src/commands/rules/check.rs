@@ -41,6 +41,12 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     }
     let load = Load { records_per_s: args.rate, keys: args.keys };
     let estimates = rules.rules().iter().map(|rule| load.of_rule(&rules, rule));
+    for rule in rules.rules().iter().filter(|rule| load.overfills(&rules, rule)) {
+        eprintln!(
+            "warning: `{}` has room for {} keys at a site, which is fewer than --keys, so it would be UNCERTAIN; raise its `max_groups`",
+            rule.name, rule.key_limits.max_groups
+        );
+    }
     let explained = rules.explain().into_iter().zip(estimates);
     if args.json {
         let with_estimate = |(explanation, estimate)| {

@@ -1,6 +1,7 @@
 //! The tables as a checkpoint holds them.
 
 use std::collections::BTreeMap;
+use std::thread;
 
 use safezone_protocol::{Dictionary, Tick};
 use safezone_rules::{GroupKey, RuleSet};
@@ -11,6 +12,9 @@ use super::table::{SavedDictionary, SavedTable, Table};
 use super::{Arrivals, Entry, Tables};
 use crate::window::UnseenGaps;
 use crate::window::saved_parts::MAX_COUNT;
+
+/// With so many keys, each table is restored on a thread of its own.
+const MANY_KEYS: usize = 20_000;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(in crate::window) struct SavedTables {
@@ -67,27 +71,46 @@ impl Tables {
         let mut users = Vec::from_iter(saved.entries.iter().flat_map(|entry| entry.users.iter().copied()));
         users.sort_unstable();
         users.into_iter().eq(0..tables.rules.len()).then_some(())?;
-        for saved in saved.entries {
-            let mut entry = Entry::new(Table::new(tables.shape_for(&saved.users)?), saved.users[0]);
-            let can_join = |&user: &usize| tables.rules[entry.source].can_join(&tables.rules[user]);
-            // A table that has an older part to come is not shared by different shapes.
-            let is_alone = saved.users.iter().all(|&user| *tables.rules[user].shape == entry.table.shape);
-            (saved.users.iter().all(can_join) && (is_alone || saved.past.is_none())).then_some(())?;
-            entry.table.restore(saved.table, &dictionaries, tick)?;
-            if let Some((saved, gaps)) = saved.past {
-                let mut table = Table::new(entry.table.shape.clone());
-                table.restore(saved, &dictionaries, tick)?;
-                entry.past = Some(LazyPast::new(move || Past { table, gaps, names_dropped_keys: false }));
-            }
-            // Only a fill that ends where the running rules begin can come.
-            entry.fill_until = saved.fill_until.filter(|until| *until == from);
-            (entry.gaps, entry.fill_from, entry.sought) = (saved.gaps, saved.fill_from, saved.sought);
-            entry.arrivals = saved.arrivals;
-            entry.lacks_keys_through = saved.lacks_keys_through;
-            entry.turned_away_through = saved.turned_away_through;
-            entry.misses_keys_through().is_none_or(|last| last.0 < MAX_COUNT).then_some(())?;
-            tables.add_entry(entry, &saved.users);
-        }
+        let is_large = dictionaries.iter().any(|dictionary| dictionary.keys() >= MANY_KEYS);
+        let restore = |saved| tables.restore_entry(saved, &dictionaries, from, tick);
+        let entries: Option<Vec<_>> = match is_large {
+            true => thread::scope(|scope| {
+                let threads =
+                    Vec::from_iter(saved.entries.into_iter().map(|saved| scope.spawn(|| restore(saved))));
+                threads.into_iter().map(|it| it.join().expect("restoring a table does not panic")).collect()
+            }),
+            false => saved.entries.into_iter().map(restore).collect(),
+        };
+        entries?.into_iter().for_each(|(entry, users)| tables.add_entry(entry, &users));
         Some(tables.joined())
+    }
+
+    /// An entry, and the places of its rules.
+    fn restore_entry(
+        &self,
+        saved: SavedEntry,
+        dictionaries: &[Dictionary],
+        from: Tick,
+        tick: Tick,
+    ) -> Option<(Entry, Vec<usize>)> {
+        let mut entry = Entry::new(Table::new(self.shape_for(&saved.users)?), saved.users[0]);
+        let can_join = |&user: &usize| self.rules[entry.source].can_join(&self.rules[user]);
+        // A table that has an older part to come is not shared by different shapes.
+        let is_alone = saved.users.iter().all(|&user| *self.rules[user].shape == entry.table.shape);
+        (saved.users.iter().all(can_join) && (is_alone || saved.past.is_none())).then_some(())?;
+        entry.table.restore(saved.table, dictionaries, tick)?;
+        if let Some((saved, gaps)) = saved.past {
+            let mut table = Table::new(entry.table.shape.clone());
+            table.restore(saved, dictionaries, tick)?;
+            entry.past = Some(LazyPast::new(move || Past { table, gaps, names_dropped_keys: false }));
+        }
+        // Only a fill that ends where the running rules begin can come.
+        entry.fill_until = saved.fill_until.filter(|until| *until == from);
+        (entry.gaps, entry.fill_from, entry.sought) = (saved.gaps, saved.fill_from, saved.sought);
+        entry.arrivals = saved.arrivals;
+        entry.lacks_keys_through = saved.lacks_keys_through;
+        entry.turned_away_through = saved.turned_away_through;
+        entry.misses_keys_through().is_none_or(|last| last.0 < MAX_COUNT).then_some(())?;
+        Some((entry, saved.users))
     }
 }

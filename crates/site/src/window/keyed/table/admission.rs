@@ -89,7 +89,7 @@ impl Table {
             self.slide_to(tick - 1);
             self.sweep(tick - 1);
         }
-        self.occupied() < self.room_for(key)
+        self.occupied() < self.shape.limits.max_groups || self.occupied() < self.room_for(key)
     }
 
     /// How many records a key needs to get a slot in a table that is full.

@@ -111,24 +111,25 @@ impl Table {
         let (until, ours) = (self.forgets_at(tick), &columns.sums[records]);
         let (mut slots, mut new) = (vec![None; columns.keys.len()], Vec::new());
         // Each loop touches one array, and no step waits for the one before, so their cache misses overlap.
-        ours.iter().for_each(|&(row, _)| slots[row] = self.keys.slot_of_id(columns.ids[row]));
-        for &(row, records) in ours {
-            match slots[row] {
+        ours.iter().for_each(|&(key, _)| slots[key] = self.keys.slot_of_id(columns.keys[key].id));
+        for &(key, records) in ours {
+            match slots[key] {
                 Some(slot) => self.stays.note_record(slot, tick, until),
-                None => new.push((row, records)),
+                None => new.push((key, records)),
             }
         }
         // Room goes to the keys that came first. Ids depend on the other tables, and must decide nothing.
-        for (row, records) in new {
+        new.sort_unstable_by_key(|(key, _)| columns.keys[*key].first_row);
+        for (key, records) in new {
             let sum = |place: usize| {
                 let column = &columns.sums[inputs[place]];
-                column.binary_search_by_key(&row, |(row, _)| *row).map_or(0, |found| column[found].1)
+                column.binary_search_by_key(&key, |(key, _)| *key).map_or(0, |found| column[found].1)
             };
-            let records = records.try_into().unwrap_or(u64::MAX);
-            slots[row] = self.take_row(columns.keys[row], columns.ids[row], tick, records, sum);
+            let (name, records) = (columns.name(columns.keys[key]), records.try_into().unwrap_or(u64::MAX));
+            slots[key] = self.take_row(name, columns.keys[key].id, tick, records, sum);
         }
         for (&(queue, place), &input) in self.places.iter().zip(inputs) {
-            let terms = columns.sums[input].iter().filter_map(|&(row, value)| Some((slots[row]?, value)));
+            let terms = columns.sums[input].iter().filter_map(|&(key, value)| Some((slots[key]?, value)));
             self.queues[queue].add(place, terms);
         }
     }
