@@ -219,10 +219,12 @@ impl GroupSums {
         self.keys.held_bytes() + sums + self.arrivals.held_bytes() + self.slots() / 8
     }
 
-    #[inline]
+    #[inline(always)]
     fn read_row(&self, slot: usize) -> Row {
-        let mut row = Row::from_elem(0, self.columns.len());
-        row.iter_mut().zip(&self.columns).for_each(|(sum, column)| *sum = column.get(slot));
-        row
+        match &self.columns[..] {
+            // Most rules have two sums, and a row that is built in place is several times faster.
+            [first, second] => Row::from_buf_and_len([first.get(slot), second.get(slot), 0, 0], 2),
+            columns => columns.iter().map(|column| column.get(slot)).collect(),
+        }
     }
 }

@@ -12,29 +12,36 @@ const LONG_GAP: u8 = 15;
 const LARGE_VALUE: u8 = 0;
 
 /// Packs sums, which come with their indexes and in the order of those.
-#[inline]
-pub fn pack(sums: impl Iterator<Item = (usize, i128)>, out: &mut Vec<u8>) {
-    let mut next = 0;
-    for (index, value) in sums.filter(|(_, sum)| *sum != 0) {
-        let gap = index - next;
+#[derive(Clone, Debug, Default)]
+pub struct Packer {
+    pub bytes: Vec<u8>,
+    next: usize,
+}
+
+impl Packer {
+    #[inline]
+    pub fn push(&mut self, index: usize, value: i128) {
+        if value == 0 {
+            return;
+        }
+        let gap = index - std::mem::replace(&mut self.next, index + 1);
         let gap_code = u8::try_from(gap).map_or(LONG_GAP, |gap| gap.min(LONG_GAP));
         let value_code = u8::try_from(value).ok().filter(|&value| value < 16).unwrap_or(LARGE_VALUE);
-        out.push(gap_code << 4 | value_code);
+        self.bytes.push(gap_code << 4 | value_code);
         if gap_code == LONG_GAP {
-            varint::put(out, gap as u64);
+            varint::put(&mut self.bytes, gap as u64);
         }
         if value_code == LARGE_VALUE {
-            varint::put_signed(out, value);
+            varint::put_signed(&mut self.bytes, value);
         }
-        next = index + 1;
     }
 }
 
-/// The same in a buffer of just the right size.
+/// Packs such sums into a buffer of just the right size.
 pub fn to_bytes(sums: impl Iterator<Item = (usize, i128)>) -> Bytes {
-    let mut bytes = Vec::new();
-    pack(sums, &mut bytes);
-    Bytes::copy_from_slice(&bytes)
+    let mut packer = Packer::default();
+    sums.for_each(|(index, value)| packer.push(index, value));
+    Bytes::copy_from_slice(&packer.bytes)
 }
 
 /// Each cell's index and value, from bytes that were packed here or have been [visited](visit).

@@ -1,13 +1,10 @@
 //! What some records add to every rule's sums.
 
-use std::sync::Arc;
-
-use safezone_rules::sums::Grouping;
 use safezone_rules::{Batch, GroupKey, Lacking, Rule, RuleSet};
 
 use super::lateness::Offered;
+use super::rows::Rows;
 use super::{add, cells};
-use crate::varint;
 
 /// The sums of one or more batches, for one rule set.
 #[derive(Clone, Debug, Default)]
@@ -19,25 +16,6 @@ pub struct Pane {
     pub(super) offered: Offered,
     /// One for each required field; or none at all, if only the sums are known.
     pub(super) lacking: Vec<Lacking>,
-}
-
-/// One grouping's sums by key. They are packed, so that a flood of keys takes about the room that it came in.
-#[derive(Clone, Debug)]
-pub(super) struct Rows {
-    pub grouping: Arc<Grouping>,
-    /// Each row is a key and its [`cells`], both with their lengths first. A key may have several rows.
-    bytes: Vec<u8>,
-    /// One for each member of the grouping.
-    pub left_out: Vec<LeftOut>,
-}
-
-/// Why records that would count for a rule have no row.
-#[derive(Clone, Copy, Debug, Default)]
-pub(super) struct LeftOut {
-    /// Some have a key that is longer than the rule allows.
-    pub has_long_key: bool,
-    /// Some have no key.
-    pub has_keyless: bool,
 }
 
 impl Pane {
@@ -73,13 +51,7 @@ impl Pane {
         self.offered += other.offered;
         self.lacking.iter_mut().zip(&other.lacking).for_each(|(known, later)| append(known, later));
         self.lacking.extend(other.lacking.iter().skip(self.lacking.len()));
-        for (rows, more) in self.keyed.iter_mut().zip(&other.keyed) {
-            rows.bytes.extend_from_slice(&more.bytes);
-            for (left_out, more) in rows.left_out.iter_mut().zip(&more.left_out) {
-                left_out.has_long_key |= more.has_long_key;
-                left_out.has_keyless |= more.has_keyless;
-            }
-        }
+        self.keyed.iter_mut().zip(&other.keyed).for_each(|(rows, more)| rows.append(more));
         self.keyed.extend(other.keyed.iter().skip(self.keyed.len()).cloned());
     }
 
@@ -90,15 +62,19 @@ impl Pane {
         };
         let Some(rows) = self.keyed.first() else { return vec![0; rule.windows.len()] };
         let mut total = vec![0i128; rows.grouping.width()];
-        for (_, row) in rows.iter().filter(|(key, _)| *key == group.as_bytes()) {
-            cells::iter(row).for_each(|(place, value)| total[place] = total[place].wrapping_add(value));
+        for block in rows.blocks() {
+            let is_ours = Vec::from_iter(block.keys().map(|key| key == group.as_bytes()));
+            for (place, packed) in block.columns() {
+                let ours = cells::iter(packed).filter(|(row, _)| is_ours[*row]);
+                total[place] = ours.fold(total[place], |total, (_, value)| total.wrapping_add(value));
+            }
         }
         rows.grouping.members()[0].sums.iter().map(|&place| total[place]).collect()
     }
 
     /// The memory that its sums by key take.
     pub fn keyed_bytes(&self) -> usize {
-        self.keyed.iter().map(|rows| rows.bytes.len()).sum()
+        self.keyed.iter().map(Rows::bytes).sum()
     }
 
     /// Stops keeping rows once they are beyond `max_bytes`.
@@ -126,32 +102,5 @@ fn append(known: &mut Lacking, later: &Lacking) {
 impl From<Vec<i128>> for Pane {
     fn from(sums: Vec<i128>) -> Self {
         Self { sums, ..Self::default() }
-    }
-}
-
-impl Rows {
-    fn of(grouping: &Arc<Grouping>, batch: &Batch, max_bytes: usize) -> Self {
-        let (mut bytes, mut packed) = (Vec::new(), Vec::new());
-        let mut left_out = vec![LeftOut::default(); grouping.members().len()];
-        let keyless = grouping.accumulate(batch, |key, sums| {
-            if key.as_bytes().len() > grouping.max_key_bytes() {
-                for (left_out, member) in left_out.iter_mut().zip(grouping.members()) {
-                    left_out.has_long_key |= sums[member.records] > 0;
-                }
-            } else if bytes.len() <= max_bytes {
-                packed.clear();
-                cells::pack(sums.iter().copied().enumerate(), &mut packed);
-                varint::put_bytes(&mut bytes, key.as_bytes());
-                varint::put_bytes(&mut bytes, &packed);
-            }
-        });
-        left_out.iter_mut().zip(keyless).for_each(|(left_out, is_so)| left_out.has_keyless = is_so);
-        Self { grouping: Arc::clone(grouping), bytes, left_out }
-    }
-
-    /// Each row's key and cells.
-    pub fn iter(&self) -> impl Iterator<Item = (&[u8], &[u8])> {
-        let mut bytes = self.bytes.as_slice();
-        std::iter::from_fn(move || varint::take_bytes(&mut bytes).zip(varint::take_bytes(&mut bytes)))
     }
 }

@@ -104,16 +104,18 @@ impl Book {
         let earlier = std::mem::replace(&mut self.table, Arc::clone(table));
         let indexed = ids.index(table);
         let mut suspects = std::mem::take(&mut self.doubtful);
+        let kept = table.kept_since(&earlier);
         for slot in table.changed_since(&earlier) {
-            let (old, new) = (earlier.at(slot), table.at(slot));
-            if let Some((key, sums)) = old {
+            if let Some(sums) = earlier.row(slot) {
                 self.records -= u128::from(self.chooser.records(&sums));
-                if new.as_ref().is_none_or(|(now, _)| *now != key) {
+                if !kept.contains(slot)
+                    && let Some(key) = earlier.key(slot)
+                {
                     let bucket = self.hashing.bucket(self.hashing.id(key.as_bytes()));
                     suspects.extend(self.knows(bucket).then_some(bucket));
                 }
             }
-            if let Some(((_, sums), id)) = new.zip(indexed.id_at(slot)) {
+            if let Some((sums, id)) = table.row(slot).zip(indexed.id_at(slot)) {
                 self.records += u128::from(self.chooser.records(&sums));
                 let bucket = self.hashing.bucket(id);
                 if !self.chooser.needs_no_word(id, &sums) || self.knows(bucket) {
