@@ -68,7 +68,7 @@ impl Place {
         ];
         Self {
             marks: marks.into_iter().map(|(mark, is_so)| u16::from(is_so) << mark as u16).sum(),
-            next_cut: watch.last_cut().and_then(|_| watch.next_cut()),
+            next_cut: watch.last_cut().and_then(|_| watch.wait_ends()),
             wait_ends: watch.wait_ends().filter(|_| watch.flaw.is_none()),
         }
     }
@@ -217,12 +217,12 @@ impl Watches {
         self.index.marked[mark as usize].iter().map(|slot| (*slot, &self.entries[slot].watch))
     }
 
-    /// Those that have a cut and want a [next](Watch::next_cut), the earliest first.
+    /// Those that have a cut and whose [waits can end](Watch::wait_ends), the earliest first.
     pub fn next_cuts(&self) -> impl Iterator<Item = (Slot, Tick)> {
         self.index.next_cuts.iter().map(|&(tick, slot)| (slot, tick))
     }
 
-    /// Those whose findings are whole and whose [waits can end](Watch::wait_ends), the earliest first.
+    /// The same for those whose findings are whole.
     pub fn wait_ends(&self) -> impl Iterator<Item = (Slot, Tick)> {
         self.index.wait_ends.iter().map(|&(tick, slot)| (slot, tick))
     }
