@@ -173,8 +173,9 @@ impl Reading<'_> {
     fn opens(&self) -> Option<bool> {
         let holders = &self.state.holders[..];
         // A key that only its holders knew of is silent everywhere else, and that is no new failure.
-        if !self.is_known
-            || (self.absences.fires_on_silence && self.phase() == Some(Phase::Held) && !holders.is_empty())
+        let is_held = self.phase() == Some(Phase::Held) && !holders.is_empty();
+        if (self.absences.fires_on_silence && (!self.is_known || is_held))
+            || (!self.is_known && self.has_no_site())
         {
             return (!self.has_lost_sight()).then_some(false).filter(|_| !self.has_no_site());
         }
@@ -185,7 +186,7 @@ impl Reading<'_> {
         {
             return Some(false);
         }
-        let holders = if self.phase() == Some(Phase::Held) { holders } else { &[] };
+        let holders = if is_held { holders } else { &[] };
         let sums = self.elsewhere(holders)?;
         let opens = self.level(&sums) == Some(Level::Across)
             && !self.absences.do_floors_cover(self.key, &sums, holders);
