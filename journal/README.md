@@ -30,7 +30,7 @@ Older entries use the names that the code had then:
 | [zones](zones.md), [expression zones](expression-zones.md) | Safe functions that are proved, for any statistic |
 | [totals and windows](totals-and-windows.md), [default zones](default-zones.md) | Zones for counts, for several windows, and for keys that nobody has mentioned |
 | [many keys](many-keys.md) | Ten thousand alerts for little more than a heartbeat |
-| [a ledger](ledger.md) | A design for a million, not yet built |
+| [a ledger](ledger.md) | Statements by id in one resumable stream, what that replaced, and the wrong guesses |
 | [exact values](exact-values.md) | Judging quickly, and never guessing |
 
 | Incidents, edits and restores | |
@@ -112,15 +112,11 @@ A name such as `bad_sector_stops_site`, given as a bug's reproduction or with ho
 - [A key can be late just after another rule is edited](bug-key-is-late-after-an-edit.md)
 - [Single keys are late after a failover under packet loss](bug-keys-are-late-after-a-failover-under-loss.md)
 - [On saturated cores with a slow disk, alerts and pages are late](bug-late-on-saturated-cores.md)
-- [A list of unwatched keys that takes over half a report puts every calm key in doubt](bug-long-list-of-unwatched-keys-does-not-fit-a-report.md)
 - [A rule whose keys change by tens of thousands at once is late, and has no status meanwhile](bug-mass-change-is-slow-to-store.md)
-- [A new leader gives up keys that fire, if they do not fit into one query](bug-new-leader-gives-up-keys-that-fire.md)
 - [A partial finding can be a few tenths of a second late after sites return, or after a takeover](bug-partial-finding-is-late-after-a-return.md)
 - [Rare seeds give a wrong page or status](bug-rare-wrong-pages.md)
-- [The first storm after calm is late if the leader's direct links die](bug-small-storm-is-late-on-dead-links.md)
 - [On a narrow line, statuses are late after a takeover or a site's return](bug-state-outgrows-the-line.md)
 - [A storm that meets a failover is late](bug-storm-across-a-failover-is-late.md)
-- [A storm that begins at a takeover is in doubt until it fires, although its keys fit](bug-storm-at-a-takeover-overfills-a-query.md)
 
 ### Limits
 
@@ -307,6 +303,7 @@ Each has two worlds that look the same to the product, and need opposite answers
 - [A key that was too long made another UNCERTAIN after a cold start](bug-long-key-doubts-another-after-a-cold-start.md)
 - [A key that was too long could be SAFE if the leader that raised the bound in a flood was lost](bug-long-key-is-safe-after-a-flood-and-a-takeover.md)
 - [Every key stayed in doubt after a long list of unwatched keys had become short](bug-long-list-is-never-sent-again.md)
+- [A list of unwatched keys that takes over half a report puts every calm key in doubt](bug-long-list-of-unwatched-keys-does-not-fit-a-report.md)
 - [To the pager, a long stop looked like a backup, and a backup of seconds ago like a restart](bug-long-stop-looks-like-a-backup.md)
 - [With too many sites away, a long stop still looks like a backup](bug-long-stop-without-sites-looks-like-a-backup.md)
 - [An edit resolved a page on a cut from before it fired](bug-longer-for-resolves-a-firing-host.md)
@@ -331,6 +328,7 @@ Each has two worlds that look the same to the product, and need opposite answers
 - [A site on an empty disk pages for a total that fires `below`](bug-new-disk-pages-a-total-that-fires-below.md)
 - [An everyday edit pages for every customer](bug-new-field-pages-everyone.md)
 - [A new keyed rule that fires `below` paged for every customer](bug-new-keyed-rule-pages-all.md)
+- [A new leader gives up keys that fire, if they do not fit into one query](bug-new-leader-gives-up-keys-that-fire.md)
 - [On an empty store, the second leader called a firing alert SAFE and resolved its page](bug-new-store-second-leader-resolves.md)
 - [On an empty or old store, sites dropped their sums, and a forgotten site's page resolved](bug-new-store-wipes-rules.md)
 - [The repeat of an edit that changed nothing undoes another's edit](bug-no-op-edit-undoes-another.md)
@@ -444,10 +442,12 @@ Each has two worlds that look the same to the product, and need opposite answers
 - [A page that a webhook answered within its 5 s could come twice](bug-slow-page-comes-twice.md)
 - [Slow readers of a site's sums filled its memory](bug-slow-readers-fill-a-site.md)
 - [A site that sent each large update just in time held its rule up for good](bug-slow-site-holds-a-rule-each-time.md)
+- [The first storm after calm is late if the leader's direct links die](bug-small-storm-is-late-on-dead-links.md)
 - [One site's small updates could stop each leader in turn](bug-small-updates-stop-the-leader.md)
 - [Some renamed fields go unnoticed](bug-some-renames-go-unnoticed.md)
 - [Nobody led while a standby had started without the store](bug-standby-starts-without-the-store.md)
 - [`tail` sent a rotated file again that was masked while it was stopped](bug-stopped-tail-resends-masked-rotation.md)
+- [A storm that begins at a takeover is in doubt until it fires, although its keys fit](bug-storm-at-a-takeover-overfills-a-query.md)
 - [A large storm had a healthy leader replaced](bug-storm-deposes-leader.md)
 - [During a growing storm, other alerts lapsed in Alertmanager](bug-storm-lets-other-alerts-lapse.md)
 - [One bad record opens a ticket](bug-stray-record-opens-a-ticket.md)

@@ -1,6 +1,6 @@
 # A key can be late just after another rule is edited
 
-**Open.** One of its three cases is traced, and is fixed unless the names take megabytes. The other two are not explained.
+**Open.** One of its three cases is traced and fixed, since [the ledger](ledger.md) also for megabytes of names. The other two are not explained, and were seen only before the ledger.
 
 Found by the outside check in `checks/`.
 

@@ -1,6 +1,6 @@
 # Single keys are late after a failover under packet loss
 
-**Open.** One of its two causes is fixed. No answer was wrong.
+**Open.** No answer was wrong. Its story passes since [the ledger](ledger.md), whose first updates are shorter than random names. The run on real processes has not been repeated.
 
 Found by the outside review of `010f926`.
 

@@ -1,6 +1,6 @@
 # A list of unwatched keys that takes over half a report puts every calm key in doubt
 
-**Open.** It is [the doubt of the largest floods](bug-flood-at-several-sites-doubts-all.md), under the simulator's tiny bounds.
+**Fixed.** In [the ledger](ledger.md) a list is part of a stream, and may take any number of reports. The plan `watched-key-is-doubted-after-a-takeover-in-a-flood` tests it.
 
 Found by a sweep of the simulator.
 

@@ -1,6 +1,6 @@
 # A new leader gives up keys that fire, if they do not fit into one query
 
-**Open.** Seeds 950000084 and 950110683 found it, and the first fails at `c576ea75` too.
+**Fixed.** In [the ledger](ledger.md) a query has no bound, so no key is given up. The plan `new-leader-gives-up-keys-that-fire` tests it.
 
 Found by a sweep of the simulator.
 

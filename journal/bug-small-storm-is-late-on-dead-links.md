@@ -1,6 +1,6 @@
 # The first storm after calm is late if the leader's direct links die
 
-**Open.** It is the cost of [the fix for a jammed line](bug-repeated-orders-jam-a-narrow-line.md), `5097ab94`. `010f926` is as late.
+**Fixed.** In [the ledger](ledger.md) the leader sends three bytes for a key, and no name. `keys_fire_in_time_although_the_leader_is_cut_off_as_it_fetches_megabytes_of_names` tests it. The run on real processes has not been repeated.
 
 Found by a tester who tried to break that fix, on real processes.
 

@@ -1,6 +1,7 @@
 # On a narrow line, statuses are late after a takeover or a site's return
 
-**Open.** It is nearly fixed for names that compress, and not for random ones.
+**Open.** [The ledger](ledger.md) sends 7 bytes for a key whatever its name, and a site that returns keeps its stream. That cures the plans with random names, and costs those whose names compressed a round trip.
+The rest of this page is about the streams of names. A mirror of the book at the standbys would cure it.
 
 Found by the simulator, in the plan `flooded-leader`, and then taken up by the outside review of `010f926` with more plans.
 

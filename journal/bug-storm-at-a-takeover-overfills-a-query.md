@@ -1,6 +1,6 @@
 # A storm that begins at a takeover is in doubt until it fires, although its keys fit
 
-**Open.** It is what is left of [past ticks that overfill a query](bug-past-ticks-overfill-a-query.md).
+**Fixed.** In [the ledger](ledger.md) a query has no bound, so no key is given up. `keys_that_cross_at_a_takeover_are_never_in_doubt` tests it.
 
 Found by a reviewer who tried to break the fix for [past ticks that overfill a query](bug-past-ticks-overfill-a-query.md).
 

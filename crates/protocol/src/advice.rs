@@ -115,8 +115,6 @@ pub enum LedgerAdvice {
     },
     /// Have every site push every key, or stop that. Either begins all streams anew.
     PushAll(bool),
-    /// Let sites leave the id out of a debt of up to this many units.
-    UnnamedDebt(u64),
 }
 
 /// What an [`Adviser`] is shown of a keyed rule.

@@ -52,8 +52,8 @@ impl Cadence {
         if self.is_slow { self.past * self.interval } else { 0 }
     }
 
-    /// For how long a new rule's open keys may wait for lenders, whose floors may make most of a query needless. Those may have to
-    /// be fetched in pieces, and only a slow keyed rule has the time for that. See `calm_keys_are_not_asked_for_while_lenders_are_slow`.
+    /// For how long a new rule's open keys may wait for the large sites, whose sums may prove most of them. Those may have to
+    /// come in turns, and only a slow keyed rule has the time for that. See `calm_keys_are_not_asked_for_while_lenders_are_slow`.
     pub fn first_patience_ms(self) -> u64 {
         let spare_ms = self.backlog_ticks().min(self.interval) * TICK_MS / 3;
         spare_ms.clamp(PATIENCE_MS, 2 * CUT_DEADLINE_MS)

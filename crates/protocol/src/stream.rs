@@ -132,6 +132,11 @@ impl Stream {
         self.outgoing.len() as u64
     }
 
+    /// How many bytes have been acknowledged.
+    pub fn acked(&self) -> u64 {
+        self.acked
+    }
+
     /// How many bytes have been sent.
     pub fn sent(&self) -> u64 {
         self.sent

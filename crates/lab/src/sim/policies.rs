@@ -61,7 +61,6 @@ fn advise_ledger(rng: &mut SmallRng, situation: LedgerSituation<'_>) -> Option<L
     }
     Some(match rng.random_range(0..40) {
         0 => LedgerAdvice::PushAll(rng.random_ratio(1, 3)),
-        1..4 => LedgerAdvice::UnnamedDebt(*[0, 1, 5, u64::MAX].choose(rng)?),
         _ => {
             let (mut all, part) = (buckets(), *[0.1, 0.5, 1.0].choose(rng)?);
             all.retain(|_| rng.random_bool(part));

@@ -133,7 +133,6 @@ impl Rig {
                 stream: StreamId { session: 1, attempt: tick.0 },
                 terms: Terms { hashing: HASHING, share, interval, from: START, pushes_all: false },
                 every_round: false,
-                unnamed_debt: 0,
                 credit: 10,
                 window: 1 << 20,
                 chunk: query(tick, rules.rules()[0].condition.dims()).0.chunk(1_000, 1_000, false),

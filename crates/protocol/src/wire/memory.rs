@@ -36,7 +36,6 @@ pub enum Place {
     StreamOffset,
     StreamReceived,
     Interval,
-    UnnamedDebt,
     Credit,
     /// There is a series for each of the rule's sums, in the order in which they are sent.
     Sum,

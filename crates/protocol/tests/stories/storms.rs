@@ -27,10 +27,10 @@ fn delay_ms(sites: usize) -> u64 {
     (0..3_000).step_by(10).take_while(is_waiting).last().unwrap_or(0)
 }
 
-/// Two make room for the debts, and one fetches the sums.
+/// One site is asked for the names.
 #[test]
-fn a_storm_at_every_site_fires_after_four_round_trips_at_most() {
-    assert!(delay_ms(3) < 450, "{} ms", delay_ms(3));
+fn a_storm_at_every_site_fires_after_one_round_trip() {
+    assert!(delay_ms(3) < 200, "{} ms", delay_ms(3));
 }
 
 /// The leader allows the third site 200 ms for its news.

@@ -36,7 +36,6 @@ pub fn orders() -> [ToSite; 3] {
                 pushes_all: false,
             },
             every_round: nth == 2,
-            unnamed_debt: 1,
             credit: 1 << 20,
             window: 4_096,
             chunk: chunk(nth),

@@ -36,8 +36,6 @@ pub struct LedgerOrder {
     pub terms: Terms,
     /// Whether to send an update at every judged tick, even with no news.
     pub every_round: bool,
-    /// A debt of up to this many units is stated without its key's id.
-    pub unnamed_debt: u64,
     /// A site that has this many statements with a debt or a key makes no more unasked. It lists those keys as unwatched.
     pub credit: u64,
     /// The site may send this many bytes beyond those that `chunk` acknowledges.

@@ -157,9 +157,16 @@ impl Feed {
         &self.line.stream
     }
 
-    /// Whether the site has yet to start its stream, to send bytes that it is known to have, or to answer.
-    pub fn lacks_updates(&self) -> bool {
-        self.line.heard.is_none() || self.line.stream.lacks_bytes() || !self.line.asked.is_empty()
+    /// Whether the site has yet to start a stream that is due by `tick`, to send bytes that it is known to have, or to answer.
+    pub fn lacks_updates(&self, tick: Tick) -> bool {
+        (self.line.heard.is_none() && self.line.terms.from <= tick)
+            || self.line.stream.lacks_bytes()
+            || !self.line.asked.is_empty()
+    }
+
+    /// Whether the book still has the statements of an earlier stream.
+    pub(super) fn lacks_start(&self) -> bool {
+        self.line.heard.is_none() || self.steps.iter().any(|step| step.start.is_some())
     }
 
     /// Whether its silence says nothing of a tick.
@@ -303,7 +310,7 @@ impl Feed {
     fn take_update(&mut self, report: &Report, update: Update, is_news: bool) -> Result<(), Malformed> {
         let (Update { tick, window, again, size, keys, changes }, terms) = (update, self.line.terms);
         let is_sound = self.line.heard.is_none_or(|(last, _)| last <= tick)
-            && tick <= report.through
+            && (terms.from..=report.through).contains(&tick)
             && tick.0.is_multiple_of(terms.interval)
             && window.gaps.fits()
             && (!terms.pushes_all || changes.iter().all(|(_, statement)| statement.mode() == Mode::Push));

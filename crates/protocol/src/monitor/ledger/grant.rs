@@ -20,6 +20,9 @@ const SPARE_ROUNDS: u64 = 3;
 const KEY_BYTES: usize = 16;
 const NAME_BYTES: usize = 64;
 
+/// Only one site is asked for a name, so up to this many bytes of them need not fit its part of the line.
+const MOST_NAME_BYTES: usize = 48 << 10;
+
 /// One site's equal part of the line.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Allowance {
@@ -41,8 +44,8 @@ pub(super) struct Grant {
     delivered: u64,
     /// When bytes last came, on the steady clock.
     came_ms: u64,
-    /// What the next order makes room for, on top of the standing window.
-    expected: u64,
+    /// What the next order makes room for, on top of the standing window: sums, and names.
+    expected: (u64, u64),
     /// Since when bytes have been seen to be missing, or since they were last asked for again.
     gap_ms: Option<u64>,
     /// When many bytes were last seen to be under way, in either direction.
@@ -53,6 +56,8 @@ pub(super) struct Grant {
 
 impl Grant {
     pub fn note_received(&mut self, now: Now, offsets: Range<u64>) {
+        // A storm comes with no window.
+        self.limit = self.limit.max(offsets.end);
         self.rounds[2] += offsets.end - offsets.start;
         self.delivered += offsets.end.min(self.bulk.end).saturating_sub(offsets.start.max(self.bulk.start));
         if !offsets.is_empty() {
@@ -83,15 +88,15 @@ impl Grant {
 
     /// The site is about to be asked for the sums of so many keys, and so many names.
     pub fn expect(&mut self, keys: usize, names: usize) {
-        self.expected = (keys * KEY_BYTES + names * NAME_BYTES) as u64;
+        self.expected = ((keys * KEY_BYTES) as u64, (names * NAME_BYTES).min(MOST_NAME_BYTES) as u64);
     }
 
     /// The window for an order that is about to be sent.
     pub fn window(&mut self, stream: &Stream, allowance: Allowance) -> u64 {
         // A power of two seldom changes, and then takes no bytes in an order.
         let standing = 1 << (STANDING_ROUNDS * self.usual_round()).max(allowance.standing).max(1).ilog2();
-        let room =
-            LEAST_STANDING_BYTES.max(standing) + std::mem::take(&mut self.expected).min(allowance.urgent);
+        let (sums, names) = std::mem::take(&mut self.expected);
+        let room = LEAST_STANDING_BYTES.max(standing) + sums.min(allowance.urgent) + names;
         // A site that has more to send waits for its turn on the line, however many orders it gets.
         if self.limit == 0 || self.waiting(stream) == 0 {
             self.limit = self.limit.max(stream.received() + room);

@@ -23,6 +23,9 @@ const SPEAKING_ROUNDS: u64 = 4;
 /// A full site has let a key in by this many rounds after it was asked to.
 const ROOM_ROUNDS: u64 = 2;
 
+/// No correct site has more statements, whatever it has been asked for. One that does gets a new stream.
+const MOST_HELD: usize = 1 << 24;
+
 /// How an order will travel.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Route {
@@ -64,7 +67,6 @@ pub(super) struct Orders {
     /// Whether every site is to push every key, and the sites that are to in any case.
     is_storm: bool,
     unheard: Vec<SiteId>,
-    unnamed_debt: u64,
     /// Sites speak at every round until this tick.
     speak_until: Tick,
     pub few_keys: usize,
@@ -79,14 +81,12 @@ pub(super) struct Orders {
 
 impl Orders {
     pub fn new(Bounds { statements: budget, few_keys, .. }: Bounds, sites: usize) -> Self {
-        let (posted, is_storm, unheard, unnamed_debt, speak_until, reserved, backlogged, delivered) =
-            Default::default();
+        let (posted, is_storm, unheard, speak_until, reserved, backlogged, delivered) = Default::default();
         let credit = credit::level(budget, vec![0; sites]);
         Self {
             posted,
             is_storm,
             unheard,
-            unnamed_debt,
             speak_until,
             few_keys,
             budget,
@@ -209,7 +209,9 @@ impl LedgerMonitor {
         let prover = &mut self.prover;
         let Some(feed) = prover.feeds.get_mut(&site) else { return };
         let section = sections.find(|section| section.stream == feed.id());
-        let Ok(brought) = feed.take(now, report, section, affords) else {
+        let brought = feed.take(now, report, section, affords).ok();
+        let Some(brought) = brought.filter(|_| prover.book.held_by(site) <= MOST_HELD || feed.lacks_start())
+        else {
             if feed.afford_start(now) {
                 prover.start_over(now, site);
             }
@@ -250,7 +252,6 @@ impl LedgerMonitor {
                     prover.orders.is_storm = is_storm;
                     prover.follow_terms(now);
                 }
-                LedgerAdvice::UnnamedDebt(units) => prover.orders.unnamed_debt = units,
                 _ => {}
             }
         }
@@ -285,7 +286,6 @@ impl LedgerMonitor {
             stream: feed.id(),
             terms: feed.terms(),
             every_round: prover.cadence.is_slow || prover.tick <= prover.orders.speak_until,
-            unnamed_debt: prover.orders.unnamed_debt,
             credit: prover.orders.credit as u64,
             window: feed.window(allowance),
             chunk: feed.chunk(window, most, repeats),
@@ -294,7 +294,7 @@ impl LedgerMonitor {
 
     /// Whether a site has yet to start its stream, to send bytes that it is known to have, or to answer.
     pub fn lacks_updates(&self, site: SiteId) -> bool {
-        self.prover.feeds.get(&site).is_none_or(|feed| feed.lacks_updates())
+        self.prover.feeds.get(&site).is_none_or(|feed| feed.lacks_updates(self.prover.tick))
     }
 
     /// Whether more than a few packets have been under way to a site or from it since then, on the steady clock.

@@ -284,8 +284,17 @@ impl LedgerProver {
             cells.iter().filter(move |(site, it)| self.panel.has(*site) && has_key(it)).map(|(site, _)| *site)
         };
         for &bucket in &lacks.open {
-            let is_named = self.named.has_any(self.hashing.ids(bucket));
-            if let Some(site) = holders(bucket, None).find(|site| !is_named && directions.contains_key(site))
+            if self.named.has_any(self.hashing.ids(bucket)) {
+                continue;
+            }
+            // If what is pushed of it is across already, it is worth an order of its own.
+            let of_storm = || {
+                let tally = (!self.cadence.is_slow).then(|| self.tally(bucket))?;
+                let id = tally.keys.iter().find(|key| self.is_notable(key, false))?.id;
+                holders(bucket, Some(id)).find(|site| self.row_at(*site, id).is_some_and(has_records))
+            };
+            if let Some(site) =
+                holders(bucket, None).find(|site| directions.contains_key(site)).or_else(of_storm)
             {
                 directions.entry(site).or_default().names.push(bucket);
             }

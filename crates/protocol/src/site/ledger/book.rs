@@ -16,6 +16,10 @@ use super::ids::{Indexed, KeyIds};
 use crate::message::ledger::{Bucket, Hashing, Mode, Statement};
 use crate::{GroupSums, KeySet, Tick};
 
+/// It is a storm if at least this many healthy keys go across at one check, and at least one in this many of all keys.
+const STORM_KEYS: usize = 200;
+const STORM_ONE_IN: usize = 16;
+
 /// A bucket with no key keeps its mode for once or twice this long. The leader must ask again if it still needs it.
 const DIRECTED_TICKS: u64 = 36_000;
 
@@ -100,11 +104,14 @@ impl Book {
     }
 
     /// Makes every statement true of a table.
-    pub fn check(&mut self, table: &Arc<GroupSums>, ids: &mut KeyIds, tick: Tick) {
+    ///
+    /// With `is_urgent` it pushes the keys of a storm unasked, and says whether there was one. If the storm is at every
+    /// site, the leader then has a cut of them at once. Among many sites each round trip would wait for a lost packet.
+    pub fn check(&mut self, table: &Arc<GroupSums>, ids: &mut KeyIds, tick: Tick, is_urgent: bool) -> bool {
         let earlier = std::mem::replace(&mut self.table, Arc::clone(table));
         let indexed = ids.index(table);
         let mut suspects = std::mem::take(&mut self.doubtful);
-        let kept = table.kept_since(&earlier);
+        let (kept, mut fallen) = (table.kept_since(&earlier), Vec::new());
         for slot in table.changed_since(&earlier) {
             if let Some(sums) = earlier.row(slot) {
                 self.records -= u128::from(self.chooser.records(&sums));
@@ -120,14 +127,22 @@ impl Book {
                 let bucket = self.hashing.bucket(id);
                 if !self.chooser.needs_no_word(id, &sums) || self.knows(bucket) {
                     suspects.push(bucket);
+                    let before = || earlier.row(slot).filter(|_| is_urgent && kept.contains(slot));
+                    fallen.extend(self.chooser.has_fallen(id, &sums, before).then_some(bucket));
                 }
             }
+        }
+        let is_storm = fallen.len() >= STORM_KEYS.max(table.len() / STORM_ONE_IN)
+            && self.held.len() + fallen.len() <= self.credit;
+        for bucket in fallen.into_iter().filter(|_| is_storm) {
+            self.set_mode(bucket, Mode::Push);
         }
         suspects.into_iter().for_each(|bucket| self.restate(bucket, indexed, tick, false));
         self.retire(tick);
         if !self.left_out.is_empty() || self.unasked > self.credit {
             self.share_credit(indexed, tick);
         }
+        is_storm
     }
 
     /// Follows directives, as of the last check. Each bucket is then among the [changes](Self::take_changes).
@@ -135,10 +150,7 @@ impl Book {
         let table = Arc::clone(&self.table);
         let indexed = ids.index(&table);
         for &(bucket, mode) in directives {
-            let held = self.hold(bucket);
-            let earlier = std::mem::replace(&mut held.mode, mode);
-            held.retires = None;
-            self.unasked = self.unasked + usize::from(mode == Mode::Owe) - usize::from(earlier == Mode::Owe);
+            self.set_mode(bucket, mode);
             self.restate(bucket, indexed, tick, true);
             self.changed.push(bucket);
         }
@@ -181,6 +193,13 @@ impl Book {
 
     fn knows(&self, bucket: Bucket) -> bool {
         self.held.contains_key(&bucket) || self.left_out.contains_key(&bucket)
+    }
+
+    fn set_mode(&mut self, bucket: Bucket, mode: Mode) {
+        let held = self.hold(bucket);
+        let earlier = std::mem::replace(&mut held.mode, mode);
+        held.retires = None;
+        self.unasked = self.unasked + usize::from(mode == Mode::Owe) - usize::from(earlier == Mode::Owe);
     }
 
     fn hold(&mut self, bucket: Bucket) -> &mut Held {

@@ -23,8 +23,6 @@ pub(super) struct Chooser {
     /// Whether a key with no records is across the limit until it is forgotten.
     remembers: bool,
     zeros: Row,
-    /// A debt of up to this many units is stated without its key's id.
-    pub unnamed_debt: u64,
 }
 
 impl Chooser {
@@ -38,7 +36,6 @@ impl Chooser {
             share: if reads_share { terms.share.fraction() } else { 0.0 },
             remembers: rule.key_limits.forget_after_ticks > 0,
             zeros: Row::from_elem(0, rule.condition.dims()),
-            unnamed_debt: 0,
         }
     }
 
@@ -59,6 +56,16 @@ impl Chooser {
     /// What a site states without a word.
     pub fn default(&self) -> Statement {
         if self.zones.is_some() { Statement::NO_DEBT } else { Statement::Pushes(Rows::default()) }
+    }
+
+    /// Whether a key was healthy by this site's own records, and is now failing by them.
+    #[inline]
+    pub fn has_fallen(&self, id: KeyId, sums: &[i128], before: impl FnOnce() -> Option<Row>) -> bool {
+        self.zones_of(id).is_some_and(|zones| {
+            !zones.needs_witness()
+                && zones.calm(self.share, sums) < 0.0
+                && before().is_some_and(|before| zones.calm(self.share, &before) >= 0.0)
+        })
     }
 
     /// Whether the default is true of a key.
@@ -105,16 +112,11 @@ impl Chooser {
         for other in debtors {
             (margin, only) = (margin.min(tilted(other)?), None);
         }
-        let (named, stated) = match *said {
-            Statement::Owes { key, floor } if floor < 0 && (key.is_none() || key == only) => {
-                (key, Some(floor))
-            }
-            _ => (None, None),
+        let stated = match *said {
+            Statement::Owes { key, floor } if floor < 0 && key == only => Some(floor),
+            _ => None,
         };
-        let floor = next_floor(stated, margin)?;
-        let is_small = floor.unsigned_abs() <= self.unnamed_debt;
-        let key = if named.is_none() && (is_small || Some(floor) == stated) { None } else { Some(only?) };
-        Some(Statement::Owes { key, floor })
+        Some(Statement::Owes { key: only, floor: next_floor(stated, margin)? })
     }
 
     fn lend(&self, said: &Statement, keys: &[Member]) -> Option<Statement> {

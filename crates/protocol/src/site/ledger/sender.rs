@@ -18,10 +18,14 @@ use crate::message::ledger::{
 };
 use crate::site::history::{History, Snapshot};
 use crate::stream::{Malformed, Stream};
+use crate::timing::BEAT_TICKS;
 use crate::wire::ledger::SiteCodec;
 
 /// A site that is more judged ticks behind than this skips to its latest.
 const MOST_BEHIND: u64 = 4;
+
+/// So many bytes of a storm are sent with no window, since there is no time to ask for one.
+const STORM_BYTES: u64 = 128 << 10;
 
 /// An acknowledgement doubles what a report costs. So a site that has news at more than about half of the judged
 /// ticks promises to speak at the next one. It weighs the last tick by this much.
@@ -61,6 +65,8 @@ pub(super) struct Sender {
     /// It is `None` once the other end has sent what no correct one could.
     line: Option<Line>,
     window: u64,
+    /// The bytes up to this offset need no window.
+    storm_end: u64,
     every_round: bool,
     requests: VecDeque<Request>,
     /// The last tick that was checked, and the site's own window there.
@@ -93,6 +99,7 @@ impl Sender {
             start,
             line: Some(line),
             window: 0,
+            storm_end: 0,
             every_round: false,
             requests: VecDeque::new(),
             checked: None,
@@ -104,7 +111,6 @@ impl Sender {
     /// Takes on the latest order of its stream.
     pub fn follow(&mut self, order: &LedgerOrder) {
         (self.window, self.every_round) = (order.window, order.every_round);
-        self.book.chooser.unnamed_debt = order.unnamed_debt;
         self.book.credit = usize::try_from(order.credit).unwrap_or(usize::MAX);
         self.take(&order.chunk);
     }
@@ -177,15 +183,14 @@ impl Sender {
     }
 
     fn is_out_of_window(&self) -> bool {
-        self.line.as_ref().is_some_and(|line| line.stream.unacked() > self.window)
+        self.line.as_ref().is_some_and(|line| line.stream.unacked() > self.usable_window())
     }
 
     fn check(&mut self, tick: Tick, source: &mut Source) {
         let Snapshot { window, table, .. } = source.at(tick);
         // With no table the update says nothing of any key. Withdrawing the statements would only mean sending them again.
-        if !window.is_blank() {
-            self.book.check(&table, source.ids, tick);
-        }
+        let is_urgent = self.said.is_some() && self.terms.interval <= BEAT_TICKS;
+        let is_storm = !window.is_blank() && self.book.check(&table, source.ids, tick, is_urgent);
         self.checked = Some((tick, window));
         let mut update = self.update();
         let has_changes = !update.changes.is_empty();
@@ -199,6 +204,9 @@ impl Sender {
             Some(_) => return,
         };
         self.write(&Frame::Update(update), urgency);
+        if let Some(Line { stream, .. }) = self.line.as_ref().filter(|_| is_storm) {
+            self.storm_end = stream.acked() + stream.unacked().min(STORM_BYTES);
+        }
     }
 
     /// An update of the last tick that was checked.
@@ -255,14 +263,12 @@ impl Sender {
         self.line.as_ref().is_some_and(|line| line.stream.has_news(self.usable_window()))
     }
 
-    /// See [`PACKET_BYTES`].
     fn usable_window(&self) -> u64 {
-        let is_too_long = |line: &Line| line.stream.sent() == 0 && line.stream.unacked() > self.window;
-        if self.window <= PACKET_BYTES as u64 && self.line.as_ref().is_some_and(is_too_long) {
-            0
-        } else {
-            self.window
-        }
+        let Some(Line { stream, .. }) = &self.line else { return 0 };
+        // See `PACKET_BYTES`.
+        let is_withheld =
+            stream.sent() == 0 && self.window <= PACKET_BYTES as u64 && stream.unacked() > self.window;
+        if is_withheld { 0 } else { self.window.max(self.storm_end.saturating_sub(stream.acked())) }
     }
 
     /// Its section of a report, with at most `most` bytes. `repeats` says that the last may have been lost.

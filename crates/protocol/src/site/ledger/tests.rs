@@ -51,7 +51,6 @@ impl Rig {
             stream: StreamId::default(),
             terms,
             every_round: false,
-            unnamed_debt: 1,
             credit: u64::MAX,
             window: 1 << 30,
             chunk: Default::default(),
