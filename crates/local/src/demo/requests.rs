@@ -11,16 +11,16 @@ use tokio::task::JoinSet;
 
 use super::{SITES, region_of};
 
-pub const CUSTOMERS: usize = 2000;
+pub const CUSTOMERS: usize = 20_000;
 pub const FAILING_CUSTOMER: &str = "acme";
 pub const FAILING_REGION: &str = "europe";
 #[expect(clippy::cast_possible_truncation, reason = "a tick is shorter than a second")]
 pub const REQUESTS_PER_S: usize = SITES * BATCH_REQUESTS * (1000 / TICK_MS as usize);
 
 /// Each site gets this many at each tick.
-const BATCH_REQUESTS: usize = 200;
-/// Customers' sizes follow Zipf's law, which gives the twelfth 1% of the requests.
-const FAILING_RANK: usize = 11;
+const BATCH_REQUESTS: usize = 500;
+/// Customers' sizes follow Zipf's law, which gives the tenth 1% of the requests.
+const FAILING_RANK: usize = 9;
 const USUAL_ERROR_RATIO: f64 = 0.001;
 const FAILING_ERROR_RATIO: f64 = 0.9;
 /// As in the rules.
