@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use toml::Value;
 
-use crate::formula::{MEAN, NAME, OBSERVED, duration, is_one_of};
+use crate::formula::{MEAN, NAME, OBSERVED, duration, is_one_of, tested_as};
 use crate::promql::Side;
 use crate::threshold::Threshold;
 
@@ -20,7 +20,11 @@ pub struct Rule {
 }
 
 /// A file with these rules, and the fields that they read.
-pub fn text<'a>(rules: impl Iterator<Item = &'a Rule> + Clone, site_labels: &BTreeSet<String>) -> String {
+pub fn text<'a>(
+    rules: impl Iterator<Item = &'a Rule> + Clone,
+    site_labels: &BTreeSet<String>,
+    grouped: &BTreeSet<String>,
+) -> String {
     let mut uses = BTreeMap::<&str, usize>::new();
     let mut needed_by = BTreeMap::<&str, BTreeSet<String>>::new();
     let mut optional = BTreeSet::new();
@@ -30,7 +34,7 @@ pub fn text<'a>(rules: impl Iterator<Item = &'a Rule> + Clone, site_labels: &BTr
         for total in rule.threshold.value.totals() {
             total.metrics.iter().for_each(|metric| *uses.entry(metric).or_default() += 1);
             optional.extend(total.tests.iter().filter(|test| test.allows_absence).map(|test| &*test.label));
-            let labels = total.tests.iter().map(|test| &test.label).chain(&rule.by);
+            let labels = total.tests.iter().map(|test| &test.label);
             for field in labels.filter(|it| !site_labels.contains(*it)).map(|it| &**it).chain(total.field) {
                 needed_by.entry(field).or_default().extend(total.metrics.iter().cloned());
             }
@@ -44,7 +48,13 @@ pub fn text<'a>(rules: impl Iterator<Item = &'a Rule> + Clone, site_labels: &BTr
         let kind =
             if [OBSERVED, MEAN, "le"].contains(&field) { "\"number\", decimals = 6" } else { "\"string\"" };
         let required = if optional.contains(field) { false.into() } else { Value::from(is_one_of(&metrics)) };
-        text += &format!("{field} = {{ type = {kind}, required = {required} }}\n");
+        let name = tested_as(field, grouped);
+        let path = if name == field { String::new() } else { format!(", path = \"{field}\"") };
+        text += &format!("{name} = {{ type = {kind}{path}, required = {required} }}\n");
+    }
+    // PromQL has a group for the series that lack a label.
+    for label in BTreeSet::from_iter(rules.clone().flat_map(|rule| rule.by.intersection(grouped))) {
+        text += &format!("{label} = {{ type = \"string\", default = \"(none)\" }}\n");
     }
     rules.fold(text, |text, rule| text + "\n" + &rule.text(site_labels))
 }

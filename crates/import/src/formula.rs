@@ -148,6 +148,11 @@ impl Total {
     }
 }
 
+/// The field that a label's tests read. The one that alerts group by has a default, which no test must see.
+pub fn tested_as(label: &str, grouped: &BTreeSet<String>) -> String {
+    if grouped.contains(label) { format!("__{label}_as_sent__") } else { label.into() }
+}
+
 /// The test for the records of some metrics.
 pub fn is_one_of(metrics: &BTreeSet<String>) -> String {
     match &Vec::from_iter(metrics.iter().map(|metric| format!("'{metric}'")))[..] {

@@ -72,8 +72,13 @@ pub fn prometheus(yaml: &str, site_labels: &BTreeSet<String>) -> anyhow::Result<
             .map(move |it| Entry { labels: labels.clone().into_iter().chain(it.labels).collect(), ..it })
     };
     let entries = Vec::from_iter(groups.flat_map(with_group_labels));
-    let mut importer =
-        Importer { site_labels, recordings: BTreeMap::new(), rules: Vec::new(), notes: Vec::new() };
+    let mut importer = Importer {
+        site_labels,
+        recordings: BTreeMap::new(),
+        grouped: BTreeSet::new(),
+        rules: Vec::new(),
+        notes: Vec::new(),
+    };
     for Entry { record, expr, .. } in &entries {
         record
             .iter()
@@ -81,6 +86,8 @@ pub fn prometheus(yaml: &str, site_labels: &BTreeSet<String>) -> anyhow::Result<
     }
     let alerts = Vec::from_iter(entries.iter().filter_map(|entry| Some((entry.alert.as_ref()?, entry))));
     ensure!(!alerts.is_empty(), "it has no alert under `groups`");
+    let by = alerts.iter().flat_map(|(_, entry)| importer.by_of(entry)).flatten();
+    importer.grouped = by.filter(|label| !site_labels.contains(label)).collect();
     for &(name, entry) in &alerts {
         match importer.translate(name, entry) {
             Ok(rule) => importer.rules.push(rule),
@@ -95,13 +102,21 @@ pub fn prometheus(yaml: &str, site_labels: &BTreeSet<String>) -> anyhow::Result<
 struct Importer<'a> {
     site_labels: &'a BTreeSet<String>,
     recordings: BTreeMap<String, Vec<String>>,
+    /// The fields that some alert groups by.
+    grouped: BTreeSet<String>,
     rules: Vec<Rule>,
     notes: Vec<String>,
 }
 
 impl Importer<'_> {
+    fn by_of(&self, entry: &Entry) -> Option<BTreeSet<String>> {
+        let mut translator = Translator::new(&self.recordings, &self.grouped);
+        translator.condition(&promql::parse(&entry.expr).ok()?).ok()?;
+        translator.by
+    }
+
     fn translate(&mut self, alert: &str, entry: &Entry) -> anyhow::Result<Rule> {
-        let mut translator = Translator::new(&self.recordings);
+        let mut translator = Translator::new(&self.recordings, &self.grouped);
         let threshold = Threshold::of(&translator.condition(&promql::parse(&entry.expr)?)?)?;
         let totals = threshold.value.totals();
         let mut own_tests = totals.iter().flat_map(|total| total.tests.difference(&threshold.tests));
@@ -124,8 +139,8 @@ impl Importer<'_> {
             labels: entry.labels.clone(),
             annotations: BTreeMap::new(),
         };
-        let site_labels = self.site_labels;
-        let check_alone = |rule: &Rule| check(&file::text([rule].into_iter(), site_labels));
+        let (site_labels, grouped) = (self.site_labels, &self.grouped);
+        let check_alone = |rule: &Rule| check(&file::text([rule].into_iter(), site_labels, grouped));
         check_alone(&rule)?;
         if rule.name != alert {
             self.notes
@@ -161,7 +176,7 @@ impl Importer<'_> {
         );
         let comments =
             file::comment(&[head].iter().chain(&self.notes).cloned().collect::<Vec<_>>().join("\n"));
-        comments + "\n" + &file::text(self.rules.iter(), self.site_labels)
+        comments + "\n" + &file::text(self.rules.iter(), self.site_labels, &self.grouped)
     }
 }
 

@@ -7,7 +7,7 @@ use anyhow::{Context, anyhow, bail, ensure};
 use promql_parser::label::{MatchOp, Matcher};
 use promql_parser::parser::{self, BinaryExpr, Expr, LabelModifier, Offset, VectorSelector};
 
-use crate::formula::{Formula, MEAN, NAME, OBSERVED, Test, Total};
+use crate::formula::{Formula, MEAN, NAME, OBSERVED, Test, Total, tested_as};
 
 /// Recording rules that use each other in a circle would never end.
 const MAX_RECORDINGS: usize = 64;
@@ -29,6 +29,8 @@ pub enum Condition {
 pub struct Translator<'a> {
     /// The expressions of the file's recording rules, by name.
     recordings: &'a BTreeMap<String, Vec<String>>,
+    /// The labels that some alert groups by, and that are tested under [another name](tested_as).
+    grouped: &'a BTreeSet<String>,
     expanded: usize,
     /// The labels that every sum keeps, once one has been seen.
     pub by: Option<BTreeSet<String>>,
@@ -50,8 +52,8 @@ fn bare(expr: &Expr) -> &Expr {
 }
 
 impl<'a> Translator<'a> {
-    pub fn new(recordings: &'a BTreeMap<String, Vec<String>>) -> Self {
-        Self { recordings, expanded: 0, by: None }
+    pub fn new(recordings: &'a BTreeMap<String, Vec<String>>, grouped: &'a BTreeSet<String>) -> Self {
+        Self { recordings, grouped, expanded: 0, by: None }
     }
 
     pub fn condition(&mut self, expr: &Expr) -> anyhow::Result<Condition> {
@@ -137,7 +139,7 @@ impl<'a> Translator<'a> {
         else {
             return Err(only_counters());
         };
-        let (name, Around { tests, offset }) = select(&range.vs, around)?;
+        let (name, Around { tests, offset }) = select(&range.vs, around, self.grouped)?;
         ensure!(!self.recordings.contains_key(&name), "it takes the rate of the recording rule `{name}`");
         let has_bound = tests.iter().any(|test| test.label == "le");
         ensure!(
@@ -155,7 +157,7 @@ impl<'a> Translator<'a> {
     }
 
     fn recorded(&mut self, selector: &VectorSelector, around: &Around) -> anyhow::Result<Formula> {
-        let (name, around) = select(selector, around)?;
+        let (name, around) = select(selector, around, self.grouped)?;
         let text = match self.recordings.get(&name).map(Vec::as_slice) {
             Some([text]) => text,
             Some(_) => bail!("several recording rules make `{name}`"),
@@ -207,13 +209,17 @@ fn compare(left: Formula, operator: &str, right: Formula) -> anyhow::Result<Cond
 }
 
 /// A selector's metric, and its tests and offset together with those around it.
-fn select(selector: &VectorSelector, around: &Around) -> anyhow::Result<(String, Around)> {
+fn select(
+    selector: &VectorSelector,
+    around: &Around,
+    grouped: &BTreeSet<String>,
+) -> anyhow::Result<(String, Around)> {
     ensure!(selector.at.is_none(), "`@` has no counterpart");
     ensure!(selector.matchers.or_matchers.is_empty(), "`or` between matchers has no counterpart");
     let (mut name, mut around) = (selector.name.clone(), around.clone());
     for matcher in &selector.matchers.matchers {
         if matcher.name != NAME {
-            around.tests.insert(test(matcher)?);
+            around.tests.insert(test(matcher, grouped)?);
         } else if matcher.op == MatchOp::Equal {
             name = Some(matcher.value.clone());
         }
@@ -227,7 +233,7 @@ fn select(selector: &VectorSelector, around: &Around) -> anyhow::Result<(String,
     Ok((name.with_context(|| format!("`{selector}` does not name one metric"))?, around))
 }
 
-fn test(matcher: &Matcher) -> anyhow::Result<Test> {
+fn test(matcher: &Matcher, grouped: &BTreeSet<String>) -> anyhow::Result<Test> {
     let Matcher { op, name: label, value } = matcher;
     let is_name = |c: char| c.is_ascii_alphanumeric() || c == '_';
     ensure!(label.chars().all(is_name), "the label `{label}` cannot be a field's name");
@@ -239,10 +245,11 @@ fn test(matcher: &Matcher) -> anyhow::Result<Test> {
     let quote = ['\'', '"'].into_iter().find(|quote| !value.contains(*quote));
     let quote = quote.with_context(|| format!("the test of `{label}` has both kinds of quote"))?;
     let operator = if *op == MatchOp::Equal { "==".into() } else { op.to_string() };
-    let text = format!("{label} {operator} {quote}{value}{quote}");
+    let field = tested_as(label, grouped);
+    let text = format!("{field} {operator} {quote}{value}{quote}");
     // In PromQL a series that lacks the label passes `!=` and `!~`. Here that must be said.
     let passes_absent = matcher.is_match("");
     let is_negative = matches!(op, MatchOp::NotEqual | MatchOp::NotRe(_));
-    let text = if is_negative && passes_absent { format!("({text} or {label} == '')") } else { text };
+    let text = if is_negative && passes_absent { format!("({text} or {field} == '')") } else { text };
     Ok(Test { label: label.clone(), text, allows_absence: passes_absent || is_negative })
 }

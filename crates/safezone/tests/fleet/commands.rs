@@ -83,3 +83,22 @@ fn a_short_bench_of_kestrel_sees_its_alert_and_ends_with_its_figures() {
         assert!(report[figure].as_f64() > Some(0.0), "{figure} in {output}");
     }
 }
+
+#[test]
+fn an_imported_alert_fires_for_series_that_lack_a_label_which_it_groups_by() {
+    let dir = tempfile::tempdir().unwrap();
+    let write = |name: &str, text: &str| {
+        std::fs::write(dir.path().join(name), text).unwrap();
+        dir.path().join(name).display().to_string()
+    };
+    let expr = "sum by (customer, zone) (increase(r{zone!~'.*e'}[1m])) > 5";
+    let alerts = write("alerts.yml", &format!("groups: [{{ rules: [{{ alert: A, expr: {expr:?} }}] }}]"));
+    write("rules.toml", &safezone(&["rules", "import", "prometheus", &alerts]));
+    let cases = r#"
+        rules = "rules.toml"
+        [[test]]
+        name = "no zone"
+        input = [{ times = 6, record = { customer = "a" } }, { times = 9, record = { customer = "a", zone = "one" } }]
+        expect = [{ rule = "A", group = { customer = "a", zone = "(none)" }, status = "FIRING", value = 6 }]"#;
+    safezone(&["rules", "test", &write("cases.toml", cases)]);
+}
