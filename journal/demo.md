@@ -62,3 +62,13 @@ So the other rules are no longer held pushing, but **the 3 s deadline on thin tr
 
 The failing customer fires in every run, but in both of these runs with `for = "10s"`, and in the one at 11c8b8b, it was never shown as pending first.
 The leader may put off asking about a key until the last heartbeat at which it could fire, and a wait of two heartbeats is then over when it is found.
+
+## With the ledger
+
+Against the fair push, the demo of 2,000 customers had come to 140% of push's bytes. It now has 20,000 customers and 5,000 requests a second at each site, which a laptop still carries.
+One run of a debug build on a busy machine, just after the ledger became the only keyed path. The old setting was not run again, so the two changes are not told apart.
+
+| | Messages | Push's | Bytes | Push's |
+|---|--:|--:|--:|--:|
+| The last calm, 18 s | 38 | 192 | 10,983 | 217,226 |
+| The whole story | 552 | 1,058 | 121,739 | 1,262,486 |

@@ -93,12 +93,12 @@ fn an_imported_alert_fires_for_series_that_lack_a_label_which_it_groups_by() {
     };
     let expr = "sum by (customer, zone) (increase(r{zone!~'.*e'}[1m])) > 5";
     let alerts = write("alerts.yml", &format!("groups: [{{ rules: [{{ alert: A, expr: {expr:?} }}] }}]"));
-    write("rules.toml", &safezone(&["rules", "import", "prometheus", &alerts]));
+    write("rules.toml", &crate::harness::safezone(&["rules", "import", "prometheus", &alerts]));
     let cases = r#"
         rules = "rules.toml"
         [[test]]
         name = "no zone"
         input = [{ times = 6, record = { customer = "a" } }, { times = 9, record = { customer = "a", zone = "one" } }]
         expect = [{ rule = "A", group = { customer = "a", zone = "(none)" }, status = "FIRING", value = 6 }]"#;
-    safezone(&["rules", "test", &write("cases.toml", cases)]);
+    crate::harness::safezone(&["rules", "test", &write("cases.toml", cases)]);
 }
