@@ -18,6 +18,8 @@ pub struct Bounds {
     pub commit_bytes: usize,
     /// About how many keys the leader judges or publishes in one step, which takes it some 20 ms. All rules share them.
     pub slice: usize,
+    /// About how many statements one step of the leader enters in its book, and how many directives it writes.
+    pub changes_per_step: usize,
     /// The bits of a key's id that make its bucket. With few, many keys share one.
     pub bucket_bits: u8,
 }
@@ -30,6 +32,7 @@ impl Default for Bounds {
             report_bytes: 4 << 20,
             commit_bytes: 2 << 20,
             slice: 4_096,
+            changes_per_step: 500_000,
             bucket_bits: 26,
         }
     }

@@ -7,11 +7,16 @@ use hashbrown::HashMap;
 use crate::SiteId;
 use crate::message::ledger::{Bucket, Mode, Statement};
 
+/// A search through more cells than this would miss the cache several times.
+const FEW_CELLS: usize = 16;
+
 /// What the sites state about one bucket, other than what they state without a word.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Entry {
     /// In the order of the sites. A site that pushes no rows has none.
     cells: Vec<(SiteId, Statement)>,
+    /// Their sites, unless they have never been more than a few.
+    index: Option<Box<FixedBitSet>>,
     /// The sites that push it, although they do not push every key. Most have no records for it, and take only this bit.
     pushers: FixedBitSet,
     is_changed: bool,
@@ -40,7 +45,11 @@ impl Entry {
     }
 
     fn place_of(&self, site: SiteId) -> Result<usize, usize> {
-        self.cells.binary_search_by_key(&site, |(site, _)| *site)
+        let Some(index) = &self.index else {
+            return self.cells.binary_search_by_key(&site, |(site, _)| *site);
+        };
+        let place = index.count_ones(..site.index().min(index.len()));
+        if index.contains(site.index()) { Ok(place) } else { Err(place) }
     }
 
     fn has(&self, site: SiteId) -> bool {
@@ -66,6 +75,14 @@ impl Entry {
                 self.cells.insert(place, (site, statement));
             }
             (Err(_), None) => {}
+        }
+        match &mut self.index {
+            Some(index) if self.cells.len() > before => index.grow_and_insert(site.index()),
+            Some(index) if self.cells.len() < before => index.remove(site.index()),
+            None if self.cells.len() > FEW_CELLS => {
+                self.index = Some(Box::new(self.cells.iter().map(|(site, _)| site.index()).collect()));
+            }
+            _ => {}
         }
         self.cells.len().cast_signed() - before.cast_signed()
     }
@@ -130,6 +147,7 @@ impl Book {
                 continue;
             }
             entry.cells.retain(|(site, _)| !struck.contains(site.index()));
+            entry.index.iter_mut().for_each(|index| index.difference_with(&struck));
             entry.pushers.difference_with(&struck);
             if !std::mem::replace(&mut entry.is_changed, true) {
                 self.changed.push(*bucket);

@@ -18,6 +18,7 @@ mod query;
 mod seats;
 mod settle;
 mod sites;
+mod unsent;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -34,6 +35,7 @@ pub(crate) use self::orders::{Backlog, Posting, Route};
 pub(crate) use self::proof::{Panel, Tally};
 use self::query::Query;
 use self::seats::Seats;
+use self::unsent::Unsent;
 use super::left_out::LeftOut;
 use super::prover::{Need, Parts, Prover, Round, Slot, Wanted};
 use super::stand_ins::{KeyId, LastWord, Rows};
@@ -124,6 +126,9 @@ pub(crate) struct LedgerProver {
     last_words: Vec<(SiteId, LastWord)>,
     pub(super) left_out: LeftOut,
     orders: orders::Orders,
+    unsent: Unsent,
+    /// See [`Bounds::changes_per_step`].
+    changes_per_step: usize,
 }
 
 impl LedgerProver {
@@ -162,6 +167,8 @@ impl LedgerProver {
             at_hand,
             last_words,
             left_out,
+            unsent: Unsent::default(),
+            changes_per_step: bounds.changes_per_step.max(1),
             orders: orders::Orders::new(bounds, scope.members.len()),
         }
     }
@@ -175,6 +182,7 @@ impl LedgerProver {
         (self.tick, self.phase) = (tick, Phase::Gathering(Attempt::new(since_ms, true)));
         self.survey = None;
         self.at_hand.forget_round();
+        self.unsent = Unsent::default();
         for feed in self.feeds.values_mut() {
             feed.await_nothing();
             feed.grant.note_round();
@@ -231,7 +239,9 @@ impl Prover for LedgerProver {
             self.survey = None;
             return Some(round);
         }
-        self.apply_steps();
+        if !self.apply_steps() {
+            return None;
+        }
         if let Phase::Closed = self.phase {
             let (next, latest) = (self.tick + self.cadence.interval, self.cadence.judged_at(now.tick() - 1));
             // Keys that are due get one query before the next round, or else a leader that is always late would never cut them.
@@ -241,7 +251,9 @@ impl Prover for LedgerProver {
                 self.phase = Phase::Gathering(Attempt::new(now.steady_ms, false));
             } else if next <= latest && !is_held_up {
                 self.open_round(now, self.next_round(now, latest));
-                self.apply_steps();
+                if !self.apply_steps() {
+                    return None;
+                }
             }
         }
         self.pass_skipped_tick(now);

@@ -9,6 +9,7 @@ use safezone_zones::Side;
 
 use super::findings::has_records;
 use super::proof::{KeyTally, Proof};
+use super::unsent::Unsent;
 use super::{Attempt, LedgerProver, NEWS_MS, Phase};
 use crate::message::ledger::{Bucket, Direction, KeyId, Mode, Statement};
 use crate::monitor::prover::{Round, Slot};
@@ -73,6 +74,7 @@ impl LedgerProver {
         // Sites keep a tick's sums only in memory, so one slow site must not delay asking the others for long.
         let is_impatient = attempt.patient_until_ms.is_some_and(|until_ms| now.steady_ms >= until_ms);
         let is_awaited = |(site, _): (SiteId, u64)| !is_impatient || self.feeds[&site].owes_update(self.tick);
+        let is_early = is_early || !self.unsent.directions.is_empty();
         if is_early || (attempt.is_fresh && self.query.is_some()) || self.owing().any(is_awaited) {
             return None;
         }
@@ -204,11 +206,12 @@ impl LedgerProver {
     }
 
     /// Sends the directives that have been advised, together with all that the round lacks.
-    pub(super) fn take_step(&mut self, now: Now, mut advised: BTreeMap<SiteId, Direction>) {
+    pub(super) fn take_step(&mut self, now: Now, advised: BTreeMap<SiteId, Direction>) {
         let (attempt, lacks) = match std::mem::replace(&mut self.phase, Phase::Closed) {
             Phase::Directing(attempt, lacks) => (attempt, lacks),
             phase => {
                 self.phase = phase;
+                self.send_some(now);
                 return advised.into_iter().for_each(|(site, it)| self.direct(site, it, None));
             }
         };
@@ -220,26 +223,30 @@ impl LedgerProver {
         let patience_ms = if self.rounds == 0 { self.cadence.first_patience_ms() } else { PATIENCE_MS };
         let patient_until_ms = is_cheap.then_some(now.steady_ms + patience_ms);
         self.phase = Phase::Gathering(Attempt { steps: attempt.steps + 1, patient_until_ms, ..attempt });
+        let mut unsent = Unsent { directions: advised, ..Unsent::default() };
         if !is_cheap {
-            advised.values_mut().for_each(|direction| direction.directives.retain(|it| !is_open(it)));
+            unsent
+                .directions
+                .values_mut()
+                .for_each(|direction| direction.directives.retain(|it| !is_open(it)));
             let has_replied = |site: &SiteId| self.feeds[site].owes_reply().is_none();
             let sites = Vec::from_iter(self.panel.sites().iter().copied().filter(has_replied));
-            self.add_directives(&mut advised, &sites, &lacks.open, Mode::Push);
+            self.add_pushes(&mut unsent, sites, &lacks.open);
         }
         // An open key may turn out to be across, and with the 3 s deadline there is no time to ask again.
         let may_need_cut = lacks.needs_cut || (!self.cadence.is_slow && !lacks.open.is_empty());
         if may_need_cut && !is_cheap {
-            self.silent_sites().for_each(|site| _ = advised.entry(site).or_default());
+            self.silent_sites().for_each(|site| _ = unsent.directions.entry(site).or_default());
         }
-        self.ask_for_names(&mut advised, &lacks, attempt.steps);
-        for (site, direction) in advised {
-            let feed = &self.feeds[&site];
-            if feed.terms().from > self.tick || attempt.steps >= MAX_STEPS {
-                self.leave_out_of_round(site);
-            } else {
-                self.direct(site, direction, Some(now.steady_ms));
-            }
+        self.ask_for_names(&mut unsent.directions, &lacks, attempt.steps);
+        let is_too_late = |site: &SiteId, _: &mut _| {
+            self.feeds[site].terms().from > self.tick || attempt.steps >= MAX_STEPS
+        };
+        for (site, _) in Vec::from_iter(unsent.directions.extract_if(.., is_too_late)) {
+            self.leave_out_of_round(site);
         }
+        self.unsent = unsent;
+        self.send_some(now);
     }
 
     fn leave_out_of_round(&mut self, site: SiteId) {

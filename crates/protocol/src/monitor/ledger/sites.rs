@@ -166,12 +166,19 @@ impl LedgerProver {
         }
     }
 
-    /// Enters in the book what the sites have stated up to the round's tick.
-    pub(super) fn apply_steps(&mut self) {
+    /// Enters in the book what the sites have stated up to the round's tick. False if some is left for the next step.
+    pub(super) fn apply_steps(&mut self) -> bool {
+        let mut changes_left = self.changes_per_step;
         loop {
             let (mut due, mut starting, mut outlived) = (Vec::new(), Vec::new(), Vec::new());
+            let mut is_done = true;
             for (site, feed) in &self.feeds {
                 let Some(step) = feed.next_step(self.tick) else { continue };
+                if changes_left == 0 {
+                    is_done = false;
+                    break;
+                }
+                changes_left = changes_left.saturating_sub(step.changes.len());
                 let old = feed.stated.as_ref().filter(|_| feed.is_present);
                 due.push(*site);
                 starting.extend(step.start.map(|_| *site));
@@ -186,7 +193,7 @@ impl LedgerProver {
                 }
             }
             if due.is_empty() {
-                return;
+                return is_done;
             }
             self.take_down_last_words(&outlived);
             self.book.strike(&starting);

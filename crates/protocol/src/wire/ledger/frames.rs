@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use super::Shape;
 use super::coder::{Coder, Topic};
-use super::held::{CLASSES, Held};
+use super::held::{CLASSES, Held, Place};
 use super::requests::names;
 use super::statement::{Cell, Occasion};
 use super::window::Windows;
@@ -125,15 +125,12 @@ impl Frames {
             return Err(WireError("a site's size is out of range"));
         };
         let changes = self.changes(coder, directives, &update.changes)?;
-        for (bucket, statement) in &changes {
-            self.held.set(*bucket, statement, self.shape.dims)?;
-        }
         Ok(Update { tick, window, again, size, keys, changes })
     }
 
     /// A bucket that had a directive is not named. One that is held is named by its place, and any other in full.
     fn changes(
-        &self,
+        &mut self,
         coder: &mut Coder<'_>,
         directives: &[(Bucket, Mode)],
         changes: &[Change],
@@ -154,19 +151,27 @@ impl Frames {
             let given = directed.get(at).copied().unwrap_or(&blank);
             read.push((bucket, self.cell(bucket).code(coder, Occasion::Directed(mode), given)?));
         }
+        // Places must stay as they are until all have been named.
+        let mut moving = Vec::from_iter(0..read.len());
         for (class, given) in (0..).zip(&mut held) {
             given.sort_unstable_by_key(|(slot, _)| *slot);
-            let cells = self.held.class(class);
-            for (slot, given) in self.some_of(coder, class, cells.len() as u64, given, &blank)? {
-                let (bucket, old) = &cells[slot as usize];
-                let cell = Cell { shape: self.shape, bucket: *bucket, old };
-                read.push((*bucket, cell.code(coder, Occasion::Unasked, given)?));
+            for (slot, given) in
+                self.some_of(coder, class, self.held.class(class).len() as u64, given, &blank)?
+            {
+                let (bucket, ref old) = self.held.class(class)[slot as usize];
+                let new = Cell { shape: self.shape, bucket, old }.code(coder, Occasion::Unasked, given)?;
+                if !self.held.replace(Place { class, slot }, &new, self.shape.dims) {
+                    moving.push(read.len());
+                }
+                read.push((bucket, new));
             }
         }
         for (bucket, given) in self.some_of(coder, u8::MAX, self.shape.buckets(), &new, &blank)? {
             let cell = Cell { shape: self.shape, bucket, old: &blank };
+            moving.push(read.len());
             read.push((bucket, cell.code(coder, Occasion::Unasked, given)?));
         }
+        moving.into_iter().try_for_each(|at| self.held.set(read[at].0, &read[at].1, self.shape.dims))?;
         read.sort_unstable_by_key(|(bucket, _)| *bucket);
         let is_each_once = read.is_sorted_by(|(before, _), (after, _)| before < after);
         is_each_once.then_some(read).ok_or(WireError("a bucket is listed twice"))

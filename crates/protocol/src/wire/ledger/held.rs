@@ -41,6 +41,17 @@ impl Held {
         self.place(bucket).map(|place| &self.class(place.class)[place.slot as usize].1)
     }
 
+    /// Replaces the statement at a place if it stays there, which is found with no search. False if it would not.
+    pub fn replace(&mut self, place: Place, statement: &Statement, dims: usize) -> bool {
+        let (_, old) = &mut self.classes[usize::from(place.class)][place.slot as usize];
+        let stays = class_of(statement, dims) == Some(place.class)
+            && numbers_in(statement, dims) == numbers_in(old, dims);
+        if stays {
+            old.clone_from(statement);
+        }
+        stays
+    }
+
     /// Replaces a bucket's statement. One that says nothing of any key is not kept.
     pub fn set(&mut self, bucket: Bucket, statement: &Statement, dims: usize) -> Result<(), WireError> {
         const TOO_MANY: WireError = WireError("a stream has too many statements");
@@ -49,10 +60,6 @@ impl Held {
         if let Some(place) = self.place(bucket) {
             let (cells, slot) = (&mut self.classes[usize::from(place.class)], place.slot as usize);
             self.numbers -= numbers_in(&cells[slot].1, dims);
-            if class == Some(place.class) {
-                cells[slot].1 = statement.clone();
-                return if self.numbers > MAX_NUMBERS { Err(TOO_MANY) } else { Ok(()) };
-            }
             cells.swap_remove(slot);
             self.places.extend(cells.get(slot).map(|(moved, _)| (*moved, place)));
             self.places.remove(&bucket);
