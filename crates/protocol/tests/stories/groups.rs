@@ -115,7 +115,8 @@ fn with_few_keys_every_wait_shows_within_a_lease_however_many_there_are() {
         messages += stage.run(10_000).matches('→').count();
         assert!(stage.is_pending(&key), "{key}");
     }
-    assert!(messages < 3 * 300 * 34 / 100, "{messages} messages");
+    // Beside the heartbeats, one site is asked for the name of each new key.
+    assert!(messages < 3 * 300 * 15 / 100 + 2 * 30, "{messages} messages");
 }
 
 #[test]

@@ -127,3 +127,22 @@ fn a_rule_whose_changes_take_many_commits_fires_in_time() {
         assert!(is_in_time, "{customers} keys are late");
     }
 }
+
+#[test]
+fn keys_that_open_together_all_fire_in_time_although_each_step_deals_with_one_site() {
+    const CUSTOMERS: usize = 300;
+    let mut stage = Stage::with_config(1, &format!("{KEYED_CONFIG}{ERRORS}"));
+    stage.set_bounds(Bounds { changes_per_step: 1, ..Bounds::default() });
+    for (errors, changes) in [(0, 1), (100, 1 + CUSTOMERS), (0, 1 + CUSTOMERS)] {
+        let before = stage.changes.len();
+        set_errors(&mut stage, CUSTOMERS, errors);
+        stage.run(3_000);
+        assert_eq!(stage.changes.len() - before, changes);
+        // Keys that fire and keep changing get floors, which their recovery then breaks.
+        for (site, nth) in (0..3).flat_map(|site| (0..CUSTOMERS).map(move |nth| (site, nth))) {
+            stage.set(site, &format!("c{nth}"), [2_000, 10 * errors]);
+        }
+        assert!(errors == 0 || stage.run(6_000).contains("c0 → site-0  300 keys"));
+        assert_eq!(stage.changes.len() - before, changes);
+    }
+}

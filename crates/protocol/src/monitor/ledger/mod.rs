@@ -379,6 +379,11 @@ impl LedgerProver {
         &self.pushed
     }
 
+    /// About how many keys are across.
+    pub fn keys_across(&self) -> usize {
+        self.notable.len()
+    }
+
     /// What the sites of the round state about a bucket.
     pub fn tally(&self, bucket: Bucket) -> Tally {
         self.panel.tally(self.book.get(bucket), self.dims())

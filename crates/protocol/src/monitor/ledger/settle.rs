@@ -216,8 +216,10 @@ impl LedgerProver {
             }
         };
         let is_open = |(bucket, _): &(Bucket, Mode)| lacks.open.binary_search(bucket).is_ok();
+        // Asking every site for all that is open at a large start would take longer than the round trip that it spares.
+        let is_large_start = self.rounds == 0 && lacks.open.len() * self.feeds.len() > self.changes_per_step;
         let is_cheap = attempt.steps + 1 < ADVISED_STEPS
-            && (self.cadence.is_slow || now.unix_ms <= self.tick.end_ms() + CHEAP_STEP_MS)
+            && (self.cadence.is_slow || is_large_start || now.unix_ms <= self.tick.end_ms() + CHEAP_STEP_MS)
             && advised.values().any(|direction| direction.directives.iter().any(is_open));
         // In the first round nobody lends yet, so it is worth waiting for the large sites.
         let patience_ms = if self.rounds == 0 { self.cadence.first_patience_ms() } else { PATIENCE_MS };

@@ -3,15 +3,18 @@
 use std::collections::BTreeMap;
 
 use fixedbitset::FixedBitSet;
+use foldhash::fast::FixedState;
+use hashbrown::HashMap;
 
 use crate::SiteId;
 use crate::advice::LedgerAdvice;
 use crate::message::ledger::{Bucket, Mode, Statement, floor_under};
 use crate::monitor::ledger::LedgerMonitor;
 
-/// A review goes through about this many statements in one step of the leader, and for each tick of its round.
+/// A review goes through about this many statements in one step of the leader. It ends once so many for each tick of its
+/// round have been found to need pushing.
 const CELLS_PER_STEP: usize = 100_000;
-const CELLS_PER_TICK: usize = 50_000;
+const CELLS_PER_TICK: usize = 30_000;
 
 /// A bucket takes as long to find as this many statements to add up.
 const CELLS_PER_BUCKET: usize = 8;
@@ -22,6 +25,9 @@ const RELEASE_ROUNDS: u64 = 20;
 
 /// With the 3 s deadline, a site that would then push nothing is told after this many, since it can then fall silent.
 const LAST_RELEASE_ROUNDS: u64 = 3;
+
+/// While no more keys than this are across, they are cheap to push. That keeps their values and their worst sites fresh.
+const FEW_ACROSS: usize = 200;
 
 /// A key that fires is given floors only if it has this many times the records that it needs.
 const SPARE_RECORDS: i128 = 2;
@@ -35,13 +41,18 @@ pub(super) struct Releases {
     found: BTreeMap<SiteId, Vec<(Bucket, Mode)>>,
     /// The sites that would still push something.
     pushing: FixedBitSet,
+    /// The records of each key that could fire on floors, in this pass through the keys and in the last. One that stays the same costs
+    /// nothing to push.
+    records: [HashMap<Bucket, i128, FixedState>; 2],
 }
 
 impl Releases {
     /// A round has closed, so what was found before it is out of date.
     pub fn begin_review(&mut self, monitor: &LedgerMonitor) {
         let ticks = usize::try_from(monitor.cadence().interval).unwrap_or(1);
-        *self = Self { next: self.next, cells_left: CELLS_PER_TICK.saturating_mul(ticks), ..Self::default() };
+        self.cells_left = CELLS_PER_TICK.saturating_mul(ticks);
+        self.found.clear();
+        self.pushing.clear();
     }
 
     /// Goes on with the review. True if it ends with this step.
@@ -49,23 +60,29 @@ impl Releases {
         if self.cells_left == 0 {
             return false;
         }
-        let (prover, until) = (monitor.prover(), self.cells_left.saturating_sub(CELLS_PER_STEP));
+        let (prover, mut work) = (monitor.prover(), 0);
         for &bucket in prover.pushed().range(self.next..) {
-            if self.cells_left <= until {
+            if self.cells_left == 0 || work >= CELLS_PER_STEP {
                 self.next = bucket;
-                return until == 0;
+                return self.cells_left == 0;
             }
             let cells = prover.book().get(bucket).map_or(&[][..], |entry| entry.cells());
-            self.cells_left = self.cells_left.saturating_sub(CELLS_PER_BUCKET + cells.len()).max(until);
-            let mode = mode_for(monitor, bucket);
+            let mode = mode_for(monitor, bucket).filter(|&(mode, records)| {
+                self.records[0].extend((mode == Mode::Fire).then_some((bucket, records)));
+                mode != Mode::Fire || self.records[1].get(&bucket).is_some_and(|last| *last != records)
+            });
+            let cost = CELLS_PER_BUCKET + cells.len();
+            work += cost;
+            self.cells_left = self.cells_left.saturating_sub(if mode.is_none() { cost } else { 0 });
             for (site, _) in cells.iter().filter(|(_, statement)| statement.mode() == Mode::Push) {
                 match mode {
-                    Some(mode) => self.found.entry(*site).or_default().push((bucket, mode)),
+                    Some((mode, _)) => self.found.entry(*site).or_default().push((bucket, mode)),
                     None => self.pushing.grow_and_insert(site.index()),
                 }
             }
         }
         (self.next, self.cells_left) = (0, 0);
+        self.records[1] = std::mem::take(&mut self.records[0]);
         true
     }
 
@@ -97,16 +114,18 @@ fn advice((site, all): (SiteId, Vec<(Bucket, Mode)>)) -> impl Iterator<Item = Le
     })
 }
 
-/// The mode in which the sites that push a bucket's one key would prove it with room for its usual noise.
-fn mode_for(monitor: &LedgerMonitor, bucket: Bucket) -> Option<Mode> {
+/// The mode in which the sites that push a bucket's one key would prove it with room for its usual noise, and
+/// about how many records it has.
+fn mode_for(monitor: &LedgerMonitor, bucket: Bucket) -> Option<(Mode, i128)> {
     let (prover, keys, condition) = (monitor.prover(), monitor.keys(), &monitor.rule().condition);
     let (zones, tally, dims) = (prover.zones()?, prover.tally(bucket), condition.dims());
     let [key] = &tally.keys[..] else { return None };
     let records = condition.count(&key.sums).saturating_add(key.firing.records);
-    let has_spare_records = records >= SPARE_RECORDS * i128::from(zones.least_records());
+    let may_fire =
+        prover.keys_across() > FEW_ACROSS && records >= SPARE_RECORDS * i128::from(zones.least_records());
     let (mode, floors) = match prover.slot_of(key.id).filter(|slot| keys.has_alert(*slot)) {
         None => (Mode::Lend, key.floors + tally.unnamed_debt),
-        Some(slot) if keys.is_firing(slot) && keys.is_whole(slot) && has_spare_records => {
+        Some(slot) if keys.is_firing(slot) && keys.is_whole(slot) && may_fire => {
             (Mode::Fire, key.firing.floors)
         }
         Some(_) => return None,
@@ -131,5 +150,5 @@ fn mode_for(monitor: &LedgerMonitor, bucket: Bucket) -> Option<Mode> {
             share -= own;
         }
     }
-    (cover + margin(share, &vec![0; dims]) >= room).then_some(mode)
+    (cover + margin(share, &vec![0; dims]) >= room).then_some((mode, records))
 }
