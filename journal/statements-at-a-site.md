@@ -1,0 +1,45 @@
+# What a site states of a million keys
+
+The site's half of [the ledger](ledger.md). The path before it spent 270 ms a beat at a million keys, although 13% of them had changed.
+It took 1,295 MiB, and after one restart the rule never recovered.
+
+## The choices
+
+| Choice | In place of | Why |
+|---|---|---|
+| The unit and the tilt come from the slopes of the default zone | a case for each statistic | Errors, successes, ratios, quantiles and burn rates all get the same 20 units of slack from 5% of 1,000 records. They only tune, so a wrong guess costs bytes |
+| A tilt of 0.1 where a harmless record weighs as much as a bad one | 0.4 everywhere | A healthy mean latency is often at two thirds of its limit, and every key would owe. Reasoned, not measured |
+| A unit is a billionth more than one record | exactly one | Rounding down would make one error a debt of two |
+| Ids are kept by the dictionary that rules share, and follow it backward as well as forward | an index for each table, or for each past tick | A key is hashed once for a hundred rules, and a query of a past tick hashes only the keys that differ |
+| A tick with no table says nothing of any key | stating zeros, as before | One missed tick would withdraw every statement, and the next would send them all again |
+| A site that is out of window finishes its frame and skips ticks | starting a new stream | Slowness must not throw progress away |
+| Credit goes half to the heaviest keys and half to the oldest | the oldest alone; the heaviest alone | The first hides a new heavy client. The second lets a flood with a few records for each key hide real ones |
+| A mode with no key is retired after one or two hours, on ticks that its bucket picks | a lifetime from the directive | Sites then mostly retire a bucket together, and the leader asks them in one round |
+
+None of these was measured alone.
+
+## Silence
+
+A rule such as `count()` below 1 had no zone, so every site pushed every key. Now a site that has enough records by itself says nothing,
+and one that remembers a key without them names it. In the story `witnesses.rs`, three sites with 50 busy keys send at most 21 messages a minute in place of 120 or more.
+
+- **Tried on paper: debts.** Each site that remembers a silent key would owe the whole limit, so k such sites need k times the cover. A floor of 0 with the key's id needs it once.
+- **The price.** The leader has no sums of a site that only witnessed a key. If that site goes missing, its absence must not page. So such a key begins no wait
+  for two minutes, as after a takeover. A key that went across earlier is pushed everywhere, and does not wait.
+- **So a site with up to 1,000 keys still pushes them all.** That is cheap, and keeps the pages of small rules as they were. It begins with witnesses and changes after the first round.
+  The other order would have every new leader take in a million rows from each site.
+- **A failure.** The old path knew every name, and had a full site keep room for all keys of such a rule. The ledger knows a name only once the key is across,
+  and `a_key_whose_traffic_moves_to_a_full_site_is_paged_only_once_it_is_silent` paged falsely. The key is now left out for two rounds while the site lets it in.
+
+## On real processes
+
+Single runs with one rule, 8 sites at 150,000 records a second, a million keys and a window of a minute, on a machine that other work kept busy. Figures are of the calm phase.
+Each had two leaders killed, a storm of 1,000 keys and a site's restart, with no answer wrong or late.
+
+| | Messages; bytes, for each site and second | Site's cores; MiB |
+|---|--:|--:|
+| Before, with no `for` | 12; 82,353 | 1,295 MiB |
+| No `for` | 2.1; 2,877 | 0.09; 157 |
+| `for = "1m"` | 0.55; 3,063 | 0.08; 165 |
+
+The site's figures include a cheaper table, which came at the same time.
