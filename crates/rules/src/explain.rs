@@ -131,9 +131,12 @@ fn groups(rule: &Rule) -> Option<String> {
             text += &format!("; a silent key is kept for {}", in_words(limits.forget_after_ticks * TICK_MS));
         }
         text.extend(rule.table.as_ref().map(|used| format!("; their rows are in the table {}", used.name)));
-        text += match rule.condition.default_zone() {
+        text += match rule.condition.key_zones() {
             _ if rule.table.as_ref().is_some_and(|used| used.limit.name.is_some() && !used.lists_keys) => {
                 "; a row stands for many keys, so every key costs traffic"
+            }
+            Some(zones) if zones.needs_witness() => {
+                "; a key costs no traffic at a site that has enough of it, and over 1,000 keys"
             }
             Some(_) => "; a key that is safe at every site costs no traffic",
             None => "; there is no default zone, so every key costs traffic",

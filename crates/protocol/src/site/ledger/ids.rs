@@ -13,8 +13,8 @@ pub(super) struct KeyIds {
     dictionary: Dictionary,
     /// By a key's number in the dictionary. That of a number with no key means nothing.
     ids: Vec<KeyId>,
-    /// The numbers, by bucket.
-    index: HashTable<u32>,
+    /// The numbers, by bucket. An entry has its bucket, so that growing the index looks nothing up.
+    index: HashTable<(Bucket, u32)>,
 }
 
 /// A table whose keys can be found by their buckets.
@@ -42,17 +42,19 @@ impl KeyIds {
         if !dictionary.is_clone_of(&self.dictionary) && !table.is_empty() {
             let earlier = std::mem::replace(&mut self.dictionary, dictionary.clone());
             let Self { hashing, ids, index, .. } = self;
-            let place = |id: KeyId| spread(hashing.bucket(id));
+            let place = |(bucket, _): &(Bucket, u32)| spread(*bucket);
             ids.resize(ids.len().max(dictionary.end()), 0);
-            index.reserve(dictionary.keys().saturating_sub(index.len()), |&it| place(ids[it as usize]));
+            index.reserve(dictionary.keys().saturating_sub(index.len()), place);
             for number in dictionary.differences(&earlier) {
                 let short = u32::try_from(number).expect("a dictionary's index holds it in 32 bits");
-                if let Ok(entry) = index.find_entry(place(ids[number]), |&it| it == short) {
+                let old = (hashing.bucket(ids[number]), short);
+                if let Ok(entry) = index.find_entry(place(&old), |it| *it == old) {
                     entry.remove();
                 }
                 if let Some(key) = dictionary.key(number) {
                     ids[number] = hashing.id(key);
-                    index.insert_unique(place(ids[number]), short, |&it| place(ids[it as usize]));
+                    let new = (hashing.bucket(ids[number]), short);
+                    index.insert_unique(place(&new), new, place);
                 }
             }
         }
@@ -74,11 +76,9 @@ impl Indexed<'_> {
 
     /// The ids and slots of a bucket's keys, in the order of their ids.
     pub fn slots(&self, bucket: Bucket) -> SmallVec<[(KeyId, usize); 2]> {
-        let KeyIds { hashing, ids, index, .. } = self.ids;
-        let numbers = index.iter_hash(spread(bucket)).map(|&number| number as usize);
-        let mut slots: SmallVec<_> = numbers
-            .filter(|&number| hashing.bucket(ids[number]) == bucket)
-            .filter_map(|number| Some((ids[number], self.table.slot_of_id(number)?)))
+        let KeyIds { ids, index, .. } = self.ids;
+        let mut slots: SmallVec<_> = (index.iter_hash(spread(bucket)).filter(|(other, _)| *other == bucket))
+            .filter_map(|&(_, number)| Some((ids[number as usize], self.table.slot_of_id(number as usize)?)))
             .collect();
         slots.sort_unstable();
         slots
