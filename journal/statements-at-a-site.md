@@ -18,6 +18,14 @@ It took 1,295 MiB, and after one restart the rule never recovered.
 
 None of these was measured alone.
 
+## Floods
+
+Two sites each took 100,000 made-up failing keys a second, past their 2 million. A real key that began to fail fired after 1 to 2 s, and so did a new client with 10,000 requests a second under a limit of 500.
+While the tables grew, and again as the first keys left them, there were seconds of 503 and of missing sites. The machine was overloaded, and the profile is of cache misses in every table that holds a key.
+
+Past 262,144 keys a site can only say that it may lack any. A firing key that one flooded site had no records of then had only a partial finding. The site's Bloom filter knows better, once it has the name.
+So it now pushes a row of zeros for such a key, and drops the rows of zeros that it keeps only to save an id. Calm keys are [still in doubt](bug-flood-at-several-sites-doubts-all.md).
+
 ## Silence
 
 A rule such as `count()` below 1 had no zone, so every site pushed every key. Now a site that has enough records by itself says nothing,

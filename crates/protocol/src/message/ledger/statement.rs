@@ -88,7 +88,8 @@ pub enum Statement {
         records: u64,
     },
     /// The sums of every key that has records. If the rule remembers silent keys, these are exactly the keys that the
-    /// site remembers. Otherwise a row of zeros may stay, which saves sending its id again.
+    /// site remembers. Otherwise a row of zeros may stay, which saves sending its id again. Every row is exact,
+    /// even of a key that the window says is unwatched.
     Pushes(Rows),
 }
 

@@ -48,10 +48,7 @@ impl<'a> Reading<'a> {
         has_alert: bool,
         row_at: impl Fn(SiteId) -> Option<&'b [i128]>,
     ) -> Finding {
-        // A key that a site has is exact there. But a row of zeros may outlast its key, unless silent keys are remembered.
-        let is_at = |site| {
-            row_at(site).is_some_and(|row| self.rule.key_limits.forget_after_ticks > 0 || has_records(row))
-        };
+        let is_at = |site| row_at(site).is_some();
         let lacks =
             |(site, window): &&(SiteId, &Window)| window.may_lack(key, self.rule.key_limits) && !is_at(*site);
         let without_room = Vec::from_iter(self.crowded.iter().filter(lacks).map(|(site, _)| *site));

@@ -13,6 +13,7 @@ use smallvec::SmallVec;
 use super::choice::Chooser;
 use super::credit::{self, Rank};
 use super::ids::{Indexed, KeyIds};
+use super::spared::Spared;
 use crate::message::ledger::{Bucket, Hashing, Mode, Statement};
 use crate::{GroupSums, KeySet, Tick};
 
@@ -38,6 +39,7 @@ pub(super) struct Book {
     /// The table that was last checked.
     table: Arc<GroupSums>,
     records: u128,
+    spared: Spared,
     /// The buckets that have a mode or a statement other than the default.
     held: ByBucket<Held>,
     /// How many of those have no mode, and how many push records.
@@ -74,6 +76,7 @@ impl Book {
             hashing,
             table: Arc::default(),
             records: 0,
+            spared: Spared::default(),
             held: ByBucket::default(),
             unasked: 0,
             pushing: 0,
@@ -101,6 +104,19 @@ impl Book {
         self.changed =
             self.held.iter().filter(|(_, it)| it.said != default).map(|(bucket, _)| *bucket).collect();
         self
+    }
+
+    /// Takes on the keys that the next table to be checked has spared.
+    pub fn spare(&mut self, spared: Spared) {
+        if spared.is_crowded && !self.spared.is_crowded {
+            let keyless = self.held.iter().filter(|(_, held)| held.retires.is_some());
+            self.doubtful.extend(keyless.map(|(bucket, _)| *bucket));
+        }
+        if spared.ids != self.spared.ids {
+            self.doubtful
+                .extend(self.spared.ids.iter().chain(&spared.ids).map(|id| self.hashing.bucket(*id)));
+        }
+        self.spared = spared;
     }
 
     /// Makes every statement true of a table.
@@ -222,8 +238,13 @@ impl Book {
     /// Makes one bucket's statement true. One that is not held is left out, unless there is credit or it `has_credit`.
     fn restate(&mut self, bucket: Bucket, indexed: Indexed, tick: Tick, has_credit: bool) {
         let (slots, default) = (indexed.slots(bucket), self.chooser.default());
-        let keys = indexed.members(&slots);
+        let keys = self.spared.join(indexed.members(&slots), bucket, self.hashing);
         let (mode, said) = self.held.get(&bucket).map_or((Mode::Owe, &default), |it| (it.mode, &it.said));
+        let said = if self.spared.is_crowded && said.mode() == Mode::Push && keys.is_empty() {
+            &default
+        } else {
+            said
+        };
         let statement = self.chooser.choose(mode, said, &keys);
         let is_short = !self.left_out.is_empty() || self.unasked >= self.credit;
         if is_short && self.left_out.remove(&bucket).is_some() {

@@ -5,6 +5,7 @@ mod choice;
 mod credit;
 mod ids;
 mod sender;
+mod spared;
 #[cfg(test)]
 mod tests;
 

@@ -9,6 +9,7 @@ use super::Urgency;
 use super::book::Book;
 use super::choice::Chooser;
 use super::ids::KeyIds;
+use super::spared::Spared;
 use crate::Tick;
 use crate::message::RuleIndex;
 use crate::message::ledger::Window;
@@ -187,7 +188,11 @@ impl Sender {
     }
 
     fn check(&mut self, tick: Tick, source: &mut Source) {
-        let Snapshot { window, table, .. } = source.at(tick);
+        let snapshot = source.at(tick);
+        if !snapshot.window.is_blank() {
+            self.book.spare(Spared::of(&snapshot, &self.reserved, source.rule, self.terms.hashing));
+        }
+        let Snapshot { window, table, .. } = snapshot;
         // With no table the update says nothing of any key. Withdrawing the statements would only mean sending them again.
         let is_urgent = self.said.is_some() && self.terms.interval <= BEAT_TICKS;
         let is_storm = !window.is_blank() && self.book.check(&table, source.ids, tick, is_urgent);
@@ -222,7 +227,7 @@ impl Sender {
     fn serve(&mut self, request: Request, source: &mut Source) {
         let frame = match request {
             Request::Direct(direction) => Frame::Reply(self.reply(&direction, source)),
-            Request::Query { tick, buckets } => Frame::Answer(answer(tick, &buckets, source)),
+            Request::Query { tick, buckets } => Frame::Answer(self.answer(tick, &buckets, source)),
             Request::Reserve(keys) => {
                 let kept = MAX_RESERVED.saturating_sub(keys.len()).min(self.reserved.len());
                 self.reserved =
@@ -238,13 +243,25 @@ impl Sender {
         let buckets = Vec::from_iter(direction.directives.iter().map(|(bucket, _)| *bucket));
         let behind = (tick.since(direction.tick) / interval).min(Reply::MAX_EARLIER as u64);
         let earlier =
-            (1..=behind).rev().map(|back| answer(tick - back * interval, &buckets, source)).collect();
+            (1..=behind).rev().map(|back| self.answer(tick - back * interval, &buckets, source)).collect();
         let names = names([direction.tick, tick], &direction.names, source);
         self.book.direct(&direction.directives, source.ids, tick);
         let mut update = self.update();
         // Ticks may have been sealed meanwhile, which it has skipped for want of room.
         update.again |= source.sealed.since(tick) >= interval && self.may_skip();
         Reply { update, earlier, names }
+    }
+
+    fn answer(&self, tick: Tick, buckets: &[Bucket], source: &mut Source) -> Answer {
+        let (snapshot, hashing) = (source.at(tick), self.terms.hashing);
+        let spared = Spared::of(&snapshot, &self.reserved, source.rule, hashing);
+        let indexed = source.ids.index(&snapshot.table);
+        let rows = |&bucket: &Bucket| {
+            let keys = spared.join(indexed.members(&indexed.slots(bucket)), bucket, hashing);
+            keys.into_iter().map(|key| (key.id, key.sums)).collect()
+        };
+        let rows = buckets.iter().map(rows).collect();
+        Answer { tick, window: snapshot.window, rows }
     }
 
     fn write(&mut self, frame: &Frame, urgency: Urgency) {
@@ -299,15 +316,6 @@ fn is_news(update: &Update, said: &Update) -> bool {
 #[expect(clippy::cast_possible_truncation, clippy::cast_sign_loss, reason = "it saturates, to 0 for none")]
 fn in_quarters(count: u128) -> u8 {
     (4.0 * libm::log2(count as f64)) as u8
-}
-
-fn answer(tick: Tick, buckets: &[Bucket], source: &mut Source) -> Answer {
-    let Snapshot { window, table, .. } = source.at(tick);
-    let indexed = source.ids.index(&table);
-    let rows = |&bucket: &Bucket| {
-        indexed.members(&indexed.slots(bucket)).into_iter().map(|key| (key.id, key.sums)).collect()
-    };
-    Answer { tick, window, rows: buckets.iter().map(rows).collect() }
 }
 
 /// The keys of some buckets, at the first of these ticks that has a table.

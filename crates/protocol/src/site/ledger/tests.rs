@@ -13,7 +13,7 @@ use crate::message::ledger::{
 use crate::stream::Stream;
 use crate::timing::Schedule;
 use crate::wire::ledger::LeaderCodec;
-use crate::{Caveat, GroupSums, LogId, PagedIntegers};
+use crate::{Caveat, Gaps, GroupSums, KeyBits, KeyFilter, KeySet, LogId, PagedIntegers};
 
 const ERRORS: &str = "value = 'mean(status >= 500)'\nabove = 0.05\nmin_records = 1000";
 const BUSY: &str = "value = 'count()'\nabove = 500";
@@ -37,6 +37,8 @@ struct Rig {
     held: BTreeMap<Bucket, Statement>,
     last: Option<Update>,
     frames: Vec<Frame>,
+    /// The keys that the table has turned away, in a flood that is too large to list.
+    lacks: Vec<&'static str>,
 }
 
 impl Rig {
@@ -68,6 +70,7 @@ impl Rig {
             held: BTreeMap::new(),
             last: None,
             frames: Vec::new(),
+            lacks: Vec::new(),
         }
     }
 
@@ -94,7 +97,10 @@ impl Rig {
             let rows = self.arrivals.iter().map(|(key, _)| (GroupKey::new([key]), &table[key]));
             let mut arrivals = PagedIntegers::default();
             self.arrivals.iter().enumerate().for_each(|(slot, (_, tick))| arrivals.set(slot, tick.0));
-            (0, Arc::new(GroupSums::from_rows(self.rule().condition.dims(), rows).with_arrivals(arrivals)))
+            let mut unlisted = KeyFilter::default();
+            self.lacks.iter().for_each(|key| _ = unlisted.insert(KeyBits::of(key.as_bytes())));
+            let table = GroupSums::from_rows(self.rule().condition.dims(), rows).with_arrivals(arrivals);
+            (0, Arc::new(table.with_turned_away(KeySet::empty()).with_unlisted(vec![unlisted])))
         });
         self.tables.extend(table.map(|table| (self.tick, table)));
         let sealed = SealedTick {
@@ -107,7 +113,9 @@ impl Rig {
             position: 0,
             input: Default::default(),
             uncounted: Default::default(),
-            gaps: Vec::new(),
+            gaps: Vec::from_iter(
+                self.lacks.first().map(|_| (0, Gaps::up_to(Caveat::TooManyGroups, self.tick))),
+            ),
         };
         self.history.push(sealed, Schedule::set_by(&self.rules));
         self.ledgers.handle_sealed(self.tick, &self.history);
@@ -330,6 +338,32 @@ fn a_flood_hides_neither_an_old_key_nor_a_heavy_one() {
     rig.seal(table([("old", [1, 1])]));
     rig.exchange();
     assert!(!rig.window().crowded);
+}
+
+#[test]
+fn a_site_in_any_flood_pushes_zeros_only_for_a_named_key_that_it_is_sure_of() {
+    let mut rig = Rig::new(ERRORS, 26);
+    let keys = ["absent", "turned away", "unnamed"];
+    let rows = |rig: &Rig| keys.map(|key| rig.said(key) != Statement::Pushes(Default::default()));
+    rig.seal(table(keys.map(|key| (key, [5, 0]))));
+    keys.iter().for_each(|key| rig.direct(key, Mode::Push));
+    rig.request(&Request::Reserve(keys[..2].iter().map(|key| GroupKey::new([key])).collect()));
+    rig.exchange();
+    rig.seal(Some(Table::new()));
+    rig.exchange();
+    assert_eq!(rows(&rig), [true; 3]);
+    rig.lacks = vec!["turned away"];
+    rig.seal(Some(Table::new()));
+    rig.request(&Request::Query { tick: rig.tick, buckets: vec![rig.bucket("absent")] });
+    rig.exchange();
+    assert_eq!((rows(&rig), rig.is_unwatched("absent")), ([true, false, false], true));
+    assert!(
+        matches!(rig.frames.last(), Some(Frame::Answer(it)) if it.rows[0].get(rig.id("absent"), 2) == Some(&[0, 0]))
+    );
+    rig.lacks.push("absent");
+    rig.seal(Some(Table::new()));
+    rig.exchange();
+    assert_eq!(rows(&rig), [false; 3]);
 }
 
 #[test]
