@@ -8,7 +8,7 @@ use super::*;
 use crate::message::Share;
 use crate::message::ledger::Window;
 use crate::message::ledger::{
-    Bucket, Direction, Frame, LedgerOrder, Mode, Request, Statement, StreamId, Terms, Update,
+    Bucket, Direction, Frame, LedgerOrder, Mode, PACKET_BYTES, Request, Statement, StreamId, Terms, Update,
 };
 use crate::stream::Stream;
 use crate::timing::Schedule;
@@ -370,13 +370,12 @@ fn a_site_in_any_flood_pushes_zeros_only_for_a_named_key_that_it_is_sure_of() {
 fn a_site_that_is_out_of_window_skips_ticks_and_keeps_its_progress() {
     let mut rig = Rig::new(ERRORS, 26);
     let debts = |errors| table((0..500).map(|key| (key, [errors, errors])));
-    rig.order.window = 500;
+    rig.order.window = PACKET_BYTES as u64 + 1;
     rig.seal(debts(10));
     let mut bytes = rig.exchange();
     (1..20).for_each(|beat| rig.seal(debts(10 << beat)));
-    while rig.last.as_ref().is_none_or(|last| last.tick < rig.tick) {
-        bytes += rig.exchange();
-    }
+    bytes += (0..20).map(|_| rig.exchange()).sum::<usize>();
+    assert_eq!(rig.last.as_ref().map(|last| last.tick), Some(rig.tick));
     assert_eq!((rig.frames.len(), bytes as u64), (3, rig.stream.received()));
 }
 
