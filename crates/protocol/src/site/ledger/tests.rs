@@ -304,7 +304,7 @@ fn a_site_is_silent_while_its_floors_hold() {
     rig.exchange();
     assert_eq!(rig.said("acme"), Statement::NO_DEBT);
     assert_eq!(rig.said("bolt"), Statement::Owes { key: Some(rig.id("bolt")), floor: -48 });
-    assert_eq!(rig.said("cork"), Statement::Owes { key: None, floor: -1 });
+    assert_eq!(rig.said("cork"), Statement::Owes { key: Some(rig.id("cork")), floor: -1 });
     rig.seal(table([("acme", [11_000, 90]), ("bolt", [110, 44]), ("cork", [4, 1]), ("dune", [1, 0])]));
     assert_eq!(rig.ledgers.urgency(), Urgency::Silent);
     rig.seal(table([("acme", [11_000, 90]), ("bolt", [110, 60])]));
