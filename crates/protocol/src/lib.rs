@@ -23,6 +23,7 @@ pub mod lookup;
 pub mod message;
 mod monitor;
 mod outbox;
+mod own_limits;
 mod policy;
 mod publish;
 mod renumbering;
@@ -44,7 +45,9 @@ pub use bounds::Bounds;
 pub use event::{Cause, CutTimes, Departure, Event};
 pub use gaps::{Caveat, Gap, GapKind, Gaps, Uncovered};
 pub use group_slots::GroupSlots;
-pub use group_sums::{Dictionary, GroupKeys, GroupSums, Integers, KeyBits, KeyFilter, PagedIntegers, Row};
+pub use group_sums::{
+    Dictionary, GroupKeys, GroupSums, Integers, KeyBits, KeyFilter, PagedIntegers, Reserve, Row,
+};
 pub use ids::{CoordinatorId, Epoch, LogId, Now, SiteId, TICK_MS, Term, Tick};
 pub use incident::{Incident, Phase};
 pub use key_set::KeySet;

@@ -143,7 +143,7 @@ impl Witnesses {
 /// has the start of its wait, or is so old that the time since is unknown anyway.
 fn needs_keepers(change: &Change, rules: &RuleSet) -> bool {
     let has_memory = |rule: &Rule| {
-        rule.recover_at.is_some()
+        rule.may_recover_elsewhere()
             || rule.keep_firing_for_ms > 0
             || (1..MARKS_MS + 2 * rules.lease_ms()).contains(&rule.for_ms)
     };

@@ -35,9 +35,9 @@ impl OwnLimit {
         Some(self.limit.threshold()).filter(|it| it.abs() < NEVER)
     }
 
-    /// Whether some value is across it that is not across `other`.
-    pub fn is_stricter_than(self, other: Limit) -> bool {
-        self.limit.is_across(other.threshold())
+    /// Its numbers in a form that can be sorted. Two of one side are equal if these are.
+    pub fn bits(self) -> (u64, Option<u64>) {
+        (self.limit.threshold().to_bits(), self.recover_at.map(f64::to_bits))
     }
 }
 

@@ -36,12 +36,17 @@ pub struct GroupSums {
     turned_away: KeySet,
     /// The keys that were turned away when that set was full.
     unlisted: Vec<KeyFilter>,
+    /// The keys that have had room since they were named, and the tick that it must be for one to lack nothing.
+    reserve: (Arc<Reserve>, Tick),
     /// For each slot, the tick since which its key has been in the table, if that is known.
     arrivals: Arc<PagedIntegers>,
 }
 
 /// One group's sums.
 pub type Row = SmallVec<[i128; 4]>;
+
+/// For each key that has lost no record since it was named, the first tick whose window lacks none from before that.
+pub type Reserve = hashbrown::HashMap<GroupKey, Tick, foldhash::fast::FixedState>;
 
 /// When a key came, and its slot.
 pub(crate) type Seniority = (Tick, usize);
@@ -75,6 +80,11 @@ impl GroupSums {
         Self { unlisted, ..self }
     }
 
+    /// The same table, which has kept room for these keys, and holds their records from `tick` on.
+    pub fn with_reserve(self, reserve: Arc<Reserve>, tick: Tick) -> Self {
+        Self { reserve: (reserve, tick), ..self }
+    }
+
     /// The same table, which knows for each slot the tick since which its key has been there.
     pub fn with_arrivals(self, arrivals: PagedIntegers) -> Self {
         Self { arrivals: arrivals.into(), ..self }
@@ -95,6 +105,10 @@ impl GroupSums {
     /// The same question of one key that it does not have. If not, the key's sums are zero. This tells keys apart in a
     /// flood for which [`Self::turned_away`] stands for every key.
     pub fn may_lack(&self, key: &[u8]) -> bool {
+        let (reserve, tick) = &self.reserve;
+        if reserve.get(key).is_some_and(|whole_from| whole_from <= tick) {
+            return false;
+        }
         let bits = KeyBits::of(key);
         self.turned_away.contains(key) || self.unlisted.iter().any(|filter| filter.contains(bits))
     }

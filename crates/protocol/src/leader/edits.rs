@@ -160,6 +160,7 @@ impl Leader {
                 now,
                 rules: rules.set.with_incoming(),
                 fleet,
+                tables: &self.tables.running,
                 session,
                 bounds: *bounds,
                 sites,

@@ -62,7 +62,7 @@ impl Leader {
 /// See [`Lineage::watermarks`]. The past does not matter to a rule that goes by its latest value alone.
 pub(super) fn watermarks(running: &[RunningRule]) -> BTreeMap<u64, Tick> {
     let has_memory = |it: &&RunningRule| {
-        it.rule.for_ms > 0 || it.rule.keep_firing_for_ms > 0 || it.rule.recover_at.is_some()
+        it.rule.for_ms > 0 || it.rule.keep_firing_for_ms > 0 || it.rule.may_recover_elsewhere()
     };
     let monitors = running.iter().filter(has_memory).flat_map(|it| &it.monitored).map(Monitored::monitor);
     monitors.filter_map(|monitor| Some((monitor.names().digest(), monitor.watermark()?))).collect()

@@ -4,6 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use safezone_rules::table::{Limits, Tables};
 use safezone_rules::{Rule, RuleSet};
 
 use super::rules::{Keyed, Kind, Monitored, Plain, RunningRule};
@@ -25,6 +26,7 @@ use crate::{AlertId, Bounds, Caveat, Group, KeySet, Now, Reason, SiteId, Tick};
 pub(super) struct Setting<'a> {
     pub now: Now,
     pub rules: &'a RuleSet,
+    pub tables: &'a Tables,
     pub fleet: &'a Arc<Fleet>,
     /// Names the streams that begin now. It is higher than any earlier one of this term, and unlike any of another term.
     pub session: u64,
@@ -203,7 +205,8 @@ impl Reconciler<'_> {
         let saved = if rule.is_incoming { unseen } else { saved };
         let cadence = Cadence::of(&rule, lease_ms, schedule);
         let watched_since = watched_since.max(fleet.same_sites_since(&rule, names.labels()));
-        let subject = Subject { names, index, lease_ms, cadence, watched_since };
+        let limits = Limits::new(rule.clone(), self.setting.tables);
+        let subject = Subject { names, limits, index, lease_ms, cadence, watched_since };
         let sites = &self.after.scopes[scope];
         let kind = if rule.is_keyed() {
             let prover = LedgerProver::new(&subject, schedule, session, sites, bounds);

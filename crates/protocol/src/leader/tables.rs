@@ -3,9 +3,10 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use safezone_rules::table::{Shard, Tables};
+use safezone_rules::table::{Limits, Shard, Tables};
 
 use super::Leader;
+use crate::Now;
 use crate::store::Stored;
 
 /// A commit takes shards until it has this many bytes of them, so that no status waits long behind a large table.
@@ -65,7 +66,14 @@ impl Leader {
     }
 
     /// The store holds these tables.
-    pub(super) fn follow_tables(&mut self, tables: Tables) {
+    pub(super) fn follow_tables(&mut self, now: Now, tables: Tables) {
+        for running in self.running.iter_mut().filter(|running| running.rule.table.is_some()) {
+            let limits = Limits::new(running.rule.clone(), &tables);
+            for monitored in &mut running.monitored {
+                let scope = &self.scopes[monitored.scope];
+                monitored.monitor_mut().follow_limits(now, limits.clone(), scope);
+            }
+        }
         self.tables.running = tables;
     }
 }

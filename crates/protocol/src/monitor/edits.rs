@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use safezone_rules::Rule;
+use safezone_rules::table::Limits;
 
 use super::{Monitor, Names, Prover, Scope};
 use crate::message::RuleIndex;
@@ -41,6 +42,25 @@ impl<P: Prover + ?Sized> Monitor<P> {
         self.subject.names = Names::new(rule, self.subject.names.labels().clone());
         self.subject.index = index;
         self.prover.renumber(index);
+    }
+
+    /// Its rule's table has been edited. An alert whose limit has changed goes on as after any edit of a limit, and no
+    /// other key is touched.
+    pub fn follow_limits(&mut self, now: Now, limits: Limits, scope: &Scope) {
+        if limits.has_table_of(&self.subject.limits) {
+            return;
+        }
+        self.prover.follow_limits(&limits);
+        self.keys.rules.limits = limits.clone();
+        self.subject.limits = limits;
+        for slot in Vec::from_iter(self.keys.watches().map(|(slot, _)| slot)) {
+            let old = self.keys.rules.of(slot).own_limit();
+            self.keys.rules.note(slot, self.prover.key(slot));
+            if let Some(rule) = Some(self.keys.rules.of(slot)).filter(|it| it.own_limit() != old).cloned() {
+                self.keys.watch(slot, None).follow_limit(&rule, now.tick() - 1);
+            }
+        }
+        self.needs = self.find_needs(scope);
     }
 
     /// Goes on over the sites of `scope`. The statuses stand for as long as they would have, and the next judged tick is

@@ -2,6 +2,7 @@
 
 use std::cell::OnceCell;
 use std::iter::repeat;
+use std::rc::Rc;
 
 use safezone_rules::Rule;
 use safezone_zones::DefaultZone;
@@ -95,13 +96,13 @@ pub(super) struct Absences<'a> {
     pub tick: Tick,
     pub lease_ticks: u64,
     /// In order.
-    pub sites: Vec<Absent<'a>>,
+    pub sites: Rc<[Absent<'a>]>,
     /// If the sums of every site at hand begin late, as those of a new rule do: the place of a typical one in `sites`.
     young: Option<usize>,
     pub fires_on_silence: bool,
     zone: OnceCell<Option<DefaultZone>>,
     /// The sites in the cut, in order, each with its own sums once they have been asked for.
-    parts: Vec<(SiteId, OnceCell<Rows>)>,
+    parts: Rc<[(SiteId, OnceCell<Rows>)]>,
     part_of: &'a dyn Fn(SiteId) -> Rows,
 }
 
@@ -129,10 +130,26 @@ impl<'a> Absences<'a> {
             lease_ticks,
             young: are_young.then(|| short[short.len() / 2]),
             fires_on_silence: fires_on_silence(rule),
-            sites,
+            sites: sites.into(),
             zone: OnceCell::new(),
             parts: at_hand.iter().map(|site| (*site, OnceCell::new())).collect(),
             part_of,
+        }
+    }
+
+    /// The same for a key that has a limit of its own.
+    pub fn under<'b>(&self, rule: &'b Rule) -> Absences<'b>
+    where
+        'a: 'b,
+    {
+        let (sites, parts) = (self.sites.clone(), self.parts.clone());
+        Absences {
+            rule,
+            sites,
+            parts,
+            zone: OnceCell::new(),
+            fires_on_silence: fires_on_silence(rule),
+            ..*self
         }
     }
 

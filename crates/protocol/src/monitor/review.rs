@@ -59,7 +59,8 @@ impl<P: Prover + ?Sized> Monitor<P> {
                 self.reviews.next = Some(slot);
                 break;
             }
-            let found = newest.remove(&slot).and_then(|parts| compare(&rule, &parts, scope));
+            let found =
+                newest.remove(&slot).and_then(|parts| compare(self.keys.rules.of(slot), &parts, scope));
             let mut watch = self.keys.watch(slot, None);
             if let Some((_, Some(failing))) = &found {
                 watch.note_failing(failing, is_seen);

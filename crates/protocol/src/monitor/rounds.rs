@@ -148,6 +148,11 @@ impl<P: Prover + ?Sized> Monitor<P> {
         let (sites, lease_ticks) =
             (lacks.into_iter().filter_map(absent).collect(), subject.lease_ms / TICK_MS);
         let absences = Absences::new(rule, (tick, lease_ticks), sites, &at_hand, &part_of);
+        for (slot, _) in round.findings.iter().filter(|_| rule.has_own_limits()) {
+            if !keys.has_alert(*slot) {
+                keys.rules.note(*slot, prover.key(*slot));
+            }
+        }
         keys.take(round, basis, &absences, |slot| prover.id_of(slot));
     }
 

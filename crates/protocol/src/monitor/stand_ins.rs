@@ -175,6 +175,10 @@ impl StandIns {
 
 /// Whether a window with no records is across, as for a total with `below`. Only records can bring such a value back.
 pub(crate) fn fires_on_silence(rule: &Rule) -> bool {
+    // The limit in such a rule's condition is no key's.
+    if rule.has_own_limits() && rule.own_limit().threshold().is_none() {
+        return rule.key_limits.forget_after_ticks > 0;
+    }
     let condition = safezone_zones::Condition { min_records: 0, ..rule.condition.clone() };
     matches!(condition.judge(&vec![0; condition.dims()]), Finding::Across(_))
 }

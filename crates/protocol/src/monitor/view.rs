@@ -93,13 +93,13 @@ impl<P: Prover + ?Sized> Monitor<P> {
     pub(super) fn awaits_every_key(&self) -> bool {
         let is_early = |noticed: Tick| self.keys.round() <= noticed + CUT_DEADLINE_MS / TICK_MS;
         self.rule().is_keyed()
-            && self.rule().recover_at.is_some()
+            && self.rule().may_recover_elsewhere()
             && matches!(self.past.cause(), Some(Unjudged::Lost(noticed)) if is_early(noticed))
     }
 
     /// The site that is named for keys which are not watched.
     pub fn crowded_site(&self, scope: &Scope) -> Option<SiteId> {
-        self.unwatched.or(scope.crowded_site(self.subject.index))
+        self.unwatched.or(scope.crowded_site(self.subject.index, self.rule()))
     }
 
     /// Why it is uncertain now, or why some of its keys are.
@@ -115,7 +115,7 @@ impl<P: Prover + ?Sized> Monitor<P> {
         let is_unknown = self.summary.as_ref().is_some_and(|summary| summary.has_unknown_alerts);
         self.reason(scope)
             .into_iter()
-            .chain(scope.reasons(self.subject.index))
+            .chain(scope.reasons(self.subject.index, self.rule()))
             .chain(is_unknown.then_some(Reason::UnknownPast))
     }
 

@@ -88,6 +88,7 @@ impl Tap {
                         words.extend(tapped.update(&reply.update, keys));
                         words.extend(list(&reply.names, name).map(|names| format!("names {names}")));
                     }
+                    Frame::Limits(_) => {}
                     Frame::Answer(answer) => words.push(tapped.answer(&answer)),
                 }
             }
@@ -118,6 +119,7 @@ impl Tapped {
             Request::Query { tick, buckets: asked } => {
                 vec![format!("send {} at {}", buckets(asked).unwrap_or("a cut".to_owned()), time(*tick))]
             }
+            Request::Limits => vec!["take these limits".into()],
             Request::Reserve(keys) => {
                 Vec::from_iter(list(keys, name).map(|it| format!("keep room for {it}")))
             }

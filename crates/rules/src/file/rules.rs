@@ -332,15 +332,6 @@ impl RuleEntry {
 /// What a new file's labels must keep to. A stored file need not: a page's own labels take the place of those of the
 /// same name, and an action that cannot be filled in stays as it was written.
 pub(super) fn check_labels(source: &str, entry: &RuleEntry, rule: &Rule) -> Result<(), Mistake> {
-    if let Some(table) =
-        entry.table.as_ref().filter(|_| rule.table.as_ref().is_some_and(|it| it.has_limits()))
-    {
-        return Err(Mistake::new(
-            &table.span(),
-            "this release cannot take a limit from a column",
-            "write a number",
-        ));
-    }
     let mut known = rule.group_label_names();
     known.extend(["alertname", "rule"].map(String::from));
     entry.labels.iter().try_for_each(|(name, text)| match name.get_ref().as_str() {

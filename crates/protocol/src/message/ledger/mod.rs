@@ -3,11 +3,13 @@
 //! They share one [`Stream`](crate::stream::Stream). The leader writes [`Request`]s to it, and the site [`Frame`]s.
 //! Orders and reports only carry its bytes.
 
+mod limits;
 mod statement;
 mod window;
 
 use safezone_rules::GroupKey;
 
+pub(crate) use self::limits::LimitsChange;
 pub use self::statement::{Bucket, Hashing, KeyId, Mode, Rows, Statement, floor_under, gap_under};
 pub use self::window::Window;
 use super::Share;
@@ -101,6 +103,9 @@ pub enum Request {
     },
     /// A full site is to keep room for these keys too. It is not answered.
     Reserve(Vec<GroupKey>),
+    /// What follows it in the stream is a change of the keys' own limits, in bytes of its own. It waits for no tick, and
+    /// for no other request.
+    Limits,
 }
 
 /// Changes what a site states. With no directives it only has the site speak of a tick.
@@ -123,6 +128,8 @@ pub enum Frame {
     Reply(Reply),
     /// To a [`Request::Query`].
     Answer(Answer),
+    /// Its statements are under this edition of the limits from its next update on. With none, it asks for all of them.
+    Limits(Option<u64>),
 }
 
 /// With these changes, all of a site's statements hold at a judged tick.

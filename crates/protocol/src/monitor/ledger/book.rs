@@ -156,6 +156,13 @@ impl Book {
     }
 
     /// Has every bucket judged again.
+    pub(super) fn change(&mut self, bucket: Bucket) {
+        let entry = self.entries.entry(bucket).or_default();
+        if !std::mem::replace(&mut entry.is_changed, true) {
+            self.changed.push(bucket);
+        }
+    }
+
     pub(super) fn change_all(&mut self) {
         for (bucket, entry) in &mut self.entries {
             if !std::mem::replace(&mut entry.is_changed, true) {

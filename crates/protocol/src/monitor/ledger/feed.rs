@@ -33,6 +33,8 @@ pub(super) struct Step {
     pub start: Option<Terms>,
     /// Whether the site sent it unasked.
     pub is_news: bool,
+    /// See [`Stated::edition`].
+    pub edition: u64,
     pub changes: Vec<(Bucket, Statement)>,
 }
 
@@ -46,6 +48,8 @@ pub(super) struct Stated {
     pub through: Tick,
     pub log: LogId,
     pub window: Window,
+    /// Each floor is under its key's limit in this edition, or in a later one.
+    pub edition: u64,
 }
 
 /// A request that has yet to be answered.
@@ -61,6 +65,8 @@ pub(super) struct Brought {
     pub names: Vec<GroupKey>,
     /// Each with the serial of its query.
     pub answers: Vec<(u64, Answer)>,
+    /// Whether the site has asked for all the limits of single keys.
+    pub lacks_limits: bool,
 }
 
 /// All that ends with a stream.
@@ -75,6 +81,8 @@ struct Line {
     asked: VecDeque<Asked>,
     /// The tick of the last update, and whether another must follow at the next.
     heard: Option<(Tick, bool)>,
+    /// The edition of the limits that its next update is under.
+    edition: u64,
     /// Whether the site has sent what no correct one could.
     is_broken: bool,
 }
@@ -91,6 +99,8 @@ pub(crate) struct Feed {
     /// A round that has had to do without it.
     pub(super) skipped: Option<Tick>,
     starts_paid_ms: u64,
+    /// Its statements count only if they are under this edition of the limits, or a later one.
+    pub(super) oldest_edition: u64,
     /// The size in its last update.
     size: u8,
     /// The keys in its last update that had a table.
@@ -109,6 +119,7 @@ impl Line {
             asked,
             heard,
             is_broken,
+            edition: 0,
         }
     }
 }
@@ -117,7 +128,18 @@ impl Feed {
     pub(super) fn new(session: u64, terms: Terms, dims: usize) -> Self {
         let line = Line::new(StreamId { session, attempt: 0 }, terms, dims);
         let (grant, steps, stated, is_present, skipped, starts_paid_ms, size, keys) = Default::default();
-        Self { line, grant, steps, stated, is_present, skipped, starts_paid_ms, size, keys }
+        Self {
+            line,
+            grant,
+            steps,
+            stated,
+            is_present,
+            skipped,
+            starts_paid_ms,
+            size,
+            keys,
+            oldest_edition: 0,
+        }
     }
 
     pub fn id(&self) -> StreamId {
@@ -219,6 +241,19 @@ impl Feed {
         self.line.stream.write(&self.line.codec.encode(request));
     }
 
+    /// A stream of a rule whose keys have limits of their own begins with a digest of those.
+    pub(super) fn open_limits(&mut self, opening: Option<(u64, Vec<u8>)>) {
+        if let Some((edition, digest)) = opening {
+            self.line.edition = edition;
+            self.write_limits(&digest);
+        }
+    }
+
+    pub(super) fn write_limits(&mut self, change: &[u8]) {
+        self.write(&Request::Limits);
+        self.line.stream.write(change);
+    }
+
     pub(super) fn chunk(&mut self, window: u64, most: usize, repeats: bool) -> Chunk {
         self.line.stream.chunk(window, most, repeats)
     }
@@ -301,6 +336,10 @@ impl Feed {
                     brought.names.append(&mut reply.names);
                     self.take_reply(report, reply)?;
                 }
+                Frame::Limits(Some(edition)) => self.line.edition = edition,
+                // A site that has spoken has had them, and could otherwise have the leader send them without end.
+                Frame::Limits(None) if self.line.heard.is_some() => return Err(Malformed),
+                Frame::Limits(None) => brought.lacks_limits = true,
                 Frame::Answer(answer) => brought.answers.push(self.take_answer(answer)?),
             }
         }
@@ -320,7 +359,16 @@ impl Feed {
         let start = self.line.heard.replace((tick, again)).is_none().then_some(terms);
         let through = Some(if again { tick } else { Tick(u64::MAX) });
         (self.size, self.keys) = (size, if window.is_blank() { self.keys } else { Some(keys) });
-        self.queue(Step { tick, log: report.log, window, through, start, is_news, changes });
+        self.queue(Step {
+            tick,
+            log: report.log,
+            window,
+            through,
+            start,
+            is_news,
+            edition: self.line.edition,
+            changes,
+        });
         Ok(())
     }
 
@@ -354,7 +402,16 @@ impl Feed {
             let changes =
                 directives.iter().map(|(bucket, _)| *bucket).zip(rows.into_iter().map(Statement::Pushes));
             let (log, changes) = (report.log, changes.filter(|_| !window.is_blank()).collect());
-            self.queue(Step { tick, log, window, through: None, start: None, is_news: false, changes });
+            self.queue(Step {
+                tick,
+                log,
+                window,
+                through: None,
+                start: None,
+                is_news: false,
+                edition: 0,
+                changes,
+            });
         }
         // One that is of a later tick than the last update has that tick's news too.
         let is_news = self.line.heard.is_none_or(|(last, _)| last < update.tick);
@@ -389,7 +446,9 @@ impl Feed {
 
     /// Takes that step, and gives the changes that it makes in the book.
     pub(super) fn take_step(&mut self) -> Vec<(Bucket, Statement)> {
-        let Some(Step { tick, log, mut window, through, start, changes, .. }) = self.steps.pop_front() else {
+        let Some(Step { tick, log, mut window, through, start, edition, changes, .. }) =
+            self.steps.pop_front()
+        else {
             return Vec::new();
         };
         let holding = self.stated.as_ref().filter(|it| (it.tick..=it.through).contains(&tick));
@@ -397,17 +456,20 @@ impl Feed {
         if let Some(holding) = holding.filter(|it| through.is_none() && it.window.crowded) {
             window.leave_unwatched(&holding.window.unwatched);
         }
+        let edition = holding.filter(|_| through.is_none()).map_or(edition, |it| it.edition);
         let terms = start.or(self.stated.as_ref().map(|it| it.terms));
         let Some((terms, through)) = terms.zip(through.or(holding.map(|it| it.through))) else {
             return Vec::new();
         };
-        self.stated = Some(Stated { terms, tick, through, log, window });
+        self.stated = Some(Stated { terms, tick, through, log, window, edition });
         changes
     }
 
     /// What its statements are of, if the round at `tick` can go by them.
     pub(super) fn stated_at(&self, tick: Tick) -> Option<&Stated> {
         let counts = self.is_present && self.skipped != Some(tick);
-        self.stated.as_ref().filter(|it| counts && (it.tick..=it.through).contains(&tick))
+        self.stated.as_ref().filter(|it| {
+            counts && it.edition >= self.oldest_edition && (it.tick..=it.through).contains(&tick)
+        })
     }
 }

@@ -27,7 +27,6 @@ impl LedgerProver {
             return;
         }
         let (dims, no_sums, with_totals) = (self.dims(), vec![0; self.dims()], fires_on_silence(&self.rule));
-        let unit = self.zones.as_ref().map_or(0.0, |zones| zones.unit());
         for (bucket, entry) in self.book.iter() {
             let mut tally = None;
             for (site, draft) in &mut drafts {
@@ -40,6 +39,7 @@ impl LedgerProver {
                         }
                     }
                     Some(Statement::Lends { key, floor }) if *floor > 0 => {
+                        let unit = self.zones_of(*key).map_or(0.0, |zones| zones.unit());
                         draft.floors.push((*key, [*floor as f64 * unit]));
                     }
                     _ => {}

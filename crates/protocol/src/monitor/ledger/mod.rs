@@ -11,6 +11,7 @@ mod feed;
 mod findings;
 mod grant;
 mod last_words;
+mod limits;
 mod named;
 mod orders;
 mod proof;
@@ -23,6 +24,7 @@ mod unsent;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
+use safezone_rules::table::Limits;
 use safezone_rules::{GroupKey, Rule};
 use safezone_zones::KeyZones;
 
@@ -30,6 +32,7 @@ pub(crate) use self::book::Book;
 use self::explain::AtHand;
 use self::feed::Feed;
 pub(crate) use self::grant::Allowance;
+use self::limits::Editions;
 use self::named::Named;
 pub(crate) use self::orders::{Backlog, Posting, Route};
 pub(crate) use self::proof::{Panel, Tally};
@@ -99,6 +102,7 @@ pub(crate) struct LedgerProver {
     feeds: BTreeMap<SiteId, Feed>,
     book: Book,
     named: Named,
+    limits: Editions,
 
     /// The tick of the round.
     tick: Tick,
@@ -141,7 +145,9 @@ impl LedgerProver {
         let (feeds, book, panel, open, notable, pushed, news, answered, at_hand, last_words, left_out) =
             Default::default();
         Self {
-            zones: rule.condition.key_zones(),
+            // A floor cannot be under a limit that goes by a name which the leader does not know.
+            zones: rule.condition.key_zones().filter(|_| rule.lists_limits() || !rule.has_own_limits()),
+            limits: Editions::new(&subject.limits, hashing),
             rule,
             schedule,
             cadence: subject.cadence,
@@ -187,6 +193,7 @@ impl LedgerProver {
             feed.await_nothing();
             feed.grant.note_round();
         }
+        self.switch_limits(now);
     }
 
     /// The tick of the next round, given the latest that has ended.
@@ -199,7 +206,7 @@ impl LedgerProver {
         if latest.since(next) > MAX_ROUNDS_BEHIND * interval {
             return latest;
         }
-        let may_skip = rule.for_ms == 0 && rule.keep_firing_for_ms == 0 && rule.recover_at.is_none();
+        let may_skip = rule.for_ms == 0 && rule.keep_firing_for_ms == 0 && !rule.may_recover_elsewhere();
         let is_at_hand = |tick: &Tick| {
             may_skip
                 && tick.since(self.tick) <= BEAT_TICKS
@@ -272,6 +279,10 @@ impl Prover for LedgerProver {
 
     fn slice(&self) -> usize {
         self.slice
+    }
+
+    fn follow_limits(&mut self, limits: &Limits) {
+        self.limits.follow(limits);
     }
 
     fn can_regroup(&self, change: &Regrouping) -> bool {

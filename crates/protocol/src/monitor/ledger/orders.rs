@@ -109,6 +109,10 @@ impl Orders {
         self.post(site, Posting::Request(std::cmp::Reverse(tick)));
     }
 
+    pub fn post_upkeep(&mut self, site: SiteId) {
+        self.post(site, Posting::Upkeep);
+    }
+
     pub fn post_start(&mut self, site: SiteId) {
         self.reserved.remove(&site);
         self.post(site, Posting::Start);
@@ -186,7 +190,7 @@ impl LedgerMonitor {
             prover.book.change_all();
             prover.news.has_updates |= has_lost_past;
         }
-        if prover.rule.recover_at.is_some() && (has_lost_past || !prover.orders.unheard.is_empty()) {
+        if prover.rule.may_recover_elsewhere() && (has_lost_past || !prover.orders.unheard.is_empty()) {
             let unheard =
                 Vec::from_iter(prover.feeds.keys().copied().filter(|site| self.past.is_lost_at(*site)));
             if unheard != prover.orders.unheard {
@@ -217,6 +221,9 @@ impl LedgerMonitor {
             }
             return;
         };
+        if brought.lacks_limits {
+            feed.write_limits(&prover.limits.whole());
+        }
         let window = RELAYED_BYTES as u64;
         let (stream, delivered) = (feed.stream(), feed.grant.last_bulk().1);
         if stream.has_news(window) || feed.grant.is_running_out(stream) {

@@ -8,6 +8,7 @@ use super::book::Entry;
 use crate::SiteId;
 use crate::message::Share;
 use crate::message::ledger::{KeyId, Statement};
+use crate::own_limits::OwnLimits;
 
 /// The sites whose statements hold at the round's tick.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -169,19 +170,21 @@ impl Tally {
         self.with_floors == 0
     }
 
-    pub fn proof(&self, condition: &Condition, zones: Option<&KeyZones>) -> Proof {
+    pub fn proof(&self, condition: &Condition, zones: Option<&KeyZones>, own: &OwnLimits) -> Proof {
         let Some(zones) = zones.filter(|_| !self.is_exact()) else {
             return if self.is_exact() { Proof::Exact } else { Proof::Open };
         };
         let share = if zones.needs_witness() { 1.0 } else { self.share() };
         if let [KeyTally { id, sums, firing, .. }] = &self.keys[..]
             && firing.sites == self.with_floors
+            && let Some(zones) = own.zones_of(*id, zones)
             && covers(zones.firing(1.0, sums), firing.floors - 1)
             && condition.count(sums).saturating_add(firing.records) >= zones.least_records().into()
         {
             return Proof::Firing(*id);
         }
         let is_calm = |key: &KeyTally| {
+            let Some(zones) = own.zones_of(key.id, zones) else { return false };
             let floors = key.floors + self.unnamed_debt;
             key.firing.sites == 0
                 && ((!key.is_lent
@@ -261,7 +264,7 @@ mod tests {
             }
             let is_across = totals.each_ref().map(|sums| condition.judge(sums).side() == Some(Side::Across));
             let tally = panel.tally(book.get(0), dims);
-            match tally.proof(condition, Some(&zones)) {
+            match tally.proof(condition, Some(&zones), &OwnLimits::new(condition)) {
                 Proof::Calm => prop_assert_eq!(is_across, [false, false]),
                 Proof::Firing(key) => prop_assert_eq!((key, is_across), (0, [true, false])),
                 Proof::Exact => prop_assert!(tally.keys.iter().all(|key| key.sums[..] == totals[usize::from(key.id > 0)])),

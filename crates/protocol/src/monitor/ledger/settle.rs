@@ -1,11 +1,12 @@
 //! Closing a round: judging the buckets that have changed, and directing the sites until none is open.
 
+use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::ops::Bound::{Excluded, Unbounded};
 
 use itertools::Itertools;
 
-use safezone_zones::Side;
+use safezone_zones::{Condition, Side};
 
 use super::findings::has_records;
 use super::proof::{KeyTally, Proof};
@@ -79,6 +80,7 @@ impl LedgerProver {
             return None;
         }
         self.seat_panel();
+        self.doubt_old_floors();
         let is_whole = self.is_whole(scope);
         let begun = begun.filter(|it| it.is_whole == is_whole && !self.book.has_changed());
         if !self.judge_changes() {
@@ -114,7 +116,7 @@ impl LedgerProver {
         while work < CELLS_PER_STEP {
             let Some(bucket) = self.book.take_changed() else { return true };
             let (entry, tally) = (self.book.get(bucket), self.tally(bucket));
-            let proof = tally.proof(&self.rule.condition, self.zones.as_ref());
+            let proof = self.proof_of(bucket, &tally);
             let is_pushed =
                 entry.is_some_and(|it| !it.pushers().is_clear()) && tally.keys.iter().any(|it| it.has_rows);
             let is_notable = match proof {
@@ -134,13 +136,21 @@ impl LedgerProver {
     /// Whether the kernel must see a key's sums although it has no alert.
     fn is_notable(&self, key: &KeyTally, is_directed: bool) -> bool {
         let (rule, sums) = (&self.rule, &key.sums[..]);
+        let own = self.limits.own.get(key.id);
+        let at = |limit| Condition { limit, ..rule.condition.clone() };
+        let condition = own.map_or(Cow::Borrowed(&rule.condition), |own| Cow::Owned(at(own.limit)));
+        let is_across = |condition: &Condition| condition.judge(sums).side() == Some(Side::Across);
         let may_have_fired = || {
+            let recover_at = own.map_or(rule.recover_at, |own| own.recover_at);
             (is_directed && rule.keep_firing_for_ms > 0)
-                || (rule.recover_at.is_some() && rule.recovery().judge(sums).side() == Some(Side::Across))
+                || recover_at.is_some_and(|it| is_across(&at(condition.limit.at(it))))
         };
+        // If the limit goes by a part of the key's name, only the kernel can tell.
+        let is_unlisted = rule.has_own_limits() && !rule.lists_limits();
         key.has_rows
-            && (rule.condition.judge(sums).side() == Some(Side::Across)
-                || rule.condition.may_hide_a_crossing(sums)
+            && (is_unlisted
+                || is_across(&condition)
+                || condition.may_hide_a_crossing(sums)
                 || (self.has_lost_past && may_have_fired()))
     }
 
@@ -162,7 +172,7 @@ impl LedgerProver {
                 continue;
             }
             let tally = self.tally(bucket);
-            match tally.proof(&self.rule.condition, self.zones.as_ref()) {
+            match self.proof_of(bucket, &tally) {
                 Proof::Exact => {
                     for key in tally.keys.iter().filter(|key| key.has_rows) {
                         let has_alert = alerts.extract_if(.., |(id, _)| *id == key.id).count() > 0;

@@ -116,8 +116,9 @@ impl LedgerProver {
 
     fn seat(&mut self, site: SiteId) {
         if !self.feeds.contains_key(&site) {
-            self.feeds
-                .insert(site, Feed::new(self.seats.of(site).session, self.terms_for(site), self.dims()));
+            let mut feed = Feed::new(self.seats.of(site).session, self.terms_for(site), self.dims());
+            feed.open_limits(self.limits.opening());
+            self.feeds.insert(site, feed);
         }
     }
 
@@ -137,7 +138,10 @@ impl LedgerProver {
     /// Gives up a site's stream, and begins another.
     pub(super) fn start_over(&mut self, now: Now, site: SiteId) {
         let (terms, dims) = (self.terms_for(site), self.dims());
-        self.feeds.entry(site).and_modify(|feed| feed.start_over(terms, dims));
+        self.feeds.entry(site).and_modify(|feed| {
+            feed.start_over(terms, dims);
+            feed.open_limits(self.limits.opening());
+        });
         self.orders.post_start(site);
         if let Phase::Directing(attempt, _) = self.phase {
             self.phase = Phase::Gathering(attempt);

@@ -118,8 +118,9 @@ fn advice((site, all): (SiteId, Vec<(Bucket, Mode)>)) -> impl Iterator<Item = Le
 /// about how many records it has.
 fn mode_for(monitor: &LedgerMonitor, bucket: Bucket) -> Option<(Mode, i128)> {
     let (prover, keys, condition) = (monitor.prover(), monitor.keys(), &monitor.rule().condition);
-    let (zones, tally, dims) = (prover.zones()?, prover.tally(bucket), condition.dims());
+    let (tally, dims) = (prover.tally(bucket), condition.dims());
     let [key] = &tally.keys[..] else { return None };
+    let zones = prover.zones_of(key.id)?;
     let records = condition.count(&key.sums).saturating_add(key.firing.records);
     let may_fire =
         prover.keys_across() > FEW_ACROSS && records >= SPARE_RECORDS * i128::from(zones.least_records());

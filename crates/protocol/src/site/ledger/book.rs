@@ -14,7 +14,7 @@ use super::choice::Chooser;
 use super::credit::{self, Rank};
 use super::ids::{Indexed, KeyIds};
 use super::spared::Spared;
-use crate::message::ledger::{Bucket, Hashing, Mode, Statement};
+use crate::message::ledger::{Bucket, Hashing, KeyId, Mode, Statement};
 use crate::{GroupSums, KeySet, Tick};
 
 /// It is a storm if at least this many healthy keys go across at one check, and at least one in this many of all keys.
@@ -90,11 +90,11 @@ impl Book {
 
     /// The book for a new stream, whose reader holds no statement. It keeps the modes, so that its first update proves
     /// about as much as the last did.
-    pub fn reopen(mut self, chooser: Chooser, hashing: Hashing) -> Self {
+    pub fn reopen(mut self, mut chooser: Chooser, hashing: Hashing) -> Self {
         if hashing != self.hashing {
             return Self::new(chooser, hashing);
         }
-        if !chooser.agrees_with(&self.chooser) {
+        if !chooser.succeed(&self.chooser) {
             (self.table, self.records) = (Arc::default(), 0);
             self.held.values_mut().for_each(|held| held.said = chooser.default());
             self.doubtful.extend(self.held.keys().chain(self.left_out.keys()));
@@ -161,9 +161,17 @@ impl Book {
         is_storm
     }
 
+    /// These keys have other limits now.
+    pub fn doubt(&mut self, keys: Vec<KeyId>) {
+        self.doubtful.extend(keys.into_iter().map(|id| self.hashing.bucket(id)));
+    }
+
     /// Follows directives, as of the last check. Each bucket is then among the [changes](Self::take_changes).
     pub fn direct(&mut self, directives: &[(Bucket, Mode)], ids: &mut KeyIds, tick: Tick) {
         let table = Arc::clone(&self.table);
+        if !self.doubtful.is_empty() {
+            self.check(&table, ids, tick);
+        }
         let indexed = ids.index(&table);
         for &(bucket, mode) in directives {
             self.set_mode(bucket, mode);

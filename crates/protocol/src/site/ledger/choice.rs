@@ -7,6 +7,7 @@ use safezone_rules::Rule;
 use safezone_zones::{Condition, KeyZones};
 
 use super::ids::Member;
+use super::limits::KnownLimits;
 use crate::Row;
 use crate::message::ledger::{KeyId, Mode, Rows, Statement, Terms, floor_under, gap_under};
 
@@ -19,6 +20,7 @@ pub(super) struct Chooser {
     condition: Condition,
     /// With `None`, every key is pushed.
     zones: Option<KeyZones>,
+    pub limits: KnownLimits,
     share: f64,
     /// Whether a key with no records is across the limit until it is forgotten.
     remembers: bool,
@@ -33,16 +35,18 @@ impl Chooser {
         Self {
             condition: rule.condition.clone(),
             zones,
+            limits: KnownLimits::new(rule),
             share: if reads_share { terms.share.fraction() } else { 0.0 },
             remembers: rule.key_limits.forget_after_ticks > 0,
             zeros: Row::from_elem(0, rule.condition.dims()),
         }
     }
 
-    /// Whether a statement that is true for one is true for the other.
-    pub fn agrees_with(&self, other: &Self) -> bool {
+    /// Takes over the limits that an earlier one knew, and says whether a statement that is true for one is true for the other.
+    pub fn succeed(&mut self, other: &Self) -> bool {
+        let has_same_limits = self.limits.inherit(&other.limits, &self.condition);
         let meaning = |it: &Self| (it.zones.is_some(), it.share, it.remembers);
-        self.condition == other.condition && meaning(self) == meaning(other)
+        has_same_limits && self.condition == other.condition && meaning(self) == meaning(other)
     }
 
     pub fn dims(&self) -> usize {
@@ -81,8 +85,8 @@ impl Chooser {
     }
 
     #[inline]
-    fn zones_of(&self, _id: KeyId) -> Option<&KeyZones> {
-        self.zones.as_ref()
+    fn zones_of(&self, id: KeyId) -> Option<&KeyZones> {
+        self.limits.own.zones_of(id, self.zones.as_ref()?)
     }
 
     /// A statement that is true of a bucket's keys. It is the one that was `said` if that still serves.
@@ -116,6 +120,10 @@ impl Chooser {
             Statement::Owes { key, floor } if floor < 0 && key == only => Some(floor),
             _ => None,
         };
+        // A debt with no id is read by the rule's limit.
+        if only.is_none() && self.debtors(keys).any(|key| self.limits.own.get(key.id).is_some()) {
+            return None;
+        }
         Some(Statement::Owes { key: only, floor: next_floor(stated, margin)? })
     }
 

@@ -4,6 +4,7 @@ mod book;
 mod choice;
 mod credit;
 mod ids;
+mod limits;
 mod sender;
 mod spared;
 #[cfg(test)]
@@ -175,6 +176,7 @@ impl Ledgers {
                 history,
                 sealed,
                 ids,
+                limits: stream.sender.book.chooser.limits.clone(),
             });
         }
     }

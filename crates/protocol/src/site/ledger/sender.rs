@@ -10,12 +10,13 @@ use super::book::Book;
 use super::choice::Chooser;
 use super::ids::KeyIds;
 use super::spared::Spared;
+use super::limits::{KnownLimits, Outcome};
 use crate::Tick;
 use crate::message::RuleIndex;
 use crate::message::ledger::Window;
 use crate::message::ledger::{
-    Answer, Bucket, Chunk, Direction, Frame, LedgerOrder, LedgerReport, PACKET_BYTES, Reply, Request,
-    StreamId, Terms, Update,
+    Answer, Bucket, Chunk, Direction, Frame, LedgerOrder, LedgerReport, LimitsChange, PACKET_BYTES, Reply,
+    Request, StreamId, Terms, Update,
 };
 use crate::site::history::{History, Snapshot};
 use crate::stream::{Malformed, Stream};
@@ -47,11 +48,14 @@ pub(super) struct Source<'a> {
     pub history: &'a History,
     pub sealed: Tick,
     pub ids: &'a mut KeyIds,
+    pub limits: KnownLimits,
 }
 
 impl Source<'_> {
     fn at(&self, tick: Tick) -> Snapshot {
-        self.history.groups_at(tick, self.index, self.rule)
+        let mut snapshot = self.history.groups_at(tick, self.index, self.rule);
+        self.limits.narrow(&mut snapshot, self.rule.key_limits.max_key_bytes);
+        snapshot
     }
 }
 
@@ -60,7 +64,9 @@ pub(super) struct Sender {
     pub id: StreamId,
     pub terms: Terms,
     pub book: Book,
+    /// The keys to keep room for: those that the leader has asked for, and the watched ones if not all are.
     pub reserved: Arc<[GroupKey]>,
+    asked_room: Vec<GroupKey>,
     pub urgency: Urgency,
     start: u64,
     /// It is `None` once the other end has sent what no correct one could.
@@ -74,6 +80,8 @@ pub(super) struct Sender {
     checked: Option<(Tick, Window)>,
     /// The last update that was written, without its changes.
     said: Option<Update>,
+    /// Whether the limits of single keys have changed since then.
+    has_new_limits: bool,
     news_rate: f32,
 }
 
@@ -81,13 +89,19 @@ pub(super) struct Sender {
 struct Line {
     stream: Stream,
     codec: SiteCodec,
+    /// Whether the next frame is a change of the limits.
+    expects_limits: bool,
 }
 
 impl Sender {
     /// A sender for the stream of an order. It takes the modes of an earlier one's book.
     pub fn new(rule: &Rule, order: &LedgerOrder, start: u64, earlier: Option<Book>) -> Self {
         let (chooser, hashing) = (Chooser::new(rule, &order.terms), order.terms.hashing);
-        let line = Line { stream: Stream::default(), codec: SiteCodec::new(hashing, chooser.dims()) };
+        let line = Line {
+            stream: Stream::default(),
+            codec: SiteCodec::new(hashing, chooser.dims()),
+            expects_limits: false,
+        };
         Self {
             id: order.stream,
             terms: order.terms,
@@ -96,6 +110,7 @@ impl Sender {
                 None => Book::new(chooser, hashing),
             },
             reserved: Arc::default(),
+            asked_room: Vec::new(),
             urgency: Urgency::Silent,
             start,
             line: Some(line),
@@ -105,6 +120,7 @@ impl Sender {
             requests: VecDeque::new(),
             checked: None,
             said: None,
+            has_new_limits: false,
             news_rate: 0.0,
         }
     }
@@ -129,12 +145,40 @@ impl Sender {
     }
 
     fn read(&mut self, chunk: &Chunk) -> Result<(), Malformed> {
-        let Line { stream, codec } = self.line.as_mut().ok_or(Malformed)?;
-        stream.take(chunk)?;
-        while let Some(bytes) = stream.read()? {
-            self.requests.push_back(codec.decode(&bytes).map_err(|_| Malformed)?);
+        self.line.as_mut().ok_or(Malformed)?.stream.take(chunk)?;
+        while let Some(line) = &mut self.line
+            && let Some(bytes) = line.stream.read()?
+        {
+            if std::mem::take(&mut line.expects_limits) {
+                self.take_limits(LimitsChange::decode(&bytes)?);
+                continue;
+            }
+            match line.codec.decode(&bytes).map_err(|_| Malformed)? {
+                Request::Limits => line.expects_limits = true,
+                request => self.requests.push_back(request),
+            }
         }
         Ok(())
+    }
+
+    fn take_limits(&mut self, change: LimitsChange) {
+        match self.book.chooser.limits.take(change, self.terms.hashing) {
+            Outcome::Nothing => {}
+            Outcome::Lacking => self.write(&Frame::Limits(None), Urgency::Due),
+            Outcome::Taken(keys, edition) => {
+                self.book.doubt(keys);
+                self.write(&Frame::Limits(Some(edition)), Urgency::Silent);
+                self.has_new_limits = true;
+            }
+        }
+        if self.book.chooser.limits.watched().is_some() {
+            self.reserve();
+        }
+    }
+
+    fn reserve(&mut self) {
+        let watched = self.book.chooser.limits.watched().into_iter().flat_map(|keys| keys.iter());
+        self.reserved = self.asked_room.iter().chain(watched).cloned().collect();
     }
 
     /// Whether a query is waiting for this tick.
@@ -149,11 +193,13 @@ impl Sender {
             let is_ready = |request: &mut Request| match request {
                 Request::Direct(direction) => Some(direction.tick) <= checked,
                 Request::Query { tick, .. } => *tick <= source.sealed,
-                Request::Reserve(_) => true,
+                Request::Reserve(_) | Request::Limits => true,
             };
             if let Some(request) = self.requests.pop_front_if(is_ready) {
                 self.serve(request, source);
-            } else if let Some(tick) = self.next_tick(source.sealed) {
+            } else if let Some(tick) =
+                self.next_tick(source.sealed).filter(|_| self.book.chooser.limits.are_known())
+            {
                 self.check(tick, source);
             } else {
                 break;
@@ -205,7 +251,9 @@ impl Sender {
         let urgency = match &self.said {
             None => Urgency::Due,
             Some(said) if said.again => Urgency::Routine,
-            Some(said) if has_changes || update.again || is_news(&update, said) => Urgency::News,
+            Some(said) if has_changes || self.has_new_limits || update.again || is_news(&update, said) => {
+                Urgency::News
+            }
             Some(_) => return,
         };
         self.write(&Frame::Update(update), urgency);
@@ -228,11 +276,12 @@ impl Sender {
         let frame = match request {
             Request::Direct(direction) => Frame::Reply(self.reply(&direction, source)),
             Request::Query { tick, buckets } => Frame::Answer(self.answer(tick, &buckets, source)),
+            Request::Limits => return,
             Request::Reserve(keys) => {
-                let kept = MAX_RESERVED.saturating_sub(keys.len()).min(self.reserved.len());
-                self.reserved =
-                    self.reserved[self.reserved.len() - kept..].iter().cloned().chain(keys).collect();
-                return;
+                let kept = MAX_RESERVED.saturating_sub(keys.len()).min(self.asked_room.len());
+                self.asked_room.drain(..self.asked_room.len() - kept);
+                self.asked_room.extend(keys);
+                return self.reserve();
             }
         };
         self.write(&frame, Urgency::Due);
@@ -268,8 +317,9 @@ impl Sender {
         if let Frame::Update(update) | Frame::Reply(Reply { update, .. }) = frame {
             let Update { tick, ref window, again, size, keys, .. } = *update;
             self.said = Some(Update { tick, window: window.clone(), again, size, keys, changes: Vec::new() });
+            self.has_new_limits = false;
         }
-        if let Some(Line { stream, codec }) = &mut self.line {
+        if let Some(Line { stream, codec, .. }) = &mut self.line {
             stream.write(&codec.encode(frame));
         }
         self.urgency = self.urgency.max(urgency);

@@ -35,6 +35,7 @@ pub enum Topic {
     Sum,
     Change,
     Text,
+    Edition,
 }
 
 /// A topic, and the circumstances in which it comes up.

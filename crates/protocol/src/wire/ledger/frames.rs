@@ -17,6 +17,7 @@ const UNASKED: WireError = WireError("a frame answers no request");
 const UPDATE: u8 = 0;
 const REPLY: u8 = 1;
 const ANSWER: u8 = 2;
+const LIMITS: u8 = 3;
 
 type Change = (Bucket, Statement);
 
@@ -31,6 +32,7 @@ pub struct Frames {
     kind: u8,
     tick: u64,
     size: u64,
+    edition: u64,
     keys: u64,
     windows: Windows,
     name: Vec<u8>,
@@ -46,6 +48,7 @@ impl Frames {
             kind: UPDATE,
             tick: 0,
             size: 0,
+            edition: 0,
             keys: 0,
             windows: Windows::default(),
             name: Vec::new(),
@@ -56,7 +59,7 @@ impl Frames {
         match request {
             Request::Direct(direction) => self.directions.push_back(direction.directives.clone()),
             Request::Query { buckets, .. } => self.queries.push_back(buckets.clone()),
-            Request::Reserve(_) => {}
+            Request::Reserve(_) | Request::Limits => {}
         }
     }
 
@@ -66,6 +69,7 @@ impl Frames {
             Frame::Update(update) => (UPDATE, update, &no_reply, &no_answer),
             Frame::Reply(reply) => (REPLY, &reply.update, reply, &no_answer),
             Frame::Answer(answer) => (ANSWER, &no_reply.update, &no_reply, answer),
+            Frame::Limits(_) => (LIMITS, &no_reply.update, &no_reply, &no_answer),
         };
         self.kind = coder.symbol(Topic::Kind.given([self.kind.into()]), 2, kind);
         match self.kind {
@@ -75,7 +79,13 @@ impl Frames {
                 let buckets = self.queries.pop_front().ok_or(UNASKED)?;
                 self.answer(coder, &buckets, answer).map(Frame::Answer)
             }
-            _ => Err(WireError("an unknown kind of frame")),
+            _ => {
+                let edition = if let Frame::Limits(edition) = frame { *edition } else { None };
+                let is_known = coder.flag(Topic::Edition.given([0]), edition.is_some());
+                let edition =
+                    coder.after(Topic::Edition.given([1]), &mut self.edition, edition.unwrap_or(0))?;
+                Ok(Frame::Limits(is_known.then_some(edition)))
+            }
         }
     }
 

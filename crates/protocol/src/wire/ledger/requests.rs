@@ -34,6 +34,7 @@ impl Requests {
             Request::Direct(direction) => (0, direction, direction.tick, &[][..], &[][..]),
             Request::Query { tick, buckets } => (1, &blank, *tick, &buckets[..], &[][..]),
             Request::Reserve(keys) => (2, &blank, Tick(0), &[][..], &keys[..]),
+            Request::Limits => (3, &blank, Tick(0), &[][..], &[][..]),
         };
         match coder.symbol(Topic::Kind.given([]), 2, kind) {
             0 => Ok(Request::Direct(Direction {
@@ -46,7 +47,7 @@ impl Requests {
                 buckets: coder.subset(Topic::Count.given([1]), self.shape.buckets(), buckets)?,
             }),
             2 => names(coder, &mut self.name, keys).map(Request::Reserve),
-            _ => Err(WireError("an unknown kind of request")),
+            _ => Ok(Request::Limits),
         }
     }
 

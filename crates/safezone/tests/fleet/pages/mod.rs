@@ -7,6 +7,7 @@ mod hover;
 mod long_stop;
 mod open_pages;
 mod restarts;
+mod tables;
 mod whole_day;
 
 use std::time::{Duration, Instant};

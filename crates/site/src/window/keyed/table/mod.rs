@@ -306,8 +306,11 @@ impl Table {
         self.queues.iter_mut().for_each(Queue::count_open_pane);
         let totals = self.places.iter().map(|&(queue, place)| self.queues[queue].totals(place).clone());
         let table = GroupSums::new(self.keys.clone(), self.stays.present_at(tick), totals);
-        self.turned_away
-            .mark(table.with_arrivals(self.stays.arrivals()), tick - self.shape.limits.forget_after_ticks)
+        let oldest = tick - self.shape.limits.forget_after_ticks;
+        self.turned_away.mark(
+            table.with_arrivals(self.stays.arrivals()).with_reserve(self.reserve.clone(), oldest),
+            oldest,
+        )
     }
 
     /// Takes over a table of the same shape that began where this one ends, and has come as far as `now`.

@@ -3,7 +3,6 @@
 //! Their traffic may move to this site at any time, and an alert rests on it. So a table takes as many of them again as
 //! its `max_groups`.
 
-use std::collections::HashMap;
 use std::sync::Arc;
 
 use safezone_protocol::Tick;
@@ -12,9 +11,8 @@ use safezone_rules::GroupKey;
 use super::Table;
 use crate::window::keyed::turned_away::TurnedAway;
 
-/// For each key that has lost no record since it was named, the first tick whose window lacks none from before that.
-/// A large flood leaves a table unable to say so of any other key.
-pub(super) type Reserve = Arc<HashMap<GroupKey, Tick>>;
+/// A large flood leaves a table unable to say of any other key that it has lost no record.
+pub(super) type Reserve = Arc<safezone_protocol::Reserve>;
 
 impl Table {
     /// Keeps room for these keys from `tick` on, in place of those that were named before, and lets in those that wait.
