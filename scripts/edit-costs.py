@@ -2,6 +2,8 @@
 """Measures what three small edits cost the sites of a fleet on this machine, while 5,000 keys fire.
 
     scripts/edit-costs.py target/release/safezone
+
+With --table it measures edits of a table of a million rows, of which 100,000 have limits, while nothing fires.
 """
 
 import json
@@ -31,22 +33,25 @@ value = "mean(status >= 500)"
 by = ["customer"]
 above = 0.05
 """
+ROWS = 1_000_000
+RULES_WITH_TABLE = RULES.replace("above = 0.05", 'table = "customers"\nabove = { column = "limit", default = 0.05 }')
 
 
 def call(url: str, body: str | None = None, method: str | None = None, kind: str = "json") -> str:
     data = None if body is None else body.encode()
     request = urllib.request.Request(url, data, {"Content-Type": f"application/{kind}"}, method=method)
-    with urllib.request.urlopen(request, timeout=10) as answer:
+    with urllib.request.urlopen(request, timeout=120) as answer:
         return answer.read().decode()
 
 
 class Fleet:
-    def __init__(self, binary: str, stack: ExitStack) -> None:
+    def __init__(self, binary: str, stack: ExitStack, source: str, coordinators: int) -> None:
         self.stack = stack
         self.folder = Path(stack.enter_context(tempfile.TemporaryDirectory()))
         rules, manifest = self.folder / "rules.toml", self.folder / "run/cluster.json"
-        rules.write_text(RULES)
-        local = self.spawn([binary, "local", f"--config={rules}", f"--dir={manifest.parent}", f"--sites={SITES}"])
+        rules.write_text(source)
+        sizes = [f"--sites={SITES}", f"--coordinators={coordinators}"]
+        local = self.spawn([binary, "local", f"--config={rules}", f"--dir={manifest.parent}", *sizes])
         while not manifest.exists():
             if local.poll() is not None:
                 sys.exit("the fleet did not start")
@@ -81,19 +86,41 @@ class Fleet:
 
     def measure(self, name: str, edit: Callable[[], object]) -> None:
         bytes_before, epochs = self.link_bytes(), self.firing()
+        started = time.monotonic()
         edit()
-        time.sleep(MEASURED_S)
+        took_s = time.monotonic() - started
+        time.sleep(max(0, MEASURED_S - took_s))
         cost = max(after - before for after, before in zip(self.link_bytes(), bytes_before, strict=True))
         firing = self.firing()
         restated = sum(epoch != epochs.get(key) for key, epoch in firing.items())
-        print(f"{name:<28} {cost:>8.0f} bytes at the busiest site; {len(firing)} keys fire, {restated} restated")
+        outcome = f"{len(firing)} keys fire, {restated} restated"
+        print(f"{name:<28} {took_s:6.3f} s {cost:>8.0f} bytes at the busiest site; {outcome}", flush=True)
+
+
+def measure_table(fleet: Fleet) -> None:
+    names = [random.randbytes(6).hex() for _ in range(ROWS)]
+    limits = [f"{random.randint(10, 200) / 10}%" if nth % 10 == 0 else "" for nth in range(ROWS)]
+    rows = (f"{name},{limit},team-{nth % 50}\n" for nth, (name, limit) in enumerate(zip(names, limits, strict=True)))
+    table, url = "customer,limit,owner\n" + "".join(rows), f"{fleet.api}/tables/customers"
+    records = "".join(f'{{"customer":"{name}","status":200}}\n' for name in names[:KEYS])
+    for site in fleet.sites:
+        call(site["url"] + "/v1/records", records, kind="x-ndjson")
+    time.sleep(MEASURED_S)
+    fleet.measure("a million rows", lambda: call(url, table, "PUT", "csv"))
+    fleet.measure("no edit", lambda: None)
+    fleet.measure("one row's limit", lambda: call(f"{url}/rows/{names[1]}", '{"limit": "0.5%"}', "PUT"))
+    fleet.measure("one row's owner", lambda: call(f"{url}/rows/{names[2]}", '{"owner": "ana"}', "PUT"))
+    fleet.measure("all owners", lambda: call(url, table.replace("team-", "desk-"), "PUT", "csv"))
 
 
 def main() -> None:
-    if len(sys.argv) != 2:
+    if len(sys.argv) < 2 or sys.argv[2:] not in ([], ["--table"]):
         sys.exit(__doc__)
     with ExitStack() as stack:
-        fleet = Fleet(sys.argv[1], stack)
+        if sys.argv[2:]:
+            measure_table(Fleet(sys.argv[1], stack, RULES_WITH_TABLE, coordinators=3))
+            return
+        fleet = Fleet(sys.argv[1], stack, RULES, coordinators=1)
         records = "".join(f'{{"customer":"{random.randbytes(10).hex()}","status":502}}\n' for _ in range(KEYS))
         for site in fleet.sites:
             call(site["url"] + "/v1/records", records, kind="x-ndjson")

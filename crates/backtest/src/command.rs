@@ -15,6 +15,7 @@ use safezone_rules::{Rule, RuleSet};
 use safezone_simnet::Loss;
 use safezone_zones::Limit;
 
+use crate::table_files::TableFiles;
 use crate::trace::{ArrayRule, Cells, Layout, Logs, Npy, Statistic, Step, Trace};
 use crate::{Options, Protocol, RoundTrips, RuleSettings, Work, plot, replay, text};
 
@@ -55,6 +56,10 @@ pub struct Replay {
     /// The fields and rules to try on the records
     #[arg(long, value_name = "FILE", conflicts_with_all = ["panes", "cells"])]
     pub config: Option<PathBuf>,
+
+    /// The tables that the rules read.
+    #[command(flatten)]
+    tables: TableFiles,
 
     /// What to change in every rule.
     #[command(flatten)]
@@ -119,6 +124,7 @@ impl Replay {
             protocols: if self.compare { Protocol::ALL.into() } else { vec![self.protocol] },
             round_trips: RoundTrips::Between(self.rtt.clone()),
             seed: self.seed,
+            tables: self.tables.read_all(trace.rules(), Path::new(""), "give --table NAME=FILE.csv")?,
             coordinators: self.coordinators.unwrap_or(if self.coordinators_apart.is_some() { 3 } else { 1 }),
             coordinators_apart_ms: self.coordinators_apart.unwrap_or(0),
             threads: self.threads.map_or(threads, usize::from),
@@ -164,7 +170,14 @@ impl Replay {
                 Box::new(File::open(path).with_context(|| cannot_read(path))?)
             };
             let (lease, step) = (self.lease.unwrap_or(DEFAULT_LEASE), self.step.unwrap_or(Step::TICK));
-            let rule = ArrayRule { statistic, limit, settings: self.settings, lease, step };
+            let rule = ArrayRule {
+                statistic,
+                limit,
+                settings: self.settings,
+                lease,
+                step,
+                has_table: !self.tables.tables.is_empty(),
+            };
             Ok(match self.sites {
                 Some(sites) => Box::new(Cells::open(input, sites, &rule)?),
                 None => Box::new(Npy::open(input, &rule)?),

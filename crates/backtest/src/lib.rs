@@ -31,7 +31,7 @@ use anyhow::{Result, ensure};
 use rayon::prelude::*;
 use safezone_protocol::timing::BEAT_STEP_TICKS;
 use safezone_protocol::{SiteId, TICK_MS, Tick};
-use safezone_rules::RuleSet;
+use safezone_rules::{Rule, RuleSet};
 pub use safezone_simnet::{PACKET_OVERHEAD_BYTES, PACKET_PAYLOAD_BYTES};
 use serde::{Deserialize, Serialize};
 
@@ -112,11 +112,16 @@ fn replay_in_pool(trace: &mut dyn Trace, ways: &[Options], progress: impl Fn(u64
     let mut fleet = Fleet::new(&rules, shape.sites);
     let down: Vec<_> = (0..shape.ticks).map(|tick| trace.down(tick)).collect();
     let mut truth = Truth::new(trace, &down, ways.iter().any(|options| options.paths().has_random_loss()))?;
+    ways.first().into_iter().for_each(|options| truth.go_by(&options.tables));
     let protocols: Vec<_> = ways.iter().flat_map(|options| options.protocols.clone()).collect();
     let keyed: Vec<_> = (0..rules.rules().len()).filter(|&rule| rules.rules()[rule].is_keyed()).collect();
     ensure!(
         protocols.iter().all(|it| *it == Protocol::Floors) || !rules.rules().iter().any(truth::has_own_sites),
         "only the protocol that ships can replay a rule that selects or groups sites by their labels"
+    );
+    ensure!(
+        protocols.iter().all(|it| *it == Protocol::Floors) || !rules.rules().iter().any(Rule::has_own_limits),
+        "only the protocol that ships can replay a rule that takes its limits from a table"
     );
     let mut worlds: Vec<_> = ways.iter().flat_map(|options| worlds(&rules, shape, &fleet, options)).collect();
     let tick_sums = shape.sites * rules.pane_keys().len();

@@ -4,6 +4,7 @@ use std::ops::RangeInclusive;
 
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
+use safezone_rules::table::Tables;
 use safezone_simnet::{Links, Loss, Paths};
 
 use super::Protocol;
@@ -27,6 +28,8 @@ pub struct Options {
     pub links: Links,
     /// When the product loses its leader, in order. One must be over before the next.
     pub failovers: Vec<Failover>,
+    /// The tables that the rules read. Replays of one trace in several ways all go by those of the first.
+    pub tables: Tables,
     /// How many threads to use. The result does not depend on it.
     pub threads: usize,
 }
@@ -43,6 +46,7 @@ impl Default for Options {
             peer_loss: Loss::NONE,
             links: Links::default(),
             failovers: Vec::new(),
+            tables: Tables::default(),
             threads: 2,
         }
     }

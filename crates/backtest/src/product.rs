@@ -172,8 +172,10 @@ impl ProductHub {
             apart_ms => Arc::new(rules.placed_apart(apart_ms)),
         };
         let fleet = Arc::new(Fleet::of((0..sites).map(|site| format!("site-{site}"))));
-        let (stored, coordinators) =
-            (Stored::new(Rules { version: 1, set: rules }, fleet), options.coordinators);
+        let (stored, coordinators) = (
+            Stored { tables: options.tables.clone(), ..Stored::new(Rules { version: 1, set: rules }, fleet) },
+            options.coordinators,
+        );
         Self {
             replicas: (0..coordinators).map(|id| Replica::new(now, id, coordinators, &stored)).collect(),
             log: MemoryLog::default(),

@@ -10,6 +10,8 @@ use safezone_rules::table::{Table, Tables};
 #[derive(Clone, Debug, Default, clap::Args)]
 pub struct TableFiles {
     /// A table that the rules read, and its CSV file. Give one for each table
+    ///
+    /// With --cells or --panes it is limits=FILE, whose columns are key and limit
     #[arg(long = "table", value_name = "NAME=FILE", value_parser = name_and_file)]
     pub tables: Vec<(String, PathBuf)>,
 }

@@ -30,6 +30,7 @@ fn array(descr: &str, shape: &str, ticks: i64) -> Vec<u8> {
 
 fn rule(statistic: Statistic, limit: Limit) -> ArrayRule {
     ArrayRule {
+        has_table: false,
         statistic,
         limit,
         settings: RuleSettings::default(),

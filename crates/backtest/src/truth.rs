@@ -3,10 +3,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::Result;
-use safezone_checker::oracle::{Ack, Key, Ledger, Oracle, Rows};
+use safezone_checker::oracle::{Ack, Key, Ledger, Oracle, RowEdit, Rows};
 use safezone_checker::promises::{self, Applied, Channel, FaultKind, FaultSpan, Record, Sighting, Verdict};
 use safezone_coordinator::json::{Partial, ReasonCode, RuleStatus};
 use safezone_protocol::{Caveat, Gaps, LogId, SealedTick, TICK_MS, Tick};
+use safezone_rules::table::{Tables, read_number};
 
 use super::report::{Change, State};
 use super::trace::{Shape, Trace};
@@ -118,6 +119,23 @@ impl Truth {
             all.push(Rows { keys, sums: table.sums.clone() });
         }
         all
+    }
+
+    /// The rules read these tables all through.
+    pub fn go_by(&mut self, tables: &Tables) {
+        for (name, table) in tables.by_name.iter() {
+            for row in table.rows() {
+                let numbers = table.columns().iter().zip(row.cells()).skip(1);
+                let cells = numbers
+                    .filter_map(|(column, cell)| Some((column.clone(), read_number(cell).ok()?)))
+                    .collect();
+                let (key_column, key) = (table.columns()[0].clone(), row.key().into());
+                let edit = RowEdit { table: name.clone(), key_column, key, cells, when_ms: 0..0 };
+                if !edit.cells.is_empty() {
+                    self.record.ledger.edit_row(edit);
+                }
+            }
+        }
     }
 
     /// The trace has ended, and had so many ticks.

@@ -30,6 +30,7 @@ fn play(
         bytes.extend(site.flat_map(i32::to_le_bytes).collect::<Vec<_>>().repeat(SITES));
     }
     let rule = ArrayRule {
+        has_table: false,
         statistic: Statistic::Mean,
         limit: Limit::Above(0.05),
         settings: RuleSettings { window: seconds(5), ..settings },

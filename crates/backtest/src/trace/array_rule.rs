@@ -36,6 +36,8 @@ pub struct ArrayRule {
     pub lease: Duration,
     /// The time that one row covers.
     pub step: Step,
+    /// Whether a key may have a limit of its own, in the column `limit` of the table `limits`.
+    pub has_table: bool,
 }
 
 impl ArrayRule {
@@ -68,9 +70,11 @@ fn config(rule: &ArrayRule, dims: u64, keys: Option<u64>) -> Result<String> {
             ("mean", "x", number("x"))
         }
     };
-    let mut options = match rule.limit {
-        Limit::Above(limit) => format!("above = {limit:?}\n"),
-        Limit::Below(limit) => format!("below = {limit:?}\n"),
+    let (side, limit) =
+        (if matches!(rule.limit, Limit::Above(_)) { "above" } else { "below" }, rule.limit.threshold());
+    let mut options = match rule.has_table {
+        true => format!("table = \"limits\"\n{side} = {{ column = \"limit\", default = {limit:?} }}\n"),
+        false => format!("{side} = {limit:?}\n"),
     };
     if let Some(keys) = keys {
         fields += "key = { type = \"string\" }\n";

@@ -208,7 +208,8 @@ mod tests {
     fn replay(rows: &[[i32; 5]], cut_bytes: usize) -> Result<Outcome> {
         let settings = RuleSettings { window: Some(Duration::from_secs(10)), ..RuleSettings::default() };
         let (statistic, limit, lease) = (Statistic::Mean, Limit::Above(0.05), Duration::from_secs(10));
-        let rule = ArrayRule { statistic, limit, settings, lease, step: Step::of_ticks(10) };
+        let rule =
+            ArrayRule { has_table: false, statistic, limit, settings, lease, step: Step::of_ticks(10) };
         let mut bytes = Vec::from_iter(rows.as_flattened().iter().flat_map(|it| it.to_le_bytes()));
         bytes.truncate(bytes.len() - cut_bytes);
         let options = Options { protocols: vec![Protocol::Floors, Protocol::Push], ..Options::default() };

@@ -42,6 +42,9 @@ pub(super) struct Entries {
     /// The same for each keyed rule.
     pub keyed: Vec<Series>,
     pub numbering: Numbering,
+    /// In order.
+    #[serde(default)]
+    pub row_edits: Vec<super::RowEdit>,
     pub sites: BTreeMap<usize, SiteEntries>,
     /// The only sites whose own sums are kept, if not all.
     detailed: Option<Vec<usize>>,
@@ -78,6 +81,11 @@ impl Ledger {
     /// leaves out one of those others cannot be judged, so name every site that is to fail.
     pub fn keep_sums_only_of(&mut self, sites: Vec<usize>) {
         self.entries.detailed = Some(sites);
+    }
+
+    /// Notes an edit of the table. Edits come in order.
+    pub fn edit_row(&mut self, edit: super::RowEdit) {
+        self.entries.row_edits.push(edit);
     }
 
     /// What turns records into the sums for [`Self::add_summary`].

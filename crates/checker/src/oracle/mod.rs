@@ -7,6 +7,7 @@ mod formula;
 mod history;
 mod keys;
 mod ledger;
+mod rows;
 mod statistic;
 mod summarizer;
 mod window;
@@ -16,6 +17,7 @@ use safezone_zones::{Condition, Limit, Statistic};
 pub(crate) use self::history::History;
 pub use self::keys::{Key, Rows};
 pub use self::ledger::{Ack, Ledger};
+pub use self::rows::RowEdit;
 pub use self::summarizer::{Summarizer, Summary, pane_of};
 pub use self::window::{Gap, Oracle, Table};
 

@@ -8,6 +8,7 @@ use safezone_protocol::Tick;
 use safezone_rules::{Rule, Window};
 
 use super::ledger::Row;
+use super::rows::{OwnRules, own_rules};
 use super::{History, Key, Ledger, Truth};
 
 /// Input to leave out: one site's batches of some ticks.
@@ -42,6 +43,7 @@ pub struct Oracle<'a> {
     pub lease_ms: u64,
     ledger: &'a Ledger,
     place: Place,
+    own_rules: OwnRules,
 }
 
 /// Every key's sums over the rule's windows at one tick. A rule that is not keyed has only key 0.
@@ -80,8 +82,31 @@ impl<'a> Oracle<'a> {
                 Some(series) => Place::Keyed(series),
                 None => Place::Pane(rule.pane_indexes.iter().map(|index| start + index).collect()),
             };
-            Self { rule, lease_ms: rules.lease_ms(), ledger, place }
+            let (lease_ms, entries) = (rules.lease_ms(), &ledger.entries);
+            let own_rules = own_rules(rule, lease_ms, &entries.numbering.keys, &entries.row_edits);
+            Self { rule, lease_ms, ledger, place, own_rules }
         })
+    }
+
+    /// The rule with each limit that a cut of this tick may be judged by for a key. There are several only around an edit of its row.
+    pub fn rules_at(&self, key: usize, tick: u64) -> impl Iterator<Item = &Rule> {
+        let own = self.own_rules.get(&key);
+        let held =
+            own.into_iter().flatten().filter(move |(ticks, _)| ticks.contains(&tick)).map(|(_, rule)| rule);
+        held.chain(own.is_none().then_some(self.rule))
+    }
+
+    /// That rule, unless there are several.
+    pub fn rule_at(&self, key: usize, tick: u64) -> Option<&Rule> {
+        let mut rules = self.rules_at(key, tick);
+        rules.next().filter(|_| rules.next().is_none())
+    }
+
+    /// The ticks at which those change, each with its key.
+    pub fn row_turns(&self) -> BTreeSet<(u64, usize)> {
+        let spells =
+            self.own_rules.iter().flat_map(|(key, spells)| spells.iter().map(|(ticks, _)| (*key, ticks)));
+        spells.flat_map(|(key, ticks)| [(ticks.start, key), (ticks.end, key)]).collect()
     }
 
     /// The keys, by number. A rule that is not keyed has one, which is empty.

@@ -10,6 +10,7 @@ use std::ops::Range;
 use std::rc::Rc;
 
 use safezone_protocol::{TICK_MS, Tick};
+use safezone_rules::Rule;
 use safezone_zones::Limit;
 
 use super::absences::{Absences, Lack};
@@ -120,15 +121,20 @@ impl<'a> Guesses<'a> {
             let absent = &self.absences().sites(tick..tick + 1).collect::<BTreeSet<_>>() - &left_out;
             let choices = absent.iter().map(|site| self.choices(alert, *site, tick, recall, lean));
             let rest = self.sums_without(&(&absent | &left_out), alert, tick)?;
-            Some(self.can_lean(rest, &choices.collect::<Option<Vec<_>>>()?, lean))
+            Some(self.can_lean(
+                self.case.oracle.rule_at(alert.key, tick)?,
+                rest,
+                &choices.collect::<Option<Vec<_>>>()?,
+                lean,
+            ))
         };
         ranges::holds(&alert.unwatched, tick) || search().unwrap_or(true)
     }
 
     /// Gives each site in turn the choice that leans furthest, twice over.
-    fn can_lean(&self, rest: Sums, choices: &[Vec<Sums>], lean: Lean) -> bool {
+    fn can_lean(&self, rule: &Rule, rest: Sums, choices: &[Vec<Sums>], lean: Lean) -> bool {
         let sign = if matches!(lean, Lean::Across | Lean::NotBack) { 1.0 } else { -1.0 };
-        let fits = |sums: &Sums| lean.fits(Side::of(self.case.oracle.rule, sums));
+        let fits = |sums: &Sums| lean.fits(Side::of(rule, sums));
         // The search can miss the plainest guesses, in which each site has its true sums or next to none.
         let size = |sums: &&Sums| Truth::size(&self.case.oracle.rule.condition, sums);
         let plain = choices.iter().fold(vec![rest.clone()], |guesses, choices| {
@@ -150,7 +156,7 @@ impl<'a> Guesses<'a> {
                 if fits(&guess) {
                     return true;
                 }
-                if let Some(excess) = self.excess(&guess).map(|it| sign * it).filter(|it| *it > furthest) {
+                if let Some(excess) = excess(rule, &guess).map(|it| sign * it).filter(|it| *it > furthest) {
                     (furthest, chosen[site], sums) = (excess, choice, guess);
                 }
             }
@@ -232,7 +238,8 @@ impl<'a> Guesses<'a> {
             choices.extend(parts.iter().flat_map(|part| pasts.iter().map(|past| added(&kept, past, *part))));
         }
         // A site whose sums were forgotten may have any share of a total, until it counts as dead.
-        let is_across = |sum| Side::of(self.case.oracle.rule, &vec![sum; dims]).across == Some(true);
+        let is_across =
+            |sum| Side::of_key(self.case.oracle, alert.key, tick, &vec![sum; dims]).across == Some(true);
         let is_unseen = absences.at(site, tick).any(|it| !matches!(it.lack, Lack::Refused(_)));
         let may_put_off = lean == Lean::NotAcross && overdue_ticks == 0 && is_unseen;
         if may_put_off && is_across(0) && self.may_have_forgotten(began, tick) {
@@ -332,13 +339,9 @@ impl<'a> Guesses<'a> {
         })
     }
 
-    /// How far a value is beyond the limit, if there is one. That is negative on the safe side.
-    pub fn excess(&self, sums: &[i128]) -> Option<f64> {
-        let condition = &self.case.oracle.rule.condition;
-        Truth::at(condition, sums).value.map(|value| match condition.limit {
-            Limit::Above(limit) => value - limit,
-            Limit::Below(limit) => limit - value,
-        })
+    /// The [`excess`] of an alert's sums at a tick, unless its limit is in doubt.
+    pub fn excess(&self, alert: &Alert, tick: u64, sums: &[i128]) -> Option<f64> {
+        excess(self.case.oracle.rule_at(alert.key, tick)?, sums)
     }
 
     /// The sites that do not count at a tick.
@@ -374,4 +377,12 @@ pub fn added(sums: &[i128], more: &[i128], times: f64) -> Sums {
         if times.abs() == 1.0 { more * times as i128 } else { (more as f64 * times).round() as i128 }
     };
     sums.iter().zip(more).map(|(sum, more)| sum + part(*more)).collect()
+}
+
+/// How far a value is beyond the limit, if there is one. That is negative on the safe side.
+fn excess(rule: &Rule, sums: &[i128]) -> Option<f64> {
+    Truth::at(&rule.condition, sums).value.map(|value| match rule.condition.limit {
+        Limit::Above(limit) => value - limit,
+        Limit::Below(limit) => limit - value,
+    })
 }

@@ -67,6 +67,15 @@ impl Side {
         Self { across, keeps_firing, ..Self::UNSEEN }
     }
 
+    /// That of one key at one tick, under whichever limit it may have had.
+    pub fn of_key(oracle: &Oracle, key: usize, tick: u64, sums: &[i128]) -> Self {
+        oracle
+            .rules_at(key, tick)
+            .map(|rule| Self::of(rule, sums))
+            .reduce(Self::common)
+            .unwrap_or(Self::UNKNOWN)
+    }
+
     /// What two sides agree on.
     fn common(self, other: Self) -> Self {
         let common = |a: Option<bool>, b| a.filter(|_| a == b);
@@ -107,18 +116,29 @@ impl Sides {
             false => (Side::UNSEEN, ticks.start),
         };
         let mut sides = Self { ticks: start..ticks.end, turns: vec![vec![(start, first)]; keys] };
-        let mut had_records = vec![false; keys];
+        let (mut had_records, row_turns) = (vec![false; keys], oracle.row_turns());
+        let mut fades = vec![0; keys];
         oracle.sweep(Tick(start)..=Tick(ticks.end - 1), gaps, |Tick(tick), table| {
+            for &(_, key) in row_turns.range((tick, 0)..(tick + 1, 0)) {
+                let sums = table.sums(key);
+                if sums.iter().any(|sum| *sum != 0) || tick < fades[key] {
+                    sides.turn(key, tick, Side::of_key(oracle, key, tick, sums));
+                }
+                if tick < fades[key] && Side::rests_on_memory(rule, sums) {
+                    sides.turn(key, fades[key], Side::FADED);
+                }
+            }
             for &key in table.changed() {
                 let (sums, had_records) = (table.sums(key), &mut had_records[key]);
                 let is_silent = Side::rests_on_memory(rule, sums);
                 if std::mem::replace(had_records, !is_silent) || !is_silent {
-                    sides.turn(key, tick, Side::of(rule, sums));
+                    sides.turn(key, tick, Side::of_key(oracle, key, tick, sums));
                     let is_unseen = is_silent && unseen.get(&key).is_some_and(|it| ranges::holds(it, tick));
                     let memory_ticks =
                         if tick > remembered && !is_unseen { rule.key_limits.forget_after_ticks } else { 0 };
                     if is_silent {
-                        sides.turn(key, tick + memory_ticks.saturating_sub(grace_ticks), Side::FADED);
+                        fades[key] = tick + memory_ticks.saturating_sub(grace_ticks);
+                        sides.turn(key, fades[key], Side::FADED);
                     }
                 }
             }

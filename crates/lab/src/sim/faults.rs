@@ -223,6 +223,7 @@ impl World<'_> {
                 self.note_fault(when, FaultKind::StoreRolledBack);
             }
             Fault::ApplyRules(_) => self.begin_edit(Edit::ApplyRules),
+            Fault::EditRow(key, cells) => self.begin_edit(Edit::Row(key.clone(), cells.clone())),
             Fault::Relabel(site, labels) => self.begin_edit(Edit::Relabel(*site, labels.clone())),
             Fault::AddSite => {
                 self.begin_edit(Edit::Add(self.outside.plan.members + self.operator.added));

@@ -62,6 +62,15 @@ pub struct Flow {
 }
 
 impl Flow {
+    /// Those of its customers.
+    pub fn names(&self) -> impl Iterator<Item = String> {
+        self.customers.clone().map(|number| {
+            let name =
+                if self.prefix.is_empty() { String::new() } else { format!("{}{number}", self.prefix) };
+            self.padded(&name, number)
+        })
+    }
+
     fn padded(&self, name: &str, number: u32) -> String {
         let letters = if self.has_random_names { self.name_bytes.saturating_sub(name.len() + 1) } else { 0 };
         let random = Alphanumeric.sample_string(&mut SmallRng::seed_from_u64(number.into()), letters);
@@ -84,11 +93,9 @@ impl Requests {
     pub fn of(flows: &[Flow]) -> Self {
         let mut requests = Self::default();
         for flow in flows {
-            for number in flow.customers.clone() {
+            for (number, name) in flow.customers.clone().zip(flow.names()) {
                 let mut rng = SmallRng::seed_from_u64(u64::from(flow.seed) << 32 | u64::from(number));
-                let name =
-                    if flow.prefix.is_empty() { String::new() } else { format!("{}{number}", flow.prefix) };
-                requests.add(flow, &flow.padded(&name, number).into(), &mut rng);
+                requests.add(flow, &name.into(), &mut rng);
             }
         }
         requests

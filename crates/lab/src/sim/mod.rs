@@ -19,6 +19,7 @@ mod plan;
 mod policies;
 mod reach;
 mod replica;
+mod rows;
 mod saved;
 mod shrink;
 mod site;

@@ -1,4 +1,4 @@
-//! Changes of rules and fleet, made one at a time and asked for again until the store holds them.
+//! Changes of rules, rows and fleet, made one at a time and asked for again until the store holds them.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -9,6 +9,7 @@ use safezone_simnet::Node;
 
 use super::agenda::Detail;
 use super::plan::id_of;
+use super::rows::{self, Cells};
 use super::world::{Event, World};
 use crate::promises::{self, Applied, FaultKind};
 
@@ -19,6 +20,7 @@ const FILL_MS: u64 = 1000;
 pub enum Edit {
     /// Applies the first of the run's configurations that is not yet in the record.
     ApplyRules,
+    Row(String, Cells),
     Relabel(usize, BTreeMap<String, String>),
     /// Adds a site that is new, or was retired.
     Add(usize),
@@ -58,6 +60,7 @@ impl World<'_> {
             Edit::ApplyRules => {
                 self.outside.record.configs.last().is_some_and(|last| stored.rules.version > last.version)
             }
+            Edit::Row(ref key, ref cells) => rows::has_row(&stored.tables, key, cells),
             Edit::Relabel(site, ref labels) => member(site).is_some_and(|it| it.labels == *labels),
             Edit::Add(site) => member(site).is_some_and(|it| !it.retired),
             Edit::Retire(site) => member(site).is_some_and(|it| it.retired),
@@ -87,6 +90,9 @@ impl World<'_> {
                 let rules = self.outside.configs.0[self.outside.record.configs.len()].clone();
                 return process.machine.apply_rules(now, rules).ok().map(drop);
             }
+            Edit::Row(key, cells) => {
+                return process.machine.apply_tables(rows::with_rows(&stored.tables, [(&key, &cells)])).ok();
+            }
             Edit::Relabel(site, labels) => fleet.sites[place(site)?].labels = labels,
             Edit::Add(site) => {
                 let mut member = self.outside.plan.member(site);
@@ -115,6 +121,15 @@ impl World<'_> {
                     Applied { version: stored.rules.version, asked_ms, settled_ms: now_ms + FILL_MS };
                 self.outside.record.configs.push(applied);
                 self.healed_ms = self.healed_ms.max(applied.settled_ms);
+            }
+            Edit::Row(key, cells) => {
+                self.outside.agenda.tell(
+                    Detail::Story,
+                    "operator",
+                    format_args!("{key} has the row {cells:?}"),
+                );
+                self.outside.record.ledger.edit_row(rows::for_oracle(&key, &cells, asked_ms..now_ms + 1));
+                self.healed_ms = self.healed_ms.max(now_ms);
             }
             Edit::Relabel(site, labels) => {
                 self.outside.record.relabels.push(promises::Relabel {

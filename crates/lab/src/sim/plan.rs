@@ -12,6 +12,7 @@ use safezone_rules::RuleSet;
 use safezone_simnet::Links;
 use serde::{Deserialize, Serialize};
 
+use super::rows::Cells;
 use super::{Flow, Input, Lie, Policy, Regions, WorkScale, text};
 
 /// One run. Times count from its start.
@@ -28,6 +29,9 @@ pub struct Plan {
     /// The first rules. They have the traffic's fields, and those of requests if there are flows.
     #[serde(with = "text::rules")]
     pub rules: Arc<RuleSet>,
+    /// The first rows of the table, by customer.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub rows: BTreeMap<String, Cells>,
     /// Each site's labels. A site beyond the end has none.
     #[serde(default, skip_serializing_if = "is_default")]
     pub labels: Vec<BTreeMap<String, String>>,
@@ -80,6 +84,7 @@ impl Plan {
             seed,
             members: traffic.sites(),
             rules: traffic.rules().clone(),
+            rows: BTreeMap::new(),
             labels: Vec::new(),
             traffic,
             flows: Vec::new(),
@@ -277,6 +282,8 @@ pub enum Fault {
     StoreRollback(usize),
     /// The operator applies this one of the plan's next configurations.
     ApplyRules(usize),
+    /// The operator gives a customer this row, or with no cells removes it.
+    EditRow(String, Cells),
     /// The operator replaces a site's labels.
     Relabel(usize, BTreeMap<String, String>),
     /// The operator adds the next site to the fleet.

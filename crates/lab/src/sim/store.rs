@@ -66,9 +66,11 @@ impl Store {
         since.any(|(_, writer)| *writer == coordinator)
     }
 
-    /// Forgets some transactions. Changes of rules and fleet stay, as the oracle must know what is in force.
+    /// Forgets some transactions. Changes of rules, rows and fleet stay, as the oracle must know what is in force.
     pub fn roll_back(&mut self, transactions: usize) {
-        let versions = |copy: &LocalCopy| (copy.stored.rules.version, copy.stored.fleet.version);
+        let versions = |copy: &LocalCopy| {
+            (copy.stored.rules.version, copy.stored.fleet.version, copy.stored.tables.version)
+        };
         let oldest = self.chain.partition_point(|(_, copy)| versions(copy) != versions(self.head()));
         self.chain.truncate(self.chain.len().saturating_sub(transactions).max(oldest + 1));
         self.elections += 1;

@@ -17,6 +17,7 @@ use super::plan::{Configs, Plan};
 use super::policies::Policy;
 use super::reach::Deliveries;
 use super::replica::{Replica, ReplicaTimer};
+use super::rows;
 use super::site::{SiteHost, SiteTimer};
 use super::sometimes::Reached;
 use super::store::{Append, Store};
@@ -140,7 +141,7 @@ impl<'a> World<'a> {
         let (agenda, traffic, sites) = (Agenda::new(plan.seed, trace), &plan.traffic, plan.traffic.sites());
         let configs = plan.configs();
         let sources: Vec<&str> = configs.0.iter().map(|rules| rules.source()).collect();
-        let record = Record {
+        let mut record = Record {
             from_ms: agenda.start_ms + plan.boot_ms + BOOT_MS,
             labels: plan.labels.clone(),
             room: configs.room(plan.bounds, sites),
@@ -157,7 +158,12 @@ impl<'a> World<'a> {
             sites: (0..plan.members).map(|site| plan.member(site)).collect(),
             ..Fleet::default()
         };
-        let store = Store::new(Stored::new(Rules { version: 1, set: configs.0[0].clone() }, fleet.into()));
+        let mut seed = Stored::new(Rules { version: 1, set: configs.0[0].clone() }, fleet.into());
+        if !plan.rows.is_empty() {
+            seed.tables = rows::with_rows(&seed.tables, &plan.rows);
+        }
+        plan.rows.iter().for_each(|(key, cells)| record.ledger.edit_row(rows::for_oracle(key, cells, 0..0)));
+        let store = Store::new(seed);
         let (network, site_of_host) = (Network::new(plan.paths()), (0..sites).collect());
         let mut outside = Outside {
             plan,

@@ -15,6 +15,7 @@ pub use safezone_zones::Limit;
 use xxhash_rust::xxh3::xxh3_64;
 
 pub use self::binding::Limits;
+pub use self::number::read as read_number;
 pub use self::shard::{Row, Shard};
 pub use crate::table_use::{Column, OwnLimit, TableUse, column_name};
 

@@ -1,7 +1,7 @@
 //! Numbers as people type them into a spreadsheet.
 
 /// Reads `0.05`, `5%`, `5e-2`, `0,05` and `1,000,000`. The error goes on from the cell, as in "is not a number".
-pub(super) fn read(cell: &str) -> Result<f64, &'static str> {
+pub fn read(cell: &str) -> Result<f64, &'static str> {
     let (number, is_percent) = cell.strip_suffix('%').map_or((cell, false), |rest| (rest.trim_end(), true));
     let plain;
     let number = if number.contains(',') {

@@ -36,6 +36,7 @@ fn the_examples_pass_their_own_cases() {
         "test",
         &format!("{EXAMPLES}/cdn.test.toml"),
         &format!("{EXAMPLES}/kestrel.test.toml"),
+        &format!("{EXAMPLES}/tiers.test.toml"),
         &format!("{EXAMPLES}/traffic.test.toml"),
     ]);
     assert!(passed, "{said}");

@@ -44,7 +44,10 @@ impl Blame {
             for site in (0..case.record.sites).filter(|site| !away.contains(site)) {
                 let own = guesses.history(Some(site), alert)?;
                 let undone = added(&added(&sums, &own.at(now), -1.0), &own.at(before), 1.0);
-                parts.insert(site, (guesses.excess(&sums)? - guesses.excess(&undone)?).max(0.0));
+                parts.insert(
+                    site,
+                    (guesses.excess(alert, now, &sums)? - guesses.excess(alert, now, &undone)?).max(0.0),
+                );
             }
             let whole: f64 = parts.values().sum();
             parts.values_mut().for_each(|part| *part /= whole);
@@ -67,13 +70,14 @@ impl Blame {
             let away =
                 BTreeSet::from_iter((0..case.record.sites).filter(is_gone).chain(guesses.outsiders(now)));
             let sums = guesses.sums_without(&away, alert, now)?;
-            let excess = guesses.excess(&sums).filter(|it| *it > 0.0)?;
+            let excess = guesses.excess(alert, now, &sums).filter(|it| *it > 0.0)?;
             let (mut parts, mut whole) = (BTreeMap::new(), 0.0);
             for site in (0..case.record.sites).filter(|site| !away.contains(site)) {
                 let own = guesses.history(Some(site), alert)?.at(now);
-                let part = (excess - guesses.excess(&added(&sums, &own, -1.0)).unwrap_or(0.0)).max(0.0);
+                let part =
+                    (excess - guesses.excess(alert, now, &added(&sums, &own, -1.0)).unwrap_or(0.0)).max(0.0);
                 whole += part;
-                if now == paged.cut || guesses.excess(&own).is_some_and(|it| it > 0.0) {
+                if now == paged.cut || guesses.excess(alert, now, &own).is_some_and(|it| it > 0.0) {
                     parts.insert(site, part);
                 }
             }

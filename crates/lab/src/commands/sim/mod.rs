@@ -93,6 +93,9 @@ struct Generator {
     /// Give every seed five minutes in which some site is always missing, and one failure follows another
     #[arg(long, conflicts_with_all = ["large", "crowded"])]
     never_whole: bool,
+    /// Give every seed customers with limits of their own, and edits of their rows
+    #[arg(long, conflicts_with = "never_whole")]
+    tables: bool,
     // Off by default; why was not recorded. It brings a site's checkpoints into the simulation. What it finds was not
     // measured. Turn it on after a change to checkpoints, or to how an edit keeps old sums. No journal entry covers
     // it.
@@ -111,6 +114,7 @@ impl Generator {
             is_large: self.large,
             is_crowded: self.crowded,
             is_never_whole: self.never_whole,
+            has_tables: self.tables,
             has_checkpoints: self.checkpoints,
             without: self.without.clone(),
         }
@@ -130,6 +134,8 @@ impl Generator {
             "-large"
         } else if self.crowded {
             "-crowded"
+        } else if self.tables {
+            "-tables"
         } else if self.never_whole {
             "-never-whole"
         } else {

@@ -10,6 +10,7 @@ mod edits;
 mod options;
 mod scout;
 mod stories;
+mod tables;
 mod troubles;
 
 use std::time::Duration;
@@ -59,6 +60,8 @@ pub struct Generator {
     pub is_crowded: bool,
     /// Whether every seed has [`Feature::Churn`].
     pub is_never_whole: bool,
+    /// Whether every seed has customers with limits of their own, and edits of their rows.
+    pub has_tables: bool,
     /// See [`Plan::has_checkpoints`].
     pub has_checkpoints: bool,
     /// What is never drawn.
@@ -89,11 +92,16 @@ impl Generator {
             || Dice::new(!seed).one_in(CROWDS_ONE_IN)
                 && !self.is_large
                 && [Feature::Crowds, Feature::Customers, Feature::Options].into_iter().all(allows);
-        let may_churn = !is_crowded && !self.is_large && allows(Feature::Churn) && allows(Feature::Customers);
+        let may_churn = !self.has_tables
+            && !is_crowded
+            && !self.is_large
+            && allows(Feature::Churn)
+            && allows(Feature::Customers);
         if self.is_never_whole || may_churn && Dice::new(seed.rotate_left(32)).one_in(CHURN_ONE_IN) {
             return self.never_whole(dice, seed, has_options, has_edits);
         }
-        let (has_customers, has_bounds) = (has_customers || is_crowded, has_bounds && !is_crowded);
+        let (has_customers, has_bounds) =
+            (has_customers || is_crowded || self.has_tables, has_bounds && !is_crowded);
         let has_edits = has_edits || is_crowded && allows(Feature::Edits);
         let mut plan = self.fleet(&mut dice.fork(), seed, has_customers, is_crowded);
 
@@ -125,7 +133,7 @@ impl Generator {
         if has_options {
             troubles.add_maintenance();
         }
-        let next_configs =
+        let mut next_configs =
             if has_edits { edits::add(&mut dice.fork(), &plan, &mut troubles) } else { Vec::new() };
         troubles.add_lasting_losses();
         troubles.add_late_input();
@@ -134,12 +142,10 @@ impl Generator {
         if is_crowded {
             troubles.add_restarts();
         }
-        Plan {
-            episodes: troubles.into_episodes(),
-            next_configs,
-            has_checkpoints: self.has_checkpoints,
-            ..plan
-        }
+        let tabled = self.has_tables.then(|| tables::add(&mut dice, &plan, &mut next_configs, &mut troubles));
+        let episodes = troubles.into_episodes();
+        let plan = tabled.unwrap_or(plan);
+        Plan { episodes, next_configs, has_checkpoints: self.has_checkpoints, ..plan }
     }
 
     /// The plan of a seed with [`Feature::Churn`]. Few have other faults, most of which would excuse a late page.

@@ -170,7 +170,7 @@ impl Book {
     pub fn direct(&mut self, directives: &[(Bucket, Mode)], ids: &mut KeyIds, tick: Tick) {
         let table = Arc::clone(&self.table);
         if !self.doubtful.is_empty() {
-            self.check(&table, ids, tick);
+            self.check(&table, ids, tick, false);
         }
         let indexed = ids.index(&table);
         for &(bucket, mode) in directives {
