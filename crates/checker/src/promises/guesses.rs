@@ -242,7 +242,7 @@ impl<'a> Guesses<'a> {
             |sum| Side::of_key(self.case.oracle, alert.key, tick, &vec![sum; dims]).across == Some(true);
         let is_unseen = absences.at(site, tick).any(|it| !matches!(it.lack, Lack::Refused(_)));
         let may_put_off = lean == Lean::NotAcross && overdue_ticks == 0 && is_unseen;
-        if may_put_off && is_across(0) && self.may_have_forgotten(began, tick) {
+        if may_put_off && is_across(0) && (self.may_have_forgotten(began, tick) || had_leave()) {
             choices.push(vec![i64::MAX.into(); dims]);
         }
         choices.dedup();

@@ -290,7 +290,8 @@ pub enum FaultKind {
     /// The second process of a [`Self::Duplicate`] has stopped, and the site can be heard. A leader may not trust that yet,
     /// but its findings rest on the site itself again.
     Suspected(usize),
-    /// This site came back on an empty disk. It lost nothing, but only the old disk could have shown that.
+    /// This site came back on an empty disk, or on one from before its last start. It lost nothing, but only the other disk
+    /// could have shown that.
     NewLog(usize),
     /// This site is filling new rules' windows from its log. That excuses nothing for the other rules.
     Filling(usize),

@@ -262,6 +262,7 @@ impl World<'_> {
 
     fn swap_disk(&mut self, node: Node, disk: Disk, down: Range<u64>) {
         let Node::Site(site) = node else { return };
+        let lacks_a_start = matches!(disk, Disk::Old(age_ms) if self.outside.agenda.now_ms - age_ms < self.sites[site].started_ms);
         if let Some((first, last)) = self.sites[site].swap_disk(&mut self.outside, disk) {
             // Nobody can tell how long the site went on before it stopped, so the doubt runs from its return.
             let until_ms = down.end.max(last.end_ms()) + self.longest_window_ms();
@@ -270,7 +271,7 @@ impl World<'_> {
                 down.start..until_ms,
                 FaultKind::InputLost { site, ticks: first..=last, noticeable: false },
             );
-        } else if disk == Disk::Empty {
+        } else if disk == Disk::Empty || lacks_a_start {
             self.doubts.push((self.outside.record.faults.len(), down.end));
             self.note_fault(down.start..down.end + self.longest_window_ms(), FaultKind::NewLog(site));
         }

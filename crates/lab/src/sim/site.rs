@@ -54,6 +54,8 @@ pub struct SiteHost {
     /// The index among the run's faults of the last fsync, if that hung.
     hang: Option<usize>,
     pub is_disk_full: bool,
+    /// When its last process started.
+    pub started_ms: u64,
     /// How many in a hundred of its batches are too old.
     pub late_percent: u64,
     pub lie: Option<Lie>,
@@ -118,6 +120,7 @@ impl SiteHost {
             disk_busy_until_ms: 0,
             hang: None,
             is_disk_full: false,
+            started_ms: 0,
             late_percent: 0,
             lie: None,
             kept: None,
@@ -159,6 +162,7 @@ impl SiteHost {
     pub fn start(&mut self, outside: &mut Outside) {
         let machine = self.clock.read(&outside.agenda);
         self.incarnation = outside.agenda.rng.random();
+        self.started_ms = outside.agenda.now_ms;
         self.time = SiteClock::guess(self.kept.unwrap_or(clock::Clock::from_wall(machine)));
         // The fleet's first processes have been running since before the story began.
         let is_first = outside.agenda.now_ms == outside.agenda.start_ms;

@@ -10,7 +10,7 @@ use super::evidence::Comparison;
 use super::prover::Parts;
 use super::{Monitor, Prover, Scope, Slot, add_up, stand_ins};
 use crate::store::Blame;
-use crate::{SiteId, TICK_MS, Tick};
+use crate::{Mover, SiteId, TICK_MS, Tick};
 
 /// A round compares about so many sites' sums, if every key has records at every site.
 const COMPARED_SITES: usize = 100_000;
@@ -82,7 +82,15 @@ fn compare(rule: &Rule, parts: &Parts, scope: &Scope) -> Option<(f64, Option<Vec
     let by_site = parts.iter().map(|(site, sums)| (*site, &sums[..])).collect();
     let comparison = Comparison { condition, total: &total, value, rose: limit.is_across(f64::INFINITY) };
     let found = comparison.movers(&by_site, &BTreeMap::new(), scope);
-    let both = found.movers.iter().zip(found.blames);
-    let failing = both.filter(|(mover, _)| mover.own_value.is_some_and(|own| limit.is_across(own)));
-    Some((value, Some(failing.map(|(_, blame)| blame).collect())))
+    Some((value, Some(failing(rule, &found.movers, &found.blames))))
+}
+
+/// The blames of those movers that are across by themselves.
+pub(super) fn failing(rule: &Rule, movers: &[Mover], blames: &[Blame]) -> Vec<Blame> {
+    let fails = |site| {
+        movers
+            .iter()
+            .any(|it| it.site == site && it.own_value.is_some_and(|own| rule.condition.limit.is_across(own)))
+    };
+    blames.iter().filter(|blame| fails(blame.site)).copied().collect()
 }

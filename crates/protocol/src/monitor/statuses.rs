@@ -4,7 +4,7 @@ use super::Validity;
 use super::slices::KEY_COST;
 use super::watch::Watch;
 use super::watches::Mark;
-use super::{Changes, Monitor, Prover, Scope, Slot, lacks_sums, stand_ins};
+use super::{Changes, Monitor, Prover, Scope, Slot, lacks_sums, review, stand_ins};
 use crate::timing::{BEAT_TICKS, PATIENCE_MS};
 use crate::{Now, Reason, Status, TICK_MS};
 
@@ -117,11 +117,21 @@ impl<P: Prover + ?Sized> Monitor<P> {
         let decisions = statuses.iter_mut().filter_map(|(slot, it)| Some((*slot, it.status.decision_mut()?)));
         let blames = self.prover.explain(decisions.filter(|_| !progress.has_explained).collect(), scope);
         progress.has_explained |= !blames.is_empty() && self.prover.slice() >= EXPLAINED_LATE;
-        for (slot, blames) in blames.into_iter().filter(|(slot, _)| opened.binary_search(slot).is_ok()) {
-            watches
-                .publishing(slot)
-                .into_iter()
-                .for_each(|mut watch| watch.alert.blame(blames.iter().copied()));
+        for (slot, blames) in blames {
+            let Some(mut watch) = watches.publishing(slot) else { continue };
+            if opened.binary_search(&slot).is_ok() {
+                watch.alert.blame(blames);
+            } else if watch.alert.is_open()
+                && names.rule().is_keyed()
+                && !stand_ins::fires_on_silence(names.rule())
+            {
+                // Floors may prove such a key, and then no review has its sums.
+                let status = statuses
+                    .binary_search_by_key(&slot, |(slot, _)| *slot)
+                    .map(|nth| &statuses[nth].1.status);
+                let movers = status.ok().and_then(Status::decision).map_or(&[][..], |it| &it.movers);
+                watch.alert.note_failing(&review::failing(names.rule(), movers, &blames), |_| false);
+            }
         }
         for slot in touched {
             let Some(mut watch) = watches.publishing(slot) else { continue };
