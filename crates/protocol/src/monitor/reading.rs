@@ -261,7 +261,10 @@ impl Reading<'_> {
         if self.absences.fires_on_silence {
             // Absence cannot bring such a value back, but it can take away all the sites that know of a key.
             let may_know = |it: &&Absent<'_>| {
-                it.stand_in.map_or(was_in_it(it), |it| it.word.sums.get(self.key).is_some())
+                let word = it.stand_in.map(|stand_in| &stand_in.word);
+                word.is_some_and(|word| word.sums.get(self.key).is_some())
+                    || self.blame_of(it.site) > 0
+                    || (word.is_none_or(|word| word.may_lack_keys) && was_in_it(it))
             };
             return hiding.filter(|_| !self.is_known).filter(may_know).map(|it| it.site).collect();
         }
