@@ -8,6 +8,7 @@ use super::watch::Watch;
 use super::watches::Mark;
 use super::{Cover, Monitor, Prover, Scope};
 use crate::cadence::Cadence;
+use crate::timing::PATIENCE_MS;
 use crate::{Cut, Now, Tick};
 
 impl<P: Prover + ?Sized> Monitor<P> {
@@ -55,7 +56,7 @@ impl<P: Prover + ?Sized> Monitor<P> {
             self.cover.as_ref().map(|cover| (cover.tick, cover.came_ms)).unwrap_or_default();
         // The policy has a moment to settle a plain rule more cheaply. Of a keyed one, it has had its turn within the round.
         let is_due = |need: &&Need| match need {
-            Need::Open(_) => self.rule().is_keyed() || now.steady_ms > came_ms + self.patience_ms(),
+            Need::Open(_) => self.rule().is_keyed() || now.steady_ms > came_ms + PATIENCE_MS,
             Need::WaitEnds(tick) => *tick <= Cadence::horizon(now),
             Need::Whole(_) => true,
         };
@@ -85,7 +86,6 @@ impl<P: Prover + ?Sized> Monitor<P> {
                 BTreeMap::from_iter(alerts.chain(open)).into_iter().collect()
             }
         };
-        let left_out = self.prover.ask(now, tick, wanted, scope, &self.keys);
-        self.keys.pass_over(&left_out);
+        self.prover.ask(now, tick, wanted, scope);
     }
 }

@@ -86,7 +86,7 @@ impl<P: Prover + ?Sized> Monitor<P> {
             (false, true) => false,
             // The end of its firing waits for the open keys' query, in a flood as at any other time. Calm keys would have no
             // cut to be SAFE on meanwhile. See the plan `calm-key-is-doubted-as-its-rule-stops-firing`.
-            (true, true) if old.firing && !firing && self.blindness.is_none() && self.keys.all_fit() => false,
+            (true, true) if old.firing && !firing && self.blindness.is_none() => false,
             _ if reason.is_some() => firing || old.reason.is_none(),
             _ => fires || (lacks_a_value && old.reason.is_none() && !old.firing),
         };

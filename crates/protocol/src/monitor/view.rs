@@ -5,11 +5,11 @@ use std::sync::Arc;
 use safezone_rules::Rule;
 
 use super::past::Unjudged;
-use super::{Keys, Monitor, Names, Prover, Scope, Subject, Summary, Validity};
+use super::{Keys, Monitor, Names, Prover, Scope, Summary, Validity};
 use crate::cadence::Cadence;
 use crate::message::RuleIndex;
 use crate::status::Gist;
-use crate::timing::{CUT_DEADLINE_MS, PATIENCE_MS};
+use crate::timing::CUT_DEADLINE_MS;
 use crate::{AlertId, Caveat, Cut, Reason, SiteId, TICK_MS, Tick};
 
 impl<P: Prover + ?Sized> Monitor<P> {
@@ -62,15 +62,6 @@ impl<P: Prover + ?Sized> Monitor<P> {
     /// When it started, on the steady clock, if it has yet to settle every key once.
     pub fn starting_since_ms(&self) -> Option<u64> {
         self.cover.as_ref().is_none_or(|cover| cover.first.is_some()).then_some(self.started_ms)
-    }
-
-    /// For how long open keys may wait for new lenders. A site that restarts meanwhile loses the tick at which a wait may
-    /// have begun, so only the first round of a new rule, in which nobody lends yet, waits for long.
-    /// See `a_storm_keeps_its_first_tick_although_a_new_lender_is_slow_and_another_site_restarts`.
-    pub fn patience_ms(&self) -> u64 {
-        let Subject { cadence, watched_since, .. } = self.subject;
-        let is_new = self.cover.as_ref().is_some_and(|cover| cover.tick <= cadence.next(watched_since));
-        if is_new { cadence.first_patience_ms() } else { PATIENCE_MS }
     }
 
     /// Why a key that has no status of its own is not SAFE, if the findings are whole.

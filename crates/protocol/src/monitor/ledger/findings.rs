@@ -150,7 +150,6 @@ impl LedgerProver {
         findings: &[(Slot, Finding)],
         keys: &Keys,
     ) -> Vec<(Slot, SiteId)> {
-        use crate::monitor::Prover;
         let before = self.left_out.keys.take().unwrap_or_else(KeySet::empty);
         // A site that is missing says nothing of the keys that it had no room for.
         self.left_out.keys =

@@ -179,6 +179,13 @@ impl LedgerProver {
         }
     }
 
+    /// The site to name when there is no room for a key.
+    fn origin(&self, slot: Slot) -> SiteId {
+        let entry = self.book.get(self.hashing.bucket(self.named.id(slot)));
+        let holder = entry.and_then(|entry| Some(entry.cells().first()?.0));
+        self.left_out.site.or(holder).or(self.feeds.keys().next().copied()).unwrap_or_default()
+    }
+
     fn dims(&self) -> usize {
         self.rule.condition.dims()
     }
@@ -312,7 +319,7 @@ impl Prover for LedgerProver {
         }
     }
 
-    fn ask(&mut self, now: Now, tick: Tick, wanted: Vec<Wanted>, scope: &Scope, _: &Keys) -> Vec<Slot> {
+    fn ask(&mut self, now: Now, tick: Tick, wanted: Vec<Wanted>, scope: &Scope) {
         let Cadence { interval, past, .. } = self.cadence;
         let with_past = |(slot, first): Wanted| {
             (slot, self.hashing.bucket(self.named.id(slot)), (tick.since(first) / interval).min(past))
@@ -321,7 +328,6 @@ impl Prover for LedgerProver {
         let wanted = Vec::from_iter(wanted.into_iter().map(with_past));
         self.query = Some(Query::new(self.queries.0, (tick, interval), &wanted));
         scope.present.iter().for_each(|site| self.put_query_to(now, *site));
-        Vec::new()
     }
 
     fn awaited(&self) -> Box<dyn Iterator<Item = (SiteId, u64)> + '_> {
@@ -358,12 +364,6 @@ impl Prover for LedgerProver {
 
     fn key(&self, slot: Slot) -> Option<&GroupKey> {
         Some(self.named.key(slot))
-    }
-
-    fn origin(&self, slot: Slot) -> SiteId {
-        let entry = self.book.get(self.hashing.bucket(self.named.id(slot)));
-        let holder = entry.and_then(|entry| Some(entry.cells().first()?.0));
-        self.left_out.site.or(holder).or(self.feeds.keys().next().copied()).unwrap_or_default()
     }
 }
 
