@@ -67,6 +67,9 @@ impl Leader {
 
     /// The store holds these tables.
     pub(super) fn follow_tables(&mut self, now: Now, tables: Tables) {
+        if self.running.iter().any(|running| running.rule.table.is_some() && running.is_interrupted()) {
+            self.finish_steps(now);
+        }
         for running in self.running.iter_mut().filter(|running| running.rule.table.is_some()) {
             let limits = Limits::new(running.rule.clone(), &tables);
             for monitored in &mut running.monitored {

@@ -5,7 +5,6 @@ use std::sync::Arc;
 use safezone_rules::{GroupBy, GroupKey, Rule};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::store::{AlertState, States};
 use crate::{AlertId, Group};
 
 /// A rule, and the labels in its `by` that one monitor's sites have in common.
@@ -53,14 +52,5 @@ impl Names {
         };
         let group = self.rule.by.iter().zip(&self.rule.by_names).map(entry).collect::<Option<_>>()?;
         Some(AlertId { rule: self.rule.name.clone(), group: Group(group) })
-    }
-
-    /// The keys that have an alert from the start, with their stored states. A rule with no keys always has its one.
-    pub(super) fn own_states(&self, saved: &States) -> Vec<(Option<GroupKey>, Option<AlertState>)> {
-        if !self.rule.is_keyed() {
-            return vec![(None, self.id_of(None).and_then(|id| saved.get(&id).cloned()))];
-        }
-        let own = saved.of_rule(&self.rule.name).filter(|(id, _)| self.include(id));
-        own.map(|(id, state)| (id.group.split(&self.rule).0, Some(state.clone()))).collect()
     }
 }

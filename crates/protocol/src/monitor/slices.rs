@@ -6,10 +6,12 @@
 use std::vec;
 
 use super::prover::{Finding, Round, Slot};
+use super::seeds::Seeds;
 use super::statuses::Publishing;
 use super::watch::Basis;
 use super::{Changes, Monitor, Prover, Scope};
-use crate::Now;
+use crate::store::States;
+use crate::{AlertId, Now};
 
 /// To judge a key's sums, or to make its change, takes about so many times as long as to look at it.
 pub(super) const KEY_COST: usize = 8;
@@ -22,6 +24,7 @@ type Findings = vec::IntoIter<(Slot, Finding)>;
 /// What is left of a step.
 #[derive(Clone, Debug, Default)]
 pub(super) struct Work {
+    seeds: Option<(States, Seeds)>,
     /// A round without its findings, and those of them that have yet to be judged.
     round: Option<(Round, Basis, Findings)>,
     /// Whether the keys are then published, and how far that has got.
@@ -51,6 +54,30 @@ impl Work {
 }
 
 impl<P: Prover + ?Sized> Monitor<P> {
+    /// Takes over the first of its alerts, and asks the sites. A new leader starts all of its monitors in one step.
+    pub(super) fn start(&mut self, now: Now, saved: &States, scope: &Scope) {
+        let next = AlertId::of_rule(&self.rule().name);
+        let mut seeds = Seeds { next, ended: now.tick() - 1, are_waits_doubted: false };
+        let is_done = self.seed(saved, &mut seeds, &mut 0, self.least_room());
+        self.restart(now, scope);
+        if !is_done {
+            self.interrupt(Work { seeds: Some((saved.clone(), seeds)), ..Work::default() }, scope);
+        }
+    }
+
+    /// The alerts that it has yet to take over.
+    pub(super) fn seeds_mut(&mut self) -> Option<&mut (States, Seeds)> {
+        self.interrupted.as_mut()?.work.seeds.as_mut()
+    }
+
+    /// Takes them all over at once.
+    pub(super) fn finish_seeding(&mut self) {
+        let rest = self.interrupted.take_if(|rest| rest.work.seeds.is_some());
+        if let Some((saved, mut seeds)) = rest.and_then(|rest| rest.work.seeds) {
+            self.seed(&saved, &mut seeds, &mut 0, usize::MAX);
+        }
+    }
+
     /// Whether some of its keys are further than others. Nothing may go by their states meanwhile.
     pub fn is_interrupted(&self) -> bool {
         self.interrupted.is_some()
@@ -65,7 +92,7 @@ impl<P: Prover + ?Sized> Monitor<P> {
 
     /// The prover's next round, unless many rules have a storm at once, and this one must wait its turn.
     pub(super) fn next_round(&mut self, now: Now, scope: &Scope, changes: &mut Changes) -> Option<Round> {
-        let is_full = changes.cost >= self.prover.slice().saturating_mul(KEY_COST);
+        let is_full = changes.cost >= self.room();
         if is_full && changes.is_overdrawn {
             return None;
         }
@@ -76,8 +103,7 @@ impl<P: Prover + ?Sized> Monitor<P> {
     pub(super) fn work(&mut self, now: Now, mut work: Work, scope: &Scope, changes: &mut Changes) -> bool {
         let is_done = self.work_on(now, &mut work, scope, changes);
         if !is_done {
-            self.interrupted =
-                Some(Box::new(Interrupted { work, scope: scope.clone(), must_restart: false }));
+            self.interrupt(work, scope);
         }
         is_done
     }
@@ -100,9 +126,24 @@ impl<P: Prover + ?Sized> Monitor<P> {
         is_done
     }
 
+    fn interrupt(&mut self, work: Work, scope: &Scope) {
+        self.interrupted = Some(Box::new(Interrupted { work, scope: scope.clone(), must_restart: false }));
+    }
+
+    /// What all monitors together may cost in one step.
+    fn room(&self) -> usize {
+        self.prover.slice().saturating_mul(KEY_COST)
+    }
+
+    fn least_room(&self) -> usize {
+        (self.room() / LEAST_PART).max(1)
+    }
+
     fn work_on(&mut self, now: Now, work: &mut Work, scope: &Scope, changes: &mut Changes) -> bool {
-        let slice = self.prover.slice().saturating_mul(KEY_COST);
-        let end = slice.max(changes.cost.saturating_add((slice / LEAST_PART).max(1)));
+        let end = self.room().max(changes.cost.saturating_add(self.least_room()));
+        if let Some((saved, seeds)) = &mut work.seeds {
+            return self.seed(saved, seeds, &mut changes.cost, end);
+        }
         if let Some((round, basis, findings)) = &mut work.round {
             while changes.cost < end
                 && let Some((slot, finding)) = findings.next()

@@ -37,16 +37,12 @@ impl States {
 
     /// In the order of their ids.
     pub fn iter(&self) -> impl Iterator<Item = (&AlertId, &AlertState)> {
-        self.starting_at("")
+        self.from(AlertId::of_rule(""))
     }
 
-    /// Those of a rule and of its groups.
-    pub fn of_rule<'a>(&'a self, rule: &'a str) -> impl Iterator<Item = (&'a AlertId, &'a AlertState)> {
-        self.starting_at(rule).take_while(move |(id, _)| id.rule == rule)
-    }
-
-    fn starting_at(&self, rule: &str) -> impl Iterator<Item = (&AlertId, &AlertState)> + use<'_> {
-        let [stored, changed] = [(); 2].map(|()| AlertId::of_rule(rule)..);
+    /// Those from `first` on.
+    pub fn from(&self, first: AlertId) -> impl Iterator<Item = (&AlertId, &AlertState)> {
+        let (stored, changed) = (first.clone().., first..);
         let both = self.stored.range(stored).merge_join_by(self.changed.range(changed), |a, b| a.0.cmp(b.0));
         both.filter_map(|entry| match entry {
             EitherOrBoth::Left(stored) => Some(stored),
@@ -79,6 +75,6 @@ mod tests {
         assert_eq!(news, [false, true, false, true, true, true, false]);
         let listed = Vec::from_iter(states.iter().map(|(id, state)| (id.rule.as_str(), state.changed.0)));
         assert_eq!(listed, [("a", 1), ("b", 2), ("d", 1)]);
-        assert_eq!((states.get(&id("c")), states.of_rule("b").count()), (None, 1));
+        assert_eq!((states.get(&id("c")), states.from(id("b")).count()), (None, 2));
     }
 }

@@ -146,3 +146,18 @@ fn keys_that_open_together_all_fire_in_time_although_each_step_deals_with_one_si
         assert_eq!(stage.changes.len() - before, changes);
     }
 }
+
+#[test]
+fn another_rule_has_a_status_although_two_commits_of_a_storm_outlast_a_read_lease() {
+    let mut stage = settled(1_000);
+    stage.change_ms = 5;
+    set_errors(&mut stage, 1_000, 100);
+    while stage.stored_alerts() < 300 {
+        stage.run(10);
+    }
+    stage.run(2_000);
+    while stage.stored_alerts() < 800 {
+        stage.run(10);
+        assert!(served_through(&mut stage, "other").is_some());
+    }
+}

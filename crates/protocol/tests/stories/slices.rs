@@ -66,3 +66,18 @@ fn an_edit_in_a_storm_loses_no_change_and_repeats_none() {
     stage.run(10_000);
     assert_eq!((keys_fired(&stage), stage.stored_alerts()), (CUSTOMERS, CUSTOMERS));
 }
+
+#[test]
+fn a_new_leader_serves_another_rule_while_it_takes_over_a_storm_of_which_it_restates_no_key() {
+    let mut stage = Stage::with_config(3, &config_with(&format!("{ERRORS}{OTHER}")));
+    stage.set_bounds(Bounds { slice: 8, ..Bounds::default() });
+    set_errors(&mut stage, CUSTOMERS, 100);
+    stage.run(20_000);
+    stage.copy_store();
+    (stage.dead, stage.changes) = (Some(0), Vec::new());
+    stage.run(1_500);
+    assert_eq!(Vec::from_iter(stage.changes.iter().map(|it| it.rule.as_str())), ["other"]);
+    stage.run(20_000);
+    assert!(matches!(own_status(&stage), Status::Firing(_)));
+    assert_eq!((keys_fired(&stage), stage.stored_alerts()), (0, CUSTOMERS));
+}

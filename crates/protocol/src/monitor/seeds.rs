@@ -1,0 +1,55 @@
+//! Taking over the stored alerts. After a storm they are too many for one step.
+
+use safezone_rules::GroupKey;
+
+use super::slices::KEY_COST;
+use super::{Monitor, Prover};
+use crate::store::{AlertState, States};
+use crate::{AlertId, Tick};
+
+/// The stored states that a monitor goes on from.
+#[derive(Clone, Debug)]
+pub(super) struct Seeds {
+    /// The first that it has yet to look at.
+    pub next: AlertId,
+    /// The last tick that had ended when it started.
+    pub ended: Tick,
+    /// See [`Monitor::doubt_waits`].
+    pub are_waits_doubted: bool,
+}
+
+impl<P: Prover + ?Sized> Monitor<P> {
+    /// Takes over alerts until `cost` comes to `end`. True if none is left.
+    pub(super) fn seed(&mut self, saved: &States, seeds: &mut Seeds, cost: &mut usize, end: usize) -> bool {
+        let rule = self.rule().clone();
+        if !rule.is_keyed() {
+            // It always has its one alert.
+            let state = self.subject.names.id_of(None).and_then(|id| saved.get(&id).cloned());
+            self.take_over(None, state, seeds);
+            return true;
+        }
+        for (id, state) in saved.from(seeds.next.clone()).take_while(|(id, _)| id.rule == rule.name) {
+            if *cost >= end {
+                seeds.next = id.clone();
+                return false;
+            }
+            *cost += 1;
+            if self.subject.names.include(id) {
+                self.take_over(id.group.split(&rule).0, Some(state.clone()), seeds);
+                *cost += KEY_COST;
+            }
+        }
+        true
+    }
+
+    fn take_over(&mut self, key: Option<GroupKey>, state: Option<AlertState>, seeds: &Seeds) {
+        let mut watch = self.keys.watch_key(self.prover.slot_for(key.as_ref()), key.as_ref(), state);
+        if watch.alert.has_new_limits() && key.is_some() {
+            watch.end_nothing_before(seeds.ended);
+        }
+        watch.judged = watch.judged.min(seeds.ended);
+        if seeds.are_waits_doubted {
+            watch.alert.doubt_waits(self.subject.cadence.is_slow);
+        }
+    }
+}
