@@ -1,13 +1,17 @@
-//! Heartbeats for a leader whose driver is too busy to send its own.
+//! Heartbeats and pings for a leader whose driver is too busy to send its own.
 //!
 //! Taking in a storm's sums can occupy the driver for longer than the standbys wait. A successor would have to take them
 //! all in again, and would be replaced in its turn. These heartbeats carry no read lease, so they keep no status on show.
 //! They stop with the process, so a leader that is killed, paused or cut off is replaced as soon as ever.
 
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
-use safezone_protocol::Term;
+use safezone_net::machine_now;
+use safezone_protocol::coordinator::Understudy;
+use safezone_protocol::message::{PeerMessage, Ping};
 use safezone_protocol::timing::LEADER_HEARTBEAT_MS;
+use safezone_protocol::{CoordinatorId, Term};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
@@ -17,7 +21,32 @@ const HEARTBEAT: Duration = Duration::from_millis(LEADER_HEARTBEAT_MS);
 const RECOVERY: Duration = HEARTBEAT.saturating_mul(3);
 
 /// A leader that has sent no heartbeat of its own for this long is left to be replaced.
-const MAX_SILENCE: Duration = Duration::from_secs(2);
+const MAX_SILENCE: Duration = Duration::from_secs(5);
+
+/// A copy of the leader's election, which is given each ping as it comes.
+#[derive(Clone, Default)]
+pub struct SharedUnderstudy(Arc<Mutex<Option<Understudy>>>);
+
+impl SharedUnderstudy {
+    /// Takes the driver's present one, unless its own is as good.
+    pub fn follow(&self, fresh: Option<Understudy>) {
+        let mut own = self.lock();
+        *own = fresh.map(|fresh| own.take().filter(|own| own.can_stand_for(&fresh)).unwrap_or(fresh));
+    }
+
+    pub fn handle_ping(&self, from: CoordinatorId, ping: Ping) {
+        self.lock().iter_mut().for_each(|it| it.handle_ping(machine_now(), from, ping));
+    }
+
+    /// See [`Understudy::step`].
+    pub fn step(&self) -> Option<Vec<(CoordinatorId, PeerMessage)>> {
+        self.lock().as_mut()?.step(machine_now())
+    }
+
+    fn lock(&self) -> MutexGuard<'_, Option<Understudy>> {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
 
 /// The driver's end.
 pub struct StandIn(watch::Sender<Pulse>);
@@ -79,13 +108,13 @@ mod tests {
 
     use super::*;
 
-    /// When heartbeats are sent for a driver that has sent one of its own, and then takes steps of this length for 4 s.
+    /// When heartbeats are sent for a driver that has sent one of its own, and then takes steps of this length for 8 s.
     async fn beats_ms(step_ms: u64, is_leading: bool) -> Vec<u128> {
         let ((sender, beats), start) = (mpsc::channel(), Instant::now());
         let stand_in = StandIn::start(move |_| sender.send(start.elapsed().as_millis()).unwrap());
         stand_in.note_heartbeat(Term(1));
         stand_in.note_step(is_leading);
-        for _ in 0..4_000 / step_ms {
+        for _ in 0..8_000 / step_ms {
             sleep(Duration::from_millis(step_ms)).await;
             stand_in.note_step(is_leading);
         }
@@ -94,13 +123,13 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn a_busy_leader_is_heard_without_a_gap_and_a_stuck_one_is_given_up() {
-        for step_ms in [200, 800, 4_000] {
+        for step_ms in [200, 800, 8_000] {
             let beats = [vec![0], beats_ms(step_ms, true).await].concat();
             assert!(
                 beats.windows(2).all(|pair| pair[1] - pair[0] < u128::from(TAKEOVER_MS) / 2),
                 "{beats:?}"
             );
-            assert!((1_900..2_000).contains(&beats[beats.len() - 1]), "{beats:?}");
+            assert!((4_900..5_000).contains(&beats[beats.len() - 1]), "{beats:?}");
         }
     }
 

@@ -7,12 +7,12 @@ use safezone_net::link::{Hello, Incoming, Listener, Role};
 use safezone_protocol::store::Fleet;
 use safezone_protocol::{CoordinatorId, SiteId};
 use tokio::runtime::Handle;
-use tokio::sync::{mpsc, watch};
+use tokio::sync::watch;
 use tokio::task::AbortHandle;
 
 use super::allowance::{Allowance, SizeLimit};
 use super::{LinkId, peers, site};
-use crate::driver::Input;
+use crate::driver;
 use crate::membership;
 use crate::refused_sites::RefusedSites;
 use crate::replica::Replica;
@@ -22,7 +22,7 @@ pub struct Acceptor {
     store: Store,
     /// Until it has, the fleet is only the flags', in which a site may have another id.
     has_read_store: watch::Receiver<bool>,
-    inputs: mpsc::Sender<Input>,
+    driver: driver::Handle,
     refused: RefusedSites,
     admits_sites: bool,
     peers_runtime: Handle,
@@ -43,13 +43,13 @@ impl Acceptor {
         has_read_store: watch::Receiver<bool>,
         admits_sites: bool,
     ) -> Self {
-        let (store, inputs) = (replica.store.clone(), replica.driver.inputs.clone());
+        let (store, driver) = (replica.store.clone(), replica.driver.clone());
         let peer_ids = replica.others().map(|(id, peer)| (peer.name.clone(), id)).collect();
         let (peer_links, fleet, site_ids) = Default::default();
         Self {
             store,
             has_read_store,
-            inputs,
+            driver,
             refused: replica.refused_sites.clone(),
             admits_sites,
             peers_runtime,
@@ -98,7 +98,7 @@ impl Acceptor {
             site,
             LinkId(self.links_made),
             allowance.clone(),
-            self.inputs.clone(),
+            self.driver.inputs.clone(),
         ));
     }
 
@@ -122,7 +122,7 @@ impl Acceptor {
             tokio::spawn(incoming.refuse(why));
             return;
         };
-        let link = self.peers_runtime.spawn(peers::receive_from(incoming, peer, self.inputs.clone()));
+        let link = self.peers_runtime.spawn(peers::receive_from(incoming, peer, self.driver.clone()));
         if let Some(replaced) = self.peer_links.insert(peer, link.abort_handle()) {
             replaced.abort();
         }

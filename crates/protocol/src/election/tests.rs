@@ -64,3 +64,35 @@ fn a_term_begins_above_the_epochs_that_the_last_one_ran_on_into() {
         assert!(survivors.first_claim() > Term(9));
     }
 }
+
+#[test]
+fn a_busy_leader_keeps_its_term_only_if_its_understudy_has_kept_in_touch() {
+    let still_leads = |cut_ms: std::ops::Range<u64>| {
+        let mut survivors = Survivors::new();
+        survivors.first_claim();
+        survivors.elections[0].handle(at(survivors.now_ms), Input::Claimed);
+        survivors.elections[0].knows_time = true;
+        survivors.run(500, |_| false);
+        let (start_ms, [leader, standby]) = (survivors.now_ms, &mut survivors.elections);
+        let (mut understudy, mut unread) = (Understudy::of(leader).unwrap(), Vec::new());
+        for ms in (0..4_000).step_by(50) {
+            let (now, is_cut) = (at(start_ms + ms), cut_ms.contains(&ms));
+            for (peer, message) in understudy.step(now).into_iter().flatten().filter(|_| !is_cut) {
+                if let (CoordinatorId(1), crate::message::PeerMessage::Ping(ping)) = (peer, message) {
+                    standby.handle(now, Input::Ping(CoordinatorId(0), ping));
+                }
+            }
+            standby.handle(now, Input::Step { is_ready: false });
+            while let Some(action) = standby.poll_action() {
+                if let (Action::Ping(CoordinatorId(0), ping), false) = (action, is_cut) {
+                    understudy.handle_ping(now, CoordinatorId(1), ping);
+                    unread.push(Input::Ping(CoordinatorId(1), ping));
+                }
+            }
+        }
+        unread.push(Input::Step { is_ready: true });
+        unread.into_iter().for_each(|input| leader.handle(at(start_ms + 4_000), input));
+        leader.is_confirmed(at(start_ms + 4_000))
+    };
+    assert_eq!([0..0, 500..1_000, 500..2_500].map(still_leads), [true, true, false]);
+}

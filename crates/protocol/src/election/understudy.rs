@@ -1,0 +1,45 @@
+//! The election of a leader whose own thread is busy, to be run on another.
+
+use super::{Action, Election, Input, Role};
+use crate::message::{PeerMessage, Ping};
+use crate::{CoordinatorId, Now};
+
+/// A copy of a leader's election. It keeps in touch by the same rules, and where the leader would step down it falls silent
+/// for good. So a leader that finds its pings echoed afterward has had its majority all along.
+#[derive(Clone, Debug)]
+pub struct Understudy(Election);
+
+impl Understudy {
+    pub(crate) fn of(election: &Election) -> Option<Self> {
+        (election.role == Role::Leader).then(|| Self(election.clone()))
+    }
+
+    /// Whether it still leads in the term of a fresh one. It may then know of pings that the leader has yet to read.
+    pub fn can_stand_for(&self, fresh: &Self) -> bool {
+        (self.0.role, self.0.term) == (Role::Leader, fresh.0.term)
+    }
+
+    /// A ping has come. The leader must be given it too.
+    pub fn handle_ping(&mut self, machine: Now, from: CoordinatorId, ping: Ping) {
+        // After a pause of the whole process, it must miss its majority before any ping can hide that.
+        self.0.handle(machine, Input::Step { is_ready: false });
+        self.0.handle(machine, Input::Ping(from, ping));
+        self.0.actions.clear();
+    }
+
+    /// A ping for each peer. `None` once it no longer leads.
+    pub fn step(&mut self, machine: Now) -> Option<Vec<(CoordinatorId, PeerMessage)>> {
+        let election = &mut self.0;
+        election.ping_due_ms = 0;
+        election.handle(machine, Input::Step { is_ready: false });
+        if election.role != Role::Leader {
+            return None;
+        }
+        election.handle(machine, Input::Heartbeat(election.term, election.me));
+        let ping = |action| match action {
+            Action::Ping(peer, ping) => Some((peer, PeerMessage::Ping(ping))),
+            _ => None,
+        };
+        Some(election.actions.drain(..).filter_map(ping).collect())
+    }
+}
