@@ -48,6 +48,7 @@ MEMORY_CASES = [
     (["spread"], 3_000, 20_000, False),
     (["errors", "latency", "bandwidth"], 20_000, 50_000, False),
     (["errors", "latency", "bandwidth"], 20_000, 50_000, True),
+    (["errors", "latency", "bandwidth"], 300_000, 100_000, True),
 ]
 # The scenario, its rules, its keys, and whether it is calm. A keyed rule is at its busiest when it is pushed.
 TRAFFIC_CASES = [

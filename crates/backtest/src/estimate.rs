@@ -2,7 +2,7 @@
 //!
 //! The constants were fitted to measurements, which journal/estimates.md has. `scripts/check-estimates.py` repeats them.
 
-use std::collections::HashSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use safezone_protocol::TICK_MS;
 use safezone_protocol::timing::Schedule;
@@ -11,13 +11,21 @@ use safezone_rules::{FieldKind, GroupBy, Rule, RuleSet, Window};
 use serde::Serialize;
 
 /// The program itself, and its buffers for requests.
-const PROGRAM_BYTES: f64 = 20e6;
-/// A key's name, of about 20 bytes, and its places in the site's tables.
-const KEY_BYTES: f64 = 540.0;
-/// A site keeps copies of each key's 16-byte sums for the ticks that the leader may still ask about. A slow rule is
-/// asked about more of them.
-const KEY_SUM_BYTES: f64 = 165.0;
-const SLOW_KEY_SUM_BYTES: f64 = 235.0;
+const PROGRAM_BYTES: f64 = 25e6;
+/// The buffers in which the rules with one `by` add up their batches.
+const GROUPING_BYTES: f64 = 3e6;
+/// A key's name, of about 20 bytes, with its ids and their indexes.
+const NAME_BYTES: f64 = 70.0;
+/// Its place in one table.
+const SLOT_BYTES: f64 = 50.0;
+/// What a site last said of it, for a rule that has no zones for its keys and so speaks of every key.
+const STATEMENT_BYTES: f64 = 400.0;
+/// A site keeps copies of each key's sums for the ticks that the leader may still ask about. A slow rule is asked about
+/// more of them.
+const SUM_COPIES: f64 = 8.0;
+const SLOW_SUM_COPIES: f64 = 12.0;
+/// A count of the records that pass a test, such as errors, is taken to have this part of them.
+const PASSING_PART: f64 = 0.1;
 /// A keyed rule's window moves in steps of at least this many ticks.
 const KEYED_STEP_TICKS: u64 = 5;
 
@@ -61,6 +69,21 @@ pub struct Estimate {
     pub busy_bytes_per_s: f64,
 }
 
+/// Some of a site's memory, which rules may share.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+enum Part {
+    /// The keys of a grouping.
+    Names(usize),
+    Slots(Table),
+    /// Those of the rule with this fingerprint.
+    Statements(u64),
+    /// A tally over a window, by the key of its first sum.
+    Sums(Option<Table>, u64, Window),
+}
+
+/// What the keyed rules that share a table have in common: their grouping, records, `max_groups` and windows.
+type Table = (usize, usize, usize, BTreeSet<Window>);
+
 /// A stream of messages. Rules share messages, so their rates do not add up, and their contents do.
 #[derive(Clone, Copy, Default)]
 struct Flow {
@@ -85,38 +108,60 @@ impl Load {
     /// The memory that a rule adds, and the traffic of a site that has no other rule.
     pub fn of_rule(self, rules: &RuleSet, rule: &Rule) -> Estimate {
         let [calm, busy] = self.flows(rules, rule).map(Flow::bytes_per_s);
-        Estimate { memory_bytes: self.memory(rules, rule), calm_bytes_per_s: calm, busy_bytes_per_s: busy }
+        let memory_bytes = self.memory(rules, rule).iter().map(|(_, bytes)| bytes).sum();
+        Estimate { memory_bytes, calm_bytes_per_s: calm, busy_bytes_per_s: busy }
     }
 
     /// The cost of a site that runs all of them, with the program's own memory.
     pub fn of_file(self, rules: &RuleSet) -> Estimate {
-        let (mut memory_bytes, mut calm, mut busy) = (PROGRAM_BYTES, Flow::default(), Flow::default());
-        let mut kept = HashSet::new();
+        let (mut parts, mut calm, mut busy) = (BTreeMap::new(), Flow::default(), Flow::default());
         for rule in rules.rules() {
-            // Rules that differ only in their limits share their sums.
-            if kept.insert((rule.sum_keys(), &rule.windows)) {
-                memory_bytes += self.memory(rules, rule);
+            for (part, bytes) in self.memory(rules, rule) {
+                parts.entry(part).and_modify(|most| *most = bytes.max(*most)).or_insert(bytes);
             }
             let [rule_calm, rule_busy] = self.flows(rules, rule);
             (calm, busy) = (calm.join(rule_calm), busy.join(rule_busy));
         }
+        let memory_bytes = PROGRAM_BYTES + parts.values().sum::<f64>();
         Estimate { memory_bytes, calm_bytes_per_s: calm.bytes_per_s(), busy_bytes_per_s: busy.bytes_per_s() }
     }
 
-    fn memory(self, rules: &RuleSet, rule: &Rule) -> f64 {
-        let keys = self.keys_of(rules, rule);
+    fn memory(self, rules: &RuleSet, rule: &Rule) -> Vec<(Part, f64)> {
+        let (keys, mut parts) = (self.keys_of(rules, rule), Vec::new());
+        let member = rules.groupings().iter().enumerate().find_map(|(grouping, it)| {
+            Some((grouping, it.members().iter().find(|member| rules.rules()[member.rule].name == rule.name)?))
+        });
+        let table = member.map(|(grouping, member)| {
+            (grouping, member.records, rule.key_limits.max_groups, rule.windows.iter().copied().collect())
+        });
+        if let Some(table) = &table {
+            parts.extend([
+                (Part::Names(table.0), GROUPING_BYTES + keys * NAME_BYTES),
+                (Part::Slots(table.clone()), keys * SLOT_BYTES),
+            ]);
+            let is_stated = rule.condition.key_zones().is_none();
+            parts.extend(is_stated.then_some((Part::Statements(rule.fingerprint), keys * STATEMENT_BYTES)));
+        }
         let (sizes, least_step) =
             if rule.is_keyed() { (KEYED_IN_WINDOW, KEYED_STEP_TICKS) } else { (PLAIN_IN_WINDOW, 1) };
-        // A rule without keys also keeps the newer part of a long window in finer steps, in case it is shortened.
-        let kept = tallies(rule).flat_map(|(tally, window)| {
-            window.finer().filter(|_| !rule.is_keyed()).chain([window]).map(move |window| (tally, window))
-        });
-        let window_bytes = kept.map(|(tally, window)| {
-            let step_ticks = window.step_ticks.max(least_step);
-            (window.span_ticks() / step_ticks) as f64 * self.changed_bytes(tally, keys, step_ticks, &sizes)
-        });
-        let sum_bytes = if is_slow(rules, rule) { SLOW_KEY_SUM_BYTES } else { KEY_SUM_BYTES };
-        window_bytes.sum::<f64>() + keys * (KEY_BYTES + rule.windows.len() as f64 * sum_bytes)
+        let copies = if is_slow(rules, rule) { SLOW_SUM_COPIES } else { SUM_COPIES };
+        for (first_sum, tally) in tallies(rule) {
+            let is_narrow = matches!(tally, Tally::Count(_))
+                && member.is_some_and(|(_, it)| it.sums[first_sum] != it.records);
+            let (window, part) = (rule.windows[first_sum], if is_narrow { PASSING_PART } else { 1.0 });
+            // A rule without keys also keeps the newer part of a long window in finer steps, in case it is shortened.
+            let panes = window.finer().filter(|_| !rule.is_keyed()).chain([window]).map(|window| {
+                let step_ticks = window.step_ticks.max(least_step);
+                (window.span_ticks() / step_ticks) as f64
+                    * self.changed_bytes(tally, keys, part * seconds(step_ticks), &sizes)
+            });
+            let totals = keys * tally.sums() as f64 * sizes.of(tally) * copies;
+            parts.push((
+                Part::Sums(table.clone(), rule.sum_keys()[first_sum], window),
+                panes.sum::<f64>() + totals,
+            ));
+        }
+        parts
     }
 
     /// The messages while the rule is calm, and while it is busy.
@@ -126,7 +171,8 @@ impl Load {
             (self.keys_of(rules, rule), if rule.is_keyed() { KEYED_ON_WIRE } else { PLAIN_ON_WIRE });
         let all_sums_every = |ticks: u64| {
             // A sum changes when a record enters the window, and when one leaves it.
-            let bytes = tallies(rule).map(|(tally, _)| self.changed_bytes(tally, keys, 2 * ticks, &sizes));
+            let bytes =
+                tallies(rule).map(|(_, tally)| self.changed_bytes(tally, keys, seconds(2 * ticks), &sizes));
             let messages_per_s = 1.0 / seconds(ticks);
             Flow { messages_per_s, content_bytes_per_s: messages_per_s * bytes.sum::<f64>() }
         };
@@ -168,22 +214,26 @@ impl Load {
         keys.min(f64::from(self.keys))
     }
 
-    /// The size of those sums of a tally that get a record within some ticks. Records are taken to be spread evenly
+    /// The size of those sums of a tally that get a record within some time. Records are taken to be spread evenly
     /// over keys and bins, which touches the most sums.
-    fn changed_bytes(self, tally: Tally, keys: f64, ticks: u64, sizes: &Sizes) -> f64 {
-        let (records, sums) = (f64::from(self.records_per_s) * seconds(ticks), keys * tally.sums() as f64);
-        let size = if matches!(tally, Tally::Total(..)) { sizes.total } else { sizes.count };
-        size * sums * (1.0 - (-records / sums).exp())
+    fn changed_bytes(self, tally: Tally, keys: f64, seconds: f64, sizes: &Sizes) -> f64 {
+        let (records, sums) = (f64::from(self.records_per_s) * seconds, keys * tally.sums() as f64);
+        sizes.of(tally) * sums * (1.0 - (-records / sums).exp())
     }
 }
 
-/// Each thing that a rule adds up, with its window.
-fn tallies(rule: &Rule) -> impl Iterator<Item = (Tally, Window)> {
-    rule.definition().1.iter().scan(0, |next_sum, &tally| {
-        let window = rule.windows[*next_sum];
-        *next_sum += tally.sums();
-        Some((tally, window))
-    })
+impl Sizes {
+    fn of(&self, tally: Tally) -> f64 {
+        if matches!(tally, Tally::Total(..)) { self.total } else { self.count }
+    }
+}
+
+/// Each thing that a rule adds up, after the place of its first sum.
+fn tallies(rule: &Rule) -> impl Iterator<Item = (usize, Tally)> {
+    rule.definition()
+        .1
+        .iter()
+        .scan(0, |next_sum, &tally| Some((std::mem::replace(next_sum, *next_sum + tally.sums()), tally)))
 }
 
 fn is_slow(rules: &RuleSet, rule: &Rule) -> bool {

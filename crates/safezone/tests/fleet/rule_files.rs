@@ -80,7 +80,7 @@ fn a_check_estimates_memory_and_traffic_near_what_was_measured() {
         said.split_once(unit).and_then(|(before, _)| before.rsplit(' ').next()?.parse().ok()).expect(&said)
     };
     for (unit, measured) in
-        [(" MB at each site", 13.2), (" MB, with the", 34.4), (" B/s", 59.0), (" kB/s", 1.4)]
+        [(" MB at each site", 11.7), (" MB, with the", 38.3), (" B/s", 59.0), (" kB/s", 1.4)]
     {
         assert!((0.67..1.5).contains(&(number_before(unit) / measured)), "{measured}{unit}: {said}");
     }
