@@ -9,7 +9,48 @@ site has the memory for it, and what it adds to the bill for traffic.
 | Give the bound that `max_groups` sets | It is the same for 100 customers as for 100,000. `--keys 120000` still gives it |
 | **A formula over the rule, the records a second and the keys** | Chosen. It is instant, and has two inputs that an operator knows. Its constants can go stale, so a script compares them with measurements |
 
-[`estimate.rs`](../crates/backtest/src/estimate.rs) has the formula. Everything below was measured once, on the site and the protocol of `fc11f08`.
+[`estimate.rs`](../crates/backtest/src/estimate.rs) has the formula. Everything was measured once.
+
+## The second fit
+
+Shared tables and the ledger left the first fit up to six times too high. Memory is now made of parts that rules share: 70 bytes for a key's name, 50 for its place in
+each table, 8 or 12 copies of each distinct sum, and 400 bytes for each key of a rule that has no zones. They were fitted to these runs of 200 s, with a window of 3 minutes and even keys.
+
+| Memory, in MB | Keys | Records a second | Estimate | Measured |
+|---|--:|--:|--:|--:|
+| a correlation for the fleet | | 100,000 | 25 | 26.6 |
+| errors, with `for` | 10,000 | 100,000 | 34 | 38.3 |
+| the same | 400,000 | 10,000 | 88 | 90.5 |
+| … without `for` | 400,000 | 10,000 | 84 | 83.3 |
+| a quantile | 400,000 | 10,000 | 94 | 88.5 |
+| three keyed rules | 400,000 | 10,000 | 170 | 156 |
+| a variance, with `for` | 400,000 | 10,000 | 300 | 308 |
+
+The memory cases of `scripts/check-estimates.py` were not used in that fit, nor were the full windows of [the site's benchmark](../docs/performance.md#a-site).
+
+| Memory, in MB | First fit | Second | Measured |
+|---|--:|--:|--:|
+| errors, 30,000 keys | 58 | 37 | 44 |
+| a quantile, 30,000 | 63 | 35 | 39 |
+| a variance, 3,000 | 30 | 36 | 34 |
+| three rules, 20,000 | 110 | 61 | 73 |
+| … uneven | 110 | 61 | 48 |
+| … 300,000, uneven | 1,100 | 200 | 181 |
+| the benchmark's 3 rules, 1,000,000 uneven keys | | 650 | 460 |
+| its 20 rules, 100,000 | | **860** | **282** |
+
+The last is high because uneven traffic touches fewer than half as many keys in a pane, and most of those rules' tests pass far fewer than the tenth of records that the formula assumes.
+
+The two constants for keyed traffic were fitted to the script's own cases, so these are no check. A pushed sum takes half of what it did.
+
+| Traffic, in bytes a second | Estimate | Measured | With `for = "1m"`: estimate | Measured |
+|---|--:|--:|--:|--:|
+| 2,000 customers, calm | 140 | 119 | 29 | 34 |
+| … all pushed | 900 | 768 | 150 | 158 |
+| 10,000 customers, calm | | | 77 | 85 |
+| … all pushed | | | 680 | 590 |
+
+The rest of this page is about the first fit, on the site and the protocol of `fc11f08`.
 
 ## Fitting it
 

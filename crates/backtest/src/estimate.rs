@@ -34,7 +34,7 @@ const MESSAGE_BYTES: f64 = 150.0;
 /// While a plain rule is calm, about this part of the heartbeats carry its sums.
 const CALM_SUMS_PART: f64 = 0.2;
 /// While keys are calm, a site sends about this part of what their sums would take.
-const CALM_KEYS_PART: f64 = 0.02;
+const CALM_KEYS_PART: f64 = 0.09;
 /// With this many keys, some key has news at every beat even while all are calm.
 const KEYS_WITH_CONSTANT_NEWS: f64 = 4000.0;
 
@@ -47,7 +47,7 @@ struct Sizes {
 const PLAIN_IN_WINDOW: Sizes = Sizes { count: 2.0, total: 5.0 };
 const KEYED_IN_WINDOW: Sizes = Sizes { count: 1.0, total: 4.0 };
 const PLAIN_ON_WIRE: Sizes = Sizes { count: 1.5, total: 3.0 };
-const KEYED_ON_WIRE: Sizes = Sizes { count: 0.6, total: 2.5 };
+const KEYED_ON_WIRE: Sizes = Sizes { count: 0.3, total: 1.25 };
 
 /// The input of one site.
 #[derive(Clone, Copy, Debug)]

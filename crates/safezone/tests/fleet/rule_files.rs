@@ -68,7 +68,7 @@ fn a_check_explains_a_good_file_and_points_into_a_bad_one() {
     assert!(!passed && said.contains("line 2") && said.contains("did you mean `window`?"), "{said}");
 }
 
-/// The figures are from journal/estimates.md and docs/performance.md, for 10,000 customers at 100,000 records a second or more.
+/// The figures are from journal/estimates.md, for 10,000 customers at 100,000 records a second or more.
 #[test]
 fn a_check_estimates_memory_and_traffic_near_what_was_measured() {
     let file = "window = '3m'
@@ -76,12 +76,15 @@ fn a_check_estimates_memory_and_traffic_near_what_was_measured() {
         rule = [{ name = 'errors', value = 'mean(status >= 500)', above = 0.05, by = ['customer'], for = '1m' }]";
     let (passed, said) = on_text("check", file);
     assert!(passed, "{said}");
-    let number_before = |unit: &str| -> f64 {
-        said.split_once(unit).and_then(|(before, _)| before.rsplit(' ').next()?.parse().ok()).expect(&said)
-    };
-    for (unit, measured) in
-        [(" MB at each site", 11.7), (" MB, with the", 38.3), (" B/s", 59.0), (" kB/s", 1.4)]
-    {
-        assert!((0.67..1.5).contains(&(number_before(unit) / measured)), "{measured}{unit}: {said}");
+    let figures = [
+        ("memory   about ", " MB at each site", 11.7),
+        ("in all:\n  memory   about ", " MB, with the", 38.3),
+        ("traffic  about ", " B/s", 85.0),
+        ("while calm, and ", " B/s", 590.0),
+    ];
+    for (before, unit, measured) in figures {
+        let number =
+            said.split_once(before).and_then(|(_, rest)| rest.split_once(unit)?.0.parse::<f64>().ok());
+        assert!((0.67..1.5).contains(&(number.expect(&said) / measured)), "{measured}{unit}: {said}");
     }
 }
