@@ -19,7 +19,7 @@ each table, 8 or 12 copies of each distinct sum, and 400 bytes for each key of a
 | Memory, in MB | Keys | Records a second | Estimate | Measured |
 |---|--:|--:|--:|--:|
 | a correlation for the fleet | | 100,000 | 25 | 26.6 |
-| errors, with `for` | 10,000 | 100,000 | 34 | 38.3 |
+| errors, with `for` | 10,000 | 100,000 | 35 | 38.3 |
 | the same | 400,000 | 10,000 | 88 | 90.5 |
 | … without `for` | 400,000 | 10,000 | 84 | 83.3 |
 | a quantile | 400,000 | 10,000 | 94 | 88.5 |
