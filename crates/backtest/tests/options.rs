@@ -65,11 +65,18 @@ fn two_keys(second: usize, key: usize) -> i32 {
     if matches!(key, 1 | 2) { two_spells(second, key) } else { 1 }
 }
 
-/// The second at which each of an alert's changes after its first status came.
+/// The second at which each of an alert's changes after its first status came. An open incident is also restated as
+/// its value moves, but no sooner than 40 s after its last change.
 fn turns(outcome: &Outcome, key: Option<&str>) -> Vec<u64> {
     let own =
         outcome.reports[0].changes.iter().filter(|change| change.group.get("key").map(String::as_str) == key);
-    own.skip_while(|change| change.status == State::Safe).map(|change| change.at_ms / 1000).collect()
+    let own = Vec::from_iter(own.skip_while(|change| change.status == State::Safe));
+    let is_restated = |before: &Change, change: &Change| {
+        (before.status, change.status) == (State::Firing, State::Firing)
+            && before.cut_tick.zip(change.cut_tick).is_some_and(|(before, tick)| tick >= before + 400)
+    };
+    let later = own.windows(2).filter(|pair| !is_restated(pair[0], pair[1])).map(|pair| pair[1]);
+    own.first().copied().into_iter().chain(later).map(|change| change.at_ms / 1000).collect()
 }
 
 fn assert_caught(outcome: &mut Outcome, promise: &str, falsify: impl FnOnce(&mut Vec<Change>)) {
