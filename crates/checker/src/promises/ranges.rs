@@ -41,19 +41,12 @@ pub fn within(ranges: &[Range<u64>], span: &Range<u64>) -> Ranges {
 
 /// Where at least `least` of these ranges overlap. `least` must be positive.
 pub fn shared_by(least: usize, ranges: impl IntoIterator<Item = Range<u64>>) -> Ranges {
-    weighing(least, ranges.into_iter().map(|range| (range, 1)))
-}
-
-/// Where the weights of the ranges that overlap add up to at least `least`, which must be positive.
-pub fn weighing(least: usize, ranges: impl IntoIterator<Item = (Range<u64>, usize)>) -> Ranges {
-    let ranges = ranges.into_iter().filter(|(range, _)| !range.is_empty());
-    let mut edges: Vec<(u64, bool, usize)> = ranges
-        .flat_map(|(range, weight)| [(range.start, true, weight), (range.end, false, weight)])
-        .collect();
+    let ranges = ranges.into_iter().filter(|range| !range.is_empty());
+    let mut edges = Vec::from_iter(ranges.flat_map(|range| [(range.start, true), (range.end, false)]));
     edges.sort_unstable();
     let mut depth = 0;
     merged(edges.windows(2).filter_map(|pair| {
-        depth = if pair[0].1 { depth + pair[0].2 } else { depth - pair[0].2 };
+        depth = if pair[0].1 { depth + 1 } else { depth - 1 };
         (depth >= least).then_some(pair[0].0..pair[1].0)
     }))
 }

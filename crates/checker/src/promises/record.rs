@@ -49,9 +49,6 @@ pub struct Record {
     /// How many keys of one rule the leader has room for, if that may be fewer than the rule's `max_groups`.
     #[serde(default)]
     pub room: Option<usize>,
-    /// How many bytes one rule may take in a report, if the names of its keys may not fit.
-    #[serde(default)]
-    pub report_bytes: Option<usize>,
     /// The reports of honest sites that cost them a link, because they were too large.
     #[serde(default)]
     pub oversized: Vec<Oversized>,
@@ -101,7 +98,6 @@ impl Record {
             maintenance: Vec::new(),
             pages: None,
             room: None,
-            report_bytes: None,
             oversized: Vec::new(),
             has_bad_advice: false,
             uncounted: BTreeMap::new(),

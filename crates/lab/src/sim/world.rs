@@ -145,7 +145,6 @@ impl<'a> World<'a> {
             from_ms: agenda.start_ms + plan.boot_ms + BOOT_MS,
             labels: plan.labels.clone(),
             room: configs.room(plan.bounds, sites),
-            report_bytes: Some(plan.bounds.report_bytes),
             has_bad_advice: plan.policy != Policy::Shipped,
             ..Record::new(
                 sites,

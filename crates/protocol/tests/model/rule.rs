@@ -100,7 +100,7 @@ impl Rule {
 
     pub fn set_up(self, coordinator: &mut Coordinator) {
         if self == Self::Cramped {
-            coordinator.set_bounds(Bounds { statements: SITES, ..Bounds::default() });
+            coordinator.set_bounds(Bounds { statements: 1, ..Bounds::default() });
             coordinator.set_adviser(Arc::new(NoAdvice));
         }
     }

@@ -76,7 +76,7 @@ fn a_long_sweep_fails_if_it_never_reaches_a_state_that_it_draws() {
         coverage
     };
     let error = sweep(2000, Sometimes::KeyGivenUp).check(&Generator::default()).unwrap_err();
-    assert!(error.to_string().contains("gives up a key"), "{error}");
+    assert!(error.to_string().contains("no credit for a key"), "{error}");
     assert!(sweep(1999, Sometimes::KeyGivenUp).check(&Generator::default()).is_ok());
     let without_bounds = Generator { without: vec![Feature::Bounds], ..Generator::default() };
     assert!(sweep(2000, Sometimes::KeyGivenUp).check(&without_bounds).is_ok());

@@ -6,7 +6,7 @@ use safezone_rules::RuleSet;
 
 use super::wrong_or_late::{find, keyed, sound, with_other_rules};
 use super::*;
-use crate::promises::Severity::{Late, Wrong};
+use crate::promises::Severity::Wrong;
 use crate::promises::{FaultKind, Promise, Sighting};
 
 /// The verdict on a saved plan, whose record is falsified first.
@@ -78,12 +78,6 @@ fn the_doubt_after_a_new_log_id_is_no_longer_than_it_has_to_be() {
         verdict.broken.iter().any(|it| it.evidence.contains("clients hold UNCERTAIN (Some(LostInput)"))
     };
     assert!((0..saved.timings).any(is_caught));
-}
-
-#[test]
-fn names_that_fit_a_report_with_its_framing_are_owed_a_status() {
-    let verdict = falsified("two-long-names-fill-a-report", |record| record.report_bytes = Some(2048 + 100));
-    find(&verdict, Promise::UncertainOnlyWithCause, Late);
 }
 
 #[test]

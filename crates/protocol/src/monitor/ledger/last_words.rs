@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use super::LedgerProver;
-use crate::message::ledger::{KeyId, Statement};
+use crate::message::ledger::{Bucket, KeyId, Statement};
 use crate::monitor::stand_ins::{LastWord, fires_on_silence};
 use crate::{SiteId, Tick};
 
@@ -16,6 +16,17 @@ struct Draft<'a> {
 }
 
 impl LedgerProver {
+    /// Call it before a statement is entered. Floors cannot stand in for a failing site, so its last sums are kept.
+    pub(super) fn keep_last_sums(&mut self, site: SiteId, bucket: Bucket, statement: &Statement) {
+        if let Statement::Fires { .. } = statement {
+            if let Some(Statement::Pushes(rows)) = self.book.get(bucket).and_then(|entry| entry.cell(site)) {
+                self.before_firing.insert((bucket, site), rows.clone());
+            }
+        } else if !self.before_firing.is_empty() {
+            self.before_firing.remove(&(bucket, site));
+        }
+    }
+
     /// Call it before the sites leave the panel, so that each word has the totals that all of them were still part of.
     /// It goes through the whole book.
     pub(super) fn take_down_last_words(&mut self, sites: &[SiteId]) {
@@ -37,6 +48,10 @@ impl LedgerProver {
                             let keys = &tally.get_or_insert_with(|| self.tally(bucket)).keys;
                             draft.totals.extend(keys.iter().map(|key| (key.id, key.sums.to_vec())));
                         }
+                    }
+                    Some(Statement::Fires { .. }) => {
+                        let rows = self.before_firing.get(&(bucket, *site));
+                        draft.sums.extend(rows.into_iter().flat_map(|rows| rows.iter(dims)));
                     }
                     Some(Statement::Lends { key, floor }) if *floor > 0 => {
                         let unit = self.zones_of(*key).map_or(0.0, |zones| zones.unit());

@@ -44,7 +44,7 @@ use super::prover::{Need, Parts, Prover, Round, Slot, Wanted};
 use super::stand_ins::{KeyId, LastWord, Rows};
 use super::{Keys, Monitor, Regrouping, Scope, Subject};
 use crate::cadence::Cadence;
-use crate::message::ledger::{Bucket, Hashing};
+use crate::message::ledger::{self, Bucket, Hashing};
 use crate::store::Blame;
 use crate::timing::{BEAT_TICKS, MAX_ROUND_TRIP_MS, MAX_SKEW_MS, Schedule};
 use crate::{Bounds, Cut, Decision, Now, SiteId, Tick};
@@ -128,6 +128,8 @@ pub(crate) struct LedgerProver {
     answered: VecDeque<Round>,
     at_hand: AtHand,
     last_words: Vec<(SiteId, LastWord)>,
+    /// What each site that states firing floors for a bucket last pushed of it.
+    before_firing: hashbrown::HashMap<(Bucket, SiteId), ledger::Rows, foldhash::fast::FixedState>,
     pub(super) left_out: LeftOut,
     orders: orders::Orders,
     unsent: Unsent,
@@ -172,6 +174,7 @@ impl LedgerProver {
             answered,
             at_hand,
             last_words,
+            before_firing: Default::default(),
             left_out,
             unsent: Unsent::default(),
             changes_per_step: bounds.changes_per_step.max(1),

@@ -205,7 +205,10 @@ impl LedgerProver {
                 let Some(feed) = self.feeds.get_mut(&site) else { continue };
                 let changes = feed.take_step();
                 let pushes_all = feed.stated.as_ref().is_some_and(|it| it.terms.pushes_all);
-                changes.into_iter().for_each(|(bucket, it)| self.book.state(site, pushes_all, bucket, it));
+                for (bucket, statement) in changes {
+                    self.keep_last_sums(site, bucket, &statement);
+                    self.book.state(site, pushes_all, bucket, statement);
+                }
             }
             if let Phase::Directing(attempt, _) = self.phase {
                 self.phase = Phase::Gathering(attempt);
