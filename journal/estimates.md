@@ -38,8 +38,9 @@ The memory cases of `scripts/check-estimates.py` were not used in that fit, nor 
 | … 300,000, uneven | 1,100 | 200 | 181 |
 | the benchmark's 3 rules, 1,000,000 uneven keys | | 650 | 460 |
 | its 20 rules, 100,000 | | **860** | **282** |
+| … 1,000,000 | | **1,700** | **833** |
 
-The last is high because uneven traffic touches fewer than half as many keys in a pane, and most of those rules' tests pass far fewer than the tenth of records that the formula assumes.
+The last two are high because uneven traffic touches fewer than half as many keys in a pane, and most of those rules' tests pass far fewer than the tenth of records that the formula assumes.
 
 The two constants for keyed traffic were fitted to the script's own cases, so these are no check. A pushed sum takes half of what it did.
 

@@ -1,7 +1,7 @@
 # A site near its limit: one table for many rules, and what is left
 
 [The shared dictionary](shared-table.md) left a full window at 930 MiB, and processor time at 3 to 5 times DuckDB's. Memory, restarts and acknowledgements now meet their targets.
-**Processor time, small batches, `tail` and the use of 8 cores miss theirs.**
+**Processor time (20 rules over a million keys take 0.48 core, against 0.3), small batches, `tail` and the use of 8 cores miss theirs.**
 
 Everything ran on four cores of a virtual AMD EPYC whose other 28 were compiling, with a load of 25 to 120. One binary varied by up to 65% between runs. So a single change is
 given as its share of a profile where that is steadier. Each figure is of one run, and every run's answer was checked.
@@ -31,7 +31,9 @@ A rule that is added later has other slots, and stays apart for good. Joining it
 | Short numbers without a loop, and no second read of the dictionary (`a6bfe15b`) | share of reading values | 7.3% | 6.8% |
 | Tables restored side by side (`a6bfe15b`) | restart, s. The length of the log since the checkpoint varies too | 2.7; 2.5 | 1.2; 1.2 |
 | Small batches wait up to 6 ms (`b987b81e`) | the writer's processor s per million, batches of 10, in turn | 14.5; 9.5 | 4.0; 5.3 |
-| Sums handed over column by column (`ce7ea371`) | million records a second on 16 cores, at a load of 23 and then of 66 | 3.4 | 3.1 |
+| Sums handed over column by column (`ce7ea371`) | share of `Columns::take`, at millions of records a second | 16.6% | 2.3% |
+| | the window's and the writer's ns a record then, at a load of 23 and then of 59 | 360 | 290 |
+| | million records a second on 16 shared cores, at those loads and at 66. No idle cores were to be had | 3.4 | 2.1; 3.1 |
 
 **A wrong guess:** that sorting a tick's rows was wasted, since the processor overlaps misses. Without it (`7d549c1b`), `Table::add` waited for memory in three places and took 2.5 times as long.
 
