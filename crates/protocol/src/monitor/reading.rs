@@ -166,9 +166,12 @@ impl Reading<'_> {
     /// The unheard sites that an unknown incident may have spread to: those that were last heard after it had opened.
     fn unheard_in_it(&self) -> impl Iterator<Item = SiteId> {
         let unheard = if self.phase() == Some(Phase::Unknown) { self.unheard } else { &[] };
-        let had_left =
-            |it: &Absent<'_>| it.is_missing() && it.departure.is_none_or(|it| it.heard < self.start());
-        unheard.iter().copied().filter(move |site| !self.absences.get(*site).is_some_and(had_left))
+        unheard.iter().copied().filter(|site| !self.absences.get(*site).is_some_and(|it| self.had_left(it)))
+    }
+
+    /// Whether a site is missing, and no leader has heard it since its incident opened. Marks are stored with every cut.
+    fn had_left(&self, absent: &Absent<'_>) -> bool {
+        absent.is_missing() && absent.departure.is_none_or(|it| it.heard < self.start())
     }
 
     /// Whether the presumed value without the holders is across, if that can be told.
@@ -254,8 +257,11 @@ impl Reading<'_> {
             && state.movers.is_empty()
             && state.presumed == Recovery::NotBegun;
         let was_in_it = |it: &Absent<'_>| {
-            let may_be_unnamed =
-                if let Lack::Missing(left) = it.lack { left >= start } else { state.movers.is_empty() };
+            let may_be_unnamed = if let Lack::Missing(left) = it.lack {
+                left >= start && !self.had_left(it)
+            } else {
+                state.movers.is_empty()
+            };
             names_nobody || may_be_unnamed || self.blame_of(it.site) > 0
         };
         if self.absences.fires_on_silence {
