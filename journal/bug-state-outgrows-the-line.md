@@ -1,6 +1,13 @@
 # On a narrow line, statuses are late after a takeover or a site's return
 
-**Open.** [The ledger](ledger.md) sends 7 bytes for a key whatever its name, and a site that returns keeps its stream. That cures the plans with random names, and costs those whose names compressed a round trip.
+**Open.** [The ledger](ledger.md) sends 7 bytes for a key whatever its name, and a site that returns keeps its stream. That cures two plans with random names. But regular names compressed better than ids do, so four plans that passed before it now fail:
+
+| Plan | Line | How late |
+|---|---|---|
+| `30019470` | full for 1.8 s at the first start | 0.07 s, under one timing |
+| `takeover-restates-a-crowd-first` | 1.5 Mbit/s, 5 sites of 1,000 debts | 0.3 s. The first update no longer fits a packet, so it takes one more round trip |
+| `flooded-leader`, `seed-840` | 1.2 Mbit/s, 24 sites of 1,000 debts under two rules | 3.1 s. The first updates take 345 kB, and a second takeover begins them again |
+
 The rest of this page is about the streams of names. A mirror of the book at the standbys would cure it.
 
 Found by the simulator, in the plan `flooded-leader`, and then taken up by the outside review of `010f926` with more plans.

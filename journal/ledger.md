@@ -35,9 +35,9 @@ So bytes fell, and messages rose by 3 to 17%. The first 400 seeds of the simulat
 
 | Guess | What happened | Now |
 |---|---|---|
-| A probe can repeat the last 1,000 bytes | Probes go on three routes. With 24 sites on 1.2 Mbit/s the line was full for 37 s, and leaders took over from each other | It repeats only a chunk of up to 256 bytes. With a first window of one packet, and a budget for copies, that plan passed |
+| A probe can repeat the last 1,000 bytes | Probes go on three routes. With 24 sites on 1.2 Mbit/s the line was full for 37 s, and leaders took over from each other | It repeats only a chunk of up to 256 bytes. With a first window of one packet, and a budget for copies, the collapse was gone |
 | Every order can slide a site's window on | Probes then let every site send at once, past the line's pacing | A site with a backlog waits for its turn |
-| A site can send the first packet of a long first update | Two rules and two candidates made that 134 kB, ahead of the plain rules' first cuts | It only announces it. Three plans that had failed for long then passed |
+| A site can send the first packet of a long first update | Two rules and two candidates made that 134 kB, ahead of the plain rules' first cuts | It only announces it. No plain rule's site was then missing in those plans |
 | A gap means a lost chunk | On a slow line a new leader got 1.6 to 1.8 copies of each stream | One byte goes ahead of a long chunk, and shows that the link works. Copies fell to 1.1 |
 | The sums that a site adds for earlier ticks can bring their own window | That window lacks the keys that are out of credit, and one was served as SAFE (`--policy random`, seed 1460) | The statements' list stays |
 | Sites need not push a storm unasked | At 800 sites with 1% loss, 2,000 keys fired after 3.4 to 4.1 s | They do again, on top of their windows |
@@ -45,7 +45,7 @@ So bytes fell, and messages rose by 3 to 17%. The first 400 seeds of the simulat
 
 ## What it costs
 
-- An id does not compress, as regular names did. A thousand debts take 7 kB. So [a takeover on a narrow line](bug-state-outgrows-the-line.md) can need one more round trip.
+- An id does not compress, as regular names did. A thousand debts take 7 kB. So [a takeover on a narrow line](bug-state-outgrows-the-line.md) is later than it was, in four saved plans by up to 3 s.
 - A storm at every site takes one round trip, for its names, where it took none.
 
 ## Not built
