@@ -188,7 +188,7 @@ impl LedgerProver {
                 // Floors only keep a whole finding as it is.
                 Proof::Firing(firing)
                     if matches!(alerts[..], [(id, slot)]
-                        if id == firing && is_whole && keys.is_whole(slot) && keys.is_firing(slot)) =>
+                        if id == firing && is_whole && keys.is_whole(slot) && keys.is_firing(slot) && !keys.is_to_be_restated(slot)) =>
                 {
                     listed.firing.push(alerts[0].1);
                 }
