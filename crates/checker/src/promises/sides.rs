@@ -69,11 +69,17 @@ impl Side {
 
     /// That of one key at one tick, under whichever limit it may have had.
     pub fn of_key(oracle: &Oracle, key: usize, tick: u64, sums: &[i128]) -> Self {
-        oracle
-            .rules_at(key, tick)
-            .map(|rule| Self::of(rule, sums))
-            .reduce(Self::common)
-            .unwrap_or(Self::UNKNOWN)
+        if let Some(rule) = oracle.rule_at(key, tick) {
+            return Self::of(rule, sums);
+        }
+        let sides = oracle.rules_at(key, tick).map(|rule| Self::of(rule, sums));
+        let side = sides.reduce(Self::common).unwrap_or(Self::UNKNOWN);
+        // An edit of a limit starts a wait again, as if the value had been on the other side for a moment.
+        Self {
+            across: side.across.filter(|across| !across || oracle.rule.for_ms == 0),
+            keeps_firing: side.keeps_firing.filter(|keeps| *keeps || oracle.rule.keep_firing_for_ms == 0),
+            ..side
+        }
     }
 
     /// What two sides agree on.

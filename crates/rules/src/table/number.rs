@@ -3,6 +3,10 @@
 /// Reads `0.05`, `5%`, `5e-2`, `0,05` and `1,000,000`. The error goes on from the cell, as in "is not a number".
 pub fn read(cell: &str) -> Result<f64, &'static str> {
     let (number, is_percent) = cell.strip_suffix('%').map_or((cell, false), |rest| (rest.trim_end(), true));
+    let whole = number.split([',', '.']).next().unwrap_or(number);
+    if let Some(space) = [' ', '\u{a0}', '\u{202f}'].into_iter().find(|space| has_thousands(whole, *space)) {
+        return read(&cell.replacen(space, "", whole.matches(space).count()).replace(',', "."));
+    }
     let plain;
     let number = if number.contains(',') {
         plain = without_commas(number)?;
@@ -53,7 +57,8 @@ mod tests {
     fn a_number_is_read_as_it_was_meant_or_not_at_all() {
         let good =
             [("5%", 0.05), ("1.1 %", 0.011), ("0,050", 0.05), ("2,5%", 0.025), ("5E-02", 0.05), ("-3", -3.0)];
-        let grouped = [("1,000,000", 1e6), ("1,000.5", 1000.5), ("1.000,5", 1000.5)];
+        let grouped =
+            [("1,000,000", 1e6), ("1,000.5", 1000.5), ("1.000,5", 1000.5), ("1\u{a0}000,500", 1000.5)];
         good.iter().chain(&grouped).for_each(|(cell, value)| assert_eq!(read(cell), Ok(*value), "{cell}"));
         assert_eq!(read("1,500"), Err(AMBIGUOUS));
         ["%", "five", "NaN", "inf", "1,2,3", "5%%", "1e99"]

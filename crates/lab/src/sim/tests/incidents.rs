@@ -163,3 +163,12 @@ fn the_first_60_fleets_that_are_never_whole_break_no_promise() {
         assert_keeps_the_promises_or_is_known(&generator.draw(seed), &name, &arguments);
     });
 }
+
+#[test]
+fn the_first_40_fleets_whose_rows_are_edited_break_no_promise() {
+    let generator = Generator { has_tables: true, ..Generator::default() };
+    (0..40).into_par_iter().for_each(|seed| {
+        let (name, arguments) = (format!("{seed}-tables"), format!("--seed {seed} --tables"));
+        assert_keeps_the_promises_or_is_known(&generator.draw(seed), &name, &arguments);
+    });
+}
