@@ -366,7 +366,8 @@ def pages_follow_incidents(record, truth, alert, pages, statuses):
             yield verdict(event["at"], (event["status"]["epoch"], incident, fires) in said, f"no page for {event['status']}")
     for page, (epoch, incident, fires) in zip(pages, said):
         status = statuses.get(epoch)
-        if not fires and truth.lost_store(page["at"] - FINDS_OUT_MS, page["at"]) and not (status and status.get("incident")):
+        paged_at = min(it["at"] for it, (_, other, _) in zip(pages, said) if other == incident)
+        if not fires and truth.lost_store(paged_at, page["at"]) and not (status and status.get("incident")):
             # The store has forgotten this page, so no change ends it. It resolves once its rule is SAFE, or has another.
             latest = statuses.get(max((it for it in statuses if it <= epoch), default=None))
             holds = latest and (latest["status"] == "SAFE" or open_incident(latest) not in (None, incident))

@@ -7,5 +7,5 @@ They put their copy of the store back. The page is then sent under its own id, s
 
 **The cause,** from reading: the adopted id is only in the pager's notes, which are not put back with the copy.
 
-**To see it.** `python3 checks/promises.py --seed 8103 --duration 150 --trial disasters` fails in `each_group_and_partial_finding_is_paged`, if an incident lasts through both losses.
+**To see it.** `python3 checks/promises.py --seed 8103 --duration 150 --trial disasters` fails in `each_group_and_partial_finding_is_paged`, as it did in both of two runs.
 That judge first called every adopted id a fault, which hid this one among 27 complaints.

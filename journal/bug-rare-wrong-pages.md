@@ -17,6 +17,12 @@ The rest of what the [sweep of 20,000 seeds](judging-pages-by-incident.md#sweeps
 | `few-sites-fall-and-page-for-all` | Sites with a sixth of a total fell silent, and the dark ones were presumed to have fallen with them | The sites at hand must have had half of it |
 | `short-window-drains-before-lateness-grows` | A site reports lateness as it begins, and next after 5 s. The leader's gap stood still meanwhile | Such a gap runs on for up to 10 s |
 | `flapping-site-leaves-no-finding` | An old cut was judged again, and left the alert with none. No other was asked for | A plain rule with no cut asks for one |
+| `name-is-asked-of-a-site-with-no-records` | A key's name was asked six times of a site that had only a row of zeros for it. Then every key was in doubt | It is asked where the key has records |
+| `added-holder-swallows-the-next-failure` | Each new holder started again the time in which a crossing counts as a relapse | That runs from when the incident was first held |
+| `excused-holder-swallows-the-next-failure` | The fix for `holder-is-relabelled-away` also resumed an incident whose holder was only excused | A new site must have come too |
+| `silent-key-is-known-only-to-a-dark-site` | A site that states only some keys was taken not to know the others | It may know any |
+| `900017372` | A restatement was asked for like the end of a wait. A key that floors prove was never cut for it, and held up the true ends | A stale key takes no proof |
+| A week on real processes | A total that fires `below` was blind for two minutes after each takeover, if any site was down | It pages once a total that was enough without those sites has halved. Filling in the mean of the others was not tried, since one site may have nearly all of it. Keyed totals still wait |
 
 ## In the judge
 
@@ -29,4 +35,5 @@ The rest of what the [sweep of 20,000 seeds](judging-pages-by-incident.md#sweeps
 | `checker-incident-is-held-on-its-opening-cut` | It looked for the easing only after the page, and not on the cut that opened it |
 | `silent-key-ends-while-its-site-is-missing` | It wanted a page kept open for a record that only a dark site had had |
 | `clone-hides-late-records` | The simulator booked a clone's lateness under its host's number, which every region then owned |
+| 843001220, 844000709 | It did not know that a disk from before a site's last start is in doubt, or that maintenance loses a site's last sums |
 | 186, and 18 with `--never-whole` | It counted the two minutes from a site's silence, and not from when it was missing |
