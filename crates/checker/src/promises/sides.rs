@@ -127,7 +127,7 @@ impl Sides {
         oracle.sweep(Tick(start)..=Tick(ticks.end - 1), gaps, |Tick(tick), table| {
             for &(_, key) in row_turns.range((tick, 0)..(tick + 1, 0)) {
                 let sums = table.sums(key);
-                if sums.iter().any(|sum| *sum != 0) || tick < fades[key] {
+                if !Side::rests_on_memory(rule, sums) || tick < fades[key] {
                     sides.turn(key, tick, Side::of_key(oracle, key, tick, sums));
                 }
                 if tick < fades[key] && Side::rests_on_memory(rule, sums) {
