@@ -40,9 +40,14 @@ The price is that two teams cannot change a shared field one after the other. An
 
 See "Tables" in docs/performance.md. Of 65 ways to save one spreadsheet, none was misread in silence. They did show that a space between thousands was refused.
 
+## The simulator
+
+The first 1,200 seeds of `--tables` had four failures. Two were the oracle's, which did not know that an edit starts a wait again. One (7000027) was 0.8 s late under a new leader that no site could reach, and was not looked into further.
+One was wrong: a row was loosened just before a failover, and the new leader dated the recovery back by the new limit, so `keep_firing_for` ended 6 s early. An alert's state now stores the tick of the edit.
+
 ## Left
 
 - A site does not keep the limits on its disk, and one that lacks the present edition at a new stream gets all of them, not the difference.
 - A table of very many new limits takes effect before the sites have it, so the rule can be UNCERTAIN while they fetch it. Sending first and switching after would avoid that.
 - Sites do not notice that a restored store has older tables.
-- A key's wait may be dated back to before the edit of its row, by up to one judged tick, or further by a new leader.
+- A calm key's wait of `for` may be dated back to before the edit of its row, by up to one judged tick, or further by a new leader.

@@ -167,7 +167,8 @@ fn the_first_60_fleets_that_are_never_whole_break_no_promise() {
 #[test]
 fn the_first_40_fleets_whose_rows_are_edited_break_no_promise() {
     let generator = Generator { has_tables: true, ..Generator::default() };
-    (0..40).into_par_iter().for_each(|seed| {
+    // In the last two, a row is edited while its key waits to recover, and just before a failover.
+    (0..40).into_par_iter().chain([7_100_699, 7_100_953]).for_each(|seed| {
         let (name, arguments) = (format!("{seed}-tables"), format!("--seed {seed} --tables"));
         assert_keeps_the_promises_or_is_known(&generator.draw(seed), &name, &arguments);
     });
