@@ -88,6 +88,9 @@ class Watcher:
                 connection, unread = web.connect(self.url, 5), b""
                 connection.request("GET", "/v1/events", headers={"Last-Event-ID": last_id})
                 stream = connection.getresponse()
+                if stream.status == 410:
+                    print("the stream fell out of the history, and begins afresh")
+                    last_id = ""
                 while stream.status == 200 and (chunk := stream.read1(1 << 20)):
                     events, _, unread = (unread + chunk).rpartition(b"\n\n")
                     if events:
