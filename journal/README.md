@@ -41,7 +41,7 @@ Older entries use the names that the code had then:
 | [tables](tables.md) | A limit and an owner for each customer, and a rule file for each team |
 | [edits](edits.md) | Reconciling, and making a rule before its old version is broken off |
 | [witnessed epochs](witnessed-epochs.md), [lost memory](lost-memory.md), [accepting a loss](accept-loss.md), [copying a store](store-copy.md) | What is known after a disk is lost, restored or moved |
-| [the store's crate](store-crate.md), [scopes](scope-statuses.md), [batches](store-batches.md), [takeovers](statuses-outlast-terms.md) | Statuses that are stored, and never inferred |
+| [the store's crate](store-crate.md), [scopes](scope-statuses.md), [batches](store-batches.md), [takeovers](statuses-outlast-terms.md), [storms](storms.md) | Statuses that are stored, and never inferred |
 | [one wire version](one-wire-version.md) | Why the older ones went |
 
 | The site | |
@@ -69,7 +69,7 @@ Older entries use the names that the code had then:
 |---|---|
 | [store](store.md), [under load](coordinator-under-load.md) | Terms, epochs and failover |
 | [a store for groups](store-for-groups.md), [charts](charts.md) | Thousands of changes at once, formats with versions, and a day of history |
-| [election](election.md), [distance](distance.md), [the beat under loss](beat-under-loss.md), [half-open links](half-open-links.md) | Who takes over and when, across regions, and how sites find them |
+| [election](election.md), [distance](distance.md), [the beat under loss](beat-under-loss.md), [two routes](two-routes.md), [the mirror](mirror.md), [half-open links](half-open-links.md) | Who takes over and when, across regions, and how sites find them |
 | [pages](pages.md), [pages on a bad day](pages-on-a-bad-day.md), [one incident, one page](one-incident-one-page.md), [dashboard](dashboard.md), [credentials](credentials.md) | What on-call sees, and who may connect |
 | [any customer](any-customer.md) | The value of a group that no site has mentioned, and counting keys that the leader does not know |
 | [demo](demo.md) | How its saving is measured, and the settings in which there was none |

@@ -30,3 +30,4 @@ The last was not kept: in 24 failovers the worst alert rose from 2,255 to 2,775 
 
 **Wrong guess: that the questions came from haste.** Nearly all came after the usual 350 ms, just before TCP would have delivered. Many were for reports that were not lost at all.
 Every site tested the same standby at the same beat, so 800 reports queued on one lossy link between coordinators. Pushed sums now get 550 ms, and each site has a phase of its own for its tests.
+With both it is **1.026** messages, with a median alert of 1.05 s, against 1.025 with no loss at all. The two were not measured apart, and that build also had other changes to the policy.

@@ -26,3 +26,5 @@ The cores were 94% busy. Seed 5405 had a gap of 3.5 s at 7b2f9016, which was the
 
 **The test.** `taskset -c 0 python3 checks/cold_start.py NEW_FOLDER` is expected to fail, and runs only on request. CI has no test of it, since the time goes into the daemon's reading of the store, which no story or plan runs. With the whole cluster on one core, the gap was 7.6 s at 76a9b6d7 and 2.98 s at 010f926, in one run each.
 The older build makes fewer changes in that flood, and the difference was not traced further. With cores to spare it passes: 1.7 s at 76a9b6d7, 2.2 s at c576ea75 and 2.3 s at 010f926.
+
+**Since then.** A new leader now takes over the stored alerts in slices, so plain rules no longer wait for that. The store is still read whole first: [the journal](storms.md) has the figures.

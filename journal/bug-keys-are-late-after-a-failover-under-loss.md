@@ -54,3 +54,5 @@ Both are new mechanisms. Until then, coordinators that are close to each other, 
 
 **Tests.** `a_leader_that_is_behind_asks_once_for_the_rounds_that_it_has_missed` fails without the fix. `one_key_of_many_fires_in_time_across_a_takeover_under_loss` shows what is left, and is expected to fail.
 Its control, with no loss after the takeover, passes.
+
+**Since then.** With the ledger, `safezone-lab bench-failovers --keys 100000 --crossing 100 --runs 12` is late in one run, seed 11, by 0.25 s. [Two routes](two-routes.md) gained nothing.

@@ -18,3 +18,5 @@ To tell load from a new bug, two of the checks were run once more on cores of th
 **The test.** Those three commands showed it. They depend on the machine's load, and no test shows it every time. All three held at `e27d5a00`, with other seeds, on cores that were often full.
 At `b7264784` the first two were late again, and in `groups.py --seed 9040` a webhook fell 194 s behind. [That run's account](outside-check-of-every-promise.md#at-b7264784-after-the-last-fixes) has the figures.
 CI has no test of it: the nodes of a story or a plan take no time to compute, and with no traced cause there is nothing smaller to test.
+
+**Since then.** One cause is now traced and mended: [a busy leader lost its majority](storms.md), and so did each successor. These trials were not run again.

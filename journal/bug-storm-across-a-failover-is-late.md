@@ -53,3 +53,5 @@ and a new key paged within 1.4 s at every step.
 **Tests.** `a_far_site_on_a_fast_line_sends_a_storm_of_long_names_in_two_round_trips` and `a_new_leader_announces_new_alerts_before_it_restates_old_ones` show those two changes.
 `a_storm_of_long_names_fires_in_time_across_a_takeover` is expected to fail: in that story ten customers are in time, and 3,000 are 0.4 s late.
 `python3 checks/storm.py NEW_FOLDER --expect-known-issue` prints the late customers, and fails only for something else. It takes three minutes and is not part of `test.sh`.
+
+**Since then.** A takeover in a storm [now takes one term](storms.md). With the leader killed in a storm of 100,000 keys, the last still fired after 7.7 s on saturated cores.

@@ -48,6 +48,8 @@ The remaining 503s mostly hit the plain rule for as long as the keyed one. The p
 
 ## What was not done
 
+[A later round](storms.md) took up some of these.
+
 - **Encoding during the previous write.** It needs two commits in flight, and with every core busy there was no idle time to fill.
 - **Storing only the start of a wait.** Each pending key is still rewritten at each round, though in columns.
 - **Reading the state before the history.** See [the cold start](bug-cold-start-with-a-long-history-is-late.md).
