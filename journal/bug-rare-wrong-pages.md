@@ -1,9 +1,20 @@
 # Rare seeds give a wrong page or status
 
-**Open** for one plan. In `stand-in-lacks-records-that-were-refused`, an entropy lies within 0.002 of `recover_at` while a site at fault turns its records away.
+**Open.** At `82e3832d`, 9 of [20,000 fresh seeds](judging-pages-by-incident.md#sweeps) were wrong, and 18 more were late. None of these has a fix or a saved plan.
+
+| Seed | What happens | What is known of the cause |
+|---|---|---|
+| 850001717, 850007378, 850015021, 850017115 | A key is served as SAFE once after it had to fire | In the first, a site had no room for the key at one round, which ended its wait. In the others the wait began late. Untraced |
+| 850014300 | A key under a total with `below` is not paged for 13 s | A missing site had stated only some keys, so its share counts as unknown for two minutes. The checker does not allow that here |
+| 850010410 | A page stays open for 52 s | It waits for a dark site that had 70% of the limit. The checker calls that site minor, and may be wrong |
+| 850004848 | Keys page falsely for 0.6 s | The cut lacks a site that the checker takes for present, as links heal |
+| 850000298 | A partial finding is back 0.7 s before `keep_firing_for` is over | An edit added that wait to an incident whose data at hand had already recovered |
+| 850000078 | A site is missing for 0.5 s after it was owed to be back | Untraced |
+
+One plan is a known failure. In `stand-in-lacks-records-that-were-refused`, an entropy lies within 0.002 of `recover_at` while a site at fault turns its records away.
 Its stand-in is rounded to whole records, which takes the presumed value back, and no guess of the checker's is. The page resolves.
 
-The rest of what the [sweep of 20,000 seeds](judging-pages-by-incident.md#sweeps) left had these causes. Printing both values, the movers and the stand-ins at each round showed each in minutes.
+What earlier sweeps left had these causes. Printing both values, the movers and the stand-ins at each round showed each in minutes.
 
 ## In the product
 

@@ -38,8 +38,13 @@ Each row is the first result on those seeds, unless it says otherwise.
 | 812000000, 2,000 | `909b19a9` | 2 | 3 | 0 |
 | **820000000, 20,000** | `53122973` | **34** | **16** | **6** |
 | 830000000, 5,000 | with the two fixes below | 4 | 7 | 0 |
+| 840000000, 4,000 | `ec56d95f` | 1 | 5 | 0 |
+| 841000000, 2,500 | `3f4032cd`, with [the fixes of the rest](bug-rare-wrong-pages.md) | 0 | 8 | 0 |
+| 842000000, 2,000 | the first ledger | 1 | 6 | 0 |
+| 844000000, 5,000 | `3e304170` | 2 | 5 | 0 |
+| **850000000, 20,000** | `82e3832d` | **9** | **18** | 0 |
 
-So the aim of 20,000 seeds with no wrong answer is **missed**. Of the 40 seeds that were wrong or broke an invariant, 14 passed once the checker's own mistakes below were mended (six of those were traced, and the product had moved on by a few commits), and 9 more with two fixes of the product:
+So the aim of 20,000 seeds with no wrong answer is **missed**. Of the first such sweep's 40 seeds that were wrong or broke an invariant, 14 passed once the checker's own mistakes below were mended (six of those were traced, and the product had moved on by a few commits), and 9 more with two fixes of the product:
 
 - A site that returned from a pause had an empty window. That passed for a fall of the whole total, and scaled the other missing sites' last sums to nothing (4 seeds).
 - A rule's incident ids were forgotten as its removal was sent to the store, while its last changes were still to come (5 seeds).
