@@ -47,7 +47,29 @@ Each had two leaders killed, a storm of 1,000 keys and a site's restart, with no
 | | Messages; bytes, for each site and second | Site's cores; MiB |
 |---|--:|--:|
 | Before, with no `for` | 12; 82,353 | 1,295 MiB |
-| No `for` | 2.1; 2,877 | 0.09; 157 |
-| `for = "1m"` | 0.55; 3,063 | 0.08; 165 |
+| No `for`, with the first policy | 2.1; 2,877 | 0.09; 157 |
+| … with floors for firing keys, and storms pushed unasked | 2.0; 2,764 | 0.11; 163 |
+| `for = "1m"`, with the first policy | 0.55; 3,063 | 0.08; 165 |
+| … with the later one | 0.95; 4,586 | 0.06; 172 |
 
-The site's figures include a cheaper table, which came at the same time.
+The site's figures include a cheaper table, which came at the same time. A calm phase has only two rounds with that `for`, so those figures are rough.
+Why they are above the others was not traced.
+
+## A hundred rules: a miss
+
+A hundred rules over 10,000 keys at four sites had failed with no fault at all. They now cost 0.65 messages and 1,660 bytes when calm, and pass two takeovers and a storm of 100 keys, which is 10,000 alerts, in 1.5 s.
+A storm of 1,000 keys is 100,000 alerts, and [is late](bug-mass-change-is-slow-to-store.md): on saturated cores the first came after 2.1 s, half after 9.3 s and the last after 16 s. None was wrong or lost.
+A crossing at the next takeover took 3.7 to 15 s.
+
+One pass over that storm took the leader's thread 2.9 s, where about 1.2 s would keep the promise. This was before the work was cut into slices, and one step of 2 s then deposed each leader in turn.
+
+| Work | ms |
+|---|--:|
+| Filling commits | 750 |
+| Decoding frames | 650 |
+| Making statuses | 450 |
+| The rest of the kernel, the book and the driver | 600 |
+| Finding movers | 200 |
+| Queueing | 200 |
+
+Reading an id sixteen bits at a time was aimed at a fifth of the decoding, and was not timed alone.
