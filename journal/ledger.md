@@ -41,6 +41,7 @@ So bytes fell, and messages rose by 3 to 17%. The first 400 seeds of the simulat
 | A gap means a lost chunk | On a slow line a new leader got 1.6 to 1.8 copies of each stream | One byte goes ahead of a long chunk, and shows that the link works. Copies fell to 1.1 |
 | The sums that a site adds for earlier ticks can bring their own window | That window lacks the keys that are out of credit, and one was served as SAFE (`--policy random`, seed 1460) | The statements' list stays |
 | Sites need not push a storm unasked | At 800 sites with 1% loss, 2,000 keys fired after 3.4 to 4.1 s | They do again, on top of their windows |
+| Two limits on asking again are harmless | After a long cut they multiplied to 2.8 s, and a site that had returned went missing again (`--policy none`, seed 6200303) | Bytes that have long stood still are asked for every 700 ms |
 | Small debts can go without an id | That saved 34 bytes for each site and second, and cost 52 in orders | Only a bucket with two debtors has an unnamed debt. 070a998a has the option |
 
 ## What it costs

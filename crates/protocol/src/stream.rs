@@ -117,6 +117,11 @@ impl Stream {
         Ok(())
     }
 
+    /// Has the next chunk ask for the bytes that have not come.
+    pub fn ask_again(&mut self) {
+        self.owes_resend = true;
+    }
+
     /// How many bytes have arrived.
     pub fn received(&self) -> u64 {
         self.received

@@ -17,6 +17,9 @@ use safezone_rules::GroupKey;
 /// Fewer bytes than this take no longer than any message.
 const BUSY_BYTES: u64 = crate::message::ledger::PACKET_BYTES as u64;
 
+/// Bytes that have not moved for this long are lost, and not slow.
+const STUCK_MS: u64 = 2 * crate::timing::CUT_DEADLINE_MS;
+
 /// A site that breaks its stream again and again gets another this often, after so many.
 const START_MS: u64 = 1_000;
 const STARTS_IN_A_ROW: u64 = 3;
@@ -317,13 +320,18 @@ impl Feed {
         }
         let before = stream.received();
         let lost = section.chunk.offset.saturating_sub(before);
+        let is_overdue = lost > 0 && self.grant.is_overdue(now);
         // On a slow line a chunk is more often overtaken than lost, and a copy would slow it further.
-        if lost > 0 && !self.grant.is_overdue(now) && (self.grant.has_begun(stream) || !affords(lost)) {
+        if lost > 0 && !is_overdue && (self.grant.has_begun(stream) || !affords(lost)) {
             let Chunk { ref bytes, backlog, .. } = section.chunk;
             let backlog = backlog.saturating_add(lost).saturating_add(bytes.len() as u64);
             stream.take(&Chunk { offset: before, bytes: Vec::new(), backlog, ..section.chunk })?;
         } else {
             stream.take(&section.chunk)?;
+        }
+        // The last request for them may have been lost too, while the site was cut off.
+        if is_overdue && now.steady_ms >= self.grant.moved_ms() + STUCK_MS {
+            stream.ask_again();
         }
         self.grant.note_received(now, before..stream.received());
         while let Some(bytes) = self.line.stream.read()? {
