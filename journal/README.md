@@ -79,7 +79,7 @@ Older entries use the names that the code had then:
 |---|---|
 | [backtest](backtest.md), [simulator](simulator.md), [real processes](real-process-harness.md), [fuzzing](fuzzing.md) | The test beds, and the bugs that they found |
 | [checker](checker.md) | Telling a wrong answer from a late one, and what is still excused |
-| [judging pages](judging-pages-by-incident.md), [an ordinary week](ordinary-week.md), [the redesigns from outside](outside-check-of-the-redesigns.md) | Incident by incident, in fleets that are never whole |
+| [judging pages](judging-pages-by-incident.md), [an ordinary week](ordinary-week.md), [the redesigns from outside](outside-check-of-the-redesigns.md), [the ledger from outside](outside-check-of-the-ledger.md) | Incident by incident, in fleets that are never whole |
 | [saved plans](saved-plans.md) | Failures that outlive their seeds, the shrinker, and where a sweep's time goes |
 | [the late seeds](late-seeds.md) | The seeds that are late with no loss, by cause |
 | [missing sites](missing-sites.md) | One rule, in place of six, for how long a new leader waits for a site |
@@ -110,6 +110,7 @@ A name such as `bad_sector_stops_site`, given as a bug's reproduction or with ho
 - [`audit` can neither confirm nor contradict the SAFE of a forgotten key](bug-audit-cannot-judge-a-forgotten-key.md)
 - [After a cold start in a flood, a watched key that crosses is UNCERTAIN until it fires](bug-cold-start-in-a-flood-doubts-watched-keys.md)
 - [After every coordinator restarts with a long history, the first answers can be late](bug-cold-start-with-a-long-history-is-late.md)
+- [An edit and then a takeover can page a webhook again](bug-edit-and-takeover-repeat-a-page.md)
 - [A large flood puts every calm customer in doubt while it lasts](bug-flood-at-several-sites-doubts-all.md)
 - [Four fresh seeds are late, and are not traced](bug-four-untraced-late-seeds.md)
 - [A jammed site holds up a lone coordinator that starts on a wrong clock](bug-jammed-site-holds-up-the-clock.md)
@@ -117,8 +118,11 @@ A name such as `bad_sector_stops_site`, given as a bug's reproduction or with ho
 - [Single keys are late after a failover under packet loss](bug-keys-are-late-after-a-failover-under-loss.md)
 - [On saturated cores with a slow disk, alerts and pages are late](bug-late-on-saturated-cores.md)
 - [A rule whose keys change by tens of thousands at once is late, and has no status meanwhile](bug-mass-change-is-slow-to-store.md)
+- [A rule whose table does not exist is SAFE](bug-missing-table-is-safe.md)
 - [A partial finding can be a few tenths of a second late after sites return, or after a takeover](bug-partial-finding-is-late-after-a-return.md)
 - [Rare seeds give a wrong page or status](bug-rare-wrong-pages.md)
+- [A slow keyed rule can have no status for seconds when sites lose power](bug-slow-rule-has-no-status-after-sites-lose-power.md)
+- [A takeover soon after a flood puts old keys in doubt](bug-takeover-after-a-flood-doubts-old-keys.md)
 - [On a narrow line, statuses are late after a takeover or a site's return](bug-state-outgrows-the-line.md)
 - [A storm that meets a failover is late](bug-storm-across-a-failover-is-late.md)
 
