@@ -31,6 +31,9 @@ The backtest at 10,000 keys, in messages and bytes for each site and second, jus
 
 So bytes fell, and messages rose by 3 to 17%. The first 400 seeds of the simulator on the ledger gave no wrong answer, and 3 late ones.
 
+[The ledger's traffic](ledger-traffic.md) has the figures at size. Near the end, 2,000 fresh seeds under the shipped policy gave one wrong page, of a plain rule (6301374).
+1,000 under `random` gave none, and 500 under `none` gave one recovery that was 0.2 s overdue, whose cause is in the next table.
+
 ## What went wrong
 
 | Guess | What happened | Now |
