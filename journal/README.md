@@ -119,6 +119,7 @@ A name such as `bad_sector_stops_site`, given as a bug's reproduction or with ho
 - [On saturated cores with a slow disk, alerts and pages are late](bug-late-on-saturated-cores.md)
 - [A rule whose keys change by tens of thousands at once is late, and has no status meanwhile](bug-mass-change-is-slow-to-store.md)
 - [A rule whose table does not exist is SAFE](bug-missing-table-is-safe.md)
+- [An outage that begins around a takeover or an edit is not paged while a site is missing](bug-outage-around-a-takeover-is-not-paged.md)
 - [A partial finding can be a few tenths of a second late after sites return, or after a takeover](bug-partial-finding-is-late-after-a-return.md)
 - [Rare seeds give a wrong page or status](bug-rare-wrong-pages.md)
 - [A slow keyed rule can have no status for seconds when sites lose power](bug-slow-rule-has-no-status-after-sites-lose-power.md)

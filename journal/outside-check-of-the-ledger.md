@@ -11,10 +11,10 @@ No run lost an acknowledged record, or had a SAFE or FIRING that was untrue at i
 
 | Find | Shown by | State |
 |---|---|---|
-| Sales fall to nothing just after a takeover, while a site is down, and nobody is paged | three weeks of three | Fixed in `21335d69`. A keyed total still waits two minutes, as the guarantees say |
+| Sales fall to nothing just after a takeover, while a site is down, and nobody is paged | three weeks of three | Rarer since `21335d69`, and [still open](bug-outage-around-a-takeover-is-not-paged.md) |
 | A storm at 800 sites fires after 3.1 s, or up to 4.1 s under 1% loss | `sudden_storm_is_late`, in simulated time | Fixed in `2dacc593`: 2.1 to 2.5 s |
-| After a takeover, a key with too few records waits for good for a site that was dead before its incident | `every_key.py`, for three keys. Six tries by hand did not show it | Changed in `d83a170c` |
-| With about 20,000 keys firing on saturated cores, the term changes every second or two, and every rule gets 503 | `every_shape.py` | Changed in `d3d395ee` |
+| After a takeover, a key with too few records waits for good for a site that was dead before its incident | `every_key.py`, for three keys. Six tries by hand did not show it | Fixed in `d83a170c`. The same seed did not show it again |
+| With about 20,000 keys firing on saturated cores, the term changes every second or two, and every rule gets 503 | `every_shape.py` | Not seen after `d3d395ee`, on cores that were less busy |
 | An imported `sum by` leaves out series that lack the label | by hand | Fixed in `a8a9769f` |
 | A takeover after a flood doubts old keys | `groups.py` | [Open](bug-takeover-after-a-flood-doubts-old-keys.md) |
 | An edit and a takeover repeat a page | `groups.py` | [Open](bug-edit-and-takeover-repeat-a-page.md) |
@@ -38,16 +38,20 @@ No run lost an acknowledged record, or had a SAFE or FIRING that was untrue at i
 | | `every_key.py --seed 4 --down --seconds 200` | One find. Silent keys paged late after takeovers, by the two minutes. After a flood of silent keys the webhook was over 30 s behind |
 | | `--seed 5 --max-groups 2000 --apart 70ms --seconds 200`, with floods, edits, cold starts and site faults | Held, but for one resolution that waited 12 s behind a flood's pages |
 | | By hand: 13 sites admit themselves across a failover, and one is retired and added again | Held |
-| `7758a83e` | `week.py --seed 7301`, `7304` | Held: 128 incidents and 310 outages |
+| `7758a83e` | `week.py --seed 7301`, `7304`, `7302` | The first two held, with 128 incidents and 310 outages. The third had one late page, in 64 |
 | | `promises.py --seed 7321 --duration 120 --trial options-stragglers` | Held |
 | | `operations.py --seed 7331`: `floods`, `power-losses` | Every record counted once, through 37 losses of power. One find. Some pages were up to 0.3 s late |
 | | The two stories of storms | Failed again, at about 40 pages a second. A webhook with nothing else to do took 200 |
 | | By hand: 14 rounds of edits to rows and tables under five rules and 1,300 keys, with kills, pauses and cold starts; seven odd CSV files | The firing keys were exact within 3 s, and the five bad files were refused. One find. Two earlier runs on an unlanded build showed only the two minutes |
+| `d83a170c` | `week.py --seed 7305` | One missed page, in 63 incidents |
+| | `groups.py --seed 7312 --seconds 200`; `every_shape.py`; the two stories of storms | Held |
+| | `every_key.py --seed 4 --down --seconds 200` | Failed on pages alone: silent keys waited after takeovers, and after a flood of them the webhook was over 30 s behind |
+| | `firing_flood_delays_other_pages`, and two of the three that failed to set up | Closed. `resolved_alerts_pile_up` was not run again |
 
 `every_key.py` can fail. In a real record with flipped statuses, shifted lists, values off by 1e-8, pages 8 s later and one record more in each explanation, each of those judges complained.
 It was changed once after a failure: an incident may end on a cut that lacks a live site, if `/v1/cuts` shows that. In the two of those three cases that were traced, the site was under half of the failure.
 
-Not run: packet loss on real links, credentials, upgrades, 19 trials of `promises.py`, and anything near a million keys.
+Not run: packet loss on real links, credentials, upgrades, 19 trials of `promises.py`, and anything near a million keys. No commit after `d83a170c` was checked.
 
 ## The review
 
@@ -70,4 +74,4 @@ Not run: packet loss on real links, credentials, upgrades, 19 trials of `promise
 | etcd's disks are copied at one moment | As strict for the product. The cause of the one timeout is a guess |
 | Judging by every fair guess, in [judging pages](judging-pages-by-incident.md) | Stricter than before, by its own figures. It accepts either answer for a site with 30 to 60% of a failure, so nothing holds the kernel to its own 50% |
 
-The new figures of `rules check`'s test, the site's two changed ledger tests and the model's credit were not read.
+The new figures of `rules check`'s test, the site's two changed ledger tests, the model's credit and the last two changes to the oracle's rows were not read as code.
