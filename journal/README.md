@@ -112,6 +112,7 @@ A name such as `bad_sector_stops_site`, given as a bug's reproduction or with ho
 - [After every coordinator restarts with a long history, the first answers can be late](bug-cold-start-with-a-long-history-is-late.md)
 - [An edit and then a takeover can page a webhook again](bug-edit-and-takeover-repeat-a-page.md)
 - [A large flood puts every calm customer in doubt while it lasts](bug-flood-at-several-sites-doubts-all.md)
+- [Two seeds with tables are UNCERTAIN for too long, and are not traced](bug-two-untraced-seeds-with-tables.md)
 - [Four fresh seeds are late, and are not traced](bug-four-untraced-late-seeds.md)
 - [A jammed site holds up a lone coordinator that starts on a wrong clock](bug-jammed-site-holds-up-the-clock.md)
 - [A key can be late just after another rule is edited](bug-key-is-late-after-an-edit.md)
