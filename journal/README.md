@@ -93,6 +93,7 @@ Older entries use the names that the code had then:
 | [one checker](one-checker.md) | Judging waits and 10,000 groups, and push with groups |
 | [independent check](independent-check.md), [first use](first-use.md) | From outside, with fresh eyes |
 | [packaging](packaging.md) | A static binary and a Debian package, the upgrade, and what CI tests of them |
+| [earlier figures](earlier-figures.md), [relays](relays.md) | What the page of performance no longer holds, and 100,000 sites on paper |
 | [a fair push](fair-push.md) | The rival gets a range coder, and our lead in bytes shrinks by more than half |
 | [Prometheus](prometheus-rival.md) | The rival, run for real |
 | [a host's record](test-bed-record.md), [full scale](full-scale.md) | 120 million records a second, and 10,000 sites, on 204 machines: what held and what did not |

@@ -1,0 +1,85 @@
+# Earlier figures
+
+These passages stood on the page of performance until it was cut down to the present figures. They are of the commits that they name.
+
+The simulated runs have coordinators side by side and lose no packets. [Real networks cost more](#the-full-load-on-204-machines).
+
+The targets here are those that stood when each figure was measured. The suite now holds several rows to tighter ones, such as 0.119 messages for a calm fleet and 187 bytes for 64 rules;
+[its list](../crates/lab/src/suite/rows.rs) is the one that counts. Figures that miss their target are in **bold**. Each names its commit, and **those for traffic are from before the kernels were merged** and keys got their present bounds.
+On one seed and a clean network, [the merge itself](one-kernel.md#what-it-costs) made no case more than 0.6% dearer. The suite has not been run on the bounds.
+
+## Traffic, simulated
+
+The plots are of one seed at `b2d8ae4`, by `scripts/plot-costs.py`; both are in 51e06dae. They show push in its earlier code of whole bytes, so its two lines for groups are about 2.5 times too high. A site's cost does not grow with the fleet. It grows slowly with the number of
+groups, and reaches push's only when the value stays very near its limit.
+
+
+## The full load on 204 machines
+
+One run of [the test bed](../docs/internals/testbed.md), at `f39d47f` with `bed91a7` and `b925679`: 800 sites with TLS and fsync, two rules at 3 s and 10,000 customers with
+`for = "1m"`. Regions were 20 to 200 ms away, coordinators up to 70 ms apart, and 1% of packets were lost each way.
+
+| | Calm, 2 min | 28 crossings, 7 min | Nine crossings with faults, 5 min | Hover, 1 min |
+|---|--:|--:|--:|--:|
+| million records acknowledged a second | 123 | 125 | 124 | 125 |
+| messages (the calm target is 0.20) | **2.30** | 2.23 | 2.87 | 2.39 |
+| … in the worst 10 s | 2.72 | 2.77 | 17.6 | 3.13 |
+| bytes | 470 | 470 | 2,015 | 477 |
+| cores at the mean site, and at the leader | 0.027, 0.14 | 0.028, 0.15 | 0.028, 0.12 | 0.027, 0.15 |
+
+**That run missed its targets.** Distant coordinators shorten the beat, and with packet loss the sites never left push. `add7b81` is meant to mend that, and
+has not been measured at this size. The median alert took **0.80 s**, against 0.5. In failovers **two alerts were late**, at 3.2 and 10.7 s, and 37 were UNCERTAIN without cause.
+All 781 cuts that could be judged were right. After a power loss the sites served again in 0.5 s, and 1.2 s at worst.
+
+An earlier run (`360003b`), with the two rules alone, coordinators side by side and 0.5% loss, cost 0.111 when calm and 0.723 in a hover.
+[The journal](full-scale.md) has both, fault by fault.
+
+With 10,000 site processes, 20 failovers gave a median alert of 1.9 s and a worst of **3.06 s**; a second run's worst was **4.2 s**. Calm cost **0.330**, against 0.241 for 800 sites
+on the same lossy network. With coordinators 70 ms apart as well, alerts in a failover took over 6 s.
+
+## Against earlier versions
+
+    scripts/bench-stories.sh CHECKOUT --sites 800 --rate 200 --fill 30s --duration 85s --seed N
+
+800 real site processes on one quiet machine, three runs each. The stories are short and their windows are not full, which makes them dear.
+The classic protocol and `1f00938` ran in turn, and `25d0f9c` afterwards. [The journal](baseline.md) has every run.
+
+| Messages; bytes | classic (`ee0a794`) | `25d0f9c` | `1f00938` |
+|---|--:|--:|--:|
+| `kestrel` | 0.99 to 1.27; 195 to 249 | 0.32 to 0.38; 67 to 81 | 0.23 to 0.27; 38 to 45 |
+| `waves` | 12.8 to 13.5; 2,393 to 2,529 | 0.76 to 0.80; 157 to 165 | 0.56 to 0.62; 91 to 101 |
+| `hover` | 33.6 to 35.1; 6,299 to 6,572 | 0.67; 123 | 0.67; 99 |
+| the median alert in that hover | 0.05 s | 0.53 s | **1.06 s** |
+
+On stories of four minutes, real processes send what the backtest says within 3%, once its cold start is left out (7 and 19% less with it).
+On a story of 85 s that correction is wrong, and made real processes look 27 to 45% dearer. A backtest that
+[runs while the window fills](network-model.md#the-short-story), as they do, is within 9% of them.
+
+
+Short runs with 64 rules on the fast machine have taken from 0.14 to 0.21 core, so that target is met only on a good processor.
+
+Those figures are from before [checkpoints](../docs/reference/site.md#checkpoints). With them (`837fa9c`, on the fast machine) the two take 28 and
+55 MiB. With reads slowed to 21 MB/s, as from a cold and shared disk, they restart in 0.85 and 1.47 s, where two rules took 13.2 s.
+That is a model of a slow disk; the full run above has real power losses.
+
+
+Since then it has taken 0.15 core and 487 MiB with 10,000 customers, and 0.4 core and 552 MiB with 10,000 sites, in the runs above.
+
+
+With 64 rules for the whole fleet, the comparison is from an earlier version:
+
+    safezone-lab bench many-rules --prometheus --sites 800 --coordinators 3 --fill 10m --exact-counts --seed N
+
+Prometheus 2.42 scrapes the same sites' sums each second, and evaluates the same 64 rules. Each site takes about 1,000 records a second, and
+neither side uses TLS. Three runs of 20 minutes at `05c358f`, as safezone / Prometheus:
+
+| Seed | 501 | 502 | 503 | Target |
+|---|--:|--:|--:|--:|
+| wire bytes | 154 / 7,337 = 1/48 | 173 / 7,296 = 1/42 | 175 / 7,505 = 1/43 | 1/40 |
+| central cores, etcd included | 0.22 / 8.95 = 1/41 | 0.21 / 9.10 = 1/42 | 0.22 / 8.82 = 1/41 | 1/20 |
+| crossings | 70 | 57 | 58 | |
+| median delay, s | 0.75 / 1.12 | 0.66 / 1.21 | 0.77 / 1.34 | lower |
+| worst delay, s | 1.48 / 1.84 | 1.44 / 1.71 | 1.48 / 3.33 | |
+
+The margin on bytes is thin, and quicker traffic loses it. An earlier commit gave 1/23 with the story squeezed into 160 s, and 1/5.8 with
+a window of one minute. [The journal](prometheus-rival.md) has those runs.
