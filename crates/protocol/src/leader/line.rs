@@ -171,6 +171,8 @@ mod tests {
             }
             let grants = line.share(at(ms), &backlogs, sites as usize);
             for (it, bytes) in backlogs.iter_mut().zip(grants).filter(|(_, bytes)| *bytes > 0) {
+                // A grant has some bytes to spare.
+                let bytes = bytes.min(it.waiting);
                 *it = Backlog {
                     waiting: it.waiting - bytes,
                     on_its_way: bytes,
