@@ -107,6 +107,7 @@ A name such as `bad_sector_stops_site`, given as a bug's reproduction or with ho
 
 ### Open
 
+- [One frame of a site's stream may take a gigabyte at the leader](bug-frame-can-claim-much-memory.md)
 - [An incident pages Alertmanager again if etcd is lost a second time](bug-adopted-id-is-lost-with-etcd.md)
 - [`audit` can neither confirm nor contradict the SAFE of a forgotten key](bug-audit-cannot-judge-a-forgotten-key.md)
 - [After a cold start in a flood, a watched key that crosses is UNCERTAIN until it fires](bug-cold-start-in-a-flood-doubts-watched-keys.md)

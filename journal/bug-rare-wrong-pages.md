@@ -9,6 +9,7 @@
 | 850010410 | A page stays open for 52 s | It waits for a dark site that had 70% of the limit. The checker calls that site minor, and may be wrong |
 | 850004848 | Keys page falsely for 0.6 s | The cut lacks a site that the checker takes for present, as links heal |
 | 850000298 | A partial finding is back 0.7 s before `keep_firing_for` is over | An edit added that wait to an incident whose data at hand had already recovered |
+| 6301374, from another sweep at `d1af598d` | A plain rule pages falsely for 135 ms | Untraced |
 | 850000078 | A site is missing for 0.5 s after it was owed to be back | Untraced |
 
 One plan is a known failure. In `stand-in-lacks-records-that-were-refused`, an entropy lies within 0.002 of `recover_at` while a site at fault turns its records away.
