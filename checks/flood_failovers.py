@@ -45,7 +45,7 @@ if __name__ == "__main__":
     parser.add_argument("--binary", type=Path, default="target/release/safezone")
     # Off by default, since the case is a flood in which leaders are lost. Turn it on to tell the flood's delay from
     # the failover's. That gain was not measured. No journal entry covers the flag;
-    # journal/bug-pages-are-late-in-a-flood.md has the case.
+    # journal/bugs/pages-are-late-in-a-flood.md has the case.
     parser.add_argument("--keep-leader", action="store_true", help="the waves alone")
     args = parser.parse_args()
     args.out.mkdir()

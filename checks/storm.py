@@ -335,7 +335,7 @@ def verdicts(record, truth):
 
 
 def is_late_across_a_kill(record, promise, complaints):
-    """The known issue of journal/bug-storm-across-a-failover-is-late.md: customers that cross near a kill fire under a second late."""
+    """The known issue of journal/bugs/storm-across-a-failover-is-late.md: customers that cross near a kill fire under a second late."""
     kills = [step["at"] for step in record["step"] if step["step"].startswith("the leader is killed")]
     is_known = lambda at, complaint: any(abs(at - kill) < DEADLINE_MS for kill in kills) and re.search(r"FIRING after 3\d{3} ms$", complaint)
     return promise in ("each customer keeps the 3 s", "Alertmanager hears of a failure within 3 s") and all(is_known(*it) for it in complaints)
@@ -367,7 +367,7 @@ if __name__ == "__main__":
     parser.add_argument("--binary", type=Path, default="target/release/safezone")
     parser.add_argument("--judge", action="store_true", help="run nothing, and judge the record that is there")
     # Off by default, since a late customer breaks a promise. It lets the run fail only for something new, which is a
-    # gain that was not measured. Turn it on while journal/bug-storm-across-a-failover-is-late.md is open.
+    # gain that was not measured. Turn it on while journal/bugs/storm-across-a-failover-is-late.md is open.
     parser.add_argument("--expect-known-issue", action="store_true", help="still print customers that are late across a kill, but exit with 0")
     args = parser.parse_args()
     if not args.judge:

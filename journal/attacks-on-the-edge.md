@@ -7,13 +7,13 @@ each row of the [threat model](../docs/reference/threat-model.md) with the code.
 
 All of these are fixed.
 
-- [A mistake in one file of the credentials kept a revoked site in.](bug-bad-file-blocks-revocation.md)
-- [Links that a thief left waiting locked the real site out.](bug-waiting-links-lock-out-a-site.md)
-- [A site that sent each large update just in time held its rule up for good.](bug-slow-site-holds-a-rule-each-time.md) This one was shown in a story, not with real processes.
-- [A reader filled a standby's memory with request bodies](bug-readers-bodies-fill-a-standby.md), and [a site's by reading its sums slowly](bug-slow-readers-fill-a-site.md).
-- [Crowds on the calls that take no turns delayed statuses and pages.](bug-crowds-that-take-no-turn.md)
-- [A store that was damaged among its notes caused a panic.](bug-damaged-notes-panic.md)
-- [Freed memory was kept without end.](bug-freed-memory-is-kept.md)
+- [A mistake in one file of the credentials kept a revoked site in.](bugs/bad-file-blocks-revocation.md)
+- [Links that a thief left waiting locked the real site out.](bugs/waiting-links-lock-out-a-site.md)
+- [A site that sent each large update just in time held its rule up for good.](bugs/slow-site-holds-a-rule-each-time.md) This one was shown in a story, not with real processes.
+- [A reader filled a standby's memory with request bodies](bugs/readers-bodies-fill-a-standby.md), and [a site's by reading its sums slowly](bugs/slow-readers-fill-a-site.md).
+- [Crowds on the calls that take no turns delayed statuses and pages.](bugs/crowds-that-take-no-turn.md)
+- [A store that was damaged among its notes caused a panic.](bugs/damaged-notes-panic.md)
+- [Freed memory was kept without end.](bugs/freed-memory-is-kept.md)
 
 ## What held
 
@@ -34,9 +34,9 @@ All of these are fixed.
 
 That left revocation among coordinators and etcd, the new fields of wire version 6, and some bounds that had only been compared with their constants. These broke, and are fixed:
 
-- [Watches piled up in etcd](bug-etcd-watches-pile-up.md), and kept the connection to a revoked member open.
-- [One site's small updates stopped the leader, and its floors were not bounded.](bug-small-updates-stop-the-leader.md) That was shown in stories, not with real processes.
-- [A token that was commented out stayed good.](bug-commented-out-token-stays-good.md)
+- [Watches piled up in etcd](bugs/etcd-watches-pile-up.md), and kept the connection to a revoked member open.
+- [One site's small updates stopped the leader, and its floors were not bounded.](bugs/small-updates-stop-the-leader.md) That was shown in stories, not with real processes.
+- [A token that was commented out stayed good.](bugs/commented-out-token-stays-good.md)
 
 | Attack | Outcome |
 |---|---|
@@ -49,7 +49,7 @@ That left revocation among coordinators and etcd, the new fields of wire version
 | 22 waves of 40,000 firing names, while the webhook refused every page | The coordinator levelled off at about 950 MiB, and had 1.2 GiB at most |
 | A site's disk filled four times while it took records, twice with a kill and a start on the full disk | 507 while it was full. The sum was then exactly the 80,000 records that had been acknowledged |
 | Adding 2,000 sites with long names and retiring the last 2,000, again and again | The 13th edit was refused with the reason. The sites could still be retired, and the next leader had a crossing in 0.3 s |
-| Ten waves of 300 failing keys under `max_groups = 50`, with a site paused for most of them, asking every replica for those keys | None was SAFE while it failed, and all were afterwards. While the site was missing, unwatched keys were answered "not across". [That is fixed](bug-own-finding-leaves-out-unwatched-keys.md), and a second run had no such answer |
+| Ten waves of 300 failing keys under `max_groups = 50`, with a site paused for most of them, asking every replica for those keys | None was SAFE while it failed, and all were afterwards. While the site was missing, unwatched keys were answered "not across". [That is fixed](bugs/own-finding-leaves-out-unwatched-keys.md), and a second run had no such answer |
 
 ## Why Alertmanager was once 16 s behind
 

@@ -89,7 +89,7 @@ Keys that cross together wait for the same packet, so they are one sample and no
 |---|---|
 | Count keys that fall due at one tick once | Keys that are stuck fall due at many ticks |
 | The mean of each run's own rate | A run that owed nothing, but was UNCERTAIN once, has no rate |
-| **Scale each run down to at most ten changes** | Chosen, and [later undone](bug-checker-excuses-wrong-answers.md). Four runs in five count just as before. A large run can neither fail a sweep nor hide the misses of others |
+| **Scale each run down to at most ten changes** | Chosen, and [later undone](bugs/checker-excuses-wrong-answers.md). Four runs in five count just as before. A large run can neither fail a sweep nor hide the misses of others |
 
 A sweep prints two standard errors beside the rate, with the runs as the samples, and the counts. An UNCERTAIN without cause counts as a miss, though no change was due.
 

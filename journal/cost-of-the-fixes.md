@@ -29,9 +29,9 @@ at `010f926` and at `c361c6f1`. Each figure is the worst of the row's runs, on o
 | `customers-bad-day` | 0.157 → **0.237** | 285 → 306 | 0.274 → **0.366** | 435 → 459 |
 
 Without loss, rules that have no keys cost what they did. Keyed rules with a long `for` take up to half as many messages again, since
-[every open key is now cut at once](bug-restart-puts-off-a-slow-alert.md). That puts `customers` over its target of 0.17 messages at 100 sites.
+[every open key is now cut at once](bugs/restart-puts-off-a-slow-alert.md). That puts `customers` over its target of 0.17 messages at 100 sites.
 
-For a while `customers-calm` took 306 bytes under loss, which [was a bug](bug-calm-keys-are-all-asked-for.md). The rise of `many-rules` under loss seems to be chance, since the policy for plain rules has not changed.
+For a while `customers-calm` took 306 bytes under loss, which [was a bug](bugs/calm-keys-are-all-asked-for.md). The rise of `many-rules` under loss seems to be chance, since the policy for plain rules has not changed.
 Its budget runs out now and then, and all 64 rules push for about 50 s. Three minutes of the scenario under seeds 1 to 3 cost 484, 1,302 and 1,153 bytes at `010f926`, and 636, 1,040 and 776 at `928f132`.
 
 `customers-3s` did not finish in the four minutes that it was given, at either commit. The other rows were not run.
@@ -56,14 +56,14 @@ The tables above were not measured again. These are the costs of the later fixes
 
 | Fix | Cost |
 |---|---|
-| [A total's estimate](bug-estimate-is-stale-for-good.md) | No more messages. A calm site's 12 bytes a second became 13 with one total, 32 with 20 and 214 with 200 |
-| [A retry that is compressed anew](bug-key-body-gzip-retry-counts-twice.md) | Under `?key=body`, the median answer to a gzipped batch with a time in its header went from 6.2 to 7.8 ms. A retry across a rollback counts twice |
-| [A slow rule amid edits](bug-edits-in-a-row-keep-a-new-leader-from-serving.md) | An edit of a run can wait a second longer, and about every third got 503 with a store 300 ms away |
-| [A brief clone](bug-brief-clone-is-doubted-for-a-window.md) | While pings between coordinators are lost, a restarted site can be believed 0.35 s later |
-| [A fresh stream after an edit](bug-fresh-stream-after-edit-omits-rule.md) | It can begin a commit later, or get 503, for up to 1.75 s |
-| [A mended `path`](bug-mending-a-rename-resolves-the-page.md), and [a listed value](bug-edit-of-a-by-field-resolves-page.md) | Rules or keys are UNCERTAIN after those edits, where they were SAFE |
-| [A page that a new store lacks](bug-one-to-three-strands-webhook-page.md) | After a cold start, a webhook can get one needless resolution for an incident |
-| [A webhook's new password](bug-webhook-password-strands-page.md) | One more read of the store at each takeover. A later rollback drops the pages that wait |
-| [Repeated resolutions](bug-takeovers-repeat-resolution.md) | One more note in the store for each Alertmanager that has restarted |
+| [A total's estimate](bugs/estimate-is-stale-for-good.md) | No more messages. A calm site's 12 bytes a second became 13 with one total, 32 with 20 and 214 with 200 |
+| [A retry that is compressed anew](bugs/key-body-gzip-retry-counts-twice.md) | Under `?key=body`, the median answer to a gzipped batch with a time in its header went from 6.2 to 7.8 ms. A retry across a rollback counts twice |
+| [A slow rule amid edits](bugs/edits-in-a-row-keep-a-new-leader-from-serving.md) | An edit of a run can wait a second longer, and about every third got 503 with a store 300 ms away |
+| [A brief clone](bugs/brief-clone-is-doubted-for-a-window.md) | While pings between coordinators are lost, a restarted site can be believed 0.35 s later |
+| [A fresh stream after an edit](bugs/fresh-stream-after-edit-omits-rule.md) | It can begin a commit later, or get 503, for up to 1.75 s |
+| [A mended `path`](bugs/mending-a-rename-resolves-the-page.md), and [a listed value](bugs/edit-of-a-by-field-resolves-page.md) | Rules or keys are UNCERTAIN after those edits, where they were SAFE |
+| [A page that a new store lacks](bugs/one-to-three-strands-webhook-page.md) | After a cold start, a webhook can get one needless resolution for an incident |
+| [A webhook's new password](bugs/webhook-password-strands-page.md) | One more read of the store at each takeover. A later rollback drops the pages that wait |
+| [Repeated resolutions](bugs/takeovers-repeat-resolution.md) | One more note in the store for each Alertmanager that has restarted |
 
 No wire version is new. [The changelog](../CHANGELOG.md) lists the new fields in the store and in `tail`'s state.

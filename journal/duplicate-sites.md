@@ -107,7 +107,7 @@ Other fixes landed between them, so they do not measure this change alone.
 - A restart that no leader has seen yet costs a new leader 350 ms. When a majority of the coordinators is lost as well, that has made a few answers late.
 - A site that restarts while a duplicate is linked stays missing until the duplicate stops, since the leader cannot tell which of them to believe.
 - If a clone is believed, takes input and stops, and the site then *restarts* with a log that is at least as long, the fork was not noticed. The site's
-  disk [now names its last process](bug-clone-forks-the-log.md).
+  disk [now names its last process](bugs/clone-forks-the-log.md).
 
 ## A log that is put back, grows, and is started again
 

@@ -39,8 +39,8 @@ Changing it in place was not built: floors are about the limit, so all would hav
 
 ## Make before break
 
-**The problem.** After an edit that needs what the log lacks, the window was only the seconds since the edit. [A burst paged](bug-more-decimals-page-falsely.md), [a skewed sample paged](bug-new-category-value-pages.md), and [an open page resolved](bug-edit-resolves-partial-page.md).
-[A key that had changed meaning](bug-edit-of-a-by-field-resolves-page.md) waited out its `for` with no page open. Earlier fixes guessed at the old records or withheld findings, and were undone because they lost true pages.
+**The problem.** After an edit that needs what the log lacks, the window was only the seconds since the edit. [A burst paged](bugs/more-decimals-page-falsely.md), [a skewed sample paged](bugs/new-category-value-pages.md), and [an open page resolved](bugs/edit-resolves-partial-page.md).
+[A key that had changed meaning](bugs/edit-of-a-by-field-resolves-page.md) waited out its `for` with no page open. Earlier fixes guessed at the old records or withheld findings, and were undone because they lost true pages.
 The only exact thing at hand in that time is the old rule, so that goes on deciding.
 
 **Where the two versions live.**
@@ -72,4 +72,4 @@ A higher `max_groups` gives room to a key that is across, under a `for` of 6 s. 
 
 The first guess was that the query which ends the wait is sent too late for its tick. Sending it 200 ms sooner changed nothing, and was not kept.
 The messages show the cause. A site names its keys only at judged ticks, here every 1.5 s, and the first after the fill is 1.3 s after the edit. The wait begins there, and the key fires exactly `for` later.
-The checker counts `for` from the fill. To begin sooner, a site would have to state its keys between two rounds. It is what remains of [the doubt about a key that has found room](bug-key-that-found-room-waits-out-its-for.md).
+The checker counts `for` from the fill. To begin sooner, a site would have to state its keys between two rounds. It is what remains of [the doubt about a key that has found room](bugs/key-that-found-room-waits-out-its-for.md).

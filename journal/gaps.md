@@ -4,11 +4,11 @@
 
 A site had three ways to say that something was missing: one *caveat* for each rule, a flag for late records, and guesses
 about which fields had gone. None said how much was missing, and one caveat hid the others. So a leader could only withhold
-a finding or believe it, and each choice had its bugs: a [false page](bug-new-category-value-pages.md) or a
-[lost one](bug-listing-other-mutes-silence-rule.md). Three fixes were built and undone for that reason.
+a finding or believe it, and each choice had its bugs: a [false page](bugs/new-category-value-pages.md) or a
+[lost one](bugs/listing-other-mutes-silence-rule.md). Three fixes were built and undone for that reason.
 
 The guesses were 565 lines at the site, with more in every decoder and a list of undeclared names in every frame of the log.
-[Six pairs of stories](bug-dropped-field-looks-like-ended-errors.md) gave them the same bytes and needed opposite answers.
+[Six pairs of stories](bugs/dropped-field-looks-like-ended-errors.md) gave them the same bytes and needed opposite answers.
 
 ## What was chosen
 

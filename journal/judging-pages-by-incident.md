@@ -39,7 +39,7 @@ Each row is the first result on those seeds, unless it says otherwise.
 | **820000000, 20,000** | `53122973` | **34** | **16** | **6** |
 | 830000000, 5,000 | with the two fixes below | 4 | 7 | 0 |
 | 840000000, 4,000 | `ec56d95f` | 1 | 5 | 0 |
-| 841000000, 2,500 | `3f4032cd`, with [the fixes of the rest](bug-rare-wrong-pages.md) | 0 | 8 | 0 |
+| 841000000, 2,500 | `3f4032cd`, with [the fixes of the rest](bugs/rare-wrong-pages.md) | 0 | 8 | 0 |
 | 842000000, 2,000 | the first ledger | 1 | 6 | 0 |
 | 844000000, 5,000 | `3e304170` | 2 | 5 | 0 |
 | **850000000, 20,000** | `82e3832d` | **9** | **18** | 0 |
@@ -49,7 +49,7 @@ So the aim of 20,000 seeds with no wrong answer is **missed**. Of the first such
 - A site that returned from a pause had an empty window. That passed for a fall of the whole total, and scaled the other missing sites' last sums to nothing (4 seeds).
 - A rule's incident ids were forgotten as its removal was sent to the store, while its last changes were still to come (5 seeds).
 
-[The other 17](bug-rare-wrong-pages.md) were open then.
+[The other 17](bugs/rare-wrong-pages.md) were open then.
 
 ## Where the judge was wrong
 

@@ -49,7 +49,7 @@ So bytes fell, and messages rose by 3 to 17%. The first 400 seeds of the simulat
 
 ## What it costs
 
-- An id does not compress, as regular names did. A thousand debts take 7 kB. So [a takeover on a narrow line](bug-state-outgrows-the-line.md) is later than it was, in four saved plans by up to 3 s.
+- An id does not compress, as regular names did. A thousand debts take 7 kB. So [a takeover on a narrow line](bugs/state-outgrows-the-line.md) is later than it was, in four saved plans by up to 3 s.
 - A storm at every site takes one round trip, for its names, where it took none.
 
 ## Not built

@@ -2,8 +2,8 @@
 
 **The problem.** A line was split at the first place where the text after each variable appeared. So a value that held that text shifted
 every later field, with no warning. Two addresses in `X-Forwarded-For` made a failing host SAFE, a space in a path turned status 200 into 200 seconds,
-and Apache's `vhost_combined` passed for `combined`. Two earlier fixes ([lists](bug-log-format-splits-upstream-list.md),
-[last variables](bug-log-format-last-variable-takes-the-rest.md)) each added a case, and left the kind.
+and Apache's `vhost_combined` passed for `combined`. Two earlier fixes ([lists](bugs/log-format-splits-upstream-list.md),
+[last variables](bugs/log-format-last-variable-takes-the-rest.md)) each added a case, and left the kind.
 
 **How large it was.** `every_line_that_nginx_writes_is_read_exactly_or_is_rejected` has a real nginx log 200 requests in 100 random formats for each seed.
 A quarter of the requests are a browser's through two proxies, and the rest have separators, quotes and numbers in every place that a client controls.
@@ -50,7 +50,7 @@ Then I tried 28 formats in the shape of common ones, such as that of Kubernetes'
 
 ## What it cannot know
 
-- [A further word after a last header](bug-log-format-last-variable-takes-the-rest.md) is part of that header.
+- [A further word after a last header](bugs/log-format-last-variable-takes-the-rest.md) is part of that header.
 - A list of upstreams is never ended at one of its own separators unless a client chooses how the next value begins. A variable of one's own that begins with `: ` would break that.
 - A line is read by the format that it is given. If the server writes another whose values have the same kinds, nothing shows it.
 

@@ -17,14 +17,14 @@ They shared 25 cores, which were over 90% busy for nearly six minutes, and syncs
 
 | Command | Seed | Result |
 |---|---|---|
-| `promises.py --trial options-failovers` | 9012 | **Late near failovers** (B1, D1, D2, N1): 2 of 324,965 checks of each alert's deadline, by 94 and 237 ms. It is [open](bug-late-on-saturated-cores.md) |
-| `promises.py --trial options-stragglers` | 9013 | **Partial findings were late** (D1, D2): 7 of 30,028 checks. The two that the judge lists were 458 and 30 ms late, each across the loss of a coordinator and a member of etcd. It is [open](bug-late-on-saturated-cores.md) |
+| `promises.py --trial options-failovers` | 9012 | **Late near failovers** (B1, D1, D2, N1): 2 of 324,965 checks of each alert's deadline, by 94 and 237 ms. It is [open](bugs/late-on-saturated-cores.md) |
+| `promises.py --trial options-stragglers` | 9013 | **Partial findings were late** (D1, D2): 7 of 30,028 checks. The two that the judge lists were 458 and 30 ms late, each across the loss of a coordinator and a member of etcd. It is [open](bugs/late-on-saturated-cores.md) |
 | `promises.py`, the other 18 trials | 9000 to 9019 | Held |
 | The mutations, on those records | | All 72 were caught |
 | `operations.py --older` 010f926, all 20 trials | 9020 to 9039 | Held, `floods`, both upgrades and the rollback too. Every falsehood that applied was caught |
 | `groups.py` | 9040 | **Five judges failed**, nearly all around a restart of every coordinator in a flood. They are below |
-| `storm.py` | | **Late at Alertmanager across a kill of the leader** (B1, P1): 155 of 6,075 checks, the first by under 1 ms. The stream was in time. It is [open](bug-storm-across-a-failover-is-late.md) |
-| `silent_flood.py --rule silent` | | **No status for 4.1 s** (O1), as is expected of it. It is [open](bug-mass-change-is-slow-to-store.md) |
+| `storm.py` | | **Late at Alertmanager across a kill of the leader** (B1, P1): 155 of 6,075 checks, the first by under 1 ms. The stream was in time. It is [open](bugs/storm-across-a-failover-is-late.md) |
+| `silent_flood.py --rule silent` | | **No status for 4.1 s** (O1), as is expected of it. It is [open](bugs/mass-change-is-slow-to-store.md) |
 | `firing_flood.py`, `flood_failovers.py`, `silent_flood.py`, `cold_start.py`, `slow_store.py` | | Held. Their worst times were 2.2, 1.8, 0.1, 2.0 and 1.9 s |
 
 Then the reproductions of the bugs that were known at 010f926 ran once, without their controls, and with fc11f08 for the rollback. **All 87 passed.**
@@ -33,13 +33,13 @@ Then the reproductions of the bugs that were known at 010f926 ran once, without 
 
 Five of that seed's nine rules fire on silence, so its floods made tens of thousands of pages. All three coordinators were killed after some 41,000 changes.
 
-- **No replica answered for 6.6 s after their return, and six changes were up to 3.4 s late** (O1, B1, D1, D2). It is [open](bug-cold-start-with-a-long-history-is-late.md).
-- **A watched key was UNCERTAIN with `too_many_groups`** in four answers just afterward (W4). It is [open](bug-cold-start-in-a-flood-doubts-watched-keys.md).
+- **No replica answered for 6.6 s after their return, and six changes were up to 3.4 s late** (O1, B1, D1, D2). It is [open](bugs/cold-start-with-a-long-history-is-late.md).
+- **A watched key was UNCERTAIN with `too_many_groups`** in four answers just afterward (W4). It is [open](bugs/cold-start-in-a-flood-doubts-watched-keys.md).
 - **Alertmanager got only the resolution of one incident** (P1, N2). The key fired on the stream 0.1 s before the kill, and was SAFE 8 s later, just as the new leader began to page. The webhook got both pages, some 160 s late.
-  Alertmanager is sent each alert's latest state, so an incident that ends before it has been sent notifies nobody. That cause comes from reading the code. It was no known issue, and [now is one](bug-short-incident-misses-alertmanager.md).
+  Alertmanager is sent each alert's latest state, so an incident that ends before it has been sent notifies nobody. That cause comes from reading the code. It was no known issue, and [now is one](bugs/short-incident-misses-alertmanager.md).
 - **Alertmanager was late in 15 more of 29,007 checks** (P1). Eleven were changes from just before the kill, which took up to 10.3 s. Four were resolutions among a flood's thousands: three took 3.0 to 3.2 s, and one 8.8 s, across a pause of the leader.
   The known issues have the late cold start, but not resolutions that wait behind a flood.
-- **The webhook fell up to 194 s behind** (P1, P3, W5), for real keys of the flooded rules too, and up to 24 s for the other rules. It took 50 to 250 pages a second. [The known issue](bug-late-on-saturated-cores.md) had only 14 s.
+- **The webhook fell up to 194 s behind** (P1, P3, W5), for real keys of the flooded rules too, and up to 24 s for the other rules. It took 50 to 250 pages a second. [The known issue](bugs/late-on-saturated-cores.md) had only 14 s.
   That failed 7,416 of 55,294 checks. Each was a single repeat of an alert that was open at the cold start, which P4 allows, but it came after the 60 s that the judge allows for one.
   What came was otherwise true and in order. But 25,644 pages had yet to come when the run ended, so the record cannot show that none of those was lost.
 
@@ -53,7 +53,7 @@ To tell whether the latest fixes were to blame, that seed was run once more at e
 | Failed checks of Alertmanager | 8 | 7 |
 
 A third pair of runs, on three free cores each, failed too. Both builds delivered some 64,000 pages at the same pace, and failed 714 and 386 of the webhook's checks. No replica answered for 3.2 and 3.4 s.
-b7264784 also had one late resolution at Alertmanager, and [a moment of needless `filling`](bug-edit-of-a-setting-doubts-firing-keys.md).
+b7264784 also had one late resolution at Alertmanager, and [a moment of needless `filling`](bugs/edit-of-a-setting-doubts-firing-keys.md).
 
 So the backlog, the late resolutions and the slow cold start are older than those fixes. Neither run was searched for an incident that Alertmanager missed, but the code that picks what it is sent has not changed in that respect since e27d5a00.
 The other four failures were all seen at da4692e5, and were no smaller there. One run cannot rule out that a later change to the leader's orders or rounds adds to a delay.
@@ -69,7 +69,7 @@ Their six cores were full for much of the time. No judge in `checks/` was change
 
 | Run | Seed | Result |
 |---|---|---|
-| The 40 trials, `groups.py`, `storm.py` and six more | 8000 to 8047 | 47 of 48 held. `silent_flood.py --rule silent` had **no status for 5.3 s** (W5, O1), as is expected of it. It is [open](bug-mass-change-is-slow-to-store.md) |
+| The 40 trials, `groups.py`, `storm.py` and six more | 8000 to 8047 | 47 of 48 held. `silent_flood.py --rule silent` had **no status for 5.3 s** (W5, O1), as is expected of it. It is [open](bugs/mass-change-is-slow-to-store.md) |
 | Their own recorder, with four sites and 200 to 2,500 records a second | 8100 to 8122 | **Six new bugs**, which are below. Seed 8108 failed in its set-up |
 | The reproductions of the bugs that were known at 010f926 | | 84 passed. One of those first failed in its set-up, on full cores, where the coordinator did not start again in time, and passed when it was run again. Three were not run: two of a lying site, and one of a rollback |
 | 55 reproductions by [the first testers](testers.md) | | 42 passed. **13 still showed bugs that were known to be open** (B3, E1, L4, T1, R2, P2, P6, I5, O1, O2, N9) |
@@ -81,12 +81,12 @@ It is not part of the project. Its judge was mended along the way, allows 0.5 s 
 
 | Bug | Promises | Now |
 |---|---|---|
-| [One more decimal place paged for a short burst](bug-more-decimals-page-falsely.md) | B5, C1, D4, P1, P9 | Open in part |
-| [A rule's SAFE named a cut on which a key was across](bug-rule-is-safe-on-a-cut-with-a-key-across.md) | B5, C1, D4, W1 | Open |
-| [A SAFE named another region's cut](bug-safe-names-another-regions-cut.md) | B5, C1, W1 | Open |
-| [A healthy key was paged beside a full site](bug-flood-pages-a-healthy-key.md) | D4, W4, P1 | Open |
-| [A fresh stream left out a rule that had just been edited](bug-fresh-stream-after-edit-omits-rule.md) | E3 | Fixed |
-| [A calm key kept a reason that was over](bug-calm-key-keeps-a-stale-reason.md) | W1, R1, R4 | Open in part |
+| [One more decimal place paged for a short burst](bugs/more-decimals-page-falsely.md) | B5, C1, D4, P1, P9 | Open in part |
+| [A rule's SAFE named a cut on which a key was across](bugs/rule-is-safe-on-a-cut-with-a-key-across.md) | B5, C1, D4, W1 | Open |
+| [A SAFE named another region's cut](bugs/safe-names-another-regions-cut.md) | B5, C1, W1 | Open |
+| [A healthy key was paged beside a full site](bugs/flood-pages-a-healthy-key.md) | D4, W4, P1 | Open |
+| [A fresh stream left out a rule that had just been edited](bugs/fresh-stream-after-edit-omits-rule.md) | E3 | Fixed |
+| [A calm key kept a reason that was over](bugs/calm-key-keeps-a-stale-reason.md) | W1, R1, R4 | Open in part |
 
 No run lost an acknowledged record or a page, but for the reproductions of open bugs. None reached B6, W6, N4 to N6, N8 or N13.
 
@@ -100,15 +100,15 @@ So lateness may be starvation, but each failure counts.
 
 | Command | Seed | Result |
 |---|---|---|
-| `promises.py --trial options-failovers` | 7012 | **Late across failovers** (B1, D1, D2, D5, W1, N1): 8 of 5,080 checks of the plain rules, the worst after 3,369 ms, and 1,488 of 336,743 checks of each alert's deadline, some by 1.5 s. It is [open](bug-late-on-saturated-cores.md). That trial was late at 1551cbac too |
-| `promises.py --trial options-stragglers` | 7013 | **Late** (D1, D2, P1): 57 of 251,547 checks of alerts, with a recovery after 4,036 ms; two of partial findings, the first after 3,217 ms; and eight pages at the webhook, all of which came within 4.7 s. It is [open](bug-late-on-saturated-cores.md) |
-| `promises.py --trial maintenance` | 7018 | **One of 3,910 checks of pages failed** (P1). Alertmanager had been told in 90 ms, and [the judge confused two alerts](bug-check-confuses-a-joined-alert-with-the-next.md) |
+| `promises.py --trial options-failovers` | 7012 | **Late across failovers** (B1, D1, D2, D5, W1, N1): 8 of 5,080 checks of the plain rules, the worst after 3,369 ms, and 1,488 of 336,743 checks of each alert's deadline, some by 1.5 s. It is [open](bugs/late-on-saturated-cores.md). That trial was late at 1551cbac too |
+| `promises.py --trial options-stragglers` | 7013 | **Late** (D1, D2, P1): 57 of 251,547 checks of alerts, with a recovery after 4,036 ms; two of partial findings, the first after 3,217 ms; and eight pages at the webhook, all of which came within 4.7 s. It is [open](bugs/late-on-saturated-cores.md) |
+| `promises.py --trial maintenance` | 7018 | **One of 3,910 checks of pages failed** (P1). Alertmanager had been told in 90 ms, and [the judge confused two alerts](bugs/check-confuses-a-joined-alert-with-the-next.md) |
 | `promises.py`, the other 17 trials | 7000 to 7019 | Held |
 | The mutations, on those records | | All 72 were caught |
-| `operations.py --trial floods` | 7026 | **The webhook fell behind the flood** (P1, P3, W5): 25 of 238 checks, all of the flooded rule, by up to 14.3 s. Every one of those pages came. It is [open](bug-late-on-saturated-cores.md) |
+| `operations.py --trial floods` | 7026 | **The webhook fell behind the flood** (P1, P3, W5): 25 of 238 checks, all of the flooded rule, by up to 14.3 s. Every one of those pages came. It is [open](bugs/late-on-saturated-cores.md) |
 | `operations.py --older` 010f926, the other 19 trials | 7020 to 7039 | Held, both upgrades and the rollback too. In all 20 records, every falsehood that applied was caught |
-| `storm.py` | | **Late across kills of the leader** (B1, D1, P1, O1), which is [open](bug-storm-across-a-failover-is-late.md). The first late customer fired after 3,381 ms. 6,000 of 6,075 checks of Alertmanager failed, one after 11.5 s, and no replica answered for a customer for 6.8 and 4.7 s. **An edit of a setting also put all 6,025 firing keys in doubt** (D3, R1), which is [new](bug-edit-of-a-setting-doubts-firing-keys.md). Together those failed 7,025 of 30,100 checks of the stream |
-| `silent_flood.py --rule silent` | | **No status for 4.6 s** (O1), as is expected of it. It is [open](bug-mass-change-is-slow-to-store.md) |
+| `storm.py` | | **Late across kills of the leader** (B1, D1, P1, O1), which is [open](bugs/storm-across-a-failover-is-late.md). The first late customer fired after 3,381 ms. 6,000 of 6,075 checks of Alertmanager failed, one after 11.5 s, and no replica answered for a customer for 6.8 and 4.7 s. **An edit of a setting also put all 6,025 firing keys in doubt** (D3, R1), which is [new](bugs/edit-of-a-setting-doubts-firing-keys.md). Together those failed 7,025 of 30,100 checks of the stream |
+| `silent_flood.py --rule silent` | | **No status for 4.6 s** (O1), as is expected of it. It is [open](bugs/mass-change-is-slow-to-store.md) |
 | `groups.py` | 7040 | Held |
 | `firing_flood.py`, `flood_failovers.py`, `silent_flood.py`, `cold_start.py`, `slow_store.py` | | Held. Their worst times were 1.8, 2.5, 0.3, 2.2 and 1.0 s |
 
@@ -116,10 +116,10 @@ So lateness may be starvation, but each failure counts.
 
 | Case | Result |
 |---|---|
-| `last-variable` | 100 misses left their rule SAFE (I5, D4). It is [open](bug-log-format-last-variable-takes-the-rest.md) |
-| `split-batch` | The site took 950 of 1,000 lines (I5). It is [open](bug-tail-dies-on-413.md) |
-| `otlp-nan` | The site accepted 100 errors, and their rule was SAFE (I1, D4). It is [open](bug-otlp-backlog-counts-as-new.md) |
-| `rules-test` | `rules test` said SAFE where the fleet said UNCERTAIN (O5). It is [open](bug-rules-test-passes-blind-rule.md) |
+| `last-variable` | 100 misses left their rule SAFE (I5, D4). It is [open](bugs/log-format-last-variable-takes-the-rest.md) |
+| `split-batch` | The site took 950 of 1,000 lines (I5). It is [open](bugs/tail-dies-on-413.md) |
+| `otlp-nan` | The site accepted 100 errors, and their rule was SAFE (I1, D4). It is [open](bugs/otlp-backlog-counts-as-new.md) |
+| `rules-test` | `rules test` said SAFE where the fleet said UNCERTAIN (O5). It is [open](bugs/rules-test-passes-blind-rule.md) |
 
 ## At 1551cbac
 
@@ -128,13 +128,13 @@ They were packed too tightly. Their six cores were full for 16 of the 27 minutes
 
 | Command | Seed | Result |
 |---|---|---|
-| `promises.py`, all 20 trials | 6000 to 6019 | **`options-failovers` was late** (B1, D2). One key's SAFE came after 3,123 ms, once every node had been killed, while syncs took up to 0.26 s. It looks like [the cold start on busy cores](bug-cold-start-with-a-long-history-is-late.md), and was not traced. The other 19 held |
+| `promises.py`, all 20 trials | 6000 to 6019 | **`options-failovers` was late** (B1, D2). One key's SAFE came after 3,123 ms, once every node had been killed, while syncs took up to 0.26 s. It looks like [the cold start on busy cores](bugs/cold-start-with-a-long-history-is-late.md), and was not traced. The other 19 held |
 | The mutations, on those records | | **One of 72 was missed**, by a gap in the judge, which is below |
 | `operations.py --older` 010f926, all 20 trials | 6020 to 6039 | **`lone-power-losses` failed** by the judge's mistake, which is below. The other 19 held, both upgrades and the rollback too |
-| `storm.py` | | **Late across kills of the leader** (B1, D1, P1): 387 of 30,100 checks of the stream, the first after 3,011 ms, and 3,575 of 6,075 of Alertmanager. It is [open](bug-storm-across-a-failover-is-late.md) |
+| `storm.py` | | **Late across kills of the leader** (B1, D1, P1): 387 of 30,100 checks of the stream, the first after 3,011 ms, and 3,575 of 6,075 of Alertmanager. It is [open](bugs/storm-across-a-failover-is-late.md) |
 | `firing_flood.py` | | **Three of another rule's eight pages were late** (W5, P1), the worst after 4.7 s. That was no known issue, and was not traced |
 | `slow_store.py` | | **No replica answered for 3.3 s** (O1). It was not traced |
-| `silent_flood.py --rule silent` | | **No status for 3.6 s** (O1), as is expected of it. It is [open](bug-mass-change-is-slow-to-store.md) |
+| `silent_flood.py --rule silent` | | **No status for 3.6 s** (O1), as is expected of it. It is [open](bugs/mass-change-is-slow-to-store.md) |
 | `groups.py` | 6040 | Held |
 | `flood_failovers.py`, `silent_flood.py`, `cold_start.py` | | Held |
 
@@ -151,7 +151,7 @@ and the other judged four administrators at once, resumed streams and tickets th
 | 6102 | **Three batches that a site had refused were counted** (S2), and so 1,068 cuts, 273 pages and 17 look-ups were untrue (C1, B5, P9, C5, D4). **One fresh stream lacked alerts that were firing** (E3). Short scripts reproduced both |
 | 6105, with sites of both releases | **Nine answers were UNCERTAIN for a wrong or doubtful reason**: `filling` where `lacks_field` was right, and `short_log` for over 10 s after an edit, although the log was minutes old. Neither was traced. Three more complaints were the checker's mistakes |
 | 6107 | **One answer said `filling` where `lacks_field` was right** |
-| 6200 | **A missing site's ticket came after 10.6 s and not 5 s** (P8, N1), across a takeover. That was not reproduced, but the search for it found that [a takeover restarted `uncertain_for`](bug-takeover-restarts-uncertain-for.md) |
+| 6200 | **A missing site's ticket came after 10.6 s and not 5 s** (P8, N1), across a takeover. That was not reproduced, but the search for it found that [a takeover restarted `uncertain_for`](bugs/takeover-restarts-uncertain-for.md) |
 | 6100, 6201 | 38 complaints and one, all by the checkers' mistakes. The first record held once the oracle was mended |
 
 A partial finding with `lacks_field` is taken over the known part of the window, and was across where the whole window was not. That looks intended, but C1 has no such exception.
@@ -174,8 +174,8 @@ They were made by someone other than the person who ran the checks.
 A sixth person, who wrote none of the product, ran all 42 trials once, with fresh seeds and at their default lengths: 270 million records and 8.3 million checks. They shared 14 cores that were up to 96% busy, and syncs took up to 0.26 s.
 Forty held, and two broke a promise. No record or page was lost, and no wrong status was served, but one cut was untrue.
 
-- **A grouped rule's own FIRING named a cut on which no key was across** (C1, B5, D4), for 22 ms, in `options-failovers`. A story now shows it, and it has since been [fixed](bug-rule-fires-on-a-cut-with-no-key-across.md).
-- **No replica answered for 3.12 s after every coordinator had restarted, and 13 changes were late** (B1, D1, O1), the first by 0.37 s, in `groups.py`. It is [open](bug-cold-start-with-a-long-history-is-late.md).
+- **A grouped rule's own FIRING named a cut on which no key was across** (C1, B5, D4), for 22 ms, in `options-failovers`. A story now shows it, and it has since been [fixed](bugs/rule-fires-on-a-cut-with-no-key-across.md).
+- **No replica answered for 3.12 s after every coordinator had restarted, and 13 changes were late** (B1, D1, O1), the first by 0.37 s, in `groups.py`. It is [open](bugs/cold-start-with-a-long-history-is-late.md).
 
 | Commit | Command | Seed | Result |
 |---|---|---|---|
@@ -191,11 +191,11 @@ The mutations of `promises.py` were tried on five records only: `failovers`, `am
 A fifth person, who wrote none of the product, ran all 42 trials at c576ea75 with fresh seeds: 265 million records and 8.4 million checks. Each had its default length, on six cores that were often full, beside a disk whose syncs took up to 0.2 s.
 No record or page was lost, and no wrong status was served. Three trials missed a deadline. Of 44 later runs, two of `groups.py` broke a promise.
 
-- **One rule's mass change held up every rule** (B1, W5, O1, P1, P2), in `groups.py`. Replicas answered 503 for 9 s, changes were up to 7 s late, and what fired was paged again. That is [fixed](bug-mass-change-holds-up-other-rules.md) for the other rules, and [open](bug-mass-change-is-slow-to-store.md) for the flooded one.
+- **One rule's mass change held up every rule** (B1, W5, O1, P1, P2), in `groups.py`. Replicas answered 503 for 9 s, changes were up to 7 s late, and what fired was paged again. That is [fixed](bugs/mass-change-holds-up-other-rules.md) for the other rules, and [open](bugs/mass-change-is-slow-to-store.md) for the flooded one.
   That record also has a resolution that Alertmanager got 2.8 s late, and one 0.4 s late, each near the loss of a coordinator. Those were not traced.
-- **A watched key was UNCERTAIN after a cold start in a flood** (W4), in `groups.py` at de9477f5. It is [open](bug-cold-start-in-a-flood-doubts-watched-keys.md).
-- **Calm keys were UNCERTAIN for 0.1 s** (W4) in both of those runs. The first was [as their rule stopped firing](bug-calm-key-is-doubted-as-its-rule-stops-firing.md), and both came before that fix. The second was in one region while the rule fired on, which that fix should cover too. No run has shown that it does.
-- **No replica answered for 3.5 s after a cold start** (O1), in `groups.py` at 7b2f9016. A site was paused, an edit came at once, and the first commit had 10,000 changes, so it was put down to the mass change. Half of it was [the cold start itself](bug-cold-start-with-a-long-history-is-late.md).
+- **A watched key was UNCERTAIN after a cold start in a flood** (W4), in `groups.py` at de9477f5. It is [open](bugs/cold-start-in-a-flood-doubts-watched-keys.md).
+- **Calm keys were UNCERTAIN for 0.1 s** (W4) in both of those runs. The first was [as their rule stopped firing](bugs/calm-key-is-doubted-as-its-rule-stops-firing.md), and both came before that fix. The second was in one region while the rule fired on, which that fix should cover too. No run has shown that it does.
+- **No replica answered for 3.5 s after a cold start** (O1), in `groups.py` at 7b2f9016. A site was paused, an edit came at once, and the first commit had 10,000 changes, so it was put down to the mass change. Half of it was [the cold start itself](bugs/cold-start-with-a-long-history-is-late.md).
 - **A recovery was 136 ms late** (B1, P1) in `leader-without-etcd`, 1.9 s after the leader was cut off, while syncs took 0.15 s. It was not traced further.
 - **A key's recovery was 63 ms late on the streams** (D2) in `options-failovers`. It was made 1.2 s before its deadline, among 132 changes at a takeover, and the streams were read at 8 ms a change. The recorder is one process, and is probably to blame.
 
@@ -263,11 +263,11 @@ api.md still said that a key's cut names batches which its value leaves out, and
 A fourth person, who wrote none of the product, ran 41 trials at 08046af with fresh seeds, and some again after later fixes. Each had its default length, on six cores of a busy machine. No record was lost, and no status was wrong.
 At 08046af four failed, one of them by the judge's mistake.
 
-- **A backup's resolution closed a page while its rule was UNCERTAIN** (D4, P2, P4), in `lone-ambushes`. That was known, and is [fixed](bug-backup-resolves-while-uncertain.md) since da6c5a17.
-- **A storm across a kill of the leader reached Alertmanager late** (P1), for 1,250 of 6,075 checks, the first after 3.6 s. Every status was in time. It is [open](bug-storm-across-a-failover-is-late.md).
+- **A backup's resolution closed a page while its rule was UNCERTAIN** (D4, P2, P4), in `lone-ambushes`. That was known, and is [fixed](bugs/backup-resolves-while-uncertain.md) since da6c5a17.
+- **A storm across a kill of the leader reached Alertmanager late** (P1), for 1,250 of 6,075 checks, the first after 3.6 s. Every status was in time. It is [open](bugs/storm-across-a-failover-is-late.md).
 - **One customer's resolution reached Alertmanager 4.05 s after its status** (P1), in `groups.py`. It came behind some 4,000 alerts that a flood had fired in the same rule. The stand-in takes about 2,000 a second, so it may be partly to blame.
-  It was not traced further, and is probably [the lateness of pages in a flood](bug-pages-are-late-in-a-flood.md).
-- **Keys fired after up to 5.35 s if the leader was cut off from the sites** (B1, D1). No trial showed that this time. A story did, while an earlier failure was being traced, and it is [fixed unless the names are many](bug-key-is-late-after-an-edit.md).
+  It was not traced further, and is probably [the lateness of pages in a flood](bugs/pages-are-late-in-a-flood.md).
+- **Keys fired after up to 5.35 s if the leader was cut off from the sites** (B1, D1). No trial showed that this time. A story did, while an earlier failure was being traced, and it is [fixed unless the names are many](bugs/key-is-late-after-an-edit.md).
 
 | Commit | Command | Seed | Result |
 |---|---|---|---|
@@ -297,15 +297,15 @@ Both are in `each_group_and_partial_finding_is_paged`, and nobody else has revie
 
 A third person, who wrote none of the product, ran every trial at its default length, on six cores of a machine whose disk other work shared. Each trial was started and judged by itself.
 
-- **A backup with pages waiting resolves a later incident at the webhook** (D4, P2, P4). `ambushes` showed it at 8976d67, where the alert was firing, which is [fixed](bug-backup-repeats-a-resolution.md). At 4e9b89a the rule was UNCERTAIN, which is [fixed too](bug-backup-resolves-while-uncertain.md). The older judges excuse any repeat after a lost store.
+- **A backup with pages waiting resolves a later incident at the webhook** (D4, P2, P4). `ambushes` showed it at 8976d67, where the alert was firing, which is [fixed](bugs/backup-repeats-a-resolution.md). At 4e9b89a the rule was UNCERTAIN, which is [fixed too](bugs/backup-resolves-while-uncertain.md). The older judges excuse any repeat after a lost store.
 - **A grouped rule's own partial finding was untrue for 20 to 200 ms** (C1). No checker judged the side of that cut, so `promises.py` now adds up the batches that it names. In a trial whose every fault is a site that returns on an old disk,
   one of 259 such cuts was untrue at 010f926: the rule said that nothing was across, and the next epoch had a key at ten times its limit on the same cut. No later run of real processes met it, but the simulator, asked for the same contradiction, had it in 2 of 600 seeds at 8976d67.
-  The rule's doubt was published while its keys were still open. It has since been [fixed](bug-own-finding-comes-before-its-keys.md).
+  The rule's doubt was published while its keys were still open. It has since been [fixed](bugs/own-finding-comes-before-its-keys.md).
 - **A site that restarted on a full disk made its rules SAFE for a lease, and resolved their pages** (L4, D4). It was found by hand at 928f132, and the same steps held at 05e9f1e.
 - **A storm across a kill of the leader is still late** (B1, D1, P1). At 928f132, 3,730 of 30,100 checks failed, the first by 0.9 s. At 4e9b89a, 1,768 did, the first by 7 ms, and the first that Alertmanager heard was 1.5 s late. Other trials shared the cores both times.
 - **`groups.py` was late twice just after an edit of another rule** (D1, R1), at 928f132. A partial finding was published 1.8 s after its cut, and 125 ms late. An alert was 1.1 s late when the leader was then paused. Neither was traced, and the next seed held at 4e9b89a.
-- **A key fired 180 ms late while the leader was cut off from sites** (B1, D1), once, in `options-partitions` at 05e9f1e. It too came just after an edit of another rule, and all three are [open](bug-key-is-late-after-an-edit.md).
-- **A slow disk under etcd failed nine trials** at 928f132 and 8976d67, with 503 for seconds on end, and pages seconds late. Since [its fix](bug-slow-etcd-disk-stops-statuses.md), one has failed, by 0.4 s, and the others held through syncs of up to 0.8 s.
+- **A key fired 180 ms late while the leader was cut off from sites** (B1, D1), once, in `options-partitions` at 05e9f1e. It too came just after an edit of another rule, and all three are [open](bugs/key-is-late-after-an-edit.md).
+- **A slow disk under etcd failed nine trials** at 928f132 and 8976d67, with 503 for seconds on end, and pages seconds late. Since [its fix](bugs/slow-etcd-disk-stops-statuses.md), one has failed, by 0.4 s, and the others held through syncs of up to 0.8 s.
 - At 928f132 untouched rules did not fire while the store lacked an edit, and `floods` put old keys in doubt. Both have held since their fixes.
 
 | Commit | Command | Seed | Result |
@@ -354,8 +354,8 @@ Four first attempts complained by the scripts' own mistakes: equal edits that ar
 
 - **A store that loses one edit leaves every rule UNCERTAIN until an operator acts** (B1, D1, D3, D4, D5, R1). The trials of `promises.py` sometimes add a rule and then restore or wipe the store, and no operator comes.
   `lost-stores`, `lone`, `lone-short` and `lone-ambushes` failed at 74d5caf. In the first, nothing fired again, and 1,659 of 2,099 checks of the 3 s failed. 010f926 holds `lost-stores` and `lone-short` on the same seeds,
-  so this is new: it is the price of [not wiping the sites' rules](bug-new-store-wipes-rules.md). The judges ask only what the list promises, so they were not changed, and `promises.py` will often fail on it.
-  Since 884b936 untouched rules page as partial findings, and the rest [is still open](bug-lost-edit-doubts-every-rule.md).
+  so this is new: it is the price of [not wiping the sites' rules](bugs/new-store-wipes-rules.md). The judges ask only what the list promises, so they were not changed, and `promises.py` will often fail on it.
+  Since 884b936 untouched rules page as partial findings, and the rest [is still open](bugs/lost-edit-doubts-every-rule.md).
   At 0e0628f the same seed showed those pages, and failed the same judges. It also failed once on `audit` (C2): the sites refused to audit a cut, since they had never run the configuration that it named.
 - **An old store resolved a page in Alertmanager during its incident** (D4, P2). The backup remembered an earlier incident of the same rule as resolved, and the pager sent that resolution again.
   It is in the record of `lone-short` at 74d5caf, 0.1 s after the judged part ends, and was found by reading that record. d404644 is the fix, and no run here has met the case since.
@@ -364,7 +364,7 @@ Four first attempts complained by the scripts' own mistakes: equal edits that ar
   and 24.4 and 22.4 s at 5a3b292. So it is an old weakness that has become worse. A read of the store is given 250 ms. Why more of them now miss that was not traced.
 - **A resolution reaches Alertmanager 0.3 to 0.6 s late when the leader gives way** (P1). `leader-without-receivers` showed it in both runs at 5a3b292, beside stalls of up to 0.3 s. From reading, the new leader takes the
   resolution for sent until it has listed Alertmanager's alerts.
-- **Over 32,768 unwatched keys at one site still put old keys in doubt** (W4, D2, D3), and a slow alert was up to 1.8 s late. The smaller floods at three sites no longer do. This is [a known issue](bug-flood-at-several-sites-doubts-all.md).
+- **Over 32,768 unwatched keys at one site still put old keys in doubt** (W4, D2, D3), and a slow alert was up to 1.8 s late. The smaller floods at three sites no longer do. This is [a known issue](bugs/flood-at-several-sites-doubts-all.md).
 - **The webhook fell behind a flood's 900 pages** (P3). With ten trials at once it took about 40 a second, where it had taken 200 at 4d126f5, and had not caught up when the trial ended. It was late with five trials at once too.
   The stand-in shares its process with the load, and with four trials at once, at 0e0628f, it took up to 400 a second and was in time. So this is probably the check's own slowness.
 - One page was 21 ms late after the cold start of `restored-store`, with ten trials at once. It was not traced.
@@ -465,7 +465,7 @@ just before a coordinator's loss, which P4 allows. The others were not traced.
 ## One more run at c576ea75
 
 At `c576ea75`, `operations.py` ran its 19 usual trials with seed 5300, with the upgrades from `010f926` and the rollback. Eighteen held, and no falsehood was missed.
-`edits-and-restarts` had [needless doubt](bug-rule-is-filling-after-an-edit-and-restarts.md).
+`edits-and-restarts` had [needless doubt](bugs/rule-is-filling-after-an-edit-and-restarts.md).
 
 ## What has not been run
 

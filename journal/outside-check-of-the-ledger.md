@@ -11,15 +11,15 @@ No run lost an acknowledged record, or had a SAFE or FIRING that was untrue at i
 
 | Find | Shown by | State |
 |---|---|---|
-| Sales fall to nothing just after a takeover, while a site is down, and nobody is paged | three weeks of three | Rarer since `21335d69`, and [still open](bug-outage-around-a-takeover-is-not-paged.md) |
+| Sales fall to nothing just after a takeover, while a site is down, and nobody is paged | three weeks of three | Rarer since `21335d69`, and [still open](bugs/outage-around-a-takeover-is-not-paged.md) |
 | A storm at 800 sites fires after 3.1 s, or up to 4.1 s under 1% loss | `sudden_storm_is_late`, in simulated time | Fixed in `2dacc593`: 2.1 to 2.5 s |
 | After a takeover, a key with too few records waits for good for a site that was dead before its incident | `every_key.py`, for three keys. Six tries by hand did not show it | Fixed in `d83a170c`. The same seed did not show it again |
 | With about 20,000 keys firing on saturated cores, the term changes every second or two, and every rule gets 503 | `every_shape.py` | Not seen after `d3d395ee`, on cores that were less busy |
 | An imported `sum by` leaves out series that lack the label | by hand | Fixed in `a8a9769f` |
-| A takeover after a flood doubts old keys | `groups.py` | [Open](bug-takeover-after-a-flood-doubts-old-keys.md) |
-| An edit and a takeover repeat a page | `groups.py` | [Open](bug-edit-and-takeover-repeat-a-page.md) |
-| A rule with no table is SAFE | by hand | [Open](bug-missing-table-is-safe.md) |
-| A slow rule gets 503 for 6.9 s | `operations.py` | [Open](bug-slow-rule-has-no-status-after-sites-lose-power.md) |
+| A takeover after a flood doubts old keys | `groups.py` | [Open](bugs/takeover-after-a-flood-doubts-old-keys.md) |
+| An edit and a takeover repeat a page | `groups.py` | [Open](bugs/edit-and-takeover-repeat-a-page.md) |
+| A rule with no table is SAFE | by hand | [Open](bugs/missing-table-is-safe.md) |
+| A slow rule gets 503 for 6.9 s | `operations.py` | [Open](bugs/slow-rule-has-no-status-after-sites-lose-power.md) |
 
 ## Every run
 
@@ -61,7 +61,7 @@ Not run: packet loss on real links, credentials, upgrades, 19 trials of `promise
 | Few keys may cost 306 messages, where they had 135; then 195 | **Less strict.** The 60 are for names, which sites now give on demand |
 | A relayed order may have 1,400 bytes, where it had 200 | **Less strict.** It is still one packet |
 | The tests that a site flooded under many rules is not missing, and that one report cannot claim much memory | **Gone with no equal**, although both promises stand. A frame may now take 1 GiB |
-| Four plans of narrow lines that passed are marked as known failures | **A regression**, and [listed](bug-state-outgrows-the-line.md) as one |
+| Four plans of narrow lines that passed are marked as known failures | **A regression**, and [listed](bugs/state-outgrows-the-line.md) as one |
 | The other stories of quotas, pieces and query room | They went with their mechanisms. Those of credit are as strict |
 | A leader whose thread is stuck is given up after 5 s, where it was 2 | **Less strict.** A hung leader now costs more than the 3 s, and only the protocol's page says so |
 | The time budget no longer allows for a lost packet | **Less slack** from 25 to 80 ms apart. The promise of 99% is the same, and was not measured here |

@@ -13,11 +13,11 @@ It had three cores on a busy machine. They were often over 90% full, and at time
 | After a restore, a page waits for good for a site that was dead before it opened | a story | [Fixed](lost-memory.md) |
 | A failover or an edit of the window during a site's restart pages for a total that fires `below` | two stories | [Fixed](lost-memory.md) |
 | A healthy site and then the leader die in a storm. 976 of 2,000 pages stay open, and 176 of 1,200 | a story | Fixed in `2111dc99` |
-| A lost store leaves pages open at a webhook | `operations.py` | [Fixed](bug-lost-store-strands-webhook-pages.md) where there is an Alertmanager |
-| A failure moves to a site that is lost with the leader, and its page resolves | a story, in the second run | [Open](bug-moved-failure-resolves-with-the-leader.md) |
-| A site that returns failing pages again | two stories | [Open](bug-site-that-returns-failing-pages-again.md) |
-| An edit of a limit resolves a page on an older cut | `operations.py` | [Open](bug-edit-resolves-on-an-older-cut.md) |
-| A page resolves with no cut while the store lacks an edit | `promises.py` | [Open](bug-page-resolves-while-the-store-is-behind.md) |
+| A lost store leaves pages open at a webhook | `operations.py` | [Fixed](bugs/lost-store-strands-webhook-pages.md) where there is an Alertmanager |
+| A failure moves to a site that is lost with the leader, and its page resolves | a story, in the second run | [Open](bugs/moved-failure-resolves-with-the-leader.md) |
+| A site that returns failing pages again | two stories | [Open](bugs/site-that-returns-failing-pages-again.md) |
+| An edit of a limit resolves a page on an older cut | `operations.py` | [Open](bugs/edit-resolves-on-an-older-cut.md) |
+| A page resolves with no cut while the store lacks an edit | `promises.py` | [Open](bugs/page-resolves-while-the-store-is-behind.md) |
 
 Most have one cause: what decides a page was only in the leader's memory, or only in the store. The stories were written by reading the machine for such state, and then losing it.
 

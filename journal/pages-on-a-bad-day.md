@@ -93,7 +93,7 @@ the price is one more page when a site goes missing in the middle of an incident
 A rule gives one reason for being UNCERTAIN. If that names a site, the alert is the site's, and otherwise the rule's. The first version
 went by that reason alone. But "missing" outranks most others, so while any site was away, a second site with a full disk had no ticket,
 and a rule's own ticket closed and reopened with each outage. Each site's fault is now read from the leader's view of that site, and
-a rule's ticket stays open while its reason is hidden. A new reason of a rule's own still opens no ticket until the site is back, [unless the rule is blind](bug-missing-site-hides-blind-rule.md).
+a rule's ticket stays open while its reason is hidden. A new reason of a rule's own still opens no ticket until the site is back, [unless the rule is blind](bugs/missing-site-hides-blind-rule.md).
 
 The thresholds (5 s missing, 30 s idle, 0.1% rejected) are judgments, and were not tuned on any data.
 

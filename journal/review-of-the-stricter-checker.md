@@ -42,9 +42,9 @@ Someone else, who wrote none of the product either, then read what the reviewers
 |---|---|
 | Cuts in order, lateness under loss, `ReportsFit` | Stricter. Each check of `010f926` is still made |
 | The cut of a key with no room | Stricter, since it was not judged at all. But it still passed a finding that was across at a value that was not. Now it does so only under a wait. `the_partial_finding_of_a_key_that_may_have_had_no_room_is_on_its_true_side` failed before that |
-| A finding over no site | It demands the opposite: `010f926` owed that page, and now it is forbidden. That follows [the fix](bug-healing-links-page.md), and both sides are checked |
+| A finding over no site | It demands the opposite: `010f926` owed that page, and now it is forbidden. That follows [the fix](bugs/healing-links-page.md), and both sides are checked |
 | A fault prolongs the doubt after a blind spell | **Looser**, but no wider than the guarantees of `010f926`, which let such a fault break a wait |
-| `unknown_past` is excused | **Looser, and wider than those guarantees.** It is excused after any loss of every coordinator, even on a store that lost nothing. `010f926` owed SAFE and pending 3 s after such an outage. It is [the cost of a fix](bug-restore-resolves-a-firing-page.md), and only ever UNCERTAIN in place of SAFE |
+| `unknown_past` is excused | **Looser, and wider than those guarantees.** It is excused after any loss of every coordinator, even on a store that lost nothing. `010f926` owed SAFE and pending 3 s after such an outage. It is [the cost of a fix](bugs/restore-resolves-a-firing-page.md), and only ever UNCERTAIN in place of SAFE |
 | The five narrowings in `checks/judge_operations.py` | Each is narrower than what it replaced, and its falsehood is caught. That file is newer than `010f926`. One gap was left: a rule that no replica ever answered for had no span between two answers, and passed. It now fails |
 | The zones test multiplies by four | As strict about a margin's shape: a constant term or a wrong degree shows at least as much at four as at three, under the same tolerance. It no longer tests rounding, which a margin never promised to scale. The tests of superadditivity and soundness, whose shares are arbitrary, still do. This is from reading |
 

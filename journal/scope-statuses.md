@@ -4,8 +4,8 @@
 
 A calm key has no change of its own: there are a million, and sites never mention them. So a replica worked out its status from the rule's last change, three lists in the read lease,
 the fleet's former labels, the stored states and a search of the history. That was `served_rule.rs`, 446 lines, and a second place in which SAFE was decided. Four open bugs came from it:
-[another region's cut](bug-safe-names-another-regions-cut.md), [another region's reason](bug-calm-key-keeps-a-stale-reason.md), [two statuses under one epoch](bug-unwatched-key-keeps-its-epoch.md)
-and [an epoch that went back](bug-key-epoch-goes-back.md). Each question about a key also searched up to 100,000 changes under the copy's lock.
+[another region's cut](bugs/safe-names-another-regions-cut.md), [another region's reason](bugs/calm-key-keeps-a-stale-reason.md), [two statuses under one epoch](bugs/unwatched-key-keeps-its-epoch.md)
+and [an epoch that went back](bugs/key-epoch-goes-back.md). Each question about a key also searched up to 100,000 changes under the copy's lock.
 
 ## The rule
 

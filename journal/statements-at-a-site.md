@@ -24,7 +24,7 @@ Two sites each took 100,000 made-up failing keys a second, past their 2 million.
 While the tables grew, and again as the first keys left them, there were seconds of 503 and of missing sites. The machine was overloaded, and the profile is of cache misses in every table that holds a key.
 
 Past 262,144 keys a site can only say that it may lack any. A firing key that one flooded site had no records of then had only a partial finding. The site's Bloom filter knows better, once it has the name.
-So it now pushes a row of zeros for such a key, and drops the rows of zeros that it keeps only to save an id. Calm keys are [still in doubt](bug-flood-at-several-sites-doubts-all.md).
+So it now pushes a row of zeros for such a key, and drops the rows of zeros that it keeps only to save an id. Calm keys are [still in doubt](bugs/flood-at-several-sites-doubts-all.md).
 
 ## Silence
 
@@ -58,7 +58,7 @@ Why they are above the others was not traced.
 ## A hundred rules: a miss
 
 A hundred rules over 10,000 keys at four sites had failed with no fault at all. They now cost 0.65 messages and 1,660 bytes when calm, and pass two takeovers and a storm of 100 keys, which is 10,000 alerts, in 1.5 s.
-A storm of 1,000 keys is 100,000 alerts, and [is late](bug-mass-change-is-slow-to-store.md): on saturated cores the first came after 2.1 s, half after 9.3 s and the last after 16 s. None was wrong or lost.
+A storm of 1,000 keys is 100,000 alerts, and [is late](bugs/mass-change-is-slow-to-store.md): on saturated cores the first came after 2.1 s, half after 9.3 s and the last after 16 s. None was wrong or lost.
 A crossing at the next takeover took 3.7 to 15 s.
 
 One pass over that storm took the leader's thread 2.9 s, where about 1.2 s would keep the promise. This was before the work was cut into slices, and one step of 2 s then deposed each leader in turn.

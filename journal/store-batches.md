@@ -52,6 +52,6 @@ The remaining 503s mostly hit the plain rule for as long as the keyed one. The p
 
 - **Encoding during the previous write.** It needs two commits in flight, and with every core busy there was no idle time to fill.
 - **Storing only the start of a wait.** Each pending key is still rewritten at each round, though in columns.
-- **Reading the state before the history.** See [the cold start](bug-cold-start-with-a-long-history-is-late.md).
+- **Reading the state before the history.** See [the cold start](bugs/cold-start-with-a-long-history-is-late.md).
 - **Keeping the leader's state when a term runs out of epochs.**
 - **700,000 keys are untested.** With that many at one site, the site was missing for two minutes and no change reached the store. The example did not finish 700,000 within 30 s on the busy cores.

@@ -1,6 +1,6 @@
 # Copying a store, and reading its first format
 
-**The problem.** Going from one coordinator to three began on an empty store. The history was lost, and [an open page was stranded](bug-one-to-three-strands-webhook-page.md). A store of `25d0f9c` was refused outright.
+**The problem.** Going from one coordinator to three began on an empty store. The history was lost, and [an open page was stranded](bugs/one-to-three-strands-webhook-page.md). A store of `25d0f9c` was refused outright.
 
 **The copy** takes the records and the notes byte for byte, and appends them under the usual condition on the head, up to 100 in a transaction.
 A copy that is interrupted leaves a prefix of the log, which the next run goes on from. Any other head is refused, so the command cannot overwrite a store, nor put old notes under a leader that has started.

@@ -32,7 +32,7 @@ in Envoy and seconds in Caddy. So the file names `duration_field` and `duration_
 It had a reader of its own, which found each line's time before the site's decoder saw the line. So it lacked whatever the decoder learned, such as arrays and byte order marks.
 It now gives whole bodies to that decoder.
 
-It also imitated lateness from the order of the lines, and so [one line from the future](bug-backtest-one-future-line-drops-the-rest.md) made the rest late. A file does not say when its lines were written:
+It also imitated lateness from the order of the lines, and so [one line from the future](bugs/backtest-one-future-line-drops-the-rest.md) made the rest late. A file does not say when its lines were written:
 a first line an hour ahead and a backlog after a sound first line are the same bytes. Refusing such a file would refuse most logs of Apache. So each record counts at its own time,
 which leaves out no failure, and a warning counts those that a site would have turned away. The file is read twice, and only records that come before their turn are held in memory.
 The price is that a backtest no longer shows a rule UNCERTAIN for late records.

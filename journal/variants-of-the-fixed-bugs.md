@@ -4,14 +4,14 @@ The bugs that had been fixed were approached again by other roads, with real pro
 
 ## What was found
 
-- [A customer whose traffic had ended fired for ever](bug-group-with-no-records-fires-for-ever.md), and [so did one under `forget_after = "0s"`](bug-key-is-never-forgotten-after-0s.md).
-- [A page for a drop in traffic resolved when the outage became total](bug-drop-to-nothing-resolves.md).
-- After a restore, [a reminder could be lost](bug-reminder-is-replaced-before-it-is-handed-over.md), [a forgotten page lapsed](bug-forgotten-page-lapses.md), and [the runbook's commands paged](bug-restoring-labels-pages.md).
-- [A backtest accused a rule by site](bug-backtest-accuses-a-rule-by-site.md).
-- [A burn rate paged nobody while part of its window was unknown](bug-burn-rate-is-mute-over-part-of-its-window.md).
-- [An empty file removed every rule](bug-empty-file-removes-every-rule.md), and [`audit` contradicted a forgotten key](bug-audit-contradicts-a-forgotten-key.md).
-- [One bad record could open a ticket](bug-stray-record-opens-a-ticket.md), and [an alert with an empty label was never corrected](bug-empty-label-hides-an-alert.md).
-- A total that fires `below` can page [during a site's restart](bug-restart-pages-a-total-that-fires-below.md), and [after a site has lost its disk](bug-new-disk-pages-a-total-that-fires-below.md). Both are still open.
+- [A customer whose traffic had ended fired for ever](bugs/group-with-no-records-fires-for-ever.md), and [so did one under `forget_after = "0s"`](bugs/key-is-never-forgotten-after-0s.md).
+- [A page for a drop in traffic resolved when the outage became total](bugs/drop-to-nothing-resolves.md).
+- After a restore, [a reminder could be lost](bugs/reminder-is-replaced-before-it-is-handed-over.md), [a forgotten page lapsed](bugs/forgotten-page-lapses.md), and [the runbook's commands paged](bugs/restoring-labels-pages.md).
+- [A backtest accused a rule by site](bugs/backtest-accuses-a-rule-by-site.md).
+- [A burn rate paged nobody while part of its window was unknown](bugs/burn-rate-is-mute-over-part-of-its-window.md).
+- [An empty file removed every rule](bugs/empty-file-removes-every-rule.md), and [`audit` contradicted a forgotten key](bugs/audit-contradicts-a-forgotten-key.md).
+- [One bad record could open a ticket](bugs/stray-record-opens-a-ticket.md), and [an alert with an empty label was never corrected](bugs/empty-label-hides-an-alert.md).
+- A total that fires `below` can page [during a site's restart](bugs/restart-pages-a-total-that-fires-below.md), and [after a site has lost its disk](bugs/new-disk-pages-a-total-that-fires-below.md). Both are still open.
 
 The simulator draws only a few formulas, and has no Alertmanager and no runbook. Most of these lay there.
 

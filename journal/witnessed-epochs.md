@@ -1,7 +1,7 @@
 # Witnessed epochs
 
 **The problem.** After a cold start a backup looks like an intact store. Three mechanisms guessed at the difference: lost terms, reminders of the alerts that fired, and the pager's bookmarks.
-A reminder held 2 kB, so [the 71st key was SAFE](bug-forgotten-alert-that-no-site-remembers-is-safe.md). It could only add alerts, so [a finished one fired again](bug-restore-revives-finished-alert.md).
+A reminder held 2 kB, so [the 71st key was SAFE](bugs/forgotten-alert-that-no-site-remembers-is-safe.md). It could only add alerts, so [a finished one fired again](bugs/restore-revives-finished-alert.md).
 Applying one exactly once took three lists in the store. The last commit with reminders is `9b00d4f1`.
 
 **The choice.** Do not rebuild what was lost. Find out only that something was, and let the kernel call it unknown. [The store's page](../docs/internals/store.md#witnessed-epochs) has the rule.

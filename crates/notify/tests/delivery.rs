@@ -938,7 +938,7 @@ async fn alertmanager_is_soon_asked_again_what_fires_after_it_has_stalled() {
 const LONG_AGO: &str = "2020-01-01T00:00:00.000Z";
 
 /// The Alertmanager has run all along and lacks the alert, just as it would lack a backup's finished incident.
-/// See journal/bug-restore-pages-alertmanager-for-old-incident.md.
+/// See journal/bugs/restore-pages-alertmanager-for-old-incident.md.
 #[tokio::test]
 async fn an_open_alert_that_alertmanager_never_got_is_sent_after_a_cold_start_with_no_finding() {
     let answer = async |uri: axum::http::Uri| match uri.path() {

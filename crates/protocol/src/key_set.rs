@@ -125,7 +125,7 @@ mod tests {
         assert!(!set(0..250_000).contains(b"acme"), "an old key is in doubt");
     }
 
-    /// See journal/bug-flood-at-several-sites-doubts-all.md.
+    /// See journal/bugs/flood-at-several-sites-doubts-all.md.
     #[test]
     #[should_panic(expected = "an old key is in doubt")]
     fn the_largest_floods_cast_no_doubt_on_an_old_key() {

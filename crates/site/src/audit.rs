@@ -325,7 +325,7 @@ mod tests {
         assert_eq!(verdict("site.name", 0), Verdict::Mismatch, "only keys are forgotten");
     }
 
-    /// See journal/bug-audit-cannot-judge-a-forgotten-key.md.
+    /// See journal/bugs/audit-cannot-judge-a-forgotten-key.md.
     #[test]
     #[should_panic(expected = "a true change and a false one get the same verdict")]
     fn the_safe_of_a_silent_key_is_confirmed_or_contradicted() {

@@ -155,7 +155,7 @@ pub(super) fn all() -> Vec<Row> {
         |name, scenarios, targets| Row::of(name, scenarios, targets).with(|case| case.for_s = Some(60));
     let at_once =
         |name, scenarios, targets| Row::of(name, scenarios, targets).with(|case| case.for_s = Some(0));
-    // The calm and the sparse row with `for` include the cost in journal/bug-restart-puts-off-a-slow-alert.md.
+    // The calm and the sparse row with `for` include the cost in journal/bugs/restart-puts-off-a-slow-alert.md.
     let customers = [
         waiting("customers", &["customers"], &[Messages(0.17), TimesPushBytes(0.05)]),
         waiting("customers-calm", &["customers-calm"], &[Messages(0.134), Bytes(81.0)]),

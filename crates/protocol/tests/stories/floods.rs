@@ -80,7 +80,7 @@ fn a_key_that_is_too_long_casts_no_doubt_on_any_other() {
     assert_eq!(changes(&stage.run(3_000)), ["{customer=\"acme\"} SAFE", SITE_2_IS_CROWDED]);
 }
 
-/// A known issue: see journal/bug-cold-start-in-a-flood-doubts-watched-keys.md.
+/// A known issue: see journal/bugs/cold-start-in-a-flood-doubts-watched-keys.md.
 #[test]
 #[should_panic(expected = "it is in doubt, and a cold start is true")]
 fn a_watched_key_that_crosses_during_a_cold_start_in_a_flood_is_pending() {

@@ -477,7 +477,7 @@ fn a_late_witness_does_not_bring_back_an_alert_that_has_been_judged_since() {
     assert!(!stage.has_paged(), "{transcript}");
 }
 
-/// See journal/bug-two-late-witnesses-revive-a-judged-alert.md.
+/// See journal/bugs/two-late-witnesses-revive-a-judged-alert.md.
 #[test]
 fn two_late_witnesses_do_not_bring_back_an_alert_that_has_been_judged_since() {
     let options = "keep_firing_for = '8s'\n[[rule]]\nname = 'local'\nvalue = 'entropy(origin)'\nbelow = 0.8\n\

@@ -112,7 +112,7 @@ fn a_takeover_restates_only_the_keys_that_have_changed() {
     assert_eq!(crate::tell::changes(&stage.run(5_000)), ["FIRING", "{customer=\"c0\"} SAFE"]);
 }
 
-/// See journal/bug-mass-change-is-slow-to-store.md.
+/// See journal/bugs/mass-change-is-slow-to-store.md.
 #[test]
 #[should_panic(expected = "2500 keys are late")]
 fn a_rule_whose_changes_take_many_commits_fires_in_time() {

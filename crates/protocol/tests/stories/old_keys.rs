@@ -118,7 +118,7 @@ fn a_key_that_fires_and_loses_its_room_to_an_older_one_does_not_resolve() {
     }
 }
 
-/// See journal/bug-flood-in-waves-takes-the-names-of-old-keys.md.
+/// See journal/bugs/flood-in-waves-takes-the-names-of-old-keys.md.
 #[test]
 fn hundreds_of_old_keys_fire_in_time_although_a_flood_in_waves_has_filled_the_orders() {
     let mut stage = Stage::keyed(1, &format!("{ERRORS}max_key_bytes = 1024"));

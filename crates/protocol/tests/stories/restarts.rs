@@ -24,7 +24,7 @@ fn a_site_that_restarts_while_its_answer_is_fetched_does_not_hold_up_the_rule() 
     }
 }
 
-/// A replica serves under a lease only once the store has the lease's epoch. See journal/bug-no-rules-no-lease.md.
+/// A replica serves under a lease only once the store has the lease's epoch. See journal/bugs/no-rules-no-lease.md.
 #[test]
 fn a_new_leader_with_no_rules_has_a_lease_that_can_be_served() {
     let mut stage = Stage::with_config(1, "fields = { status.type = 'number' }");

@@ -177,7 +177,7 @@ fn a_key_that_was_too_long_is_not_safe_when_the_leader_that_raised_the_bound_is_
     }
 }
 
-/// See journal/bug-long-key-is-safe-after-a-flood-and-a-takeover.md.
+/// See journal/bugs/long-key-is-safe-after-a-flood-and-a-takeover.md.
 #[test]
 fn a_key_that_was_too_long_is_not_safe_when_the_leader_that_raised_the_bound_in_a_flood_is_lost() {
     for is_flooded in [false, true] {

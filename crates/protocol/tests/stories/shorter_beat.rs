@@ -1,5 +1,5 @@
 //! An edit of `coordinators_apart` shortens the beat, and the first round after it is at a tick whose groups no site has kept.
-//! See journal/bug-edit-of-a-setting-doubts-firing-keys.md.
+//! See journal/bugs/edit-of-a-setting-doubts-firing-keys.md.
 
 use crate::stage::Stage;
 

@@ -215,7 +215,7 @@ fn one_key_of_many_fires_in_time_across_a_takeover_under_loss() {
 }
 
 /// Customers with long names fail just after a beat, and the leader is lost while it fetches those names. No packet is lost.
-/// See journal/bug-storm-across-a-failover-is-late.md.
+/// See journal/bugs/storm-across-a-failover-is-late.md.
 #[test]
 #[should_panic(expected = "3000 keys are late")]
 fn a_storm_of_long_names_fires_in_time_across_a_takeover() {

@@ -239,7 +239,7 @@ fn a_short_restart_of_a_site_pages_nobody_for_a_total_that_fires_below() {
     assert!(pages.is_empty(), "{} restarts page: {pages:?}", pages.len());
 }
 
-/// A wait for the stopped site would hide this drop. See journal/bug-restart-pages-a-total-that-fires-below.md.
+/// A wait for the stopped site would hide this drop. See journal/bugs/restart-pages-a-total-that-fires-below.md.
 #[test]
 fn a_short_drop_beside_a_stopped_site_pages_for_a_total_that_fires_below() {
     for nth in 0..20 {

@@ -84,7 +84,7 @@ struct Generator {
     large: bool,
     // Off by default, when one seed in 50 has such a crowd and the rest are left for other cases. Sweeps with it
     // found two runs in which a key fired up to 14 s late; its rate of finds was not measured. Turn it on after a
-    // change to keys, waits or takeovers. See journal/bug-hand-over-restarts-a-wait.md.
+    // change to keys, waits or takeovers. See journal/bugs/hand-over-restarts-a-wait.md.
     /// Give every seed over 500 keys under a long `for`, with edits, restarts and takeovers
     #[arg(long, conflicts_with = "large")]
     crowded: bool,

@@ -82,7 +82,7 @@ fn a_long_sweep_fails_if_it_never_reaches_a_state_that_it_draws() {
     assert!(sweep(2000, Sometimes::KeyGivenUp).check(&without_bounds).is_ok());
 }
 
-/// The checker does not judge this. See `journal/bug-own-finding-comes-before-its-keys.md`.
+/// The checker does not judge this. See `journal/bugs/own-finding-comes-before-its-keys.md`.
 fn assert_rule_is_across_with_its_keys(name: &str, timings: u64) {
     let plan = Saved::load(&super::saved::folder().join(name)).unwrap().plan;
     for timing in 0..timings {
@@ -103,7 +103,7 @@ fn a_grouped_rule_is_across_on_each_cut_on_which_a_key_is() {
     assert_rule_is_across_with_its_keys("own-finding-comes-before-its-keys.toml", 12);
 }
 
-/// See `journal/bug-own-finding-leaves-out-unwatched-keys.md`.
+/// See `journal/bugs/own-finding-leaves-out-unwatched-keys.md`.
 #[test]
 fn a_grouped_rule_is_across_on_each_cut_on_which_a_key_that_was_given_up_is() {
     assert_rule_is_across_with_its_keys("given-up-key-fires-on.toml", 3);
@@ -129,7 +129,7 @@ fn a_key_that_had_no_room_is_not_answered_as_not_across() {
     assert_eq!((failing.status, failing.partial, failing.cut_tick), (State::Uncertain, None, None));
 }
 
-/// See `journal/bug-own-finding-leaves-out-unwatched-keys.md`.
+/// See `journal/bugs/own-finding-leaves-out-unwatched-keys.md`.
 #[test]
 fn a_rule_is_not_said_to_be_back_while_a_site_turns_a_failing_key_away() {
     let mut plan = errors_at(50_000);

@@ -32,7 +32,7 @@ pub struct Args {
     group: Vec<(String, String)>,
     // Off by default, so that the command fails only if it gets no answer. It lets a script wait until all is well,
     // which is a gain that was not measured. Turn it on in such a script. No journal entry weighs it;
-    // journal/bug-restart-passes-for-input.md is about what it checks.
+    // journal/bugs/restart-passes-for-input.md is about what it checks.
     /// Fail unless every rule that is shown is SAFE, and none of their sites has stopped or late input
     #[arg(long)]
     check: bool,

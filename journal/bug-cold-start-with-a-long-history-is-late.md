@@ -1,30 +1,0 @@
-# After every coordinator restarts with a long history, the first answers can be late
-
-**Open.** The whole log was unpacked once for each member of etcd. It now is once, and [columns](store-batches.md) are quicker to read.
-After 200,000 to 300,000 changes, `checks/mass_change.py` had the first answer after 2.7, 3.5 and 2.1 s, against 3.2, 3.7 and 3.5 s at `1a9b12ab`, on four saturated cores.
-A start still reads all of the history first. Most of that time goes into replaying changes into the trees of states and statuses, and a second into waiting for a leader.
-
-## As it was found
-
-It is late, and not wrong. No fix has been tried.
-
-Found by the outside check in `checks/`.
-
-**How it showed.** In `checks/groups.py --seed 5601` at 76a9b6d7, all three coordinators were killed after floods had made 48,500 changes. No replica answered for 3.12 s after their return, and 13 changes missed their deadlines, the first by 0.37 s.
-The cores were 94% busy. Seed 5405 had a gap of 3.5 s at 7b2f9016, which was then put down to [a mass change](bug-mass-change-holds-up-other-rules.md).
-
-**The cause.** A coordinator reads the store first, and then waits a second to hear a leader. The first answer came 0.5 s after the claim. The reading grows with the history, as four runs of `groups.py` show. It was not profiled.
-
-| Changes so far | Stored rules read after | Term claimed after |
-|---|---|---|
-| 500 | 0.02 to 0.09 s | 1.0 s |
-| 12,000 | 0.2 s | 1.2 s |
-| 33,800 | 0.8 to 1.2 s | 1.8 s |
-| 48,500 | 1.3 to 1.8 s | 2.6 s |
-
-**What is left to try.** Let the second's wait run while the store is read, if that keeps terms rising. Or read the current state first, and the history afterwards.
-
-**The test.** `taskset -c 0 python3 checks/cold_start.py NEW_FOLDER` is expected to fail, and runs only on request. CI has no test of it, since the time goes into the daemon's reading of the store, which no story or plan runs. With the whole cluster on one core, the gap was 7.6 s at 76a9b6d7 and 2.98 s at 010f926, in one run each.
-The older build makes fewer changes in that flood, and the difference was not traced further. With cores to spare it passes: 1.7 s at 76a9b6d7, 2.2 s at c576ea75 and 2.3 s at 010f926.
-
-**Since then.** A new leader now takes over the stored alerts in slices, so plain rules no longer wait for that. The store is still read whole first: [the journal](storms.md) has the figures.

@@ -1,9 +1,0 @@
-# Rare runs in which statuses were late
-
-**Fixed.** A sweep found three. Each has since been traced, and has a file of its own.
-
-Found by a sweep of the simulator.
-
-- Seed 880010161: [a lone coordinator whose clock steps back](bug-lone-coordinator-whose-clock-steps-back.md).
-- Seed 880001177: [links that heal delay a partial finding](bug-healing-links-delay-a-partial-finding.md).
-- Seed 880004693: [a key is doubted for another region](bug-key-is-doubted-for-another-region.md).

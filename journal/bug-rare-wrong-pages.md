@@ -1,51 +1,0 @@
-# Rare seeds give a wrong page or status
-
-**Open.** At `82e3832d`, 9 of [20,000 fresh seeds](judging-pages-by-incident.md#sweeps) were wrong, and 18 more were late. None of these has a fix or a saved plan.
-
-| Seed | What happens | What is known of the cause |
-|---|---|---|
-| 850001717, 850007378, 850015021, 850017115 | A key is served as SAFE once after it had to fire | In the first, a site had no room for the key at one round, which ended its wait. In the others the wait began late. Untraced |
-| 850014300 | A key under a total with `below` is not paged for 13 s | A missing site had stated only some keys, so its share counts as unknown for two minutes. The checker does not allow that here |
-| 850010410 | A page stays open for 52 s | It waits for a dark site that had 70% of the limit. The checker calls that site minor, and may be wrong |
-| 850004848 | Keys page falsely for 0.6 s | The cut lacks a site that the checker takes for present, as links heal |
-| 850000298 | A partial finding is back 0.7 s before `keep_firing_for` is over | An edit added that wait to an incident whose data at hand had already recovered |
-| 6301374, from another sweep at `d1af598d` | A plain rule pages falsely for 135 ms | Untraced |
-| 850000078 | A site is missing for 0.5 s after it was owed to be back | Untraced |
-
-One plan is a known failure. In `stand-in-lacks-records-that-were-refused`, an entropy lies within 0.002 of `recover_at` while a site at fault turns its records away.
-Its stand-in is rounded to whole records, which takes the presumed value back, and no guess of the checker's is. The page resolves.
-
-What earlier sweeps left had these causes. Printing both values, the movers and the stand-ins at each round showed each in minutes.
-
-## In the product
-
-| Plan | The cause | The rule now |
-|---|---|---|
-| `old-disk-ends-an-incident`, `chief-site-stops-holding-a-key-with-no-records` | For a key with too few records, an empty list of unheard sites took the place of its chief movers | Either list holds. And what is left of a window that was mostly lost is no stand-in |
-| `held-incident-does-not-resume`, `held-finding-is-lost-at-a-takeover` | That a held incident's finding was across again was only in the leader's memory | It is stored |
-| `holder-is-relabelled-away` | A holder that no longer counted never returned, so its incident never resumed | The first cut without it counts as its return |
-| `refused-incident-fires-again-after-an-absence` | A site's absence started `keep_firing_for` again, although the counted value had long recovered | A recovery that is complete stays so while the data at hand are back |
-| `takeover-ends-an-incident-without-its-site` | The site had been failing since before the cut that blame was measured from | [Sites that fail now are stored too](bug-moved-failure-resolves-with-the-leader.md) |
-| `few-sites-fall-and-page-for-all` | Sites with a sixth of a total fell silent, and the dark ones were presumed to have fallen with them | The sites at hand must have had half of it |
-| `short-window-drains-before-lateness-grows` | A site reports lateness as it begins, and next after 5 s. The leader's gap stood still meanwhile | Such a gap runs on for up to 10 s |
-| `flapping-site-leaves-no-finding` | An old cut was judged again, and left the alert with none. No other was asked for | A plain rule with no cut asks for one |
-| `name-is-asked-of-a-site-with-no-records` | A key's name was asked six times of a site that had only a row of zeros for it. Then every key was in doubt | It is asked where the key has records |
-| `added-holder-swallows-the-next-failure` | Each new holder started again the time in which a crossing counts as a relapse | That runs from when the incident was first held |
-| `excused-holder-swallows-the-next-failure` | The fix for `holder-is-relabelled-away` also resumed an incident whose holder was only excused | A new site must have come too |
-| `silent-key-is-known-only-to-a-dark-site` | A site that states only some keys was taken not to know the others | It may know any |
-| `900017372` | A restatement was asked for like the end of a wait. A key that floors prove was never cut for it, and held up the true ends | A stale key takes no proof |
-| A week on real processes | A total that fires `below` was blind for two minutes after each takeover, if any site was down | It pages once a total that was enough without those sites has halved. Filling in the mean of the others was not tried, since one site may have nearly all of it. Keyed totals still wait |
-
-## In the judge
-
-[The guarantees](../docs/guarantees.md) list what each of these now allows.
-
-| Plan, or seed | Its mistake |
-|---|---|
-| `minor-site-holds-a-page`, 830001443 | It measured blame only against earlier sums, which a leader does not have of a key. A site is now clear only if its absence changes little too |
-| `checker-believed-clone-pages` | It never guessed the sums of a clone that is believed. Merging those with a lost disk's was a wrong first try, since it dropped the guess that has only the latter |
-| `checker-incident-is-held-on-its-opening-cut` | It looked for the easing only after the page, and not on the cut that opened it |
-| `silent-key-ends-while-its-site-is-missing` | It wanted a page kept open for a record that only a dark site had had |
-| `clone-hides-late-records` | The simulator booked a clone's lateness under its host's number, which every region then owned |
-| 843001220, 844000709 | It did not know that a disk from before a site's last start is in doubt, or that maintenance loses a site's last sums |
-| 186, and 18 with `--never-whole` | It counted the two minutes from a site's silence, and not from when it was missing |

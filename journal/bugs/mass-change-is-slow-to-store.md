@@ -1,0 +1,30 @@
+# A rule whose keys change by tens of thousands at once is late, and has no status meanwhile
+
+**Open.** [Columns and larger commits](../store-batches.md) took 100,000 changes from 4.8–6.8 s to 2.5–2.7 s between their decision and the stream, on four saturated cores. From the crossing, that is still over 3 s.
+The rule now has a status until its old ones run out, and a new incident of the same rule no longer waits: see `a_rule_has_a_status_throughout_if_its_changes_outlast_a_read_lease_and_are_in_time`
+and `a_new_incident_does_not_wait_for_a_mass_change_of_its_own_rule`. The test below is still expected to fail.
+
+## As it was found
+
+Nothing is lost, and no wrong status is served on request.
+
+Found by the outside check in `checks/`, as a part of [a mass change that held up every rule](mass-change-holds-up-other-rules.md).
+
+**How it shows.** 26,000 keys of 250 bytes fall silent under each of two rules. With the whole cluster on three cores, those two rules answered 503 for 3.3 to 5.1 s, and their last changes came as late.
+It is the same when the keys recover or are forgotten. A real key of such a rule waits behind the made-up ones. [Other rules no longer do](mass-change-holds-up-other-rules.md).
+A stream that is open stays open for their sake, and gets the rule's own change only after those of its keys. A fresh one [gets 503](fresh-stream-begins-with-an-old-safe.md).
+From reading, a rule that keeps changing faster than the store can write would have no status for as long as that lasts, and no ticket would say so.
+
+In `checks/groups.py --seed 5401`, one resolution of a flooded rule also reached Alertmanager 2 s late, of 41,691 checks. It was stored in time, 40 ms before the leader was cut off, and the next leader sent it 4.6 s after its claim.
+That was not traced further. The same seed had such a one at c576ea75.
+
+**The cause.** Every change is stored, with its name and its alert's state, before its rule may be served again. That went at 7,000 to 30,000 changes a second.
+From reading, each record also makes every replica copy the states of all alerts, so records take longer the more keys fire.
+
+**What is left to try.** Sharing the states between copies would make records quicker. Giving a rule's older keys their turn first would put real keys before made-up ones, but the rule's own change must still follow those of its keys.
+A lower `max_groups` on such a rule bounds how many keys can change at once.
+
+**The tests.** `a_rule_whose_changes_take_many_commits_fires_in_time` is expected to fail. It shows the queue, with fewer keys and a slower store.
+Real processes show it with `python3 checks/silent_flood.py NEW_FOLDER --rule silent`, which is expected to fail on a few cores, and runs only on request.
+
+**Since then.** Rounds now go in slices, and other rules keep their statuses. The storm itself is no faster: [the journal](../storms.md) has the figures.

@@ -1,0 +1,57 @@
+# A storm that meets a failover is late
+
+**Open.** It is less late than it was. This is the outside check's finding AL. The latest runs of `checks/fleet_failovers.py`, with and without `--for 0s`, have [a file of their own](keys-are-late-after-a-failover-under-loss.md).
+
+Found by [the outside check](../independent-check.md), as its finding AL, and then taken up by the outside review of `010f926`.
+
+**How it shows.** In `checks/storm.py`, 3,000 customers with random names of 223 bytes cross 1.3 s before the leader is killed, while 3,000 others fire already. At `928f132` all of them fired late, the first after 3.36 s,
+and Alertmanager heard of the first after 3.56 s. At `010f926`, with 1% loss and 800 sites on cores that were saturated, alerts were up to 2.9 s late.
+
+**Cause.** From the kill, in that run:
+
+| Until | |
+|--:|---|
+| 0.4 s | A standby takes over |
+| 1.6 s | Every site names its failing keys again, 4 MB in all. A site that is 160 ms away took five round trips for its 334 kB, since it was asked for 64 KiB and then for as much again as it had delivered |
+| 2.1 s | The 6,000 statuses are stored and streamed. Those that fired already came first |
+| 2.6 s | Alertmanager is told |
+
+The [budget](../../docs/guarantees.md#the-timing-model) has 0.2 s to spare when a crossing just misses a beat and the leader dies just before its commit. It allows for one round trip to the sites. A link that has been idle
+needs five for 334 kB, as TCP starts with 14 kB and doubles. So no way of fetching can keep the 3 s in that worst case. Standbys would have to hold the names beforehand, even those of keys that have only just failed.
+
+**What was done.** A site whose last piece came promptly is now asked for four times as much as it has delivered. And when 100 or more groups of a rule change together, those that did not fire before come first.
+Names that are not random are also [compressed](state-outgrows-the-line.md). In one run afterward, 1,000 customers were late in place of 3,000, the first after 3.03 s. Alertmanager heard of 2,000 late in place of 5,176, the first after 3.6 s.
+In a second run nothing was late. All runs shared a busy machine, and each run meets the beats at another phase, so those figures are rough.
+
+`checks/fleet_failovers.py --loss 1 --apart 70 --customers 10000 --rate 1000 --for 0s`, scaled down to 24 sites on five cores, had no wrong or late answer at 20 crossings.
+With 100 sites those cores were saturated: most answers were late, and none was wrong.
+
+At 800 sites, with the rule's usual `for = "1m"`, that check ran once at `08046af` on an idle machine of 32 cores. None of 913 cuts was wrong. Of 20 crossings, 18 were in time. One fired after 4.45 s when both leaders were killed,
+and at one pause of the leader the rules were UNCERTAIN for 0.7 s. The sites' cores were saturated for 1.2 s at each of the two, so the run does not say whether the product or the machine was at fault.
+
+The 4.45 s were [a new leader that stepped down](relays-hold-up-the-pings.md), which is fixed. The 0.7 s were seven sites that had not answered the new leader within 1.4 s. In that run half of all sites took 0.4 to 0.7 s
+to answer a new leader, against 0.07 s otherwise, while their cores had no time to spare and the coordinators' were over half idle. Each site states its keys afresh, usually to two candidates. So that part is mostly the test's one machine.
+
+After that fix, `checks/storm.py` kept every promise in two runs on four cores. From the four kills of the first:
+
+| Step | Done after |
+|---|--:|
+| A standby leads | 0.33 to 0.45 s |
+| The plain rule's status is at a client | 0.5 to 0.7 s |
+| The names have come, and the first customer's status is at a client | 1.25 to 1.75 s |
+| The last of 3,000 or 6,000 is | 1.5 to 2.3 s |
+| Alertmanager has the last | 1.9 to 2.4 s |
+
+The names are the largest part, so the worst case above stands.
+
+**Cost.** A site's other reports can wait behind four times as many bytes on its link as it has delivered of a part, if the last of those came within 250 ms.
+
+**Review.** The test of the round trips fails without the faster growth. The leader's window still bounds what all sites send. The sort is stable and stays within one rule's groups, so no alert's statuses change places.
+Three sites and three coordinators were upgraded from `010f926` in both orders, and the coordinators rolled back, with 3,000 alerts firing under long names and the leader killed at each step. Nothing resolved or paged twice,
+and a new key paged within 1.4 s at every step.
+
+**Tests.** `a_far_site_on_a_fast_line_sends_a_storm_of_long_names_in_two_round_trips` and `a_new_leader_announces_new_alerts_before_it_restates_old_ones` show those two changes.
+`a_storm_of_long_names_fires_in_time_across_a_takeover` is expected to fail: in that story ten customers are in time, and 3,000 are 0.4 s late.
+`python3 checks/storm.py NEW_FOLDER --expect-known-issue` prints the late customers, and fails only for something else. It takes three minutes and is not part of `test.sh`.
+
+**Since then.** A takeover in a storm [now takes one term](../storms.md). With the leader killed in a storm of 100,000 keys, the last still fired after 7.7 s on saturated cores.
