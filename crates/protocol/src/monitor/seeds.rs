@@ -2,7 +2,7 @@
 
 use safezone_rules::GroupKey;
 
-use super::slices::KEY_COST;
+use super::KEY_COST;
 use super::{Monitor, Prover};
 use crate::store::{AlertState, States};
 use crate::{AlertId, Tick};

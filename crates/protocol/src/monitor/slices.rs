@@ -5,6 +5,7 @@
 
 use std::vec;
 
+use super::KEY_COST;
 use super::prover::{Finding, Round, Slot};
 use super::seeds::Seeds;
 use super::statuses::Publishing;
@@ -12,9 +13,6 @@ use super::watch::Basis;
 use super::{Changes, Monitor, Prover, Scope};
 use crate::store::States;
 use crate::{AlertId, Now};
-
-/// To judge a key's sums, or to make its change, takes about so many times as long as to look at it.
-pub(super) const KEY_COST: usize = 8;
 
 /// However much other monitors have done in a step, each may do this part of a slice.
 const LEAST_PART: usize = 64;

@@ -1,7 +1,7 @@
 //! Telling the store and clients what has changed for single keys.
 
+use super::KEY_COST;
 use super::Validity;
-use super::slices::KEY_COST;
 use super::watch::Watch;
 use super::watches::Mark;
 use super::{Changes, Monitor, Prover, Scope, Slot, lacks_sums, review, stand_ins};

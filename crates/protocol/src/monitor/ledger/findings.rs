@@ -3,13 +3,20 @@
 use safezone_rules::{GroupKey, Rule};
 
 use super::LedgerProver;
-use super::settle::Listed;
 use crate::message::ledger::Window;
 use crate::message::ledger::{KeyId, Statement};
 use crate::monitor::cut::source_of;
 use crate::monitor::prover::{Finding, Round, Slot, Source};
 use crate::monitor::{Keys, Scope};
 use crate::{Caveat, Inputs, KeySet, Now, SiteId};
+
+/// The keys that the kernel is to be told of.
+#[derive(Clone, Debug, Default)]
+pub(super) struct Listed {
+    /// With what is pushed of each, unless that is nothing.
+    pub exact: Vec<(Slot, Option<Vec<i128>>)>,
+    pub firing: Vec<Slot>,
+}
 
 /// A name is kept for this many rounds after its last use, since a key that is near its limit may soon cross it again.
 const NAME_ROUNDS: u64 = 20;

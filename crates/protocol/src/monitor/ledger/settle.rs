@@ -8,12 +8,12 @@ use itertools::Itertools;
 
 use safezone_zones::{Condition, Side};
 
-use super::findings::has_records;
+use super::findings::{Listed, has_records};
 use super::proof::{KeyTally, Proof};
 use super::unsent::Unsent;
 use super::{Attempt, LedgerProver, NEWS_MS, Phase};
 use crate::message::ledger::{Bucket, Direction, KeyId, Mode, Statement};
-use crate::monitor::prover::{Round, Slot};
+use crate::monitor::prover::Round;
 use crate::monitor::{Keys, Scope};
 use crate::timing::PATIENCE_MS;
 use crate::{Now, SiteId};
@@ -45,14 +45,6 @@ pub(super) struct Lacks {
     pub names: Vec<KeyId>,
     /// Whether some keys need a cut, which takes every site's word on the round's tick.
     pub needs_cut: bool,
-}
-
-/// The keys that the kernel is to be told of.
-#[derive(Clone, Debug, Default)]
-pub(super) struct Listed {
-    /// With what is pushed of each, unless that is nothing.
-    pub exact: Vec<(Slot, Option<Vec<i128>>)>,
-    pub firing: Vec<Slot>,
 }
 
 /// How far the keys that are across or have an alert have been gone through. It holds only while nothing else changes.
