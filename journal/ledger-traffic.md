@@ -80,3 +80,16 @@ Rows that are held in place, and running totals for each bucket, are what to try
 
 Push sends the same bytes as before, to the figure on one sample: 73.5. Its ends now keep narrow integers and a sparse memory, and its coordinator decodes links side by side.
 It still codes a decision for every key of a link, which costs it time and next to no bytes. An ideal push that sends only what enters its window would take about 3,300 bytes a second, where it takes 5,400.
+
+## At full size
+
+800 sites and all of a million keys, `for = "1m"`, five minutes of fill and five that count, at `82de5733` on 32 quiet cores. 1a9b12ab cannot read cells, so it has no figure.
+
+| Seed | Seconds | Processor seconds | GiB | Messages | Bytes | Alerts |
+|---|--:|--:|--:|--:|--:|--:|
+| 86112 | 818 | 7,753 | 36.5 | 0.680 | 1,235 | 7,095 |
+| 93056 | 803 | 8,048 | 36.4 | 0.675 | 1,236 | 7,264 |
+| 96114 | 709 | 7,459 | 37.0 | 0.682 | 1,234 | 7,218 |
+
+No promise broke. The replay keeps only ten cores busy, and a third of that time is the kernel's. These runs still have the query in each round that `4375e044` removed.
+Push was not run, so against the sample's 5,391 bytes this is about 0.23, with the cold start spread over half as long. The model's figure is 0.15 of an ideal push, with no start.
