@@ -75,3 +75,14 @@ Not run: packet loss on real links, credentials, upgrades, 19 trials of `promise
 | Judging by every fair guess, in [judging pages](judging-pages-by-incident.md) | Stricter than before, by its own figures. It accepts either answer for a site with 30 to 60% of a failure, so nothing holds the kernel to its own 50% |
 
 The new figures of `rules check`'s test, the site's two changed ledger tests, the model's credit and the last two changes to the oracle's rows were not read as code.
+
+## After the last fixes
+
+These ran on `2bdf4f2e`, or a build that differs from it only in where three definitions stand. They are the existing checks, run again, and nobody looked for anything new.
+
+| Run | Result |
+|---|---|
+| The outside review's 122 reproductions | 115 closed, none open, 7 did not run. Four of those speak an old wire version, and in three the key that should be unwatched now has room |
+| `promises.py --short`; `week.py --seconds 100`, five times on its one seed | Held |
+
+The full weeks and `every_key.py --down` were not repeated, since the bug that they show is still open.
