@@ -4,13 +4,17 @@
 //! Orders and reports only carry its bytes.
 
 mod limits;
+mod packed;
+mod rows;
 mod statement;
 mod window;
 
 use safezone_rules::GroupKey;
 
 pub(crate) use self::limits::LimitsChange;
-pub use self::statement::{Bucket, Hashing, KeyId, Mode, Rows, Statement, floor_under, gap_under};
+pub use self::packed::Packed;
+pub use self::rows::{KeyId, Rows, Sums};
+pub use self::statement::{Bucket, Hashing, Mode, Statement, floor_under, gap_under};
 pub use self::window::Window;
 use super::Share;
 use crate::Tick;

@@ -1,13 +1,11 @@
 //! What a site promises about the keys of one bucket.
 
 use std::ops::RangeInclusive;
-use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use siphasher::sip::SipHasher13;
 
-/// Stands for a key. Two keys with the same id count as one.
-pub type KeyId = u64;
+use super::rows::{KeyId, Rows};
 
 /// The first bits of an id. Keys that share a bucket cost more bytes, and are still told apart.
 pub type Bucket = u32;
@@ -105,42 +103,6 @@ impl Statement {
             Self::Fires { .. } => Mode::Fire,
             Self::Pushes(_) => Mode::Push,
         }
-    }
-}
-
-/// The sums of a bucket's keys, in the order of their ids. There is seldom more than one.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct Rows(
-    /// Each key's id, and then its sums. It is `None` in place of empty.
-    Option<Arc<[i128]>>,
-);
-
-impl Rows {
-    /// Whether there is no key.
-    pub fn is_empty(&self) -> bool {
-        self.0.is_none()
-    }
-
-    /// Each key and its sums, of which the rule has `dims`.
-    #[expect(clippy::cast_possible_truncation, clippy::cast_sign_loss, reason = "it was made from an id")]
-    pub fn iter(&self, dims: usize) -> impl ExactSizeIterator<Item = (KeyId, &[i128])> + Clone {
-        self.0.as_deref().unwrap_or_default().chunks_exact(1 + dims).map(|row| (row[0] as KeyId, &row[1..]))
-    }
-
-    /// One key's sums.
-    pub fn get(&self, key: KeyId, dims: usize) -> Option<&[i128]> {
-        self.iter(dims).find(|(id, _)| *id == key).map(|(_, sums)| sums)
-    }
-}
-
-impl<Sums: AsRef<[i128]>> FromIterator<(KeyId, Sums)> for Rows {
-    fn from_iter<All: IntoIterator<Item = (KeyId, Sums)>>(all: All) -> Self {
-        let mut numbers = Vec::new();
-        for (id, sums) in all {
-            numbers.push(id.into());
-            numbers.extend_from_slice(sums.as_ref());
-        }
-        Self((!numbers.is_empty()).then(|| numbers.into()))
     }
 }
 

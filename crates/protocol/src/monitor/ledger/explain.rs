@@ -6,7 +6,7 @@ use std::sync::Arc;
 use super::LedgerProver;
 use super::findings::has_records;
 use super::query::Answers;
-use crate::message::ledger::{KeyId, Statement};
+use crate::message::ledger::{KeyId, Statement, Sums};
 use crate::monitor::Scope;
 use crate::monitor::evidence::{Comparison, SumsBySite};
 use crate::monitor::prover::{Slot, Source};
@@ -60,7 +60,7 @@ impl AtHand {
 
 impl LedgerProver {
     /// The sums of each site of the round that pushes a key, if every site does.
-    pub(super) fn pushed_parts(&self, id: KeyId) -> Option<SumsBySite<'_>> {
+    pub(super) fn pushed_parts(&self, id: KeyId) -> Option<Vec<(SiteId, Sums)>> {
         let bucket = self.hashing.bucket(id);
         let cells = self.book.get(bucket).filter(|_| self.tally(bucket).is_exact())?.cells();
         let rows = cells.iter().filter(|(site, _)| self.panel.has(*site)).filter_map(|(site, statement)| {
@@ -80,8 +80,9 @@ impl LedgerProver {
             let id = self.named.id(slot);
             let pushed = self.at_hand.listed_on(&decision.cut).and_then(|_| self.pushed_parts(id));
             let parts = pushed.or_else(|| Some(self.at_hand.answers_on(&decision.cut)?.parts(id).collect()));
-            let Some((mut parts, value)) = parts.zip(decision.value) else { continue };
-            parts.retain(|_, sums| has_records(sums));
+            let Some((parts, value)) = parts.zip(decision.value) else { continue };
+            let parts = parts.iter().map(|(site, sums)| (*site, &sums[..]));
+            let parts = SumsBySite::from_iter(parts.filter(|(_, sums)| has_records(sums)));
             let rose = condition.limit.is_across(f64::INFINITY);
             let comparison = Comparison { condition, total: &decision.sums, value, rose };
             let found = comparison.movers(&parts, &BTreeMap::new(), scope);
@@ -98,13 +99,12 @@ impl LedgerProver {
 
     /// One site's sums of these keys, in a cut whose parts are at hand.
     pub(super) fn site_part(&self, cut: &Arc<Cut>, site: SiteId, slots: &[Slot]) -> Rows {
-        let no_sums = vec![0; self.dims()];
         let answers = self.at_hand.answers_on(cut);
         let slots = if answers.is_some() || self.at_hand.listed_on(cut).is_some() { slots } else { &[] };
         let row = |slot: &Slot| {
             let id = self.named.id(*slot);
             let sums = answers.map_or_else(|| self.row_at(site, id), |answers| answers.sums_at(site, id));
-            (id, sums.unwrap_or(&no_sums))
+            (id, sums.unwrap_or_else(|| Sums::from_elem(0, self.dims())))
         };
         slots.iter().map(row).collect()
     }

@@ -4,7 +4,7 @@ use safezone_rules::{GroupKey, Rule};
 
 use super::LedgerProver;
 use crate::message::ledger::Window;
-use crate::message::ledger::{KeyId, Statement};
+use crate::message::ledger::{KeyId, Statement, Sums};
 use crate::monitor::cut::source_of;
 use crate::monitor::prover::{Finding, Round, Slot, Source};
 use crate::monitor::{Keys, Scope};
@@ -47,15 +47,14 @@ impl<'a> Reading<'a> {
         }
     }
 
-    /// `sums` are those of the sites that have a row for the key, if any has. `row_at` gives one site's.
-    pub fn finding<'b>(
+    /// `sums` are those of the sites that have a row for the key, if any has. `is_at` says whether a site has one.
+    pub fn finding(
         &self,
         key: &GroupKey,
         sums: Option<Vec<i128>>,
         has_alert: bool,
-        row_at: impl Fn(SiteId) -> Option<&'b [i128]>,
+        is_at: impl Fn(SiteId) -> bool,
     ) -> Finding {
-        let is_at = |site| row_at(site).is_some();
         let lacks =
             |(site, window): &&(SiteId, &Window)| window.may_lack(key, self.rule.key_limits) && !is_at(*site);
         let without_room = Vec::from_iter(self.crowded.iter().filter(lacks).map(|(site, _)| *site));
@@ -92,8 +91,8 @@ impl LedgerProver {
         let windows = Vec::from_iter(stated().map(|(site, it)| (site, &it.window)));
         let reading = Reading::new(&self.rule, &windows, scope);
         let exact = |(slot, sums): (Slot, Option<Vec<i128>>)| {
-            let row_at = |site| self.row_at(site, self.named.id(slot));
-            (slot, reading.finding(self.named.key(slot), sums, keys.has_alert(slot), row_at))
+            let is_at = |site| self.row_at(site, self.named.id(slot)).is_some();
+            (slot, reading.finding(self.named.key(slot), sums, keys.has_alert(slot), is_at))
         };
         let firing = listed.firing.into_iter().map(|slot| (slot, Finding::Proved { across: true }));
         let mut findings = Vec::from_iter(listed.exact.into_iter().map(exact).chain(firing));
@@ -142,7 +141,7 @@ impl LedgerProver {
     }
 
     /// The sums that a site pushes of a key.
-    pub(super) fn row_at(&self, site: SiteId, id: KeyId) -> Option<&[i128]> {
+    pub(super) fn row_at(&self, site: SiteId, id: KeyId) -> Option<Sums> {
         match self.book.get(self.hashing.bucket(id))?.cell(site)? {
             Statement::Pushes(rows) => rows.get(id, self.dims()),
             _ => None,

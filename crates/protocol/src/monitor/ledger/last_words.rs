@@ -3,14 +3,14 @@
 use std::collections::BTreeMap;
 
 use super::LedgerProver;
-use crate::message::ledger::{Bucket, KeyId, Statement};
+use crate::message::ledger::{Bucket, KeyId, Statement, Sums};
 use crate::monitor::stand_ins::{LastWord, fires_on_silence};
 use crate::{SiteId, Tick};
 
 /// The rows of one last word.
 #[derive(Default)]
-struct Draft<'a> {
-    sums: Vec<(KeyId, &'a [i128])>,
+struct Draft {
+    sums: Vec<(KeyId, Sums)>,
     totals: Vec<(KeyId, Vec<i128>)>,
     floors: Vec<(KeyId, [f64; 1])>,
 }
@@ -37,7 +37,8 @@ impl LedgerProver {
         if drafts.is_empty() {
             return;
         }
-        let (dims, no_sums, with_totals) = (self.dims(), vec![0; self.dims()], fires_on_silence(&self.rule));
+        let (dims, no_sums, with_totals) =
+            (self.dims(), Sums::from_elem(0, self.dims()), fires_on_silence(&self.rule));
         for (bucket, entry) in self.book.iter() {
             let mut tally = None;
             for (site, draft) in &mut drafts {
@@ -61,7 +62,7 @@ impl LedgerProver {
                 }
             }
         }
-        let word = |(site, mut draft): (SiteId, Draft<'_>)| {
+        let word = |(site, mut draft): (SiteId, Draft)| {
             let stated = stated(&site)?;
             // It is worth knowing of a key with an alert that the site had no records for it.
             let pushes = |id: &KeyId| {
@@ -73,7 +74,7 @@ impl LedgerProver {
                 .after(None)
                 .map(|(id, _)| id)
                 .filter(|id| pushes(id) && self.row_at(site, *id).is_none());
-            let without = Vec::from_iter(without.map(|id| (id, &no_sums[..])));
+            let without = Vec::from_iter(without.map(|id| (id, no_sums.clone())));
             let word = LastWord {
                 tick: stated.tick,
                 log: stated.log,

@@ -342,7 +342,7 @@ impl Prover for LedgerProver {
     }
 
     fn newest_parts(&self, slots: &[Slot]) -> Vec<(Slot, Parts)> {
-        let owned = |(site, sums): (SiteId, &[i128])| (site, sums.to_vec());
+        let owned = |(site, sums): (SiteId, ledger::Sums)| (site, sums.to_vec());
         let pushed = |slot: &Slot| {
             Some((*slot, self.pushed_parts(self.named.id(*slot))?.into_iter().map(owned).collect()))
         };

@@ -87,7 +87,7 @@ impl Panel {
                         key.sums
                             .iter_mut()
                             .zip(sums)
-                            .for_each(|(total, sum)| *total = total.wrapping_add(*sum));
+                            .for_each(|(total, sum)| *total = total.wrapping_add(sum));
                     }
                 }
             }

@@ -6,7 +6,7 @@ use super::feed::Feed;
 use super::findings;
 use super::named::Named;
 use crate::message::ledger::Window;
-use crate::message::ledger::{Answer, Bucket, Hashing, KeyId, Rows};
+use crate::message::ledger::{Answer, Bucket, Hashing, KeyId, Rows, Sums};
 use crate::monitor::cut::source_of;
 use crate::monitor::prover::{Round, Slot, Source};
 use crate::monitor::{Keys, PendingCut, Scope};
@@ -124,14 +124,14 @@ impl Answers {
                 parts().flat_map(|(_, part)| &part.rows).flat_map(|(_, rows)| rows.iter(self.dims))
             {
                 let total = totals.entry(id).or_insert_with(|| vec![0; self.dims]);
-                total.iter_mut().zip(sums).for_each(|(total, sum)| *total = total.wrapping_add(*sum));
+                total.iter_mut().zip(sums).for_each(|(total, sum)| *total = total.wrapping_add(sum));
             }
             let windows = Vec::from_iter(parts().map(|(site, part)| (site, &part.window)));
             let reading = findings::Reading::new(rule, &windows, scope);
             let finding = |&slot: &Slot| {
                 let id = named.id(slot);
-                let row_at = |site| self.row(&self.by_site[&site][nth], id);
-                (slot, reading.finding(named.key(slot), totals.remove(&id), keys.has_alert(slot), row_at))
+                let is_at = |site| self.row(&self.by_site[&site][nth], id).is_some();
+                (slot, reading.finding(named.key(slot), totals.remove(&id), keys.has_alert(slot), is_at))
             };
             let findings = layer.slots.iter().map(finding).collect();
             let inputs = parts().map(|(site, it)| {
@@ -144,19 +144,18 @@ impl Answers {
         self.layers.iter().enumerate().map(round).collect()
     }
 
-    fn row<'a>(&self, part: &'a Part, id: KeyId) -> Option<&'a [i128]> {
+    fn row(&self, part: &Part, id: KeyId) -> Option<Sums> {
         let place = part.rows.binary_search_by_key(&self.hashing.bucket(id), |(bucket, _)| *bucket).ok()?;
         part.rows[place].1.get(id, self.dims)
     }
 
-    /// The keys that were asked for at the query's own tick.
-    /// One site's sums for a key at that tick.
-    pub fn sums_at(&self, site: SiteId, id: KeyId) -> Option<&[i128]> {
+    /// One site's sums for a key at the query's own tick.
+    pub fn sums_at(&self, site: SiteId, id: KeyId) -> Option<Sums> {
         self.row(self.by_site.get(&site)?.last()?, id)
     }
 
     /// Those of each site that has the key.
-    pub fn parts(&self, id: KeyId) -> impl Iterator<Item = (SiteId, &[i128])> {
+    pub fn parts(&self, id: KeyId) -> impl Iterator<Item = (SiteId, Sums)> {
         self.by_site.keys().filter_map(move |site| Some((*site, self.sums_at(*site, id)?)))
     }
 }

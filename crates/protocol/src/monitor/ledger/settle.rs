@@ -302,7 +302,8 @@ impl LedgerProver {
             let of_storm = || {
                 let tally = (!self.cadence.is_slow).then(|| self.tally(bucket))?;
                 let id = tally.keys.iter().find(|key| self.is_notable(key, false))?.id;
-                holders(bucket, Some(id)).find(|site| self.row_at(*site, id).is_some_and(has_records))
+                holders(bucket, Some(id))
+                    .find(|site| self.row_at(*site, id).is_some_and(|sums| has_records(&sums)))
             };
             if let Some(site) =
                 holders(bucket, None).find(|site| directions.contains_key(site)).or_else(of_storm)
@@ -313,7 +314,7 @@ impl LedgerProver {
         for &id in &lacks.names {
             let mut holders = Vec::from_iter(holders(self.hashing.bucket(id), Some(id)));
             // A row of zeros may outlast its key's name.
-            let has_name = |site: &SiteId| self.row_at(*site, id).is_some_and(has_records);
+            let has_name = |site: &SiteId| self.row_at(*site, id).is_some_and(|sums| has_records(&sums));
             if holders.iter().any(has_name) {
                 holders.retain(has_name);
             }

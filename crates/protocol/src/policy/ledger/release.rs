@@ -147,7 +147,7 @@ fn mode_for(monitor: &LedgerMonitor, bucket: Bucket) -> Option<(Mode, i128)> {
     for (site, statement) in prover.book().get(bucket)?.cells() {
         if let (Statement::Pushes(rows), true) = (statement, prover.panel().is_selective(*site)) {
             let own = if mode == Mode::Fire { 0.0 } else { prover.panel().share_of(*site)?.fraction() };
-            cover += floor_under(margin(own, rows.get(key.id, dims)?))? as f64;
+            cover += floor_under(margin(own, &rows.get(key.id, dims)?))? as f64;
             share -= own;
         }
     }

@@ -168,13 +168,11 @@ impl Chooser {
 
     /// A key that has left keeps a row of zeros while it is alone in its bucket, since it is likely to come back.
     fn push(&self, said: &Statement, keys: &[Member]) -> Rows {
-        let rows = || keys.iter().map(|key| (key.id, key.sums.as_slice()));
         match said {
-            Statement::Pushes(old) if old.iter(self.dims()).eq(rows()) => old.clone(),
             Statement::Pushes(_) if keys.is_empty() => {
                 self.named(said, keys).map(|key| (key, &self.zeros)).into_iter().collect()
             }
-            _ => rows().collect(),
+            _ => keys.iter().map(|key| (key.id, key.sums.as_slice())).collect(),
         }
     }
 
@@ -184,8 +182,8 @@ impl Chooser {
             Statement::Owes { key, .. } => (*key)?,
             Statement::Lends { key, .. } | Statement::Fires { key, .. } => *key,
             Statement::Pushes(rows) => {
-                let mut rows = rows.iter(self.dims());
-                rows.next().filter(|_| rows.len() == 0)?.0
+                let mut ids = rows.ids(self.dims());
+                ids.next().filter(|_| ids.len() == 0)?
             }
         };
         (keys.iter().any(|it| it.id == key) || (keys.is_empty() && !self.remembers)).then_some(key)

@@ -213,7 +213,7 @@ impl Rig {
                 }
                 Statement::Fires { .. } => row.is_none(),
                 Statement::Pushes(rows) => match rows.get(id, zeros.len()) {
-                    Some(pushed) => pushed == sums && (row.is_some() || !zones.needs_witness()),
+                    Some(pushed) => pushed[..] == sums[..] && (row.is_some() || !zones.needs_witness()),
                     None => row.is_none(),
                 },
             };
@@ -358,7 +358,7 @@ fn a_site_in_any_flood_pushes_zeros_only_for_a_named_key_that_it_is_sure_of() {
     rig.exchange();
     assert_eq!((rows(&rig), rig.is_unwatched("absent")), ([true, false, false], true));
     assert!(
-        matches!(rig.frames.last(), Some(Frame::Answer(it)) if it.rows[0].get(rig.id("absent"), 2) == Some(&[0, 0]))
+        matches!(rig.frames.last(), Some(Frame::Answer(it)) if it.rows[0].get(rig.id("absent"), 2).as_deref() == Some(&[0, 0]))
     );
     rig.lacks.push("absent");
     rig.seal(Some(Table::new()));
@@ -406,7 +406,7 @@ fn a_site_that_is_ahead_of_the_round_gives_the_ticks_between_and_the_names() {
         panic!("{:?}", rig.frames)
     };
     let sums = Vec::from_iter(reply.earlier.iter().map(|it| it.rows[0].get(id, 2)));
-    assert_eq!(sums, [Some(&[5, 1][..]), None]);
+    assert_eq!(sums, [Some([5, 1][..].into()), None]);
     assert_eq!((&reply.names[..], answer), (&[GroupKey::new(["acme"])][..], &reply.earlier[0]));
 }
 

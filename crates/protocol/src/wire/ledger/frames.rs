@@ -42,7 +42,7 @@ impl Frames {
     pub fn new(shape: Shape) -> Self {
         Self {
             shape,
-            held: Held::default(),
+            held: Held::new(shape),
             directions: VecDeque::new(),
             queries: VecDeque::new(),
             kind: UPDATE,
@@ -112,7 +112,7 @@ impl Frames {
         let window = self.windows.code(coder, self.kind.into(), &answer.window)?;
         let rows = buckets.iter().enumerate().map(|(at, &bucket)| {
             let given = Statement::Pushes(answer.rows.get(at).cloned().unwrap_or_default());
-            match self.cell(bucket).code(coder, Occasion::Queried, &given)? {
+            match self.cell(coder, bucket, Occasion::Queried, &given)? {
                 Statement::Pushes(rows) => Ok(rows),
                 _ => Err(WireError("an answer has no sums")),
             }
@@ -159,18 +159,16 @@ impl Frames {
         let (mut read, blank) = (Vec::with_capacity(changes.len()), Statement::NO_DEBT);
         for (at, &(bucket, mode)) in directives.iter().enumerate() {
             let given = directed.get(at).copied().unwrap_or(&blank);
-            read.push((bucket, self.cell(bucket).code(coder, Occasion::Directed(mode), given)?));
+            read.push((bucket, self.cell(coder, bucket, Occasion::Directed(mode), given)?));
         }
         // Places must stay as they are until all have been named.
         let mut moving = Vec::from_iter(0..read.len());
         for (class, given) in (0..).zip(&mut held) {
             given.sort_unstable_by_key(|(slot, _)| *slot);
-            for (slot, given) in
-                self.some_of(coder, class, self.held.class(class).len() as u64, given, &blank)?
-            {
-                let (bucket, ref old) = self.held.class(class)[slot as usize];
+            for (slot, given) in self.some_of(coder, class, self.held.len_of(class) as u64, given, &blank)? {
+                let (bucket, ref old) = self.held.at(Place { class, slot });
                 let new = Cell { shape: self.shape, bucket, old }.code(coder, Occasion::Unasked, given)?;
-                if !self.held.replace(Place { class, slot }, &new, self.shape.dims) {
+                if !self.held.replace(Place { class, slot }, &new) {
                     moving.push(read.len());
                 }
                 read.push((bucket, new));
@@ -181,7 +179,7 @@ impl Frames {
             moving.push(read.len());
             read.push((bucket, cell.code(coder, Occasion::Unasked, given)?));
         }
-        moving.into_iter().try_for_each(|at| self.held.set(read[at].0, &read[at].1, self.shape.dims))?;
+        moving.into_iter().try_for_each(|at| self.held.set(read[at].0, &read[at].1))?;
         read.sort_unstable_by_key(|(bucket, _)| *bucket);
         let is_each_once = read.is_sorted_by(|(before, _), (after, _)| before < after);
         is_each_once.then_some(read).ok_or(WireError("a bucket is listed twice"))
@@ -203,9 +201,15 @@ impl Frames {
         Ok(numbers.into_iter().zip(statements))
     }
 
-    fn cell(&self, bucket: Bucket) -> Cell<'_> {
-        static UNSTATED: Statement = Statement::NO_DEBT;
-        Cell { shape: self.shape, bucket, old: self.held.get(bucket).unwrap_or(&UNSTATED) }
+    fn cell(
+        &self,
+        coder: &mut Coder<'_>,
+        bucket: Bucket,
+        occasion: Occasion,
+        given: &Statement,
+    ) -> Result<Statement, WireError> {
+        let old = &self.held.get(bucket).unwrap_or(Statement::NO_DEBT);
+        Cell { shape: self.shape, bucket, old }.code(coder, occasion, given)
     }
 
     fn tick(&mut self, coder: &mut Coder<'_>, tick: Tick) -> Result<Tick, WireError> {

@@ -3,7 +3,8 @@
 use foldhash::fast::FixedState;
 use hashbrown::HashMap;
 
-use crate::message::ledger::{Bucket, Statement};
+use super::Shape;
+use crate::message::ledger::{Bucket, Packed, Statement};
 use crate::wire::WireError;
 use crate::wire::bits::digits;
 
@@ -20,48 +21,64 @@ pub struct Place {
     pub slot: u32,
 }
 
-#[derive(Clone, Debug, Default)]
+/// The bits of a place that hold its slot. There are fewer statements than that, since each counts as four numbers.
+const SLOT_BITS: u32 = MAX_NUMBERS.ilog2();
+
+#[derive(Clone, Debug)]
 pub struct Held {
-    classes: [Vec<(Bucket, Statement)>; CLASSES],
-    places: HashMap<Bucket, Place, FixedState>,
+    shape: Shape,
+    classes: [Vec<Packed>; CLASSES],
+    /// Each is a class above a slot.
+    places: HashMap<Bucket, u32, FixedState>,
     /// A measure of the memory that they take.
     numbers: usize,
 }
 
 impl Held {
-    pub fn class(&self, class: u8) -> &[(Bucket, Statement)] {
-        &self.classes[usize::from(class)]
+    pub fn new(shape: Shape) -> Self {
+        Self { shape, classes: Default::default(), places: HashMap::default(), numbers: 0 }
+    }
+
+    /// How many statements a class has.
+    pub fn len_of(&self, class: u8) -> usize {
+        self.classes[usize::from(class)].len()
+    }
+
+    pub fn at(&self, place: Place) -> (Bucket, Statement) {
+        let packed = &self.classes[usize::from(place.class)][place.slot as usize];
+        (packed.bucket(self.shape.hashing), packed.statement())
     }
 
     pub fn place(&self, bucket: Bucket) -> Option<Place> {
-        self.places.get(&bucket).copied()
+        let bits = *self.places.get(&bucket)?;
+        Some(Place { class: (bits >> SLOT_BITS).to_le_bytes()[0], slot: bits % (1 << SLOT_BITS) })
     }
 
-    pub fn get(&self, bucket: Bucket) -> Option<&Statement> {
-        self.place(bucket).map(|place| &self.class(place.class)[place.slot as usize].1)
+    pub fn get(&self, bucket: Bucket) -> Option<Statement> {
+        self.place(bucket).map(|place| self.at(place).1)
     }
 
     /// Replaces the statement at a place if it stays there, which is found with no search. False if it would not.
-    pub fn replace(&mut self, place: Place, statement: &Statement, dims: usize) -> bool {
-        let (_, old) = &mut self.classes[usize::from(place.class)][place.slot as usize];
-        let stays = class_of(statement, dims) == Some(place.class)
-            && numbers_in(statement, dims) == numbers_in(old, dims);
+    pub fn replace(&mut self, place: Place, statement: &Statement) -> bool {
+        let ((bucket, old), dims) = (self.at(place), self.shape.dims);
+        let stays =
+            class_of(statement) == Some(place.class) && numbers_in(statement, dims) == numbers_in(&old, dims);
         if stays {
-            old.clone_from(statement);
+            self.classes[usize::from(place.class)][place.slot as usize] = Packed::new(bucket, statement);
         }
         stays
     }
 
     /// Replaces a bucket's statement. One that says nothing of any key is not kept.
-    pub fn set(&mut self, bucket: Bucket, statement: &Statement, dims: usize) -> Result<(), WireError> {
+    pub fn set(&mut self, bucket: Bucket, statement: &Statement) -> Result<(), WireError> {
         const TOO_MANY: WireError = WireError("a stream has too many statements");
-        let class = class_of(statement, dims);
+        let (class, Shape { hashing, dims }) = (class_of(statement), self.shape);
+        let bits = |place: Place| u32::from(place.class) << SLOT_BITS | place.slot;
         self.numbers += class.map_or(0, |_| numbers_in(statement, dims));
         if let Some(place) = self.place(bucket) {
             let (cells, slot) = (&mut self.classes[usize::from(place.class)], place.slot as usize);
-            self.numbers -= numbers_in(&cells[slot].1, dims);
-            cells.swap_remove(slot);
-            self.places.extend(cells.get(slot).map(|(moved, _)| (*moved, place)));
+            self.numbers -= numbers_in(&cells.swap_remove(slot).statement(), dims);
+            self.places.extend(cells.get(slot).map(|moved| (moved.bucket(hashing), bits(place))));
             self.places.remove(&bucket);
             if cells.len() < cells.capacity() / 4 {
                 cells.shrink_to(2 * cells.len());
@@ -69,14 +86,15 @@ impl Held {
         }
         if let Some(class) = class {
             let cells = &mut self.classes[usize::from(class)];
-            self.places.insert(bucket, Place { class, slot: cells.len().try_into().map_err(|_| TOO_MANY)? });
-            cells.push((bucket, statement.clone()));
+            let slot = cells.len().try_into().map_err(|_| TOO_MANY)?;
+            self.places.insert(bucket, bits(Place { class, slot }));
+            cells.push(Packed::new(bucket, statement));
         }
         if self.numbers > MAX_NUMBERS { Err(TOO_MANY) } else { Ok(()) }
     }
 }
 
-fn class_of(statement: &Statement, dims: usize) -> Option<u8> {
+fn class_of(statement: &Statement) -> Option<u8> {
     Some(match statement {
         Statement::Owes { key: None, floor: 0 } => return None,
         Statement::Owes { floor, .. } => u8::from(*floor < -1),
@@ -85,12 +103,12 @@ fn class_of(statement: &Statement, dims: usize) -> Option<u8> {
         }
         Statement::Fires { .. } => 5,
         Statement::Pushes(rows) => {
-            let first = rows.iter(dims).next()?.1.first().copied().unwrap_or(0);
+            let first = rows.first_sum()?;
             6 + digits(first.unsigned_abs()).min(7).to_le_bytes()[0]
         }
     })
 }
 
 fn numbers_in(statement: &Statement, dims: usize) -> usize {
-    4 + if let Statement::Pushes(rows) = statement { rows.iter(dims).len() * (1 + dims) } else { 0 }
+    4 + if let Statement::Pushes(rows) = statement { rows.ids(dims).len() * (1 + dims) } else { 0 }
 }

@@ -1,10 +1,8 @@
 //! One statement, given the one that it replaces.
 
-use smallvec::SmallVec;
-
 use super::Shape;
 use super::coder::{Coder, OUT_OF_RANGE, Topic};
-use crate::message::ledger::{Bucket, KeyId, Mode, Rows, Statement};
+use crate::message::ledger::{Bucket, KeyId, Mode, Rows, Statement, Sums};
 use crate::wire::WireError;
 use crate::wire::bits::digits;
 
@@ -59,15 +57,15 @@ impl Cell<'_> {
         Ok(match kind {
             kind::NO_DEBT => Statement::NO_DEBT,
             kind::UNNAMED_DEBT | kind::DEBT => {
-                let key = (kind == kind::DEBT).then(|| self.key(coder, key).0);
+                let key = (kind == kind::DEBT).then(|| self.key(coder, key));
                 let floor = self.floor(coder, kind, floor)?;
                 (floor <= 0).then_some(Statement::Owes { key, floor }).ok_or(OUT_OF_RANGE)?
             }
             kind::LENDS => {
-                Statement::Lends { key: self.key(coder, key).0, floor: self.floor(coder, kind, floor)? }
+                Statement::Lends { key: self.key(coder, key), floor: self.floor(coder, kind, floor)? }
             }
             kind::FIRES => Statement::Fires {
-                key: self.key(coder, key).0,
+                key: self.key(coder, key),
                 floor: self.floor(coder, kind, floor)?,
                 records: self.records(coder, records_of(new))?,
             },
@@ -82,7 +80,7 @@ impl Cell<'_> {
             Statement::Owes { .. } => kind::DEBT,
             Statement::Lends { .. } => kind::LENDS,
             Statement::Fires { .. } => kind::FIRES,
-            Statement::Pushes(rows) => match rows.iter(self.shape.dims).len() {
+            Statement::Pushes(rows) => match rows.ids(self.shape.dims).len() {
                 0 => kind::NO_ROW,
                 1 => kind::ONE_ROW,
                 _ => kind::ROWS,
@@ -94,26 +92,26 @@ impl Cell<'_> {
         floor_of(self.old)
     }
 
-    fn old_rows(&self) -> impl Iterator<Item = (KeyId, &[i128])> {
-        rows_of(self.old, self.shape.dims)
+    fn old_rows(&self) -> &Rows {
+        rows_of(self.old)
     }
 
     /// The first sum of the first row that was pushed, which is a count of records.
     fn old_count(self) -> Option<u128> {
-        Some(self.old_rows().next()?.1.first()?.unsigned_abs())
+        Some(self.old_rows().first_sum()?.unsigned_abs())
     }
 
-    /// An id, which costs its bits only if the old statement lacks it. With it comes which old row was that key's.
+    /// An id, which costs its bits only if the old statement lacks it.
     #[expect(clippy::cast_possible_truncation, reason = "it has fewer bits than an id")]
-    fn key(self, coder: &mut Coder<'_>, key: KeyId) -> (KeyId, Option<usize>) {
-        let known = key_of(self.old).into_iter().chain(self.old_rows().map(|(key, _)| key));
+    fn key(self, coder: &mut Coder<'_>, key: KeyId) -> KeyId {
+        let known = key_of(self.old).into_iter().chain(self.old_rows().ids(self.shape.dims));
         for (at, old) in known.enumerate() {
             if coder.flag(Topic::Key.given([u32::from(at > 0)]), key == old) {
-                return (old, Some(at));
+                return old;
             }
         }
         let hashing = self.shape.hashing;
-        (hashing.ids(self.bucket).start() | coder.bits(hashing.rest_bits(), key.into()) as KeyId, None)
+        hashing.ids(self.bucket).start() | coder.bits(hashing.rest_bits(), key.into()) as KeyId
     }
 
     /// A floor is nearly always on a rung, and near the old one or in proportion to the old count.
@@ -141,38 +139,42 @@ impl Cell<'_> {
 
     fn rows(self, coder: &mut Coder<'_>, kind: u8, new: &Statement) -> Result<Rows, WireError> {
         let dims = self.shape.dims;
+        let mut given = rows_of(new).iter(dims);
         let count = match kind {
             kind::NO_ROW => return Ok(Rows::default()),
-            kind::ONE_ROW => 1,
-            _ => coder.count(Topic::Key.given([2]), rows_of(new, dims).count())?,
+            kind::ONE_ROW => return self.row(coder, given.next()).map(|(key, sums)| Rows::one(key, &sums)),
+            _ => coder.count(Topic::Key.given([2]), given.len())?,
         };
-        let (mut given, mut rows) =
-            (rows_of(new, dims), SmallVec::<[(KeyId, SmallVec<[i128; 4]>); 1]>::new());
-        for _ in 0..count {
-            // Each row is compared with every old one, which is paid for as if it took memory.
-            coder.spend(size_of::<i128>() * (8 + 2 * dims + self.old_rows().count()))?;
-            let (key, sums) = given.next().unwrap_or_default();
-            let (key, place) = self.key(coder, key);
-            if rows.last().is_some_and(|(last, _)| *last >= key) {
-                return Err(WireError("a bucket's rows are out of order"));
-            }
-            let old = place.and_then(|place| self.old_rows().nth(place)).map(|(_, sums)| sums);
-            let sums =
-                if let Some(old) = old { changed_sums(coder, old, sums) } else { self.sums(coder, sums) };
-            rows.push((key, sums));
+        let rows: Vec<_> = (0..count).map(|_| self.row(coder, given.next())).collect::<Result<_, _>>()?;
+        if !rows.is_sorted_by(|(before, _), (after, _)| before < after) {
+            return Err(WireError("a bucket's rows are out of order"));
         }
         Ok(rows.into_iter().collect())
     }
 
+    #[inline]
+    fn row(self, coder: &mut Coder<'_>, given: Option<(KeyId, Sums)>) -> Result<(KeyId, Sums), WireError> {
+        let dims = self.shape.dims;
+        // Each row is compared with every old one, which is paid for as if it took memory.
+        coder.spend(size_of::<i128>() * (8 + 2 * dims + self.old_rows().ids(dims).len()))?;
+        let (key, sums) = given.unwrap_or_default();
+        let key = self.key(coder, key);
+        let sums = match self.old_rows().get(key, dims) {
+            Some(old) => changed_sums(coder, &old, &sums),
+            None => self.sums(coder, &sums),
+        };
+        Ok((key, sums))
+    }
+
     /// Sums with none before them. An old floor hints at their size, and the first of them at the others.
-    fn sums(self, coder: &mut Coder<'_>, sums: &[i128]) -> SmallVec<[i128; 4]> {
+    fn sums(self, coder: &mut Coder<'_>, sums: &[i128]) -> Sums {
         let floor = self.old_floor();
         let hint = match self.old {
             Statement::Pushes(_) => 0,
             _ if floor < 0 => 8 + digits(floor.unsigned_abs().into()).min(4),
             _ => 1 + digits(floor.unsigned_abs().into()).min(7),
         };
-        let mut read = SmallVec::<[i128; 4]>::new();
+        let mut read = Sums::new();
         for (dim, at) in (0..).zip(0..self.shape.dims) {
             let size = read.first().map_or(0, |count| digits(count.unsigned_abs()).min(12));
             let hint = if dim == 0 { hint } else { (floor < 0).into() };
@@ -184,8 +186,8 @@ impl Cell<'_> {
 }
 
 /// Sums after earlier ones. The others are expected to keep their proportion to the first.
-fn changed_sums(coder: &mut Coder<'_>, old: &[i128], new: &[i128]) -> SmallVec<[i128; 4]> {
-    let mut read = SmallVec::<[i128; 4]>::new();
+fn changed_sums(coder: &mut Coder<'_>, old: &[i128], new: &[i128]) -> Sums {
+    let mut read = Sums::new();
     for ((dim, at), &before) in (0..).zip(0..).zip(old) {
         let counted = read.first().map(|count| count.wrapping_sub(old[0]));
         let in_proportion = counted.filter(|_| before != 0).and_then(|counted| {
@@ -223,9 +225,9 @@ fn records_of(statement: &Statement) -> u64 {
     if let Statement::Fires { records, .. } = *statement { records } else { 0 }
 }
 
-fn rows_of(statement: &Statement, dims: usize) -> impl Iterator<Item = (KeyId, &[i128])> {
-    let rows = if let Statement::Pushes(rows) = statement { Some(rows) } else { None };
-    rows.into_iter().flat_map(move |rows| rows.iter(dims))
+fn rows_of(statement: &Statement) -> &Rows {
+    static NONE: Rows = Rows::NONE;
+    if let Statement::Pushes(rows) = statement { rows } else { &NONE }
 }
 
 /// A number's place among those with four significant bits.

@@ -1,0 +1,177 @@
+//! The sums that a site pushes of one bucket.
+
+use std::sync::Arc;
+
+use smallvec::SmallVec;
+
+/// Stands for a key. Two keys with the same id count as one.
+pub type KeyId = u64;
+
+/// One key's sums.
+pub type Sums = SmallVec<[i128; 4]>;
+
+/// A row whose sums take no more bytes than this needs no allocation.
+const SHORT_BYTES: usize = 15;
+
+/// The sums of a bucket's keys, in the order of their ids. There is seldom more than one.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Rows(Form);
+
+/// Rows take the first of these that can hold them, so equal rows have equal forms.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+enum Form {
+    #[default]
+    Empty,
+    Short(Varints<SHORT_BYTES>, KeyId),
+    /// Each key's id, and then its sums.
+    Long(Arc<[i128]>),
+}
+
+impl Rows {
+    /// Those of a bucket with no key.
+    pub const NONE: Self = Self(Form::Empty);
+
+    /// Those of a bucket with one key.
+    pub fn one(id: KeyId, sums: &[i128]) -> Self {
+        Self(match Varints::of(sums) {
+            Some(short) => Form::Short(short, id),
+            None => Form::Long(std::iter::once(id.into()).chain(sums.iter().copied()).collect()),
+        })
+    }
+
+    /// Whether there is no key.
+    pub fn is_empty(&self) -> bool {
+        matches!(self.0, Form::Empty)
+    }
+
+    /// The keys, if the rule has `dims` sums.
+    #[inline]
+    pub fn ids(&self, dims: usize) -> impl ExactSizeIterator<Item = KeyId> + Clone {
+        (0..self.len(dims)).map(move |nth| self.id(nth, dims))
+    }
+
+    /// Each key and its sums, of which the rule has `dims`.
+    #[inline]
+    pub fn iter(&self, dims: usize) -> impl ExactSizeIterator<Item = (KeyId, Sums)> + Clone {
+        (0..self.len(dims)).map(move |nth| (self.id(nth, dims), self.sums(nth, dims)))
+    }
+
+    /// One key's sums.
+    #[inline]
+    pub fn get(&self, key: KeyId, dims: usize) -> Option<Sums> {
+        Some(self.sums(self.ids(dims).position(|id| id == key)?, dims))
+    }
+
+    /// The first sum of the first key, which is a count of records.
+    #[inline]
+    pub fn first_sum(&self) -> Option<i128> {
+        match &self.0 {
+            Form::Empty => None,
+            Form::Short(sums, _) => sums.numbers().next().map(i128::from),
+            Form::Long(numbers) => numbers.get(1).copied(),
+        }
+    }
+
+    /// The one key and its sums, if those fit in so many bytes.
+    pub(super) fn narrow<const BYTES: usize>(&self) -> Option<(KeyId, Varints<BYTES>)> {
+        if let Form::Short(sums, id) = &self.0 { Some((*id, sums.resized()?)) } else { None }
+    }
+
+    /// The reverse.
+    pub(super) fn widen<const BYTES: usize>(id: KeyId, sums: Varints<BYTES>) -> Self {
+        const { assert!(BYTES <= SHORT_BYTES) };
+        Self(Form::Short(sums.resized().expect("they get more room"), id))
+    }
+
+    #[inline]
+    fn len(&self, dims: usize) -> usize {
+        match &self.0 {
+            Form::Empty => 0,
+            Form::Short(..) => 1,
+            Form::Long(numbers) => numbers.len() / (1 + dims),
+        }
+    }
+
+    #[inline]
+    #[expect(clippy::cast_possible_truncation, clippy::cast_sign_loss, reason = "it was made from an id")]
+    fn id(&self, nth: usize, dims: usize) -> KeyId {
+        match &self.0 {
+            Form::Empty => 0,
+            Form::Short(_, id) => *id,
+            Form::Long(numbers) => numbers[nth * (1 + dims)] as KeyId,
+        }
+    }
+
+    #[inline]
+    fn sums(&self, nth: usize, dims: usize) -> Sums {
+        let mut sums = Sums::new();
+        match &self.0 {
+            Form::Empty => {}
+            Form::Short(short, _) => short.numbers().take(dims).for_each(|sum| sums.push(sum.into())),
+            Form::Long(numbers) => sums.extend_from_slice(&numbers[nth * (1 + dims) + 1..][..dims]),
+        }
+        sums
+    }
+}
+
+impl<Row: AsRef<[i128]>> FromIterator<(KeyId, Row)> for Rows {
+    fn from_iter<All: IntoIterator<Item = (KeyId, Row)>>(all: All) -> Self {
+        let mut all = all.into_iter();
+        let Some(first) = all.next() else { return Self::default() };
+        let Some(second) = all.next() else { return Self::one(first.0, first.1.as_ref()) };
+        let mut numbers = Vec::new();
+        for (id, sums) in [first, second].into_iter().chain(all) {
+            numbers.push(id.into());
+            numbers.extend_from_slice(sums.as_ref());
+        }
+        Self(Form::Long(numbers.into()))
+    }
+}
+
+/// Numbers with their signs in their lowest bits, seven bits to a byte. Zeros follow them without end.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct Varints<const BYTES: usize>([u8; BYTES]);
+
+/// The bit of a byte which says that its number goes on.
+const MORE: u8 = 0x80;
+
+impl<const BYTES: usize> Varints<BYTES> {
+    #[inline]
+    pub fn of(numbers: &[i128]) -> Option<Self> {
+        let mut bytes = [0; BYTES];
+        let mut room = bytes.iter_mut();
+        for number in numbers {
+            let number = i64::try_from(*number).ok()?;
+            let mut rest = (number << 1 ^ number >> 63).cast_unsigned();
+            while rest >= u64::from(MORE) {
+                *room.next()? = rest.to_le_bytes()[0] | MORE;
+                rest >>= 7;
+            }
+            *room.next()? = rest.to_le_bytes()[0];
+        }
+        Some(Self(bytes))
+    }
+
+    #[inline]
+    pub fn numbers(&self) -> impl Iterator<Item = i64> {
+        let mut bytes = self.0.iter();
+        std::iter::repeat_with(move || {
+            let (mut bits, mut shift) = (0, 0);
+            for byte in bytes.by_ref() {
+                bits |= u64::from(byte & !MORE) << shift;
+                shift += 7;
+                if *byte < MORE {
+                    break;
+                }
+            }
+            (bits >> 1).cast_signed() ^ -(bits & 1).cast_signed()
+        })
+    }
+
+    #[inline]
+    fn resized<const OTHER: usize>(&self) -> Option<Varints<OTHER>> {
+        let (mut bytes, (kept, dropped)) = ([0; OTHER], self.0.split_at(BYTES.min(OTHER)));
+        bytes[..kept.len()].copy_from_slice(kept);
+        dropped.iter().all(|byte| *byte == 0).then_some(Varints(bytes))
+    }
+}
