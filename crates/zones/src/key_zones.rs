@@ -1,7 +1,7 @@
 //! The three margins of a keyed rule. They need no reference, so they cover a key that nobody has heard of.
 //!
-//! For a limit θ on errors e over n requests, with `min_records` m, they are `θn − e` (calm), `0.6 θn − e` (tilted) and
-//! `e − θn` (firing). A key fires only with n ≥ m, so its tilted margin may be as low as `−0.4 θm`: that is the slack.
+//! For a limit θ on errors e over n requests, with `min_records` m, they are `θn − e` (calm), `0.8 θn − e` (tilted) and
+//! `e − θn` (firing). A key fires only with n ≥ m, so its tilted margin may be as low as `−0.2 θm`: that is the slack.
 
 use crate::derive::default;
 use crate::{Condition, Statistic, Zone};
@@ -10,6 +10,8 @@ use crate::{Condition, Statistic, Zone};
 const RARE_TILT: f64 = 0.4;
 /// …and this part where a healthy key may be at most of its limit, as with a mean latency.
 const COMMON_TILT: f64 = 0.1;
+/// The tilt also makes debts, so it is as little as half of that while it still gives this much slack.
+const AMPLE_SLACK: f64 = 10.0;
 /// Bad records are rare if one of them outweighs this many harmless ones.
 const RARE_ONE_IN: f64 = 4.0;
 /// Floors are whole units, so less slack than this would not pay for the debts that a tilt makes.
@@ -36,6 +38,8 @@ pub struct KeyZones {
     /// In units for each record. Times `least_records`, it is no less than `slack`.
     tilt: f64,
     slack: f64,
+    /// About what a harmless record adds to the calm margin, in units.
+    harmless: f64,
     counted_dims: usize,
     least_records: u64,
     needs_witness: bool,
@@ -51,7 +55,8 @@ impl KeyZones {
         let unit = bad.max(whole.abs() / MOST_UNITS) * if needs_witness { 1.0 - NUDGE } else { 1.0 + NUDGE };
         let unit = if unit.is_normal() { unit } else { 1.0 };
         let part = if harmless * RARE_ONE_IN <= bad { RARE_TILT } else { COMMON_TILT };
-        let slack = (part * harmless / unit * least_records as f64).round().min(MOST_UNITS * MOST_UNITS);
+        let most = part * harmless / unit * least_records as f64;
+        let slack = AMPLE_SLACK.min(most).max(most / 2.0).round().min(MOST_UNITS * MOST_UNITS);
         let slack = if part * harmless > 0.0 && slack >= LEAST_SLACK && !needs_witness { slack } else { 0.0 };
         Some(Self {
             calm,
@@ -60,6 +65,7 @@ impl KeyZones {
             unit,
             tilt: if slack > 0.0 { (slack / (least_records as f64).next_down()).next_up() } else { 0.0 },
             slack,
+            harmless: if slack > 0.0 { harmless / unit * part / RARE_TILT } else { 0.0 },
             counted_dims: statistic.counted_dims(),
             least_records,
             needs_witness,
@@ -80,7 +86,7 @@ impl KeyZones {
     #[inline]
     pub fn tilted(&self, share: f64, sums: &[i128]) -> f64 {
         let calm = self.calm(share, sums);
-        let records = sums.iter().take(self.counted_dims).fold(0, |all: i128, sum| all.saturating_add(*sum));
+        let records = self.records(sums);
         if self.tilt == 0.0 || records <= 0 {
             return calm;
         }
@@ -91,6 +97,11 @@ impl KeyZones {
     #[inline]
     pub fn firing(&self, share: f64, sums: &[i128]) -> f64 {
         self.firing.as_ref().map_or(f64::NEG_INFINITY, |zone| self.in_units(zone, share, sums))
+    }
+
+    /// About how far the margins move by chance as the window slides: the root of the bad records. It proves nothing.
+    pub fn noise(&self, sums: &[i128]) -> f64 {
+        ((self.harmless * self.records(sums) as f64 - self.calm(0.0, sums)).max(0.0) + 1.0).sqrt()
     }
 
     /// What `min_records` adds to the tilted margins of a key. It counts once, however many sites there are.
@@ -118,6 +129,11 @@ impl KeyZones {
     /// One whose own sums are calm with a share of 1 is a witness: it proves the key while no other site has a debt.
     pub fn needs_witness(&self) -> bool {
         self.needs_witness
+    }
+
+    #[inline]
+    fn records(&self, sums: &[i128]) -> i128 {
+        sums.iter().take(self.counted_dims).fold(0, |all, sum| all.saturating_add(*sum))
     }
 
     #[inline]

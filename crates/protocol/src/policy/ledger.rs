@@ -7,12 +7,17 @@ use std::cmp::Reverse;
 
 use self::release::Releases;
 use self::unrest::Unrest;
+use crate::SiteId;
 use crate::advice::LedgerAdvice;
 use crate::message::ledger::{Bucket, Mode};
 use crate::monitor::ledger::LedgerMonitor;
 
-/// Open keys are first put to one site in this many, the largest. Most are then proved, and the others never hear of them.
-const LARGE_ONE_IN: usize = 16;
+/// Open keys are put to the largest sites first. Most are then proved, and the others never hear of them. Each step
+/// takes in this many times as many sites as the last…
+const GROWTH: usize = 3;
+
+/// …or this many with the 3 s deadline, which has time for only one before the last.
+const URGENT_GROWTH: usize = 16;
 
 /// With the 3 s deadline, a fleet of fewer sites is spared that step's round trip.
 const FEW_SITES: usize = 32;
@@ -23,6 +28,8 @@ pub(crate) struct LedgerPolicy {
     seen: u64,
     /// The latest round that had a bucket open.
     opened: Option<u64>,
+    /// How many of the largest sites the steps of this round have taken in.
+    reached: usize,
     releases: Releases,
     unrest: Unrest,
 }
@@ -51,11 +58,25 @@ impl LedgerPolicy {
         self.opened = Some(self.seen + 1);
         self.releases.withdraw(open);
         let mut sites = prover.panel().sites().to_vec();
-        if steps > 0 || (!monitor.cadence().is_slow && sites.len() < FEW_SITES) {
+        let (is_slow, all) = (monitor.cadence().is_slow, sites.len());
+        if steps >= prover.cheap_steps() || (!is_slow && all < FEW_SITES) {
             return self.releases.of_sites(&sites);
         }
-        sites.sort_by_key(|site| Reverse(prover.feed(*site).map(|feed| feed.size())));
-        sites.truncate(sites.len().div_ceil(LARGE_ONE_IN));
+        sites.sort_by_cached_key(|site| Reverse(prover.feed(*site).map(|feed| feed.size())));
+        let can_help = |site: SiteId| {
+            let pushes =
+                |bucket: &Bucket| prover.book().get(*bucket).is_some_and(|it| it.mode(site) == Mode::Push);
+            prover.panel().is_selective(site) && !open.iter().all(pushes)
+        };
+        let reached = if steps == 0 { 0 } else { self.reached };
+        let next = (reached..all).find(|rank| can_help(sites[*rank])).unwrap_or(all);
+        let growth = if is_slow { GROWTH } else { URGENT_GROWTH };
+        let mut tiers = (1..=prover.cheap_steps() - steps).rev().map(|left| all.div_ceil(growth.pow(left)));
+        let Some(tier) = tiers.find(|tier| *tier > next) else {
+            return self.releases.of_sites(prover.panel().sites());
+        };
+        self.reached = tier;
+        sites.truncate(tier);
         sites.sort_unstable();
         let mut advice = self.releases.of_sites(&sites);
         advice.push(LedgerAdvice::Direct { sites, buckets: open.to_vec(), mode: Mode::Push });

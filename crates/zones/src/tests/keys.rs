@@ -67,7 +67,7 @@ proptest! {
 fn min_records_gives_slack_however_errors_are_counted() {
     let near = |margin: f64, exact: f64| (margin - exact).abs() < 1e-5;
     let errors = zones(&PROPORTION, Limit::Above(0.05), 1000);
-    assert!(near(errors.calm(0.0, &[200, 3]), 7.0) && near(errors.tilted(0.0, &[200, 3]), 3.0));
+    assert!(near(errors.calm(0.0, &[200, 3]), 7.0) && near(errors.tilted(0.0, &[200, 3]), 5.0));
     assert!(near(errors.firing(0.0, &[200, 30]), 20.0));
     let successes = zones(&PROPORTION, Limit::Below(0.95), 1000);
     let ratio = zones(&Statistic::Ratio { decimals: [0, 0] }, Limit::Above(0.05), 1000);
@@ -76,7 +76,11 @@ fn min_records_gives_slack_however_errors_are_counted() {
     let burn = zones(&burn_rate(), Limit::Above(50.0), 1000);
     assert_eq!(
         [errors, successes, ratio, quantile, burn].map(|it| (it.slack(), it.can_fire())),
-        [(20, true); 5]
+        [(10, true); 5]
+    );
+    assert_eq!(
+        [100, 500, 10_000].map(|least| zones(&PROPORTION, Limit::Above(0.05), least).slack()),
+        [2, 10, 100]
     );
 }
 

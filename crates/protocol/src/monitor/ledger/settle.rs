@@ -27,14 +27,15 @@ const CELLS_PER_BUCKET: usize = 8;
 /// To survey a key is so many times less work than for the kernel to judge it.
 const SURVEYED_SLICES: usize = 2;
 
-/// The policy advises on this many steps of a round. From the last of them on, every site pushes what is open.
-const ADVISED_STEPS: u32 = 2;
+/// Under a long `for`, so many steps of a round may ask only the sites that the policy picks. Otherwise one may. From
+/// the next step on, every site pushes what is open.
+const SLOW_CHEAP_STEPS: u32 = 5;
 
 /// With the 3 s deadline, there is time for a cheaper step only this long after the end of the round's tick.
 const CHEAP_STEP_MS: u64 = 2 * NEWS_MS;
 
-/// After this many steps, a site that has yet to do as it was asked is left out of the round.
-const MAX_STEPS: u32 = 6;
+/// After this many more, a site that has yet to do as it was asked is left out of the round.
+const FULL_STEPS: u32 = 5;
 
 /// What stands in the way of closing a round.
 #[derive(Clone, Debug, Default)]
@@ -88,7 +89,8 @@ impl LedgerProver {
         lacks.open.sort_unstable();
         lacks.needs_cut = !listed.exact.is_empty() || !lacks.names.is_empty();
         let lacks_cut = lacks.needs_cut && self.silent_sites().next().is_some();
-        if !lacks.open.is_empty() || lacks_cut || (!lacks.names.is_empty() && attempt.steps < MAX_STEPS) {
+        let lacks_names = !lacks.names.is_empty() && attempt.steps < self.cheap_steps() + FULL_STEPS;
+        if !lacks.open.is_empty() || lacks_cut || lacks_names {
             self.phase = Phase::Directing(attempt, lacks);
             return None;
         }
@@ -195,11 +197,16 @@ impl LedgerProver {
     /// policy may advise on that.
     pub fn turn(&self) -> Option<(&[Bucket], u32)> {
         match &self.phase {
-            Phase::Directing(attempt, lacks) if attempt.steps < ADVISED_STEPS => {
+            Phase::Directing(attempt, lacks) if attempt.steps <= self.cheap_steps() => {
                 Some((&lacks.open, attempt.steps))
             }
             _ => None,
         }
+    }
+
+    /// How many steps of a round may ask only some sites.
+    pub fn cheap_steps(&self) -> u32 {
+        if self.cadence.is_slow { SLOW_CHEAP_STEPS } else { 1 }
     }
 
     /// How many fresh rounds have closed, if the last has and no query is under way.
@@ -220,13 +227,14 @@ impl LedgerProver {
         let is_open = |(bucket, _): &(Bucket, Mode)| lacks.open.binary_search(bucket).is_ok();
         // Asking every site for all that is open at a large start would take longer than the round trip that it spares.
         let is_large_start = self.rounds == 0 && lacks.open.len() * self.feeds.len() > self.changes_per_step;
-        let is_cheap = attempt.steps + 1 < ADVISED_STEPS
+        let is_cheap = attempt.steps < self.cheap_steps()
             && (self.cadence.is_slow || is_large_start || now.unix_ms <= self.tick.end_ms() + CHEAP_STEP_MS)
             && advised.values().any(|direction| direction.directives.iter().any(is_open));
         // In the first round nobody lends yet, so it is worth waiting for the large sites.
         let patience_ms = if self.rounds == 0 { self.cadence.first_patience_ms() } else { PATIENCE_MS };
         let patient_until_ms = is_cheap.then_some(now.steady_ms + patience_ms);
-        self.phase = Phase::Gathering(Attempt { steps: attempt.steps + 1, patient_until_ms, ..attempt });
+        let steps = if is_cheap { attempt.steps + 1 } else { self.cheap_steps().max(attempt.steps + 1) };
+        self.phase = Phase::Gathering(Attempt { steps, patient_until_ms, ..attempt });
         let mut unsent = Unsent { directions: advised, ..Unsent::default() };
         if !is_cheap {
             unsent
@@ -242,9 +250,9 @@ impl LedgerProver {
         if may_need_cut && !is_cheap {
             self.silent_sites().for_each(|site| _ = unsent.directions.entry(site).or_default());
         }
-        self.ask_for_names(&mut unsent.directions, &lacks, attempt.steps);
+        self.ask_for_names(&mut unsent.directions, &lacks, attempt.steps, is_cheap);
         let is_too_late = |site: &SiteId, _: &mut _| {
-            self.feeds[site].terms().from > self.tick || attempt.steps >= MAX_STEPS
+            self.feeds[site].terms().from > self.tick || attempt.steps >= self.cheap_steps() + FULL_STEPS
         };
         for (site, _) in Vec::from_iter(unsent.directions.extract_if(.., is_too_late)) {
             self.leave_out_of_round(site);
@@ -285,7 +293,13 @@ impl LedgerProver {
 
     /// Each name is asked of one site, if possible of one that gets an order anyway. That of an open key is asked for ahead,
     /// which spares a round trip if the key is across.
-    fn ask_for_names(&self, directions: &mut BTreeMap<SiteId, Direction>, lacks: &Lacks, steps: u32) {
+    fn ask_for_names(
+        &self,
+        directions: &mut BTreeMap<SiteId, Direction>,
+        lacks: &Lacks,
+        steps: u32,
+        is_cheap: bool,
+    ) {
         let holders = |bucket: Bucket, id: Option<KeyId>| {
             let has_key = move |statement: &Statement| match (statement, id) {
                 (Statement::Pushes(rows), Some(id)) => rows.get(id, self.dims()).is_some(),
@@ -318,12 +332,14 @@ impl LedgerProver {
             if holders.iter().any(has_name) {
                 holders.retain(has_name);
             }
-            let first = holders.iter().find(|site| directions.contains_key(site)).or(holders.first());
+            // Under a long `for` it can wait for a later step, in which its site may get an order.
+            let any = holders.first().filter(|_| !is_cheap || !self.cadence.is_slow);
+            let first = holders.iter().find(|site| directions.contains_key(site)).or(any);
             // One that has failed to give it must not be the only one to be asked again.
             let others = holders
                 .iter()
                 .skip(steps as usize % holders.len().max(1))
-                .take(usize::from(steps > ADVISED_STEPS));
+                .take(usize::from(steps > self.cheap_steps() + 1));
             for site in first.into_iter().chain(others) {
                 directions.entry(*site).or_default().names.push(self.hashing.bucket(id));
             }

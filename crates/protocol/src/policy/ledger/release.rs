@@ -137,9 +137,7 @@ fn mode_for(monitor: &LedgerMonitor, bucket: Bucket) -> Option<(Mode, i128)> {
         _ => zones.calm(share, sums),
     };
     let mut share = if mode == Mode::Fire { 1.0 } else { tally.share() };
-    // A margin moves by about the root of the bad records in it, and near the limit those are what the good ones allow.
-    let allowed = (zones.calm(0.0, &key.sums) - zones.tilted(0.0, &key.sums)) / 0.4;
-    let room = ((allowed - zones.calm(0.0, &key.sums)).max(0.0) + 1.0).sqrt();
+    let room = zones.noise(&key.sums);
     let mut cover = floors as f64;
     if cover + margin(share, &key.sums) < room {
         return None;
