@@ -11,7 +11,7 @@ No run lost an acknowledged record, or had a SAFE or FIRING that was untrue at i
 
 | Find | Shown by | State |
 |---|---|---|
-| Sales fall to nothing just after a takeover, while a site is down, and nobody is paged | three weeks of three | Rarer since `21335d69`, and [still open](bugs/outage-around-a-takeover-is-not-paged.md) |
+| Sales fall to nothing just after a takeover, while a site is down, and nobody is paged | three weeks of three | Rarer since `21335d69`, and [fixed later](bugs/outage-around-a-takeover-is-not-paged.md) |
 | A storm at 800 sites fires after 3.1 s, or up to 4.1 s under 1% loss | `sudden_storm_is_late`, in simulated time | Fixed in `2dacc593`: 2.1 to 2.5 s |
 | After a takeover, a key with too few records waits for good for a site that was dead before its incident | `every_key.py`, for three keys. Six tries by hand did not show it | Fixed in `d83a170c`. The same seed did not show it again |
 | With about 20,000 keys firing on saturated cores, the term changes every second or two, and every rule gets 503 | `every_shape.py` | Not seen after `d3d395ee`, on cores that were less busy |

@@ -22,7 +22,6 @@ A name such as `bad_sector_stops_site`, given as a bug's reproduction or with ho
 - [On saturated cores with a slow disk, alerts and pages are late](late-on-saturated-cores.md)
 - [A rule whose keys change by tens of thousands at once is late, and has no status meanwhile](mass-change-is-slow-to-store.md)
 - [A rule whose table does not exist is SAFE](missing-table-is-safe.md)
-- [An outage that begins around a takeover or an edit is not paged while a site is missing](outage-around-a-takeover-is-not-paged.md)
 - [A partial finding can be a few tenths of a second late after sites return, or after a takeover](partial-finding-is-late-after-a-return.md)
 - [Rare seeds give a wrong page or status](rare-wrong-pages.md)
 - [A slow keyed rule can have no status for seconds when sites lose power](slow-rule-has-no-status-after-sites-lose-power.md)
@@ -47,6 +46,7 @@ Each has two worlds that look the same to the product, and need opposite answers
 
 ## Fixed
 
+- [An outage that began around a takeover or an edit was not paged while a site was missing](outage-around-a-takeover-is-not-paged.md)
 - [A restart of Alertmanager just after a resolution swallowed it, and the next page too](alertmanager-restart-swallows-next-page.md)
 - [After Alertmanager had stalled, a finished alert stayed firing there and hid the next incident](alertmanager-stall-stops-corrections.md)
 - [A customer's page resolved when the last of its requests began to fail](all-failing-customer-is-safe.md)

@@ -1,6 +1,6 @@
 # An outage that begins around a takeover or an edit is not paged while a site is missing
 
-**Open.** Found by [the outside check](../outside-check-of-the-ledger.md). [The guarantees](../../docs/guarantees.md#pages-while-sites-are-missing) allow two minutes for it, and `checks/week.py` does not.
+**Fixed.** Found by [the outside check](../outside-check-of-the-ledger.md). [The guarantees](../../docs/guarantees.md#pages-while-sites-are-missing) allowed two minutes for it, and `checks/week.py` did not.
 
 **How it shows.** Sales fall to nothing at all sites for 15 s, while one to three of 30 sites are down. Before `21335d69`, three weeks of three had such a page missed or late. After it, two of four did:
 
@@ -11,9 +11,20 @@
 
 Silent keys are late in the same way, as `checks/every_key.py --seed 4 --down` shows.
 
-**The likely cause.** A total that fires `below` waits for a missing site whose sums the leader lacks. A rule without keys stops waiting once the data at hand, which had been enough, have halved.
-A leader whose first cut is already in the outage has never seen them be enough.
+**The cause.** A total that fires `below` waits for a missing site whose sums the leader lacks, and those were only in the last leader's memory.
+Some site has always left within the last two minutes, so every takeover was followed by a blind spell.
 
-**What is left to try.** Store the rule's last value, so that a new leader or an edited rule can tell the fall.
+| Option | Verdict |
+|---|---|
+| Page once a total that was enough without the site has halved (`21335d69`) | Removed. A leader whose first cut is in the outage never saw it be enough, a fall of less than half stayed unseen, and keys had nothing |
+| Store the rule's last value | It cannot tell a fall from the loss of a large site together with the leader |
+| Store the ten largest shares, and a bound on the rest | 50 bytes a rule, but a region of small sites would be taken for far more than it is |
+| Store only the stand-ins of missing sites | It misses a site that dies within a lease before the leader, as every rolling restart has one do |
+| **Store the stand-ins and every present site's newest sums** | Chosen. The new leader then fills gaps just as the old one would have, and no rule is added |
 
-**The tests** are those runs, whose timing varies. CI has none.
+They are one opaque field of a record, and not part of the lineage, which is rewritten with every cut. A claim does not restate them, so it is no larger.
+Other rules were left out: a ratio's stored sums may be from before its site began to fail, and a stand-in that looks well would end the incident that the stored movers now hold.
+
+**What is left.** A site with over 1,000 keys states only those that it is a witness for, so no leader knows its part of the others. They wait out its two minutes, which no takeover prolongs.
+
+**The tests** are the stories in `outages.rs`.

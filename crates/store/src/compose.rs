@@ -173,6 +173,9 @@ impl Base {
         if let Some(marks) = commit.marks.as_ref().filter(|marks| **marks != self.stored.marks) {
             draft.set_marks(marks);
         }
+        if let Some(sums) = commit.last_sums.as_ref().filter(|sums| **sums != self.stored.last_sums) {
+            draft.set_last_sums(sums);
+        }
     }
 }
 

@@ -82,6 +82,7 @@ pub struct LocalCopy {
     fleet_record: Stamp,
     lineage_record: Stamp,
     marks_record: Stamp,
+    last_sums_record: Stamp,
     /// How much history it keeps.
     pub retention: Retention,
 }
@@ -106,6 +107,7 @@ impl LocalCopy {
             fleet_record: Stamp::default(),
             lineage_record: Stamp::default(),
             marks_record: Stamp::default(),
+            last_sums_record: Stamp::default(),
             retention,
         }
     }
@@ -229,8 +231,13 @@ impl LocalCopy {
 
     /// The records from which a replica that starts would get this same copy.
     fn needed_records(&self) -> BTreeSet<Stamp> {
-        let mut needed =
-            BTreeSet::from([self.stamp, self.fleet_record, self.lineage_record, self.marks_record]);
+        let mut needed = BTreeSet::from([
+            self.stamp,
+            self.fleet_record,
+            self.lineage_record,
+            self.marks_record,
+            self.last_sums_record,
+        ]);
         needed.extend(self.retained().map(|published| published.stamp));
         needed.extend(self.configs.values().map(|(stamp, _)| stamp));
         needed.extend(self.edits.values().flatten().chain(&self.idle_calls).map(|(stamp, _)| stamp));
@@ -288,6 +295,9 @@ impl LocalCopy {
         }
         if let Some(marks) = record.marks {
             (self.stored.marks, self.marks_record) = (marks, stamp);
+        }
+        if let Some(sums) = record.last_sums {
+            (self.stored.last_sums, self.last_sums_record) = (sums, stamp);
         }
         if let Some(edit) = record.edit {
             let edits = if edit.changed_nothing {

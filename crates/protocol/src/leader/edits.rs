@@ -134,9 +134,9 @@ impl Leader {
         self.sites.set_rules(now, rules.set.with_incoming());
         (self.schedule, self.rules, self.lengthened) = (Schedule::set_by(&rules.set), rules, 0);
 
-        let regions = self.keyless_alerts();
+        let (regions, last_sums) = (self.keyless_alerts(), super::past::last_sums(now, &self.running));
         let (running, scopes) = (std::mem::take(&mut self.running), std::mem::take(&mut self.scopes));
-        let before = Before { running, scopes, places: places.clone(), may_go_on };
+        let before = Before { running, scopes, places: places.clone(), may_go_on, last_sums };
         let mut after = self.reconcile(now, before, now.tick() - 1);
         let changes = after.introduce(now, &self.sites);
         (self.running, self.scopes) = (after.running, after.scopes);

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use super::Leader;
 use super::rules::{Monitored, RunningRule};
-use crate::monitor::{Monitor, Prover, Scope};
+use crate::monitor::{LastSums, Monitor, Prover, Scope};
 use crate::store::Stored;
 use crate::timing::READ_LEASE_MS;
 use crate::witnesses::Restore;
@@ -57,6 +57,13 @@ impl Leader {
         let monitored = self.running.iter_mut().flat_map(|running| &mut running.monitored);
         monitored.map(|it| (&self.scopes[it.scope], it)).map(|(scope, it)| (it.monitor_mut(), scope))
     }
+}
+
+/// What the monitors know of the sites' sums, for those that may follow them.
+pub(super) fn last_sums(now: Now, running: &[RunningRule]) -> LastSums {
+    let mut all = LastSums::default();
+    running.iter().flat_map(|it| &it.monitored).for_each(|it| it.monitor().note_last_sums(now, &mut all));
+    all
 }
 
 /// See [`Lineage::watermarks`]. The past does not matter to a rule that goes by its latest value alone.

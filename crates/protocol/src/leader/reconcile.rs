@@ -13,7 +13,7 @@ use crate::cadence::Cadence;
 use crate::message::RuleIndex;
 use crate::monitor::ledger::LedgerProver;
 use crate::monitor::plain::PlainProver;
-use crate::monitor::{Changes, Monitor, Names, Regrouping, Scope, Subject};
+use crate::monitor::{Changes, LastSums, Monitor, Names, Regrouping, Scope, Subject};
 use crate::policy::Tuner;
 use crate::renumbering::Renumbering;
 use crate::sites::SiteTracker;
@@ -48,6 +48,8 @@ pub(super) struct Before {
     pub places: Renumbering,
     /// False if even those of unchanged rules must begin again.
     pub may_go_on: bool,
+    /// What they, or the last leader, knew of the sites' sums.
+    pub last_sums: LastSums,
 }
 
 /// The monitors after an edit, and what the leader must do about it.
@@ -77,11 +79,11 @@ impl After {
 }
 
 pub(super) fn reconcile(before: Before, setting: Setting<'_>) -> After {
-    let Before { running, scopes: old_scopes, places, may_go_on } = before;
+    let Before { running, scopes: old_scopes, places, may_go_on, last_sums } = before;
     let mut old_rules: BTreeMap<_, _> =
         running.into_iter().map(|old| ((old.rule.name.clone(), old.rule.is_incoming), old)).collect();
     let (scope_ids, after) = Default::default();
-    let mut reconciler = Reconciler { setting, old_scopes, places, may_go_on, scope_ids, after };
+    let mut reconciler = Reconciler { setting, old_scopes, places, may_go_on, last_sums, scope_ids, after };
     for (index, rule) in setting.rules.rules().iter().enumerate() {
         reconciler.add_rule(
             index,
@@ -97,6 +99,7 @@ struct Reconciler<'a> {
     old_scopes: Vec<Scope>,
     places: Renumbering,
     may_go_on: bool,
+    last_sums: LastSums,
     /// Rules over the same sites share a scope.
     scope_ids: BTreeMap<Vec<SiteId>, usize>,
     after: After,
@@ -223,7 +226,10 @@ impl Reconciler<'_> {
                 stopwatch: Stopwatch::default(),
             }))
         };
-        Monitored { scope, kind }
+        let mut monitored = Monitored { scope, kind };
+        let log_of = |site| self.setting.sites.last_log(site).unwrap_or_default();
+        monitored.monitor_mut().recall_last_sums(now, &self.last_sums, log_of);
+        monitored
     }
 }
 

@@ -32,8 +32,6 @@ pub(super) struct Reading<'a> {
     pub last: Option<&'a Cut>,
     /// Whether the seen value was back there.
     pub was_back: bool,
-    /// While some site's share of a total is unknown: the most that the total has been without it, if that was enough.
-    pub sufficed: Option<f64>,
 }
 
 /// Where sums lie. A rule without groups has no level while it has no value.
@@ -185,7 +183,7 @@ impl Reading<'_> {
             return (!self.has_lost_sight()).then_some(false).filter(|_| !self.has_no_site());
         }
         // An unknown share of a total may be all that it lacks. A wait that has begun was not put off by it.
-        if self.state.opening.is_none() && self.lacks_a_share() && !self.has_collapsed() {
+        if self.state.opening.is_none() && self.lacks_a_share() {
             return Some(false);
         }
         let holders = if is_held { holders } else { &[] };
@@ -197,18 +195,6 @@ impl Reading<'_> {
 
     fn lacks_a_share(&self) -> bool {
         self.absences.fires_on_silence && self.absences.has_unknown_share(self.key)
-    }
-
-    /// What [`Self::sufficed`] is after this round.
-    pub fn sufficient(&self) -> Option<f64> {
-        let now = self.finding.value().filter(|_| self.seen() == Some(Level::Back)).map(f64::abs);
-        now.into_iter().chain(self.sufficed).reduce(f64::max).filter(|_| self.lacks_a_share())
-    }
-
-    /// Whether the total was enough without the unknown shares, and has halved since. No absence explains that.
-    fn has_collapsed(&self) -> bool {
-        let presumed = || self.rule().condition.estimate(&self.elsewhere(&[])?);
-        self.sufficed.is_some_and(|most| presumed().is_some_and(|now| now.abs() <= most / 2.0))
     }
 
     /// Whether a site has gone missing during the wait of `for`, and left nothing to go by.

@@ -49,11 +49,15 @@ impl<P: Prover + ?Sized> Monitor<P> {
         true
     }
 
-    /// Takes in all of a round but its findings, which it gives to be judged.
-    pub(super) fn take(&mut self, now: Now, mut round: Round, scope: &Scope) -> Work {
+    pub(super) fn take_last_words(&mut self, now: Now) {
         for (site, word) in self.prover.take_last_words() {
             self.stand_ins.add(self.subject.names.rule(), site, word, now.tick());
         }
+    }
+
+    /// Takes in all of a round but its findings, which it gives to be judged.
+    pub(super) fn take(&mut self, now: Now, mut round: Round, scope: &Scope) -> Work {
+        self.take_last_words(now);
         self.note_gap(&round, scope);
         let (tick, subject, is_put_off) = (round.tick, &self.subject, self.awaits_returns(now, scope));
         let earlier_flaw = match (round.is_fresh, round.is_of_all_keys) {
@@ -137,6 +141,12 @@ impl<P: Prover + ?Sized> Monitor<P> {
             Err(_) => Some((site, Lack::Missing(scope.missing_since(site).unwrap_or(tick)))),
         };
         let lacks = BTreeMap::from_iter(scope.members.iter().filter_map(lack));
+        let lost_since = |(&site, lack): (&SiteId, &Lack)| match lack {
+            Lack::Missing(since) => Some((site, scope.departure(site).map_or(*since, |it| it.missed))),
+            Lack::Gaps(_) if stand_ins.of(site).is_some() => None,
+            Lack::Gaps(gaps) => Some((site, gaps.iter().find(|it| it.cause == Caveat::LostInput)?.through)),
+        };
+        stand_ins.use_recalled(rule, lacks.iter().filter_map(lost_since).collect());
         if !basis.is_void {
             stand_ins.retain(|site, stand_in| lacks.contains_key(&site) || tick <= stand_in.word.tick);
         }

@@ -1,9 +1,10 @@
-//! What sites last said before their sums got a gap. Only the leader's memory holds it, and no status rests on it.
+//! What sites last said before their sums got a gap. No status rests on it.
 
 use std::collections::BTreeMap;
 
 use safezone_rules::Rule;
 use safezone_zones::Finding;
+use serde::{Deserialize, Serialize};
 
 use crate::timing::ABSENCE_TICKS;
 use crate::{Caveat, Gaps, LogId, SiteId, Tick};
@@ -12,7 +13,7 @@ use crate::{Caveat, Gaps, LogId, SiteId, Tick};
 pub(crate) type KeyId = u64;
 
 /// One row of numbers for each of some keys.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Rows<Number = i128> {
     /// In order.
     keys: Vec<KeyId>,
@@ -29,6 +30,10 @@ impl<Number> Rows<Number> {
     pub fn get(&self, key: KeyId) -> Option<&[Number]> {
         let nth = self.keys.binary_search(&key).ok()?;
         self.numbers.chunks_exact(self.numbers.len() / self.keys.len()).nth(nth)
+    }
+
+    pub fn len(&self) -> usize {
+        self.keys.len()
     }
 }
 
@@ -117,22 +122,67 @@ impl StandIn {
 
 /// The stand-ins of one monitor's sites.
 #[derive(Clone, Debug, Default)]
-pub(super) struct StandIns(BTreeMap<SiteId, StandIn>);
+pub(super) struct StandIns {
+    by_site: BTreeMap<SiteId, StandIn>,
+    /// What an earlier monitor last heard of the sites that have yet to be in a round of this one.
+    recalled: BTreeMap<SiteId, LastWord>,
+    has_news: bool,
+}
 
 impl StandIns {
     pub fn of(&self, site: SiteId) -> Option<&StandIn> {
-        self.0.get(&site)
+        self.by_site.get(&site)
     }
 
-    /// Makes a site's last word its stand-in from `since` on. An earlier stand-in fills the gaps that the word has.
-    pub fn add(&mut self, rule: &Rule, site: SiteId, mut word: LastWord, since: Tick) {
+    pub fn iter(&self) -> impl Iterator<Item = (SiteId, &StandIn)> {
+        self.by_site.iter().map(|(site, stand_in)| (*site, stand_in))
+    }
+
+    /// Whether any has come or gone since this was last asked.
+    pub fn take_news(&mut self) -> bool {
+        std::mem::take(&mut self.has_news)
+    }
+
+    /// Makes a site's last word its stand-in from `since` on.
+    pub fn add(&mut self, rule: &Rule, site: SiteId, word: LastWord, since: Tick) {
+        if let Some(word) = self.filled(rule, site, word) {
+            self.by_site.insert(site, StandIn { word, since });
+            self.has_news = true;
+        }
+    }
+
+    /// Goes on from those of the same sums before an edit.
+    pub fn succeed(&mut self, old: &Self) {
+        self.by_site.clone_from(&old.by_site);
+    }
+
+    pub fn recall(&mut self, site: SiteId, word: LastWord) {
+        self.recalled.insert(site, word);
+    }
+
+    pub fn recalled(&self) -> impl Iterator<Item = (SiteId, &LastWord)> {
+        self.recalled.iter().map(|(site, word)| (*site, word))
+    }
+
+    /// Those words become the stand-ins of the sites whose sums have been `lost` since these ticks.
+    pub fn use_recalled(&mut self, rule: &Rule, lost: Vec<(SiteId, Tick)>) {
+        for (site, since) in lost {
+            if let Some(word) = self.recalled.remove(&site) {
+                let since = since.max(word.tick + 1);
+                self.add(rule, site, word, since);
+            }
+        }
+    }
+
+    /// A word with its gaps filled, by the site's stand-in if it has one. `None` if it says less than that.
+    pub fn filled(&self, rule: &Rule, site: SiteId, mut word: LastWord) -> Option<LastWord> {
         let old = self.of(site).map(|old| &old.word);
         // A site on a new disk learns of its loss from the leader, and takes its first sums for complete.
         let says_less = |old: &LastWord| {
             word.tick <= old.tick || (word.log != old.log && !word.gaps.has(&Caveat::LostInput))
         };
         if word.gaps.has(&Caveat::Filling) || old.is_some_and(says_less) {
-            return;
+            return None;
         }
         if !word.gaps.is_empty() {
             let uncovered = Vec::from_iter(rule.windows.iter().map(|it| word.gaps.uncovered(*it, word.tick)));
@@ -141,7 +191,7 @@ impl StandIns {
                 && word.gaps.has(&Caveat::LostInput)
                 && uncovered.iter().any(|it| it.unseen > 0.5)
             {
-                return;
+                return None;
             }
             let rows = word.sums.numbers.chunks_exact_mut(rule.condition.dims());
             for (key, row) in word.sums.keys.iter().zip(rows) {
@@ -161,14 +211,18 @@ impl StandIns {
                 }
             }
         }
-        self.0.insert(site, StandIn { word, since });
+        Some(word)
     }
 
-    /// Keeps those that pass a test. The others leave their totals: a site that has been away has few records for that
-    /// reason, and shows nothing of how a total has fallen.
+    /// A round has had every site's sums but those that pass a test. The others leave the totals: a site that has been
+    /// away has few records for that reason, and shows nothing of how a total has fallen.
     pub fn retain(&mut self, keep: impl Fn(SiteId, &StandIn) -> bool) {
-        for (_, dropped) in Vec::from_iter(self.0.extract_if(.., |site, stand_in| !keep(*site, stand_in))) {
-            self.0.values_mut().for_each(|kept| kept.leave_out(&dropped));
+        self.recalled.clear();
+        for (_, dropped) in
+            Vec::from_iter(self.by_site.extract_if(.., |site, stand_in| !keep(*site, stand_in)))
+        {
+            self.by_site.values_mut().for_each(|kept| kept.leave_out(&dropped));
+            self.has_news = true;
         }
     }
 }

@@ -221,34 +221,6 @@ fn an_open_incident_is_restated_within_a_minute_if_its_value_moves_and_otherwise
 }
 
 #[test]
-fn an_outage_just_after_a_takeover_pages_although_a_missing_sites_share_is_unknown() {
-    let rule = "fields.x.type = 'number'\n[[rule]]\nname = 'r'\nvalue = 'sum(x)'\nbelow = 180";
-    let mut stage = Stage::with_config(1, rule);
-    (stage.keeps_marks, stage.windows) = (true, [[100, 100]; 3]);
-    stage.run_to(10.0);
-    stage.cut_off.insert((2, 0));
-    stage.run_to(25.0);
-    stage.restore(stage.back_up());
-    stage.run_to(35.0);
-    stage.windows = [[100, 80]; 3];
-    stage.run_to(45.0);
-    assert_eq!(told(&stage), [""; 0], "the missing site may well make up for a dip");
-    stage.windows = [[100, 10]; 3];
-    stage.run_to(48.0);
-    assert_eq!(told(&stage), ["firing"]);
-}
-
-#[test]
-fn a_site_that_was_gone_before_an_incident_does_not_hold_it_when_its_records_end_at_a_takeover() {
-    let [.., config] = configs("");
-    let mut stage = paged_beside_a_missing_site(&config);
-    (0..2).for_each(|site| stage.set(site, "acme", [0, 0]));
-    stage.restore(stage.back_up());
-    stage.run(20_000);
-    assert_eq!(told(&stage), ["firing", "resolved"]);
-}
-
-#[test]
 fn a_holder_that_returns_failing_pages_nobody() {
     for config in with_any_waits() {
         let mut stage = held_by_a_dark_site(&config);

@@ -22,6 +22,7 @@ mod lost_store;
 mod mass_changes;
 mod message_sizes;
 mod old_keys;
+mod outages;
 mod pages;
 mod records;
 mod regions;

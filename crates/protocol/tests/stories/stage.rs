@@ -207,6 +207,7 @@ impl Stage {
             rules: Rules { version: 1, set: set.clone() },
             fleet: Arc::new(Fleet::of((0..3).map(|site| format!("site-{site}")))),
             lineage: Arc::default(),
+            last_sums: Arc::default(),
             marks: Arc::default(),
             alerts: Default::default(),
             inherited: Arc::default(),

@@ -39,6 +39,7 @@ pub fn record(stored: schema::Record, bytes: usize) -> anyhow::Result<Record> {
         lineage: stored.lineage.map(|lineage| Arc::new(lineage.into())),
         mended_in: Term(stored.mended_in_term),
         marks: stored.marks.map(|marks| Arc::new(marks.into())),
+        last_sums: stored.last_sums.map(Into::into),
         alerts,
         ended_incidents: stored.ended_incidents.into_iter().map(Into::into).collect(),
         checkpoint: stored.checkpoint.map(TryInto::try_into).transpose()?,

@@ -93,6 +93,10 @@ impl<'a> Draft<'a> {
         self.record.marks = Some(self.count(marks.into()));
     }
 
+    pub fn set_last_sums(&mut self, sums: &[u8]) {
+        self.record.last_sums = Some(self.count(sums.to_vec()));
+    }
+
     pub fn set_checkpoint(&mut self, part: &CheckpointPart) {
         self.record.checkpoint = Some(self.count(part.into()));
     }

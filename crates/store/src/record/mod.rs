@@ -65,6 +65,8 @@ pub struct Record {
     pub follows: Option<Stamp>,
     /// Replaces all high-water marks.
     pub marks: Option<Arc<BTreeMap<SiteId, HighWaterMark>>>,
+    /// Replaces the sites' last sums.
+    pub last_sums: Option<Arc<[u8]>>,
     /// Sets the states of alerts, in order. None removes a state.
     pub alerts: Vec<(AlertId, Option<AlertState>)>,
     /// The incidents that end with no change to say so.

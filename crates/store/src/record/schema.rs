@@ -46,6 +46,8 @@ pub struct Record {
     pub shards: Vec<String>,
     #[prost(message, optional, tag = "41")]
     pub manifest: Option<Manifest>,
+    #[prost(bytes = "vec", optional, tag = "50")]
+    pub last_sums: Option<Vec<u8>>,
 }
 
 /// One version of all the tables.

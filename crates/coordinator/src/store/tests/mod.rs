@@ -41,6 +41,7 @@ fn seed(sites: u32) -> Stored {
         rules: rules(1),
         fleet: Arc::new(Fleet::of((0..sites).map(|index| format!("site-{index}")))),
         lineage: Arc::default(),
+        last_sums: Arc::default(),
         marks: Arc::default(),
         alerts: Default::default(),
         inherited: Arc::default(),

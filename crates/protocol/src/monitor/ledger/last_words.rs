@@ -28,14 +28,18 @@ impl LedgerProver {
     }
 
     /// Call it before the sites leave the panel, so that each word has the totals that all of them were still part of.
-    /// It goes through the whole book.
     pub(super) fn take_down_last_words(&mut self, sites: &[SiteId]) {
+        self.last_words.extend(self.last_words_of(sites));
+    }
+
+    /// It goes through the whole book.
+    pub(super) fn last_words_of(&self, sites: &[SiteId]) -> Vec<(SiteId, LastWord)> {
         let stated = |site: &SiteId| self.feeds.get(site)?.stated.as_ref().filter(|it| !it.window.is_blank());
         let mut drafts = BTreeMap::from_iter(
             sites.iter().filter(|it| stated(it).is_some()).map(|it| (*it, Draft::default())),
         );
         if drafts.is_empty() {
-            return;
+            return Vec::new();
         }
         let (dims, no_sums, with_totals) =
             (self.dims(), Sums::from_elem(0, self.dims()), fires_on_silence(&self.rule));
@@ -88,7 +92,6 @@ impl LedgerProver {
             };
             Some((site, word))
         };
-        let words = Vec::from_iter(drafts.into_iter().filter_map(word));
-        self.last_words.extend(words);
+        drafts.into_iter().filter_map(word).collect()
     }
 }

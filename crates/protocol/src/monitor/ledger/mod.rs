@@ -353,6 +353,12 @@ impl Prover for LedgerProver {
         std::mem::take(&mut self.last_words)
     }
 
+    fn newest_words(&self, rows: usize) -> Vec<(SiteId, LastWord)> {
+        let sites = self.panel.sites();
+        let keys: Option<usize> = sites.iter().map(|site| self.feeds.get(site)?.keys()).sum();
+        keys.filter(|keys| *keys <= rows).map(|_| self.last_words_of(sites)).unwrap_or_default()
+    }
+
     fn part_of(&self, cut: &Arc<Cut>, site: SiteId, slots: &[Slot]) -> Rows {
         self.site_part(cut, site, slots)
     }

@@ -17,6 +17,21 @@ struct Newest {
     total: Option<Vec<i128>>,
 }
 
+impl Newest {
+    fn word(&self) -> LastWord {
+        let Part { log, ref sample } = self.part;
+        LastWord {
+            tick: sample.tick,
+            log,
+            gaps: sample.gaps.clone(),
+            sums: [(KEY_ID, &sample.sums)].into_iter().collect(),
+            totals: self.total.iter().map(|total| (KEY_ID, total)).collect(),
+            totals_tick: sample.tick + 1,
+            ..LastWord::default()
+        }
+    }
+}
+
 #[derive(Clone, Debug)]
 pub(super) struct Heard {
     by_site: BTreeMap<SiteId, Newest>,
@@ -72,24 +87,14 @@ impl Heard {
     }
 
     fn remove(&mut self, site: SiteId, is_last_word: bool) {
-        let Some(Newest { part: Part { log, sample }, total }) = self.by_site.remove(&site) else { return };
-        self.total = self.total.take().map(|total| difference(&total, &sample.sums));
-        self.last_words.extend(is_last_word.then(|| {
-            let sums = [(KEY_ID, &sample.sums)].into_iter().collect();
-            let totals = total.into_iter().map(|total| (KEY_ID, total)).collect();
-            (
-                site,
-                LastWord {
-                    tick: sample.tick,
-                    log,
-                    gaps: sample.gaps.clone(),
-                    sums,
-                    totals,
-                    totals_tick: sample.tick + 1,
-                    ..LastWord::default()
-                },
-            )
-        }));
+        let Some(newest) = self.by_site.remove(&site) else { return };
+        self.total = self.total.take().map(|total| difference(&total, &newest.part.sample.sums));
+        self.last_words.extend(is_last_word.then(|| (site, newest.word())));
+    }
+
+    /// What each site's last word would be now.
+    pub fn words(&self) -> Vec<(SiteId, LastWord)> {
+        self.by_site.iter().map(|(site, newest)| (*site, newest.word())).collect()
     }
 
     /// Each site's newest sums.

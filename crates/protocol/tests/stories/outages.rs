@@ -1,0 +1,71 @@
+//! A total that fires `below` pages for an outage, and not for a restart, whatever leaders and edits come between.
+//! Each story is told of a plain rule and of a keyed one.
+
+use crate::incidents::told;
+use crate::stage::{KEYED_CONFIG, Stage};
+
+const PLAIN: &str =
+    "fields.x.type = 'number'\n[[rule]]\nname = 'r'\nvalue = 'sum(x)'\nwindow = '10s'\nbelow = 250";
+
+type Upheaval = fn(&mut Stage, &str);
+
+const TAKEOVER: Upheaval = |stage, _| stage.restore(stage.back_up());
+const EDIT: Upheaval = |stage, config| stage.apply_rules(&config.replace("250", "251"));
+const BOTH: Upheaval = |stage, config| {
+    TAKEOVER(stage, config);
+    stage.run(2_000);
+    EDIT(stage, config);
+    stage.run(500);
+    TAKEOVER(stage, config);
+};
+
+fn set_sales(stage: &mut Stage, sales: i128) {
+    stage.windows = [[100, sales]; 3];
+    (0..3).for_each(|site| stage.set(site, "acme", [100, sales]));
+}
+
+/// Site 2, which the total needs, is cut off at 30 s. It is missing by the time of the upheaval, or only silent.
+fn beside_a_lost_site(story: impl Fn(&mut Stage, &dyn Fn(&mut Stage), &str)) {
+    for config in
+        [PLAIN.to_owned(), format!("{KEYED_CONFIG}value = 'sum(status < 500)'\nwindow = '10s'\nbelow = 250")]
+    {
+        for (nth, upheaval) in [TAKEOVER, EDIT, BOTH].into_iter().enumerate() {
+            for silent_ms in [100, 15_000] {
+                let mut stage = Stage::with_config(1, &config);
+                stage.keeps_marks = true;
+                stage.customers.iter_mut().for_each(|customers| customers.clear());
+                set_sales(&mut stage, 100);
+                stage.run_to(30.0);
+                // The stage begins with a past in which nothing was sold.
+                stage.changes.clear();
+                stage.cut_off.insert((2, 0));
+                stage.run(silent_ms);
+                let name = format!("upheaval {nth} after {silent_ms} ms of {config}");
+                story(&mut stage, &|stage| upheaval(stage, &config), &name);
+            }
+        }
+    }
+}
+
+#[test]
+fn an_outage_that_begins_at_a_takeover_or_an_edit_pages_although_a_site_is_lost() {
+    beside_a_lost_site(|stage, upheaval, name| {
+        set_sales(stage, 70);
+        upheaval(stage);
+        stage.run(3_000);
+        assert_eq!(told(stage), ["firing"], "{name}");
+    });
+}
+
+#[test]
+fn a_lost_site_pages_after_two_minutes_however_many_takeovers_and_edits_those_have() {
+    beside_a_lost_site(|stage, upheaval, name| {
+        for seconds in [70.0, 100.0, 130.0, 149.0] {
+            upheaval(stage);
+            stage.run_to(seconds);
+        }
+        assert_eq!(told(stage), [""; 0], "{name}");
+        stage.run_to(165.0);
+        assert_eq!(told(stage), ["firing"], "{name}");
+    });
+}
