@@ -7,7 +7,6 @@ A name such as `bad_sector_stops_site`, given as a bug's reproduction or with ho
 
 ## Open
 
-- [One frame of a site's stream may take a gigabyte at the leader](frame-can-claim-much-memory.md)
 - [An incident pages Alertmanager again if etcd is lost a second time](adopted-id-is-lost-with-etcd.md)
 - [`audit` can neither confirm nor contradict the SAFE of a forgotten key](audit-cannot-judge-a-forgotten-key.md)
 - [After a cold start in a flood, a watched key that crosses is UNCERTAIN until it fires](cold-start-in-a-flood-doubts-watched-keys.md)
@@ -47,6 +46,7 @@ Each has two worlds that look the same to the product, and need opposite answers
 ## Fixed
 
 - [An outage that began around a takeover or an edit was not paged while a site was missing](outage-around-a-takeover-is-not-paged.md)
+- [One frame of a site's stream could take a gigabyte at the leader](frame-can-claim-much-memory.md)
 - [A restart of Alertmanager just after a resolution swallowed it, and the next page too](alertmanager-restart-swallows-next-page.md)
 - [After Alertmanager had stalled, a finished alert stayed firing there and hid the next incident](alertmanager-stall-stops-corrections.md)
 - [A customer's page resolved when the last of its requests began to fail](all-failing-customer-is-safe.md)

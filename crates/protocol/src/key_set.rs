@@ -5,7 +5,7 @@ use std::sync::Arc;
 /// A set that may seem to hold keys which were never put in, and never seems to lack one that was.
 ///
 /// It holds a hash of each key. Past a bound it gives up, and stands for every key.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub struct KeySet(
     /// In order. `None` stands for every key.
     Option<Arc<[u32]>>,

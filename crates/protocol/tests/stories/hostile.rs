@@ -1,8 +1,8 @@
 //! A site that says what no honest one would, in messages that are within every bound on their size.
 
-use safezone_protocol::{SiteId, Status};
+use safezone_protocol::{Change, KeySet, SiteId, Status};
 
-use crate::stage::Stage;
+use crate::stage::{KEYED_CONFIG, Stage};
 
 /// Each new stream costs the leader a pass through all that it holds.
 #[test]
@@ -28,4 +28,24 @@ fn a_site_that_states_more_floors_than_there_are_goals_is_missing() {
     let is_missing =
         |status: &Status| matches!(status, Status::Uncertain { missing, .. } if missing == &[SiteId(2)]);
     assert!(stage.changes.iter().any(|change| is_missing(&change.status)));
+}
+
+#[test]
+fn a_site_that_is_flooded_under_many_rules_is_not_missing() {
+    let errors = "value = 'mean(status >= 500)'\nabove = 0.1\n";
+    let more = (1..32).map(|nth| format!("[[rule]]\nname = 'r{nth}'\nby = ['customer']\n{errors}"));
+    let config = format!("lease = '1s'\n{KEYED_CONFIG}{errors}{}", String::from_iter(more));
+    let mut stage = Stage::with_config(1, &config);
+    stage.set(2, "acme", [1_000, 1_000]);
+    stage.run(3_000);
+    stage.changes.clear();
+    (stage.crowded, stage.turned_away) = (Some(2), KeySet::of((0..260_000).map(|nth| nth << 14)));
+    for rules in [8, 16, 24, 32] {
+        stage.rules_with_gaps = rules;
+        stage.run(500);
+    }
+    stage.run(12_000);
+    let uncertain = |change: &&Change| matches!(change.status, Status::Uncertain { .. });
+    assert_eq!(stage.changes.iter().find(uncertain), None);
+    assert_eq!(stage.first().0.blind_rules().unwrap().len(), 32);
 }

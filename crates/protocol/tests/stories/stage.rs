@@ -130,6 +130,8 @@ pub struct Stage {
     pub uncounted: [Uncounted; 3],
     /// What each site's sums for the first rule do not cover.
     pub gaps: [Gaps; 3],
+    /// How many rules, from the first on, have those gaps and caveats.
+    pub rules_with_gaps: usize,
     /// With a keyed rule, each site's window instead: requests and errors for each customer.
     pub customers: [BTreeMap<String, [i128; 2]>; 3],
     /// The tick at which each site first had each customer.
@@ -247,6 +249,7 @@ impl Stage {
             span: None,
             uncounted: Default::default(),
             gaps: Default::default(),
+            rules_with_gaps: 1,
             customers: [(); 3].map(|()| ["acme", "bolt"].map(|name| (name.into(), [1_000, 0])).into()),
             arrivals: Default::default(),
             crowded: None,
@@ -534,7 +537,8 @@ impl Stage {
                 is_growing: cause.kind() == GapKind::Refused,
                 ..Gap::up_to(cause, tick)
             }));
-            let gaps = Vec::from_iter((!gaps.is_empty()).then_some((0, gaps)));
+            let with_gaps = (0..self.rules_with_gaps).filter(|_| !gaps.is_empty());
+            let gaps = Vec::from_iter(with_gaps.map(|rule| (rule, gaps.clone())));
             let table = |(nth, rule): (usize, &Rule)| {
                 // Every keyed rule with two sums is about the same customers. Any other matches no record.
                 let dims = rule.condition.dims();

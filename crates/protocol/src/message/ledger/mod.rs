@@ -24,6 +24,9 @@ pub use crate::stream::Chunk;
 /// until it has a wider window, since all sites start together and a part is of no use.
 pub(crate) const PACKET_BYTES: usize = 1_400;
 
+/// A site keeps at most this many modes from one stream to the next. Its first update has them on top of its credit.
+pub(crate) const MOST_INHERITED: usize = 1 << 20;
+
 /// Names a stream. Of two that one leader has begun with a site for a rule, the later is the greater.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct StreamId {

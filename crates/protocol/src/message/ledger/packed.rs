@@ -7,13 +7,13 @@ use super::statement::{Bucket, Hashing, Statement};
 const SPARE_BYTES: usize = 7;
 
 /// Only a statement with several keys or large numbers takes more.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub struct Packed(Form);
 
 const _: () = assert!(size_of::<Packed>() == 16);
 
 /// An id gives its bucket.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 enum Form {
     UnnamedDebt(Bucket, i64),
     Debt(i32, KeyId),

@@ -14,11 +14,11 @@ pub type Sums = SmallVec<[i128; 4]>;
 const SHORT_BYTES: usize = 15;
 
 /// The sums of a bucket's keys, in the order of their ids. There is seldom more than one.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, serde::Serialize, serde::Deserialize)]
 pub struct Rows(Form);
 
 /// Rows take the first of these that can hold them, so equal rows have equal forms.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, serde::Serialize, serde::Deserialize)]
 enum Form {
     #[default]
     Empty,
@@ -129,7 +129,7 @@ impl<Row: AsRef<[i128]>> FromIterator<(KeyId, Row)> for Rows {
 }
 
 /// Numbers with their signs in their lowest bits, seven bits to a byte. Zeros follow them without end.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(super) struct Varints<const BYTES: usize>([u8; BYTES]);
 
 /// The bit of a byte which says that its number goes on.
@@ -173,5 +173,19 @@ impl<const BYTES: usize> Varints<BYTES> {
         let (mut bytes, (kept, dropped)) = ([0; OTHER], self.0.split_at(BYTES.min(OTHER)));
         bytes[..kept.len()].copy_from_slice(kept);
         dropped.iter().all(|byte| *byte == 0).then_some(Varints(bytes))
+    }
+}
+
+/// They are stored as one number, so the zeros at their end take no room.
+impl<const BYTES: usize> serde::Serialize for Varints<BYTES> {
+    fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_u128(u128::from_le_bytes(self.resized().expect("they get more room").0))
+    }
+}
+
+impl<'de, const BYTES: usize> serde::Deserialize<'de> for Varints<BYTES> {
+    fn deserialize<D: serde::Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let bytes = u128::deserialize(deserializer)?.to_le_bytes();
+        Varints(bytes).resized().ok_or_else(|| serde::de::Error::custom("the sums are too long"))
     }
 }

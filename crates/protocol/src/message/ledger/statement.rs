@@ -44,7 +44,7 @@ impl Hashing {
 }
 
 /// The kind of statement that the leader would like. A site must follow `Push`, and may push in place of any other.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Mode {
     /// [`Statement::Owes`].
     #[default]
@@ -60,7 +60,7 @@ pub enum Mode {
 /// A promise about every key of a bucket, known or not. It means the same whatever the leader has asked for.
 ///
 /// Floors are under the margins of [`safezone_zones::KeyZones`], in its units.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Statement {
     /// A floor under the tilted margin.
     Owes {

@@ -108,6 +108,8 @@ pub(crate) struct Feed {
     size: u8,
     /// The keys in its last update that had a table.
     keys: Option<u8>,
+    /// The most credit that it has been told of.
+    credit: usize,
 }
 
 impl Line {
@@ -142,6 +144,7 @@ impl Feed {
             size,
             keys,
             oldest_edition: 0,
+            credit: 0,
         }
     }
 
@@ -266,6 +269,12 @@ impl Feed {
         self.grant.window(&self.line.stream, allowance)
     }
 
+    /// The site's credit, for an order that is about to be sent.
+    pub(super) fn tell_credit(&mut self, credit: usize) -> u64 {
+        self.credit = self.credit.max(credit);
+        credit as u64
+    }
+
     /// Whether many bytes have been under way to the site or from it since then, on the steady clock.
     pub(super) fn is_busy_since(&self, since_ms: u64) -> bool {
         self.is_busy() || self.grant.busy_ms > since_ms
@@ -334,6 +343,7 @@ impl Feed {
             stream.ask_again();
         }
         self.grant.note_received(now, before..stream.received());
+        self.line.codec.begin_report(self.credit);
         while let Some(bytes) = self.line.stream.read()? {
             match self.line.codec.decode(&bytes).map_err(|_| Malformed)? {
                 Frame::Update(update) if self.line.heard.is_some_and(|(last, _)| update.tick <= last) => {

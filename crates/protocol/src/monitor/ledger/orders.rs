@@ -293,7 +293,7 @@ impl LedgerMonitor {
             stream: feed.id(),
             terms: feed.terms(),
             every_round: prover.cadence.is_slow || prover.tick <= prover.orders.speak_until,
-            credit: prover.orders.credit as u64,
+            credit: feed.tell_credit(prover.orders.credit),
             window: feed.window(allowance),
             chunk: feed.chunk(window, most, repeats),
         })

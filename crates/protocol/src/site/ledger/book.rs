@@ -14,7 +14,7 @@ use super::choice::Chooser;
 use super::credit::{self, Rank};
 use super::ids::{Indexed, KeyIds};
 use super::spared::Spared;
-use crate::message::ledger::{Bucket, Hashing, KeyId, Mode, Statement};
+use crate::message::ledger::{Bucket, Hashing, KeyId, MOST_INHERITED, Mode, Statement};
 use crate::{GroupSums, KeySet, Tick};
 
 /// It is a storm if at least this many healthy keys go across at one check, and at least one in this many of all keys.
@@ -91,7 +91,7 @@ impl Book {
     /// The book for a new stream, whose reader holds no statement. It keeps the modes, so that its first update proves
     /// about as much as the last did.
     pub fn reopen(mut self, mut chooser: Chooser, hashing: Hashing) -> Self {
-        if hashing != self.hashing {
+        if hashing != self.hashing || self.held.len() - self.unasked > MOST_INHERITED {
             return Self::new(chooser, hashing);
         }
         if !chooser.succeed(&self.chooser) {

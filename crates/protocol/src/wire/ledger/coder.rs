@@ -10,7 +10,7 @@ use super::arithmetic::{Arithmetic, CHANCE_BITS, EVEN};
 use crate::wire::WireError;
 use crate::wire::bits::digits;
 
-/// One frame may take this much memory once it is decoded.
+/// No frame or request may take more memory than this once it is decoded.
 const FRAME_MEMORY: usize = 1 << 30;
 
 /// A chance follows about this many of the latest decisions.
@@ -39,7 +39,7 @@ pub enum Topic {
 }
 
 /// A topic, and the circumstances in which it comes up.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, serde::Serialize, serde::Deserialize)]
 pub struct Context(u32);
 
 impl Topic {
@@ -58,7 +58,7 @@ impl Context {
     }
 }
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, serde::Serialize, serde::Deserialize)]
 struct Chance {
     of_yes: u16,
     seen: u8,
@@ -82,7 +82,7 @@ impl Chance {
 }
 
 /// What one direction of a stream has shown of each context. A context takes memory only once it has come up.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, serde::Serialize, serde::Deserialize)]
 pub struct Chances(HashMap<Context, [Chance; 16], FixedState>);
 
 impl Chances {
@@ -120,6 +120,17 @@ impl<'a> Coder<'a> {
         let mut coder = Self { arithmetic: Arithmetic::reader(bytes), chances, memory_left: FRAME_MEMORY };
         let value = code(&mut coder)?;
         (coder.arithmetic.surplus() == 0).then_some(value).ok_or(WireError("a frame has the wrong length"))
+    }
+
+    /// What `code` finds if that takes no more than this much memory, and how much it takes.
+    pub fn within<T>(
+        &mut self,
+        memory: usize,
+        code: impl FnOnce(&mut Self) -> Result<T, WireError>,
+    ) -> Result<(T, usize), WireError> {
+        let memory = memory.min(self.memory_left);
+        self.memory_left = memory;
+        Ok((code(self)?, memory - self.memory_left))
     }
 
     /// Allows for one more item of a list. Every loop calls it, so that a reader stops where the bytes do.

@@ -22,7 +22,7 @@ const LIMITS: u8 = 3;
 type Change = (Bucket, Statement);
 
 /// What earlier frames and requests tell of the next frame.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, serde::Serialize, serde::Deserialize)]
 pub struct Frames {
     shape: Shape,
     held: Held,
@@ -61,6 +61,16 @@ impl Frames {
             Request::Query { buckets, .. } => self.queries.push_back(buckets.clone()),
             Request::Reserve(_) | Request::Limits => {}
         }
+    }
+
+    pub fn forget_requests(&mut self) {
+        self.directions.clear();
+        self.queries.clear();
+    }
+
+    /// How many statements it holds.
+    pub fn held(&self) -> usize {
+        self.held.count()
     }
 
     pub fn code(&mut self, coder: &mut Coder<'_>, frame: &Frame) -> Result<Frame, WireError> {

@@ -24,7 +24,7 @@ pub struct Place {
 /// The bits of a place that hold its slot. There are fewer statements than that, since each counts as four numbers.
 const SLOT_BITS: u32 = MAX_NUMBERS.ilog2();
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, serde::Serialize, serde::Deserialize)]
 pub struct Held {
     shape: Shape,
     classes: [Vec<Packed>; CLASSES],
@@ -47,6 +47,10 @@ impl Held {
     pub fn at(&self, place: Place) -> (Bucket, Statement) {
         let packed = &self.classes[usize::from(place.class)][place.slot as usize];
         (packed.bucket(self.shape.hashing), packed.statement())
+    }
+
+    pub fn count(&self) -> usize {
+        self.places.len()
     }
 
     pub fn place(&self, bucket: Bucket) -> Option<Place> {

@@ -8,6 +8,7 @@ mod coder;
 mod frames;
 mod held;
 mod requests;
+mod room;
 mod statement;
 #[cfg(test)]
 mod tests;
@@ -16,11 +17,12 @@ mod window;
 use self::coder::{Chances, Coder};
 use self::frames::Frames;
 use self::requests::Requests;
+use self::room::Room;
 use super::WireError;
 use crate::message::ledger::{Direction, Frame, Hashing, Request, Update};
 
 /// What a stream's buckets and rows are like.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, serde::Serialize, serde::Deserialize)]
 struct Shape {
     hashing: Hashing,
     dims: usize,
@@ -34,7 +36,7 @@ impl Shape {
 }
 
 /// What both ends of a stream remember.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, serde::Serialize, serde::Deserialize)]
 struct End {
     requests: Requests,
     request_chances: Chances,
@@ -52,29 +54,62 @@ impl End {
             frame_chances: Chances::default(),
         }
     }
+
+    fn read_request(&mut self, bytes: &[u8]) -> Result<Request, WireError> {
+        let Self { requests, request_chances, .. } = self;
+        let blank = Request::Direct(Direction::default());
+        Coder::read(request_chances, bytes, |coder| requests.code(coder, &blank))
+    }
 }
 
 /// The leader's end of a stream.
-#[derive(Clone, Debug)]
-pub struct LeaderCodec(End);
+#[derive(Clone, Debug, serde::Serialize, serde::Deserialize)]
+pub struct LeaderCodec(End, Room);
 
 impl LeaderCodec {
     /// For a new stream about a rule with `dims` sums.
     pub fn new(hashing: Hashing, dims: usize) -> Self {
-        Self(End::new(hashing, dims))
+        Self(End::new(hashing, dims), Room::new(dims))
     }
 
     /// The bytes of the next request. One that breaks its type's rules gets bytes that the site refuses.
     pub fn encode(&mut self, request: &Request) -> Vec<u8> {
-        let End { requests, request_chances, frames, .. } = &mut self.0;
-        frames.expect_answer_to(request);
+        self.expect_answer_to(request);
+        let End { requests, request_chances, .. } = &mut self.0;
         Coder::write(request_chances, request, |coder| requests.code(coder, request))
+    }
+
+    /// Reads the next request that a copy of this codec has encoded, and is then in the same state as that.
+    pub fn overhear(&mut self, bytes: &[u8]) -> Result<Request, WireError> {
+        self.0.read_request(bytes).inspect(|request| self.expect_answer_to(request))
+    }
+
+    /// The site will answer this request next. Call it for one that another codec has encoded.
+    pub fn expect_answer_to(&mut self, request: &Request) {
+        self.0.frames.expect_answer_to(request);
+        self.1.expect_answer_to(request);
+    }
+
+    /// The site will answer none of the requests so far.
+    pub fn forget_requests(&mut self) {
+        self.0.frames.forget_requests();
+        self.1.forget_requests();
+    }
+
+    /// The next frames have come in one report, from a site with this much credit. They share the memory which that allows.
+    pub fn begin_report(&mut self, credit: usize) {
+        self.1.begin_report(credit, self.0.frames.held());
     }
 
     /// The next frame. Its lists are in order, its ids in their buckets, and it answers the oldest request of its kind.
     pub fn decode(&mut self, bytes: &[u8]) -> Result<Frame, WireError> {
         let End { frames, frame_chances, .. } = &mut self.0;
-        Coder::read(frame_chances, bytes, |coder| frames.code(coder, &Frame::Update(Update::default())))
+        let (memory, blank) =
+            (self.1.for_frame(bytes.len(), frames.held()), Frame::Update(Update::default()));
+        let (frame, taken) =
+            Coder::read(frame_chances, bytes, |coder| coder.within(memory, |it| frames.code(it, &blank)))?;
+        self.1.note_frame(&frame, taken);
+        Ok(frame)
     }
 }
 
@@ -90,11 +125,17 @@ impl SiteCodec {
 
     /// The next request. Its lists are in order.
     pub fn decode(&mut self, bytes: &[u8]) -> Result<Request, WireError> {
-        let End { requests, request_chances, frames, .. } = &mut self.0;
-        let blank = Request::Direct(Direction::default());
-        let request = Coder::read(request_chances, bytes, |coder| requests.code(coder, &blank))?;
-        frames.expect_answer_to(&request);
-        Ok(request)
+        self.0.read_request(bytes).inspect(|request| self.expect_answer_to(request))
+    }
+
+    /// As [`LeaderCodec::expect_answer_to`].
+    pub fn expect_answer_to(&mut self, request: &Request) {
+        self.0.frames.expect_answer_to(request);
+    }
+
+    /// As [`LeaderCodec::forget_requests`].
+    pub fn forget_requests(&mut self) {
+        self.0.frames.forget_requests();
     }
 
     /// The bytes of the next frame. One that breaks its type's rules gets bytes that the leader refuses.

@@ -14,7 +14,7 @@ const MODES: [Mode; 4] = [Mode::Owe, Mode::Lend, Mode::Fire, Mode::Push];
 const MAX_DIRECTED: usize = 1 << 18;
 
 /// What earlier requests tell of the next.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, serde::Serialize, serde::Deserialize)]
 pub struct Requests {
     shape: Shape,
     tick: u64,

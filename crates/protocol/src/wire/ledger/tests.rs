@@ -213,3 +213,47 @@ fn a_frame_that_is_empty_or_longer_than_it_was_written_is_refused() {
     assert!(leader.clone().decode(&[]).is_err());
     assert!(leader.clone().decode(&[&bytes[..], &[0]].concat()).is_err());
 }
+
+const TOO_LARGE: &str = "malformed message: a frame is too large";
+
+#[test]
+fn a_short_frame_cannot_claim_much_memory_whatever_the_credit() {
+    // These statements take 16 MiB.
+    let (mut leader, mut site) = ends(Hashing { secret: 7, bits: 19 }, 2);
+    let bytes = site.encode(&debts(0..1 << 19, -1));
+    assert!(bytes.len() < 1_000, "{}", bytes.len());
+    leader.begin_report(usize::MAX);
+    assert_eq!(leader.decode(&bytes).unwrap_err().to_string(), TOO_LARGE);
+}
+
+#[test]
+fn a_frame_cannot_claim_much_more_memory_than_its_site_has_credit_for() {
+    let (mut leader, mut site) = ends(HASHING, 2);
+    leader.decode(&site.encode(&debts([], -1))).unwrap();
+    let bytes = site.encode(&debts(spread_buckets(1 << 19), -1));
+    let decode = |credit: usize| {
+        let mut leader = leader.clone();
+        leader.begin_report(credit);
+        leader.decode(&bytes).map(drop).map_err(|error| error.to_string())
+    };
+    assert_eq!([decode(1 << 19), decode(1 << 14)], [Ok(()), Err(TOO_LARGE.into())]);
+}
+
+#[test]
+fn the_frames_of_one_report_cannot_claim_much_memory_together() {
+    // Each list takes 1 MiB, and all but the first a few bytes on the wire.
+    let (leader, mut site) = ends(HASHING, 2);
+    let mut frames = vec![site.encode(&debts([], -1))];
+    frames.extend((0..48).map(|nth| {
+        let window = Window { unwatched: KeySet::of(nth..nth + (1 << 18)), ..Window::default() };
+        site.encode(&Frame::Update(Update { window, ..Update::default() }))
+    }));
+    let decode = |in_a_report: usize| {
+        let mut leader = leader.clone();
+        frames.rchunks(in_a_report).rev().all(|report| {
+            leader.begin_report(1 << 14);
+            report.iter().all(|frame| leader.decode(frame).is_ok())
+        })
+    };
+    assert_eq!([decode(24), decode(48)], [true, false]);
+}

@@ -8,7 +8,7 @@ use crate::{Gaps, KeySet, Span};
 /// Honest gaps take far fewer bytes.
 const MAX_GAP_BYTES: usize = 1 << 20;
 
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, serde::Serialize, serde::Deserialize)]
 pub struct Windows {
     first: u64,
     last: u64,
