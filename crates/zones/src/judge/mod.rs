@@ -4,6 +4,7 @@
 //! limit `0.6`, and is not across it. Only logarithms take a shortcut, away from the limit.
 
 mod enclosure;
+mod fraction;
 mod real;
 mod shortcut;
 
@@ -24,7 +25,8 @@ pub(crate) fn value(statistic: &Statistic, sums: &[i128], limit: f64) -> Result<
     if sums[..statistic.counted_dims()].iter().any(|count| *count < 0) {
         return Err(Undefined::OutOfDomain);
     }
-    shortcut::value(statistic, sums, limit).map_or_else(|| exact_value(statistic, sums), Ok)
+    let quick = fraction::value(statistic, sums).or_else(|| shortcut::value(statistic, sums, limit));
+    quick.map_or_else(|| exact_value(statistic, sums), Ok)
 }
 
 fn exact_value(statistic: &Statistic, sums: &[i128]) -> Result<f64, Undefined> {
