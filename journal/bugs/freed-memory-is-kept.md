@@ -26,3 +26,5 @@ So a real heap is far from the 2 s after which a stuck leader is replaced, but a
 made-up keys take a coordinator past its machine's memory.
 
 A process that has grown by less than 256 MiB keeps what it has freed, so the price is that much more memory.
+
+**Since then.** The program [uses mimalloc](../storms.md), which gives freed pages back by itself. The call to glibc and its `unsafe` declaration are gone. The test is now in `safezone/src/main.rs`.

@@ -17,7 +17,6 @@ mod housekeeping;
 pub mod json;
 mod links;
 mod membership;
-mod memory;
 mod metrics;
 mod options;
 mod outage_watch;
