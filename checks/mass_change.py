@@ -32,6 +32,12 @@ BATCH, PATIENCE_S = 100_000, 90
 LATECOMERS = {"a new key": b'"customer":"latecomer"', "another rule": b'"rule":"plain"'}
 
 
+def note_latecomers(first: dict[str, float], text: bytes) -> None:
+    for name, mark in LATECOMERS.items():
+        if name not in first and mark in text:
+            first[name] = time.time()
+
+
 class Receiver:
     """Takes pages at the pace of a real receiver, and notes when the latecomers' came. It parses nothing, so that it leaves the cores alone."""
 
@@ -65,9 +71,7 @@ class Receiver:
 
     def take(self, body: bytes) -> None:
         self.pages, self.last = self.pages + body.count(b'"alertname":"keyed"'), time.time()
-        for name, mark in LATECOMERS.items():
-            if name not in self.first and mark in body:
-                self.first[name] = time.time()
+        note_latecomers(self.first, body)
 
 
 class Watcher:
@@ -75,6 +79,7 @@ class Watcher:
 
     def __init__(self, url: str) -> None:
         self.url, self.turns = url, 0
+        self.first: dict[str, float] = {}
         self.chunks: list[tuple[float, bytes]] = []
         self.polls: list[tuple[float, str, int]] = []
         threading.Thread(target=self.follow, daemon=True).start()
@@ -95,6 +100,7 @@ class Watcher:
                     events, _, unread = (unread + chunk).rpartition(b"\n\n")
                     if events:
                         self.chunks.append((time.time(), events))
+                        note_latecomers(self.first, events)
                         self.turns += events.count(b'"group"')
                         last_id = events.rpartition(b"id: ")[2].partition(b"\n")[0].decode()
             except web.NO_ANSWER:
@@ -136,10 +142,10 @@ def send(sites: list[Node], values: dict[str, int]) -> None:
 def time_latecomers(site: Node, watcher: Watcher, receivers: dict[str, Receiver]) -> None:
     post(site, ['{"customer":"latecomer","y":1000,"z":1000}\n'])
     began = time.time()
-    web.wait_for(lambda: all(len(it.first) == len(LATECOMERS) for it in receivers.values()), PATIENCE_S)
-    for name, mark in LATECOMERS.items():
-        times = {where: it.first.get(name, math.inf) for where, it in receivers.items()}
-        times["stream"] = next((at for at, chunk in watcher.chunks if at > began and mark in chunk), math.inf)
+    firsts = {where: it.first for where, it in receivers.items()} | {"stream": watcher.first}
+    web.wait_for(lambda: all(len(first) == len(LATECOMERS) for first in firsts.values()), PATIENCE_S)
+    for name in LATECOMERS:
+        times = {where: first.get(name, math.inf) for where, first in firsts.items()}
         print(f"{name} in the storm: " + ", ".join(f"{where} after {at - began:.2f} s" for where, at in times.items()))
 
 
@@ -201,6 +207,10 @@ def run(cluster: Cluster, receivers: dict[str, Receiver], keys: int, wait_s: int
         storing = max((at - status["changed_at_unix_ms"] / 1000 for at, status in events), default=0)
         first = min((at - began for at, _ in events), default=0)
         print(f"{name}: {len(events)} changes from {first:.2f} to {last:.2f} s, and none over {storing:.2f} s after it was decided")
+        if events:
+            cut = min(status["cut_tick"] + 1 for _, status in events if status.get("cut_tick")) / 10
+            decided = [status["changed_at_unix_ms"] / 1000 - cut for _, status in events]
+            print(f"    after the first cut's tick: decided from {min(decided):.2f} to {max(decided):.2f} s, all out by {began + last - cut:.2f} s")
         print(f"    {watcher.answers('keyed', began, ended)}; {watcher.answers('plain', began, ended)}")
     return count_wrong_keys(watcher.events(0, time.time()), values)
 
@@ -213,10 +223,11 @@ if __name__ == "__main__":
     parser.add_argument("--for", dest="wait", type=int, default=0, help="the rule's `for` in seconds, which is taken off the times")
     parser.add_argument("--sites", type=int, default=4)
     parser.add_argument("--kill-in-storm", action="store_true", help="kill the leader once the first key has fired, and not after the last")
+    parser.add_argument("--no-pages", action="store_true", help="page nobody, which leaves more of a few cores to the statuses")
     args = parser.parse_args()
     args.out.mkdir()
     config = CONFIG.format(wait=args.wait, room=args.keys * 6 // 5)
-    pagers = {"webhook": Receiver(0.005), "alertmanager": Receiver(0.02)}
+    pagers = {} if args.no_pages else {"webhook": Receiver(0.005), "alertmanager": Receiver(0.02)}
     flags = [word for flag, it in pagers.items() for word in (f"--{flag}", it.url)]
     with Cluster(args.binary.resolve(), args.out.resolve(), config, args.sites, 3, *flags) as started:
         wrong = run(started, pagers, args.keys, args.wait, args.kill_in_storm)

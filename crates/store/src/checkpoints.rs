@@ -5,7 +5,6 @@
 //! Any number of states must fit, and no alert may wait for them, so each record carries one small part.
 
 use std::collections::BTreeSet;
-use std::ops::Bound;
 
 use safezone_protocol::store::{Alerts, Stored};
 use safezone_protocol::{AlertId, Epoch, Term};
@@ -36,6 +35,9 @@ struct Unfinished {
     began: Stamp,
     /// The last id that a part has had.
     reached: Option<AlertId>,
+    /// The states from before it began that no part or difference has mentioned since. Those that are still here at its
+    /// end are left over from records that have been deleted or lost.
+    unmentioned: Alerts,
 }
 
 impl Checkpoints {
@@ -60,7 +62,8 @@ impl Checkpoints {
             return None;
         }
         let reached = unfinished.and_then(|unfinished| unfinished.reached.as_ref());
-        let mut rest = states.range((reached.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded));
+        let mut rest = states.from(reached.cloned().unwrap_or(AlertId::of_rule(""))).peekable();
+        rest.next_if(|(id, _)| Some(*id) == reached);
         let (mut states, mut bytes) = (Vec::new(), 0);
         while bytes < PART_BYTES
             && let Some((id, state)) = rest.next()
@@ -86,8 +89,9 @@ impl Checkpoints {
         }
         let in_force = part.and_then(|part| self.apply_part(record.stamp, part, stored));
         self.differences += differences;
-        // In order, each finds most of its way through the tree in the cache. The sort is stable.
-        record.alerts.sort_by(|(a, _), (b, _)| a.cmp(b));
+        if let Some(unfinished) = &mut self.unfinished {
+            record.alerts.iter().for_each(|(id, _)| unfinished.unmentioned.remove(id));
+        }
         stored.update_alerts(record.alerts.drain(..));
         in_force
     }
@@ -100,30 +104,19 @@ impl Checkpoints {
     ) -> Option<BTreeSet<Epoch>> {
         if part.is_first {
             (self.term, self.differences) = (stamp.term, 0);
-            self.unfinished = Some(Unfinished { began: stamp, reached: None });
+            self.unfinished =
+                Some(Unfinished { began: stamp, reached: None, unmentioned: stored.alerts.clone() });
         }
         // A later part whose first has been deleted belongs to a checkpoint that a newer one has replaced.
-        self.unfinished
-            .take_if(|it| part.states.first().is_some_and(|(id, _)| Some(id) <= it.reached.as_ref()));
         let unfinished = self.unfinished.as_mut()?;
-        // A part has every state in its range of ids. Any other is a leftover of a deleted record.
-        let last = part.states.last().map(|(id, _)| id.clone());
-        let from = std::mem::replace(&mut unfinished.reached, last.clone())
-            .map_or(Bound::Unbounded, Bound::Excluded);
-        let to = last.filter(|_| part.in_force.is_none()).map_or(Bound::Unbounded, Bound::Included);
-        let before = stored.alerts.clone();
-        let mut held = before.range((from, to)).peekable();
+        unfinished.reached = part.states.last().map(|(id, _)| id.clone());
         for (id, state) in part.states {
-            while let Some((leftover, _)) = held.next_if(|(held, _)| **held < id) {
-                stored.alerts.set(leftover.clone(), None);
-            }
-            if held.next_if(|(held, _)| **held == id).is_none_or(|(_, held)| *held != state) {
-                stored.alerts.set(id, Some(state));
-            }
+            unfinished.unmentioned.remove(&id);
+            stored.alerts.update(&id, Some(&state));
         }
-        held.for_each(|(leftover, _)| stored.alerts.set(leftover.clone(), None));
         let in_force = part.in_force?;
         let finished = self.unfinished.take()?;
+        finished.unmentioned.keys().for_each(|leftover| stored.alerts.remove(leftover));
         self.needed.retain(|stamp| *stamp >= finished.began);
         Some(in_force)
     }

@@ -1,7 +1,6 @@
 //! What goes into the record of a claim, and into those of a commit.
 
-use std::collections::{HashMap, HashSet};
-
+use foldhash::{HashMap, HashSet};
 use safezone_protocol::store::{AlertState, Commit, Member, Stored};
 use safezone_protocol::{AlertId, Epoch, Phase, SiteId, Term};
 use safezone_rules::RuleSet;
@@ -37,13 +36,13 @@ pub struct CommitPlan {
 impl CommitPlan {
     /// The plan for a commit.
     pub fn new(commit: &Commit) -> Self {
-        let mut last: HashMap<_, _> = HashMap::new();
+        let mut last = HashMap::default();
         last.extend(commit.alerts.iter().enumerate().map(|(index, (id, _))| ((&id.rule, &id.group), index)));
         let mut with_changes: Vec<_> =
             commit.changes.iter().rev().map(|change| last.remove(&(&change.rule, &change.group))).collect();
         with_changes.reverse();
         let mut alone: Vec<_> = last.into_values().collect();
-        alone.sort_by_key(|index| &commit.alerts[*index].0);
+        alone.sort_unstable();
         let incidents = commit.changes.iter().filter_map(|change| change.incident);
         Self { with_changes, alone, ended: incidents.filter(|it| !it.is_live()).map(|it| it.id).collect() }
     }

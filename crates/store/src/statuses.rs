@@ -3,7 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use rpds::{ListSync, RedBlackTreeMapSync};
+use rpds::ListSync;
+use safezone_protocol::store::{GroupMap, OfGroup};
 use safezone_protocol::{Change, Epoch, Group, Incident, Status, Term};
 
 use crate::Published;
@@ -21,12 +22,18 @@ pub struct Statuses {
 #[derive(Clone, Debug, Default)]
 struct OfRule {
     own: Option<Arc<Published>>,
-    groups: RedBlackTreeMapSync<Group, Arc<Published>>,
+    groups: GroupMap<Published>,
     /// Those of `groups`. A wait is no change, so none is pending.
     counts: GroupCounts,
     /// The keys' calm changes since `own`. The rule's next change speaks for those keys, so that none is kept for ever,
     /// and none ever goes back to an earlier epoch.
     calm: ListSync<Arc<Published>>,
+}
+
+impl OfGroup for Published {
+    fn group(&self) -> &Group {
+        &self.change.group
+    }
 }
 
 impl Statuses {
@@ -40,9 +47,9 @@ impl Statuses {
         self.rules.get(rule)?.groups.get(group)
     }
 
-    /// Those of a rule's groups, in the order of their values.
+    /// Those of a rule's groups.
     pub fn of_groups(&self, rule: &str) -> impl Iterator<Item = &Arc<Published>> + use<'_> {
-        self.rules.get(rule).into_iter().flat_map(|statuses| statuses.groups.values())
+        self.rules.get(rule).into_iter().flat_map(|statuses| statuses.groups.iter())
     }
 
     /// How many of a rule's groups have each kind of status.
@@ -52,7 +59,7 @@ impl Statuses {
 
     /// Those of all rules and groups.
     pub fn all(&self) -> impl Iterator<Item = &Arc<Published>> {
-        self.rules.values().flat_map(|statuses| statuses.own.iter().chain(statuses.groups.values()))
+        self.rules.values().flat_map(|statuses| statuses.own.iter().chain(statuses.groups.iter()))
     }
 
     /// The same without those of calm keys, which a client need not be told.
@@ -60,7 +67,7 @@ impl Statuses {
         self.all().filter(|last| !(has_key(&last.change) && last.change.is_calm()))
     }
 
-    /// Those of the keys that are not calm, in the order of their alerts.
+    /// Those of the keys that are not calm, in the same order as the stored states.
     pub(crate) fn of_restless_keys(&self) -> impl Iterator<Item = &Arc<Published>> {
         self.all().filter(|last| has_key(&last.change) && !last.change.is_calm())
     }
@@ -77,7 +84,10 @@ impl Statuses {
         {
             return;
         }
-        let statuses = self.rules.entry(change.rule.clone()).or_default();
+        let statuses = match self.rules.get_mut(&change.rule) {
+            Some(statuses) => statuses,
+            None => self.rules.entry(change.rule.clone()).or_default(),
+        };
         if change.group.is_empty() {
             statuses.set_own(published, restated_in);
         } else {
@@ -129,19 +139,18 @@ impl OfRule {
     }
 
     fn put(&mut self, group: &Group, new: Option<&Arc<Published>>) {
-        let old = self.groups.get(group);
-        old.into_iter().for_each(|old| count(&mut self.counts, &old.change, -1));
-        match new {
+        let old = match new {
             Some(new) => {
                 count(&mut self.counts, &new.change, 1);
-                self.groups.insert_mut(group.clone(), new.clone());
+                self.groups.insert(new.clone())
             }
-            None => _ = self.groups.remove_mut(group),
-        }
+            None => self.groups.remove(group),
+        };
+        old.into_iter().for_each(|old| count(&mut self.counts, &old.change, -1));
     }
 
     fn retain_groups(&mut self, stays: impl Fn(&Published) -> bool) {
-        for gone in Vec::from_iter(self.groups.values().filter(|last| !stays(last)).cloned()) {
+        for gone in Vec::from_iter(self.groups.iter().filter(|last| !stays(last)).cloned()) {
             self.put(&gone.change.group, None);
         }
     }

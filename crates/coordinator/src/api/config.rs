@@ -9,10 +9,10 @@ use axum::http::header::IF_MATCH;
 use axum::http::{HeaderMap, StatusCode, Uri};
 use safezone_net::http::ApiError;
 use safezone_net::{Permit, Scope};
+use safezone_protocol::Edition;
 use safezone_protocol::TICK_MS;
 use safezone_protocol::coordinator::Coordinator;
 use safezone_protocol::store::{AlertState, Rules, Stored};
-use safezone_protocol::{AlertId, Edition};
 use safezone_rules::namespace::{DEFAULT_NAMESPACE, check_name, namespace_of, namespaces_in};
 use safezone_rules::{Difference, Rule, RuleSet, split_source};
 use serde::Deserialize;
@@ -259,10 +259,7 @@ fn restarted_waits(before: &Stored, rules: &RuleSet) -> Vec<String> {
     let warning = |edited: &Rule| {
         let running = before.rules.set.rules().iter().find(|rule| rule.name == edited.name)?;
         let is_pending = |state: AlertState| state.pending_since().is_some();
-        let own = before
-            .alerts
-            .range(AlertId::of_rule(&edited.name)..)
-            .take_while(|(id, _)| id.rule == edited.name);
+        let own = before.alerts.of_rule(&edited.name);
         let restarts = |(_, state): &(_, &AlertState)| {
             is_pending(state.under(running)) && !is_pending(state.under(edited))
         };

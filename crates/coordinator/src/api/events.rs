@@ -4,7 +4,8 @@
 //! queue, and costs the others nothing.
 
 use std::convert::Infallible;
-use std::sync::Arc;
+use std::io::Write;
+use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use axum::body::Body;
@@ -15,6 +16,7 @@ use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use safezone_net::http::{ApiError, Kept, Unread};
 use safezone_protocol::Epoch;
+use safezone_protocol::store::Fleet;
 use safezone_store::{Gone, InForce, Leased, LocalCopy, Published, render};
 use serde::Deserialize;
 use tokio::sync::watch;
@@ -32,6 +34,9 @@ const CHANGES_PER_WRITE: usize = 256;
 
 /// A write takes no further event once it is this long. One that names 800 missing sites is long by itself.
 const BYTES_PER_WRITE: usize = 32 << 10;
+
+/// Most events are shorter than this.
+const EVENT_BYTES: usize = 1 << 10;
 
 /// For the lists of statuses with which fresh streams begin, until their clients have read them.
 const BEGINNINGS_BYTES: usize = 128 << 20;
@@ -173,12 +178,12 @@ impl Stream {
             if self.is_behind && self.backlog.len() > 0 {
                 self.api.catching_up.run(async {}).await;
             }
-            let mut events = Vec::new();
+            let (mut events, fleet) = (Vec::new(), LazyLock::new(|| self.api.replica.store.stored().fleet));
             while events.len() < BYTES_PER_WRITE
                 && let Some(next) = self.backlog.next()
             {
                 if self.wants_groups || next.change.group.is_empty() {
-                    events.extend_from_slice(next.event.get_or_init(|| self.event(&next)));
+                    events.extend_from_slice(next.event.get_or_init(|| event(&next, &fleet)));
                     self.last_id = next.change.epoch;
                 }
             }
@@ -213,12 +218,15 @@ impl Stream {
             }
         }
     }
+}
 
-    fn event(&self, published: &Published) -> Bytes {
-        let status = render::change(&published.change, &self.api.replica.store.stored().fleet);
-        let data = serde_json::to_string(&status).expect("a status is plain data");
-        format!("id: {}\ndata: {data}\n\n", status.epoch).into()
-    }
+fn event(published: &Published, fleet: &Fleet) -> Bytes {
+    let status = render::change(&published.change, fleet);
+    let mut event = Vec::with_capacity(EVENT_BYTES);
+    write!(event, "id: {}\ndata: ", status.epoch).expect("a vector takes any bytes");
+    serde_json::to_writer(&mut event, &status).expect("a status is plain data");
+    event.extend_from_slice(b"\n\n");
+    Bytes::copy_from_slice(&event)
 }
 
 impl Drop for Stream {

@@ -51,7 +51,7 @@ impl Overlaps {
     /// Takes what the incoming versions' monitors have found.
     pub fn note(&mut self, changes: Changes) {
         for (id, state) in changes.states {
-            self.states.set(&id, state.as_ref());
+            self.states.update(&id, state.as_ref());
         }
     }
 
@@ -101,7 +101,7 @@ impl Overlaps {
     pub fn follow_edit(&mut self, rules: &RuleSet) {
         let switches = BTreeMap::from_iter(rules.switches());
         let lasting = self.states.iter().filter(|(id, _)| switches.contains_key(id.rule.as_str()));
-        self.states = States::over(lasting.map(|(id, state)| (id.clone(), state.clone())).collect());
+        self.states = lasting.map(|(id, state)| (id.clone(), state.clone())).collect();
         self.not_before.retain(|name, _| switches.contains_key(name.as_str()));
     }
 }

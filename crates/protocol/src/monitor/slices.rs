@@ -81,6 +81,11 @@ impl<P: Prover + ?Sized> Monitor<P> {
         self.interrupted.is_some()
     }
 
+    /// Whether it or its prover could go on at once.
+    pub fn has_work_left(&self) -> bool {
+        self.is_interrupted() || self.prover.has_work_left()
+    }
+
     /// Does the rest of an interrupted step, however long that takes.
     pub fn finish_step(&mut self, now: Now, scope: &Scope, changes: &mut Changes) {
         while !self.resume(now, scope, changes) {

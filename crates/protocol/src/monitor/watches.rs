@@ -1,7 +1,9 @@
 //! The watches of one monitor, indexed so that no question about all of them takes a walk over all of them.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::ops::{Deref, DerefMut};
+
+use fixedbitset::FixedBitSet;
 
 use super::prover::Slot;
 use super::watch::Watch;
@@ -36,6 +38,8 @@ pub(super) enum Mark {
 }
 
 const MARKS: usize = Mark::Unexplained as usize + 1;
+
+const BLOCK_BITS: usize = usize::BITS as usize;
 
 /// Where one watch is in the index.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -78,7 +82,6 @@ impl Place {
 struct Entry {
     watch: Watch,
     place: Place,
-    is_touched: bool,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -88,6 +91,9 @@ struct Index {
     wait_ends: BTreeSet<(Tick, Slot)>,
     /// Those that may have news for clients or the store.
     touched: Vec<Slot>,
+    are_touched: FixedBitSet,
+    /// Those that are not idle.
+    alerts: FixedBitSet,
 }
 
 impl Index {
@@ -145,7 +151,8 @@ impl Drop for WatchMut<'_> {
     fn drop(&mut self) {
         let place = Place::of(&self.entry.watch);
         self.index.relocate(self.slot, std::mem::replace(&mut self.entry.place, place), place);
-        if self.touches && !std::mem::replace(&mut self.entry.is_touched, true) {
+        self.index.alerts.set(self.slot, place.marks != 1 << Mark::Idle as u16);
+        if self.touches && !self.index.are_touched.put(self.slot) {
             self.index.touched.push(self.slot);
         }
     }
@@ -153,60 +160,84 @@ impl Drop for WatchMut<'_> {
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Watches {
-    /// Boxed, since a tree's nodes are half empty when they are filled in order.
-    entries: BTreeMap<Slot, Box<Entry>>,
+    /// By slot. Provers give out the lowest numbers, and use them again.
+    entries: Vec<Option<Box<Entry>>>,
     index: Index,
 }
 
 impl Watches {
     pub fn get(&self, slot: Slot) -> Option<&Watch> {
-        self.entries.get(&slot).map(|entry| &entry.watch)
+        Some(&self.entries.get(slot)?.as_ref()?.watch)
     }
 
     pub fn get_mut(&mut self, slot: Slot) -> Option<WatchMut<'_>> {
-        Some(WatchMut { slot, entry: self.entries.get_mut(&slot)?, index: &mut self.index, touches: true })
+        Some(WatchMut {
+            slot,
+            entry: self.entries.get_mut(slot)?.as_mut()?,
+            index: &mut self.index,
+            touches: true,
+        })
     }
 
     pub fn get_or_insert(&mut self, slot: Slot, new: impl FnOnce() -> Watch) -> WatchMut<'_> {
-        let new = || Box::new(Entry { watch: new(), place: Place::default(), is_touched: false });
+        let new = || Box::new(Entry { watch: new(), place: Place::default() });
+        self.entries.resize_with(self.entries.len().max(slot + 1), || None);
+        self.index.alerts.grow(slot + 1);
+        self.index.are_touched.grow(slot + 1);
         WatchMut {
             slot,
-            entry: self.entries.entry(slot).or_insert_with(new),
+            entry: self.entries[slot].get_or_insert_with(new),
             index: &mut self.index,
             touches: true,
         }
     }
 
+    /// Whether a slot has a watch that is not idle. This reads one bit, and not the watch.
+    pub fn has_alert(&self, slot: Slot) -> bool {
+        self.index.alerts.contains(slot)
+    }
+
+    /// The slots that have one, from `first` on.
+    pub fn alerts_from(&self, first: Slot) -> impl Iterator<Item = Slot> {
+        let blocks = self.index.alerts.as_slice().iter().enumerate().skip(first / BLOCK_BITS);
+        let slots = blocks
+            .filter(|(_, block)| **block != 0)
+            .flat_map(|(nth, _)| nth * BLOCK_BITS..(nth + 1) * BLOCK_BITS);
+        slots.filter(move |slot| *slot >= first && self.has_alert(*slot))
+    }
+
     /// All from `first` on.
     pub fn from(&self, first: Slot) -> impl Iterator<Item = (Slot, &Watch)> {
-        self.entries.range(first..).map(|(slot, entry)| (*slot, &entry.watch))
+        (first..self.entries.len()).filter_map(|slot| Some((slot, self.get(slot)?)))
     }
 
     pub fn change_all(&mut self, mut change: impl FnMut(Slot, &mut Watch)) {
-        for (&slot, entry) in &mut self.entries {
-            change(slot, &mut WatchMut { slot, entry, index: &mut self.index, touches: true });
+        for slot in 0..self.entries.len() {
+            self.get_mut(slot).into_iter().for_each(|mut watch| change(slot, &mut watch));
         }
     }
 
     /// Drops the idle ones that pass a test.
     pub fn drop_idle(&mut self, test: impl Fn(&Watch) -> bool) {
-        let is_done = |slot: &Slot| test(&self.entries[slot].watch);
-        for slot in Vec::from_iter(self.index.marked[Mark::Idle as usize].extract_if(.., is_done)) {
-            self.entries.remove(&slot);
-        }
+        self.index.marked[Mark::Idle as usize]
+            .retain(|slot| self.entries[*slot].take_if(|entry| test(&entry.watch)).is_none());
+        while self.entries.pop_if(|last| last.is_none()).is_some() {}
     }
 
     /// Those that have been changed since this was last called, in order. Each must then be [published](Self::publishing).
     pub fn take_touched(&mut self) -> Vec<Slot> {
         let mut slots = std::mem::take(&mut self.index.touched);
-        slots.retain(|slot| self.entries.get_mut(slot).is_some_and(|it| std::mem::take(&mut it.is_touched)));
+        slots.iter().for_each(|slot| self.index.are_touched.remove(*slot));
+        slots.retain(|slot| self.get(*slot).is_some());
         slots.sort_unstable();
         slots
     }
 
     /// One of those. What is done to it is no further news.
     pub fn publishing(&mut self, slot: Slot) -> Option<WatchMut<'_>> {
-        Some(WatchMut { slot, entry: self.entries.get_mut(&slot)?, index: &mut self.index, touches: false })
+        let mut watch = self.get_mut(slot)?;
+        watch.touches = false;
+        Some(watch)
     }
 
     pub fn any(&self, mark: Mark) -> bool {
@@ -214,7 +245,7 @@ impl Watches {
     }
 
     pub fn marked(&self, mark: Mark) -> impl Iterator<Item = (Slot, &Watch)> {
-        self.index.marked[mark as usize].iter().map(|slot| (*slot, &self.entries[slot].watch))
+        self.index.marked[mark as usize].iter().filter_map(|slot| Some((*slot, self.get(*slot)?)))
     }
 
     /// Those that have a cut and whose [waits can end](Watch::wait_ends), the earliest first.

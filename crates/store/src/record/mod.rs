@@ -84,7 +84,7 @@ pub struct Record {
 pub struct CheckpointPart {
     /// Whether a checkpoint begins with it.
     pub is_first: bool,
-    /// The next states, in the order of their ids.
+    /// The next states.
     pub states: Vec<(AlertId, AlertState)>,
     /// In the last part only: the epochs of all the changes that are still in force.
     pub in_force: Option<BTreeSet<Epoch>>,

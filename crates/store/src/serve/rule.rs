@@ -196,7 +196,7 @@ impl<'a> ServedRule<'a> {
     fn render(&self, last: &Change) -> RuleStatus {
         let mut status = render::status(last, self.live, self.view, &self.stored.fleet);
         status.unresolved = is_unresolved(last);
-        if let Some(state) = self.stored.alerts.get(&last.alert()) {
+        if let Some(state) = self.stored.alerts.of_group(&last.rule, &last.group) {
             render::add_waits(&mut status, &state.under(self.rule));
         }
         status

@@ -116,7 +116,7 @@ impl World {
             self.now_ms = now_ms;
             self.publish(alert_id(rule, nth), !self.stored.alerts.contains_key(&alert_id(rule, nth)));
         }
-        self.publish(AlertId::of_rule(rule), self.stored.alerts.keys().any(|id| id.rule == rule));
+        self.publish(AlertId::of_rule(rule), self.stored.alerts.of_rule(rule).count() > 0);
     }
 
     fn publish(&mut self, id: AlertId, fires: bool) {

@@ -291,6 +291,10 @@ impl Prover for LedgerProver {
         self.slice
     }
 
+    fn has_work_left(&self) -> bool {
+        self.survey.is_some()
+    }
+
     fn follow_limits(&mut self, limits: &Limits) {
         self.limits.follow(limits);
     }

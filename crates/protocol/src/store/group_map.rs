@@ -1,0 +1,258 @@
+//! A table by group that many readers can hold as of some commit, while the next is taken in.
+//!
+//! It is a trie over the groups' hashes, with short sorted leaves. A search compares numbers that lie side by side, and
+//! reads one name. A tree in the order of the names would miss the cache several times at each of twenty levels.
+
+use std::fmt;
+use std::sync::Arc;
+
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use crate::Group;
+
+/// The bits of a hash that one level of the trie goes by.
+const BITS: u32 = 4;
+const CHILDREN: usize = 1 << BITS;
+const LEVELS: u32 = u64::BITS / BITS;
+
+/// A write copies its leaf if a reader still holds that, so leaves are short.
+const LEAF_MAX: usize = 16;
+
+/// What a [`GroupMap`] holds.
+pub trait OfGroup {
+    /// The group that it is found by.
+    fn group(&self) -> &Group;
+}
+
+/// One value for each group. A clone shares all of it, and a write copies only its own path.
+///
+/// The order is that of the hashes, which means nothing, but is the same in every map.
+pub struct GroupMap<V> {
+    root: Node<V>,
+    len: usize,
+}
+
+type Entry<V> = (u64, Arc<V>);
+
+enum Node<V> {
+    Empty,
+    Leaf(Arc<Vec<Entry<V>>>),
+    Branch(Arc<[Node<V>; CHILDREN]>),
+}
+
+fn hash_of(group: &Group) -> u64 {
+    group.0.iter().fold(0, |hash, (_, value)| xxh3_64_with_seed(value.as_bytes(), hash))
+}
+
+fn child_at(hash: u64, level: u32) -> usize {
+    usize::try_from(hash << (level * BITS) >> (u64::BITS - BITS)).expect("it has four bits")
+}
+
+fn search<V: OfGroup>(leaf: &[Entry<V>], hash: u64, group: &Group) -> Result<usize, usize> {
+    leaf.binary_search_by(|(other, value)| other.cmp(&hash).then_with(|| value.group().cmp(group)))
+}
+
+impl<V: OfGroup> GroupMap<V> {
+    /// How many groups it has.
+    pub fn len(&self) -> usize {
+        self.len
+    }
+
+    /// Whether it has none.
+    pub fn is_empty(&self) -> bool {
+        self.len == 0
+    }
+
+    /// A group's value.
+    pub fn get(&self, group: &Group) -> Option<&Arc<V>> {
+        let (hash, mut node, mut level) = (hash_of(group), &self.root, 0);
+        loop {
+            match node {
+                Node::Empty => return None,
+                Node::Leaf(leaf) => return search(leaf, hash, group).ok().map(|place| &leaf[place].1),
+                Node::Branch(children) => (node, level) = (&children[child_at(hash, level)], level + 1),
+            }
+        }
+    }
+
+    /// Sets the value of its group, and gives the one that it replaces.
+    pub fn insert(&mut self, value: Arc<V>) -> Option<Arc<V>> {
+        let old = self.root.insert(hash_of(value.group()), 0, value);
+        self.len += usize::from(old.is_none());
+        old
+    }
+
+    /// Takes a group's value out.
+    pub fn remove(&mut self, group: &Group) -> Option<Arc<V>> {
+        let old = self.root.remove(hash_of(group), 0, group);
+        self.len -= usize::from(old.is_some());
+        old
+    }
+
+    /// All values.
+    pub fn iter(&self) -> impl Iterator<Item = &Arc<V>> + use<'_, V> {
+        self.from(&Group::default())
+    }
+
+    /// Those from the place of `first` on, whether or not the map has that. The empty group comes before all others.
+    pub fn from(&self, first: &Group) -> impl Iterator<Item = &Arc<V>> + use<'_, V> {
+        let (hash, mut node, mut above) = (hash_of(first), &self.root, Vec::new());
+        for level in 0..LEVELS {
+            let Node::Branch(children) = node else { break };
+            let place = child_at(hash, level);
+            above.push(children[place + 1..].iter());
+            node = &children[place];
+        }
+        let mut entries = match node {
+            Node::Leaf(leaf) => leaf[search(leaf, hash, first).unwrap_or_else(|place| place)..].iter(),
+            _ => [].iter(),
+        };
+        std::iter::from_fn(move || {
+            loop {
+                if let Some((_, value)) = entries.next() {
+                    return Some(value);
+                }
+                match above.last_mut()?.next() {
+                    Some(Node::Empty) => {}
+                    Some(Node::Leaf(leaf)) => entries = leaf.iter(),
+                    Some(Node::Branch(children)) => above.push(children.iter()),
+                    None => _ = above.pop(),
+                }
+            }
+        })
+    }
+}
+
+impl<V: OfGroup> Node<V> {
+    fn insert(&mut self, hash: u64, level: u32, value: Arc<V>) -> Option<Arc<V>> {
+        let leaf = match self {
+            Self::Empty => {
+                *self = Self::Leaf(Arc::new(vec![(hash, value)]));
+                return None;
+            }
+            Self::Leaf(leaf) => Arc::make_mut(leaf),
+            Self::Branch(children) => {
+                return Arc::make_mut(children)[child_at(hash, level)].insert(hash, level + 1, value);
+            }
+        };
+        match search(leaf, hash, value.group()) {
+            Ok(place) => return Some(std::mem::replace(&mut leaf[place].1, value)),
+            Err(place) => leaf.insert(place, (hash, value)),
+        }
+        if leaf.len() > LEAF_MAX && level < LEVELS {
+            let children = std::array::from_fn(|child| {
+                match leaf.partition_point(|(hash, _)| child_at(*hash, level) == child) {
+                    0 => Self::Empty,
+                    count => Self::Leaf(Arc::new(leaf.drain(..count).collect())),
+                }
+            });
+            *self = Self::Branch(Arc::new(children));
+        }
+        None
+    }
+
+    fn remove(&mut self, hash: u64, level: u32, group: &Group) -> Option<Arc<V>> {
+        let (old, is_empty) = match self {
+            Self::Empty => return None,
+            Self::Leaf(leaf) => {
+                let place = search(leaf, hash, group).ok()?;
+                (Arc::make_mut(leaf).remove(place).1, leaf.is_empty())
+            }
+            Self::Branch(children) => {
+                let old = Arc::make_mut(children)[child_at(hash, level)].remove(hash, level + 1, group)?;
+                (old, children.iter().all(|child| matches!(child, Self::Empty)))
+            }
+        };
+        if is_empty {
+            *self = Self::Empty;
+        }
+        Some(old)
+    }
+}
+
+impl<V> Clone for Node<V> {
+    fn clone(&self) -> Self {
+        match self {
+            Self::Empty => Self::Empty,
+            Self::Leaf(leaf) => Self::Leaf(leaf.clone()),
+            Self::Branch(children) => Self::Branch(children.clone()),
+        }
+    }
+}
+
+impl<V> Clone for GroupMap<V> {
+    fn clone(&self) -> Self {
+        Self { root: self.root.clone(), len: self.len }
+    }
+}
+
+impl<V> Default for GroupMap<V> {
+    fn default() -> Self {
+        Self { root: Node::Empty, len: 0 }
+    }
+}
+
+impl<V: OfGroup + Eq> PartialEq for GroupMap<V> {
+    fn eq(&self, other: &Self) -> bool {
+        self.len == other.len && self.iter().eq(other.iter())
+    }
+}
+
+impl<V: OfGroup + Eq> Eq for GroupMap<V> {}
+
+impl<V: OfGroup + fmt::Debug> fmt::Debug for GroupMap<V> {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_list().entries(self.iter()).finish()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+
+    use proptest::collection::vec;
+    use proptest::prelude::*;
+
+    use super::*;
+
+    impl OfGroup for (Group, usize) {
+        fn group(&self) -> &Group {
+            &self.0
+        }
+    }
+
+    /// The first forty differ only in their names, and so have the same hash.
+    fn group(nth: u16) -> Group {
+        Group([(nth.min(40).to_string(), nth.max(40).to_string())].into())
+    }
+
+    proptest! {
+        #![proptest_config(ProptestConfig::with_cases(32))]
+
+        #[test]
+        fn it_and_its_earlier_clones_hold_what_an_ordinary_map_would(
+            edits in vec((0..300_u16, prop::bool::weighted(0.7)), 0..1_500),
+            first in 0..300_u16,
+        ) {
+            let (mut map, mut model, mut pairs) = (GroupMap::default(), BTreeMap::new(), Vec::new());
+            let place = |nth| (hash_of(&group(nth)), group(nth));
+            for (step, (nth, inserts)) in edits.into_iter().enumerate() {
+                pairs.extend((step % 100 == 0).then(|| (map.clone(), model.clone())));
+                let value = Arc::new((group(nth), step));
+                if inserts {
+                    prop_assert_eq!(map.insert(value.clone()), model.insert(place(nth), value));
+                } else {
+                    prop_assert_eq!(map.remove(&group(nth)), model.remove(&place(nth)));
+                }
+            }
+            pairs.push((map, model));
+            for (mut map, model) in pairs {
+                prop_assert!(map.len() == model.len() && map.iter().eq(model.values()));
+                prop_assert!(map.from(&group(first)).eq(model.range(place(first)..).map(|(_, value)| value)));
+                prop_assert!((0..300).all(|nth| map.get(&group(nth)) == model.get(&place(nth))));
+                (0..300).for_each(|nth| _ = map.remove(&group(nth)));
+                prop_assert!(matches!(map.root, Node::Empty));
+            }
+        }
+    }
+}
