@@ -46,7 +46,7 @@ impl Leader {
             let advice = match &self.adviser {
                 Some(adviser) => {
                     let open = monitor.prover().turn().map_or(&[][..], |(open, _)| open);
-                    let buckets = &|| monitor.prover().book().iter().map(|(bucket, _)| bucket).collect();
+                    let buckets = &|| monitor.prover().book().buckets().collect();
                     adviser.advise_ledger(LedgerSituation { sites: &scope.present, open, buckets })
                 }
                 None => policy.advise(monitor),

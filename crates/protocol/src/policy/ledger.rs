@@ -64,8 +64,7 @@ impl LedgerPolicy {
         }
         sites.sort_by_cached_key(|site| Reverse(prover.feed(*site).map(|feed| feed.size())));
         let can_help = |site: SiteId| {
-            let pushes =
-                |bucket: &Bucket| prover.book().get(*bucket).is_some_and(|it| it.mode(site) == Mode::Push);
+            let pushes = |bucket: &Bucket| prover.book().pushers(*bucket)(site);
             prover.panel().is_selective(site) && !open.iter().all(pushes)
         };
         let reached = if steps == 0 { 0 } else { self.reached };

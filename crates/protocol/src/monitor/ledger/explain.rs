@@ -6,7 +6,7 @@ use std::sync::Arc;
 use super::LedgerProver;
 use super::findings::has_records;
 use super::query::Answers;
-use crate::message::ledger::{KeyId, Statement, Sums};
+use crate::message::ledger::{KeyId, Sums};
 use crate::monitor::Scope;
 use crate::monitor::evidence::{Comparison, SumsBySite};
 use crate::monitor::prover::{Slot, Source};
@@ -62,12 +62,9 @@ impl LedgerProver {
     /// The sums of each site of the round that pushes a key, if every site does.
     pub(super) fn pushed_parts(&self, id: KeyId) -> Option<Vec<(SiteId, Sums)>> {
         let bucket = self.hashing.bucket(id);
-        let cells = self.book.get(bucket).filter(|_| self.tally(bucket).is_exact())?.cells();
-        let rows = cells.iter().filter(|(site, _)| self.panel.has(*site)).filter_map(|(site, statement)| {
-            let Statement::Pushes(rows) = statement else { return None };
-            Some((*site, rows.get(id, self.dims())?))
-        });
-        Some(rows.collect())
+        let sites = self.book.holders(bucket).filter(|site| self.book.counts(*site));
+        let rows = sites.filter_map(|site| Some((site, self.row_at(site, id)?)));
+        self.tally(bucket).is_exact().then(|| rows.collect())
     }
 
     pub(super) fn add_movers(

@@ -142,7 +142,7 @@ impl LedgerProver {
 
     /// The sums that a site pushes of a key.
     pub(super) fn row_at(&self, site: SiteId, id: KeyId) -> Option<Sums> {
-        match self.book.get(self.hashing.bucket(id))?.cell(site)? {
+        match self.book.cell(self.hashing.bucket(id), site)? {
             Statement::Pushes(rows) => rows.get(id, self.dims()),
             _ => None,
         }

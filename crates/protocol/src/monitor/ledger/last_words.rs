@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use super::LedgerProver;
-use crate::message::ledger::{Bucket, KeyId, Statement, Sums};
+use crate::message::ledger::{KeyId, Statement, Sums};
 use crate::monitor::stand_ins::{LastWord, fires_on_silence};
 use crate::{SiteId, Tick};
 
@@ -16,17 +16,6 @@ struct Draft {
 }
 
 impl LedgerProver {
-    /// Call it before a statement is entered. Floors cannot stand in for a failing site, so its last sums are kept.
-    pub(super) fn keep_last_sums(&mut self, site: SiteId, bucket: Bucket, statement: &Statement) {
-        if let Statement::Fires { .. } = statement {
-            if let Some(Statement::Pushes(rows)) = self.book.get(bucket).and_then(|entry| entry.cell(site)) {
-                self.before_firing.insert((bucket, site), rows.clone());
-            }
-        } else if !self.before_firing.is_empty() {
-            self.before_firing.remove(&(bucket, site));
-        }
-    }
-
     /// Call it before the sites leave the panel, so that each word has the totals that all of them were still part of.
     pub(super) fn take_down_last_words(&mut self, sites: &[SiteId]) {
         self.last_words.extend(self.last_words_of(sites));
@@ -43,24 +32,24 @@ impl LedgerProver {
         }
         let (dims, no_sums, with_totals) =
             (self.dims(), Sums::from_elem(0, self.dims()), fires_on_silence(&self.rule));
-        for (bucket, entry) in self.book.iter() {
-            let mut tally = None;
-            for (site, draft) in &mut drafts {
-                match entry.cell(*site) {
-                    Some(Statement::Pushes(rows)) => {
+        for (site, draft) in &mut drafts {
+            for (bucket, statement) in self.book.cells_of(*site) {
+                match statement {
+                    Statement::Pushes(rows) => {
                         draft.sums.extend(rows.iter(dims));
                         if with_totals {
-                            let keys = &tally.get_or_insert_with(|| self.tally(bucket)).keys;
+                            let keys = self.tally(bucket).keys;
                             draft.totals.extend(keys.iter().map(|key| (key.id, key.sums.to_vec())));
                         }
                     }
-                    Some(Statement::Fires { .. }) => {
-                        let rows = self.before_firing.get(&(bucket, *site));
-                        draft.sums.extend(rows.into_iter().flat_map(|rows| rows.iter(dims)));
+                    Statement::Fires { .. } => {
+                        if let Some(Statement::Pushes(rows)) = self.book.before_firing(bucket, *site) {
+                            draft.sums.extend(rows.iter(dims));
+                        }
                     }
-                    Some(Statement::Lends { key, floor }) if *floor > 0 => {
-                        let unit = self.zones_of(*key).map_or(0.0, |zones| zones.unit());
-                        draft.floors.push((*key, [*floor as f64 * unit]));
+                    Statement::Lends { key, floor } if floor > 0 => {
+                        let unit = self.zones_of(key).map_or(0.0, |zones| zones.unit());
+                        draft.floors.push((key, [floor as f64 * unit]));
                     }
                     _ => {}
                 }
@@ -69,10 +58,8 @@ impl LedgerProver {
         let word = |(site, mut draft): (SiteId, Draft)| {
             let stated = stated(&site)?;
             // It is worth knowing of a key with an alert that the site had no records for it.
-            let pushes = |id: &KeyId| {
-                let entry = self.book.get(self.hashing.bucket(*id));
-                stated.terms.pushes_all || entry.is_some_and(|entry| entry.pushers().contains(site.index()))
-            };
+            let pushes =
+                |id: &KeyId| stated.terms.pushes_all || self.book.pushers(self.hashing.bucket(*id))(site);
             let without = self
                 .named
                 .after(None)

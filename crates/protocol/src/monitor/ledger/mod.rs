@@ -14,6 +14,7 @@ mod last_words;
 mod limits;
 mod named;
 mod orders;
+mod panel;
 mod proof;
 mod query;
 mod seats;
@@ -35,7 +36,8 @@ pub(crate) use self::grant::Allowance;
 use self::limits::Editions;
 use self::named::Named;
 pub(crate) use self::orders::{Backlog, Posting, Route};
-pub(crate) use self::proof::{Panel, Tally};
+pub(crate) use self::panel::Panel;
+pub(crate) use self::proof::Tally;
 use self::query::Query;
 use self::seats::Seats;
 use self::unsent::Unsent;
@@ -128,8 +130,6 @@ pub(crate) struct LedgerProver {
     answered: VecDeque<Round>,
     at_hand: AtHand,
     last_words: Vec<(SiteId, LastWord)>,
-    /// What each site that states firing floors for a bucket last pushed of it.
-    before_firing: hashbrown::HashMap<(Bucket, SiteId), ledger::Rows, foldhash::fast::FixedState>,
     pub(super) left_out: LeftOut,
     orders: orders::Orders,
     unsent: Unsent,
@@ -144,12 +144,13 @@ impl LedgerProver {
         let first_site = scope.fleet.sites.first().map_or("", |site| &site.name);
         let secret = xxhash_rust::xxh3::xxh3_64(first_site.as_bytes());
         let hashing = Hashing { secret, bits: bounds.bucket_bits };
-        let (feeds, book, panel, open, notable, pushed, news, answered, at_hand, last_words, left_out) =
+        let (feeds, panel, open, notable, pushed, news, answered, at_hand, last_words, left_out) =
             Default::default();
         Self {
             // A floor cannot be under a limit that goes by a name which the leader does not know.
             zones: rule.condition.key_zones().filter(|_| rule.lists_limits() || !rule.has_own_limits()),
             limits: Editions::new(&subject.limits, hashing),
+            book: Book::new(hashing, rule.condition.dims()),
             rule,
             schedule,
             cadence: subject.cadence,
@@ -157,7 +158,6 @@ impl LedgerProver {
             slice: bounds.slice,
             seats: Seats::new(session, scope.members.len().max(1)),
             feeds,
-            book,
             named: Named::new(hashing),
             tick: Tick(0),
             phase: Phase::Closed,
@@ -174,7 +174,6 @@ impl LedgerProver {
             answered,
             at_hand,
             last_words,
-            before_firing: Default::default(),
             left_out,
             unsent: Unsent::default(),
             changes_per_step: bounds.changes_per_step.max(1),
@@ -184,8 +183,7 @@ impl LedgerProver {
 
     /// The site to name when there is no room for a key.
     fn origin(&self, slot: Slot) -> SiteId {
-        let entry = self.book.get(self.hashing.bucket(self.named.id(slot)));
-        let holder = entry.and_then(|entry| Some(entry.cells().first()?.0));
+        let holder = self.book.holders(self.hashing.bucket(self.named.id(slot))).next();
         self.left_out.site.or(holder).or(self.feeds.keys().next().copied()).unwrap_or_default()
     }
 
@@ -410,7 +408,7 @@ impl LedgerProver {
 
     /// What the sites of the round state about a bucket.
     pub fn tally(&self, bucket: Bucket) -> Tally {
-        self.panel.tally(self.book.get(bucket), self.dims())
+        self.book.tally(bucket)
     }
 
     /// The kernel's number for a key, if the leader knows its name.

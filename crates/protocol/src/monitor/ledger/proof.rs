@@ -1,100 +1,11 @@
 //! What the statements about one bucket prove, over the sites of a round. docs/groups.md gives the argument.
 
-use fixedbitset::FixedBitSet;
 use safezone_zones::{Condition, KeyZones};
 use smallvec::{SmallVec, smallvec};
 
-use super::book::Entry;
-use crate::SiteId;
 use crate::message::Share;
-use crate::message::ledger::{KeyId, Statement};
+use crate::message::ledger::KeyId;
 use crate::own_limits::OwnLimits;
-
-/// The sites whose statements hold at the round's tick.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub(crate) struct Panel {
-    /// In order.
-    sites: Vec<SiteId>,
-    /// Each one's share, by its index.
-    shares: Vec<Option<Share>>,
-    /// Those that do not push every key, and how many they are.
-    selective: (FixedBitSet, usize),
-    /// Their shares, added up.
-    selective_share: u64,
-}
-
-impl Panel {
-    /// Adds a site that comes after all the others.
-    pub(super) fn add(&mut self, site: SiteId, share: Share, pushes_all: bool) {
-        self.sites.push(site);
-        self.shares.resize(site.index(), None);
-        self.shares.push(Some(share));
-        if !pushes_all {
-            self.selective.0.grow_and_insert(site.index());
-            self.selective.1 += 1;
-            self.selective_share += u64::from(share.0);
-        }
-    }
-
-    pub fn sites(&self) -> &[SiteId] {
-        &self.sites
-    }
-
-    pub fn has(&self, site: SiteId) -> bool {
-        self.share_of(site).is_some()
-    }
-
-    pub fn share_of(&self, site: SiteId) -> Option<Share> {
-        *self.shares.get(site.index())?
-    }
-
-    /// Whether a site is on it, and goes by directives.
-    pub fn is_selective(&self, site: SiteId) -> bool {
-        self.selective.0.contains(site.index())
-    }
-
-    /// Adds up what its sites state about a bucket.
-    pub fn tally(&self, entry: Option<&Entry>, dims: usize) -> Tally {
-        let pushers = entry.map_or(0, |entry| entry.pushers().intersection_count(&self.selective.0));
-        let mut tally = Tally {
-            keys: SmallVec::new(),
-            unnamed_debt: 0,
-            with_floors: self.selective.1 - pushers,
-            given_away: self.selective_share,
-            dims,
-        };
-        for (site, statement) in entry.map_or(&[][..], Entry::cells) {
-            let Some(share) = self.share_of(*site) else { continue };
-            match *statement {
-                Statement::Owes { key: None, floor } => tally.unnamed_debt += i128::from(floor),
-                Statement::Owes { key: Some(id), floor } => tally.of(id).floors += i128::from(floor),
-                Statement::Lends { key, floor } => {
-                    let key = tally.of(key);
-                    (key.floors, key.is_lent) = (key.floors + i128::from(floor), true);
-                }
-                Statement::Fires { key, floor, records } => {
-                    let firing = &mut tally.of(key).firing;
-                    firing.sites += 1;
-                    firing.floors += i128::from(floor);
-                    firing.records += i128::from(records);
-                }
-                Statement::Pushes(ref rows) => {
-                    tally.given_away -= if self.is_selective(*site) { u64::from(share.0) } else { 0 };
-                    for (id, sums) in rows.iter(dims) {
-                        let key = tally.of(id);
-                        key.has_rows = true;
-                        // Only a dishonest site can make it wrap.
-                        key.sums
-                            .iter_mut()
-                            .zip(sums)
-                            .for_each(|(total, sum)| *total = total.wrapping_add(sum));
-                    }
-                }
-            }
-        }
-        tally
-    }
-}
 
 /// The statements about one bucket, added up.
 #[derive(Clone, Debug)]
@@ -103,12 +14,14 @@ pub(crate) struct Tally {
     pub keys: SmallVec<[KeyTally; 1]>,
     /// The debts that have no id. They count against every key, known or not.
     pub unnamed_debt: i128,
+    /// Whether some site pushes it, although it does not push every key.
+    pub has_pushers: bool,
     /// How many sites do not push the bucket.
-    with_floors: usize,
+    pub(super) with_floors: usize,
     /// The shares that the leader cannot count on. A site that pushes no rows keeps its share, which is safe, since a
     /// margin with no records is never negative.
-    given_away: u64,
-    dims: usize,
+    pub(super) given_away: u64,
+    pub(super) dims: usize,
 }
 
 /// The statements about one key, added up.
@@ -145,21 +58,6 @@ pub(crate) enum Proof {
 }
 
 impl Tally {
-    fn of(&mut self, id: KeyId) -> &mut KeyTally {
-        let place = self.keys.iter().position(|key| key.id == id).unwrap_or_else(|| {
-            self.keys.push(KeyTally {
-                id,
-                sums: smallvec![0; self.dims],
-                has_rows: false,
-                floors: 0,
-                is_lent: false,
-                firing: FiringTally::default(),
-            });
-            self.keys.len() - 1
-        });
-        &mut self.keys[place]
-    }
-
     /// The part of a limit on a total that goes with the pushed sums. The seats keep the sites' shares below the whole.
     pub fn share(&self) -> f64 {
         1.0 - self.given_away as f64 / Share::WHOLE
@@ -213,8 +111,10 @@ mod tests {
     use safezone_zones::Side;
 
     use super::super::Book;
+    use super::super::panel::Role;
     use super::*;
-    use crate::message::ledger::floor_under;
+    use crate::SiteId;
+    use crate::message::ledger::{Hashing, Statement, floor_under};
 
     const RULES: &str = "fields = { key.type = 'string', x.type = 'number' }
         rule = [
@@ -253,17 +153,17 @@ mod tests {
             let rules = RuleSet::parse(RULES).unwrap();
             let condition = &rules.rules()[rule].condition;
             let (zones, dims) = (condition.key_zones().unwrap(), condition.dims());
-            let (mut book, mut panel, mut totals) = (Book::default(), Panel::default(), [(); 2].map(|()| vec![0; dims]));
+            let (mut book, mut totals) = (Book::new(Hashing { secret: 0, bits: 26 }, dims), [(); 2].map(|()| vec![0; dims]));
             for (site, (keys, choice)) in (0..).map(SiteId).zip(sites) {
                 let sums = keys.map(|(all, bad)| [all.max(0), bad.min(all.max(0))][..dims].to_vec());
                 for (total, sums) in totals.iter_mut().zip(&sums) {
                     *total = crate::monitor::add_up(dims, [&total[..], sums]);
                 }
-                panel.add(site, SHARE, false);
-                book.state(site, false, 0, statement(&zones, sums, choice));
+                book.count(site, Some(Role { share: SHARE, pushes_all: false }));
+                book.state(site, false, &[(0, statement(&zones, sums, choice))]);
             }
             let is_across = totals.each_ref().map(|sums| condition.judge(sums).side() == Some(Side::Across));
-            let tally = panel.tally(book.get(0), dims);
+            let tally = book.tally(0);
             match tally.proof(condition, Some(&zones), &OwnLimits::new(condition)) {
                 Proof::Calm => prop_assert_eq!(is_across, [false, false]),
                 Proof::Firing(key) => prop_assert_eq!((key, is_across), (0, [true, false])),

@@ -8,6 +8,7 @@ use itertools::Itertools;
 
 use safezone_zones::{Condition, Side};
 
+use super::book::Marks;
 use super::findings::{Listed, has_records};
 use super::proof::{KeyTally, Proof};
 use super::unsent::Unsent;
@@ -18,11 +19,8 @@ use crate::monitor::{Keys, Scope};
 use crate::timing::PATIENCE_MS;
 use crate::{Now, SiteId};
 
-/// One step of the leader goes through about this many statements, which takes some 20 ms, and leaves the rest to the next.
-const CELLS_PER_STEP: usize = 500_000;
-
-/// A bucket takes as long to find as this many statements to add up.
-const CELLS_PER_BUCKET: usize = 8;
+/// One step of the leader judges this many buckets, which takes some 10 ms, and leaves the rest to the next.
+const BUCKETS_PER_STEP: usize = 50_000;
 
 /// To survey a key is so many times less work than for the kernel to judge it.
 const SURVEYED_SLICES: usize = 2;
@@ -73,6 +71,9 @@ impl LedgerProver {
             return None;
         }
         self.seat_panel();
+        if !self.book.count_over(&self.panel, self.changes_per_step) {
+            return None;
+        }
         self.doubt_old_floors();
         let is_whole = self.is_whole(scope);
         let begun = begun.filter(|it| it.is_whole == is_whole && !self.book.has_changed());
@@ -106,25 +107,29 @@ impl LedgerProver {
 
     /// False if some are left for the next step.
     fn judge_changes(&mut self) -> bool {
-        let mut work = 0;
-        while work < CELLS_PER_STEP {
-            let Some(bucket) = self.book.take_changed() else { return true };
-            let (entry, tally) = (self.book.get(bucket), self.tally(bucket));
+        for place in self.book.changed(BUCKETS_PER_STEP) {
+            let Some((bucket, tally)) = self.book.tally_at(place) else {
+                self.book.mark(place, Marks::default());
+                continue;
+            };
             let proof = self.proof_of(bucket, &tally);
-            let is_pushed =
-                entry.is_some_and(|it| !it.pushers().is_clear()) && tally.keys.iter().any(|it| it.has_rows);
+            let is_pushed = tally.has_pushers && tally.keys.iter().any(|it| it.has_rows);
             let is_notable = match proof {
                 Proof::Exact => tally.keys.iter().any(|key| self.is_notable(key, is_pushed)),
                 Proof::Firing(_) => true,
                 Proof::Calm | Proof::Open => false,
             };
-            work += CELLS_PER_BUCKET + entry.map_or(0, |entry| entry.cells().len());
-            let sets = [&mut self.open, &mut self.notable, &mut self.pushed];
-            for (set, is_in) in sets.into_iter().zip([proof == Proof::Open, is_notable, is_pushed]) {
-                _ = if is_in { set.insert(bucket) } else { set.remove(&bucket) };
+            let is_open = proof == Proof::Open;
+            let old = self.book.mark(place, Marks { is_open, is_notable, is_pushed });
+            for (set, was_in, is_in) in [
+                (&mut self.open, old.is_open, is_open),
+                (&mut self.notable, old.is_notable, is_notable),
+                (&mut self.pushed, old.is_pushed, is_pushed),
+            ] {
+                _ = was_in != is_in && if is_in { set.insert(bucket) } else { set.remove(&bucket) };
             }
         }
-        false
+        !self.book.has_changed()
     }
 
     /// Whether the kernel must see a key's sums although it has no alert.
@@ -276,13 +281,10 @@ impl LedgerProver {
         let selective = sites.iter().filter(|site| self.panel.is_selective(**site));
         let mut lists = Vec::from_iter(selective.map(|site| (*site, Vec::new())));
         for &bucket in buckets {
-            let entry = self.book.get(bucket);
+            let pushes = self.book.pushers(bucket);
             for (site, list) in &mut lists {
-                let follows = match entry {
-                    Some(entry) if mode == Mode::Push => entry.pushers().contains(site.index()),
-                    Some(entry) => entry.mode(*site) == mode,
-                    None => mode == Mode::Owe,
-                };
+                let follows =
+                    if mode == Mode::Push { pushes(*site) } else { self.book.mode(bucket, *site) == mode };
                 list.extend((!follows).then_some((bucket, mode)));
             }
         }
@@ -300,14 +302,9 @@ impl LedgerProver {
         steps: u32,
         is_cheap: bool,
     ) {
-        let holders = |bucket: Bucket, id: Option<KeyId>| {
-            let has_key = move |statement: &Statement| match (statement, id) {
-                (Statement::Pushes(rows), Some(id)) => rows.get(id, self.dims()).is_some(),
-                (statement, id) => id.is_none() && !matches!(statement, Statement::Lends { floor: 0, .. }),
-            };
-            let cells = self.book.get(bucket).map_or(&[][..], |entry| entry.cells());
-            cells.iter().filter(move |(site, it)| self.panel.has(*site) && has_key(it)).map(|(site, _)| *site)
-        };
+        let holders = |bucket: Bucket| self.book.holders(bucket).filter(|site| self.panel.has(*site));
+        // A row of zeros may outlast its key's name.
+        let has_name = |site: &SiteId, id| self.row_at(*site, id).is_some_and(|sums| has_records(&sums));
         for &bucket in &lacks.open {
             if self.named.has_any(self.hashing.ids(bucket)) {
                 continue;
@@ -316,32 +313,31 @@ impl LedgerProver {
             let of_storm = || {
                 let tally = (!self.cadence.is_slow).then(|| self.tally(bucket))?;
                 let id = tally.keys.iter().find(|key| self.is_notable(key, false))?.id;
-                holders(bucket, Some(id))
-                    .find(|site| self.row_at(*site, id).is_some_and(|sums| has_records(&sums)))
+                holders(bucket).find(|site| has_name(site, id))
             };
-            if let Some(site) =
-                holders(bucket, None).find(|site| directions.contains_key(site)).or_else(of_storm)
-            {
+            let is_asked = |site: &SiteId| {
+                directions.contains_key(site)
+                    && !matches!(self.book.cell(bucket, *site), Some(Statement::Lends { floor: 0, .. }))
+            };
+            if let Some(site) = holders(bucket).find(is_asked).or_else(of_storm) {
                 directions.entry(site).or_default().names.push(bucket);
             }
         }
         for &id in &lacks.names {
-            let mut holders = Vec::from_iter(holders(self.hashing.bucket(id), Some(id)));
-            // A row of zeros may outlast its key's name.
-            let has_name = |site: &SiteId| self.row_at(*site, id).is_some_and(|sums| has_records(&sums));
-            if holders.iter().any(has_name) {
-                holders.retain(has_name);
-            }
+            let holders = || holders(self.hashing.bucket(id));
+            let is_named = holders().any(|site| has_name(&site, id));
+            let will_do =
+                |site: &SiteId| if is_named { has_name(site, id) } else { self.row_at(*site, id).is_some() };
+            let asked = holders().find(|site| directions.contains_key(site) && will_do(site));
             // Under a long `for` it can wait for a later step, in which its site may get an order.
-            let any = holders.first().filter(|_| !is_cheap || !self.cadence.is_slow);
-            let first = holders.iter().find(|site| directions.contains_key(site)).or(any);
+            let first =
+                asked.or_else(|| holders().find(will_do).filter(|_| !is_cheap || !self.cadence.is_slow));
             // One that has failed to give it must not be the only one to be asked again.
-            let others = holders
-                .iter()
-                .skip(steps as usize % holders.len().max(1))
-                .take(usize::from(steps > self.cheap_steps() + 1));
+            let all =
+                if steps > self.cheap_steps() + 1 { holders().filter(will_do).collect() } else { Vec::new() };
+            let others = all.get(steps as usize % all.len().max(1)).copied();
             for site in first.into_iter().chain(others) {
-                directions.entry(*site).or_default().names.push(self.hashing.bucket(id));
+                directions.entry(site).or_default().names.push(self.hashing.bucket(id));
             }
         }
     }

@@ -1,6 +1,7 @@
 //! Following the sites as they come and go, and entering what they have stated in the book.
 
 use super::feed::Feed;
+use super::panel::Role;
 use super::{Attempt, LedgerProver, Panel, Phase};
 use crate::message::Share;
 use crate::message::ledger::{Direction, Terms};
@@ -205,10 +206,7 @@ impl LedgerProver {
                 let Some(feed) = self.feeds.get_mut(&site) else { continue };
                 let changes = feed.take_step();
                 let pushes_all = feed.stated.as_ref().is_some_and(|it| it.terms.pushes_all);
-                for (bucket, statement) in changes {
-                    self.keep_last_sums(site, bucket, &statement);
-                    self.book.state(site, pushes_all, bucket, statement);
-                }
+                self.book.state(site, pushes_all, &changes);
             }
             if let Phase::Directing(attempt, _) = self.phase {
                 self.phase = Phase::Gathering(attempt);
@@ -222,10 +220,11 @@ impl LedgerProver {
         let mut panel = Panel::default();
         for (site, feed) in &self.feeds {
             if let Some(stated) = feed.stated_at(self.tick).filter(|it| !it.window.is_blank()) {
-                panel.add(*site, stated.terms.share, stated.terms.pushes_all);
+                let Terms { share, pushes_all, .. } = stated.terms;
+                panel.set(*site, Some(Role { share, pushes_all }));
             }
         }
-        if panel != self.panel {
+        if panel.differences(&self.panel).next().is_some() {
             let has_skipped = |site: &SiteId| {
                 self.feeds
                     .get(site)
@@ -235,7 +234,6 @@ impl LedgerProver {
                 self.panel.sites().iter().copied().filter(has_skipped),
             ));
             (self.panel, self.news.has_other_sites) = (panel, true);
-            self.book.change_all();
         }
     }
 }

@@ -66,17 +66,16 @@ impl Releases {
                 self.next = bucket;
                 return self.cells_left == 0;
             }
-            let cells = prover.book().get(bucket).map_or(&[][..], |entry| entry.cells());
             let mode = mode_for(monitor, bucket).filter(|&(mode, records)| {
                 self.records[0].extend((mode == Mode::Fire).then_some((bucket, records)));
                 mode != Mode::Fire || self.records[1].get(&bucket).is_some_and(|last| *last != records)
             });
-            let cost = CELLS_PER_BUCKET + cells.len();
+            let cost = CELLS_PER_BUCKET + prover.book().holders(bucket).count();
             work += cost;
             self.cells_left = self.cells_left.saturating_sub(if mode.is_none() { cost } else { 0 });
-            for (site, _) in cells.iter().filter(|(_, statement)| statement.mode() == Mode::Push) {
+            for site in prover.book().row_pushers(bucket) {
                 match mode {
-                    Some((mode, _)) => self.found.entry(*site).or_default().push((bucket, mode)),
+                    Some((mode, _)) => self.found.entry(site).or_default().push((bucket, mode)),
                     None => self.pushing.grow_and_insert(site.index()),
                 }
             }
@@ -142,9 +141,9 @@ fn mode_for(monitor: &LedgerMonitor, bucket: Bucket) -> Option<(Mode, i128)> {
     if cover + margin(share, &key.sums) < room {
         return None;
     }
-    for (site, statement) in prover.book().get(bucket)?.cells() {
-        if let (Statement::Pushes(rows), true) = (statement, prover.panel().is_selective(*site)) {
-            let own = if mode == Mode::Fire { 0.0 } else { prover.panel().share_of(*site)?.fraction() };
+    for (site, statement) in prover.book().cells(bucket) {
+        if let (Statement::Pushes(rows), true) = (statement, prover.panel().is_selective(site)) {
+            let own = if mode == Mode::Fire { 0.0 } else { prover.panel().share_of(site)?.fraction() };
             cover += floor_under(margin(own, &rows.get(key.id, dims)?))? as f64;
             share -= own;
         }

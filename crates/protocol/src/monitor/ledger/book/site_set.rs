@@ -1,0 +1,91 @@
+//! Some of the sites. Most buckets concern only one or two, and those take no allocation.
+
+use fixedbitset::FixedBitSet;
+use itertools::Either;
+
+use crate::SiteId;
+
+const FEW: usize = 3;
+
+#[derive(Clone, Debug)]
+pub(super) enum SiteSet {
+    /// So many of these, in order.
+    Few(u8, [SiteId; FEW]),
+    Many(FixedBitSet),
+}
+
+impl Default for SiteSet {
+    fn default() -> Self {
+        Self::Few(0, Default::default())
+    }
+}
+
+impl SiteSet {
+    #[inline]
+    pub fn contains(&self, site: SiteId) -> bool {
+        match self {
+            Self::Few(len, sites) => sites[..usize::from(*len)].contains(&site),
+            Self::Many(bits) => bits.contains(site.index()),
+        }
+    }
+
+    #[inline]
+    pub fn set(&mut self, site: SiteId, is_in: bool) {
+        match self {
+            Self::Many(bits) if is_in => bits.grow_and_insert(site.index()),
+            Self::Many(bits) if bits.contains(site.index()) => bits.remove(site.index()),
+            Self::Many(_) => {}
+            Self::Few(len, sites) => match (sites[..usize::from(*len)].binary_search(&site), is_in) {
+                (Ok(place), false) => {
+                    sites[place..].rotate_left(1);
+                    *len -= 1;
+                }
+                (Err(_), true) if usize::from(*len) == FEW => {
+                    *self = Self::Many(sites.iter().chain([&site]).map(|site| site.index()).collect());
+                }
+                (Err(place), true) => {
+                    sites[place..].rotate_right(1);
+                    (sites[place], *len) = (site, *len + 1);
+                }
+                (Ok(_), true) | (Err(_), false) => {}
+            },
+        }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        match self {
+            Self::Few(len, _) => *len == 0,
+            Self::Many(bits) => bits.is_clear(),
+        }
+    }
+
+    /// In order.
+    #[expect(clippy::cast_possible_truncation, reason = "it was made from a site")]
+    pub fn iter(&self) -> impl Iterator<Item = SiteId> {
+        match self {
+            Self::Few(len, sites) => Either::Left(sites[..usize::from(*len)].iter().copied()),
+            Self::Many(bits) => Either::Right(bits.ones().map(|index| SiteId(index as u32))),
+        }
+    }
+
+    /// How many are among these too.
+    pub fn count_among(&self, others: &FixedBitSet) -> usize {
+        match self {
+            Self::Few(..) => self.iter().filter(|site| others.contains(site.index())).count(),
+            Self::Many(bits) => bits.intersection_count(others),
+        }
+    }
+
+    /// Takes these out. True if it had any of them.
+    pub fn remove_all(&mut self, others: &FixedBitSet) -> bool {
+        let had_any = self.count_among(others) > 0;
+        match self {
+            Self::Many(bits) if had_any => bits.difference_with(others),
+            &mut Self::Few(_, sites) if had_any => {
+                sites.into_iter().filter(|it| others.contains(it.index())).for_each(|it| self.set(it, false));
+            }
+            _ => {}
+        }
+        had_any
+    }
+}
