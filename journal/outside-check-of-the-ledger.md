@@ -17,7 +17,7 @@ No run lost an acknowledged record, or had a SAFE or FIRING that was untrue at i
 | With about 20,000 keys firing on saturated cores, the term changes every second or two, and every rule gets 503 | `every_shape.py` | Not seen after `d3d395ee`, on cores that were less busy |
 | An imported `sum by` leaves out series that lack the label | by hand | Fixed in `a8a9769f` |
 | A takeover after a flood doubts old keys | `groups.py` | [Open](bugs/takeover-after-a-flood-doubts-old-keys.md) |
-| An edit and a takeover repeat a page | `groups.py` | [Open](bugs/edit-and-takeover-repeat-a-page.md) |
+| An edit and a takeover repeat a page | `groups.py` | [Fixed since](bugs/edit-and-takeover-repeat-a-page.md) |
 | A rule with no table is SAFE | by hand | [Open](bugs/missing-table-is-safe.md) |
 | A slow rule gets 503 for 6.9 s | `operations.py` | [Open](bugs/slow-rule-has-no-status-after-sites-lose-power.md) |
 

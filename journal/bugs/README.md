@@ -8,10 +8,10 @@ A name such as `bad_sector_stops_site`, given as a bug's reproduction or with ho
 ## Open
 
 - [An incident pages Alertmanager again if etcd is lost a second time](adopted-id-is-lost-with-etcd.md)
+- [One frame of a site's stream may take a gigabyte at the leader](frame-can-claim-much-memory.md)
 - [`audit` can neither confirm nor contradict the SAFE of a forgotten key](audit-cannot-judge-a-forgotten-key.md)
 - [After a cold start in a flood, a watched key that crosses is UNCERTAIN until it fires](cold-start-in-a-flood-doubts-watched-keys.md)
 - [After every coordinator restarts with a long history, the first answers can be late](cold-start-with-a-long-history-is-late.md)
-- [An edit and then a takeover can page a webhook again](edit-and-takeover-repeat-a-page.md)
 - [A large flood puts every calm customer in doubt while it lasts](flood-at-several-sites-doubts-all.md)
 - [Two seeds with tables are UNCERTAIN for too long, and are not traced](two-untraced-seeds-with-tables.md)
 - [Four fresh seeds are late, and are not traced](four-untraced-late-seeds.md)
@@ -47,6 +47,8 @@ Each has two worlds that look the same to the product, and need opposite answers
 
 - [An outage that began around a takeover or an edit was not paged while a site was missing](outage-around-a-takeover-is-not-paged.md)
 - [One frame of a site's stream could take a gigabyte at the leader](frame-can-claim-much-memory.md)
+- [An incident pages Alertmanager again if etcd is lost a second time](adopted-id-is-lost-with-etcd.md)
+- [An edit and then a takeover can page a webhook again](edit-and-takeover-repeat-a-page.md)
 - [A restart of Alertmanager just after a resolution swallowed it, and the next page too](alertmanager-restart-swallows-next-page.md)
 - [After Alertmanager had stalled, a finished alert stayed firing there and hid the next incident](alertmanager-stall-stops-corrections.md)
 - [A customer's page resolved when the last of its requests began to fail](all-failing-customer-is-safe.md)

@@ -1,16 +1,20 @@
 //! How long a storm takes to reach each kind of receiver, and how long a new incident of the same rule takes meanwhile.
 //!
-//!     cargo bench -p safezone-notify --bench storm -- 100000
+//!     cargo bench -p safezone-notify --bench storm -- 100000 [alertmanager|batches|webhook] [URL]
 //!
 //! The store is in memory and commits 50,000 changes a second. The receivers only count, and answer at once.
+//! With the URL of a real Alertmanager, they pass each request on to that first. The most memory is that of all runs so far.
 
 #![allow(clippy::unwrap_used, reason = "a benchmark makes its own data")]
 
 use std::collections::HashSet;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
+use axum::body::Bytes;
 use axum::extract::DefaultBodyLimit;
+use axum::http::{HeaderMap, Method, Uri};
 use reqwest::Url;
 use safezone_notify::{Health, News, Notifier, NotifyArgs, Source};
 use safezone_protocol::store::{Rules, Stored};
@@ -27,6 +31,7 @@ const GIVE_UP_AFTER: Duration = Duration::from_secs(120);
 struct Leader {
     stored: Stored,
     changes: Mutex<Vec<Arc<Change>>>,
+    saved_bytes: AtomicUsize,
 }
 
 impl Leader {
@@ -86,7 +91,7 @@ impl Source for Leader {
     }
 
     fn urls(&self) -> Vec<String> {
-        vec!["http://leader".into()]
+        Vec::from_iter((0..3).map(|nth| format!("http://coordinator-{nth}")))
     }
 
     fn explain(&self, _: &Reason, _: &[SiteId]) -> String {
@@ -97,7 +102,8 @@ impl Source for Leader {
         None
     }
 
-    async fn save(&self, _: Term, _: &str, _: Vec<u8>) -> bool {
+    async fn save(&self, _: Term, _: &str, note: Vec<u8>) -> bool {
+        self.saved_bytes.fetch_add(note.len(), Relaxed);
         true
     }
 }
@@ -109,10 +115,18 @@ async fn receiver() -> (Url, Arrivals) {
     let (listener, arrivals) =
         (tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap(), Arrivals::default());
     let (url, shared) = (format!("http://{}", listener.local_addr().unwrap()), arrivals.clone());
-    let take = async move |body: String| {
+    let (real, http) = (std::env::args().find_map(|word| Url::parse(&word).ok()), reqwest::Client::new());
+    let take = async move |method: Method, uri: Uri, headers: HeaderMap, body: String| {
+        let mut answer = Bytes::new();
+        if let Some(real) = real {
+            let request =
+                http.request(method, real.join(uri.path()).unwrap()).headers(headers).body(body.clone());
+            answer = request.send().await.unwrap().error_for_status().unwrap().bytes().await.unwrap();
+        }
         let keys = body.split(r#""key":""#).filter_map(|rest| rest.split_once('"')?.0.parse().ok());
         let (heard, times) = &mut *shared.lock().unwrap();
         times.extend(keys.filter(|key| heard.insert(*key)).map(|key| (key, Instant::now())));
+        answer
     };
     let router = axum::Router::new().fallback(take).layer(DefaultBodyLimit::disable());
     tokio::spawn(axum::serve(listener, router).into_future());
@@ -120,14 +134,22 @@ async fn receiver() -> (Url, Arrivals) {
 }
 
 async fn measure(name: &str, keys: usize, args: impl FnOnce(Vec<Url>) -> NotifyArgs) {
+    if std::env::args().any(|word| word != name && word.chars().all(char::is_alphabetic)) {
+        return;
+    }
     let rules = Rules { version: 1, set: Arc::new(RuleSet::parse(CONFIG).unwrap()) };
-    let leader = Arc::new(Leader { stored: Stored::new(rules, Arc::default()), changes: Mutex::default() });
+    let leader = Arc::new(Leader {
+        stored: Stored::new(rules, Arc::default()),
+        changes: Mutex::default(),
+        saved_bytes: 0.into(),
+    });
     let (url, arrivals) = receiver().await;
     let notifier = Notifier::new(&args(vec![url]), &mut Default::default()).unwrap();
     let paging = tokio::spawn(notifier.run(leader.clone()));
     tokio::time::sleep(Duration::from_secs(1)).await;
 
     let (began, began_ms, mut later) = (Instant::now(), safezone_net::now().unix_ms, Vec::new());
+    let (cpu_before, _) = usage();
     let (mut storm, mut pace) = (0..keys, tokio::time::interval(COMMIT_EVERY));
     let heard = || arrivals.lock().unwrap().0.len();
     for nth in (1..).take_while(|_| began.elapsed() < GIVE_UP_AFTER) {
@@ -151,12 +173,26 @@ async fn measure(name: &str, keys: usize, args: impl FnOnce(Vec<Url>) -> NotifyA
         "{name}: {} of {keys} in {last:.2?}; {} of {} later incidents, within {worst:.2?}",
         counts[0], counts[1], counts[2]
     );
+    let ((cpu, most_mib), saved_mib) = (usage(), leader.saved_bytes.load(Relaxed) >> 20);
+    println!(
+        "    {:.2?} of processor time, at most {most_mib} MiB, {saved_mib} MiB of notes",
+        cpu - cpu_before
+    );
+}
+
+/// This process's processor time, and the most memory that it has had, in MiB.
+fn usage() -> (Duration, u64) {
+    let read = |name: &str| std::fs::read_to_string(format!("/proc/self/{name}")).unwrap();
+    let ticks: u64 = read("stat").split(' ').skip(13).take(2).map(|it| it.parse::<u64>().unwrap()).sum();
+    let kib: u64 =
+        read("status").split_whitespace().skip_while(|it| *it != "VmHWM:").nth(1).unwrap().parse().unwrap();
+    (Duration::from_millis(10 * ticks), kib >> 10)
 }
 
 #[tokio::main]
 async fn main() {
     let keys = std::env::args().find_map(|word| word.parse().ok()).unwrap_or(100_000);
-    measure("Alertmanager", keys, |alertmanager| NotifyArgs { alertmanager, ..Default::default() }).await;
+    measure("alertmanager", keys, |alertmanager| NotifyArgs { alertmanager, ..Default::default() }).await;
     measure("batches", keys, |batch_webhook| NotifyArgs { batch_webhook, ..Default::default() }).await;
     measure("webhook", keys, |webhook| NotifyArgs { webhook, ..Default::default() }).await;
 }

@@ -10,6 +10,7 @@ use safezone_rules::Rule;
 use safezone_rules::table::Tables;
 use serde::{Deserialize, Serialize};
 
+use crate::fingerprint::fingerprint;
 use crate::labels::{self, Labels};
 use crate::text::{ANNOTATION_BYTES, clipped};
 use crate::{Counts, Evidence};
@@ -83,6 +84,9 @@ pub struct Alert {
     /// The id that its incident had before the store was lost or restored, and still has in Alertmanager.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub former_incident: Option<Epoch>,
+    /// The change at which it was last paged anew, because a receiver may have had its resolution from a store that is lost.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub paged_anew_at: Option<Epoch>,
     /// The rows that do most to take the value across, by the rule's `explain_by`, once they are known.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub explanation: Option<String>,
@@ -119,6 +123,7 @@ impl Alert {
             fleet,
             incident,
             former_incident,
+            paged_anew_at: None,
             explanation: None,
         }
     }
@@ -140,6 +145,21 @@ impl Alert {
 
     pub(crate) fn incident_id(&self) -> Option<Epoch> {
         self.incident.map(|incident| incident.id)
+    }
+
+    /// The `id` of its page at a webhook. An incident has one as it fires and one as it resolves, whatever its evidence is by then.
+    pub(crate) fn page_id(&self) -> String {
+        let name = match self.incident {
+            Some(_) => serde_json::to_string(&(
+                &self.fleet,
+                &self.labels,
+                self.starts_at_unix_ms,
+                self.is_firing(),
+                self.paged_anew_at,
+            )),
+            None => serde_json::to_string(self),
+        };
+        fingerprint(&name.expect("an alert is plain data"))
     }
 
     pub(crate) fn id_in_alertmanager(&self) -> Option<Epoch> {

@@ -151,7 +151,7 @@ impl Webhook {
 /// A page's id, which a repeat has too, and its body.
 fn body_of(Page { alert, epoch, .. }: &Page, links: &Links, storms: &Storms) -> (String, Value) {
     let told = json!(alert);
-    let id = fingerprint(&told.to_string());
+    let id = alert.page_id();
     let mut body = json!({
         "id": id,
         "state": if alert.is_firing() { "firing" } else { "resolved" },

@@ -6,7 +6,7 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use serde_json::{Value, json};
 
-use super::listing::{Held, watchdog_labels};
+use super::listing::{Held, OWN_ID, watchdog_labels};
 use crate::evidence::short;
 use crate::labels::{FLEET, INCIDENT, Labels};
 use crate::links::Links;
@@ -93,6 +93,8 @@ fn annotations(alert: &Alert, storms: &Storms, links: &Links) -> BTreeMap<String
     let mut annotations = BTreeMap::from([("summary".to_owned(), evidence.summary.clone())]);
     annotations.extend(facts.into_iter().filter_map(|(name, fact)| Some((name.to_owned(), fact?))));
     annotations.extend(alert.annotations.clone());
+    annotations
+        .extend(alert.former_incident.and(alert.incident_id()).map(|id| (OWN_ID.into(), id.to_string())));
     annotations
 }
 

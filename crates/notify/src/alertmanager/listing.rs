@@ -3,6 +3,7 @@
 use std::collections::HashSet;
 use std::time::UNIX_EPOCH;
 
+use safezone_protocol::Epoch;
 use safezone_protocol::store::Stored;
 use serde::Deserialize;
 
@@ -12,6 +13,9 @@ use crate::paging::{ALERT_LIFETIME_MS, Fate};
 
 /// How far Alertmanager's clock may be behind ours, for an alert that the store has forgotten to resolve there.
 const CLOCK_BEHIND_MS: u64 = 1000;
+
+/// The annotation with the id of a page's incident, if its label has an adopted one.
+pub(super) const OWN_ID: &str = "current_incident";
 
 /// An alert that Alertmanager lists as firing.
 #[derive(Deserialize)]
@@ -75,6 +79,8 @@ impl Comparison {
         fleet: &str,
         asked_unix_ms: u64,
     ) {
+        let heir = held.annotations.get(OWN_ID).and_then(|id| id.parse().ok()).map(Epoch);
+        heir.into_iter().for_each(|heir| paging.note_heir(&held.labels, heir));
         if paging.note_listed(self.replica, self.asked_ms, &held.labels, unix_ms(&held.starts_at)) {
             return;
         }
@@ -83,8 +89,8 @@ impl Comparison {
             return;
         }
         let was_superseded = self.superseded[1].contains(&held.labels);
-        let fate = paging.fate_of(&held.labels, was_superseded, stored);
-        paging.note_forgotten(&held.labels, unix_ms(&held.starts_at)..held.end_ms(asked_unix_ms), fate);
+        let fate = paging.fate_of(&held.labels, heir, was_superseded, stored);
+        paging.note_forgotten(&held.labels, heir, unix_ms(&held.starts_at)..held.end_ms(asked_unix_ms), fate);
         self.superseded[0].extend((was_superseded || fate == Fate::Superseded).then(|| held.labels.clone()));
         // One that was repeated lately may be another fleet's, or may have resolved since it was listed.
         let lapses_soon = unix_ms(&held.ends_at) < asked_unix_ms + ALERT_LIFETIME_MS / 2;

@@ -1,5 +1,6 @@
 //! An incident that goes on through a restore or a loss of the store gets a new id, and Alertmanager would notify of that.
-//! So there its page adopts the id that Alertmanager still holds open.
+//! So there its page adopts the id that Alertmanager still holds open. It names its own in an annotation, so that the
+//! adoption lasts as long as the page does, whatever becomes of the notes.
 //!
 //! An open page notifies nobody again, so a new incident must not adopt one. Only an incident that opens as soon as its rule
 //! is judged again can have been going on.
@@ -16,7 +17,7 @@ use crate::labels::{FLEET, INCIDENT, Labels};
 
 /// The page that an incident had before it got a new id.
 pub(super) enum Former {
-    /// The store has it, and has resolved it.
+    /// The webhooks have been given its resolution.
     Stored(Epoch),
     /// Only the receivers have it.
     Lost(Incident),
@@ -33,6 +34,8 @@ pub(super) struct Adoptions {
     heirs: HashMap<Epoch, Option<Epoch>>,
     /// The ids of the stored pages that Alertmanager has listed.
     listed: HashSet<Epoch>,
+    /// For each incident that it has listed under an adopted id, that id.
+    adopted: HashMap<Epoch, Epoch>,
     /// The incidents that it has listed and the store has lost, by their labels but for the id.
     strays: HashMap<Labels, Incident>,
 }
@@ -72,6 +75,16 @@ impl Adoptions {
         self.listed.extend(self.lost.as_ref().filter(|lost| id < lost.end).map(|_| id));
     }
 
+    /// It lists a page under an adopted id, which the notes may have lost.
+    pub fn note_adopted(&mut self, heir: Epoch, former: Epoch) {
+        self.adopted.extend(self.are_possible().then_some((heir, former)));
+    }
+
+    /// Whether Alertmanager has shown this page under an id that it has not adopted again, because it has ended.
+    pub fn was_shown_as_another(&self, page: &Alert) -> bool {
+        page.former_incident.is_none() && page.incident_id().is_some_and(|id| self.adopted.contains_key(&id))
+    }
+
     /// It lists one that the store lacks. `others` are its labels but for the id.
     pub fn note_stray(&mut self, stray: Incident, others: Labels, may_go_on: bool) {
         if may_go_on && self.lost.as_ref().is_some_and(|lost| lost.contains(&stray.id)) {
@@ -83,6 +96,9 @@ impl Adoptions {
 
     /// The page whose id this one is to adopt, if any. Each is given out once.
     pub fn take_former(&mut self, page: &Alert) -> Option<Former> {
+        if let Some(former) = self.adopted.remove(&page.incident_id()?) {
+            return Some(Former::Stored(former));
+        }
         let replaced = *self.heirs.get(&page.incident_id()?)?;
         replaced.and_then(|id| self.listed.take(&id)).map(Former::Stored).or_else(|| {
             let mut others = page.labels.clone();

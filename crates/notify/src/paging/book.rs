@@ -154,10 +154,11 @@ impl Book {
             self.update(page.clone());
         }
         // The resolution of a replaced page would close the one that has adopted its id.
-        let has_heir = |it: &mut Arc<Alert>| {
+        let is_needless = |it: &mut Arc<Alert>| {
             it.id_in_alertmanager().and_then(|id| self.adopted.get(&id).copied()) > it.incident_id()
+                || (self.feed.is_unheard(it) && self.adoptions.was_shown_as_another(it))
         };
-        Vec::from_iter(request.extract_if(.., has_heir))
+        Vec::from_iter(request.extract_if(.., is_needless))
             .iter()
             .for_each(|replaced| self.feed.pass_over(now_ms, replaced));
         Some(request)

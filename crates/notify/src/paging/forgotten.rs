@@ -7,7 +7,6 @@ use std::ops::Range;
 
 use safezone_protocol::store::Stored;
 use safezone_protocol::{AlertId, Epoch, Group, Incident, Tick};
-use serde::{Deserialize, Serialize};
 
 use super::PagingState;
 use super::incidents::has_incident;
@@ -24,29 +23,6 @@ pub(crate) enum Fate {
     MayGoOn,
     /// The same, and the store has an incident of its group. It is over when that one is.
     Superseded,
-}
-
-/// The spans of epochs in which a store that is now lost may have opened incidents.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub(super) struct Blanks(Vec<(Epoch, Epoch)>);
-
-impl Blanks {
-    /// Beyond so many, the oldest are joined into one.
-    const MAX: usize = 32;
-
-    /// Adds the spans from one term to the next, among the epochs that the store has.
-    pub fn add_between(&mut self, mut last: Epoch, later: impl Iterator<Item = Epoch>) {
-        let pairs = later.map(|next| (std::mem::replace(&mut last, next), next));
-        self.0.extend(pairs.filter(|(after, before)| after.term() != before.term()));
-        if let Some(&(first, _)) = self.0.first() {
-            self.0.drain(..self.0.len().saturating_sub(Self::MAX));
-            self.0[0].0 = first;
-        }
-    }
-
-    fn contain(&self, epoch: Epoch) -> bool {
-        self.0.iter().any(|(after, before)| *after < epoch && epoch < *before)
-    }
 }
 
 impl PagingState {
@@ -71,9 +47,25 @@ impl PagingState {
         is_known
     }
 
-    /// Takes in the fate of such an alert, which has fired over these times. If the store has lost its incident, a page may
+    /// A listed alert names the incident that has adopted it.
+    pub(crate) fn note_heir(&mut self, listed: &Labels, heir: Epoch) {
+        id_in(listed).into_iter().for_each(|former| self.book.adoptions.note_adopted(heir, former));
+    }
+
+    /// Takes in the fate of an alert that it does not have, which has fired over these times. If the store has lost its incident, a page may
     /// adopt its id. Webhooks hold it open too, and are told when it is over.
-    pub(crate) fn note_forgotten(&mut self, listed: &Labels, unix_ms: Range<u64>, fate: Fate) {
+    ///
+    /// If it names the `heir` that has adopted it, it is that incident's page, and no other's unless that is lost too.
+    pub(crate) fn note_forgotten(
+        &mut self,
+        listed: &Labels,
+        heir: Option<Epoch>,
+        unix_ms: Range<u64>,
+        fate: Fate,
+    ) {
+        if heir.is_some_and(|heir| !self.blanks.contain(heir)) {
+            return;
+        }
         let is_lost = |id: &Epoch| self.blanks.contain(*id) && !self.book.adopted.contains_key(id);
         let Some(id) = id_in(listed).filter(is_lost) else { return };
         let incident = Incident { id, started_at_unix_ms: unix_ms.start, ..Incident::opening_at(Tick(0)) };
@@ -94,7 +86,13 @@ impl PagingState {
     }
 
     /// `listed` are its labels in Alertmanager. It `was_superseded` if an earlier call said so.
-    pub(crate) fn fate_of(&self, listed: &Labels, was_superseded: bool, stored: &Stored) -> Fate {
+    pub(crate) fn fate_of(
+        &self,
+        listed: &Labels,
+        heir: Option<Epoch>,
+        was_superseded: bool,
+        stored: &Stored,
+    ) -> Fate {
         let (id, mut labels) = (id_in(listed), listed.clone());
         let (fleet, _) = (labels.remove(FLEET), labels.remove(INCIDENT));
         let has_our_name = fleet.is_some() && fleet == self.book.fleet;
@@ -124,6 +122,9 @@ impl PagingState {
         if !has_our_name && !has_our_labels {
             return Fate::Foreign;
         }
+        // An adopted page ends with its heir.
+        let stored_id = stored.alerts.get(&alert).and_then(|state| Some(state.incident?.id));
+        let id = heir.filter(|heir| Some(*heir) != stored_id).or(id);
         let opened_here =
             id.filter(|id| may_have_our_name && *id <= self.book.epoch && !self.blanks.contain(*id));
         let is_unrecorded = opened_here.is_some_and(|id| !self.book.feed.has_recorded(&rule.name, id));

@@ -165,15 +165,13 @@ impl Incidents {
         let (waiting, incomplete) = (new.waiting.clone(), new.incomplete.clone());
         let evidence =
             if is_across { new.clone() } else { Evidence { waiting, incomplete, ..page.evidence.clone() } };
-        let next = Arc::new(
-            Alert { incident: Some(incident), evidence, ..page.clone() }.worded_by(rule, &self.tables),
-        );
+        let next = Alert { incident: Some(incident), evidence, ..page.clone() }.worded_by(rule, &self.tables);
         // A receiver may have had its resolution from a store that is gone, and is paged again now that it is found to fire.
         let is_doubted = page.evidence.epoch < self.doubted_before && change.epoch >= self.doubted_before;
         if is_across && (is_doubted || page.may_have_ended()) {
-            book.announce(next);
-        } else if *next != *page {
-            book.update(next);
+            book.announce(Arc::new(Alert { paged_anew_at: Some(change.epoch), ..next }));
+        } else if next != *page {
+            book.update(Arc::new(next));
         }
     }
 

@@ -8,10 +8,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use safezone_protocol::Epoch;
+use safezone_protocol::{Epoch, Term};
 use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
 
+use super::blanks::Blanks;
 use super::outbox::URGENT_MAX;
 use super::{Bounds, Page};
 use crate::Alert;
@@ -56,6 +57,8 @@ type Entries = Vec<(u64, Entry)>;
 #[serde(default)]
 pub(crate) struct Recent {
     pub(super) lineage: u64,
+    /// The term of the leader that wrote it. Each writes this note or a checkpoint as it takes over.
+    pub(super) term: Term,
     /// The last number in the checkpoint that it follows. It also follows any later one.
     pub(super) after: u64,
     /// The last number of all when it was made.
@@ -66,6 +69,7 @@ pub(crate) struct Recent {
     pub(super) early: Vec<Page>,
     pub(super) waits: Vec<SavedWait>,
     pub(super) doubted_before: Epoch,
+    pub(super) blanks: Blanks,
 }
 
 impl Recent {

@@ -7,9 +7,9 @@ use safezone_protocol::{Epoch, Reason, SiteId, Term};
 use serde::{Deserialize, Serialize};
 
 use super::adoption::Adoptions;
+use super::blanks::Blanks;
 use super::book::Book;
 use super::feed::{Feed, Heard};
-use super::forgotten::Blanks;
 use super::log::SavedWait;
 use super::log::{Checkpoint, Entry, Log, Recent};
 use super::outbox::{Outbox, Progress, SavedOutbox};
@@ -175,8 +175,10 @@ impl PagingState {
         // A write that was given up may land late and put an earlier note back. The other notes are then ahead of it.
         let (lineage, mut last_page) = (checkpoint.lineage, checkpoint.last_page);
         let written_in = checkpoint.written_in();
-        let (mut is_old, is_cold) = (written_in < takeover.mended_in, written_in < takeover.first_term);
+        let (mut is_old, mut is_cold) = (written_in < takeover.mended_in, written_in < takeover.first_term);
         if recent.lineage == lineage {
+            // A large checkpoint outlasts many terms, and whoever has built on it vouches for it.
+            is_cold &= recent.term < takeover.first_term;
             is_old |= recent.after > last_page;
             last_page = last_page.max(recent.last_page);
         }
@@ -218,7 +220,7 @@ impl PagingState {
         // With another query it may be another receiver, which has heard of nothing.
         changed.into_iter().for_each(|address| paging.book.repeat_firing(&address.receiver));
         paging.set_receivers(receivers.keys().map(String::as_str));
-        paging.addresses = addresses;
+        (paging.term, paging.addresses) = (takeover.term, addresses);
         paging
     }
 
@@ -235,8 +237,8 @@ impl PagingState {
         if lineage == 0 || recent.lineage != lineage {
             recent = Recent::default();
         }
-        let mut paging =
-            Self { book: Book { epoch, last_page, ..book }, blanks: saved.blanks, ..Self::default() };
+        let blanks = if recent.term > saved.term { recent.blanks.clone() } else { saved.blanks };
+        let mut paging = Self { book: Book { epoch, last_page, ..book }, blanks, ..Self::default() };
         let Self { book, incidents, tickets, .. } = &mut paging;
         book.load(saved.alerts, saved.unshown);
         incidents.taken_through = saved.ahead.into_iter().filter(|(rule, _)| rules(rule)).collect();
@@ -329,7 +331,8 @@ impl PagingState {
     pub(crate) fn recent(&self) -> Option<Recent> {
         let recent = self.book.log.recent(|rule| self.taken_through(rule), &self.book.bounds)?;
         let (last_page, doubted_before) = (self.book.last_page, self.incidents.doubted_before);
-        Some(Recent { last_page, waits: self.tickets.waits(), doubted_before, ..recent })
+        let (term, blanks) = (self.term, self.blanks.clone());
+        Some(Recent { term, last_page, waits: self.tickets.waits(), doubted_before, blanks, ..recent })
     }
 
     pub(crate) fn recent_saved(&mut self, recent: Recent) {

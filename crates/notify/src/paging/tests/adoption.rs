@@ -123,3 +123,34 @@ fn a_webhook_gets_the_resolution_of_a_page_that_only_alertmanager_remembers() {
         }
     }
 }
+
+/// A page has adopted an id, and the notes are then lost under coordinators that keep the history.
+fn after_each_second_loss() -> impl Iterator<Item = (Alertmanager, World, AlertId)> {
+    after_each_loss().map(|(mut alertmanager, mut world, id)| {
+        world.publish_as(id.clone(), "replaced");
+        assert_eq!(alertmanager.run(&mut world, 60), ["firing"]);
+        world.restore(Default::default());
+        (alertmanager, world, id)
+    })
+}
+
+#[test]
+fn an_adopted_id_outlasts_the_notes_and_the_next_incident_still_pages() {
+    for (mut alertmanager, mut world, id) in after_each_second_loss() {
+        assert_eq!(alertmanager.run(&mut world, 5), ["firing"]);
+        world.fail_over();
+        world.publish_as(id.clone(), "partly-over");
+        assert_eq!(alertmanager.run(&mut world, 5), ["firing", "resolved"]);
+        world.publish_as(id, "partly-across");
+        assert_eq!(alertmanager.run(&mut world, 5), ["firing", "resolved", "firing"]);
+    }
+}
+
+#[test]
+fn an_incident_that_begins_just_as_the_notes_are_lost_does_not_adopt_the_page_of_the_last() {
+    for (mut alertmanager, mut world, id) in after_each_second_loss() {
+        world.publish_as(id.clone(), "partly-over");
+        world.publish_as(id, "partly-across");
+        assert_eq!(alertmanager.run(&mut world, 10), ["firing", "firing", "resolved"]);
+    }
+}

@@ -85,3 +85,63 @@ fn an_open_page_is_sent_again_if_nothing_shows_the_store_to_be_a_backup() {
     world.paging.feed().replica(0).trust_notes();
     assert_eq!(world.tell_alertmanager(0), [true]);
 }
+
+/// So many keys have been paged that a new leader saves no checkpoint for a while.
+fn with_a_large_checkpoint() -> World {
+    let mut world = World::new(Bounds::default());
+    world.turn("keyed", 0..300);
+    world.settle();
+    world.land(world.checkpoint());
+    world
+}
+
+fn restate_first_key(world: &mut World) {
+    world.publish_as(alert_id("keyed", 0), "firing");
+    world.settle();
+}
+
+/// Whether each of its pages fired, at a receiver that drops any `id` which it has ever seen.
+fn news_of_first_key(world: &World) -> Vec<bool> {
+    let mut ids = std::collections::HashSet::new();
+    let alerts = world.heard.iter().map(|page| &page.alert).filter(|it| it.group["key"] == "0");
+    alerts.filter(|it| ids.insert(it.page_id())).map(|it| it.is_firing()).collect()
+}
+
+fn end_and_reopen_first_key(world: &mut World) {
+    (0..2).for_each(|_| world.turn("keyed", 0..1));
+    world.settle();
+}
+
+#[test]
+fn coordinators_that_restart_one_by_one_page_no_incident_again_and_still_page_the_next() {
+    let mut world = with_a_large_checkpoint();
+    for _ in 0..3 {
+        world.fail_over_to_a_newcomer();
+        world.save_recent();
+    }
+    restate_first_key(&mut world);
+    assert_eq!(world.heard.len(), 300);
+    end_and_reopen_first_key(&mut world);
+    assert_eq!(news_of_first_key(&world), [true, false, true]);
+}
+
+#[test]
+fn a_page_keeps_its_id_when_the_notes_are_lost_under_running_coordinators() {
+    let mut world = with_a_large_checkpoint();
+    restate_first_key(&mut world);
+    world.restore(Default::default());
+    world.settle();
+    assert_eq!(news_of_first_key(&world), [true]);
+    end_and_reopen_first_key(&mut world);
+    assert_eq!(news_of_first_key(&world), [true, false, true]);
+}
+
+#[test]
+fn after_a_cold_start_an_incident_is_paged_anew_once_although_the_first_leader_is_lost() {
+    let mut world = with_a_large_checkpoint();
+    world.stop_for_long();
+    world.save_recent();
+    world.fail_over();
+    (0..2).for_each(|_| restate_first_key(&mut world));
+    assert_eq!(news_of_first_key(&world), [true, true]);
+}

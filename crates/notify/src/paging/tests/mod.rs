@@ -412,10 +412,10 @@ fn an_alert_that_the_store_has_forgotten_is_not_at_rest_while_its_rule_waits_out
         &labels::Labels::new(),
         None,
     );
-    assert_eq!(story.paging.fate_of(&labels, false, &story.news.stored), Fate::Over);
+    assert_eq!(story.paging.fate_of(&labels, None, false, &story.news.stored), Fate::Over);
     let id = AlertId { rule: "narrow".into(), group: Group::default() };
     story.news.stored.update_alerts([(id, Some(AlertState::default()))]);
-    assert_eq!(story.paging.fate_of(&labels, false, &story.news.stored), Fate::MayGoOn);
+    assert_eq!(story.paging.fate_of(&labels, None, false, &story.news.stored), Fate::MayGoOn);
 }
 
 #[test]

@@ -213,6 +213,12 @@ impl World {
         self.start_afresh();
     }
 
+    /// The same, to a standby that was restarted during the last leader's term.
+    pub fn fail_over_to_a_newcomer(&mut self) {
+        self.takeover.first_term = self.takeover.term;
+        self.fail_over();
+    }
+
     /// The same, but the new leader has yet to [join](Self::join) the crowded rules to the others.
     pub fn begin_to_fail_over(&mut self) {
         self.takeover.term.0 += 1;
