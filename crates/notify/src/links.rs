@@ -20,14 +20,11 @@ impl Links {
         &self.coordinators[0]
     }
 
-    /// The dashboard's page for an alert's rule, group or site.
-    pub fn dashboard(&self, alert: &Alert) -> String {
-        format!("{}{}", self.home(), dashboard_path(alert))
-    }
-
-    /// The same page at the other coordinators.
-    pub fn mirrors(&self, alert: &Alert) -> Vec<String> {
-        self.coordinators[1..].iter().map(|url| format!("{url}{}", dashboard_path(alert))).collect()
+    /// The dashboard's page for an alert's rule, group or site, and the same page at the other coordinators.
+    pub fn dashboards(&self, alert: &Alert) -> (String, Vec<String>) {
+        let path = dashboard_path(alert);
+        let at = |url: &String| [url.as_str(), &path].concat();
+        (at(&self.coordinators[0]), self.coordinators[1..].iter().map(at).collect())
     }
 
     pub fn cut(&self, Alert { evidence, .. }: &Alert) -> Option<String> {

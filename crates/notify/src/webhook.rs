@@ -4,6 +4,7 @@
 //! later pages leave, and a new leader repeats those that were not. A page waits until its alert's last one is recorded,
 //! so a repeat never undoes a later page.
 
+use std::collections::BTreeMap;
 use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
@@ -15,7 +16,8 @@ use futures::stream::FuturesUnordered;
 use reqwest::header::{HeaderMap, HeaderValue};
 use ring::hmac;
 use safezone_net::now;
-use serde_json::{Value, json};
+use safezone_protocol::Epoch;
+use serde::Serialize;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
@@ -26,7 +28,7 @@ use crate::paging::Outcome;
 use crate::patience::{Patience, TIMEOUT};
 use crate::session::Session;
 use crate::storm::{self, Storms};
-use crate::{Page, Source};
+use crate::{Alert, Page, Source};
 
 /// How often it looks whether a page is due to be tried again, and the pause between rules while requests do not get through.
 const RETRY_STEP: Duration = Duration::from_millis(20);
@@ -120,14 +122,14 @@ impl Webhook {
         session: &Session<'_, impl Source>,
     ) -> (Vec<Page>, Outcome) {
         let (links, storms) = (session.links(), session.storms_of(pages.iter().map(|page| &page.alert)));
+        let posted = Vec::from_iter(pages.iter().map(|page| Posted::new(page, &links, &storms)));
         let (id, body) = if self.takes_batches {
-            let (ids, bodies): (String, Vec<_>) =
-                pages.iter().map(|page| body_of(page, &links, &storms)).unzip();
-            (fingerprint(&ids), Value::from_iter([("pages", bodies)]))
+            let ids = String::from_iter(posted.iter().map(|page| page.id.as_str()));
+            (fingerprint(&ids), serde_json::to_string(&BTreeMap::from([("pages", posted)])))
         } else {
-            body_of(&pages[0], &links, &storms)
+            (posted[0].id.clone(), serde_json::to_string(&posted[0]))
         };
-        let (body, unix_s) = (body.to_string(), now().unix_ms / 1000);
+        let (body, unix_s) = (body.expect("a page is plain data"), now().unix_ms / 1000);
         let header = |text: &str| HeaderValue::from_str(text).expect("base64 is fit for a header");
         let mut headers = HeaderMap::new();
         headers.insert("webhook-id", header(&id));
@@ -148,22 +150,35 @@ impl Webhook {
     }
 }
 
-/// A page's id, which a repeat has too, and its body.
-fn body_of(Page { alert, epoch, .. }: &Page, links: &Links, storms: &Storms) -> (String, Value) {
-    let told = json!(alert);
-    let id = alert.page_id();
-    let mut body = json!({
-        "id": id,
-        "state": if alert.is_firing() { "firing" } else { "resolved" },
-        "epoch": epoch,
-        "cut": links.cut(alert),
-        "url": links.dashboard(alert),
-        "mirrors": links.mirrors(alert),
-        "silence": links.silence(alert),
-        "storm": storm::words_for(alert, storms),
-    });
-    body["alert"] = told;
-    (id, body)
+/// A page as it is posted.
+#[derive(Serialize)]
+struct Posted<'a> {
+    alert: &'a Alert,
+    cut: Option<String>,
+    epoch: Epoch,
+    id: String,
+    mirrors: Vec<String>,
+    silence: Option<String>,
+    state: &'static str,
+    storm: Option<&'a String>,
+    url: String,
+}
+
+impl<'a> Posted<'a> {
+    fn new(Page { alert, epoch, .. }: &'a Page, links: &Links, storms: &'a Storms) -> Self {
+        let (url, mirrors) = links.dashboards(alert);
+        Self {
+            alert,
+            cut: links.cut(alert),
+            epoch: *epoch,
+            id: alert.page_id(),
+            mirrors,
+            silence: links.silence(alert),
+            state: if alert.is_firing() { "firing" } else { "resolved" },
+            storm: storm::words_for(alert, storms),
+            url,
+        }
+    }
 }
 
 fn lock(patience: &Mutex<Patience>) -> MutexGuard<'_, Patience> {

@@ -1,10 +1,11 @@
 //! The body of a request to Alertmanager.
 
+use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
 
-use serde_json::{Value, json};
+use serde::{Serialize, Serializer};
 
 use super::listing::{Held, OWN_ID, watchdog_labels};
 use crate::evidence::short;
@@ -17,14 +18,33 @@ use crate::{Alert, CategoryShare, OwnValue};
 /// Far shorter than an alert's lifetime, so that on-call hears of our death before it can look like a recovery.
 const WATCHDOG_LIFETIME_MS: u64 = 30_000;
 
-/// An alert's labels in Alertmanager.
-fn labels_of(alert: &Alert) -> Labels {
-    let mut labels = alert.labels.clone();
-    labels.extend(alert.fleet.clone().map(|fleet| (FLEET.to_owned(), fleet)));
-    labels.extend(alert.former_incident.map(|id| (INCIDENT.to_owned(), id.to_string())));
-    labels
+/// Names and texts, of which a later one takes the place of an earlier with the same name.
+type Texts<'a> = BTreeMap<&'a str, Cow<'a, str>>;
+
+/// One alert of a request.
+#[derive(Serialize)]
+#[serde(rename_all = "camelCase")]
+struct Posted<'a> {
+    annotations: Texts<'a>,
+    ends_at: String,
+    #[serde(rename = "generatorURL")]
+    generator_url: String,
+    labels: Texts<'a>,
+    starts_at: String,
 }
 
+fn texts(labels: &Labels) -> impl Iterator<Item = (&str, Cow<'_, str>)> {
+    labels.iter().map(|(name, text)| (name.as_str(), text.into()))
+}
+
+/// An alert's labels in Alertmanager.
+fn labels_of(alert: &Alert) -> Texts<'_> {
+    let fleet = alert.fleet.as_ref().map(|fleet| (FLEET, fleet.into()));
+    let id = alert.former_incident.map(|id| (INCIDENT, id.to_string().into()));
+    texts(&alert.labels).chain(fleet).chain(id).collect()
+}
+
+/// The JSON of a request.
 pub(crate) fn body(
     alerts: &[Arc<Alert>],
     forgotten: &[Held],
@@ -32,57 +52,68 @@ pub(crate) fn body(
     links: &Links,
     fleet: &str,
     now_ms: u64,
-) -> Value {
-    let watchdog = json!({
-        "labels": watchdog_labels(fleet),
-        "annotations": {"summary": "This fires for as long as safezone can page. Be paged when it stops."},
-        "startsAt": timestamp(now_ms),
-        "endsAt": timestamp(now_ms + WATCHDOG_LIFETIME_MS),
-        "generatorURL": links.home(),
-    });
-    let alerts = alerts.iter().map(|alert| {
-        json!({
-            "labels": labels_of(alert),
-            "annotations": annotations(alert, storms, links),
-            "startsAt": timestamp(alert.starts_at_unix_ms),
-            "endsAt": timestamp(alert.ends_at_unix_ms.unwrap_or(now_ms + ALERT_LIFETIME_MS)),
-            "generatorURL": links.dashboard(alert),
-        })
-    });
-    let restated = |held: &Held| {
-        json!({
-            "labels": held.labels,
-            "annotations": held.annotations,
-            "startsAt": held.starts_at,
-            "endsAt": timestamp(held.end_ms(now_ms)),
-            "generatorURL": held.generator_url,
-        })
+) -> Vec<u8> {
+    let (labels, summary) =
+        (watchdog_labels(fleet), "This fires for as long as safezone can page. Be paged when it stops.");
+    let watchdog = Posted {
+        labels: texts(&labels).collect(),
+        annotations: [("summary", summary.into())].into(),
+        starts_at: timestamp(now_ms),
+        ends_at: timestamp(now_ms + WATCHDOG_LIFETIME_MS),
+        generator_url: links.home().into(),
     };
-    alerts.chain(forgotten.iter().map(restated)).chain([watchdog]).collect()
+    let alerts = alerts.iter().map(|alert| {
+        let (dashboard, mirrors) = links.dashboards(alert);
+        Posted {
+            labels: labels_of(alert),
+            annotations: annotations(alert, storms, links, (dashboard.clone(), mirrors)),
+            starts_at: timestamp(alert.starts_at_unix_ms),
+            ends_at: timestamp(alert.ends_at_unix_ms.unwrap_or(now_ms + ALERT_LIFETIME_MS)),
+            generator_url: dashboard,
+        }
+    });
+    let restated = forgotten.iter().map(|held| Posted {
+        labels: texts(&held.labels).collect(),
+        annotations: texts(&held.annotations).collect(),
+        starts_at: held.starts_at.clone(),
+        ends_at: timestamp(held.end_ms(now_ms)),
+        generator_url: held.generator_url.clone(),
+    });
+    let mut json = serde_json::Serializer::new(Vec::new());
+    json.collect_seq(alerts.chain(restated).chain([watchdog])).expect("an alert is plain data");
+    json.into_inner()
 }
 
 /// Labels are identity, so all that changes while an alert fires goes here. A rule's own annotations take the place of ours.
-fn annotations(alert: &Alert, storms: &Storms, links: &Links) -> BTreeMap<String, String> {
+fn annotations<'a>(
+    alert: &'a Alert,
+    storms: &'a Storms,
+    links: &Links,
+    (dashboard, mirrors): (String, Vec<String>),
+) -> Texts<'a> {
     let evidence = &alert.evidence;
     let counts = evidence.counts.as_ref();
-    let facts = [
+    let words = [
+        ("summary", Some(&evidence.summary)),
         // Alertmanager keeps a resolved alert until it next notifies, by when the rest of its storm may be over too.
-        ("storm", storm::words_for(alert, storms).filter(|_| alert.is_firing()).cloned()),
-        ("explanation", alert.explanation.clone()),
-        ("waiting", evidence.waiting.clone()),
-        ("incomplete", evidence.incomplete.clone()),
+        ("storm", storm::words_for(alert, storms).filter(|_| alert.is_firing())),
+        ("explanation", alert.explanation.as_ref()),
+        ("waiting", evidence.waiting.as_ref()),
+        ("incomplete", evidence.incomplete.as_ref()),
+        ("status", evidence.status.as_ref()),
+        ("where", evidence.filter.as_ref()),
+        ("blame", evidence.blame.as_ref()),
+    ];
+    let facts = [
         ("epoch", Some(evidence.epoch.to_string())),
-        ("status", evidence.status.clone()),
         ("value", evidence.value.map(|value| value.to_string())),
         ("records", counts.map(|counts| counts.records.to_string())),
         ("failures", counts.and_then(|counts| counts.failures).map(|failures| failures.to_string())),
-        ("where", evidence.filter.clone()),
-        ("dashboard", Some(links.dashboard(alert))),
-        ("mirrors", Some(links.mirrors(alert).join(" ")).filter(|mirrors| !mirrors.is_empty())),
+        ("dashboard", Some(dashboard)),
+        ("mirrors", Some(mirrors.join(" ")).filter(|mirrors| !mirrors.is_empty())),
         ("silence", links.silence(alert)),
         ("cut", links.cut(alert)),
         ("cut_tick", evidence.cut_tick.map(|tick| tick.to_string())),
-        ("blame", evidence.blame.clone()),
         ("movers", list(&evidence.movers, String::clone)),
         ("sites", list(&evidence.sites, own_value)),
         ("regions", list(&evidence.regions, own_value)),
@@ -90,12 +121,10 @@ fn annotations(alert: &Alert, storms: &Storms, links: &Links) -> BTreeMap<String
         ("missing_sites", list(&evidence.missing_sites, String::clone)),
         ("excluded_sites", list(&evidence.excluded_sites, String::clone)),
     ];
-    let mut annotations = BTreeMap::from([("summary".to_owned(), evidence.summary.clone())]);
-    annotations.extend(facts.into_iter().filter_map(|(name, fact)| Some((name.to_owned(), fact?))));
-    annotations.extend(alert.annotations.clone());
-    annotations
-        .extend(alert.former_incident.and(alert.incident_id()).map(|id| (OWN_ID.into(), id.to_string())));
-    annotations
+    let words = words.into_iter().filter_map(|(name, text)| Some((name, text?.into())));
+    let facts = facts.into_iter().filter_map(|(name, text)| Some((name, text?.into())));
+    let own_id = alert.former_incident.and(alert.incident_id()).map(|id| (OWN_ID, id.to_string().into()));
+    words.chain(facts).chain(texts(&alert.annotations)).chain(own_id).collect()
 }
 
 fn list<T>(items: &[T], show: impl Fn(&T) -> String) -> Option<String> {
@@ -130,7 +159,10 @@ mod tests {
             annotations: [("dashboard".into(), "http://grafana".into())].into(),
             ..Alert::new(Kind::Crossing, Labels::new(), 0, Evidence::default())
         };
-        assert_eq!(annotations(&alert, &Storms::default(), &links())["dashboard"], "http://grafana");
+        assert_eq!(
+            annotations(&alert, &Storms::default(), &links(), links().dashboards(&alert))["dashboard"],
+            "http://grafana"
+        );
     }
 
     #[test]
@@ -139,6 +171,7 @@ mod tests {
             let held =
                 serde_json::from_value(json!({"labels": {}, "startsAt": timestamp(start_ms)})).unwrap();
             let body = body(&[], &[held], &Storms::default(), &links(), "ours", 60_000);
+            let body: serde_json::Value = serde_json::from_slice(&body).unwrap();
             assert_eq!(body[0]["endsAt"], timestamp(end_ms));
         }
     }

@@ -225,9 +225,7 @@ async fn send(
     const SPLITS_MAX: usize = 20;
     let post = |alerts: &[Arc<Alert>], forgotten: &[Held]| {
         let body = body(alerts, forgotten, storms, &session.links(), &session.fleet, now().unix_ms);
-        to.post(body.to_string().into_bytes(), HeaderMap::new(), TIMEOUT, &session.fence, async {
-            sleep(TIMEOUT).await
-        })
+        to.post(body, HeaderMap::new(), TIMEOUT, &session.fence, async { sleep(TIMEOUT).await })
     };
     match post(alerts, forgotten).await {
         Outcome::Taken => return Ok(0),

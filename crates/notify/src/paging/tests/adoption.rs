@@ -30,6 +30,7 @@ impl Alertmanager {
             }
             let request = world.paging.next_request(0, now_ms).0.unwrap_or_default();
             let body = body(&request, &comparison.forgotten, &Storms::default(), &links, "ours", now_ms);
+            let body: Value = serde_json::from_slice(&body).unwrap();
             let (watchdog, alerts) = body.as_array().unwrap().split_last().unwrap();
             for alert in alerts {
                 let labels = alert["labels"].to_string();

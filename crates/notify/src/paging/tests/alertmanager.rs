@@ -50,6 +50,7 @@ impl Alertmanager {
     fn post(&mut self, world: &World, alerts: &[Arc<Alert>], forgotten: &[Held]) {
         let links = Links { coordinators: vec!["http://leader".into()], alertmanager: None };
         let body = body(alerts, forgotten, &Storms::default(), &links, "ours", world.now_ms);
+        let body: serde_json::Value = serde_json::from_slice(&body).unwrap();
         for alert in body.as_array().unwrap() {
             let Some(rule) = alert["labels"]["rule"].as_str() else { continue };
             let id = AlertId {
