@@ -1,8 +1,5 @@
 //! What on-call is told.
 
-use std::borrow::Borrow;
-use std::collections::BTreeMap;
-use std::hash::{Hash, Hasher};
 use std::sync::Arc;
 
 use safezone_protocol::{Epoch, Group, Incident, Phase};
@@ -11,9 +8,9 @@ use safezone_rules::table::Tables;
 use serde::{Deserialize, Serialize};
 
 use crate::fingerprint::fingerprint;
-use crate::labels::{self, Labels};
+use crate::labels;
 use crate::text::{ANNOTATION_BYTES, clipped};
-use crate::{Counts, Evidence};
+use crate::{Counts, Evidence, Labels};
 
 /// What an alert is about. Alerts of different kinds fire and resolve apart from each other.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -63,12 +60,12 @@ pub struct Alert {
     /// What it is about.
     pub kind: Kind,
     /// Its identity: `alertname`, and perhaps `site`, or `rule` and `incident` with the labels of the rule and of the group.
-    pub labels: BTreeMap<String, String>,
+    pub labels: Labels,
     /// Its group, by the names in the rule's `by`.
-    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
-    pub group: BTreeMap<String, String>,
+    #[serde(default, skip_serializing_if = "Labels::is_empty")]
+    pub group: Labels,
     /// The rule's own annotations, with their templates filled in.
-    pub annotations: BTreeMap<String, String>,
+    pub annotations: Labels,
     /// When it began to fire.
     pub starts_at_unix_ms: u64,
     /// When it resolved, if it has.
@@ -102,11 +99,10 @@ impl Alert {
         evidence: Evidence,
     ) -> Self {
         let row = labels::row_of(tables, rule, group);
-        let mut labels = labels::of_rule(Kind::Crossing, rule, group, &row, evidence.value);
-        labels.insert(labels::INCIDENT.into(), incident.id.to_string());
+        let labels = labels::of_rule(Kind::Crossing, rule, group, &row, evidence.value);
+        let labels = labels.with(labels::INCIDENT, Some(&incident.id.to_string()));
         let alert = Self::new(Kind::Crossing, labels, incident.started_at_unix_ms, evidence);
-        Self { group: group.0.iter().cloned().collect(), incident: Some(incident), ..alert }
-            .worded_by(rule, tables)
+        Self { group: labels::values_of(group), incident: Some(incident), ..alert }.worded_by(rule, tables)
     }
 
     /// A firing alert with no group and no annotations.
@@ -130,10 +126,13 @@ impl Alert {
 
     /// The same alert with this rule's annotations.
     pub(crate) fn worded_by(self, rule: &Rule, tables: &Tables) -> Self {
-        let row = tables
-            .cells_for(rule, rule.by_names.iter().map_while(|name| Some(self.group.get(name)?.as_str())));
+        if rule.annotations.is_empty() {
+            return Self { annotations: Labels::default(), ..self };
+        }
+        let labels = self.labels.to_map();
+        let row = tables.cells_for(rule, rule.by_names.iter().map_while(|name| self.group.get(name)));
         let fill = |(name, text): (&String, &String)| {
-            let text = safezone_rules::template::fill(text, &self.labels, &row, self.evidence.value);
+            let text = safezone_rules::template::fill(text, &labels, &row, self.evidence.value);
             (name.clone(), clipped(text, ANNOTATION_BYTES))
         };
         // A rule's own words say that it has crossed its limit, which an UNCERTAIN rule may well not have.
@@ -177,7 +176,7 @@ impl Alert {
 
     /// The name of its rule, which is empty if it is about a site or the coordinators.
     pub(crate) fn rule(&self) -> &str {
-        self.labels.get("rule").map_or("", String::as_str)
+        self.labels.get("rule").unwrap_or_default()
     }
 
     /// What it is about, within its rule: a page's group, or a ticket's labels. The incidents of one group share this.
@@ -187,7 +186,7 @@ impl Alert {
 
     /// Older checkpoints give a ticket about undelivered pages the kind of another, and only its name says what it is.
     pub(crate) fn migrate(self: &mut Arc<Self>) {
-        let name = self.labels.get("alertname").map(String::as_str);
+        let name = self.labels.get("alertname");
         if self.kind == Kind::TooFarApart && name == Kind::PagesUndelivered.alertname() {
             Arc::make_mut(self).kind = Kind::PagesUndelivered;
         }
@@ -196,7 +195,7 @@ impl Alert {
     /// About how much it takes in the store.
     pub(crate) fn bytes(&self) -> usize {
         const OTHER_FIELDS: usize = 600;
-        let texts = [&self.labels, &self.group, &self.annotations].into_iter().flatten();
+        let texts = [&self.labels, &self.group, &self.annotations].into_iter().flat_map(Labels::iter);
         OTHER_FIELDS
             + self.evidence.summary.len()
             + self.explanation.as_ref().map_or(0, String::len)
@@ -213,52 +212,5 @@ impl Alert {
         let ends_at_unix_ms = Some(now_ms.max(self.starts_at_unix_ms));
         let incident = self.incident.map(|incident| incident.in_phase(Phase::Ended));
         Self { ends_at_unix_ms, evidence, incident, ..self.clone() }
-    }
-}
-
-/// An alert as the key of a map, by its labels. Copies of those would double the memory that a storm takes.
-pub(crate) type ByLabels = Keyed<false>;
-
-/// The same, by its [subject](Alert::subject).
-pub(crate) type BySubject = Keyed<true>;
-
-#[derive(Clone, Debug)]
-pub(crate) struct Keyed<const BY_SUBJECT: bool>(pub Arc<Alert>);
-
-impl<const BY_SUBJECT: bool> Keyed<BY_SUBJECT> {
-    fn key(&self) -> &Labels {
-        if BY_SUBJECT { self.0.subject() } else { &self.0.labels }
-    }
-}
-
-impl<const BY_SUBJECT: bool> Borrow<Labels> for Keyed<BY_SUBJECT> {
-    fn borrow(&self) -> &Labels {
-        self.key()
-    }
-}
-
-impl<const BY_SUBJECT: bool> PartialEq for Keyed<BY_SUBJECT> {
-    fn eq(&self, other: &Self) -> bool {
-        self.key() == other.key()
-    }
-}
-
-impl<const BY_SUBJECT: bool> Eq for Keyed<BY_SUBJECT> {}
-
-impl<const BY_SUBJECT: bool> PartialOrd for Keyed<BY_SUBJECT> {
-    fn partial_cmp(&self, other: &Self) -> Option<std::cmp::Ordering> {
-        Some(self.cmp(other))
-    }
-}
-
-impl<const BY_SUBJECT: bool> Ord for Keyed<BY_SUBJECT> {
-    fn cmp(&self, other: &Self) -> std::cmp::Ordering {
-        self.key().cmp(other.key())
-    }
-}
-
-impl<const BY_SUBJECT: bool> Hash for Keyed<BY_SUBJECT> {
-    fn hash<H: Hasher>(&self, state: &mut H) {
-        self.key().hash(state);
     }
 }

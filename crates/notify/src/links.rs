@@ -1,11 +1,9 @@
 //! Where a page sends its reader.
 
-use std::collections::BTreeMap;
-
 use reqwest::Url;
 
-use crate::labels::{self, FLEET, Labels};
-use crate::{Alert, Kind};
+use crate::labels::{self, FLEET};
+use crate::{Alert, Kind, Labels};
 
 /// What links begin with.
 #[derive(Clone, Debug)]
@@ -45,26 +43,26 @@ fn dashboard_path(alert: &Alert) -> String {
     }
 }
 
-fn query(pairs: &BTreeMap<String, String>) -> String {
-    form_urlencoded::Serializer::new(String::new()).extend_pairs(pairs).finish()
+fn query(pairs: &Labels) -> String {
+    form_urlencoded::Serializer::new(String::new()).extend_pairs(pairs.iter()).finish()
 }
 
 /// The labels that a silence of an alert matches. They stay the same through edits of labels, and from one incident to the next.
 fn lasting_labels(alert: &Alert) -> Labels {
-    let mut lasting = labels::subject_of_ticket(&alert.labels);
+    let mut lasting = labels::subject_of_ticket(&alert.labels).to_map();
     lasting.retain(|name, _| name != "alertname" || alert.kind != Kind::Crossing);
     lasting.extend(alert.fleet.clone().map(|fleet| (FLEET.to_owned(), fleet)));
-    for (written, value) in &alert.group {
+    for (written, value) in alert.group.iter() {
         // The group of the sites that lack a label has no such label itself. Left out, it would match every group.
         let plain = written.replace(|letter: char| !letter.is_ascii_alphanumeric(), "_");
         let names = std::iter::successors(Some(plain), |name| Some(format!("group_{name}")));
         let is_its_label = |name: &String| {
-            !lasting.contains_key(name) && alert.labels.get(name).map_or("", String::as_str) == value
+            !lasting.contains_key(name) && alert.labels.get(name).unwrap_or_default() == value
         };
-        let name = names.take(alert.labels.len() + 1).find(is_its_label);
-        lasting.extend(name.map(|name| (name, value.clone())));
+        let name = names.take(alert.labels.iter().count() + 1).find(is_its_label);
+        lasting.extend(name.map(|name| (name, value.to_owned())));
     }
-    lasting
+    Labels::from_iter(lasting)
 }
 
 pub(crate) fn matchers(labels: &Labels) -> Vec<String> {

@@ -7,9 +7,9 @@ use safezone_protocol::Group;
 use safezone_rules::Rule;
 use serde::de::IgnoredAny;
 
-use crate::labels::{self, FLEET, Labels};
+use crate::labels::{self, FLEET};
 use crate::links::{self, Links};
-use crate::{NotifyArgs, alertmanager};
+use crate::{Labels, NotifyArgs, alertmanager};
 
 const TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -56,6 +56,6 @@ impl Silences {
     }
 
     fn labels(&self, rule: &Rule, group: &Group) -> Labels {
-        labels::of_group(rule, group).into_iter().chain([(FLEET.into(), self.fleet.clone())]).collect()
+        labels::of_group(rule, group).chain([(FLEET.into(), self.fleet.as_str())]).collect()
     }
 }

@@ -108,8 +108,7 @@ fn rank(
 fn describe(alerts: &[Arc<Alert>], counts: impl Fn(&Alert) -> Option<Counts>) -> Ranking {
     let mut ranked: Vec<_> = alerts.iter().map(|alert| (&**alert, counts(alert))).collect();
     ranked.sort_by_key(|(_, counts)| Reverse(counts.as_ref().map(Counts::damage)));
-    let is_shared =
-        |(name, value): &(&String, &String)| alerts.iter().all(|it| it.group.get(*name) == Some(value));
+    let is_shared = |(name, value): &(&str, &str)| alerts.iter().all(|it| it.group.get(name) == Some(value));
     let labels: Vec<_> = alerts[0].group.iter().filter(is_shared).collect();
     let shared = labels.iter().map(|(name, value)| format!("All with {name}={value:?}")).chain(place(alerts));
     let shared = shared.collect::<Vec<_>>().join(". ");

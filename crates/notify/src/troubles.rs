@@ -10,8 +10,8 @@ use safezone_rules::Rule;
 use safezone_rules::table::Tables;
 
 use crate::evidence::filter_of;
-use crate::labels::{self, Labels};
-use crate::{Alert, Evidence, Health, Kind, NotifyArgs};
+use crate::labels;
+use crate::{Alert, Evidence, Health, Kind, Labels, NotifyArgs};
 
 /// A rule that has just been applied is UNCERTAIN until its first cut. That alone pages nobody for this long.
 const FILL_GRACE_MS: u64 = 10_000;
@@ -254,8 +254,7 @@ pub(crate) fn of_destination(now_ms: u64, destination: &str) -> Trouble {
         "The {destination} has not taken some pages, which are still being tried. The leader's log says why"
     );
     let (kind, evidence) = (Kind::PagesUndelivered, Evidence::in_words(summary));
-    let mut labels = labels::of_kind(kind);
-    labels.insert("destination".into(), destination.into());
+    let labels = labels::of_kind(kind).with("destination", Some(destination));
     Trouble::seen(Alert::new(kind, labels, now_ms, evidence), UNDELIVERED_MS)
 }
 
@@ -275,7 +274,7 @@ fn of_rule(now_ms: u64, rule: &Rule, reason: &Reason, explanation: &str) -> Trou
         }
         _ => (Cause::Lasting, rule.uncertain_for_ms),
     };
-    let labels = labels::of_rule(Kind::Uncertain, rule, &Group::default(), &labels::Labels::new(), None);
+    let labels = labels::of_rule(Kind::Uncertain, rule, &Group::default(), &BTreeMap::new(), None);
     let alert = Alert::new(Kind::Uncertain, labels, now_ms, evidence).worded_by(rule, &Tables::default());
     Trouble { alert, seen: Some(seen), may_hide_causes: false }
 }

@@ -53,9 +53,9 @@ pub fn pages(visits: &[Visit]) -> Vec<Page> {
             pages.extend((alert.kind == Kind::Crossing).then(|| Page {
                 at_ms: *at_ms,
                 epoch: epoch.0,
-                rule: alert.labels["rule"].clone(),
-                group: alert.group.clone(),
-                labels: alert.labels.clone(),
+                rule: alert.labels["rule"].to_owned(),
+                group: alert.group.to_map(),
+                labels: alert.labels.to_map(),
                 is_firing: alert.ends_at_unix_ms.is_none(),
             }));
         }

@@ -9,11 +9,11 @@ use serde::{Serialize, Serializer};
 
 use super::listing::{Held, OWN_ID, watchdog_labels};
 use crate::evidence::short;
-use crate::labels::{FLEET, INCIDENT, Labels};
+use crate::labels::{FLEET, INCIDENT};
 use crate::links::Links;
 use crate::paging::ALERT_LIFETIME_MS;
 use crate::storm::{self, Storms};
-use crate::{Alert, CategoryShare, OwnValue};
+use crate::{Alert, CategoryShare, Labels, OwnValue};
 
 /// Far shorter than an alert's lifetime, so that on-call hears of our death before it can look like a recovery.
 const WATCHDOG_LIFETIME_MS: u64 = 30_000;
@@ -34,7 +34,7 @@ struct Posted<'a> {
 }
 
 fn texts(labels: &Labels) -> impl Iterator<Item = (&str, Cow<'_, str>)> {
-    labels.iter().map(|(name, text)| (name.as_str(), text.into()))
+    labels.iter().map(|(name, text)| (name, text.into()))
 }
 
 /// An alert's labels in Alertmanager.
@@ -157,7 +157,7 @@ mod tests {
     fn a_rules_own_annotation_is_not_replaced_by_a_fact_of_the_same_name() {
         let alert = Alert {
             annotations: [("dashboard".into(), "http://grafana".into())].into(),
-            ..Alert::new(Kind::Crossing, Labels::new(), 0, Evidence::default())
+            ..Alert::new(Kind::Crossing, Labels::default(), 0, Evidence::default())
         };
         assert_eq!(
             annotations(&alert, &Storms::default(), &links(), links().dashboards(&alert))["dashboard"],
@@ -169,7 +169,8 @@ mod tests {
     fn a_forgotten_alert_has_ended_by_a_clock_that_is_behind_but_not_before_it_began() {
         for (start_ms, end_ms) in [(1_000, 59_000), (59_900, 59_900)] {
             let held =
-                serde_json::from_value(json!({"labels": {}, "startsAt": timestamp(start_ms)})).unwrap();
+                serde_json::from_value(serde_json::json!({"labels": {}, "startsAt": timestamp(start_ms)}))
+                    .unwrap();
             let body = body(&[], &[held], &Storms::default(), &links(), "ours", 60_000);
             let body: serde_json::Value = serde_json::from_slice(&body).unwrap();
             assert_eq!(body[0]["endsAt"], timestamp(end_ms));

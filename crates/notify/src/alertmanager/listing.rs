@@ -7,9 +7,9 @@ use safezone_protocol::Epoch;
 use safezone_protocol::store::Stored;
 use serde::Deserialize;
 
-use crate::PagingState;
-use crate::labels::{FLEET, Labels};
+use crate::labels::FLEET;
 use crate::paging::{ALERT_LIFETIME_MS, Fate};
+use crate::{Labels, PagingState};
 
 /// How far Alertmanager's clock may be behind ours, for an alert that the store has forgotten to resolve there.
 const CLOCK_BEHIND_MS: u64 = 1000;

@@ -12,8 +12,8 @@ use safezone_protocol::timing::PROMISE_MS;
 use safezone_protocol::{Change, Epoch, Incident, Phase};
 use safezone_rules::Rule;
 
-use crate::Alert;
-use crate::labels::{FLEET, INCIDENT, Labels};
+use crate::labels::{FLEET, INCIDENT};
+use crate::{Alert, Labels};
 
 /// The page that an incident had before it got a new id.
 pub(super) enum Former {
@@ -101,9 +101,7 @@ impl Adoptions {
         }
         let replaced = *self.heirs.get(&page.incident_id()?)?;
         replaced.and_then(|id| self.listed.take(&id)).map(Former::Stored).or_else(|| {
-            let mut others = page.labels.clone();
-            others.remove(INCIDENT);
-            others.extend(page.fleet.clone().map(|fleet| (FLEET.to_owned(), fleet)));
+            let others = page.labels.without(INCIDENT).with(FLEET, page.fleet.as_deref());
             self.strays.remove(&others).map(Former::Lost)
         })
     }

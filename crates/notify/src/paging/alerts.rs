@@ -1,11 +1,10 @@
 //! The alerts that fire, kept rule by rule, so that one rule's can be read or moved without reading those of another's flood.
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 
-use crate::alert::{ByLabels, BySubject, Keyed};
-use crate::labels::Labels;
-use crate::{Alert, Kind};
+use crate::{Alert, Kind, Labels};
 
 /// The alerts about sites count as one rule with no name.
 #[derive(Clone, Debug, Default)]
@@ -14,8 +13,8 @@ pub(super) struct Alerts(BTreeMap<String, OfRule>);
 #[derive(Clone, Debug, Default)]
 struct OfRule {
     /// A group has one open page, unless that is being replaced, or a release that stored no incidents left two.
-    pages: BTreeMap<BySubject, Vec<Arc<Alert>>>,
-    tickets: HashSet<ByLabels>,
+    pages: BTreeMap<Labels, Vec<Arc<Alert>>>,
+    tickets: HashMap<Labels, Arc<Alert>>,
 }
 
 impl Alerts {
@@ -24,14 +23,19 @@ impl Alerts {
         let (rule, firing) =
             (self.0.entry(alert.rule().to_owned()).or_default(), alert.is_firing().then(|| alert.clone()));
         if alert.kind != Kind::Crossing {
-            let was_firing = rule.tickets.remove(&alert.labels);
-            rule.tickets.extend(firing.map(Keyed));
+            let was_firing = rule.tickets.remove(&alert.labels).is_some();
+            rule.tickets.extend(firing.map(|it| (alert.labels.clone(), it)));
             return was_firing;
         }
-        let mut open = rule.pages.remove(&alert.group).unwrap_or_default();
-        let was_firing = open.extract_if(.., |known| known.labels == alert.labels).count() > 0;
-        open.extend(firing);
-        rule.pages.extend(open.last().cloned().map(|last| (Keyed(last), open)));
+        let mut open = match rule.pages.entry(alert.group.clone()) {
+            Entry::Occupied(open) => open,
+            Entry::Vacant(none) => none.insert_entry(Vec::with_capacity(1)),
+        };
+        let was_firing = open.get_mut().extract_if(.., |known| known.labels == alert.labels).count() > 0;
+        open.get_mut().extend(firing);
+        if open.get().is_empty() {
+            open.remove();
+        }
         was_firing
     }
 
@@ -50,7 +54,7 @@ impl Alerts {
     }
 
     pub fn open_tickets(&self) -> impl Iterator<Item = &Arc<Alert>> {
-        self.0.values().flat_map(|rule| &rule.tickets).map(|ticket| &ticket.0)
+        self.0.values().flat_map(|rule| rule.tickets.values())
     }
 
     pub fn all(&self) -> impl Iterator<Item = &Arc<Alert>> {

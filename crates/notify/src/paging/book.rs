@@ -88,7 +88,7 @@ impl Book {
 
     /// Resolves the page of an incident that the store has lost. But for its id, that was `like` this one.
     pub fn resolve_lost(&mut self, incident: Incident, mut like: Alert, now_ms: u64, words: &str) {
-        like.labels.insert(INCIDENT.into(), incident.id.to_string());
+        like.labels = like.labels.with(INCIDENT, Some(&incident.id.to_string()));
         let page = Alert { incident: Some(incident), starts_at_unix_ms: incident.started_at_unix_ms, ..like };
         self.resolve(&page, now_ms, Evidence { epoch: self.epoch, ..Evidence::in_words(words.to_owned()) });
     }

@@ -2,7 +2,6 @@
 //!
 //! It may be of a store that was lost, it may have come in a stale leader's last request, or it may be another fleet's.
 
-use std::borrow::Cow;
 use std::ops::Range;
 
 use safezone_protocol::store::Stored;
@@ -10,8 +9,8 @@ use safezone_protocol::{AlertId, Epoch, Group, Incident, Tick};
 
 use super::PagingState;
 use super::incidents::has_incident;
-use crate::labels::{self, FLEET, INCIDENT, Labels};
-use crate::{Alert, Evidence, Kind};
+use crate::labels::{self, FLEET, INCIDENT};
+use crate::{Alert, Evidence, Kind, Labels};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Fate {
@@ -34,13 +33,13 @@ impl PagingState {
         listed: &Labels,
         started_unix_ms: u64,
     ) -> bool {
-        let (id, mut labels) = (id_in(listed), Cow::Borrowed(listed));
+        let (id, mut labels) = (id_in(listed), listed.clone());
         // An unanswered request may have got through before the page adopted another id, under which it then resolved.
         if id.is_some_and(|id| self.book.ended_as_another.contains(&id)) {
             return false;
         }
         if let Some(own) = id.and_then(|id| self.book.adopted.get(&id)) {
-            labels.to_mut().insert(INCIDENT.into(), own.to_string());
+            labels = labels.with(INCIDENT, Some(&own.to_string()));
         }
         let is_known = self.book.feed.replica(replica).note_listed(asked_ms, &labels, started_unix_ms);
         id.filter(|_| is_known).into_iter().for_each(|id| self.book.adoptions.note_listed(id));
@@ -69,8 +68,7 @@ impl PagingState {
         let is_lost = |id: &Epoch| self.blanks.contain(*id) && !self.book.adopted.contains_key(id);
         let Some(id) = id_in(listed).filter(is_lost) else { return };
         let incident = Incident { id, started_at_unix_ms: unix_ms.start, ..Incident::opening_at(Tick(0)) };
-        let mut labels = listed.clone();
-        labels.remove(INCIDENT);
+        let labels = listed.without(INCIDENT);
         self.book.adoptions.note_stray(
             incident,
             labels.clone(),
@@ -79,7 +77,8 @@ impl PagingState {
         if let Some(rule) = labels.get("rule").and_then(|name| self.rule(name)).filter(|_| fate == Fate::Over)
         {
             let (group, fleet) =
-                (labels::group_in(&labels, rule).0.iter().cloned().collect(), labels.remove(FLEET));
+                (labels::values_of(&labels::group_in(&labels, rule)), labels.get(FLEET).map(str::to_owned));
+            let labels = labels.without(FLEET);
             let like = Alert { group, fleet, ..Alert::new(Kind::Crossing, labels, 0, Evidence::default()) };
             self.book.resolve_lost(incident, like, unix_ms.end, "This incident is over");
         }
@@ -93,9 +92,8 @@ impl PagingState {
         was_superseded: bool,
         stored: &Stored,
     ) -> Fate {
-        let (id, mut labels) = (id_in(listed), listed.clone());
-        let (fleet, _) = (labels.remove(FLEET), labels.remove(INCIDENT));
-        let has_our_name = fleet.is_some() && fleet == self.book.fleet;
+        let (id, fleet, labels) = (id_in(listed), listed.get(FLEET), listed.without(FLEET).without(INCIDENT));
+        let has_our_name = fleet.is_some() && fleet == self.book.fleet.as_deref();
         // Nothing is known until the store has the fleet's rules again, and the fleet's name may have gone with the store.
         if stored.lineage.lost.is_some() {
             return if has_our_name || fleet.and(id).is_some() { Fate::MayGoOn } else { Fate::Foreign };
@@ -103,7 +101,7 @@ impl PagingState {
         let ticket =
             |is_ours| if is_ours && self.tickets.rules_out(&labels) { Fate::Over } else { Fate::Foreign };
         let Some(rule) = labels.get("rule").and_then(|name| self.rule(name)) else {
-            let mut sites = stored.fleet.sites.iter().filter(|site| Some(&site.name) == labels.get("site"));
+            let mut sites = stored.fleet.sites.iter().filter(|site| labels.get("site") == Some(&site.name));
             let is_its = |site| Kind::OF_SITES.iter().any(|&kind| labels == labels::of_site(kind, site));
             return ticket(has_our_name && sites.any(is_its));
         };
@@ -113,7 +111,13 @@ impl PagingState {
             return ticket(
                 may_have_our_name
                     && labels
-                        == labels::of_rule(Kind::Uncertain, rule, &Group::default(), &Labels::new(), None),
+                        == labels::of_rule(
+                            Kind::Uncertain,
+                            rule,
+                            &Group::default(),
+                            &Default::default(),
+                            None,
+                        ),
             );
         }
         let alert = AlertId { rule: rule.name.clone(), group: labels::group_in(&labels, rule) };

@@ -15,8 +15,8 @@ use super::book::Book;
 use super::calm::Calm;
 use super::intake::{Intake, Queued};
 use super::outbox::Origin;
-use crate::labels::{Labels, group_of};
-use crate::{Alert, Evidence, News};
+use crate::labels::{group_of, values_of};
+use crate::{Alert, Evidence, Labels, News};
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Incidents {
@@ -119,7 +119,7 @@ impl Incidents {
 
     fn take(&self, book: &mut Book, change: &Change, rule: &Rule, evidence: impl FnOnce() -> Evidence) {
         let live = change.incident.filter(|incident| incident.is_live());
-        let open = book.alerts.open_for(&rule.name, &change.group.0.iter().cloned().collect());
+        let open = book.alerts.open_for(&rule.name, &values_of(&change.group));
         // A new leader may take in again a change that a later one of its group has followed.
         if open.iter().any(|page| page.evidence.epoch > change.epoch) || (open.is_empty() && live.is_none()) {
             return;

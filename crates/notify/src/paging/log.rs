@@ -15,9 +15,8 @@ use serde::{Deserialize, Serialize};
 use super::blanks::Blanks;
 use super::outbox::URGENT_MAX;
 use super::{Bounds, Page};
-use crate::Alert;
-use crate::labels::Labels;
 use crate::troubles::Cause;
+use crate::{Alert, Labels};
 
 /// For each alert and page in a checkpoint, how long the next one waits: while pages are waiting for it, while the recent
 /// note is large, and at most. That keeps what is written in a second from growing with the storm.

@@ -5,9 +5,9 @@ use std::sync::Arc;
 
 use super::book::Book;
 use super::log::SavedWait;
-use crate::labels::{Labels, subject_of_ticket};
+use crate::labels::subject_of_ticket;
 use crate::troubles::{Cause, HEARING_MS, Trouble, Troubles};
-use crate::{Alert, Evidence};
+use crate::{Alert, Evidence, Labels};
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Tickets {

@@ -4,9 +4,8 @@ use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 
 use super::pace::Pace;
-use crate::alert::{ByLabels, Keyed};
-use crate::labels::{FLEET, Labels};
-use crate::{Alert, Kind};
+use crate::labels::FLEET;
+use crate::{Alert, Kind, Labels};
 
 /// Where an alert stands. Those up to `Reworded` are sent in this order, so a replacement goes before the old page's
 /// resolution, and a notification is `resolved` only if nothing in it fires.
@@ -36,8 +35,9 @@ const MIDDLE_RANK: u64 = u64::MAX / 2;
 /// A rank, and a number that keeps those of one rank in the order in which they came.
 type Place = (u64, u64);
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 struct Entry {
+    alert: Arc<Alert>,
     stage: Stage,
     place: Place,
     /// When it was first taken as firing, or last listed if that is later.
@@ -46,7 +46,7 @@ struct Entry {
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Queue {
-    entries: HashMap<ByLabels, Entry>,
+    entries: HashMap<Labels, Entry>,
     stages: [BTreeMap<Place, Arc<Alert>>; Stage::Withheld as usize + 1],
     moves: u64,
     pace: Pace,
@@ -68,15 +68,15 @@ impl Queue {
 
     /// None if the alert has changed since.
     pub fn stage_of_this(&self, alert: &Arc<Alert>) -> Option<Stage> {
-        let (known, entry) = self.entries.get_key_value(&alert.labels)?;
-        Arc::ptr_eq(&known.0, alert).then_some(entry.stage)
+        let entry = self.entries.get(&alert.labels)?;
+        Arc::ptr_eq(&entry.alert, alert).then_some(entry.stage)
     }
 
     /// Takes in an alert's new state.
     pub fn push(&mut self, alert: &Arc<Alert>) {
-        let known = self.entries.get_key_value(&alert.labels).filter(|(known, _)| known.0.is_firing());
-        let has_new_finding = known.is_none_or(|(known, _)| known.0.evidence.epoch != alert.evidence.epoch);
-        match known.map(|(_, entry)| entry.stage).filter(|_| alert.is_firing()) {
+        let known = self.entries.get(&alert.labels).filter(|known| known.alert.is_firing());
+        let has_new_finding = known.is_none_or(|known| known.alert.evidence.epoch != alert.evidence.epoch);
+        match known.map(|known| known.stage).filter(|_| alert.is_firing()) {
             Some(Stage::Changed | Stage::Reworded | Stage::Open) => self.put(alert, Stage::Changed, 0),
             _ if alert.may_have_ended() => self.put(alert, Stage::Withheld, u64::MAX),
             Some(Stage::Withheld) if !has_new_finding => self.put(alert, Stage::Withheld, 0),
@@ -96,7 +96,7 @@ impl Queue {
     }
 
     pub fn note_taken(&mut self, now_ms: u64, sent: &Arc<Alert>) {
-        let Some((Keyed(latest), _)) = self.entries.get_key_value(&sent.labels) else { return };
+        let Some(Entry { alert: latest, .. }) = self.entries.get(&sent.labels) else { return };
         match (Arc::ptr_eq(latest, sent), sent.is_firing()) {
             (true, true) => self.put(sent, Stage::Open, now_ms),
             (true, false) => self.put(sent, Stage::Closed, now_ms),
@@ -119,11 +119,12 @@ impl Queue {
 
     /// The replica listed an alert as firing when it was asked at this time. False if the alert is not known here.
     pub fn note_listed(&mut self, asked_ms: u64, listed: &Labels, started_unix_ms: u64) -> bool {
-        let mut labels = listed.clone();
-        let fleet = labels.remove(FLEET);
-        let named = self.entries.get_key_value(&labels).filter(|(Keyed(alert), _)| alert.fleet == fleet);
-        let unnamed = || self.entries.get_key_value(listed).filter(|(Keyed(alert), _)| alert.fleet.is_none());
-        let Some((Keyed(alert), &Entry { stage, place, .. })) = named.or_else(unnamed) else { return false };
+        let named = self
+            .entries
+            .get(&listed.without(FLEET))
+            .filter(|it| it.alert.fleet.as_deref() == listed.get(FLEET));
+        let unnamed = || self.entries.get(listed).filter(|it| it.alert.fleet.is_none());
+        let Some(&Entry { ref alert, stage, place, .. }) = named.or_else(unnamed) else { return false };
         // A store that came back old may have only an earlier ticket with these labels, whose end says nothing of this one.
         if alert.ends_at_unix_ms.is_some_and(|end_ms| end_ms < started_unix_ms) {
             return false;
@@ -185,7 +186,7 @@ impl Queue {
     pub fn put(&mut self, alert: &Arc<Alert>, stage: Stage, rank: u64) {
         self.moves += 1;
         let (place, held_ms) = ((rank, self.moves), self.take_out(&alert.labels).and_then(|it| it.held_ms));
-        self.entries.insert(Keyed(alert.clone()), Entry { stage, place, held_ms });
+        self.entries.insert(alert.labels.clone(), Entry { alert: alert.clone(), stage, place, held_ms });
         self.stages[stage as usize].insert(place, alert.clone());
     }
 

@@ -4,9 +4,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use super::queue::{Queue, Stage};
-use crate::Alert;
-use crate::labels::Labels;
 use crate::paging::ALERT_LIFETIME_MS;
+use crate::{Alert, Labels};
 
 /// Up to one request's worth of alerts, what a stale leader said or a restart made Alertmanager forget is wrong for
 /// no longer than this. More alerts than that take turns.
@@ -166,7 +165,7 @@ impl Replica {
     }
 
     fn with_queue<T: Default>(&mut self, labels: &Labels, work: impl FnOnce(&mut Queue) -> T) -> T {
-        self.queues.get_mut(labels.get("rule").map_or("", String::as_str)).map(work).unwrap_or_default()
+        self.queues.get_mut(labels.get("rule").unwrap_or_default()).map(work).unwrap_or_default()
     }
 }
 

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use super::retry::{Attempt, Retry, Try};
 use super::{Origin, Outcome, Page, URGENT_MAX};
-use crate::alert::{BySubject, Keyed};
+use crate::Labels;
 use crate::paging::Bounds;
 
 /// While a receiver takes nothing, no more pages than this are set aside in search of one that it does take. A page that
@@ -27,7 +27,7 @@ const URGENT_HANGING_PAUSE_MS: u64 = 10_000;
 pub(super) struct Lane {
     pages: BTreeMap<u64, Page>,
     /// The numbers of each group's or ticket's pages, in order.
-    alerts: HashMap<BySubject, VecDeque<u64>>,
+    alerts: HashMap<Labels, VecDeque<u64>>,
     bytes: usize,
     /// How many of the pages are a storm's.
     storm_pages: usize,
@@ -101,7 +101,7 @@ impl Lane {
         if page.is_urgent() && self.storm_pages > 0 && self.urgent.len() < URGENT_MAX {
             self.urgent.insert(page.number, 0);
         }
-        self.alerts.entry(Keyed(page.alert.clone())).or_default().push_back(page.number);
+        self.alerts.entry(page.alert.subject().clone()).or_default().push_back(page.number);
         self.pages.insert(page.number, page);
     }
 
@@ -261,12 +261,12 @@ impl Lane {
         for first in Vec::from_iter(urgent.map(|page| self.alerts[page.alert.subject()][0])) {
             self.pages.entry(first).and_modify(|page| page.was_closed = false);
         }
-        let mut doubted = HashSet::<BySubject>::new();
+        let mut doubted = HashSet::<Labels>::new();
         for page in self.pages.values_mut() {
             if page.number > self.passed && doubted.len() >= self.set_aside + unrecorded {
                 break;
             }
-            page.was_closed &= !doubted.insert(Keyed(page.alert.clone()));
+            page.was_closed &= !doubted.insert(page.alert.subject().clone());
         }
     }
 
@@ -337,6 +337,6 @@ impl Lane {
 }
 
 /// Whether no earlier page of its alert waits.
-fn is_first(alerts: &HashMap<BySubject, VecDeque<u64>>, page: &Page) -> bool {
+fn is_first(alerts: &HashMap<Labels, VecDeque<u64>>, page: &Page) -> bool {
     alerts[page.alert.subject()][0] == page.number
 }

@@ -15,8 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use self::lane::{Lane, LaneProgress};
 use super::Bounds;
-use crate::Alert;
-use crate::alert::{BySubject, Keyed};
+use crate::{Alert, Labels};
 
 /// The most pages that may have been delivered and not yet recorded. A storm of this many never waits for the store.
 const UNRECORDED_MAX: usize = 1000;
@@ -112,7 +111,7 @@ pub(super) struct Outbox {
     needs_later_epoch: bool,
     deliveries: u64,
     /// By rule, the last of the deliveries, which a new leader would repeat, each with its count.
-    unrecorded: HashMap<String, HashMap<BySubject, u64>>,
+    unrecorded: HashMap<String, HashMap<Labels, u64>>,
     /// The stored progress of the [crowded](super::crowded) rules, while they are being taken over.
     of_crowded: Option<BTreeMap<String, LaneProgress>>,
 }
@@ -204,7 +203,7 @@ impl Outbox {
             self.unrecorded
                 .entry(alert.rule().to_owned())
                 .or_default()
-                .insert(Keyed(alert.clone()), self.deliveries);
+                .insert(alert.subject().clone(), self.deliveries);
         }
         if let Some(lane) = self.lanes.get_mut(page.alert.rule()) {
             lane.settle(now_ms, pages, outcome, self.deliveries);

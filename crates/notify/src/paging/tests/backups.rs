@@ -103,7 +103,7 @@ fn restate_first_key(world: &mut World) {
 /// Whether each of its pages fired, at a receiver that drops any `id` which it has ever seen.
 fn news_of_first_key(world: &World) -> Vec<bool> {
     let mut ids = std::collections::HashSet::new();
-    let alerts = world.heard.iter().map(|page| &page.alert).filter(|it| it.group["key"] == "0");
+    let alerts = world.heard.iter().map(|page| &page.alert).filter(|it| &it.group["key"] == "0");
     alerts.filter(|it| ids.insert(it.page_id())).map(|it| it.is_firing()).collect()
 }
 

@@ -78,7 +78,7 @@ fn many_pages_that_are_refused_hold_up_the_next_of_their_rule_for_under_a_second
     let mut world = World::new(Bounds::default());
     world.turn("keyed", 0..100);
     world.run(1000, |alert| {
-        if alert.group["key"] == "99" { Answer::Takes } else { Answer::Fails(Outcome::Refused(500)) }
+        if &alert.group["key"] == "99" { Answer::Takes } else { Answer::Fails(Outcome::Refused(500)) }
     });
     assert_eq!(world.heard.len(), 1);
 }

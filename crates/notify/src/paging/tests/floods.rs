@@ -11,7 +11,7 @@ fn two_changes_of_a_group_in_one_storm_are_taken_in_order() {
         story.store_step(0, key(value), status, "replaced");
     }
     story.expect(0, "", &["+narrow a", "+narrow a", "-narrow a", "+narrow b"]);
-    assert_eq!(story.first_alert().labels["incident"], "3");
+    assert_eq!(&story.first_alert().labels["incident"], "3");
 }
 
 const TIGHT: Bounds =
@@ -252,7 +252,7 @@ fn a_batch_that_is_refused_for_one_page_holds_up_no_other() {
     world.land(world.checkpoint());
     assert!(world.deliver(|_| Answer::Takes) && world.heard.len() == 500);
     world.run(3000, |alert| {
-        if alert.group["key"] == "600" { Answer::Fails(Outcome::Refused(400)) } else { Answer::Takes }
+        if &alert.group["key"] == "600" { Answer::Fails(Outcome::Refused(400)) } else { Answer::Takes }
     });
     assert_eq!((world.heard.len(), world.paging.backlog(RECEIVER)), (1199, (1, 1)));
 }

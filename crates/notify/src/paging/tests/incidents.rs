@@ -13,7 +13,7 @@ fn pages_of(steps: &[&str]) -> Vec<String> {
     story
         .waiting(RECEIVER)
         .iter()
-        .map(|it| format!("{} {}", describe(it), it.alert.labels["incident"]))
+        .map(|it| format!("{} {}", describe(it), &it.alert.labels["incident"]))
         .collect()
 }
 
@@ -109,7 +109,7 @@ fn labelling_a_missing_site_neither_restarts_its_wait_nor_closes_its_ticket() {
     [6, 20].into_iter().for_each(|at_s| story.expect(at_s, "", &[]));
     story = story.successor(21);
     [21, 40].into_iter().for_each(|at_s| story.expect(at_s, "", &[]));
-    assert_eq!(story.first_alert().labels["site_owner"], "bob");
+    assert_eq!(&story.first_alert().labels["site_owner"], "bob");
     story.oslo.present = true;
     story.expect(43, "", &["-SafezoneSiteMissing oslo"]);
 }

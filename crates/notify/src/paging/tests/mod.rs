@@ -245,7 +245,7 @@ impl Story {
 fn describe(Page { alert, .. }: &Page) -> String {
     let subject = ["key", "site"].iter().find_map(|name| alert.labels.get(*name));
     let subject = subject.map_or(String::new(), |subject| format!(" {subject}"));
-    format!("{}{}{subject}", if alert.is_firing() { '+' } else { '-' }, alert.labels["alertname"])
+    format!("{}{}{subject}", if alert.is_firing() { '+' } else { '-' }, &alert.labels["alertname"])
 }
 
 #[test]
@@ -405,13 +405,8 @@ fn another_sites_absence_neither_hides_a_faulty_site_nor_closes_a_rules_ticket()
 fn an_alert_that_the_store_has_forgotten_is_not_at_rest_while_its_rule_waits_out_its_for() {
     let mut story = Story::new("for = '1m'");
     story.expect(0, "safe", &[]);
-    let labels = labels::of_rule(
-        Kind::Crossing,
-        &rules("").rules()[0],
-        &Group::default(),
-        &labels::Labels::new(),
-        None,
-    );
+    let labels =
+        labels::of_rule(Kind::Crossing, &rules("").rules()[0], &Group::default(), &BTreeMap::new(), None);
     assert_eq!(story.paging.fate_of(&labels, None, false, &story.news.stored), Fate::Over);
     let id = AlertId { rule: "narrow".into(), group: Group::default() };
     story.news.stored.update_alerts([(id, Some(AlertState::default()))]);
@@ -451,8 +446,8 @@ fn a_rule_that_has_no_status_for_a_while_keeps_its_ticket() {
 fn a_group_of_a_field_that_starts_with_a_digit_has_a_label_that_alertmanager_takes() {
     let config = "fields = { 3ds = { type = 'string' } }\nrule = [{ name = 'r', value = 'count()', above = 1, by = ['3ds'] }]";
     let (set, group) = (RuleSet::parse(config).unwrap(), Group([("3ds".into(), "yes".into())].into()));
-    let labels = labels::of_rule(Kind::Crossing, &set.rules()[0], &group, &labels::Labels::new(), None);
-    assert_eq!(labels.keys().collect::<Vec<_>>(), ["alertname", "group_3ds", "rule"]);
+    let labels = labels::of_rule(Kind::Crossing, &set.rules()[0], &group, &BTreeMap::new(), None);
+    assert_eq!(labels.to_map().keys().collect::<Vec<_>>(), ["alertname", "group_3ds", "rule"]);
     assert_eq!(labels::group_in(&labels, &set.rules()[0]), group);
 }
 
@@ -461,7 +456,7 @@ fn an_uncertain_rule_is_not_described_as_if_it_had_fired() {
     let mut story = Story::new("annotations = { summary = 'Bad.', description = 'Very.', runbook = 'r' }");
     story.reason = Some(Reason::Undefined(Undefined::TooFewRecords));
     story.expect(0, "", &["+SafezoneUncertain"]);
-    assert_eq!(story.first_alert().annotations.keys().collect::<Vec<_>>(), ["runbook"]);
+    assert_eq!(story.first_alert().annotations.to_map().keys().collect::<Vec<_>>(), ["runbook"]);
 }
 
 #[test]
@@ -604,7 +599,10 @@ fn a_quiet_site_that_turns_away_each_record_as_it_comes_is_an_alert() {
 fn an_alert_has_no_label_with_an_empty_value() {
     let mut story = Story::new("labels = { team = '' }");
     story.expect(0, "firing", &["+narrow"]);
-    assert_eq!(Vec::from_iter(story.first_alert().labels.keys().cloned()), ["alertname", "incident", "rule"]);
+    assert_eq!(
+        Vec::from_iter(story.first_alert().labels.to_map().keys().cloned()),
+        ["alertname", "incident", "rule"]
+    );
 }
 
 #[test]
@@ -638,12 +636,12 @@ fn an_alert_keeps_its_labels_through_an_edit_and_resolves_if_its_rule_is_removed
     story = story.successor(1);
     story.expect(1, "firing", &[]);
     assert_eq!(
-        (story.first_alert().labels.get("team"), &*story.first_alert().annotations["note"]),
+        (story.first_alert().labels.get("team"), &story.first_alert().annotations["note"]),
         (None, "new")
     );
     story.expect(2, "safe", &["-narrow"]);
     story.expect(3, "firing", &["+narrow"]);
-    assert!(story.paging.alerts().any(|alert| alert.is_firing() && alert.labels["team"] == "edge"));
+    assert!(story.paging.alerts().any(|alert| alert.is_firing() && &alert.labels["team"] == "edge"));
     story = story.successor(4);
     story.news.stored.rules.set =
         Arc::new(RuleSet::parse(&rules("").source().replace("narrow", "other")).unwrap());
@@ -657,7 +655,7 @@ fn a_silence_matches_the_open_page_and_the_next_although_labels_are_edited() {
     story.expect(0, "firing", &["+narrow"]);
     story.news.stored.rules.set = rules("labels = { team = 'new' }");
     story.expect(1, "firing", &[]);
-    assert_eq!(story.first_alert().labels["team"], "old");
+    assert_eq!(&story.first_alert().labels["team"], "old");
     let (alertmanager, fleet_name) = (vec!["http://am".parse().unwrap()], Some("ours".into()));
     let args = NotifyArgs { alertmanager, fleet_name, ..NotifyArgs::default() };
     let rule = &story.news.stored.rules.set.rules()[0];

@@ -4,7 +4,7 @@ use std::collections::{HashMap, HashSet};
 use std::ops::Range;
 
 use super::*;
-use crate::labels::Labels;
+use crate::Labels;
 
 /// One rule's alerts, and those that its Alertmanager takes to be firing.
 struct Storm {
@@ -17,7 +17,7 @@ struct Storm {
 fn firing(rule: &str, key: usize, at_s: u64, is_paced: bool) -> Arc<Alert> {
     let labels = [("rule", rule), ("key", &key.to_string()), ("incident", &at_s.to_string())];
     let labels = labels.into_iter().chain(is_paced.then_some(("updates", "every-minute")));
-    let labels = labels.map(|(name, value)| (name.into(), value.into())).collect();
+    let labels = labels.into_iter().collect();
     let group = [("key".into(), key.to_string())].into();
     Arc::new(Alert { group, ..Alert::new(Kind::Crossing, labels, at_s * 1000, Evidence::default()) })
 }

@@ -81,7 +81,7 @@ fn a_page_says_what_broke() {
     story.store_change(0, Group::default(), Status::Firing(decision));
     story.catch_up(0);
     let Alert { evidence, annotations, .. } = story.first_alert();
-    assert_eq!(annotations["note"], "narrow is at 0.25");
+    assert_eq!(&annotations["note"], "narrow is at 0.25");
     assert_eq!(
         evidence.summary,
         "narrow is FIRING: entropy(origin) = 0.25, below 0.5 (where key != 'test'). 100 records, in region eu, at oslo"

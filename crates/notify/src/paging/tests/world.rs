@@ -61,7 +61,7 @@ pub struct World {
 }
 
 pub fn id_of(alert: &Alert) -> AlertId {
-    AlertId { rule: alert.rule().into(), group: Group(alert.group.clone().into_iter().collect()) }
+    AlertId { rule: alert.rule().into(), group: Group(alert.group.to_map().into_iter().collect()) }
 }
 
 pub fn alert_id(rule: &str, nth: usize) -> AlertId {
