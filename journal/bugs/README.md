@@ -7,8 +7,6 @@ A name such as `bad_sector_stops_site`, given as a bug's reproduction or with ho
 
 ## Open
 
-- [An incident pages Alertmanager again if etcd is lost a second time](adopted-id-is-lost-with-etcd.md)
-- [One frame of a site's stream may take a gigabyte at the leader](frame-can-claim-much-memory.md)
 - [`audit` can neither confirm nor contradict the SAFE of a forgotten key](audit-cannot-judge-a-forgotten-key.md)
 - [After a cold start in a flood, a watched key that crosses is UNCERTAIN until it fires](cold-start-in-a-flood-doubts-watched-keys.md)
 - [After every coordinator restarts with a long history, the first answers can be late](cold-start-with-a-long-history-is-late.md)

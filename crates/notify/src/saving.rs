@@ -1,5 +1,6 @@
 //! The loops that write the [notes](crate::notes).
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use safezone_net::now;
@@ -25,9 +26,9 @@ impl<S: Source> Session<'_, S> {
             while last.elapsed() < Duration::from_millis(paging.borrow().checkpoint_rest_ms()) {
                 sleep(STEP).await;
             }
-            let saved = paging.borrow_and_update().save(now().unix_ms, self.term);
-            let outline = saved.outline();
-            self.save(CHECKPOINT, saved).await;
+            let snapshot = paging.borrow_and_update().save(now().unix_ms, self.term);
+            let outline = snapshot.outline();
+            self.save(CHECKPOINT, off_the_runtime(|| snapshot.arrange()).await).await;
             self.source.note_saved(outline.epoch);
             self.quietly(|paging| paging.checkpoint_saved(outline));
             self.saves.send_replace(());
@@ -78,18 +79,21 @@ impl<S: Source> Session<'_, S> {
     }
 
     /// Tries until the value is saved. If the term is over, the session is about to be dropped.
-    pub async fn save(&self, name: &str, value: impl Serialize + Send + 'static) {
+    pub async fn save(&self, name: &str, value: impl Serialize + Send + Sync + 'static) {
         let (source, term, name) = (self.source.clone(), self.term, name.to_owned());
         // A large note takes many requests. On this task, each would wait for a flood to be taken in or ranked.
         // The set ends its task when the session is dropped.
         let mut saving = JoinSet::new();
         saving.spawn(async move {
-            let bytes =
-                off_the_runtime(move || serde_json::to_vec(&value).expect("a note is plain data")).await;
-            while !source.save(term, &name, bytes.clone()).await {
+            // A second try is rare, so no copy of the bytes is kept for it.
+            let value = Arc::new(value);
+            let encode =
+                |value| off_the_runtime(move || serde_json::to_vec(&value).expect("a note is plain data"));
+            while !source.save(term, &name, encode(value.clone()).await).await {
                 tracing::debug!(name, "cannot save the state of the pages yet");
                 sleep(STORE_RETRY).await;
             }
+            tokio::task::spawn_blocking(|| drop(value));
         });
         if !matches!(saving.join_next().await, Some(Ok(()))) {
             // The runtime is stopping, and nothing may pass for saved.

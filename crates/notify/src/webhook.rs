@@ -36,6 +36,9 @@ const RETRY_STEP: Duration = Duration::from_millis(20);
 /// The most pages in a request, for a receiver that takes batches.
 const BATCH_MAX: usize = 500;
 
+/// While many pages wait, deliveries are recorded no more often than this. Otherwise each would cost the store a write.
+const RECORD_EVERY: Duration = Duration::from_millis(50);
+
 const MIN_SECRET_BYTES: usize = 16;
 
 /// The key that pages are signed with.
@@ -78,6 +81,10 @@ impl Webhook {
             loop {
                 progressed.notified().await;
                 session.save_progress(&self.receiver).await;
+                let (waiting, _) = session.paging.borrow().backlog(&self.receiver);
+                if !self.takes_batches && waiting > BATCH_MAX {
+                    sleep(RECORD_EVERY).await;
+                }
             }
         };
         tokio::join!(record, self.keep_posting(session, &progressed));

@@ -156,9 +156,10 @@ impl<S: Source> Informer<'_, S> {
     fn reword_storms(&self, alerts: &[Arc<Alert>], storms: &Storms, sizes: &mut HashMap<String, usize>) {
         for rule in alerts.iter().filter(|alert| !alert.group.is_empty()).map(|alert| alert.rule()) {
             let size = storms.get(rule).map_or(0, |storm| storm.size);
-            if sizes.get(rule).copied().unwrap_or(0) != size {
+            if sizes.get(rule).copied().unwrap_or(0) != size
+                && self.session.quietly(|paging| paging.reword_storm(self.nth, rule))
+            {
                 sizes.insert(rule.to_owned(), size);
-                self.session.quietly(|paging| paging.reword_storm(self.nth, rule));
             }
         }
     }

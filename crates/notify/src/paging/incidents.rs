@@ -18,6 +18,9 @@ use super::outbox::Origin;
 use crate::labels::{group_of, values_of};
 use crate::{Alert, Evidence, Labels, News};
 
+/// The commits of a storm follow each other more closely than this.
+const STORM_PAUSE_MS: u64 = 250;
+
 #[derive(Clone, Debug, Default)]
 pub(super) struct Incidents {
     /// The running rules, and each one's index by its name.
@@ -31,6 +34,8 @@ pub(super) struct Incidents {
     /// The rules whose saved alerts are ahead of the rest, and the last change that each takes in.
     pub taken_through: HashMap<String, Epoch>,
     pub intake: Intake,
+    /// When it last took in a change of a storm, unless that has stopped growing.
+    pub storm_seen_ms: Option<u64>,
     /// The rules whose open pages are to be compared with the stored incidents, once their changes are taken in.
     unchecked: BTreeSet<String>,
     /// By rule, the groups whose open page was then found to have no stored incident, for no known reason.
@@ -109,7 +114,11 @@ impl Incidents {
             };
             book.origin = origin;
             self.take(book, &change, rule, evidence);
+            if origin == Origin::Storm {
+                self.storm_seen_ms = Some(now_ms);
+            }
         }
+        self.storm_seen_ms.take_if(|seen_ms| now_ms.abs_diff(*seen_ms) >= STORM_PAUSE_MS);
         book.origin = Origin::Few;
         book.advance_to(fresh.last().map_or(before, |last| last.epoch));
         let last_page = book.last_page;

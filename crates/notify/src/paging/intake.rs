@@ -40,7 +40,10 @@ impl Queued {
         for round in
             changes.chunk_by_mut(|one, next| (&one.rule, one.at_unix_ms) == (&next.rule, next.at_unix_ms))
         {
-            let (origin, rule) = (Origin::among(round.len(), bounds), rule(&round[0].rule));
+            // A commit can have a storm's findings, restatements and recoveries beside a new incident.
+            let kind = |it: &Change| (opens(it), it.status.decision().map(|found| found.cut.tick));
+            let (rule, mut alike) = (rule(&round[0].rule), BTreeMap::<_, usize>::new());
+            round.iter().for_each(|change| *alike.entry(kind(change)).or_default() += 1);
             for run in round.chunk_by_mut(|one, next| opens(one) && opens(next)) {
                 let (after, through) = (Epoch(run[0].epoch.0 - 1), run[run.len() - 1].epoch);
                 if let Some(rule) = rule.filter(|_| run.len() > 1) {
@@ -53,7 +56,7 @@ impl Queued {
                     change: change.clone(),
                     after,
                     through,
-                    origin,
+                    origin: Origin::among(alike[&kind(change)], bounds),
                 }));
             }
         }

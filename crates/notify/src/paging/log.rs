@@ -5,7 +5,7 @@
 //! A rule with too many changes is left in that note as it last was. Its pages then wait for the next checkpoint, and no
 //! other rule's do. Nor do its new incidents that are no part of a storm, whose pages the note has **early**.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
 
 use safezone_protocol::{Epoch, Term};
@@ -13,7 +13,6 @@ use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
 
 use super::blanks::Blanks;
-use super::outbox::URGENT_MAX;
 use super::{Bounds, Page};
 use crate::troubles::Cause;
 use crate::{Alert, Labels};
@@ -27,6 +26,9 @@ const IDLE_REST_US: u64 = 10_000;
 /// Each entry pays for writing so many alerts and pages. Pages do not wait out the rest before a checkpoint that is paid for.
 /// That lets a storm be saved each time that it has doubled, and once more at its end.
 const CREDIT_PER_ENTRY: usize = 10;
+
+/// The most pages that the recent note has early.
+const EARLY_MAX: usize = 1000;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -96,9 +98,11 @@ pub(super) struct Log {
     /// The stored checkpoint, if it is of this lineage.
     checkpoint: Option<Checkpoint>,
     rules: BTreeMap<String, Entries>,
+    /// By rule, the number of the last of those entries for each group or ticket.
+    subjects: BTreeMap<String, HashMap<Labels, u64>>,
     /// What the entries before that checkpoint have paid for, beyond what has been written.
     credit: usize,
-    /// See [`Recent::early`].
+    /// The pages for [`Recent::early`], should a storm keep their entries out of the note.
     early: Vec<Page>,
     /// The rules whose pages wait for a checkpoint that reaches this number.
     held: BTreeMap<String, u64>,
@@ -113,6 +117,11 @@ impl Log {
     pub fn following(lineage: u64, checkpoint: Checkpoint, recent: Recent) -> Self {
         let rules = recent.rules.iter().map(|(rule, (_, entries))| (rule.clone(), entries.clone())).collect();
         let mut log = Self { lineage, rules, early: recent.early.clone(), recent, ..Self::default() };
+        for (rule, entries) in &log.rules {
+            let subjects =
+                entries.iter().filter_map(|(number, it)| Some((it.alert()?.subject().clone(), *number)));
+            log.subjects.insert(rule.clone(), subjects.collect());
+        }
         log.checkpointed(checkpoint);
         log
     }
@@ -137,6 +146,7 @@ impl Log {
     pub fn absorb(&mut self, other: Self) {
         self.of_crowded = None;
         self.rules.extend(other.rules);
+        self.subjects.extend(other.subjects);
         self.held.extend(other.held);
         self.recent.rules.extend(other.recent.rules);
         self.recent.early.extend(other.recent.early);
@@ -146,12 +156,22 @@ impl Log {
     }
 
     pub fn push(&mut self, number: u64, entry: Entry, bounds: &Bounds) {
-        let entries = self.rules.entry(entry.alert().map_or("", Alert::rule).to_owned()).or_default();
+        let Some(alert) = entry.alert() else { return };
+        let entries = self.rules.entry(alert.rule().to_owned()).or_default();
+        let subjects = self.subjects.entry(alert.rule().to_owned()).or_default();
+        let is_first = subjects.insert(alert.subject().clone(), number).is_none();
+        if entries.len() == bounds.recent {
+            // Incidents that open faster than they can be saved are a storm themselves, and leave the room to later ones.
+            let is_unsaved =
+                |page: &Page| page.alert.rule() == alert.rule() && has_number(entries, page.number);
+            if self.early.iter().filter(|page| is_unsaved(page)).count() > bounds.few {
+                self.early.retain(|page| !is_unsaved(page));
+            }
+        }
         if let Entry::Page(page) = &entry
             && page.is_urgent()
-            && entries.len() >= bounds.recent
-            && self.early.len() < URGENT_MAX
-            && entries.iter().filter_map(|(_, it)| it.alert()).all(|it| it.subject() != page.alert.subject())
+            && self.early.len() < EARLY_MAX
+            && is_first
         {
             self.early.push(page.clone());
         }
@@ -184,14 +204,14 @@ impl Log {
         self.rules.values().map(Vec::len).sum()
     }
 
-    /// How long after the last checkpoint the next is due, if anything has changed.
-    pub fn rest_ms(&self, bounds: &Bounds, are_more_coming: bool) -> u64 {
+    /// How long after the last checkpoint the next is due, if anything has changed. One that `may_wait` does so until it has grown by half.
+    pub fn rest_ms(&self, bounds: &Bounds, may_wait: bool) -> u64 {
         let size = self.checkpoint.map_or(0, |it| it.size);
         let rest_us = if self.is_small(bounds) {
             0
         } else if !self.held.is_empty() || self.rules.values().any(|entries| entries.len() > bounds.recent) {
             let is_paid = self.credit + CREDIT_PER_ENTRY * self.len() >= size;
-            if is_paid && (!are_more_coming || 2 * self.len() >= size) { 0 } else { URGENT_REST_US }
+            if is_paid && (!may_wait || 2 * self.len() >= size) { 0 } else { URGENT_REST_US }
         } else if self.len() > bounds.small {
             BUSY_REST_US
         } else {
@@ -211,13 +231,13 @@ impl Log {
             };
             Some((rule.clone(), part))
         };
-        let rules =
+        let rules: BTreeMap<_, _> =
             self.rules.iter().filter_map(part).chain(self.of_crowded.clone().into_iter().flatten()).collect();
         Some(Recent {
             lineage: self.lineage,
             after: checkpoint.last_page,
+            early: self.early.iter().filter(|page| !has_page(&rules, page)).cloned().collect(),
             rules,
-            early: self.early.clone(),
             ..Recent::default()
         })
     }
@@ -231,13 +251,26 @@ impl Log {
             entries.retain(|(number, _)| *number > checkpoint.last_page);
             !entries.is_empty()
         });
+        self.subjects.retain(|_, subjects| {
+            subjects.retain(|_, number| *number > checkpoint.last_page);
+            !subjects.is_empty()
+        });
         let credit = self.credit + CREDIT_PER_ENTRY * (before - self.len());
         self.credit = credit.saturating_sub(checkpoint.size).min(CREDIT_PER_ENTRY * checkpoint.size);
     }
 
     pub fn recent_saved(&mut self, recent: Recent) {
+        self.early.retain(|page| !has_page(&recent.rules, page));
         self.recent = recent;
     }
+}
+
+fn has_page(rules: &BTreeMap<String, (Epoch, Entries)>, page: &Page) -> bool {
+    rules.get(page.alert.rule()).is_some_and(|(_, entries)| has_number(entries, page.number))
+}
+
+fn has_number(entries: &Entries, number: u64) -> bool {
+    entries.binary_search_by_key(&number, |(own, _)| *own).is_ok()
 }
 
 /// A ticket's labels, since when it has been called for, and by which cause.

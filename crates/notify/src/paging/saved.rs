@@ -76,7 +76,7 @@ impl Saved {
 
     /// Takes that page out of the receiver's outbox, with those before it.
     pub fn drop_delivered(&mut self, receiver: &str, number: u64) {
-        let Some(SavedOutbox { pages }) = self.outboxes.get_mut(receiver) else { return };
+        let Some(SavedOutbox { pages, .. }) = self.outboxes.get_mut(receiver) else { return };
         let delivered = pages.iter().position(|page| page.number == number).map_or(0, |nth| nth + 1);
         let seen = pages.drain(..delivered).map(|page| page.epoch).max().unwrap_or_default();
         pages.iter_mut().for_each(|page| page.epoch = page.epoch.max(seen));
@@ -100,9 +100,9 @@ impl Saved {
     }
 
     fn of(&self, rules: impl Fn(&str) -> bool) -> Self {
-        let outbox = |(receiver, SavedOutbox { pages }): (&String, &SavedOutbox)| {
+        let outbox = |(receiver, SavedOutbox { pages, .. }): (&String, &SavedOutbox)| {
             let pages = pages.iter().filter(|page| rules(page.alert.rule())).cloned().collect();
-            (receiver.clone(), SavedOutbox { pages })
+            (receiver.clone(), SavedOutbox::new(pages))
         };
         Self {
             head: None,
@@ -126,9 +126,34 @@ impl Saved {
         self
     }
 
-    pub fn outline(&self) -> Checkpoint {
+    fn outline(&self) -> Checkpoint {
         let pages: usize = self.outboxes.values().map(|outbox| outbox.pages.len()).sum();
         Checkpoint { last_page: self.last_page, epoch: self.epoch, size: self.alerts.len() + pages }
+    }
+}
+
+/// A checkpoint that has yet to be arranged for the store. That reads every alert, so it is left to another thread.
+pub(crate) struct Snapshot {
+    saved: Saved,
+    crowded: BTreeSet<String>,
+}
+
+impl Snapshot {
+    pub fn outline(&self) -> Checkpoint {
+        self.saved.outline()
+    }
+
+    pub fn arrange(self) -> Saved {
+        let Self { mut saved, crowded } = self;
+        if crowded.is_empty() {
+            return saved;
+        }
+        let head = saved.of(|rule| !crowded.contains(rule));
+        if saved.outboxes.values().any(|outbox| !outbox.pages.is_empty()) {
+            let places = saved.alerts.iter().map(Arc::as_ptr).zip(0..).collect();
+            saved.outboxes.values_mut().for_each(|outbox| outbox.abridge(&places));
+        }
+        Saved { head: Some(Box::new(Saved { left_out: crowded, ..head })), ..saved }
     }
 }
 
@@ -227,11 +252,12 @@ impl PagingState {
     /// Fills an empty `book` from the notes.
     pub(super) fn restore(
         book: Book,
-        saved: Saved,
+        mut saved: Saved,
         mut recent: Recent,
         receivers: &BTreeMap<String, Progress>,
         rules: impl Fn(&str) -> bool,
     ) -> Self {
+        saved.outboxes.values_mut().for_each(|outbox| outbox.spell_out(&saved.alerts));
         let saved = saved.of(&rules).migrated();
         let (outline, &Saved { lineage, epoch, last_page, .. }) = (saved.outline(), &saved);
         if lineage == 0 || recent.lineage != lineage {
@@ -246,7 +272,7 @@ impl PagingState {
         incidents.doubted_before = saved.doubted_before.max(recent.doubted_before);
         *tickets =
             Tickets::inherit(if recent.last_page > last_page { recent.waits.clone() } else { saved.waits });
-        for (receiver, SavedOutbox { pages }) in saved.outboxes {
+        for (receiver, SavedOutbox { pages, .. }) in saved.outboxes {
             let outbox = book.outboxes.entry(receiver).or_default();
             pages.into_iter().for_each(|page| _ = outbox.push(page, None));
         }
@@ -280,12 +306,11 @@ impl PagingState {
     }
 
     /// A checkpoint, by the leader of `term`.
-    pub(crate) fn save(&self, now_ms: u64, term: Term) -> Saved {
+    pub(crate) fn save(&self, now_ms: u64, term: Term) -> Snapshot {
         let resolved =
             self.book.resolved.latest(now_ms.saturating_sub(SAVE_RESOLVED_MS), self.book.bounds.few);
-        let outbox = |(receiver, outbox): (&String, &Outbox)| {
-            (receiver.clone(), SavedOutbox { pages: outbox.pages() })
-        };
+        let outbox =
+            |(receiver, outbox): (&String, &Outbox)| (receiver.clone(), SavedOutbox::new(outbox.pages()));
         let behind = self.incidents.intake.rules().map(|rule| self.taken_through(rule));
         let epoch = behind.min().unwrap_or(self.book.epoch);
         let rules = self.incidents.rules().iter();
@@ -313,14 +338,15 @@ impl PagingState {
             .counts()
             .chain(self.book.resolved.counts())
             .chain(self.book.outboxes.values().flat_map(Outbox::sizes));
-        let crowded = largest(sizes, self.book.bounds.slice);
-        let head = (!crowded.is_empty()).then(|| saved.of(|rule| !crowded.contains(rule)));
-        Saved { head: head.map(|head| Box::new(Saved { left_out: crowded, ..head })), ..saved }
+        Snapshot { saved, crowded: largest(sizes, self.book.bounds.slice) }
     }
 
     /// How long after the last checkpoint the next is due, if anything has changed.
     pub(crate) fn checkpoint_rest_ms(&self) -> u64 {
-        self.book.log.rest_ms(&self.book.bounds, self.is_behind())
+        // A storm is saved at once at its end, for the sake of the pages that wait for that. Alertmanager's do not.
+        let may_wait =
+            self.is_behind() || self.incidents.storm_seen_ms.is_some() || self.book.outboxes.is_empty();
+        self.book.log.rest_ms(&self.book.bounds, may_wait)
     }
 
     pub(crate) fn checkpoint_saved(&mut self, checkpoint: Checkpoint) {

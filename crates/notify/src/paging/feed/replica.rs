@@ -142,6 +142,11 @@ impl Replica {
         self.queues.values_mut().for_each(|queue| queue.trust_notes(ALERTS_PER_REQUEST));
     }
 
+    /// Whether more of a rule's new pages wait than fit in a request.
+    pub(in crate::paging) fn lacks_many_of(&self, rule: &str) -> bool {
+        self.queues.get(rule).is_some_and(|queue| queue.count(&[Stage::Opening]) > ALERTS_PER_REQUEST)
+    }
+
     /// Has an open page sent again, with new words about its storm.
     pub(in crate::paging) fn reword(&mut self, alert: &Arc<Alert>) {
         self.with_queue(&alert.labels, |queue| {

@@ -1,7 +1,8 @@
 //! One rule's pages for one receiver.
 //!
 //! They leave in order. One that fails is **set aside**, with the later pages of its alert, and is tried again while
-//! those of other alerts go on. An **urgent** page, which is that of a new incident outside any storm, goes past a storm's.
+//! those of other alerts go on. An **urgent** page, which is that of a new incident outside any storm, goes past a storm's
+//! or any other backlog.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet, VecDeque};
 
@@ -19,6 +20,9 @@ const PROBES_MAX: usize = 1000;
 /// While it gives pages up, it looks at about this many for each new one.
 const LOOKS_PER_PUSH: usize = 16;
 
+/// So many waiting pages count as a storm, however gradually they came.
+const BACKLOG: usize = 100;
+
 /// After an urgent page has failed, the next is tried this much later. One that hangs holds up the storm's for 5 s.
 const URGENT_PAUSE_MS: u64 = 100;
 const URGENT_HANGING_PAUSE_MS: u64 = 10_000;
@@ -33,6 +37,7 @@ pub(super) struct Lane {
     storm_pages: usize,
     /// The urgent pages that are behind those, each with when it may be tried.
     urgent: BTreeMap<u64, u64>,
+    was_last_urgent: bool,
     /// The pages after `passed` that have been delivered.
     ahead: BTreeSet<u64>,
     /// The last page that was tried for the first time. Those up to it that are still here have been set aside.
@@ -98,8 +103,11 @@ impl Lane {
     pub fn push(&mut self, page: Page) {
         self.bytes += page.alert.bytes();
         self.storm_pages += usize::from(page.origin == Origin::Storm);
-        if page.is_urgent() && self.storm_pages > 0 && self.urgent.len() < URGENT_MAX {
+        if page.is_urgent() && (self.storm_pages > 0 || self.pages.len() >= BACKLOG) {
             self.urgent.insert(page.number, 0);
+            if self.urgent.len() > URGENT_MAX {
+                self.urgent.pop_first();
+            }
         }
         self.alerts.entry(page.alert.subject().clone()).or_default().push_back(page.number);
         self.pages.insert(page.number, page);
@@ -122,8 +130,13 @@ impl Lane {
 
     /// The pages to try now, which `may_leave` and are at `most` so many.
     pub fn next(&mut self, now_ms: u64, most: usize, may_leave: impl Fn(&Page) -> bool) -> Option<Vec<Page>> {
-        let mut pages =
-            vec![self.next_urgent(now_ms, &may_leave).or_else(|| self.next_in_order(now_ms, &may_leave))?];
+        // Urgent pages get every second request, so that the backlog shrinks however many of them come.
+        let in_order = self.was_last_urgent.then(|| self.next_in_order(now_ms, &may_leave)).flatten();
+        let first = in_order.or_else(|| self.next_urgent(now_ms, &may_leave));
+        let first =
+            first.or_else(|| (!self.was_last_urgent).then(|| self.next_in_order(now_ms, &may_leave))?)?;
+        self.was_last_urgent = first.number > self.passed;
+        let mut pages = vec![first];
         // A page that has been tried goes alone from then on, so that one bad page spoils no second batch.
         if matches!(self.open[..], [(_, Attempt { is_again: false, .. })]) && pages[0].number == self.passed {
             let later = self.pages.range(self.passed + 1..).map(|(_, page)| page).take(most - 1);
@@ -139,11 +152,14 @@ impl Lane {
         Some(pages)
     }
 
-    /// An urgent page, or the first of its group's that are ahead of it.
+    /// The worst of the newest urgent pages, or the first of its group's that are ahead of it.
     fn next_urgent(&mut self, now_ms: u64, may_leave: impl Fn(&Page) -> bool) -> Option<Page> {
         let due = self.urgent.iter().filter(|(_, due_ms)| self.open.is_empty() && now_ms >= **due_ms);
-        let firsts = due.map(|(number, _)| &self.pages[&self.alerts[self.pages[number].alert.subject()][0]]);
-        let page = firsts.filter(|page| page.number > self.passed).find(|page| may_leave(page))?.clone();
+        let alerts = due.rev().map(|(number, _)| &self.pages[number].alert);
+        let firsts = alerts.map(|it| (it.starts_at_unix_ms, &self.pages[&self.alerts[it.subject()][0]]));
+        let mut ready = firsts.filter(|(_, page)| page.number > self.passed && may_leave(page)).peekable();
+        let newest_ms = ready.peek()?.0;
+        let page = ready.take_while(|(start_ms, _)| *start_ms == newest_ms).last()?.1.clone();
         self.open.push((page.clone(), Attempt::default()));
         Some(page)
     }

@@ -5,6 +5,7 @@
 
 mod lane;
 mod retry;
+mod saved;
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::ops::Bound::{Excluded, Included, Unbounded};
@@ -14,13 +15,14 @@ use safezone_protocol::Epoch;
 use serde::{Deserialize, Serialize};
 
 use self::lane::{Lane, LaneProgress};
+pub(super) use self::saved::SavedOutbox;
 use super::Bounds;
 use crate::{Alert, Labels};
 
 /// The most pages that may have been delivered and not yet recorded. A storm of this many never waits for the store.
 const UNRECORDED_MAX: usize = 1000;
 
-/// The most pages of a rule that may be waiting to go past its storm. Any further ones wait their turn.
+/// The most pages of a rule that may be waiting to go past its storm. They are the newest, and older ones wait their turn.
 pub(super) const URGENT_MAX: usize = 200;
 
 /// The news that an alert has fired or resolved.
@@ -43,11 +45,11 @@ pub struct Page {
 impl Page {
     /// Whether it goes past a storm of its own rule.
     pub(super) fn is_urgent(&self) -> bool {
-        self.origin == Origin::Few && self.alert.is_firing()
+        self.origin == Origin::Few && self.alert.is_firing() && self.alert.paged_anew_at.is_none()
     }
 }
 
-/// How many of a rule's groups changed at the same moment.
+/// How many of a rule's groups changed in the same way at the same moment.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub(super) enum Origin {
@@ -71,12 +73,6 @@ pub(crate) enum Outcome {
     /// The receiver could not be reached, or said that it takes nothing just now.
     Unavailable,
     TimedOut,
-}
-
-/// An outbox as it is stored.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub(super) struct SavedOutbox {
-    pub pages: Vec<Page>,
 }
 
 /// How far a receiver has got. It is small, and is saved apart from the pages.

@@ -117,7 +117,7 @@ fn a_webhook_gets_the_resolution_of_a_page_that_only_alertmanager_remembers() {
             }
             alertmanager.run(&mut world, 5);
             let pages = world.paging.undelivered(RECEIVER).unwrap();
-            let is_former = |page: &Page| former == &page.alert.labels["incident"];
+            let is_former = |page: &Page| former == page.alert.labels["incident"];
             let since = pages.iter().filter(|page| !(is_former(page) && page.alert.is_firing()));
             assert_eq!(Vec::from_iter(since.map(|page| page.alert.is_firing())), expected);
             assert!(is_former(pages.last().unwrap()));

@@ -269,3 +269,56 @@ fn the_end_of_a_storm_is_saved_at_once_but_steady_changes_within_it_are_not() {
     let rests_ms = Vec::from_iter((0..8).map(rest_ms));
     assert!(rests_ms[0] == 0 && rests_ms[7] >= 400, "{rests_ms:?}");
 }
+
+/// How many pages the receiver takes before that of a rule's first key, if no further checkpoint is saved.
+fn pages_before_the_first_key(world: &mut World) -> Option<usize> {
+    world.step();
+    world.save_recent();
+    (0..50).for_each(|_| _ = world.deliver(|_| Answer::Takes));
+    world.heard.iter().position(|page| describe(page) == "+keyed 0")
+}
+
+#[test]
+fn a_new_incident_goes_past_a_storm_that_came_a_few_keys_at_a_time() {
+    let mut world = World::new(Bounds::default());
+    world.turn("keyed", 1..1500);
+    world.land(world.checkpoint());
+    world.commit("keyed", 0);
+    assert_eq!(pages_before_the_first_key(&mut world), Some(0));
+    assert_eq!(describe(&world.heard[1]), "+keyed 1", "the backlog stands still");
+    world.land(world.progress());
+    world.fail_over();
+    world.settle();
+    assert_eq!(world.heard.len(), 1500, "a page was lost or repeated");
+}
+
+#[test]
+fn a_new_incident_is_no_part_of_the_mass_recovery_that_it_is_committed_with() {
+    let mut world = World::new(Bounds::default());
+    world.commit_together("keyed", 1..1500);
+    world.catch_up();
+    world.land(world.checkpoint());
+    world.commit_together("keyed", 0..1500);
+    assert_eq!(pages_before_the_first_key(&mut world), Some(0));
+}
+
+#[test]
+#[should_panic(expected = "it waits for the storm to be loaded")]
+fn a_new_leader_pages_a_new_incident_before_it_has_taken_over_the_storm_of_its_rule() {
+    let mut world = World::new(Bounds::default());
+    world.commit_together("keyed", 1..1500);
+    world.catch_up();
+    world.land(world.checkpoint());
+    world.begin_to_fail_over();
+    world.commit("keyed", 0);
+    assert!(pages_before_the_first_key(&mut world).is_some(), "it waits for the storm to be loaded");
+}
+
+#[test]
+fn a_storms_checkpoint_has_each_alert_once() {
+    let mut world = World::new(Bounds::default());
+    world.commit_together("keyed", 0..1500);
+    world.catch_up();
+    world.land(world.checkpoint());
+    assert_eq!(String::from_utf8_lossy(&world.store["pages"]).matches("summary").count(), 1500);
+}

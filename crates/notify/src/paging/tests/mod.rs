@@ -142,7 +142,7 @@ impl Story {
 
     /// A new leader, which starts from what this one would save.
     fn successor(&self, now_s: u64) -> Self {
-        let saved = serde_json::to_string(&self.paging.save(now_s * 1000, Term(0))).unwrap();
+        let saved = serde_json::to_string(&self.paging.save(now_s * 1000, Term(0)).arrange()).unwrap();
         let saved: Saved = serde_json::from_str(&saved).unwrap();
         let paging =
             PagingState::restore(Book::default(), saved, Default::default(), &BTreeMap::new(), |_| true);
@@ -243,7 +243,7 @@ impl Story {
 }
 
 fn describe(Page { alert, .. }: &Page) -> String {
-    let subject = ["key", "site"].iter().find_map(|name| alert.labels.get(*name));
+    let subject = ["key", "site"].iter().find_map(|name| alert.labels.get(name));
     let subject = subject.map_or(String::new(), |subject| format!(" {subject}"));
     format!("{}{}{subject}", if alert.is_firing() { '+' } else { '-' }, &alert.labels["alertname"])
 }
@@ -731,6 +731,6 @@ proptest! {
         }
         new.news = old.news.clone();
         new.catch_up(40);
-        prop_assert_eq!(new.paging.save(40_000, Term(0)), old.paging.save(40_000, Term(0)));
+        prop_assert_eq!(new.paging.save(40_000, Term(0)).arrange(), old.paging.save(40_000, Term(0)).arrange());
     }
 }

@@ -179,7 +179,7 @@ impl World {
         assert!(self.has_every_rule());
         let saved = self.paging.save(self.now_ms, self.takeover.term);
         let outline = saved.outline();
-        Write::of("pages", &saved, move |world| world.paging.checkpoint_saved(outline))
+        Write::of("pages", &saved.arrange(), move |world| world.paging.checkpoint_saved(outline))
     }
 
     pub fn recent(&self) -> Option<Write> {
