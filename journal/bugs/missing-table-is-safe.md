@@ -1,10 +1,11 @@
 # A rule whose table does not exist is SAFE
 
-**Open.** Found by [the outside check](../outside-check-of-the-ledger.md).
+**Fixed.** Found by [the outside check](../outside-check-of-the-ledger.md).
 
-**How it shows.** Apply a rule with `table = "typo"` and `above = { column = "limit" }`, and send it failures. It watches no key, since it has no default. `rules apply` warns of that, but the rule is SAFE and raises no ticket.
-A rule that selects no site is UNCERTAIN in the same position.
+**How it showed.** Apply a rule with `table = "typo"` and `above = { column = "limit" }`, and send it failures. It watched no key, since it has no default. `rules apply` warned of that, but the rule was SAFE and raised no ticket.
+Such a typo in an edit also resolved every page of the rule.
 
-**What would mend it.** A reason of its own, for a rule with no default whose table is not in the store.
+**The rule now.** Such a rule is blind, with the reason `no_table`. Its incidents are held, in the same way as while the store lacks an edit.
+Refusing the rule was the other option. But a portal's first row makes the table, and that needs a rule which reads it.
 
-**The test.** There is none yet.
+**The test.** `a_rule_that_lacks_its_table_and_has_no_default_is_not_safe_and_resolves_nothing`.

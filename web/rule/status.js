@@ -17,6 +17,7 @@ const ADVICE = {
   key_too_long: "Raise the rule's max_key_bytes.",
   store_behind: "See \"The store\" in the runbook. Sites keep their rules and their sums meanwhile.",
   no_sites: "Compare the rule's sites and by with the sites' labels.",
+  no_table: "Compare the rule's table with safezone tables list, and apply the table if it is missing.",
   maintenance: "This clears when one of its sites is back.",
   no_keys: "Compare a line of that site's log with the fields that the rule reads.",
   unknown_past: "Treat it as an incident. It fires once its for is over, and this clears if it is back.",

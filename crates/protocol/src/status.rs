@@ -198,6 +198,8 @@ pub enum Reason {
     /// The value is across, and the store cannot say for how long it has been: it is from before a long time with no
     /// leader, or has gone backward.
     UnknownPast,
+    /// The table that it takes its limits from does not exist, and it has no default.
+    NoTable,
     /// The store holds a reason that a newer release wrote, and that this one does not know.
     Unrecognized,
 }

@@ -214,6 +214,7 @@ pub fn code(reason: &Reason) -> ReasonCode {
         Reason::NoKeys(_) | Reason::Incomplete(_, Caveat::AbsentField(_)) => ReasonCode::NoKeys,
         Reason::KeyTooLong => ReasonCode::KeyTooLong,
         Reason::StoreBehind(_) => ReasonCode::StoreBehind,
+        Reason::NoTable => ReasonCode::NoTable,
         Reason::UnknownPast => ReasonCode::UnknownPast,
         Reason::Unrecognized => ReasonCode::Unrecognized,
         Reason::Undefined(Undefined::TooFewRecords) => ReasonCode::TooFewRecords,
@@ -250,6 +251,7 @@ pub fn explain(reason: &Reason, missing: &[SiteId], fleet: &Fleet) -> String {
             format!("an exporter that {} scrapes is down, or its scraper is", name(site))
         }
         Reason::NoSites => "no site has the labels that its `sites` and `by` ask for".into(),
+        Reason::NoTable => "its `table` does not exist and its limit has no `default`, so no key is watched".into(),
         Reason::Maintenance => "all of its sites are away for maintenance".into(),
         Reason::Incomplete(site, Caveat::AbsentField(field)) => {
             format!(

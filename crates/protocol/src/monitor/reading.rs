@@ -26,8 +26,8 @@ pub(super) struct Reading<'a> {
     pub is_whole: bool,
     /// The sites that have not been heard since the store lost the past.
     pub unheard: &'a [SiteId],
-    /// A site that has followed an edit which the store lacks. The failing site may be lacking with it.
-    pub ahead: Option<SiteId>,
+    /// An edit that some site has followed, or the rule's table. The failing site or its limit may be lacking with it.
+    pub store_lacks: Option<&'a Reason>,
     /// Its last cut, if this leader has had one.
     pub last: Option<&'a Cut>,
     /// Whether the seen value was back there.
@@ -79,7 +79,7 @@ impl Reading<'_> {
                 && self.is_over(GapKind::Unseen);
         }
         // Input that never counted may hold an incident, and may neither delay nor end one.
-        if state.incident.is_some() && self.ahead.is_some() {
+        if state.incident.is_some() && self.store_lacks.is_some() {
             sides.is_hidden = sides.is_presumed_back;
         } else if state.incident.is_some()
             && !self.absences.fires_on_silence
@@ -128,7 +128,7 @@ impl Reading<'_> {
             Some((self.blame_of(absent.site), Reason::of_gap(absent.site, cause)))
         };
         let worst = || self.absences.sites.iter().rev().filter_map(reason).max_by_key(|(part, _)| *part);
-        self.ahead.map(Reason::StoreBehind).or_else(|| Some(worst()?.1))
+        self.store_lacks.cloned().or_else(|| Some(worst()?.1))
     }
 
     fn rule(&self) -> &Rule {

@@ -23,7 +23,14 @@ impl<P: Prover + ?Sized> Monitor<P> {
 
     /// What its sites put in doubt, and what they keep it from seeing.
     pub(super) fn doubts_in(&self, ended: Tick, scope: &Scope) -> (Option<Reason>, Option<Reason>) {
-        (scope.doubt(self.subject.index, self.rule(), ended), scope.blindness(self.subject.index))
+        let blindness = self.store_lacks(scope).or_else(|| scope.blindness(self.subject.index));
+        (scope.doubt(self.subject.index, self.rule(), ended), blindness)
+    }
+
+    /// What the store lacks of the rule's definition. No incident ends meanwhile.
+    fn store_lacks(&self, scope: &Scope) -> Option<Reason> {
+        let table = self.subject.limits.lacks_table().then_some(Reason::NoTable);
+        scope.site_ahead().map(Reason::StoreBehind).or(table)
     }
 
     /// Marks every finding at hand as flawed while there is a doubt. It stays so afterward. True if anything is new.
@@ -35,7 +42,7 @@ impl<P: Prover + ?Sized> Monitor<P> {
         if scope.site_ahead().is_some() {
             self.past.doubt(Unjudged::Gap, Tick(0), scope);
         }
-        if matches!(self.blindness, Some(Reason::StoreBehind(_))) && scope.site_ahead().is_none() {
+        if matches!(self.blindness, Some(Reason::StoreBehind(_) | Reason::NoTable)) && self.store_lacks(scope).is_none() {
             for slot in Vec::from_iter(self.keys.marked(Mark::Held).map(|(slot, _)| slot)) {
                 self.keys.watch(slot, None).reconsider(|_| {});
             }
@@ -96,7 +103,7 @@ impl<P: Prover + ?Sized> Monitor<P> {
             unheard: self.past.unheard(scope),
             crowded: Vec::new(),
             returning: scope.returning(now, tick),
-            ahead: scope.site_ahead(),
+            store_lacks: self.store_lacks(scope),
         };
         if round.is_of_all_keys {
             self.extend_cover(now, &round, basis.flaw.clone());

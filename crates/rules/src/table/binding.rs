@@ -62,6 +62,11 @@ impl Limits {
         &self.rule
     }
 
+    /// Whether no key has a limit, for want of the table.
+    pub fn lacks_table(&self) -> bool {
+        self.bound.is_none() && self.used().is_some_and(|used| used.limit.default.is_none())
+    }
+
     fn used(&self) -> Option<&TableUse> {
         self.rule.table.as_deref().filter(|used| used.has_limits())
     }

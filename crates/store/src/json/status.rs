@@ -72,6 +72,8 @@ pub enum ReasonCode {
     StoreBehind,
     /// A value was across when the coordinators came back, and the store cannot say for how long it had been.
     UnknownPast,
+    /// The table that the rule takes its limits from does not exist, and the rule has no default.
+    NoTable,
     /// A reason that a newer release has added.
     #[serde(other)]
     Unrecognized,

@@ -283,6 +283,7 @@ impl From<&Reason> for schema::Reason {
             Reason::NoKeys(site) => of_site("no_keys", site),
             Reason::KeyTooLong => plain("key_too_long"),
             Reason::StoreBehind(site) => of_site("store_behind", site),
+            Reason::NoTable => plain("no_table"),
             Reason::UnknownPast => plain("unknown_past"),
             Reason::Unrecognized => plain("unrecognized"),
         }
@@ -312,6 +313,7 @@ impl From<schema::Reason> for Reason {
             "no_keys" => Self::NoKeys(site),
             "key_too_long" => Self::KeyTooLong,
             "store_behind" => Self::StoreBehind(site),
+            "no_table" => Self::NoTable,
             "unknown_past" => Self::UnknownPast,
             _ => Self::Unrecognized,
         }

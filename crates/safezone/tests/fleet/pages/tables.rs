@@ -8,7 +8,7 @@ use safezone_lab::cluster::{Cluster, Node, Role, Spec, wait_until};
 use serde_json::{Value, json};
 
 use super::chain::{PATIENCE, Received, spawn, start_receiver};
-use crate::harness::{BINARY, any_coordinator, audit, on_etcd, safezone};
+use crate::harness::{BINARY, any_coordinator, audit, copy_store, on_etcd, safezone};
 
 const RULES: &str = r#"
 lease = "4s"
@@ -105,6 +105,18 @@ impl Rig {
             (is_so && rule["status"] != "UNCERTAIN").then_some(())
         })
         .await
+    }
+
+    /// Runs a command against the coordinator that is running.
+    fn run(&self, command: &[&str]) -> String {
+        safezone(&[command, &["--url", self.cluster.url(self.asked)]].concat())
+    }
+
+    fn apply(&self, command: &[&str], file: &str, text: &str) -> Result<()> {
+        let file = self.cluster.dir().join(file);
+        fs::write(&file, text)?;
+        self.run(&[command, &[file.to_str().unwrap()]].concat());
+        Ok(())
     }
 
     /// Waits until a team has been told just this.
@@ -216,5 +228,65 @@ async fn a_customer_that_falls_silent_fires_below_its_own_limit() -> Result<()> 
         rig.edit("blog", json!({"error_limit": 0})).await?;
         rig.until_firing(&["bank"]).await?;
     }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_rule_that_lacks_its_table_and_has_no_default_is_not_safe_and_resolves_nothing() -> Result<()> {
+    let rules = RULES.replace(", default = 0.05", "");
+    let rig = Rig::start(Spec::new(BINARY, &rules, 2)).await?;
+    rig.send(0, &["bank"], 90, 10).await?;
+    rig.until_firing(&["bank"]).await?;
+    let incident = rig.status("bank").await.unwrap()["incident"]["id"].clone();
+
+    rig.apply(&["rules", "apply"], "next.toml", &rules.replace(r#""customers""#, r#""typo""#))?;
+    for path in ["", "/group?customer=blog", "/group?customer=bank"] {
+        wait_until("the table is missed", PATIENCE, async || {
+            let status = rig.cluster.get(rig.asked, &format!("/v1/rules/errors{path}")).await;
+            status.filter(|it| it["reason_code"] == "no_table")
+        })
+        .await?;
+    }
+    assert_eq!(rig.status("bank").await.unwrap()["unresolved"], true);
+
+    rig.apply(&["tables", "apply", "typo"], "typo.csv", CUSTOMERS)?;
+    rig.until_firing(&["bank"]).await?;
+    assert_eq!(rig.status("bank").await.unwrap()["incident"]["id"], incident);
+    rig.send(1, &["bank"], 2000, 0).await?;
+    rig.until_firing(&[]).await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_backup_and_a_copy_of_the_store_have_its_tables() -> Result<()> {
+    let (dir, coordinator) = (tempfile::tempdir()?, Node::Coordinator(0));
+    let spec = Spec { dir: Some(dir.path().into()), ..Spec::new(BINARY, RULES, 2) };
+    let mut rig = Rig::start(spec.clone()).await?;
+    // So many rows take several commits.
+    let more = String::from_iter((0..10_000).map(|nth| format!("customer-{nth};{nth}e-5;web-desk;usual\n")));
+    rig.apply(&["tables", "apply", "customers"], "all.csv", &format!("{CUSTOMERS}{more}"))?;
+    rig.edit("blog", json!({"error_limit": "1.5%"})).await?;
+    rig.send(0, &["bank", "shop", "blog", "customer-7", "customer-9000"], 98, 2).await?;
+    let (table, firing) = (rig.run(&["tables", "get", "customers"]), ["bank", "blog", "customer-7"]);
+
+    let (store, backup) = (rig.cluster[coordinator].entry.data.join("store.redb"), dir.path().join("backup"));
+    rig.cluster[coordinator].kill();
+    fs::copy(&store, &backup)?;
+    rig.cluster.restart(coordinator).await?;
+    rig.edit("bank", Value::Null).await?;
+    rig.until_firing(&firing[1..]).await?;
+    rig.cluster[coordinator].kill();
+    fs::copy(&backup, &store)?;
+    rig.cluster.restart(coordinator).await?;
+    rig.until_firing(&firing).await?;
+    assert_eq!(rig.run(&["tables", "get", "customers"]), table);
+
+    rig.cluster.stop().await;
+    rig.cluster = Cluster::lay_out(on_etcd(spec))?;
+    copy_store(&mut rig.cluster).await;
+    for node in [Role::Coordinator, Role::Site].map(|role| rig.cluster.nodes(role)).concat() {
+        rig.cluster.spawn(node)?;
+    }
+    rig.until_firing(&firing).await?;
+    assert_eq!(rig.run(&["tables", "get", "customers"]), table);
     Ok(())
 }
