@@ -21,8 +21,14 @@ use crate::oracle::{History, Truth};
 /// For this long a missing site's last sums may count in full. From then on they must drain as a dead site's would.
 pub const PATIENCE_TICKS: u64 = 120_000 / TICK_MS;
 
-/// Enough for every choice among five absent sites.
-const PLAIN_GUESSES_MAX: usize = 32;
+/// The last sums that the store has of a total which fires on silence may be this much older than the leader's.
+const STORED_TICKS: u64 = 10_000 / TICK_MS;
+
+/// A site with more keys than this need not send the sums of all, unless the record says otherwise.
+const FEW_KEYS: usize = 1_000;
+
+/// Enough for every choice among five absent sites, of which two have lost a part of their input.
+const PLAIN_GUESSES_MAX: usize = 72;
 
 /// What is asked of a guess.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -68,7 +74,7 @@ impl Recall<'_> {
         Self::Any { alarmed_since }
     }
 
-    fn alarmed_since(self) -> u64 {
+    pub fn alarmed_since(self) -> u64 {
         match self {
             Self::Nothing => u64::MAX,
             Self::Any { alarmed_since } | Self::Full { alarmed_since, .. } => alarmed_since,
@@ -80,6 +86,12 @@ pub type Sums = Vec<i128>;
 /// By site, or `None` for the whole fleet, and by key.
 type Histories = HashMap<(Option<usize>, usize), Option<Rc<History>>>;
 
+/// What one absent site may be taken to have, and the plainest of that.
+struct Choices {
+    all: Vec<Sums>,
+    plain: Vec<Sums>,
+}
+
 /// The guesses about one scope. All is worked out on demand, since most runs need none.
 pub struct Guesses<'a> {
     case: &'a Case<'a>,
@@ -88,12 +100,14 @@ pub struct Guesses<'a> {
     histories: RefCell<Histories>,
     /// By key: the tick of each cut that clients were told of, and the tick at which they were.
     cuts: RefCell<HashMap<usize, Vec<(u64, u64)>>>,
+    /// By site: how many keys it has had.
+    keys: RefCell<HashMap<usize, usize>>,
 }
 
 impl<'a> Guesses<'a> {
     pub fn new(case: &'a Case<'a>) -> Self {
-        let (absences, takeovers, histories, cuts) = Default::default();
-        Self { case, absences, takeovers, histories, cuts }
+        let (absences, takeovers, histories, cuts, keys) = Default::default();
+        Self { case, absences, takeovers, histories, cuts, keys }
     }
 
     pub fn absences(&self) -> &Absences {
@@ -119,7 +133,17 @@ impl<'a> Guesses<'a> {
         let search = || {
             let left_out = left_out | &self.outsiders(tick);
             let absent = &self.absences().sites(tick..tick + 1).collect::<BTreeSet<_>>() - &left_out;
-            let choices = absent.iter().map(|site| self.choices(alert, *site, tick, recall, lean));
+            let choices = absent.iter().map(|site| {
+                let all = self.choices(alert, *site, tick, recall, lean)?;
+                let remains = self.remains(&*self.history(Some(*site), alert)?, *site, tick);
+                let size = |sums: &&Sums| Truth::size(&self.case.oracle.rule.condition, sums);
+                let mut plain =
+                    Vec::from_iter(all.iter().min_by_key(size).into_iter().chain(all.first()).cloned());
+                for (kept, _) in remains {
+                    plain.extend((all.contains(&kept) && !plain.contains(&kept)).then_some(kept));
+                }
+                Some(Choices { all, plain })
+            });
             let rest = self.sums_without(&(&absent | &left_out), alert, tick)?;
             Some(self.can_lean(
                 self.case.oracle.rule_at(alert.key, tick)?,
@@ -132,26 +156,26 @@ impl<'a> Guesses<'a> {
     }
 
     /// Gives each site in turn the choice that leans furthest, twice over.
-    fn can_lean(&self, rule: &Rule, rest: Sums, choices: &[Vec<Sums>], lean: Lean) -> bool {
+    fn can_lean(&self, rule: &Rule, rest: Sums, choices: &[Choices], lean: Lean) -> bool {
         let sign = if matches!(lean, Lean::Across | Lean::NotBack) { 1.0 } else { -1.0 };
         let fits = |sums: &Sums| lean.fits(Side::of(rule, sums));
-        // The search can miss the plainest guesses, in which each site has its true sums or next to none.
-        let size = |sums: &&Sums| Truth::size(&self.case.oracle.rule.condition, sums);
+        // The search can miss the plainest guesses, in which each site has its true sums, what is left of them, or next to none.
         let plain = choices.iter().fold(vec![rest.clone()], |guesses, choices| {
-            let own = choices.iter().min_by_key(size).into_iter().chain(choices.first());
-            own.flat_map(|own| guesses.iter().map(|guess| added(guess, own, 1.0)))
+            (choices.plain.iter())
+                .flat_map(|own| guesses.iter().map(|guess| added(guess, own, 1.0)))
                 .take(PLAIN_GUESSES_MAX)
                 .collect()
         });
         if plain.iter().any(fits) {
             return true;
         }
+        let choices = Vec::from_iter(choices.iter().map(|it| &it.all));
         let mut chosen: Vec<&Sums> = choices.iter().map(|choices| &choices[0]).collect();
         let mut sums = chosen.iter().fold(rest, |sums, choice| added(&sums, choice, 1.0));
         let rounds = choices.len().min(2);
         for (site, choices) in choices.iter().enumerate().cycle().take(rounds * choices.len()) {
             let (others, mut furthest) = (added(&sums, chosen[site], -1.0), f64::NEG_INFINITY);
-            for choice in choices {
+            for choice in *choices {
                 let guess = added(&others, choice, 1.0);
                 if fits(&guess) {
                     return true;
@@ -217,7 +241,12 @@ impl<'a> Guesses<'a> {
         let silent_since =
             absences.at(site, tick).find(|it| it.lack == Lack::Silent).map(|it| it.began.min(tick));
         let newest = silent_since.unwrap_or(if must_guess { began.min(tick) } else { tick });
-        let heard = self.oldest_heard(alert, site, began, recall)..newest + SLACK_MS / TICK_MS + 1;
+        let fires_on_silence =
+            Side::of_key(self.case.oracle, alert.key, tick, &vec![0; dims]).across == Some(true);
+        let stored_ticks =
+            if fires_on_silence && self.may_have_forgotten(began, tick) { STORED_TICKS } else { 0 };
+        let heard = self.oldest_heard(alert, site, began, recall).saturating_sub(stored_ticks)
+            ..newest + SLACK_MS / TICK_MS + 1;
         let mut pasts: Vec<Sums> = heard.clone().rev().map(|tick| own.at(tick)).collect();
         pasts.dedup();
         let least = if may_forget { 0.0 } else { self.shrinkage(alert, site, heard, tick)? };
@@ -237,12 +266,10 @@ impl<'a> Guesses<'a> {
             parts.dedup();
             choices.extend(parts.iter().flat_map(|part| pasts.iter().map(|past| added(&kept, past, *part))));
         }
-        // A site whose sums were forgotten may have any share of a total, until it counts as dead.
-        let is_across =
-            |sum| Side::of_key(self.case.oracle, alert.key, tick, &vec![sum; dims]).across == Some(true);
+        // A site whose sums are unknown may have any share of a total, until it counts as dead.
         let is_unseen = absences.at(site, tick).any(|it| !matches!(it.lack, Lack::Refused(_)));
         let may_put_off = lean == Lean::NotAcross && overdue_ticks == 0 && is_unseen;
-        if may_put_off && is_across(0) && (self.may_have_forgotten(began, tick) || had_leave()) {
+        if may_put_off && fires_on_silence && (self.may_lack_its_part(site, began, tick) || had_leave()) {
             choices.push(vec![i64::MAX.into(); dims]);
         }
         choices.dedup();
@@ -323,6 +350,24 @@ impl<'a> Guesses<'a> {
         *between.start() < case.judged_ticks().start
             || takeovers.iter().any(|tick| between.contains(tick))
             || case.has_fault(between.start() * TICK_MS, between.end() * TICK_MS, FaultKind::is_outside_model)
+    }
+
+    /// Whether a leader may not know an absent site's part of a total that fires on silence, although the store keeps those.
+    pub fn may_lack_its_part(&self, site: usize, began: u64, tick: u64) -> bool {
+        let case = self.case;
+        let (from_ms, until_ms) =
+            (began.saturating_sub(STORED_TICKS + DEADLINE_TICKS) * TICK_MS, tick * TICK_MS);
+        let is_new = from_ms < case.definition.keeps_sums_since_ms().max(case.record.from_ms)
+            || case.has_fault(from_ms, until_ms, |kind| *kind == FaultKind::Moving(site))
+            || case.has_rollback(from_ms, until_ms);
+        let count_keys = || {
+            let mut keys = BTreeSet::new();
+            case.oracle.arrivals(Some(site), |_, key| _ = keys.insert(key));
+            keys.len()
+        };
+        is_new && self.may_have_forgotten(began, tick)
+            || *self.keys.borrow_mut().entry(site).or_insert_with(count_keys)
+                > case.record.few_keys.unwrap_or(FEW_KEYS)
     }
 
     /// The least part of a site's last sums that may count: they may fall as its own records had when it was last heard,

@@ -49,6 +49,9 @@ pub struct Record {
     /// How many keys of one rule the leader has room for, if that may be fewer than the rule's `max_groups`.
     #[serde(default)]
     pub room: Option<usize>,
+    /// Up to how many keys a site sends the sums of all for a rule that fires on silence, unless that is the usual number.
+    #[serde(default)]
+    pub few_keys: Option<usize>,
     /// The reports of honest sites that cost them a link, because they were too large.
     #[serde(default)]
     pub oversized: Vec<Oversized>,
@@ -98,6 +101,7 @@ impl Record {
             maintenance: Vec::new(),
             pages: None,
             room: None,
+            few_keys: None,
             oversized: Vec::new(),
             has_bad_advice: false,
             uncounted: BTreeMap::new(),

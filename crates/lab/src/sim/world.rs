@@ -145,6 +145,7 @@ impl<'a> World<'a> {
             from_ms: agenda.start_ms + plan.boot_ms + BOOT_MS,
             labels: plan.labels.clone(),
             room: configs.room(plan.bounds, sites),
+            few_keys: Some(plan.bounds.few_keys),
             has_bad_advice: plan.policy != Policy::Shipped,
             ..Record::new(
                 sites,

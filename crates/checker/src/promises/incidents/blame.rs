@@ -62,7 +62,7 @@ impl Blame {
     }
 
     /// Each site's part of how far the value is across without it: at the opening, and at every beat after that for the sites
-    /// that were then across by themselves.
+    /// that were then across by themselves, or had most of it.
     pub fn while_open(incidents: &Incidents, paged: &Paged) -> Self {
         let (Incidents { case, alert, .. }, guesses) = (incidents, incidents.guesses());
         let parts = |now: u64| {
@@ -71,17 +71,19 @@ impl Blame {
                 BTreeSet::from_iter((0..case.record.sites).filter(is_gone).chain(guesses.outsiders(now)));
             let sums = guesses.sums_without(&away, alert, now)?;
             let excess = guesses.excess(alert, now, &sums).filter(|it| *it > 0.0)?;
-            let (mut parts, mut whole) = (BTreeMap::new(), 0.0);
+            let (mut parts, mut failing, mut whole) = (BTreeMap::new(), BTreeSet::new(), 0.0);
             for site in (0..case.record.sites).filter(|site| !away.contains(site)) {
                 let own = guesses.history(Some(site), alert)?.at(now);
                 let part =
                     (excess - guesses.excess(alert, now, &added(&sums, &own, -1.0)).unwrap_or(0.0)).max(0.0);
                 whole += part;
+                parts.insert(site, part);
                 if now == paged.cut || guesses.excess(alert, now, &own).is_some_and(|it| it > 0.0) {
-                    parts.insert(site, part);
+                    failing.insert(site);
                 }
             }
             parts.values_mut().for_each(|part| *part /= whole);
+            parts.retain(|site, part| failing.contains(site) || *part >= 0.5);
             (whole > 0.0).then_some(parts)
         };
         let end = Tick::at(paged.open_ms.end.min(case.record.until_ms)).0;

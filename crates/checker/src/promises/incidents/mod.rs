@@ -166,17 +166,18 @@ impl Incidents<'_> {
             ticks.rev().any(|tick| self.may_be(Lean::Back, tick, recall))
         };
         let wait_starts = it.opening.start..cuts.end.saturating_sub(oracle.rule.keep_firing_for_ms / TICK_MS);
-        // SAFE names a cut of every site, and is judged there.
-        let is_whole = |seen: &&Sighting| {
-            seen.status.status == State::Safe
-                && seen.status.incident.as_ref().is_some_and(|ended| ended.id.to_string() == it.id)
-        };
-        let has_absence = self.guesses().absences().sites(cuts.clone()).next().is_some()
-            && !self.alert.sightings.iter().any(is_whole);
+        let has_absence =
+            self.guesses().absences().sites(cuts.clone()).next().is_some() && !self.ended_as_safe(it);
         let is_its_own = self.case.judged_ticks().start <= it.opening.start;
         !may_be_back(first..cuts.end, &[])
             || is_its_own && !may_be_back(wait_starts, &[])
             || is_its_own && has_absence && !may_be_back(first..cuts.end, &Blame::of(self, it).at_fault())
+    }
+
+    /// SAFE names a cut of every site, and is judged there.
+    fn ended_as_safe(&self, it: &Paged) -> bool {
+        let mut safe = self.alert.sightings.iter().filter(|seen| seen.status.status == State::Safe);
+        safe.any(|seen| seen.status.incident.as_ref().is_some_and(|ended| ended.id.to_string() == it.id))
     }
 
     /// Whether a page took the place of the last, although nothing had eased and then failed anew.
@@ -215,6 +216,7 @@ impl Incidents<'_> {
         it.open_ms.start <= last.open_ms.end
             && !self.case.has_rollback(last.open_ms.start, it.open_ms.start)
             && !may_have_eased
+            && !self.ended_as_safe(last)
             && !between.rev().any(follows_from)
     }
 
@@ -225,7 +227,7 @@ impl Incidents<'_> {
         let may_be_forgotten = || {
             lean == Lean::Back
                 && Side::rests_on_memory(self.case.oracle.rule, &[])
-                && (is_true || self.is_forgotten_as_last_heard(tick))
+                && (is_true || self.is_forgotten_as_last_heard(tick, recall.alarmed_since()))
         };
         match self.guesses().absences().sites(tick..tick + 1).next() {
             _ if ranges::holds(&self.alert.unwatched, tick) => true,
@@ -235,7 +237,8 @@ impl Incidents<'_> {
     }
 
     /// Whether every site has forgotten a silent key, if the absent ones have had no record of it since they were last heard.
-    fn is_forgotten_as_last_heard(&self, tick: u64) -> bool {
+    /// One that left before the incident had `opened` is not at fault, so it counts only if its sums must be known.
+    fn is_forgotten_as_last_heard(&self, tick: u64, opened: u64) -> bool {
         let (case, guesses) = (self.case, self.guesses());
         let first =
             (tick + case.grace_ticks()).saturating_sub(case.oracle.rule.key_limits.forget_after_ticks);
@@ -245,9 +248,14 @@ impl Incidents<'_> {
             let is_silent =
                 |own: Rc<History>| (first.min(last)..=last).all(|it| own.at(it).iter().all(|sum| *sum == 0));
             guesses.history(Some(site), self.alert).is_some_and(is_silent)
+                || left.is_some_and(|left| left < opened && guesses.may_lack_its_part(site, left, tick))
         };
         let outsiders = guesses.outsiders(tick);
-        (0..case.record.sites).filter(|site| !outsiders.contains(site)).all(has_forgotten)
+        let is_moving =
+            |site| case.has_fault(tick * TICK_MS, Tick(tick).end_ms(), |it| *it == FaultKind::Moving(site));
+        (0..case.record.sites)
+            .filter(|site| !outsiders.contains(site) && !is_moving(*site))
+            .all(has_forgotten)
     }
 }
 

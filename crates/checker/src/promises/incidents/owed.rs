@@ -3,6 +3,7 @@
 use std::cell::LazyCell;
 use std::ops::Range;
 
+use safezone_coordinator::json::Phase;
 use safezone_protocol::{TICK_MS, Tick};
 
 use super::super::absences::Lack;
@@ -73,7 +74,8 @@ impl Incidents<'_> {
         let easing = self.wait(Due::Safe, easing_ms + case.longest_look_ticks() * TICK_MS, |_| true);
         let is_back = |tick| tick >= it.opening.end && !self.may_be(Lean::NotBack, tick, Recall::Nothing);
         let mut calms = ranges::within(&easing.shown, &before).into_iter().rev();
-        let eased = calms.find_map(|ticks| self.overdue(&easing, ticks, is_back))?.ticks.end - 1;
+        let calm = calms.find_map(|ticks| self.overdue(&easing, ticks, is_back))?;
+        let eased = calm.ticks.end - 1;
 
         // A site that has returned within `keep_firing_for` has yet to be seen well for that long.
         let keep_ticks = case.oracle.rule.keep_firing_for_ms / TICK_MS;
@@ -86,6 +88,17 @@ impl Incidents<'_> {
             absent.len() <= HOLDERS_MAX && self.is_remembered(tick) && !subsets(&absent).any(may_not_be)
         };
         let overdue = self.overdue(firing, ticks, is_across)?;
+        // The value with the absent sites' last sums may be found back a lease later than the data at hand. An incident that
+        // is in that `keep_firing_for` does not wait for its sites.
+        let before = self.alert.sightings.iter().take_while(|seen| seen.at_ms < overdue.began * TICK_MS);
+        let shown =
+            before.max_by_key(|seen| seen.status.epoch).and_then(|seen| seen.status.incident.as_ref());
+        if keep_ticks > 0
+            && overdue.began < calm.ticks.start + case.oracle.lease_ms / TICK_MS
+            && shown.is_some_and(|it| it.phase == Phase::Open)
+        {
+            return None;
+        }
         // A site that returns just as the value rises may be taken to have brought the first failure back.
         let rising = eased - case.grace_ticks()..overdue.began + case.grace_ticks();
         absent.iter().all(|site| absences.is_gone(*site, &rising)).then_some(overdue)
