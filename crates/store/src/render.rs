@@ -251,7 +251,9 @@ pub fn explain(reason: &Reason, missing: &[SiteId], fleet: &Fleet) -> String {
             format!("an exporter that {} scrapes is down, or its scraper is", name(site))
         }
         Reason::NoSites => "no site has the labels that its `sites` and `by` ask for".into(),
-        Reason::NoTable => "its `table` does not exist and its limit has no `default`, so no key is watched".into(),
+        Reason::NoTable => {
+            "its `table` does not exist and its limit has no `default`, so no key is watched".into()
+        }
         Reason::Maintenance => "all of its sites are away for maintenance".into(),
         Reason::Incomplete(site, Caveat::AbsentField(field)) => {
             format!(

@@ -10,7 +10,7 @@ use self::scopes::Scopes;
 use crate::monitor::ledger::LedgerMonitor;
 use crate::monitor::{Scope, Summary};
 use crate::status::{Gist, Verdict};
-use crate::{AlertId, Cut, Decision, Group, Reason, ScopeStatus, SiteId, Status, Unseen};
+use crate::{AlertId, Cut, Decision, Group, KeySet, Reason, ScopeStatus, SiteId, Status, Unseen};
 
 /// One scope of a grouped rule, and what its groups come to.
 #[derive(Clone, Copy)]
@@ -42,6 +42,14 @@ pub(super) struct GroupedRule {
 impl GroupedRule {
     pub fn has_status(&self) -> bool {
         self.shown.is_some() && !self.is_held_up
+    }
+
+    /// The keys of one monitor that a replica must not take for calm. One that has found room in a step that is interrupted may
+    /// have no status yet. See the plan `key-finds-room-in-an-interrupted-step`.
+    pub fn unwatched_keys(&self, monitor: &LedgerMonitor) -> Option<KeySet> {
+        let keys = monitor.unwatched_keys()?;
+        let before = self.scopes.unwatched(monitor.names().labels()).filter(|_| monitor.is_interrupted());
+        Some(before.map(|before| KeySet::union([before, &keys])).unwrap_or(keys))
     }
 
     /// Takes note of changes of the rule's groups.

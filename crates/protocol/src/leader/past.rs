@@ -16,6 +16,10 @@ impl Leader {
         let written = stored.marks.values().map(|mark| mark.tick).max();
         for (monitor, scope) in self.monitors_mut() {
             let known = stored.lineage.watermarks.get(&monitor.names().digest()).copied();
+            // The last leader may have judged those ticks by other limits. See the plan `takeover-dates-a-wait-before-its-row`.
+            if let Some(tick) = known.filter(|_| monitor.rule().has_own_limits()) {
+                monitor.start_no_wait_before(tick.min(now.tick() - 1));
+            }
             if known.is_none() && stored.lineage.has_unknown_past {
                 monitor.go_on_from(now, None, scope);
             } else if let Some(tick) = known.or(written) {

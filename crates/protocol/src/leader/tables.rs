@@ -7,7 +7,9 @@ use safezone_rules::table::{Limits, Shard, Tables};
 
 use super::Leader;
 use crate::Now;
+use crate::monitor::{Monitor, Prover};
 use crate::store::Stored;
+use crate::timing::PROMISE_MS;
 
 /// A commit takes shards until it has this many bytes of them, so that no status waits long behind a large table.
 const COMMIT_BYTES: usize = 96 << 10;
@@ -57,7 +59,18 @@ impl Leader {
     }
 
     /// Any other edit goes first, and no commit has both.
-    pub(super) fn release_tables(&mut self) {
+    ///
+    /// A monitor that starts looks back at ticks from before the edit, and must not judge those by the new limits. So the edit
+    /// waits for it, and its watermarks tell the next leader how far this one has judged.
+    pub(super) fn release_tables(&mut self, now: Now) {
+        let looks_back = |monitor: &Monitor<dyn Prover>| {
+            monitor.rule().has_own_limits()
+                && monitor.rule().for_ms > 0
+                && monitor.starting_since_ms().is_some_and(|ms| now.steady_ms < ms + PROMISE_MS)
+        };
+        if self.tables.wanted.is_some() && self.monitored().any(|it| looks_back(it.monitor())) {
+            return;
+        }
         if !self.publisher.has_edit()
             && let Some((shards, tables)) = self.tables.next()
         {

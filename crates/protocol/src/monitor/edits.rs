@@ -7,7 +7,7 @@ use safezone_rules::table::Limits;
 
 use super::{Monitor, Names, Prover, Scope};
 use crate::message::RuleIndex;
-use crate::{Now, SiteId};
+use crate::{Now, SiteId, Tick};
 
 /// How an edit changes the sites of a monitor. The lists are sorted.
 #[derive(Clone, Debug)]
@@ -63,11 +63,15 @@ impl<P: Prover + ?Sized> Monitor<P> {
         self.needs = self.find_needs(scope);
     }
 
+    /// Its keys had other sites until this tick, or other limits.
+    pub fn start_no_wait_before(&mut self, tick: Tick) {
+        self.subject.watched_since = self.subject.watched_since.max(tick);
+    }
+
     /// Goes on over the sites of `scope`. The statuses stand for as long as they would have, and the next judged tick is
     /// over the new sites. Until now the value was that of others, so no wait is dated back.
     pub fn regroup(&mut self, now: Now, change: &Regrouping, scope: &Scope) {
-        self.subject.watched_since =
-            self.subject.watched_since.max(now.tick() - 1).max(scope.fleet.regrouped);
+        self.start_no_wait_before(scope.fleet.regrouped.max(now.tick() - 1));
         self.prover.regroup(now, change, scope);
         self.needs = self.find_needs(scope);
     }

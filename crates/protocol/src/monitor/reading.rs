@@ -304,7 +304,8 @@ impl Reading<'_> {
         let chief = moves.iter().take_while(|(_, moved)| *moved >= moves[0].1 / 10.0).count();
         let others = self.absences.sites.iter().map(|it| it.site).filter(|_| !self.absences.fires_on_silence);
         let tries = [(chief, Vec::new()), (moves.len(), Vec::new()), (moves.len(), others.collect())];
-        hold.failing = chief;
+        hold.failing =
+            moves[..chief].iter().take_while(|(site, moved)| self.was_failing(*site, *moved)).count();
         hold.holders = tries.into_iter().find_map(|(count, others)| {
             let mut holders = Vec::from_iter(moves[..count].iter().map(|(site, _)| *site));
             for site in suspects.iter().chain(&others) {
@@ -312,6 +313,15 @@ impl Reading<'_> {
             }
             self.is_over_without(&holders).then_some(holders)
         });
+    }
+
+    /// Whether a holder does more than tip a total that is only just back. One that had left before the incident opened has
+    /// no part in that, unless it is across by itself.
+    fn was_failing(&self, site: SiteId, moved: f64) -> bool {
+        let condition = &self.rule().condition;
+        let is_bystander = self.absences.get(site).is_some_and(|it| self.had_left(it));
+        let part = if is_bystander { 1.0 } else { f64::from(HOLDING_PART) / f64::from(Blame::WHOLE) };
+        condition.statistic.is_per_record() || moved > part * condition.limit.threshold().abs()
     }
 
     /// The sites whose stand-ins take the seen value toward the limit, and how far, the furthest first.

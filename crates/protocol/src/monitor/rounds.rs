@@ -42,7 +42,9 @@ impl<P: Prover + ?Sized> Monitor<P> {
         if scope.site_ahead().is_some() {
             self.past.doubt(Unjudged::Gap, Tick(0), scope);
         }
-        if matches!(self.blindness, Some(Reason::StoreBehind(_) | Reason::NoTable)) && self.store_lacks(scope).is_none() {
+        if matches!(self.blindness, Some(Reason::StoreBehind(_) | Reason::NoTable))
+            && self.store_lacks(scope).is_none()
+        {
             for slot in Vec::from_iter(self.keys.marked(Mark::Held).map(|(slot, _)| slot)) {
                 self.keys.watch(slot, None).reconsider(|_| {});
             }
@@ -154,7 +156,8 @@ impl<P: Prover + ?Sized> Monitor<P> {
             Lack::Gaps(gaps) => Some((site, gaps.iter().find(|it| it.cause == Caveat::LostInput)?.through)),
         };
         stand_ins.use_recalled(rule, lacks.iter().filter_map(lost_since).collect());
-        if !basis.is_void {
+        // A site that is back may leave again before it has sent any sums. See the plan `brief-return-loses-a-stand-in`.
+        if basis.cut.is_some() || (rule.is_keyed() && !basis.is_void && !lacks_sums(&round.flaw)) {
             stand_ins.retain(|site, stand_in| lacks.contains_key(&site) || tick <= stand_in.word.tick);
         }
         let absent =

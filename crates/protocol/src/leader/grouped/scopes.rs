@@ -76,6 +76,11 @@ impl Scopes {
         }
     }
 
+    /// The keys of a scope that were not watched when it was last looked at.
+    pub fn unwatched(&self, labels: &Group) -> Option<&KeySet> {
+        Some(&self.shown.get(labels)?.unwatched.as_ref()?.1)
+    }
+
     /// The statuses for a change of the rule itself.
     pub fn state(&mut self, parts: &[(&LedgerMonitor, &Scope)]) -> Vec<ScopeStatus> {
         (self.calm_changes, self.is_outdated) = (0, false);

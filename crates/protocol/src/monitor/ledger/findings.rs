@@ -84,7 +84,12 @@ impl LedgerProver {
             || self.feeds.iter().filter_map(|(site, feed)| Some((*site, feed.stated_at(self.tick)?)));
         let parts = stated()
             .map(|(site, it)| (Inputs { site, log: it.log, span: it.window.span }, it.window.gaps.flaw()));
+        // A site with a new stream may be unable to speak of a tick that is judged again, and nothing stands in for it.
+        // See the plan `revised-round-lacks-a-present-site`.
+        let is_worse = keys.round() == self.tick
+            && self.feeds.values().any(|it| it.is_present && it.stated_at(self.tick).is_none());
         let (source, flaw) = match source_of(self.tick, parts, scope) {
+            (_, flaw) if is_worse => (Source::Void, flaw),
             (Source::Cut(_), flaw) if self.silent_sites().next().is_some() => (Source::Floors, flaw),
             other => other,
         };

@@ -7,7 +7,7 @@ use crate::message::Share;
 use crate::message::ledger::{Direction, Terms};
 use crate::monitor::stand_ins::LastWord;
 use crate::monitor::{Regrouping, Scope};
-use crate::{Now, SiteId};
+use crate::{Now, SiteId, Tick};
 
 /// A site that keeps skipping ticks cannot keep more rounds than this in a row from closing.
 const MAX_PASSED: u32 = 2;
@@ -103,9 +103,10 @@ impl LedgerProver {
         let Phase::Gathering(Attempt { is_fresh: true, steps: 0, passed, .. }) = self.phase else { return };
         let has_skipped = |feed: &&Feed| feed.is_present && feed.stated_at(self.tick).is_none();
         let later = self.feeds.values().filter(has_skipped).filter_map(|feed| feed.next_step(now.tick() - 1));
-        let Some(tick) =
-            later.map(|step| step.tick).max().filter(|tick| *tick > self.tick && passed < MAX_PASSED)
-        else {
+        // It takes no time to go on to a tick that every site has spoken of. See the plan `7300047-tables`.
+        let is_at_hand = |tick| !self.feeds.values().any(|feed| feed.is_present && feed.owes_update(tick));
+        let may_pass = |tick: &Tick| *tick > self.tick && (passed < MAX_PASSED || is_at_hand(*tick));
+        let Some(tick) = later.map(|step| step.tick).max().filter(may_pass) else {
             return;
         };
         self.open_round(now, tick);
@@ -163,7 +164,7 @@ impl LedgerProver {
             && self.query.is_none()
             && change.only_grows
             && self.panel.sites().len() + change.added.len() == scope.present.len();
-        let from = if round_stands { self.tick + self.cadence.interval } else { crate::Tick(0) };
+        let from = if round_stands { self.tick + self.cadence.interval } else { Tick(0) };
         for site in &change.added {
             self.seats.add(*site, scope.members.len(), change.session, from);
             self.seat(*site);
