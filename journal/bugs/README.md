@@ -18,7 +18,6 @@ A name such as `bad_sector_stops_site`, given as a bug's reproduction or with ho
 - [Single keys are late after a failover under packet loss](keys-are-late-after-a-failover-under-loss.md)
 - [On saturated cores with a slow disk, alerts and pages are late](late-on-saturated-cores.md)
 - [A rule whose keys change by tens of thousands at once is late, and has no status meanwhile](mass-change-is-slow-to-store.md)
-- [A rule whose table does not exist is SAFE](missing-table-is-safe.md)
 - [A partial finding can be a few tenths of a second late after sites return, or after a takeover](partial-finding-is-late-after-a-return.md)
 - [Rare seeds give a wrong page or status](rare-wrong-pages.md)
 - [A slow keyed rule can have no status for seconds when sites lose power](slow-rule-has-no-status-after-sites-lose-power.md)
@@ -410,6 +409,7 @@ Each has two worlds that look the same to the product, and need opposite answers
 - [The input of a process that was not believed could be left out with no doubt](unbelieved-input-after-a-dated-loss.md)
 - [A group that was asked for by a value that no key can have was SAFE](undeclared-value-is-safe.md)
 - [A lull counted toward `keep_firing_for`](undefined-spell-ends-keep-firing.md)
+- [A rule whose table does not exist is SAFE](missing-table-is-safe.md)
 - [Eight fresh seeds failed](untraced-seeds.md)
 - [A mistake in an unused `--config` stops a start](unused-seed-file-stops-a-start.md)
 - [A key that was not watched was answered with a finding that it is not across](unwatched-key-is-answered-as-not-across.md)

@@ -159,7 +159,7 @@ impl<'a> World<'a> {
             ..Fleet::default()
         };
         let mut seed = Stored::new(Rules { version: 1, set: configs.0[0].clone() }, fleet.into());
-        if !plan.rows.is_empty() {
+        if configs.0.iter().flat_map(|set| set.rules()).any(|rule| rule.table.is_some()) {
             seed.tables = rows::with_rows(&seed.tables, &plan.rows);
         }
         plan.rows.iter().for_each(|(key, cells)| record.ledger.edit_row(rows::for_oracle(key, cells, 0..0)));
