@@ -97,6 +97,7 @@ Older entries use the names that the code had then:
 | [a fair push](fair-push.md) | The rival gets a range coder, and our lead in bytes shrinks by more than half |
 | [Prometheus](prometheus-rival.md) | The rival, run for real |
 | [a host's record](test-bed-record.md), [full scale](full-scale.md) | 120 million records a second, and 10,000 sites, on 204 machines: what held and what did not |
+| [the run at the target](run-at-the-target.md) | A million customers under ten rules at 800 real sites, and how to judge that |
 
 ## Bugs
 

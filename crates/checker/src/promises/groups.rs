@@ -30,6 +30,10 @@ pub fn join(rule: &Rule, labels: &[String], key: &[String]) -> Vec<(String, Stri
     rule.by_names.iter().cloned().zip(values.cloned()).collect()
 }
 
+fn has_other_keys(case: &Case) -> bool {
+    case.record.samples_keys && case.oracle.rule.is_keyed()
+}
+
 /// The ticks at which each of some groups had to fire, and had not to.
 #[derive(Default)]
 pub struct Tally([Ranges; 2]);
@@ -84,7 +88,9 @@ impl Groups {
         let Blindness { certain, possible, .. } = Blindness::of(case);
         let may_not_fire = ranges::merged(self.blind.iter().cloned().chain(possible));
         let blind = ranges::merged(may_not_fire.iter().chain(&self.away).cloned());
-        let (news, dues) = (timing::news(own), self.owed.dues(self.count).collect::<Vec<_>>());
+        // Nothing says when the keys outside a sample are at rest.
+        let count = self.count + usize::from(has_other_keys(case));
+        let (news, dues) = (timing::news(own), self.owed.dues(count).collect::<Vec<_>>());
         // Each group's own lateness under loss has been counted.
         let mut of_groups = Verdict::default();
         for stretch in Stretch::all(case) {
@@ -99,7 +105,7 @@ impl Groups {
             }
         }
         verdict.broken.extend(of_groups.broken);
-        let overdue = self.overdue.dues(self.count).map(|(due, ticks)| Ban::overdue(due, ticks));
+        let overdue = self.overdue.dues(count).map(|(due, ticks)| Ban::overdue(due, ticks));
         for ban in overdue.chain(certain.into_iter().map(|(ticks, why)| Ban::blind(case, ticks, why))) {
             ban.check(case, &own.name, answers, verdict);
         }
@@ -124,7 +130,8 @@ impl Groups {
             spell.start <= seen.at_ms + DEADLINE_MS && seen.at_ms.saturating_sub(DEADLINE_MS) <= spell.end
         };
         let is_on_record = (case.record.from_ms..case.record.until_ms - DEADLINE_MS).contains(&seen.at_ms);
-        if fires(&seen.status) && is_on_record && !self.firing_ms.iter().any(is_near) {
+        if fires(&seen.status) && is_on_record && !has_other_keys(case) && !self.firing_ms.iter().any(is_near)
+        {
             return Err((Promise::TrueAtCut, "none of its groups fires".into()));
         }
         Ok(())

@@ -66,6 +66,9 @@ pub struct Record {
     /// of them may then be new to a site whose table is full.
     #[serde(default)]
     pub lacks_keys_by_site: bool,
+    /// Whether the ledger and the sightings have only a sample of the keys. A keyed rule itself may then fire for any other.
+    #[serde(default)]
+    pub samples_keys: bool,
 }
 
 /// The ticks at which one site said each of these things about one rule, in order.
@@ -106,6 +109,7 @@ impl Record {
             has_bad_advice: false,
             uncounted: BTreeMap::new(),
             lacks_keys_by_site: false,
+            samples_keys: false,
         }
     }
 }

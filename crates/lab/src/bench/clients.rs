@@ -16,6 +16,7 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
 use crate::promises::{Channel, Sighting};
+use crate::scenario::Traffic;
 use crate::{clock, lock};
 
 const POLL_PAUSE: Duration = Duration::from_millis(50);
@@ -157,6 +158,9 @@ impl Clients {
     }
 
     fn sight(self: &Arc<Self>, client: usize, channel: Channel, status: RuleStatus) {
+        if Traffic::is_bystander(&status.group) {
+            return;
+        }
         let at_ms = clock::unix_ms();
         if status.cut_tick.is_some() && lock(&self.epochs_seen).insert(status.epoch) {
             self.fetches.spawn(Arc::clone(self).fetch_cut(status.epoch));

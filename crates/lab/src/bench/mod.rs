@@ -55,6 +55,10 @@ pub struct Plan {
 
 /// Plays a plan from its first tick to its last.
 pub async fn run(mut plan: Plan) -> anyhow::Result<Evidence> {
+    anyhow::ensure!(
+        !plan.traffic.has_bystanders(),
+        "only the test bed can judge a part of the customers; remove `judge_one_in`"
+    );
     let steps = [schedule::outages(&mut plan)?, schedule::schedule(&plan)].concat();
     if plan.prometheus {
         prometheus::ensure_comparable(&plan.spec, plan.traffic.rules())?;

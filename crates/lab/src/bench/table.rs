@@ -2,7 +2,7 @@
 
 use std::fmt::{self, Display, Formatter};
 
-use super::report::{Report, Stretch};
+use super::report::{Report, Stretch, percentile};
 
 /// The rest are in the JSON.
 const LINES_PER_LIST: usize = 12;
@@ -51,12 +51,16 @@ impl Display for Report {
         }
         write!(f, "alerts          {}", self.verdict.alert_delays_ms.len())?;
         if let (Some(median), Some(worst)) = (self.alert_delay_median_ms, self.alert_delay_worst_ms) {
-            write!(
-                f,
-                ", after a median of {median} ms and at worst {worst} ms: {:?}",
-                self.verdict.alert_delays_ms
-            )?;
+            write!(f, ", after a median of {median} ms and at worst {worst} ms")?;
         }
+        let mut partial_ms = self.verdict.partial_delays_ms.clone();
+        partial_ms.sort_unstable();
+        if let Some((median, worst)) = percentile(&partial_ms, 50).zip(partial_ms.last()) {
+            let count = partial_ms.len();
+            write!(f, "\n  partial       {count}, after a median of {median} ms and at worst {worst} ms")?;
+        }
+        let (checked, unjudged) = (self.verdict.cuts_checked, self.verdict.cuts_unjudged);
+        write!(f, "\ncuts            {checked} checked, {unjudged} not")?;
         write!(f, "\nbroken promises {}", self.broken_promises)?;
         self.verdict.broken.iter().take(LINES_PER_LIST).try_for_each(|broken| write!(f, "\n  {broken}"))?;
         self.comparison.iter().try_for_each(|comparison| write!(f, "\n\n{comparison}"))

@@ -55,6 +55,9 @@ struct PlanArgs {
     /// How long the story takes [default: the scenario's]
     #[arg(long, value_parser = humantime::parse_duration)]
     duration: Option<Duration>,
+    /// How long the load runs before the story [default: the longest window]
+    #[arg(long, value_parser = humantime::parse_duration)]
+    fill: Option<Duration>,
     /// How many customers there are, if the scenario has any [default: the scenario's]
     #[arg(long, value_name = "N")]
     customers: Option<usize>,
@@ -124,6 +127,7 @@ fn plan(args: PlanArgs) -> anyhow::Result<()> {
         rate: Some(args.rate),
         busiest: Some(args.busiest),
         duration: args.duration,
+        fill: args.fill,
         customers: args.customers,
         settings: args.settings,
         ..Options::default()
@@ -132,7 +136,9 @@ fn plan(args: PlanArgs) -> anyhow::Result<()> {
     let traffic = story.traffic()?;
     let sites = Plan::place(&traffic, &args.hosts)?;
     let PlanArgs { coordinators, observers, first_port, .. } = args;
-    let plan = Plan { story, coordinators, observers, sites, first_port };
+    let outages_of = |site| traffic.outages_of(site).into_iter().map(move |ticks| (site, ticks));
+    let outages = (0..sites.len()).flat_map(outages_of).collect();
+    let plan = Plan { story, coordinators, observers, sites, outages, first_port };
     plan.write(&traffic, args.coordinators_apart, &args.dir)?;
     print!("{}", plan.describe(&traffic));
     Ok(())

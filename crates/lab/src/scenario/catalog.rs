@@ -18,12 +18,13 @@ pub const SCENARIOS: &[(&str, &str)] = embed!("scenarios":
     "flapping", "blinking", "square-wave", "opposing", "pinned",
     "median", "shallow", "hover-recover", "jump", "jump-one",
     "many-rules", "many-calm", "failover", "failover-hover", "testbed", "testbed-customers", "testbed-failovers",
-    "testbed-calm-again", "testbed-customer-failovers",
+    "testbed-calm-again", "testbed-customer-failovers", "target",
     "customers", "customers-calm", "customers-sparse", "customers-bad-day", "customers-sparse-bad-day", "many-keys"
 );
 const STATISTICS: &[(&str, &str)] =
     embed!("scenarios/rules": "entropy", "correlation", "expression", "builtins");
-const OTHER_RULES: &[(&str, &str)] = embed!("scenarios/rules": "many", "customers", "full", "many-keys");
+const OTHER_RULES: &[(&str, &str)] =
+    embed!("scenarios/rules": "many", "customers", "full", "many-keys", "target");
 const EXAMPLES: &[(&str, &str)] = embed!("examples": "kestrel");
 
 /// A scenario, and the text of its configuration.

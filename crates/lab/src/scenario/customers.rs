@@ -5,6 +5,7 @@
 
 use std::collections::HashMap;
 use std::f64::consts::TAU;
+use std::num::NonZeroUsize;
 use std::ops::Range;
 use std::sync::OnceLock;
 
@@ -45,6 +46,7 @@ const NEAR_SWING: f64 = 0.08;
 const NEAR_PERIOD_TICKS: Range<f64> = 1_800.0..9_000.0;
 const INCIDENT_TICKS: Range<u64> = 600..3_000;
 const INCIDENT_RATIOS: Range<f64> = 0.1..0.6;
+const BROKEN_RATIOS: Range<f32> = 0.15..0.9;
 const TICKS_PER_MINUTE: f64 = 600.0;
 /// A fixed size keeps the order of additions, and so the result, the same on any number of cores.
 const SITES_PER_TASK: usize = 25;
@@ -54,10 +56,14 @@ const SITES_PER_TASK: usize = 25;
 #[serde(default, deny_unknown_fields)]
 pub struct Settings {
     pub count: usize,
+    /// One customer in this many is judged. The others are [bystanders](Cast::Bystanders).
+    pub judge_one_in: NonZeroUsize,
     /// The part of them that one site sees.
     pub seen: f64,
     /// The part of them whose error ratio wanders near the limit.
     pub near: f64,
+    /// The part of them that fail all the time.
+    pub broken: f64,
     /// How many incidents begin in a minute. Half of them are in one region only.
     pub incidents: f64,
     /// The error ratio of the busiest site, for all its customers, while it is above their own.
@@ -74,7 +80,9 @@ impl Default for Settings {
         let (failing_site, storm) = (None, None);
         Self {
             count: 10_000,
+            judge_one_in: NonZeroUsize::MIN,
             seen: 1.0,
+            broken: 0.0,
             near: 0.01,
             incidents: 3.0,
             failing_site,
@@ -82,6 +90,37 @@ impl Default for Settings {
             storm_share: 0.1,
             step: Ticks(15),
         }
+    }
+}
+
+impl Settings {
+    fn count_of(&self, cast: Cast) -> usize {
+        let judged = self.count.div_ceil(self.judge_one_in.get());
+        if cast == Cast::Judged { judged } else { self.count - judged }
+    }
+
+    /// The part of the records that are judged customers', were those evenly spread over the ranks.
+    pub fn judged_share(&self) -> f64 {
+        let weight = |step: usize| -> f64 {
+            (step..=self.count).step_by(step).map(|rank| (rank as f64).powf(-ZIPF_EXPONENT)).sum()
+        };
+        weight(self.judge_one_in.get()) / weight(1)
+    }
+}
+
+/// A set of customers. Both sets are drawn by the same laws, and neither depends on the other.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Cast {
+    /// The oracle has all of their records.
+    Judged,
+    /// They only load the fleet, so that a run can be larger than an oracle can hold.
+    Bystanders,
+}
+
+impl Cast {
+    /// What their names begin with.
+    pub fn prefix(self) -> &'static str {
+        if self == Self::Judged { "customer-" } else { "bystander-" }
     }
 }
 
@@ -116,6 +155,7 @@ pub fn copy_rules(config: &mut toml::Table, copies: u16) {
 pub struct Customers {
     pub settings: Settings,
     pub keys: Vec<GroupKey>,
+    seed: u64,
     /// The indexes of the fields `customer` and `status`.
     fields: [usize; 2],
     /// For each keyed rule, what a good and a failed request add to its sums.
@@ -153,7 +193,7 @@ struct Mix {
 }
 
 impl Customers {
-    pub fn new(settings: Settings, stage: &Stage, rules: &RuleSet) -> anyhow::Result<Self> {
+    pub fn new(settings: Settings, cast: Cast, stage: &Stage, rules: &RuleSet) -> anyhow::Result<Self> {
         let field = |name: &str| {
             let index = rules.fields().iter().position(|field| field.name == name);
             index.with_context(|| format!("a scenario with customers needs the field `{name}`"))
@@ -171,8 +211,9 @@ impl Customers {
         ensure!(settings.count > 0, "there must be at least one customer");
         let first =
             rules.rules().iter().find(|rule| rule.is_keyed()).context("no rule is grouped by customer")?;
+        let seed = if cast == Cast::Judged { stage.seed } else { !stage.seed };
         let (limit, count, mut rng) =
-            (first.condition.limit.threshold(), settings.count, rng_for(stage.seed, "customers", 0));
+            (first.condition.limit.threshold(), settings.count_of(cast), rng_for(seed, "customers", 0));
 
         let usual = |_| limit * (USUAL_RATIO * lognormal(&mut rng, CUSTOMER_HEALTH)).min(WORST_CALM_RATIO);
         let mut ratios: Vec<f32> = (0..count).map(usual).map(|ratio| ratio as f32).collect();
@@ -189,12 +230,15 @@ impl Customers {
         let habits = (0..stage.script.regions).map(|_| (1..=count).map(&mut habit).collect()).collect();
         let size = |site: &usize| stage.sites[*site].size;
         let mut customers = Self {
-            keys: (0..count).map(|customer| GroupKey::new([format!("customer-{customer}")])).collect(),
+            keys: (0..count)
+                .map(|customer| GroupKey::new([format!("{}{customer}", cast.prefix())]))
+                .collect(),
             amounts: amounts(rules, fields)?,
             storm_victims: some(&mut rng, count, settings.storm_share),
             busiest_site: (0..stage.sites.len()).max_by(|a, b| size(a).total_cmp(&size(b))).unwrap_or(0),
             mixes: stage.sites.iter().map(|_| OnceLock::new()).collect(),
             norms: vec![1.0; count],
+            seed,
             settings,
             fields,
             habits,
@@ -202,7 +246,15 @@ impl Customers {
             swings,
             incidents,
         };
-        customers.norms = customers.norms(stage);
+        for customer in some(&mut rng, count, customers.settings.broken) {
+            customers.ratios[customer] = rng.random_range(BROKEN_RATIOS);
+        }
+        // Exact norms need every site's mix, which is too much to draw for a million customers on each host.
+        let mean_health = ((SITE_HEALTH.powi(2) + PAIR_HEALTH.powi(2)) / 2.0).exp();
+        customers.norms = match cast {
+            Cast::Judged => customers.norms(stage),
+            Cast::Bystanders => vec![mean_health.recip() as f32; count],
+        };
         Ok(customers)
     }
 
@@ -228,7 +280,7 @@ impl Customers {
     }
 
     fn draw_mix(&self, stage: &Stage, site: usize) -> Mix {
-        let mut rng = rng_for(stage.seed, "customers at a site", site);
+        let mut rng = rng_for(self.seed, "customers at a site", site);
         let mut share = |habit: &f32| {
             if rng.random_bool(self.settings.seen) {
                 habit * lognormal(&mut rng, SITE_HABITS) as f32
@@ -286,7 +338,7 @@ impl Customers {
         nth: usize,
         table: &mut Vec<i128>,
     ) {
-        let mut rng = rng_at(stage, site, ticks.start);
+        let mut rng = self.rng_at(stage, site, ticks.start);
         let seconds = ((ticks.end - ticks.start) * TICK_MS) as f64 / 1e3;
         let size = stage.sites[site].size_at(ticks.start) * lognormal(&mut rng, stage.script.noise.site_rate);
         let (records, [good, failed]) = ((rate * seconds * size) as f32, &self.amounts[nth]);
@@ -307,7 +359,7 @@ impl Customers {
     /// The customer of each of a tick's records at a site, and whether it failed.
     fn requests(&self, stage: &Stage, site: usize, tick: u64) -> impl Iterator<Item = (usize, bool)> {
         let (mix, ratios, mut rng) =
-            (self.mix(stage, site), self.ratios_at(stage, site, tick), rng_at(stage, site, tick));
+            (self.mix(stage, site), self.ratios_at(stage, site, tick), self.rng_at(stage, site, tick));
         let picker = mix
             .picker
             .get_or_init(|| WeightedAliasIndex::new(mix.shares.clone()).expect("the shares add up to 1"));
@@ -317,19 +369,22 @@ impl Customers {
         })
     }
 
-    /// Gives each of a batch's records a customer and a status.
-    pub fn fill(&self, stage: &Stage, site: usize, tick: u64, batch: &mut Batch) {
-        let ([customer_field, status_field], mut names) = (self.fields, Dictionary::default());
-        let mut indexes = HashMap::new();
-        for (customer, failed) in self.requests(stage, site, tick).take(batch.records) {
+    fn rng_at(&self, stage: &Stage, site: usize, tick: u64) -> SmallRng {
+        rng_for(self.seed, "requests", tick as usize * stage.sites.len() + site)
+    }
+
+    /// Gives so many more of a batch's records a customer and a status.
+    pub fn fill(&self, stage: &Stage, site: usize, tick: u64, records: usize, batch: &mut Batch) {
+        let ([customer_field, status_field], mut indexes) = (self.fields, HashMap::new());
+        batch.dictionaries.resize(batch.dictionaries.len().max(customer_field + 1), Dictionary::default());
+        let names = &mut batch.dictionaries[customer_field];
+        for (customer, failed) in self.requests(stage, site, tick).take(records) {
             let index = indexes
                 .entry(customer)
                 .or_insert_with(|| names.push(self.keys[customer].values().next().unwrap_or("")));
             batch.columns[customer_field].push(*index);
             batch.columns[status_field].push(STATUSES[usize::from(failed)]);
         }
-        batch.dictionaries.resize(batch.dictionaries.len().max(customer_field + 1), Dictionary::default());
-        batch.dictionaries[customer_field] = names;
     }
 
     /// The sums of those records under each keyed rule. A key's number is its place in [`Self::keys`].
@@ -385,10 +440,6 @@ fn weigh(counts: [u32; 2], (good, failed): (&i128, &i128)) -> i128 {
 
 fn some(rng: &mut SmallRng, count: usize, part: f64) -> Vec<usize> {
     rand::seq::index::sample(rng, count, ((count as f64 * part).round() as usize).min(count)).into_vec()
-}
-
-fn rng_at(stage: &Stage, site: usize, tick: u64) -> SmallRng {
-    rng_for(stage.seed, "requests", tick as usize * stage.sites.len() + site)
 }
 
 fn lognormal(rng: &mut SmallRng, deviation: f64) -> f64 {

@@ -160,13 +160,17 @@ pub struct Steer {
 pub struct Outage {
     /// How many. They are the last of the fleet, and never more than half of it.
     pub sites: usize,
+    /// This often, the one that has been away longest is back, and the next site down the fleet takes its place.
+    pub rotate: Option<Ticks>,
     pub curve: Curve,
     pub period: Option<Ticks>,
 }
 
 impl Outage {
     pub fn covers(&self, site: usize, fleet: usize, tick: u64, timeline: Timeline) -> bool {
-        site >= fleet - self.sites.min(fleet / 2) && self.curve.at(timeline.phase(tick, self.period)) > 0.0
+        let turns = self.rotate.map_or(0, |every| tick.saturating_sub(timeline.fill_ticks) / every.0);
+        (site + turns as usize) % fleet >= fleet - self.sites.min(fleet / 2)
+            && self.curve.at(timeline.phase(tick, self.period)) > 0.0
     }
 }
 

@@ -18,17 +18,18 @@ mod survey;
 #[cfg(test)]
 mod tests;
 
+use std::collections::BTreeMap;
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use safezone_backtest::RuleSettings;
 use safezone_protocol::TICK_MS;
-use safezone_rules::{GroupKey, RuleSet};
+use safezone_rules::{Batch, GroupKey, RuleSet};
 use serde::{Deserialize, Serialize};
 
-use self::customers::Customers;
+use self::customers::{Cast, Customers};
 use self::demand::Stage;
 use self::file::Script;
 pub use self::long_tail::LongTail;
@@ -138,9 +139,11 @@ impl Scenario {
         let rules = Arc::new(RuleSet::parse(&options.settings.apply(&toml::to_string(&config)?)?)?);
         let customers = self.script.customers.clone().map(|settings| {
             let count = options.customers.unwrap_or(settings.count);
-            Customers::new(customers::Settings { count, ..settings }, &stage, &rules)
+            Customers::new(customers::Settings { count, ..settings }, Cast::Judged, &stage, &rules)
         });
-        Ok(Arc::new(Traffic { customers: customers.transpose()?, stage, rules, rate }))
+        let customers = customers.transpose()?;
+        let judged_share = customers.as_ref().map_or(1.0, |it| it.settings.judged_share());
+        Ok(Arc::new(Traffic { customers, judged_share, bystanders: OnceLock::new(), stage, rules, rate }))
     }
 }
 
@@ -149,6 +152,10 @@ impl Scenario {
 pub struct Traffic {
     stage: Stage,
     customers: Option<Customers>,
+    /// The part of the records that are theirs.
+    judged_share: f64,
+    /// Drawn only when a record needs them.
+    bystanders: OnceLock<Customers>,
     rules: Arc<RuleSet>,
     rate: f64,
 }
@@ -159,7 +166,35 @@ impl Traffic {
         &self.rules
     }
 
-    /// The customers, if it has any.
+    /// Whether there are customers whose records no oracle has.
+    pub fn has_bystanders(&self) -> bool {
+        self.judged_share < 1.0
+    }
+
+    /// Whether a group is that of one of those.
+    pub fn is_bystander(group: &BTreeMap<String, String>) -> bool {
+        group.values().any(|value| value.starts_with(Cast::Bystanders.prefix()))
+    }
+
+    /// How many of a batch's records are judged. They are its first.
+    fn judged_of(&self, records: usize) -> usize {
+        (records as f64 * self.judged_share).ceil() as usize
+    }
+
+    /// One tick's batch, without the records of bystanders.
+    pub fn judged_part(&self, mut batch: Batch) -> Batch {
+        batch.records = self.judged_of(batch.records);
+        batch.columns.iter_mut().for_each(|column| column.truncate(batch.records));
+        batch
+    }
+
+    fn bystanders(&self) -> Option<&Customers> {
+        let settings = &self.customers.as_ref().filter(|_| self.has_bystanders())?.settings;
+        let draw = || Customers::new(settings.clone(), Cast::Bystanders, &self.stage, &self.rules);
+        Some(self.bystanders.get_or_init(|| draw().expect("the same rules suit the judged customers")))
+    }
+
+    /// The customers that are judged, if it has any.
     pub fn keys(&self) -> &[GroupKey] {
         self.customers.as_ref().map_or(&[], |customers| &customers.keys)
     }
@@ -203,6 +238,12 @@ impl Traffic {
     pub fn is_down(&self, site: usize, tick: u64) -> bool {
         let mut outages = self.stage.script.outage.iter();
         outages.any(|outage| outage.covers(site, self.sites(), tick, self.stage.timeline))
+    }
+
+    /// The spells of ticks in which it is.
+    pub fn outages_of(&self, site: usize) -> Vec<Range<u64>> {
+        let down: Vec<u64> = (0..self.ticks()).filter(|&tick| self.is_down(site, tick)).collect();
+        down.chunk_by(|a, b| a + 1 == *b).map(|spell| spell[0]..spell[0] + spell.len() as u64).collect()
     }
 
     /// One site's traffic, which depends on no other site's.

@@ -79,6 +79,22 @@ impl SiteTraffic {
 
     /// The records of one tick. Some have the category "other", which has no name in the configuration.
     pub fn batch(&mut self, tick: u64) -> Batch {
+        let mut batch = self.unfinished_batch(tick);
+        if let Some(bystanders) = self.traffic.bystanders() {
+            let records = batch.records - self.traffic.judged_of(batch.records);
+            bystanders.fill(&self.traffic.stage, self.site, tick, records, &mut batch);
+        }
+        batch
+    }
+
+    /// The [judged part](Traffic::judged_part) of those, which takes no drawing of the bystanders.
+    pub fn judged_batch(&mut self, tick: u64) -> Batch {
+        let batch = self.unfinished_batch(tick);
+        self.traffic.judged_part(batch)
+    }
+
+    /// The bystanders' records have no customer and no status yet.
+    fn unfinished_batch(&mut self, tick: u64) -> Batch {
         self.draw_through(tick);
         let (stage, records, mut rng) = (&self.traffic.stage, self.records as usize, self.rng.clone());
         let mut columns = vec![Vec::new(); self.traffic.rules.fields().len()];
@@ -92,7 +108,7 @@ impl SiteTraffic {
         }
         let mut batch = Batch { records, columns, ..Batch::default() };
         if let Some(customers) = &self.traffic.customers {
-            customers.fill(stage, self.site, tick, &mut batch);
+            customers.fill(stage, self.site, tick, self.traffic.judged_of(records), &mut batch);
         }
         batch
     }
@@ -102,7 +118,7 @@ impl SiteTraffic {
         self.draw_through(tick);
         let customers = self.traffic.customers.as_ref();
         customers.map_or_else(Vec::new, |customers| {
-            customers.rows(&self.traffic.stage, self.site, tick, self.records())
+            customers.rows(&self.traffic.stage, self.site, tick, self.traffic.judged_of(self.records()))
         })
     }
 

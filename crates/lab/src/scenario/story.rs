@@ -79,13 +79,20 @@ impl Trace for Story {
     }
 
     fn read_groups(&self, tick: u64, site: usize, rule: usize) -> anyhow::Result<Rows> {
-        let Traffic { stage, customers, rules, rate } = &*self.traffic;
+        let Traffic { stage, customers, rules, rate, judged_share, .. } = &*self.traffic;
         let customers =
             customers.as_ref().context("only a scenario with customers has input for a keyed rule")?;
         let mut table = Vec::new();
         if self.step.ends_with(tick) {
             let nth = rules.rules()[..rule].iter().filter(|rule| rule.is_keyed()).count();
-            customers.table(stage, site, tick + 1 - self.step.ticks()..tick + 1, *rate, nth, &mut table);
+            customers.table(
+                stage,
+                site,
+                tick + 1 - self.step.ticks()..tick + 1,
+                rate * judged_share,
+                nth,
+                &mut table,
+            );
         }
         Ok(Rows::of_table(&table, rules.rules()[rule].windows.len()))
     }

@@ -136,3 +136,33 @@ fn the_rows_of_a_tick_are_the_sums_of_its_customers_records() {
     from_rows.sort();
     assert!(from_rows == from_records && from_rows.iter().any(|(_, sums)| sums[1] > 0));
 }
+
+#[test]
+fn bystanders_get_most_records_and_the_judged_customers_rows_are_those_of_the_whole_batch() {
+    let options = Options { sites: Some(4), customers: Some(4000), ..Options::default() };
+    let traffic = Scenario::load("target").unwrap().plan(&options).unwrap();
+    let summarizer = crate::oracle::Summarizer::new(&[traffic.rules().source()]).unwrap();
+    let mut site = traffic.site(1);
+    let (whole, rows) = (site.batch(7), site.rows(7));
+    let groups = summarizer.summarize(&whole).groups.swap_remove(0);
+    let (mut judged, others): (Vec<_>, Vec<_>) =
+        groups.into_iter().partition(|(key, _)| key[0].starts_with("customer-"));
+    let named = |(key, sums): (u32, &[i128])| (vec![format!("customer-{key}")], sums.to_vec());
+    let mut expected: Vec<_> = rows[0].iter().map(named).collect();
+    judged.sort();
+    expected.sort();
+    assert_eq!(judged, expected);
+    assert!((1..others.len() / 20).contains(&judged.len()));
+    assert_eq!(
+        summarizer.summarize(&site.judged_batch(7)),
+        summarizer.summarize(&traffic.judged_part(whole))
+    );
+}
+
+#[test]
+fn sites_that_rotate_are_away_in_turn() {
+    let options = Options { sites: Some(20), customers: Some(200), ..Options::default() };
+    let traffic = Scenario::load("target").unwrap().plan(&options).unwrap();
+    let away = |phase| Vec::from_iter((0..20).filter(|&site| traffic.is_down(site, traffic.tick_at(phase))));
+    assert_eq!([0.05, 0.35].map(away), [12..20, 9..17].map(Vec::from_iter));
+}

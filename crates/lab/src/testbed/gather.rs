@@ -10,7 +10,7 @@ use rayon::prelude::*;
 use safezone_protocol::TICK_MS;
 
 use super::tape::{self, Entry, Playback, Sent};
-use super::{Plan, faults};
+use super::{Plan, faults, outages};
 use crate::bench::clients::Seen;
 use crate::bench::meter::Reading;
 use crate::bench::{Evidence, Intake};
@@ -64,6 +64,7 @@ pub fn gather(dirs: &[PathBuf], faults_file: Option<&Path>) -> anyhow::Result<Ev
         injected.push((fault.began_ms(), fault.what));
     }
     faults.extend(file.duplicate.iter().map(|duplicate| duplicate.fault(traffic.rules().lease_ms())));
+    faults.extend(outages::faults(&plan, start_ms));
     let mut ledger = Ledger::new(&[traffic.rules().source()])?;
     if !traffic.keys().is_empty() {
         traffic.keys().iter().for_each(|key| _ = ledger.number(&key.values().map(String::from).collect()));
@@ -81,6 +82,7 @@ pub fn gather(dirs: &[PathBuf], faults_file: Option<&Path>) -> anyhow::Result<Ev
         cuts,
         faults,
         maintenance: file.maintenance.iter().map(faults::SiteLeave::maintenance).collect(),
+        samples_keys: traffic.has_bystanders(),
         ..Record::new(sites, coordinators, ledger)
     };
     let stretches =
@@ -152,9 +154,9 @@ fn regenerate(
             for &Sent { tick, ack, digest } in due {
                 source.pane(tick, &mut pane);
                 ensure!(
-                    digest.is_none_or(
-                        |digest| digest == tape::digest(&summarizer.summarize(&source.batch(tick)))
-                    ),
+                    digest
+                        .is_none_or(|digest| digest
+                            == tape::digest(&summarizer.summarize(&source.judged_batch(tick)))),
                     "site-{} was sent other records at tick {tick}; report with the hosts' own binary",
                     ack.site
                 );

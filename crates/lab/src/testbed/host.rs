@@ -13,6 +13,7 @@ use tokio::time::{MissedTickBehavior, interval};
 use tokio_util::sync::CancellationToken;
 
 use super::nodes::Nodes;
+use super::outages::Wires;
 use super::plan::on;
 use super::tape::{Entry, Label, Tape};
 use crate::bench::clients::{Clients, Seen};
@@ -61,8 +62,9 @@ pub async fn host(assignment: Assignment) -> anyhow::Result<()> {
         std::fs::create_dir_all(dir).with_context(|| format!("cannot make {}", dir.display()))?;
     }
     let nodes = Nodes::new(&assignment.binary, &assignment.plan, &assignment.data)?;
+    let mut wires = Wires::new(&nodes.plan)?;
     let (entries, observer) =
-        (nodes.on(&assignment.name), on(&nodes.plan.observers, &assignment.name).next());
+        (nodes.on(&assignment.name, &mut wires)?, on(&nodes.plan.observers, &assignment.name).next());
     ensure!(
         !entries.is_empty() || observer.is_some(),
         "the plan has no part for a host named {}",
@@ -81,8 +83,11 @@ pub async fn host(assignment: Assignment) -> anyhow::Result<()> {
         processes.push((node, process));
     }
     // Working the traffic out takes seconds, and after a power loss the nodes must not wait for that.
-    let host = Host { traffic: nodes.plan.story.traffic()?, nodes, assignment, tape: Mutex::new(tape) };
-    let feeds = on(&host.nodes.plan.sites, &host.assignment.name).map(|site| host.feed(site));
+    let host =
+        Arc::new(Host { traffic: nodes.plan.story.traffic()?, nodes, assignment, tape: Mutex::new(tape) });
+    // Each feed is a task, so that a host's load is not bound to one core.
+    let feeds = on(&host.nodes.plan.sites, &host.assignment.name)
+        .map(async |site| tokio::spawn(Arc::clone(&host).feed(site)).await?);
     let work = async {
         tokio::try_join!(futures::future::try_join_all(feeds), host.observe(observer))?;
         clock::sleep_until(host.end_ms() + OVERTIME_MS).await;
@@ -91,6 +96,7 @@ pub async fn host(assignment: Assignment) -> anyhow::Result<()> {
     tokio::select! {
         done = work => done,
         failed = host.supervise(&group, &mut processes) => failed,
+        never = wires.follow_the_story(host.assignment.start_unix_ms, host.traffic.ticks()) => match never {},
     }
 }
 
@@ -103,7 +109,7 @@ impl Host {
         entries.into_iter().try_for_each(|entry| lock(&self.tape).append(&entry))
     }
 
-    async fn feed(&self, site: usize) -> anyhow::Result<()> {
+    async fn feed(self: Arc<Self>, site: usize) -> anyhow::Result<()> {
         let feed = Feed {
             client: self.nodes.shipper(site)?,
             encoder: Arc::new(Encoder::new(Format::Arrow, self.traffic.rules())),
@@ -115,7 +121,8 @@ impl Host {
         let (mut source, summarizer) =
             (self.traffic.site(site), Summarizer::new(&[self.traffic.rules().source()])?);
         let record = |Delivery { tick, batch, receipt, .. }: Delivery<'_>| {
-            lock(&self.tape).append_batch(tick, receipt.ack(site)?, || summarizer.summarize(batch))
+            let sums = || summarizer.summarize(&self.traffic.judged_part(batch.clone()));
+            lock(&self.tape).append_batch(tick, receipt.ack(site)?, sums)
         };
         feed.run(|tick| source.batch(tick), &CancellationToken::new(), record).await
     }

@@ -8,6 +8,7 @@ mod faults;
 mod gather;
 mod host;
 mod nodes;
+mod outages;
 mod plan;
 mod tape;
 

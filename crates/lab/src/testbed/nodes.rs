@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 
 use safezone_net::{Client, ClientArgs};
 
+use super::outages::Wires;
 use super::plan::{CONFIG_FILE, PKI_DIR, Plan, on};
 use crate::cluster::launch::{self, Endpoint, Launcher, Peer};
 use crate::cluster::{Entry, Node};
@@ -40,14 +41,16 @@ impl Nodes {
     }
 
     /// The processes that a host runs.
-    pub fn on(&self, host: &str) -> Vec<(Node, Entry)> {
+    pub fn on(&self, host: &str, wires: &mut Wires) -> anyhow::Result<Vec<(Node, Entry)>> {
         let mut entries = Vec::new();
         for index in on(&self.plan.coordinators, host) {
             entries.extend(self.is_replicated().then(|| (Node::Etcd(index), self.etcd(index))));
             entries.push((Node::Coordinator(index), self.coordinator(index)));
         }
-        entries.extend(on(&self.plan.sites, host).map(|site| (Node::Site(site), self.site(site))));
-        entries
+        for site in on(&self.plan.sites, host) {
+            entries.push((Node::Site(site), self.site(site, &wires.route(site, self.links())?)));
+        }
+        Ok(entries)
     }
 
     /// A client that may send records to a site on this host.
@@ -74,8 +77,8 @@ impl Nodes {
         self.plan.coordinators.len() > 1
     }
 
-    fn site(&self, site: usize) -> Entry {
-        let mut entry = self.launcher.site(&launch::site_name(site), self.site_endpoint(site), &self.links());
+    fn site(&self, site: usize, links: &[String]) -> Entry {
+        let mut entry = self.launcher.site(&launch::site_name(site), self.site_endpoint(site), links);
         entry.flag("--advertise-url", entry.url.clone());
         self.secure(entry)
     }

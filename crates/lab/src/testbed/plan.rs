@@ -3,6 +3,7 @@
 use std::collections::HashSet;
 use std::fmt::Write;
 use std::fs;
+use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
@@ -48,6 +49,8 @@ pub struct Plan {
     pub observers: Vec<String>,
     /// Each site's host.
     pub sites: Vec<String>,
+    /// The sites that the story cuts off, each with the ticks of that.
+    pub outages: Vec<(usize, Range<u64>)>,
     /// No two nodes share a port, so that all hosts can be rehearsed on one machine.
     pub first_port: u16,
 }

@@ -45,12 +45,13 @@ struct Direction {
 }
 
 impl Network {
-    pub(super) fn new() -> io::Result<Self> {
+    /// A network with no wires yet.
+    pub fn new() -> io::Result<Self> {
         Ok(Self { threads: Background::new("network", 2)?, open: BTreeMap::new() })
     }
 
     /// Lays a wire, and gives the address that `from` must dial to reach `to` at `target`.
-    pub(super) fn wire(
+    pub fn wire(
         &mut self,
         (from, to): (Party, Party),
         target: SocketAddr,

@@ -1,0 +1,22 @@
+# The run at the target
+
+**The question.** Does one leader keep the promises for 800 real sites at 120 million records a second, with a million customers under ten rules,
+1% of the sites away, 1% loss, and coordinators 70 ms apart? What does that cost, and what happens in a storm, a failover and a power loss?
+
+One machine cannot say. Its 32 cores hold about 100 such sites with their load, and the backtest replays one rule with no store, no API and no threads.
+The smallest fleet that can has 160 hosts of two cores with five sites each, whose logs just fit their disks, three coordinators of eight cores, and an observer.
+
+## Judging a million customers
+
+The oracle keeps every key's sums for every tick, which here would take about 200 GB, and it would have to draw 100,000 million records again.
+
+| Option | Why not |
+|---|---|
+| Judge every key for a few seconds | Waits of minutes could not be judged at all |
+| Draw all records again, and keep a sample | That takes about an hour of processor time for each report |
+| **Draw the judged customers apart from the others, by the same laws** | Chosen. The report draws a four-hundredth of the records |
+
+So 5,000 customers are judged under all ten rules, at every tick. The product cannot tell them from the rest but by name.
+A keyed rule's own status is held to fire when a judged key does, but is not held to be SAFE, since any other key may fire.
+
+The rehearsal on one machine had 24 sites, of which 8 were away. It found two mistakes of the test bed, and none of the product.
