@@ -23,6 +23,9 @@ use super::report::{Change, State};
 /// The store is swept after this many writes, so that a long run takes no more memory than a short one.
 const WRITES_PER_SWEEP: u64 = 256;
 
+/// A coordinator that has work left takes up to this many steps at one instant.
+const STEPS_AT_ONCE: usize = 10;
+
 /// One end of one link.
 struct End<Out, In>(Codec<Out>, Codec<In>);
 
@@ -237,7 +240,17 @@ impl ProductHub {
             self.drive(now, id, |replica| replica.coordinator.handle_stored(now, stored));
         }
         if now.steady_ms.is_multiple_of(STEP_MS) {
-            self.drive(now, id, |replica| replica.coordinator.handle_step(now));
+            // The daemon goes on at once with what a step has left, and here computing takes no time.
+            for _ in 0..STEPS_AT_ONCE {
+                let mut has_work_left = false;
+                self.drive(now, id, |replica| {
+                    replica.coordinator.handle_step(now);
+                    has_work_left = replica.coordinator.has_work_left();
+                });
+                if !has_work_left {
+                    break;
+                }
+            }
         }
     }
 

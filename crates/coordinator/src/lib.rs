@@ -29,6 +29,7 @@ mod stand_in;
 mod store;
 mod traffic_meter;
 mod unmatched;
+mod workers;
 
 pub use daemon::run;
 pub use housekeeping::{CHECK_STORE_EVERY, SWEEP_EVERY};

@@ -6,7 +6,7 @@
 #[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 #[serde(default)]
 pub struct Bounds {
-    /// The statements that all sites together may make unasked. Each takes about 100 bytes at the leader.
+    /// The statements that all sites together may make unasked. Each takes about 70 bytes at the leader.
     pub statements: usize,
     /// Under a rule that fires on silence, a site with no more keys than this pushes them all, until it has twice as many.
     /// That is cheap, and its sums can then stand in for it while it is missing. Any other site only gives witnesses.
@@ -16,10 +16,12 @@ pub struct Bounds {
     /// About the bytes of changes and states in one commit, which all rules share, if each were stored whole. That is some
     /// 12,000 keys, which one record holds in columns.
     pub commit_bytes: usize,
-    /// About how many keys the leader judges or publishes in one step, which takes it some 20 ms. All rules share them.
+    /// About how many keys the leader judges or publishes in one step, which takes it some 20 ms. The rules of a lane share them.
     pub slice: usize,
     /// About how many statements one step of the leader enters in its book, and how many directives it writes.
     pub changes_per_step: usize,
+    /// How many keyed rules are stepped side by side, each with a slice of its own. The daemon has one for each worker.
+    pub lanes: usize,
     /// The bits of a key's id that make its bucket. With few, many keys share one.
     pub bucket_bits: u8,
 }
@@ -32,7 +34,8 @@ impl Default for Bounds {
             report_bytes: 4 << 20,
             commit_bytes: 2 << 20,
             slice: 4_096,
-            changes_per_step: 500_000,
+            changes_per_step: 50_000,
+            lanes: 1,
             bucket_bits: 26,
         }
     }

@@ -40,6 +40,7 @@ mod tuning;
 mod view;
 pub mod wire;
 mod witnesses;
+mod workers;
 
 pub use bounds::Bounds;
 pub use event::{Cause, CutTimes, Departure, Event};
@@ -58,3 +59,4 @@ pub use status::{
     AlertId, BlindSpot, Change, Cut, Decision, Group, Inputs, Mover, Reason, RegionMover, Status, Unseen,
 };
 pub use view::{GroupCursor, GroupView, Mode, Point, RuleView, SiteView, Unwatched, View};
+pub use workers::{Job, Workers};

@@ -20,7 +20,7 @@ impl Leader {
                 continue;
             };
             let own = sections.iter().filter(|(rule, _)| *rule == index).map(|(_, section)| section);
-            let is_urgent = !monitor.cadence().is_slow;
+            let is_urgent = monitor.is_urgent();
             monitor.take_report(now, site, report, own, |bytes| self.line.afford_copy(now, bytes, is_urgent));
         }
     }
@@ -36,22 +36,20 @@ impl Leader {
         self.monitored_at(site).filter_map(Monitored::keyed).any(|it| it.monitor.lacks_updates(site))
     }
 
+    /// Keyed rules follow the adviser, if there is one in place of the policy.
     pub(super) fn advise_streams(&mut self, now: Now) {
+        let Some(adviser) = &self.adviser else { return };
+        let crew = self.crew();
         for monitored in self.running.iter_mut().flat_map(|running| &mut running.monitored) {
-            let scope = &self.scopes[monitored.scope];
-            let Some(Keyed { monitor, policy }) = monitored.keyed_mut() else { continue };
-            if monitor.is_interrupted() {
+            let sites = &self.scopes[monitored.scope].present;
+            let Some(Keyed { monitor, .. }) = monitored.keyed_mut().filter(|it| !it.monitor.is_interrupted())
+            else {
                 continue;
-            }
-            let advice = match &self.adviser {
-                Some(adviser) => {
-                    let open = monitor.prover().turn().map_or(&[][..], |(open, _)| open);
-                    let buckets = &|| monitor.prover().book().buckets().collect();
-                    adviser.advise_ledger(LedgerSituation { sites: &scope.present, open, buckets })
-                }
-                None => policy.advise(monitor),
             };
-            monitor.follow(now, advice);
+            let open = monitor.prover().turn().map_or(&[][..], |(open, _)| open);
+            let buckets = &|| monitor.prover().book().buckets().collect();
+            monitor.follow(now, adviser.advise_ledger(LedgerSituation { sites, open, buckets }));
+            monitor.send_some(now, crew);
         }
     }
 

@@ -48,3 +48,32 @@ fn a_leader_whose_store_has_lost_every_rule_has_no_lease_that_can_be_served() {
     let (coordinator, now) = stage.first();
     assert!(coordinator.view(now).is_none_or(|view| stored < view.epoch));
 }
+
+/// Every node has lost power. Gives the time from the sites' return until a rule with a long `for` has a status again,
+/// if a site's next reports are lost from some moment on.
+fn ms_until_served(keys: usize, (site, loss_ms): (usize, u64)) -> Option<u64> {
+    let mut stage = Stage::with_config(1, &format!("lease = '4s'\n{KEYED_CONFIG}{ERRORS}for = '24s'"));
+    for (key, site) in (0..keys).flat_map(|key| (0..3).map(move |site| (key, site))) {
+        stage.set(site, &format!("calm-{key}"), if key % 3 == site { [1, 1] } else { [100, 0] });
+    }
+    stage.run(6_200);
+    (0..3).for_each(|site| stage.set(site, "failing", [100, 90]));
+    stage.restore(stage.back_up());
+    (0..3).for_each(|site| stage.restart_with(site, true));
+    (0..10_000).step_by(50).find(|since_ms| {
+        stage.lost_reports[site] += if *since_ms == loss_ms { 2 } else { 0 };
+        stage.run(50);
+        stage.answer_for("acme").is_some()
+    })
+}
+
+/// Real sites take the rest of the 3 s to link again.
+#[test]
+fn a_slow_rule_soon_has_a_status_after_a_blackout_although_reports_are_lost() {
+    for (keys, site) in [(0, 0), (900, 0), (900, 2)] {
+        for loss_ms in (1_000..1_700).step_by(100) {
+            let took_ms = ms_until_served(keys, (site, loss_ms));
+            assert!(took_ms.is_some_and(|ms| ms < 2_400), "{took_ms:?} after a loss at {loss_ms} ms");
+        }
+    }
+}

@@ -98,6 +98,8 @@ pub fn bounds(dice: &mut Dice, plan: &Plan) -> Bounds {
         few_keys: each / 4,
         report_bytes: 2048,
         slice: 16,
+        changes_per_step: if matches!(each, 8 | 32) { 2 * each } else { Bounds::default().changes_per_step },
+        lanes: if each > 4 { 2 } else { 1 },
         ..Bounds::default()
     }
 }

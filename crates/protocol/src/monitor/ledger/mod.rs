@@ -135,6 +135,10 @@ pub(crate) struct LedgerProver {
     unsent: Unsent,
     /// See [`Bounds::changes_per_step`].
     changes_per_step: usize,
+    /// Whether the last step left work on the book to the next.
+    is_out_of_time: bool,
+    /// Whether an earlier leader may have served the rule's statuses.
+    is_handed_over: bool,
 }
 
 impl LedgerProver {
@@ -176,6 +180,8 @@ impl LedgerProver {
             last_words,
             left_out,
             unsent: Unsent::default(),
+            is_out_of_time: false,
+            is_handed_over: subject.watched_since == Tick(0),
             changes_per_step: bounds.changes_per_step.max(1),
             orders: orders::Orders::new(bounds, scope.members.len()),
         }
@@ -245,6 +251,7 @@ impl LedgerProver {
 
 impl Prover for LedgerProver {
     fn round(&mut self, now: Now, scope: &Scope, keys: &Keys) -> Option<Round> {
+        self.is_out_of_time = false;
         if self.answered.is_empty() {
             self.at_hand.forget_answers();
             self.follow_sites(now, scope);
@@ -290,7 +297,7 @@ impl Prover for LedgerProver {
     }
 
     fn has_work_left(&self) -> bool {
-        self.survey.is_some()
+        self.is_out_of_time || self.survey.is_some() || !self.unsent.directions.is_empty()
     }
 
     fn follow_limits(&mut self, limits: &Limits) {

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use safezone_rules::GroupKey;
 
+use super::unsent::Wish;
 use super::{Allowance, LedgerMonitor, LedgerProver, credit};
 use crate::advice::LedgerAdvice;
 use crate::message::Report;
@@ -242,18 +243,21 @@ impl LedgerMonitor {
         }
     }
 
-    /// Follows the policy's advice as far as that delays no status, and sends what the round needs. No advice can cause
+    /// Follows the policy's advice as far as that delays no status, and drafts what the round needs. No advice can cause
     /// a wrong status.
     pub fn follow(&mut self, now: Now, all: Vec<LedgerAdvice>) {
         let prover = &mut self.prover;
-        let (is_idle, mut directions) = (prover.idle_after().is_some(), BTreeMap::new());
+        let (is_idle, mut advised) = (prover.idle_after().is_some(), Vec::new());
         for advice in all {
             match advice {
                 LedgerAdvice::Direct { sites, mut buckets, mode } if is_idle || prover.turn().is_some() => {
                     buckets.retain(|bucket| {
                         prover.hashing.bucket(*prover.hashing.ids(*bucket).start()) == *bucket
                     });
-                    prover.add_directives(&mut directions, &sites, &buckets, mode);
+                    advised.push((
+                        prover.sites_to_direct(sites, &buckets, mode),
+                        Wish { buckets, mode, except: [].into() },
+                    ));
                 }
                 LedgerAdvice::PushAll(is_storm) if is_idle => {
                     prover.orders.is_storm = is_storm;
@@ -262,7 +266,12 @@ impl LedgerMonitor {
                 _ => {}
             }
         }
-        prover.take_step(now, directions);
+        prover.take_step(now, advised);
+    }
+
+    /// Whether the rule cannot wait for its bytes. One with a long `for` can, but only while it has a status to serve.
+    pub fn is_urgent(&self) -> bool {
+        !self.prover.cadence.is_slow || self.validity.is_none()
     }
 
     /// The sites that are owed an order.

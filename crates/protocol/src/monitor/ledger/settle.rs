@@ -3,6 +3,7 @@
 use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::ops::Bound::{Excluded, Unbounded};
+use std::sync::Arc;
 
 use itertools::Itertools;
 
@@ -11,9 +12,9 @@ use safezone_zones::{Condition, Side};
 use super::book::Marks;
 use super::findings::{Listed, has_records};
 use super::proof::{KeyTally, Proof};
-use super::unsent::Unsent;
+use super::unsent::{Draft, Unsent, Wish};
 use super::{Attempt, LedgerProver, NEWS_MS, Phase};
-use crate::message::ledger::{Bucket, Direction, KeyId, Mode, Statement};
+use crate::message::ledger::{Bucket, KeyId, Mode, Statement};
 use crate::monitor::prover::Round;
 use crate::monitor::{Keys, Scope};
 use crate::timing::PATIENCE_MS;
@@ -21,6 +22,9 @@ use crate::{Now, SiteId};
 
 /// One step of the leader judges this many buckets, which takes some 10 ms, and leaves the rest to the next.
 const BUCKETS_PER_STEP: usize = 50_000;
+
+/// A start is large if having every site push what is open would take more directives than this.
+const LARGE_START: usize = 500_000;
 
 /// To survey a key is so many times less work than for the kernel to judge it.
 const SURVEYED_SLICES: usize = 2;
@@ -66,18 +70,20 @@ impl LedgerProver {
         // Sites keep a tick's sums only in memory, so one slow site must not delay asking the others for long.
         let is_impatient = attempt.patient_until_ms.is_some_and(|until_ms| now.steady_ms >= until_ms);
         let is_awaited = |(site, _): (SiteId, u64)| !is_impatient || self.feeds[&site].owes_update(self.tick);
-        let is_early = is_early || !self.unsent.directions.is_empty();
+        let is_early = is_early || self.unsent.holds_up_round();
         if is_early || (attempt.is_fresh && self.query.is_some()) || self.owing().any(is_awaited) {
             return None;
         }
         self.seat_panel();
         if !self.book.count_over(&self.panel, self.changes_per_step) {
+            self.is_out_of_time = true;
             return None;
         }
         self.doubt_old_floors();
         let is_whole = self.is_whole(scope);
         let begun = begun.filter(|it| it.is_whole == is_whole && !self.book.has_changed());
         if !self.judge_changes() {
+            self.is_out_of_time = true;
             return None;
         }
         let mut survey = begun.unwrap_or_else(|| Survey { is_whole, ..Survey::default() });
@@ -219,36 +225,35 @@ impl LedgerProver {
         (matches!(self.phase, Phase::Closed) && self.query.is_none()).then_some(self.rounds)
     }
 
-    /// Sends the directives that have been advised, together with all that the round lacks.
-    pub(super) fn take_step(&mut self, now: Now, advised: BTreeMap<SiteId, Direction>) {
+    /// Drafts the directives that have been advised, together with all that the round lacks.
+    pub(super) fn take_step(&mut self, now: Now, advised: Vec<(Vec<SiteId>, Wish)>) {
         let (attempt, lacks) = match std::mem::replace(&mut self.phase, Phase::Closed) {
             Phase::Directing(attempt, lacks) => (attempt, lacks),
             phase => {
                 self.phase = phase;
-                self.send_some(now);
-                return advised.into_iter().for_each(|(site, it)| self.direct(site, it, None));
+                return advised.into_iter().for_each(|(sites, wish)| self.unsent.add(sites, wish));
             }
         };
-        let is_open = |(bucket, _): &(Bucket, Mode)| lacks.open.binary_search(bucket).is_ok();
-        // Asking every site for all that is open at a large start would take longer than the round trip that it spares.
-        let is_large_start = self.rounds == 0 && lacks.open.len() * self.feeds.len() > self.changes_per_step;
-        let is_cheap = attempt.steps < self.cheap_steps()
-            && (self.cadence.is_slow || is_large_start || now.unix_ms <= self.tick.end_ms() + CHEAP_STEP_MS)
-            && advised.values().any(|direction| direction.directives.iter().any(is_open));
-        // In the first round nobody lends yet, so it is worth waiting for the large sites.
-        let patience_ms = if self.rounds == 0 { self.cadence.first_patience_ms() } else { PATIENCE_MS };
-        let patient_until_ms = is_cheap.then_some(now.steady_ms + patience_ms);
+        let is_of_use = |(sites, wish): &(Vec<SiteId>, Wish)| {
+            !sites.is_empty()
+                && wish.mode == Mode::Push
+                && wish.buckets.iter().any(|bucket| lacks.open.binary_search(bucket).is_ok())
+        };
+        let patient_until_ms =
+            self.cheap_step_end_ms(now, attempt, &lacks).filter(|_| advised.iter().any(is_of_use));
+        let is_cheap = patient_until_ms.is_some();
         let steps = if is_cheap { attempt.steps + 1 } else { self.cheap_steps().max(attempt.steps + 1) };
         self.phase = Phase::Gathering(Attempt { steps, patient_until_ms, ..attempt });
-        let mut unsent = Unsent { directions: advised, ..Unsent::default() };
+        let mut unsent = Unsent { is_awaited: true, ..Unsent::default() };
+        let except: Arc<[Bucket]> = if is_cheap { [].into() } else { lacks.open[..].into() };
+        advised
+            .into_iter()
+            .for_each(|(sites, wish)| unsent.add(sites, Wish { except: except.clone(), ..wish }));
         if !is_cheap {
-            unsent
-                .directions
-                .values_mut()
-                .for_each(|direction| direction.directives.retain(|it| !is_open(it)));
             let has_replied = |site: &SiteId| self.feeds[site].owes_reply().is_none();
-            let sites = Vec::from_iter(self.panel.sites().iter().copied().filter(has_replied));
-            self.add_pushes(&mut unsent, sites, &lacks.open);
+            let sites = self.panel.sites().iter().copied().filter(has_replied).collect();
+            let wish = Wish { buckets: lacks.open.clone(), mode: Mode::Push, except: [].into() };
+            unsent.add(self.sites_to_direct(sites, &lacks.open, Mode::Push), wish);
         }
         // An open key may turn out to be across, and with the 3 s deadline there is no time to ask again.
         let may_need_cut = lacks.needs_cut || (!self.cadence.is_slow && !lacks.open.is_empty());
@@ -263,41 +268,35 @@ impl LedgerProver {
             self.leave_out_of_round(site);
         }
         self.unsent = unsent;
-        self.send_some(now);
+    }
+
+    /// Until when the round would wait for a step that asks only some sites, if it has the time for one.
+    fn cheap_step_end_ms(&self, now: Now, attempt: Attempt, lacks: &Lacks) -> Option<u64> {
+        // Asking every site for all that is open at a large start would take longer than the round trip that it spares.
+        let is_large_start = self.rounds == 0 && lacks.open.len() * self.feeds.len() > LARGE_START;
+        let has_time =
+            self.cadence.is_slow || is_large_start || now.unix_ms <= self.tick.end_ms() + CHEAP_STEP_MS;
+        let end_ms = match self.rounds {
+            // Clients get no status meanwhile, so all such steps together get the time of one.
+            0 if self.is_handed_over && !is_large_start => {
+                attempt.patient_until_ms.unwrap_or(now.steady_ms + PATIENCE_MS)
+            }
+            // Nobody lends yet, so it is worth waiting for the large sites.
+            0 => now.steady_ms + self.cadence.first_patience_ms(),
+            _ => now.steady_ms + PATIENCE_MS,
+        };
+        (has_time && attempt.steps < self.cheap_steps() && now.steady_ms < end_ms).then_some(end_ms)
     }
 
     fn leave_out_of_round(&mut self, site: SiteId) {
         self.feeds.entry(site).and_modify(|feed| feed.skipped = Some(self.tick));
     }
 
-    /// Adds a directive for each of these buckets at each of these sites, unless the site follows it already.
-    pub(super) fn add_directives(
-        &self,
-        directions: &mut BTreeMap<SiteId, Direction>,
-        sites: &[SiteId],
-        buckets: &[Bucket],
-        mode: Mode,
-    ) {
-        let selective = sites.iter().filter(|site| self.panel.is_selective(**site));
-        let mut lists = Vec::from_iter(selective.map(|site| (*site, Vec::new())));
-        for &bucket in buckets {
-            let pushes = self.book.pushers(bucket);
-            for (site, list) in &mut lists {
-                let follows =
-                    if mode == Mode::Push { pushes(*site) } else { self.book.mode(bucket, *site) == mode };
-                list.extend((!follows).then_some((bucket, mode)));
-            }
-        }
-        for (site, mut list) in lists.into_iter().filter(|(_, list)| !list.is_empty()) {
-            directions.entry(site).or_default().directives.append(&mut list);
-        }
-    }
-
     /// Each name is asked of one site, if possible of one that gets an order anyway. That of an open key is asked for ahead,
     /// which spares a round trip if the key is across.
     fn ask_for_names(
         &self,
-        directions: &mut BTreeMap<SiteId, Direction>,
+        directions: &mut BTreeMap<SiteId, Draft>,
         lacks: &Lacks,
         steps: u32,
         is_cheap: bool,
@@ -340,22 +339,5 @@ impl LedgerProver {
                 directions.entry(site).or_default().names.push(self.hashing.bucket(id));
             }
         }
-    }
-
-    /// Sends a direction for the round's tick. With `awaited_ms`, the round waits for the reply.
-    pub(super) fn direct(&mut self, site: SiteId, mut direction: Direction, awaited_ms: Option<u64>) {
-        let Some(feed) = self.feeds.get_mut(&site).filter(|feed| feed.terms().from <= self.tick) else {
-            return;
-        };
-        // Of two directives for one bucket, the one that asks for more counts.
-        direction.directives.sort_by_key(|(bucket, mode)| (*bucket, std::cmp::Reverse(*mode)));
-        direction.directives.dedup_by_key(|(bucket, _)| *bucket);
-        direction.names.sort_unstable();
-        direction.names.dedup();
-        if awaited_ms.is_some() && !self.cadence.is_slow {
-            feed.grant.expect(direction.directives.len(), direction.names.len());
-        }
-        feed.direct(Direction { tick: self.tick, ..direction }, awaited_ms);
-        self.orders.post_request(site, self.tick);
     }
 }

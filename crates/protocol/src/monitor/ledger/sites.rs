@@ -4,7 +4,7 @@ use super::feed::Feed;
 use super::panel::Role;
 use super::{Attempt, LedgerProver, Panel, Phase};
 use crate::message::Share;
-use crate::message::ledger::{Direction, Terms};
+use crate::message::ledger::Terms;
 use crate::monitor::stand_ins::LastWord;
 use crate::monitor::{Regrouping, Scope};
 use crate::{Now, SiteId, Tick};
@@ -124,11 +124,6 @@ impl LedgerProver {
         }
     }
 
-    /// Has the round wait for a site to speak of its tick.
-    pub(super) fn hear_from(&mut self, now: Now, site: SiteId) {
-        self.direct(site, Direction::default(), Some(now.steady_ms));
-    }
-
     pub(super) fn put_query_to(&mut self, now: Now, site: SiteId) {
         if let Some((query, feed)) = self.query.as_mut().zip(self.feeds.get_mut(&site)) {
             query.put_to(now, site, feed);
@@ -199,6 +194,7 @@ impl LedgerProver {
                 }
             }
             if due.is_empty() {
+                self.is_out_of_time |= !is_done;
                 return is_done;
             }
             self.take_down_last_words(&outlived);

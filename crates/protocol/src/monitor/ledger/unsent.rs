@@ -1,44 +1,129 @@
-//! Sending one step's directions. When many keys open at once, that takes several steps of the leader.
+//! Sending one step's directions. When they are about many keys, that takes several steps of the leader, so each site's
+//! directives are worked out only as they are sent.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+use std::sync::Arc;
 
-use super::LedgerProver;
+use super::feed::Feed;
+use super::{Book, LedgerMonitor, LedgerProver};
 use crate::message::ledger::{Bucket, Direction, Mode};
-use crate::{Now, SiteId};
+use crate::workers::Crew;
+use crate::{Now, SiteId, Tick};
 
-/// The directions that the round waits for, and that have yet to be written.
+/// Some sites are to state some buckets in one mode.
+#[derive(Clone, Debug)]
+pub(super) struct Wish {
+    pub buckets: Vec<Bucket>,
+    pub mode: Mode,
+    /// It does not apply to these, which are in order.
+    pub except: Arc<[Bucket]>,
+}
+
+/// What one site is about to be sent.
+#[derive(Clone, Debug, Default)]
+pub(super) struct Draft {
+    wishes: Vec<Arc<Wish>>,
+    pub names: Vec<Bucket>,
+}
+
+/// The directions that have yet to be written.
 #[derive(Clone, Debug, Default)]
 pub(super) struct Unsent {
-    pub directions: BTreeMap<SiteId, Direction>,
-    /// These sites are also to push these buckets, which are not in their directions yet.
-    pub pushes: (BTreeSet<SiteId>, Vec<Bucket>),
+    pub directions: BTreeMap<SiteId, Draft>,
+    /// Whether the round waits for them, and for their replies.
+    pub is_awaited: bool,
+}
+
+impl Unsent {
+    pub fn add(&mut self, sites: Vec<SiteId>, wish: Wish) {
+        let wish = Arc::new(wish);
+        sites.into_iter().for_each(|site| self.directions.entry(site).or_default().wishes.push(wish.clone()));
+    }
+
+    pub fn holds_up_round(&self) -> bool {
+        self.is_awaited && !self.directions.is_empty()
+    }
+}
+
+impl Draft {
+    fn len(&self) -> usize {
+        self.wishes.iter().map(|wish| wish.buckets.len()).sum()
+    }
+
+    /// It leaves out the directives that the site follows already.
+    fn into_direction(self, book: &Book, site: SiteId, tick: Tick) -> Direction {
+        let (mut directives, mut names) = (Vec::with_capacity(self.len()), self.names);
+        for Wish { buckets, mode, except } in self.wishes.iter().map(|wish| &**wish) {
+            let is_needed = |bucket: &&Bucket| {
+                !book.follows(**bucket, site, *mode) && except.binary_search(bucket).is_err()
+            };
+            directives.extend(buckets.iter().filter(is_needed).map(|bucket| (*bucket, *mode)));
+        }
+        // Of two directives for one bucket, the one that asks for more counts.
+        directives.sort_by_key(|(bucket, mode)| (*bucket, Reverse(*mode)));
+        directives.dedup_by_key(|(bucket, _)| *bucket);
+        names.sort_unstable();
+        names.dedup();
+        Direction { tick, directives, names }
+    }
+}
+
+/// With `awaited_ms`, the round waits for the reply.
+fn direct(feed: &mut Feed, direction: Direction, awaited_ms: Option<u64>, is_urgent: bool) {
+    if awaited_ms.is_some() && is_urgent {
+        feed.grant.expect(direction.directives.len(), direction.names.len());
+    }
+    feed.direct(direction, awaited_ms);
 }
 
 impl LedgerProver {
-    /// Has these sites push these buckets. If that makes many directives, each site's are worked out as they are sent.
-    pub(super) fn add_pushes(&self, unsent: &mut Unsent, mut sites: Vec<SiteId>, buckets: &[Bucket]) {
-        if sites.len() * buckets.len() <= self.changes_per_step {
-            return self.add_directives(&mut unsent.directions, &sites, buckets, Mode::Push);
-        }
+    /// Those of some sites that go by directives, and do not state all of these buckets in this mode yet.
+    pub(super) fn sites_to_direct(
+        &self,
+        mut sites: Vec<SiteId>,
+        buckets: &[Bucket],
+        mode: Mode,
+    ) -> Vec<SiteId> {
         sites.retain(|site| self.panel.is_selective(*site));
-        sites.iter().for_each(|site| _ = unsent.directions.entry(*site).or_default());
-        unsent.pushes = (sites.into_iter().collect(), buckets.to_vec());
+        if mode == Mode::Push {
+            let pushing = self.book.pushers_of_all(&sites, buckets);
+            sites.retain(|site| !pushing.contains(site.index()));
+        } else {
+            sites.retain(|site| !buckets.iter().all(|bucket| self.book.follows(*bucket, *site, mode)));
+        }
+        sites
     }
 
-    /// Sends as many as one step has time for.
-    pub(super) fn send_some(&mut self, now: Now) {
-        let (mut batch, mut pushers, mut work) = (BTreeMap::new(), Vec::new(), 0);
-        let Unsent { directions, pushes: (sites, buckets) } = &mut self.unsent;
-        while work < self.changes_per_step
-            && let Some((site, direction)) = directions.pop_first()
+    /// Has the round wait for a site to speak of its tick.
+    pub(super) fn hear_from(&mut self, now: Now, site: SiteId) {
+        if let Some(feed) = self.feeds.get_mut(&site).filter(|feed| feed.terms().from <= self.tick) {
+            let direction = Direction { tick: self.tick, ..Direction::default() };
+            direct(feed, direction, Some(now.steady_ms), !self.cadence.is_slow);
+            self.orders.post_request(site, self.tick);
+        }
+    }
+}
+
+impl LedgerMonitor {
+    /// Writes as many directions as one step has time for.
+    pub fn send_some(&mut self, now: Now, crew: Crew) {
+        let is_urgent = self.is_urgent();
+        let LedgerProver { unsent, feeds, book, orders, tick, changes_per_step, .. } = &mut self.prover;
+        let (mut batch, mut work) = (BTreeMap::new(), 0);
+        while work < changes_per_step.saturating_mul(crew.hands)
+            && let Some((site, draft)) = unsent.directions.pop_first()
         {
-            pushers.extend(sites.take(&site));
-            work += direction.directives.len() + buckets.len();
-            batch.insert(site, direction);
+            work += draft.len();
+            batch.insert(site, draft);
         }
-        if !pushers.is_empty() {
-            self.add_directives(&mut batch, &pushers, &self.unsent.pushes.1, Mode::Push);
-        }
-        batch.into_iter().for_each(|(site, direction)| self.direct(site, direction, Some(now.steady_ms)));
+        let Some((&first, &last)) = batch.keys().next().zip(batch.keys().next_back()) else { return };
+        let feeds = feeds.range_mut(first..=last).filter(|(_, feed)| feed.terms().from <= *tick);
+        let batch = Vec::from_iter(feeds.filter_map(|(site, feed)| Some((*site, feed, batch.remove(site)?))));
+        batch.iter().for_each(|(site, ..)| orders.post_request(*site, *tick));
+        let awaited_ms = unsent.is_awaited.then_some(now.steady_ms);
+        crew.workers.for_statements(work).map(batch, |(site, feed, draft)| {
+            direct(feed, draft.into_direction(book, site, *tick), awaited_ms, is_urgent);
+        });
     }
 }

@@ -120,12 +120,32 @@ impl Book {
         move |site| entry.is_some_and(|entry| entry.pushers.contains(site))
     }
 
-    /// The mode of a site that does not push every key.
-    pub fn mode(&self, bucket: Bucket, site: SiteId) -> Mode {
-        if self.pushers(bucket)(site) {
-            return Mode::Push;
+    /// Those of some sites that push all of these buckets.
+    pub fn pushers_of_all(&self, sites: &[SiteId], buckets: &[Bucket]) -> FixedBitSet {
+        let (mut left, nobody) =
+            (FixedBitSet::from_iter(sites.iter().map(|site| site.index())), SiteSet::default());
+        for bucket in buckets {
+            if left.is_clear() {
+                break;
+            }
+            self.entry(*bucket).map_or(&nobody, |entry| &entry.pushers).narrow(&mut left);
         }
-        self.cell(bucket, site).map_or(Mode::Owe, |cell| cell.mode())
+        left
+    }
+
+    /// Whether a site that does not push every key states a bucket in this mode.
+    #[inline]
+    pub fn follows(&self, bucket: Bucket, site: SiteId, mode: Mode) -> bool {
+        let pushes = self.pushers(bucket)(site);
+        match mode {
+            Mode::Push => pushes,
+            _ => !pushes && self.cell(bucket, site).map_or(Mode::Owe, |cell| cell.mode()) == mode,
+        }
+    }
+
+    /// How many buckets some site has something to say of.
+    pub fn size(&self) -> usize {
+        self.places.len()
     }
 
     /// A site's statements that have a floor or a row, in no order.

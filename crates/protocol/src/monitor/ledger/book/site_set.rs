@@ -76,6 +76,16 @@ impl SiteSet {
         }
     }
 
+    /// Takes out of `others` those that it lacks.
+    pub fn narrow(&self, others: &mut FixedBitSet) {
+        match self {
+            Self::Few(..) => {
+                *others = self.iter().map(SiteId::index).filter(|it| others.contains(*it)).collect()
+            }
+            Self::Many(bits) => others.intersect_with(bits),
+        }
+    }
+
     /// Takes these out. True if it had any of them.
     pub fn remove_all(&mut self, others: &FixedBitSet) -> bool {
         let had_any = self.count_among(others) > 0;

@@ -1,0 +1,24 @@
+//! The threads on which the driver has keyed rules' work done side by side.
+
+use std::sync::LazyLock;
+
+use rayon::prelude::*;
+use rayon::{ThreadPool, ThreadPoolBuilder};
+use safezone_protocol::Workers;
+
+/// With more, one step would find more changes than the driver can queue in good time.
+const MOST_THREADS: usize = 8;
+
+static POOL: LazyLock<ThreadPool> = LazyLock::new(|| {
+    let cores = std::thread::available_parallelism().map_or(1, usize::from);
+    let builder = ThreadPoolBuilder::new().num_threads(cores.min(MOST_THREADS));
+    builder.thread_name(|_| "rules".into()).build().expect("threads can be started")
+});
+
+pub const WORKERS: Workers =
+    Workers(|jobs| POOL.install(|| jobs.into_par_iter().with_max_len(1).for_each(|job| job())));
+
+/// How many there are.
+pub fn count() -> usize {
+    POOL.current_num_threads()
+}

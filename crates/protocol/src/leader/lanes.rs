@@ -1,0 +1,87 @@
+//! Stepping the monitors. Keyed rules are dealt into lanes, which run side by side.
+//!
+//! A step does only a slice of each lane's work, so the election and the other lanes wait no longer than that.
+
+use super::Leader;
+use super::rules::{Keyed, Monitored, RunningRule};
+use crate::monitor::{Changes, Scope};
+use crate::outbox::Outbox;
+use crate::status::Verdict;
+use crate::workers::Crew;
+use crate::{AlertId, Event, Now};
+
+/// What the rules of one lane have come to in a step.
+#[derive(Default)]
+struct Outcome {
+    published: Changes,
+    /// Those of the incoming versions of rules.
+    unseen: Changes,
+    events: Vec<Event>,
+    has_new_stand_ins: bool,
+}
+
+impl Leader {
+    /// With fewer keyed rules than lanes, each can have several of its streams worked on at once.
+    pub(super) fn crew(&self) -> Crew {
+        let keyed = self.running.iter().filter(|running| running.rule.is_keyed()).count();
+        Crew { workers: self.workers, hands: (self.bounds.lanes / keyed.max(1)).max(1) }
+    }
+
+    /// Steps every monitor, and queues what has changed for the store. Keyed rules also follow the policy here.
+    pub(super) fn judge(&mut self, now: Now, outbox: &mut Outbox) {
+        self.scopes.iter_mut().for_each(|scope| scope.is_time_presumed = self.is_time_presumed);
+        let keyed = self.monitored().filter_map(Monitored::keyed);
+        let workers = self.workers.for_statements(keyed.map(|it| it.monitor.prover().book().size()).sum());
+        let (crew, mut lanes, mut dealt) = (self.crew(), vec![Vec::new()], 0);
+        for running in &mut self.running {
+            let lane = if running.rule.is_keyed() { dealt % self.bounds.lanes.max(1) } else { 0 };
+            dealt += usize::from(running.rule.is_keyed());
+            lanes.resize_with(lanes.len().max(lane + 1), Vec::new);
+            lanes[lane].push(running);
+        }
+        let outcomes = workers.map(lanes, |lane| {
+            let mut outcome = Outcome::default();
+            for running in lane {
+                outcome.step(now, running, &self.scopes);
+                let keyed = running.monitored.iter_mut().filter_map(Monitored::keyed_mut);
+                for Keyed { monitor, policy } in
+                    keyed.filter(|it| self.adviser.is_none() && !it.monitor.is_interrupted())
+                {
+                    monitor.follow(now, policy.advise(monitor));
+                    monitor.send_some(now, crew);
+                }
+            }
+            outcome
+        });
+        for Outcome { published, unseen, events, has_new_stand_ins } in outcomes {
+            if has_new_stand_ins {
+                self.last_sums_due_ms = 0;
+                self.publisher.save_marks_now();
+            }
+            events.into_iter().for_each(|event| outbox.event(event));
+            self.overlaps.note(unseen);
+            self.queue(now, published);
+        }
+    }
+}
+
+impl Outcome {
+    fn step(&mut self, now: Now, running: &mut RunningRule, scopes: &[Scope]) {
+        let changes = if running.rule.is_incoming { &mut self.unseen } else { &mut self.published };
+        let (first, mut has_judged) = (changes.statuses.len(), false);
+        for monitored in &mut running.monitored {
+            let (scope, known) = (&scopes[monitored.scope], changes.statuses.len());
+            monitored.keyed_mut().into_iter().for_each(|it| it.monitor.follow_past(now));
+            has_judged |= monitored.monitor_mut().step(now, scope, changes);
+            self.has_new_stand_ins |= monitored.monitor_mut().take_new_stand_ins();
+            let Some((plain, _)) = monitored.plain_mut() else { continue };
+            for (id, Verdict { status, .. }) in &changes.statuses[known..] {
+                let times =
+                    status.decision().and_then(|decision| plain.stopwatch.stop(now, decision.cut.tick));
+                self.events.extend(times.map(|times| Event::Decided(id.clone(), times)));
+            }
+        }
+        let own = running.own_change(scopes, &changes.statuses[first..], has_judged);
+        changes.statuses.extend(own.map(|verdict| (AlertId::of_rule(&running.rule.name), verdict)));
+    }
+}

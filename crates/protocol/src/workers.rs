@@ -1,0 +1,46 @@
+//! Doing the work of several rules or streams at once. The caller owns the threads.
+//!
+//! Jobs share nothing that they can change, and a step waits for them all. So no outcome depends on their timing.
+
+/// Work that any thread may do.
+pub type Job<'a> = Box<dyn FnOnce() + Send + 'a>;
+
+/// Does some jobs, in any order or all at once, and returns when they are done. By default it takes them in turn.
+#[derive(Clone, Copy, Debug)]
+pub struct Workers(pub fn(Vec<Job<'_>>));
+
+impl Default for Workers {
+    fn default() -> Self {
+        Self(|jobs| jobs.into_iter().for_each(|job| job()))
+    }
+}
+
+/// What one rule has to work with.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Crew {
+    pub workers: Workers,
+    /// How many of them it can count on.
+    pub hands: usize,
+}
+
+/// Waking threads takes about as long as dealing with this many statements.
+const LEAST_STATEMENTS: usize = 2_000;
+
+impl Workers {
+    /// These, unless so many statements are not worth waking them for.
+    #[must_use]
+    pub(crate) fn for_statements(self, statements: usize) -> Self {
+        if statements < LEAST_STATEMENTS { Self::default() } else { self }
+    }
+
+    /// What `work` gives for each item, in their order.
+    pub(crate) fn map<T: Send, U: Send>(self, items: Vec<T>, work: impl Fn(T) -> U + Sync) -> Vec<U> {
+        if items.len() < 2 {
+            return items.into_iter().map(work).collect();
+        }
+        let (mut results, work) = (Vec::from_iter(items.iter().map(|_| None)), &work);
+        let jobs = items.into_iter().zip(&mut results);
+        self.0(jobs.map(|(item, result)| Box::new(move || *result = Some(work(item))) as Job<'_>).collect());
+        results.into_iter().map(|result| result.expect("every job is done")).collect()
+    }
+}
