@@ -33,7 +33,7 @@ import web
 
 RULE = "origin-concentration"
 ROUND_TRIPS_MS = (20, 60, 120, 196)
-REGIONS, COORDINATORS, OBSERVER = [f"10.77.0.{20 + n}" for n in range(4)], [f"10.77.0.{10 + n}" for n in range(3)], "10.77.0.1"
+REGIONS, COORDINATORS, OBSERVER = [f"198.18.0.{20 + n}" for n in range(4)], [f"198.18.0.{10 + n}" for n in range(3)], "198.18.0.1"
 PORT, PERIOD_S, FAULT_S = 9000, 14, 4.7
 STARVED_S = 0.5  # lateness says nothing about the product if some cores had no time to spare for this long
 FAULTS = ("kill", "pause both", "cut off", "pause", "kill both")  # "both": etcd's leader goes too

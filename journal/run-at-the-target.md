@@ -20,3 +20,14 @@ So 5,000 customers are judged under all ten rules, at every tick. The product ca
 A keyed rule's own status is held to fire when a judged key does, but is not held to be SAFE, since any other key may fire.
 
 The rehearsal on one machine had 24 sites, of which 8 were away. It found two mistakes of the test bed, and none of the product.
+
+## The first run collapsed with no fault
+
+It was of the product at `8de75ecc`, with seed 6101, and was stopped after 227 s. Sites were idle enough, at 0.1 core each.
+
+Ten seconds after the load began, no keyed rule ever had a status again. The leader's steps took 1 to 4 s: half of that was decoding frames as they arrived, and half the book.
+After such a step it had no fresh pings, so it sent no heartbeat of its own, and after 5 s a standby took over. Every site then stated all that it had, which made the next leader's steps as long.
+There were 19 terms, and the coordinators took in 2.4 GB, or 13 kB for each site and second. The plain rule kept its answers between takeovers.
+
+Two first guesses were wrong. Pings did share a connection with bursts of up to 1.6 MB of relayed reports, but both standbys lost the leader at once.
+And the machines lost a tenth of their time to their hosts, but a probe on each core found no stall over 120 ms.
