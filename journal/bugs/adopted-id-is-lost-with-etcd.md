@@ -14,3 +14,4 @@ No other incident may adopt such a page. Putting the notes back too would need e
 
 **How it was found.** `python3 checks/promises.py --seed 8103 --duration 150 --trial disasters` failed in `each_group_and_partial_finding_is_paged`, in both of two runs.
 That judge first called every adopted id a fault, which hid this one among 27 complaints.
+With the fix, one run of it held.

@@ -19,3 +19,5 @@ was lost with the store, and with the sites' disks, would fire with no open page
 
 **The tests.** `coordinators_that_restart_one_by_one_page_no_incident_again_and_still_page_the_next`, `a_page_keeps_its_id_when_the_notes_are_lost_under_running_coordinators`
 and `after_a_cold_start_an_incident_is_paged_anew_once_although_the_first_leader_is_lost`.
+
+That seed was run once with the fix. Its judge of the webhook was not tried, since a flood's finished pages had been dropped. In its record, no page came again with a new `id`. It [failed for lateness](late-on-saturated-cores.md).

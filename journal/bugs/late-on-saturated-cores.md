@@ -20,3 +20,8 @@ At `b7264784` the first two were late again, and in `groups.py --seed 9040` a we
 CI has no test of it: the nodes of a story or a plan take no time to compute, and with no traced cause there is nothing smaller to test.
 
 **Since then.** One cause is now traced and mended: [a busy leader lost its majority](../storms.md), and so did each successor. These trials were not run again.
+
+The webhook's backlog in `groups.py --seed 9040` is a queue: its receiver takes a few hundred pages a second, and the run has over 64,000, of which 8,000 are sent anew after its cold start.
+[New incidents now go past any backlog](../pages-in-a-storm.md). In one run just before `ef490e0d`, both judges of pages held, and no replica answered for 3.6 s once.
+Of the real keys' 1,291 new incidents that reached the webhook, 18 came over 3 s after the stream, the worst after 10.7 s. Their resolutions came up to 36 s late.
+`--seed 7311` shared its three cores with builds. There the stream was late, and 73,365 of 88,831 checks of Alertmanager failed, with resolutions up to 100 s late among those listed.
