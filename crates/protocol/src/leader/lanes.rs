@@ -27,6 +27,19 @@ impl Leader {
         Crew { workers: self.workers, hands: (self.bounds.lanes / keyed.max(1)).max(1) }
     }
 
+    /// Has each keyed rule read some of the reports that have come.
+    pub(super) fn read_streams(&mut self, now: Now) {
+        let keyed = self
+            .running
+            .iter_mut()
+            .flat_map(|running| &mut running.monitored)
+            .filter_map(Monitored::keyed_mut);
+        let monitors = Vec::from_iter(keyed.map(|it| &mut it.monitor).filter(|it| it.has_work_left()));
+        // A byte holds about one statement, or many that say nothing.
+        let workers = self.workers.for_statements(monitors.iter().map(|it| it.unread_bytes()).sum());
+        workers.map(monitors, |monitor| monitor.read_some(now));
+    }
+
     /// Steps every monitor, and queues what has changed for the store. Keyed rules also follow the policy here.
     pub(super) fn judge(&mut self, now: Now, outbox: &mut Outbox) {
         self.scopes.iter_mut().for_each(|scope| scope.is_time_presumed = self.is_time_presumed);

@@ -1,7 +1,9 @@
 //! The part of a step that concerns keyed rules' streams: the policy's advice, the room on the line, and the orders.
 
+use std::cell::LazyCell;
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use super::Leader;
 use super::rules::{Keyed, Monitored};
@@ -13,15 +15,20 @@ use crate::{Now, SiteId};
 impl Leader {
     /// A keyed rule's sections name their stream and their offsets themselves, so they can be taken from any report.
     pub(super) fn take_streams(&mut self, now: Now, site: SiteId, report: &mut Report) {
-        let sections = std::mem::take(&mut report.ledgers);
+        let (mut sections, shared) =
+            (std::mem::take(&mut report.ledgers), LazyCell::new(|| Arc::new(report.clone())));
+        // Whether it may come back hangs on what it has just sent.
+        let may_wait = !self.sites.is_on_probation(now, site);
         for (index, running) in self.running.iter_mut().enumerate() {
             let monitored = running.monitored_at(site, &self.scopes);
             let Some(Keyed { monitor, .. }) = monitored.and_then(Monitored::keyed_mut) else {
                 continue;
             };
-            let own = sections.iter().filter(|(rule, _)| *rule == index).map(|(_, section)| section);
+            let own = sections.extract_if(.., |(rule, _)| *rule == index).map(|(_, section)| section);
             let is_urgent = monitor.is_urgent();
-            monitor.take_report(now, site, report, own, |bytes| self.line.afford_copy(now, bytes, is_urgent));
+            monitor.receive(now, (site, may_wait), &shared, own, |bytes| {
+                self.line.afford_copy(now, bytes, is_urgent)
+            });
         }
     }
 

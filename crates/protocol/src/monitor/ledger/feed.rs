@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 
+use super::excuse::Excuse;
 use super::grant::{Allowance, Grant};
 use crate::message::Report;
 use crate::message::ledger::Window;
@@ -101,6 +102,9 @@ pub(crate) struct Feed {
     pub(super) is_present: bool,
     /// A round that has had to do without it.
     pub(super) skipped: Option<Tick>,
+    /// How many of its reports have yet to be read.
+    pub(super) in_inbox: usize,
+    pub(super) excuse: Excuse,
     starts_paid_ms: u64,
     /// Its statements count only if they are under this edition of the limits, or a later one.
     pub(super) oldest_edition: u64,
@@ -144,6 +148,8 @@ impl Feed {
             size,
             keys,
             oldest_edition: 0,
+            in_inbox: 0,
+            excuse: Excuse::default(),
             credit: 0,
         }
     }
@@ -190,6 +196,7 @@ impl Feed {
         (self.line.heard.is_none() && self.line.terms.from <= tick)
             || self.line.stream.lacks_bytes()
             || !self.line.asked.is_empty()
+            || self.in_inbox > 0
     }
 
     /// Whether the book still has the statements of an earlier stream.
@@ -200,7 +207,10 @@ impl Feed {
     /// Whether its silence says nothing of a tick.
     pub(super) fn owes_update(&self, tick: Tick) -> bool {
         let Line { terms, heard, stream, .. } = &self.line;
-        terms.from <= tick && heard.is_none_or(|(last, again)| last < tick && (again || stream.lacks_bytes()))
+        terms.from <= tick
+            && heard.is_none_or(|(last, again)| {
+                last < tick && (again || self.in_inbox > 0 || stream.lacks_bytes())
+            })
     }
 
     /// Since when a reply has been awaited, on the steady clock.
@@ -455,6 +465,11 @@ impl Feed {
 
     fn queue(&mut self, step: Step) {
         self.steps.insert(self.steps.partition_point(|earlier| earlier.tick <= step.tick), step);
+    }
+
+    /// How many changes have yet to be entered in the book.
+    pub(super) fn queued_changes(&self) -> usize {
+        self.steps.iter().map(|step| step.changes.len()).sum()
     }
 
     /// The next step that is due by `tick`.

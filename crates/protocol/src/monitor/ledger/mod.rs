@@ -6,10 +6,12 @@
 
 mod book;
 mod credit;
+mod excuse;
 mod explain;
 mod feed;
 mod findings;
 mod grant;
+mod inbox;
 mod last_words;
 mod limits;
 mod named;
@@ -132,6 +134,7 @@ pub(crate) struct LedgerProver {
     last_words: Vec<(SiteId, LastWord)>,
     pub(super) left_out: LeftOut,
     orders: orders::Orders,
+    inbox: inbox::Inbox,
     unsent: Unsent,
     /// See [`Bounds::changes_per_step`].
     changes_per_step: usize,
@@ -179,6 +182,7 @@ impl LedgerProver {
             at_hand,
             last_words,
             left_out,
+            inbox: inbox::Inbox::default(),
             unsent: Unsent::default(),
             is_out_of_time: false,
             is_handed_over: subject.watched_since == Tick(0),
@@ -206,6 +210,7 @@ impl LedgerProver {
         for feed in self.feeds.values_mut() {
             feed.await_nothing();
             feed.grant.note_round();
+            feed.excuse = excuse::Excuse::default();
         }
         self.switch_limits(now);
     }
@@ -297,7 +302,10 @@ impl Prover for LedgerProver {
     }
 
     fn has_work_left(&self) -> bool {
-        self.is_out_of_time || self.survey.is_some() || !self.unsent.directions.is_empty()
+        self.is_out_of_time
+            || self.inbox.has_any()
+            || self.survey.is_some()
+            || !self.unsent.directions.is_empty()
     }
 
     fn follow_limits(&mut self, limits: &Limits) {
@@ -343,7 +351,12 @@ impl Prover for LedgerProver {
     }
 
     fn awaited(&self) -> Box<dyn Iterator<Item = (SiteId, u64)> + '_> {
-        Box::new(self.owing().chain(self.query.iter().flat_map(|query| query.cut().awaited())))
+        let by_own_fault = |(site, since_ms): (SiteId, u64)| {
+            (site, self.feeds.get(&site).map_or(since_ms, |feed| feed.excuse.put_off(since_ms)))
+        };
+        Box::new(
+            self.owing().chain(self.query.iter().flat_map(|query| query.cut().awaited())).map(by_own_fault),
+        )
     }
 
     fn explain(&mut self, decisions: Vec<(Slot, &mut Decision)>, scope: &Scope) -> Vec<(Slot, Vec<Blame>)> {

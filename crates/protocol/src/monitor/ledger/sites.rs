@@ -152,6 +152,7 @@ impl LedgerProver {
         for site in &change.removed {
             self.seats.remove(*site);
             self.feeds.remove(site);
+            self.inbox.forget(*site);
             self.news.has_other_sites = true;
         }
         self.book.strike(&change.removed);
