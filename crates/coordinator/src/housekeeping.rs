@@ -92,10 +92,10 @@ async fn narrate(replica: &Replica) {
             );
         }
         let is_burst = changes.len() > LOGGED_CHANGES_MAX;
-        for published in changes.iter().filter(|published| !is_burst || published.change.group.is_empty()) {
-            let status = render::change(&published.change, &stored.fleet);
+        for published in changes.iter().filter(|published| !is_burst || !published.is_of_a_group()) {
+            let status = render::change(&published.change(), &stored.fleet);
             let (rule, epoch, value, reason) =
-                (published.change.alert().to_string(), status.epoch, status.value, status.reason);
+                (published.change().alert().to_string(), status.epoch, status.value, status.reason);
             tracing::info!(rule, status = %status.status, epoch, value, reason, "a status changed");
         }
         told = stored;

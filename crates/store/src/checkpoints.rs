@@ -4,12 +4,13 @@
 //! therefore writes out all the states again, as a **checkpoint**, after which the earlier records are needless.
 //! Any number of states must fit, and no alert may wait for them, so each record carries one small part.
 
-use std::collections::BTreeSet;
+use std::ops::Range;
 
-use safezone_protocol::store::{Alerts, Stored};
-use safezone_protocol::{AlertId, Epoch, Term};
+use safezone_protocol::store::{Alerts, OfGroup, StateRow, Stored};
+use safezone_protocol::{AlertId, Term};
 
-use crate::record::{CheckpointPart, Record, Stamp};
+use crate::Statuses;
+use crate::record::{CheckpointPart, Epochs, Record, Stamp};
 
 /// About how large one part may be before compression.
 const PART_BYTES: usize = 128 << 10;
@@ -17,7 +18,7 @@ const PART_BYTES: usize = 128 << 10;
 /// About what a state takes, besides the texts that name it.
 const STATE_BYTES: usize = 48;
 
-/// A checkpoint is due once the differences outnumber both this and the states, which keeps its cost in proportion.
+/// A checkpoint is due once the differences outnumber this, the states and the statuses, which keeps its cost in proportion.
 const DIFFERENCES_MIN: usize = 1024;
 
 #[derive(Clone, Debug, Default)]
@@ -50,39 +51,46 @@ impl Checkpoints {
     ///
     /// Each term begins with a checkpoint. That mends a store that went backward, and brings every copy to agree
     /// with the new leader's.
-    pub fn next_part(
-        &self,
-        term: Term,
-        states: &Alerts,
-        in_force: impl FnOnce() -> BTreeSet<Epoch>,
-    ) -> Option<CheckpointPart> {
+    pub fn next_part(&self, term: Term, states: &Alerts, statuses: &Statuses) -> Option<CheckpointPart> {
         let unfinished = self.unfinished.as_ref().filter(|_| self.term == term);
-        let is_due = self.term != term || self.differences > DIFFERENCES_MIN.max(states.len());
+        let is_due = self.term != term
+            || self.differences > DIFFERENCES_MIN.max(states.len()).max(statuses.group_count());
         if unfinished.is_none() && !is_due {
             return None;
         }
         let reached = unfinished.and_then(|unfinished| unfinished.reached.as_ref());
         let mut rest = states.from(reached.cloned().unwrap_or(AlertId::of_rule(""))).peekable();
-        rest.next_if(|(id, _)| Some(*id) == reached);
+        rest.next_if(|row| Some(&row.id()) == reached);
         let (mut states, mut bytes) = (Vec::new(), 0);
         while bytes < PART_BYTES
-            && let Some((id, state)) = rest.next()
+            && let Some(row) = rest.next()
         {
-            let labels = id.group.0.iter().map(|(name, value)| name.len() + value.len());
-            bytes += STATE_BYTES + id.rule.len() + labels.sum::<usize>();
-            states.push((id.clone(), state.clone()));
+            let labels = row.labels().map(|(name, value)| name.len() + value.len());
+            bytes += STATE_BYTES + row.rule().len() + labels.sum::<usize>();
+            states.push(row.clone());
         }
         Some(CheckpointPart {
             is_first: unfinished.is_none(),
             states,
-            in_force: rest.next().is_none().then(in_force),
+            in_force: rest.next().is_none().then(|| statuses.all().map(|last| last.epoch()).collect()),
         })
     }
 
+    /// The places of the first and the last record of the last checkpoint that these records hold whole, and the epochs that
+    /// it lists. No record of that one is ever deleted, so it has no hole.
+    pub fn last_among(records: &[Record]) -> Option<(Range<usize>, Epochs)> {
+        let parts =
+            records.iter().enumerate().rev().filter_map(|(place, it)| Some((place, it.checkpoint.as_ref()?)));
+        let (last, in_force) =
+            parts.clone().find_map(|(place, part)| Some((place, part.in_force.clone()?)))?;
+        let (first, _) = parts.clone().find(|(place, part)| *place <= last && part.is_first)?;
+        Some((first..last, in_force))
+    }
+
     /// Moves a record's states into `stored`. If it ends a checkpoint, gives the epochs that were in force before it.
-    pub fn apply(&mut self, record: &mut Record, stored: &mut Stored) -> Option<BTreeSet<Epoch>> {
+    pub fn apply(&mut self, record: &mut Record, stored: &mut Stored) -> Option<Epochs> {
         let part = record.checkpoint.take();
-        let of_groups = record.changes.iter().filter(|(change, _)| !change.group.is_empty()).count();
+        let of_groups = record.changes.iter().filter(|change| change.is_of_a_group()).count();
         let differences = record.alerts.len() + record.ended_rules.len() + of_groups;
         if differences > 0 || part.is_some() {
             self.needed.push(record.stamp);
@@ -90,18 +98,13 @@ impl Checkpoints {
         let in_force = part.and_then(|part| self.apply_part(record.stamp, part, stored));
         self.differences += differences;
         if let Some(unfinished) = &mut self.unfinished {
-            record.alerts.iter().for_each(|(id, _)| unfinished.unmentioned.remove(id));
+            record.alerts.iter().for_each(|row| _ = unfinished.unmentioned.remove(row.rule(), row));
         }
-        stored.update_alerts(record.alerts.drain(..));
+        record.alerts.drain(..).for_each(|row| stored.alerts.set_row(row));
         in_force
     }
 
-    fn apply_part(
-        &mut self,
-        stamp: Stamp,
-        part: CheckpointPart,
-        stored: &mut Stored,
-    ) -> Option<BTreeSet<Epoch>> {
+    fn apply_part(&mut self, stamp: Stamp, part: CheckpointPart, stored: &mut Stored) -> Option<Epochs> {
         if part.is_first {
             (self.term, self.differences) = (stamp.term, 0);
             self.unfinished =
@@ -109,14 +112,16 @@ impl Checkpoints {
         }
         // A later part whose first has been deleted belongs to a checkpoint that a newer one has replaced.
         let unfinished = self.unfinished.as_mut()?;
-        unfinished.reached = part.states.last().map(|(id, _)| id.clone());
-        for (id, state) in part.states {
-            unfinished.unmentioned.remove(&id);
-            stored.alerts.update(&id, Some(&state));
+        unfinished.reached = part.states.last().map(StateRow::id);
+        for row in part.states {
+            unfinished.unmentioned.remove(row.rule(), &row);
+            if stored.alerts.of_group(row.rule(), &row) != row.state() {
+                stored.alerts.set_row(row);
+            }
         }
         let in_force = part.in_force?;
         let finished = self.unfinished.take()?;
-        finished.unmentioned.keys().for_each(|leftover| stored.alerts.remove(leftover));
+        finished.unmentioned.rows().for_each(|leftover| _ = stored.alerts.remove(leftover.rule(), leftover));
         self.needed.retain(|stamp| *stamp >= finished.began);
         Some(in_force)
     }

@@ -95,7 +95,7 @@ impl Base {
         let news = |index: &usize| {
             let update = &commit.alerts[*index];
             let old = self.stored.alerts.get(&update.0);
-            (old != update.1.as_ref()).then_some((update, old))
+            (old != update.1).then_some((update, old))
         };
         let states = plan.with_changes[stored..].iter().map(|index| index.as_ref().and_then(news));
         let changes = commit.changes[stored..].iter().map(Some).zip(states);
@@ -109,7 +109,7 @@ impl Base {
             }
             if let Some((update @ (id, state), old)) = update {
                 draft.push_alert(id, state.as_ref());
-                let displaced = old.and_then(|old| Self::displaced(old, update, commit.at_unix_ms));
+                let displaced = old.and_then(|old| Self::displaced(&old, update, commit.at_unix_ms));
                 if let Some(ended) = displaced.filter(|it| !plan.ended.contains(&it.incident.id)) {
                     draft.push_ended(ended);
                 }

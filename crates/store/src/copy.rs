@@ -4,16 +4,16 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use anyhow::Context;
-use safezone_protocol::store::{Rules, Stored};
-use safezone_protocol::{Change, Epoch, Status, Term};
+use safezone_protocol::store::{Inheritance, Rules, Stored};
+use safezone_protocol::{Epoch, Status, Term};
 use safezone_rules::RuleSet;
 
+use crate::Published;
 use crate::checkpoints::Checkpoints;
 use crate::history::{History, Retention};
 use crate::incidents::{EndedIncidents, Incidents};
 use crate::json::{Config, Edit, Subject};
-use crate::published::Published;
-use crate::record::{CheckpointPart, Packed, Record, Stamp};
+use crate::record::{CheckpointPart, Epochs, Packed, Record, Stamp};
 use crate::statuses::Statuses;
 use crate::succession::Succession;
 use crate::tables::StoredShards;
@@ -119,7 +119,14 @@ impl LocalCopy {
             self.stored.rules = rules;
         }
         let is_news = !records.is_empty();
-        records.into_iter().for_each(|record| self.apply(record));
+        if let Some((whole, in_force)) = Checkpoints::last_among(&records) {
+            // A start must not build up the tables of storms that are long over.
+            for record in &mut records[..whole.start] {
+                (record.alerts, record.checkpoint) = Default::default();
+            }
+            records.drain(..whole.end).for_each(|record| self.apply(record, Some(&in_force)));
+        }
+        records.into_iter().for_each(|record| self.apply(record, None));
         if is_news {
             self.succession.end_loading();
         }
@@ -147,51 +154,52 @@ impl LocalCopy {
     }
 
     /// The changes of keys that a new leader need not restate. None if it must restate them all.
-    pub(crate) fn inheritance(&self) -> Option<Vec<Arc<Change>>> {
-        let lasting =
-            self.statuses.of_restless_keys().filter(|last| last.stamp.term >= self.succession.restated_in);
-        // A leader judges the keys that have a state, so the change of any other would stand for ever. Both are in order.
-        let mut states = self.stored.alerts.keys();
-        let with_a_state = |last: &Arc<Published>| {
-            states
-                .any(|id| id.group == last.change.group && id.rule == last.change.rule)
-                .then(|| last.change.clone())
-        };
-        if self.is_astray() { None } else { lasting.map(with_a_state).collect() }
+    pub(crate) fn inheritance(&self) -> Option<Arc<dyn Inheritance>> {
+        let lasting = self.statuses.lasting(self.succession.restated_in, &self.stored.alerts);
+        Some(Arc::new(lasting.filter(|_| !self.is_astray())?))
     }
 
     /// The change with this epoch, if it is recent or still in force.
-    pub fn change(&self, epoch: Epoch) -> Option<&Arc<Published>> {
-        self.history.change(epoch).or_else(|| self.statuses.all().find(|last| last.change.epoch == epoch))
+    pub fn change(&self, epoch: Epoch) -> Option<&Published> {
+        self.history.change(epoch).or_else(|| self.statuses.all().find(|last| last.epoch() == epoch))
     }
 
     /// The changes that a client may be given as the latest. One of an earlier term is among them only if it is not SAFE,
     /// and the store is known to have lost none that came after it. A term's first commit says whether it is.
-    pub fn in_force(&self) -> impl Iterator<Item = &Arc<Published>> {
+    pub fn in_force(&self) -> impl Iterator<Item = &Published> {
         let term = self.stored.term;
         let whole_since = if self.stored.epoch.term() >= term { self.succession.restated_in } else { term };
         self.statuses.notable().filter(move |last| {
-            last.stamp.term >= if matches!(last.change.status, Status::Safe(_)) { term } else { whole_since }
+            last.stamp().term
+                >= if matches!(last.like().status, Status::Safe(_)) { term } else { whole_since }
         })
     }
 
-    /// The recent changes, and then the older ones that are still in force.
-    pub fn newest_first(&self) -> impl Iterator<Item = &Arc<Published>> {
-        let mut older: Vec<_> =
-            self.statuses.all().filter(|last| self.history.change(last.change.epoch).is_none()).collect();
-        older.sort_by_key(|last| std::cmp::Reverse(last.change.epoch));
-        self.history.newest_first().chain(older)
+    /// Of the recent changes, and then of the older ones that are still in force, those that are wanted.
+    pub fn newest_first(
+        &self,
+        is_wanted: impl Fn(&Published) -> bool + Copy,
+    ) -> impl Iterator<Item = &Published> {
+        let older = std::iter::once_with(move || {
+            let oldest = self.history.held_after(Epoch(0)).next().map(Published::epoch);
+            let is_older = |last: &&Published| oldest.is_none_or(|oldest| last.epoch() < oldest);
+            let mut older =
+                Vec::from_iter(self.statuses.all().filter(is_older).filter(|last| is_wanted(last)));
+            older.sort_by_cached_key(|last| std::cmp::Reverse(last.epoch()));
+            older
+        });
+        self.history.newest_first().filter(move |past| is_wanted(past)).chain(older.flatten())
     }
 
     /// The retained changes after `cursor`, oldest first. If the history has lost some, those that are still in force or
     /// wait for the pager are here.
-    pub fn retained_after(&self, cursor: Epoch) -> Vec<&Arc<Published>> {
+    pub fn retained_after(&self, cursor: Epoch) -> Vec<&Published> {
         if self.history.after(cursor, 1).is_ok() {
             return self.history.held_after(cursor).collect();
         }
-        let mut changes: Vec<_> = self.retained().filter(|past| past.change.epoch > cursor).collect();
-        changes.sort_by_cached_key(|past| past.change.epoch);
-        changes.dedup_by_key(|past| past.change.epoch);
+        let mut changes: Vec<_> = self.retained().filter(|past| past.epoch() > cursor).collect();
+        changes.sort_by_cached_key(|past| past.epoch());
+        changes.dedup_by_key(|past| past.epoch());
         changes
     }
 
@@ -238,7 +246,7 @@ impl LocalCopy {
             self.marks_record,
             self.last_sums_record,
         ]);
-        needed.extend(self.retained().map(|published| published.stamp));
+        needed.extend(self.retained().map(|published| published.stamp()));
         needed.extend(self.configs.values().map(|(stamp, _)| stamp));
         needed.extend(self.edits.values().flatten().chain(&self.idle_calls).map(|(stamp, _)| stamp));
         needed.extend(self.ended_incidents.needed());
@@ -254,15 +262,15 @@ impl LocalCopy {
 
     /// The part of a checkpoint that the next record of `term` should carry, if any.
     pub(crate) fn next_checkpoint_part(&self, term: Term) -> Option<CheckpointPart> {
-        let in_force = || self.statuses.all().map(|last| last.change.epoch).collect();
-        self.checkpoints.next_part(term, &self.stored.alerts, in_force)
+        self.checkpoints.next_part(term, &self.stored.alerts, &self.statuses)
     }
 
-    fn retained(&self) -> impl Iterator<Item = &Arc<Published>> {
+    fn retained(&self) -> impl Iterator<Item = &Published> {
         self.history.newest_first().chain(self.history.unpaged.all()).chain(self.statuses.all())
     }
 
-    fn apply(&mut self, mut record: Record) {
+    /// If it is known which changes will `last`, the others go only into the history.
+    fn apply(&mut self, mut record: Record, last: Option<&Epochs>) {
         let stamp = record.stamp;
         self.succession.apply(self.stamp, &record);
         if let Some(in_force) = self.checkpoints.apply(&mut record, &mut self.stored) {
@@ -275,6 +283,7 @@ impl LocalCopy {
         self.ended_incidents.take_in(&mut record, self.retention);
         self.history
             .push(&mut record)
+            .filter(|published| last.is_none_or(|last| last.contains(published.epoch())))
             .for_each(|published| self.statuses.update(published, self.succession.restated_in));
         if self.history.epoch() > self.stored.epoch {
             self.history.trim(self.retention, self.stored.epoch);
@@ -282,7 +291,7 @@ impl LocalCopy {
         if let Some(config) = record.config {
             // The outgoing version stays too: the rest of a commit that took several records may still name it.
             let mut named: BTreeSet<_> =
-                self.retained().map(|published| published.change.rules_version).collect();
+                self.retained().map(|published| published.like().rules_version).collect();
             named.insert(config.version.saturating_sub(1));
             self.configs.retain(|version, _| named.contains(version));
             self.configs.insert(config.version, (stamp, config));

@@ -1,11 +1,10 @@
 //! The most recent changes.
 
 use std::collections::VecDeque;
-use std::sync::{Arc, OnceLock};
 
 use safezone_protocol::Epoch;
 
-use crate::published::Published;
+use crate::Published;
 use crate::record::Record;
 use crate::unpaged::Unpaged;
 
@@ -36,7 +35,7 @@ pub struct Gone;
 #[derive(Clone, Debug, Default)]
 pub struct History {
     /// In the order of their epochs.
-    changes: VecDeque<Arc<Published>>,
+    changes: VecDeque<Published>,
     bytes: usize,
     /// The last epoch, whether or not its change is held.
     epoch: Epoch,
@@ -51,53 +50,47 @@ impl History {
     }
 
     /// The change with this epoch, if it is held.
-    pub fn change(&self, epoch: Epoch) -> Option<&Arc<Published>> {
-        self.changes.get(self.changes.binary_search_by_key(&epoch, |held| held.change.epoch).ok()?)
+    pub fn change(&self, epoch: Epoch) -> Option<&Published> {
+        self.changes.get(self.changes.binary_search_by_key(&epoch, |held| held.epoch()).ok()?)
     }
 
     /// All the changes that are held.
-    pub fn newest_first(&self) -> impl Iterator<Item = &Arc<Published>> {
+    pub fn newest_first(&self) -> impl Iterator<Item = &Published> {
         self.changes.iter().rev()
     }
 
     /// The changes after `cursor` that are still held, oldest first.
-    pub fn held_after(&self, cursor: Epoch) -> impl Iterator<Item = &Arc<Published>> {
-        self.changes.range(self.changes.partition_point(|held| held.change.epoch <= cursor)..)
+    pub fn held_after(&self, cursor: Epoch) -> impl Iterator<Item = &Published> {
+        self.changes.range(self.changes.partition_point(|held| held.epoch() <= cursor)..)
     }
 
     /// The first `limit` changes after `cursor`, with none left out.
-    pub fn after(&self, mut cursor: Epoch, limit: usize) -> Result<Vec<Arc<Published>>, Gone> {
+    pub fn after(&self, mut cursor: Epoch, limit: usize) -> Result<Vec<Published>, Gone> {
         let mut found = Vec::new();
         for change in self.held_after(cursor).take(limit) {
             if !change.follows(cursor) {
                 return Err(Gone);
             }
-            cursor = change.change.epoch;
+            cursor = change.epoch();
             found.push(change.clone());
         }
         if found.len() < limit && cursor < self.epoch { Err(Gone) } else { Ok(found) }
     }
 
     /// Takes a record's changes, and gives them back as they are published. None of them takes the epoch back.
-    pub(crate) fn push(&mut self, record: &mut Record) -> impl Iterator<Item = &Arc<Published>> {
-        let (stamp, mut previous) = (record.stamp, record.previous);
-        let bytes = record.bytes / record.changes.len().max(1);
-        let held = self.changes.len();
+    pub(crate) fn push(&mut self, record: &mut Record) -> impl Iterator<Item = &Published> {
+        let (previous, held) = (record.previous, self.changes.len());
         if previous > self.epoch {
             // Some records have been deleted, which they are only once they are paged. Among those before them, an
             // incident may have its beginning and lack its end.
             self.unpaged.release(previous);
         }
         self.epoch = self.epoch.max(previous);
-        for (change, inputs) in record.changes.drain(..) {
-            let epoch = change.epoch;
-            if epoch > self.epoch {
-                let (change, event) = (Arc::new(change), OnceLock::new());
-                self.changes.push_back(Arc::new(Published { change, event, stamp, previous, inputs, bytes }));
-                self.bytes += bytes;
-                self.epoch = epoch;
+        for published in record.changes.drain(..) {
+            if published.epoch() > self.epoch {
+                (self.epoch, self.bytes) = (published.epoch(), self.bytes + published.bytes());
+                self.changes.push_back(published);
             }
-            previous = epoch;
         }
         self.changes.range(held..)
     }
@@ -105,9 +98,9 @@ impl History {
     /// Forgets the oldest changes, but none after `spared`: no client has had the chance to read those.
     pub(crate) fn trim(&mut self, retention: Retention, spared: Epoch) {
         while (self.changes.len() > retention.changes || self.bytes > retention.bytes)
-            && let Some(oldest) = self.changes.pop_front_if(|oldest| oldest.change.epoch <= spared)
+            && let Some(oldest) = self.changes.pop_front_if(|oldest| oldest.epoch() <= spared)
         {
-            self.bytes -= oldest.bytes;
+            self.bytes -= oldest.bytes();
             if let Some(room) = retention.unpaged {
                 self.unpaged.push(oldest, room);
             }

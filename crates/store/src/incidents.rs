@@ -4,12 +4,12 @@ use std::cmp::Reverse;
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use safezone_protocol::store::Stored;
-use safezone_protocol::{AlertId, Epoch, Incident, SiteId};
+use safezone_protocol::store::{OfGroup, StateRow, Stored};
+use safezone_protocol::{Epoch, Group, Incident};
 
 use crate::ended::Ended;
 use crate::record::{Record, Stamp};
-use crate::{GroupFilter, Retention, json, render};
+use crate::{GroupFilter, Published, Retention, json, render};
 
 /// The incidents that one record ended. It stays in the store for as long as they are listed.
 #[derive(Debug)]
@@ -17,6 +17,8 @@ struct Batch {
     stamp: Stamp,
     record_bytes: usize,
     incidents: Vec<Ended>,
+    /// The changes that ended others.
+    changes: Vec<Published>,
 }
 
 /// The incidents that ended last. They have the history's bounds to themselves, so no other change displaces them.
@@ -30,23 +32,25 @@ pub(crate) struct EndedIncidents {
 
 impl EndedIncidents {
     pub fn take_in(&mut self, record: &mut Record, retention: Retention) {
-        let mut incidents = std::mem::take(&mut record.ended_incidents);
-        incidents.extend(record.changes.iter().filter_map(|(change, _)| Ended::by(change)));
-        if incidents.is_empty() {
+        let incidents = std::mem::take(&mut record.ended_incidents);
+        let ends_one = |change: &&Published| change.like().incident.is_some_and(|it| !it.is_live());
+        let changes = Vec::from_iter(record.changes.iter().filter(ends_one).cloned());
+        if incidents.is_empty() && changes.is_empty() {
             return;
         }
-        self.count += incidents.len();
+        self.count += incidents.len() + changes.len();
         self.record_bytes += record.bytes;
         while (self.count > retention.changes || self.record_bytes > retention.bytes)
             && let Some(oldest) = self.batches.pop_front()
         {
-            self.count -= oldest.incidents.len();
+            self.count -= oldest.incidents.len() + oldest.changes.len();
             self.record_bytes -= oldest.record_bytes;
         }
         self.batches.push_back(Arc::new(Batch {
             stamp: record.stamp,
             record_bytes: record.bytes,
             incidents,
+            changes,
         }));
     }
 
@@ -77,55 +81,79 @@ pub struct Incidents {
     pub(crate) ended: EndedIncidents,
 }
 
-struct Row<'a> {
-    alert: &'a AlertId,
-    incident: &'a Incident,
-    holders: &'a [SiteId],
-    ended_at_unix_ms: Option<u64>,
+/// Where an incident is kept.
+enum Row<'a> {
+    Ended(&'a Ended),
+    EndedBy(&'a Published),
+    Live(&'a StateRow),
+}
+
+impl Row<'_> {
+    fn incident(&self) -> Option<Incident> {
+        match self {
+            Self::Ended(ended) => Some(ended.incident),
+            Self::EndedBy(change) => change.incident(),
+            Self::Live(row) => row.state()?.incident,
+        }
+    }
+
+    fn rule(&self) -> &str {
+        match self {
+            Self::Ended(ended) => &ended.alert.rule,
+            Self::EndedBy(change) => change.rule(),
+            Self::Live(row) => row.rule(),
+        }
+    }
+
+    fn group(&self) -> Group {
+        match self {
+            Self::Ended(ended) => ended.alert.group.clone(),
+            Self::EndedBy(change) => change.to_group(),
+            Self::Live(row) => row.to_group(),
+        }
+    }
 }
 
 impl Incidents {
     /// One page of them, newest first.
     pub fn list(&self, query: IncidentQuery<'_>) -> json::Incidents {
-        let is_wanted = |Row { alert, incident, .. }: &Row<'_>| {
+        let is_wanted = |(incident, row): &(Incident, Row<'_>)| {
             incident.is_numbered()
-                && query.state.is_none_or(|state| state == render::incident_state(**incident))
-                && query.rule.is_none_or(|rule| rule == alert.rule)
+                && query.state.is_none_or(|state| state == render::incident_state(*incident))
+                && query.rule.is_none_or(|rule| rule == row.rule())
                 && query
                     .groups
-                    .is_none_or(|it| it.takes(&alert.group, query.rule.is_none().then_some(&alert.rule)))
+                    .is_none_or(|it| it.takes(&row.group(), query.rule.is_none().then(|| row.rule())))
         };
-        let mut rows =
-            Vec::from_iter(self.rows().filter(is_wanted).map(|row| (Reverse(row.incident.id), row)));
+        let wanted = self.rows().filter_map(|row| Some((row.incident()?, row))).filter(is_wanted);
+        let mut rows = Vec::from_iter(wanted.map(|(incident, row)| (Reverse(incident.id), row)));
         // A change can end an incident one record before its state follows. The sort is stable, so that end is kept.
         rows.sort_by_key(|(id, _)| *id);
         rows.dedup_by_key(|(id, _)| *id);
         let total = rows.len();
         rows.retain(|(Reverse(id), _)| query.before.is_none_or(|before| *id < before));
-        let incidents = Vec::from_iter(rows.iter().take(query.limit).map(|(_, row)| json::ListedIncident {
-            rule: row.alert.rule.clone(),
-            group: render::group(&row.alert.group),
-            incident: render::incident(*row.incident, row.holders, row.ended_at_unix_ms, &self.stored.fleet),
-        }));
+        let incidents = Vec::from_iter(rows.iter().take(query.limit).filter_map(|(_, row)| self.render(row)));
         let last = incidents.last().filter(|_| rows.len() > query.limit);
         json::Incidents { next: last.map(|last| last.incident.id), incidents, total }
     }
 
     fn rows(&self) -> impl Iterator<Item = Row<'_>> {
-        let ended = self.ended.batches.iter().flat_map(|batch| &batch.incidents);
-        let ended = ended.map(|Ended { alert, incident, at_unix_ms }| Row {
-            alert,
-            incident,
-            holders: &[],
-            ended_at_unix_ms: Some(*at_unix_ms),
-        });
-        ended.chain(self.stored.alerts.iter().filter_map(|(alert, state)| {
-            Some(Row {
-                alert,
-                incident: state.incident.as_ref()?,
-                holders: &state.holders,
-                ended_at_unix_ms: None,
-            })
-        }))
+        let batches = self.ended.batches.iter();
+        let ended = batches
+            .flat_map(|it| it.incidents.iter().map(Row::Ended).chain(it.changes.iter().map(Row::EndedBy)));
+        ended.chain(self.stored.alerts.rows().map(Row::Live))
+    }
+
+    fn render(&self, row: &Row<'_>) -> Option<json::ListedIncident> {
+        let (holders, ended_at_unix_ms) = match row {
+            Row::Ended(ended) => (Vec::new(), Some(ended.at_unix_ms)),
+            Row::EndedBy(change) => (Vec::new(), Some(change.like().at_unix_ms)),
+            Row::Live(row) => (row.state()?.holders, None),
+        };
+        Some(json::ListedIncident {
+            rule: row.rule().to_owned(),
+            group: render::group(&row.group()),
+            incident: render::incident(row.incident()?, &holders, ended_at_unix_ms, &self.stored.fleet),
+        })
     }
 }

@@ -1,14 +1,13 @@
 //! The changes that are still in force. They are kept whatever their age.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
 
-use rpds::ListSync;
-use safezone_protocol::store::{GroupMap, OfGroup};
-use safezone_protocol::{Change, Epoch, Group, Incident, Status, Term};
+use safezone_protocol::store::{Alerts, GroupMap, Inheritance};
+use safezone_protocol::{AlertId, Change, Group, Incident, Status, Term};
 
 use crate::Published;
 use crate::json::GroupCounts;
+use crate::record::Epochs;
 
 /// The last change of each rule, and of each group that has more to say than its rule does. A clone is cheap however
 /// many groups there are.
@@ -21,34 +20,53 @@ pub struct Statuses {
 
 #[derive(Clone, Debug, Default)]
 struct OfRule {
-    own: Option<Arc<Published>>,
+    own: Option<Published>,
     groups: GroupMap<Published>,
     /// Those of `groups`. A wait is no change, so none is pending.
     counts: GroupCounts,
-    /// The keys' calm changes since `own`. The rule's next change speaks for those keys, so that none is kept for ever,
+    /// Whether keys have had calm changes since `own`. The rule's next change speaks for those keys, so that none is kept for ever,
     /// and none ever goes back to an earlier epoch.
-    calm: ListSync<Arc<Published>>,
+    has_calm_keys: bool,
 }
 
-impl OfGroup for Published {
-    fn group(&self) -> &Group {
-        &self.change.group
+/// The changes of the keys that are not calm, from a term on.
+#[derive(Debug)]
+pub(crate) struct Lasting {
+    statuses: Statuses,
+    since: Term,
+}
+
+impl Lasting {
+    fn includes(&self, last: &Published) -> bool {
+        last.stamp().term >= self.since && has_key(last.like()) && !last.like().is_calm()
+    }
+}
+
+impl Inheritance for Lasting {
+    fn change_of(&self, id: &AlertId) -> Option<Change> {
+        Some(
+            self.statuses
+                .of_group(&id.rule, &id.group)
+                .filter(|last| self.includes(last))?
+                .change()
+                .into_owned(),
+        )
     }
 }
 
 impl Statuses {
     /// A rule's own last change.
-    pub fn of_rule(&self, rule: &str) -> Option<&Arc<Published>> {
+    pub fn of_rule(&self, rule: &str) -> Option<&Published> {
         self.rules.get(rule)?.own.as_ref()
     }
 
     /// A group's last change, if it is in force.
-    pub fn of_group(&self, rule: &str, group: &Group) -> Option<&Arc<Published>> {
+    pub fn of_group(&self, rule: &str, group: &Group) -> Option<&Published> {
         self.rules.get(rule)?.groups.get(group)
     }
 
     /// Those of a rule's groups.
-    pub fn of_groups(&self, rule: &str) -> impl Iterator<Item = &Arc<Published>> + use<'_> {
+    pub fn of_groups(&self, rule: &str) -> impl Iterator<Item = &Published> + use<'_> {
         self.rules.get(rule).into_iter().flat_map(|statuses| statuses.groups.iter())
     }
 
@@ -58,23 +76,33 @@ impl Statuses {
     }
 
     /// Those of all rules and groups.
-    pub fn all(&self) -> impl Iterator<Item = &Arc<Published>> {
+    pub fn all(&self) -> impl Iterator<Item = &Published> {
         self.rules.values().flat_map(|statuses| statuses.own.iter().chain(statuses.groups.iter()))
     }
 
     /// The same without those of calm keys, which a client need not be told.
-    pub(crate) fn notable(&self) -> impl Iterator<Item = &Arc<Published>> {
-        self.all().filter(|last| !(has_key(&last.change) && last.change.is_calm()))
+    pub(crate) fn notable(&self) -> impl Iterator<Item = &Published> {
+        self.all().filter(|last| !is_of_calm_key(last))
     }
 
-    /// Those of the keys that are not calm, in the same order as the stored states.
-    pub(crate) fn of_restless_keys(&self) -> impl Iterator<Item = &Arc<Published>> {
-        self.all().filter(|last| has_key(&last.change) && !last.change.is_calm())
+    /// How many groups have one.
+    pub(crate) fn group_count(&self) -> usize {
+        self.rules.values().map(|statuses| statuses.groups.len()).sum()
+    }
+
+    /// What a new leader need not restate. It judges the keys that have a state, so the change of any other would stand
+    /// for ever. If there is one, this gives nothing.
+    pub(crate) fn lasting(&self, since: Term, states: &Alerts) -> Option<Lasting> {
+        let lasting = Lasting { statuses: self.clone(), since };
+        let mut rules = self.rules.iter();
+        rules
+            .all(|(rule, it)| states.cover(rule, &it.groups, |last| lasting.includes(last)))
+            .then_some(lasting)
     }
 
     /// Takes in the next change. `restated_in` is the last term that restates every key.
-    pub(crate) fn update(&mut self, published: &Arc<Published>, restated_in: Term) {
-        let change = &published.change;
+    pub(crate) fn update(&mut self, published: &Published, restated_in: Term) {
+        let change = published.like();
         // One commit can hold both a new definition and the last changes under the old one. Those that were decided
         // while it was on its way come with the next commit, which may hold another edit.
         if self
@@ -102,57 +130,46 @@ impl Statuses {
     }
 
     /// Drops the changes that a checkpoint does not list: whatever replaced them may have been deleted.
-    pub(crate) fn keep_only(&mut self, in_force: &BTreeSet<Epoch>) {
+    pub(crate) fn keep_only(&mut self, in_force: &Epochs) {
         for statuses in self.rules.values_mut() {
-            statuses.own.take_if(|own| !in_force.contains(&own.change.epoch));
-            statuses.retain_groups(|last| in_force.contains(&last.change.epoch));
+            statuses.own.take_if(|own| !in_force.contains(own.epoch()));
+            statuses.retain_groups(|last| in_force.contains(last.epoch()));
         }
     }
 }
 
 impl OfRule {
-    fn set_own(&mut self, published: &Arc<Published>, restated_in: Term) {
-        for calm in &std::mem::take(&mut self.calm) {
-            if self.groups.get(&calm.change.group).is_some_and(|last| Arc::ptr_eq(last, calm)) {
-                self.put(&calm.change.group, None);
-            }
+    fn set_own(&mut self, published: &Published, restated_in: Term) {
+        if std::mem::take(&mut self.has_calm_keys) {
+            self.retain_groups(|last| !is_of_calm_key(last));
         }
         // A leader has judged all of a rule's groups by the time that it first states the rule itself.
-        let term = published.stamp.term;
-        if self.own.replace(published.clone()).is_none_or(|old| old.stamp.term != term) {
+        let term = published.stamp().term;
+        if self.own.replace(published.clone()).is_none_or(|old| old.stamp().term != term) {
             self.retain_groups(|last| {
-                last.stamp.term >= if has_key(&last.change) { restated_in } else { term }
+                last.stamp().term >= if has_key(last.like()) { restated_in } else { term }
             });
         }
     }
 
-    fn set_group(&mut self, published: &Arc<Published>) {
-        let change = &published.change;
-        if only_ends_an_alert(published) {
-            self.put(&change.group, None);
-            return;
-        }
-        self.put(&change.group, Some(published));
-        if has_key(change) && change.is_calm() {
-            self.calm.push_front_mut(published.clone());
-        }
-    }
-
-    fn put(&mut self, group: &Group, new: Option<&Arc<Published>>) {
-        let old = match new {
-            Some(new) => {
-                count(&mut self.counts, &new.change, 1);
-                self.groups.insert(new.clone())
-            }
-            None => self.groups.remove(group),
+    fn set_group(&mut self, published: &Published) {
+        let old = if only_ends_an_alert(published) {
+            self.groups.remove(published)
+        } else {
+            count(&mut self.counts, published.like(), 1);
+            self.has_calm_keys |= is_of_calm_key(published);
+            self.groups.insert(published.clone())
         };
-        old.into_iter().for_each(|old| count(&mut self.counts, &old.change, -1));
+        old.into_iter().for_each(|old| count(&mut self.counts, old.like(), -1));
     }
 
     fn retain_groups(&mut self, stays: impl Fn(&Published) -> bool) {
-        for gone in Vec::from_iter(self.groups.iter().filter(|last| !stays(last)).cloned()) {
-            self.put(&gone.change.group, None);
-        }
+        self.groups.retain(|last| {
+            stays(last) || {
+                count(&mut self.counts, last.like(), -1);
+                false
+            }
+        });
     }
 }
 
@@ -177,6 +194,10 @@ pub(crate) fn is_unresolved(change: &Change) -> bool {
     change.incident.is_some_and(Incident::is_live) && !is_across(change)
 }
 
+fn is_of_calm_key(published: &Published) -> bool {
+    published.like().is_calm() && has_key(published.like())
+}
+
 fn has_key(change: &Change) -> bool {
     change.group.0.iter().any(|(name, _)| !name.starts_with("site."))
 }
@@ -184,9 +205,9 @@ fn has_key(change: &Change) -> bool {
 /// The leader ends the alert of a group that nothing watches any more with a SAFE over no site. That resolves its page, and
 /// says nothing of its value. See `a_group_that_nothing_watches_any_more_does_not_stay_safe`.
 fn only_ends_an_alert(published: &Published) -> bool {
-    let Change { group, status: Status::Safe(decision), .. } = &*published.change else { return false };
+    let Change { group, status: Status::Safe(decision), .. } = published.like() else { return false };
     !group.is_empty()
-        && decision.value.is_none()
+        && published.value().is_none()
         && decision.cut.inputs.is_empty()
         && published.inputs().is_ok_and(|inputs| inputs.is_empty())
 }

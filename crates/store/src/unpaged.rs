@@ -4,14 +4,13 @@
 //! leader's saved paging state takes them in. Any of them may be the next to page.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::sync::Arc;
 
 use safezone_protocol::Epoch;
 
-use crate::published::Published;
+use crate::Published;
 
-/// The most changes, and their size. It is enough for every key of the largest storm to fire and resolve twice over, while no page at all can be saved.
-pub const UNPAGED_MAX: (usize, usize) = (500_000, 256 << 20);
+/// The most changes, and their size. It is enough for a million keys to fire and resolve, while no page at all can be saved.
+pub const UNPAGED_MAX: (usize, usize) = (2_000_000, 256 << 20);
 
 /// Those changes, within bounds.
 #[derive(Clone, Debug, Default)]
@@ -19,7 +18,7 @@ pub struct Unpaged {
     /// No change up to this one is wanted.
     through: Epoch,
     /// By rule: the size of its changes, and those in order.
-    rules: BTreeMap<String, (usize, VecDeque<Arc<Published>>)>,
+    rules: BTreeMap<String, (usize, VecDeque<Published>)>,
     changes: usize,
     bytes: usize,
 }
@@ -31,18 +30,21 @@ impl Unpaged {
     }
 
     /// The changes, rule by rule.
-    pub fn all(&self) -> impl Iterator<Item = &Arc<Published>> {
+    pub fn all(&self) -> impl Iterator<Item = &Published> {
         self.rules.values().flat_map(|(_, changes)| changes)
     }
 
     /// Keeps the next change if it is wanted. Beyond these bounds, the rule that takes up the most loses its oldest.
-    pub fn push(&mut self, published: Arc<Published>, (changes_max, bytes_max): (usize, usize)) {
-        if published.change.epoch <= self.through {
+    pub fn push(&mut self, published: Published, (changes_max, bytes_max): (usize, usize)) {
+        if published.epoch() <= self.through {
             return;
         }
-        (self.changes, self.bytes) = (self.changes + 1, self.bytes + published.bytes);
-        let (bytes, changes) = self.rules.entry(published.change.rule.clone()).or_default();
-        *bytes += published.bytes;
+        (self.changes, self.bytes) = (self.changes + 1, self.bytes + published.bytes());
+        let (bytes, changes) = match self.rules.get_mut(published.rule()) {
+            Some(of_rule) => of_rule,
+            None => self.rules.entry(published.rule().to_owned()).or_default(),
+        };
+        *bytes += published.bytes();
         changes.push_back(published);
         while self.changes > changes_max || self.bytes > bytes_max {
             let is_too_many = self.changes > changes_max;
@@ -51,8 +53,8 @@ impl Unpaged {
                 rules.max_by_key(|(bytes, changes)| if is_too_many { changes.len() } else { *bytes });
             let Some((bytes, changes)) = largest else { return };
             let Some(oldest) = changes.pop_front() else { return };
-            *bytes -= oldest.bytes;
-            (self.changes, self.bytes) = (self.changes - 1, self.bytes - oldest.bytes);
+            *bytes -= oldest.bytes();
+            (self.changes, self.bytes) = (self.changes - 1, self.bytes - oldest.bytes());
         }
     }
 
@@ -60,9 +62,9 @@ impl Unpaged {
     pub fn release(&mut self, epoch: Epoch) {
         self.through = self.through.max(epoch);
         self.rules.retain(|_, (bytes, changes)| {
-            while let Some(oldest) = changes.pop_front_if(|oldest| oldest.change.epoch <= epoch) {
-                *bytes -= oldest.bytes;
-                (self.changes, self.bytes) = (self.changes - 1, self.bytes - oldest.bytes);
+            while let Some(oldest) = changes.pop_front_if(|oldest| oldest.epoch() <= epoch) {
+                *bytes -= oldest.bytes();
+                (self.changes, self.bytes) = (self.changes - 1, self.bytes - oldest.bytes());
             }
             !changes.is_empty()
         });

@@ -93,7 +93,7 @@ impl Writer {
         let (expected, composed) = match (&*writing.request, &writing.progress) {
             (&Request::Claim { expected, .. }, _) if leads => {
                 if !self.continuity.holds_for(expected, base.stored.epoch) {
-                    (self.restated_in, base.stored.inherited) = (term, Arc::default());
+                    (self.restated_in, base.stored.inherited) = (term, None);
                 }
                 return Step::Reply(Reply::Claimed(base.stored));
             }
@@ -142,9 +142,9 @@ impl Writing {
         let (mut stored, mut restated_in) = (copy.stored.clone(), copy.succession.restated_in);
         if matches!(*self.request, Request::Claim { .. }) {
             stored.lacks_shards = !copy.shards.are_all_stored(copy.mended_in);
-            match copy.inheritance() {
-                Some(changes) => stored.inherited = changes.into(),
-                None => restated_in = self.term,
+            stored.inherited = copy.inheritance();
+            if stored.inherited.is_none() {
+                restated_in = self.term;
             }
         }
         Base {

@@ -260,10 +260,9 @@ fn restarted_waits(before: &Stored, rules: &RuleSet) -> Vec<String> {
         let running = before.rules.set.rules().iter().find(|rule| rule.name == edited.name)?;
         let is_pending = |state: AlertState| state.pending_since().is_some();
         let own = before.alerts.of_rule(&edited.name);
-        let restarts = |(_, state): &(_, &AlertState)| {
-            is_pending(state.under(running)) && !is_pending(state.under(edited))
-        };
-        let count = own.filter(restarts).count();
+        let restarts =
+            |state: &AlertState| is_pending(state.under(running)) && !is_pending(state.under(edited));
+        let count = own.filter_map(|row| row.state()).filter(restarts).count();
         let alerts = if count == 1 { "alert" } else { "alerts" };
         (count > 0).then(|| {
             format!("{}: this edit starts the wait of `for` again, for {count} pending {alerts}", edited.name)

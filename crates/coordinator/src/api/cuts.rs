@@ -35,13 +35,13 @@ pub async fn cut(State(api): Shared, Path(epoch): Path<u64>) -> Answer<json::Cut
     let cut = cut.map_err(|error| ApiError::new(StatusCode::INTERNAL_SERVER_ERROR, format!("{error:#}")))?;
     let cut =
         cut.ok_or_else(|| ApiError::not_found(format!("the change with the epoch {epoch} has no cut")))?;
-    let rules = rules_of(store, &published.change).await;
+    let rules = rules_of(store, &published.change()).await;
     let rule = rules.iter().flat_map(|it| it.rules()).find(|rule| rule.name == cut.rule);
-    let categories = rule.and_then(|rule| categories(rule, &published.change)).unwrap_or_default();
+    let categories = rule.and_then(|rule| categories(rule, &published.change())).unwrap_or_default();
     let accepted_losses = accepted_losses(&cut, rule, &store.stored().fleet);
     // A grouped rule's own change is of no one key.
     let of_rule = rule.filter(|rule| rule.table.is_none() || !cut.group.is_empty()).map(Rule::own_limit);
-    let own = published.change.status.decision().and_then(|decision| decision.limit).or(of_rule);
+    let own = published.change().status.decision().and_then(|decision| decision.limit).or(of_rule);
     let cut = json::Cut {
         limit: own.and_then(OwnLimit::threshold),
         recover_at: own.and_then(|it| it.recover_at),

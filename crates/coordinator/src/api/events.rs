@@ -4,7 +4,6 @@
 //! queue, and costs the others nothing.
 
 use std::convert::Infallible;
-use std::io::Write;
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
@@ -16,8 +15,7 @@ use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use safezone_net::http::{ApiError, Kept, Unread};
 use safezone_protocol::Epoch;
-use safezone_protocol::store::Fleet;
-use safezone_store::{Gone, InForce, Leased, LocalCopy, Published, render};
+use safezone_store::{Gone, InForce, Leased, LocalCopy, Published};
 use serde::Deserialize;
 use tokio::sync::watch;
 use utoipa::IntoParams;
@@ -35,16 +33,13 @@ const CHANGES_PER_WRITE: usize = 256;
 /// A write takes no further event once it is this long. One that names 800 missing sites is long by itself.
 const BYTES_PER_WRITE: usize = 32 << 10;
 
-/// Most events are shorter than this.
-const EVENT_BYTES: usize = 1 << 10;
-
 /// For the lists of statuses with which fresh streams begin, until their clients have read them.
 const BEGINNINGS_BYTES: usize = 128 << 20;
 
 /// By default, nginx passes on only 4 KiB of headers.
 const LIST_BYTES_MAX: usize = 2048;
 
-type Backlog = std::vec::IntoIter<Arc<Published>>;
+type Backlog = std::vec::IntoIter<Published>;
 pub(super) type Beginnings = Unread<Backlog>;
 
 pub(super) fn beginnings() -> Beginnings {
@@ -105,8 +100,8 @@ fn last_event_id(headers: &HeaderMap) -> Result<Option<Epoch>, ApiError> {
 async fn begin(api: &Api) -> Result<(Kept<Backlog>, Epoch, Vec<String>), ApiError> {
     let current = |leased: &Leased| Some((leased.in_force()?, leased.copy.stored.epoch));
     let (InForce { mut changes, unjudged }, cursor) = api.replica.read_linearizable(current).await?;
-    changes.sort_by_cached_key(|last| last.change.epoch);
-    let bytes = changes.capacity() * size_of::<Arc<Published>>();
+    changes.sort_by_cached_key(|last| last.epoch());
+    let bytes = changes.capacity() * size_of::<Published>();
     Ok((api.beginnings.keep(changes.into_iter(), bytes), cursor, unjudged))
 }
 
@@ -182,9 +177,9 @@ impl Stream {
             while events.len() < BYTES_PER_WRITE
                 && let Some(next) = self.backlog.next()
             {
-                if self.wants_groups || next.change.group.is_empty() {
-                    events.extend_from_slice(next.event.get_or_init(|| event(&next, &fleet)));
-                    self.last_id = next.change.epoch;
+                if self.wants_groups || !next.is_of_a_group() {
+                    self.api.event_texts.write(&next, &fleet, &mut events);
+                    self.last_id = next.epoch();
                 }
             }
             if !events.is_empty() {
@@ -201,7 +196,7 @@ impl Stream {
             }
             let changes = self.copy.borrow_and_update().history.after(self.cursor, CHANGES_PER_WRITE).ok()?;
             if let Some(last) = changes.last() {
-                self.cursor = last.change.epoch;
+                self.cursor = last.epoch();
                 (self.is_behind, self.backlog) = (changes.len() == CHANGES_PER_WRITE, changes.into_iter());
                 continue;
             }
@@ -218,15 +213,6 @@ impl Stream {
             }
         }
     }
-}
-
-fn event(published: &Published, fleet: &Fleet) -> Bytes {
-    let status = render::change(&published.change, fleet);
-    let mut event = Vec::with_capacity(EVENT_BYTES);
-    write!(event, "id: {}\ndata: ", status.epoch).expect("a vector takes any bytes");
-    serde_json::to_writer(&mut event, &status).expect("a status is plain data");
-    event.extend_from_slice(b"\n\n");
-    Bytes::copy_from_slice(&event)
 }
 
 impl Drop for Stream {

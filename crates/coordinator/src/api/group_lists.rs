@@ -64,7 +64,7 @@ pub async fn list(
     let served = rule.served();
     let mut tiers = select(&served, query.show, &GroupFilter::of_query(all));
     tiers[0].sort_by_cached_key(|group| {
-        Reverse(served.last_of(group).map_or(0, |last| Counts::damage_of(served.rule, last)))
+        Reverse(served.last_of(group).map_or(0, |last| Counts::damage_of(served.rule, &last)))
     });
     let shown = tiers.iter().flatten().take(query.limit.unwrap_or(usize::MAX));
     let groups = shown.map(|group| served.group_status(group)).collect();
@@ -115,7 +115,7 @@ impl Api {
 }
 
 /// One or more lists, of which the more urgent come first. Each is in the order of its groups.
-fn select<'a>(served: &ServedRule<'a>, show: Show, filter: &GroupFilter) -> Vec<Vec<&'a Group>> {
+fn select(served: &ServedRule, show: Show, filter: &GroupFilter) -> Vec<Vec<Group>> {
     let tiers = match show {
         Show::Firing => vec![served.groups_across()],
         Show::Open => vec![served.groups_across(), served.groups_unresolved()],
@@ -149,7 +149,8 @@ struct Rank<'a> {
 impl<'a> Rank<'a> {
     fn of(group: &'a Group, served: &ServedRule, values: &GroupValues) -> Self {
         let condition = &served.rule.condition;
-        let decided = served.last_of(group).and_then(|last| last.status.decision()).map(|found| {
+        let last = served.last_of(group);
+        let decided = last.as_ref().and_then(|last| last.status.decision()).map(|found| {
             let records = (found.sums.len() == condition.dims()).then(|| condition.count(&found.sums));
             (found.cut.tick, found.value, records.and_then(|it| it.try_into().ok()).unwrap_or(0))
         });

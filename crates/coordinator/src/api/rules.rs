@@ -7,9 +7,9 @@ use axum::extract::{Path, Query, State};
 use safezone_net::http::ApiError;
 use safezone_net::now;
 use safezone_protocol::store::{Fleet, Stored};
-use safezone_protocol::{Change, Mode, TICK_MS, Tick};
+use safezone_protocol::{Mode, TICK_MS, Tick};
 use safezone_rules::Rule;
-use safezone_store::{Leased, ServedRule, render};
+use safezone_store::{Leased, Published, ServedRule, render};
 use safezone_zones::Limit;
 use serde::Deserialize;
 use utoipa::IntoParams;
@@ -120,8 +120,9 @@ pub async fn history(
     Query(query): Query<HistoryQuery>,
 ) -> Answer<Vec<json::RuleStatus>> {
     let (before, groups) = (query.before.unwrap_or(u64::MAX), query.groups.unwrap_or(true));
-    let is_wanted =
-        |past: &Change| past.epoch.0 < before && past.rule == name && (groups || past.group.is_empty());
+    let is_wanted = |past: &Published| {
+        past.epoch().0 < before && past.rule() == name && (groups || !past.is_of_a_group())
+    };
     api.past_changes(query.limit, is_wanted).await.map(Json)
 }
 
@@ -152,15 +153,15 @@ impl Api {
     pub(super) async fn past_changes(
         &self,
         limit: Option<usize>,
-        is_wanted: impl Fn(&Change) -> bool,
+        is_wanted: impl Fn(&Published) -> bool,
     ) -> Result<Vec<json::RuleStatus>, ApiError> {
         let limit = limit.unwrap_or(HISTORY_DEFAULT).min(HISTORY_MAX);
         let select = |leased: &Leased| {
-            let wanted = leased.copy.newest_first().filter(|past| is_wanted(&past.change));
+            let wanted = leased.copy.newest_first(&is_wanted);
             Some((wanted.take(limit).cloned().collect::<Vec<_>>(), leased.copy.stored.fleet.clone()))
         };
         let (changes, fleet) = self.replica.read_linearizable(select).await?;
-        Ok(changes.iter().map(|past| render::change(&past.change, &fleet)).collect())
+        Ok(changes.iter().map(|past| render::change(&past.change(), &fleet)).collect())
     }
 }
 

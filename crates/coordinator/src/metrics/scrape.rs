@@ -184,8 +184,7 @@ impl Families {
     /// Those that fire come first. A value from before `since` is left out, as it would show as a flat line.
     fn add_groups(&mut self, replica: &Replica, served: &ServedRule, since: Tick) {
         let names = served.rule.group_label_names();
-        for group in served.groups_across().into_iter().chain(served.groups_pending()).take(GROUP_SERIES_MAX)
-        {
+        for group in &served.some_active_groups(GROUP_SERIES_MAX) {
             let own = names
                 .iter()
                 .zip(group.0.iter())

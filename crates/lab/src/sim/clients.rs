@@ -69,7 +69,8 @@ impl World<'_> {
     pub fn note_unseen_changes(&mut self) {
         let (visits, mut read) = (std::mem::take(&mut self.clients.visits), Epoch::default());
         for Visit { at_ms, copy, .. } in &visits {
-            for change in copy.history.held_after(read).map(|it| &it.change) {
+            for published in copy.history.held_after(read) {
+                let change = &*published.change();
                 read = change.epoch;
                 if !self.clients.fetched.contains(&read) {
                     let status = render::change(change, &copy.stored.fleet);
@@ -111,12 +112,12 @@ impl World<'_> {
         // It also asks for each group that has changed since it last looked.
         let known = self.clients.polled.get(&client).copied();
         let unread =
-            copy.history.newest_first().map(|it| &it.change).take_while(|change| Some(change.epoch) > known);
+            copy.history.newest_first().map(|it| it.change()).take_while(|change| Some(change.epoch) > known);
         let mut listed = BTreeSet::new();
         for change in unread.filter(|change| !change.group.is_empty() && listed.insert(change.alert())) {
             let served = rules.iter().find(|served| served.rule.name == change.rule);
             let answer = served.and_then(|served| served.look_up(&change.group));
-            let own = render::change(change, &copy.stored.fleet);
+            let own = render::change(&change, &copy.stored.fleet);
             if let Some(answer) = answer.and_then(|answer| as_sighting_of(own, answer)) {
                 self.note(client, Channel::Poll { asked_ms }, answer, &copy);
             }
@@ -162,8 +163,9 @@ impl World<'_> {
         let unread = stream.cursor.and_then(|cursor| copy.history.after(cursor, usize::MAX).ok());
         let goes_on = unread.is_some();
         let mut changes = unread.unwrap_or_else(|| copy.in_force().cloned().collect());
-        changes.sort_by_key(|it| it.change.epoch);
-        for change in changes.iter().map(|it| &it.change) {
+        changes.sort_by_key(|it| it.epoch());
+        for published in changes.iter() {
+            let change = &*published.change();
             let starts_term = stream.cursor.is_none_or(|last| last.term() != change.epoch.term());
             let resumed = goes_on && !(stream.has_gap && starts_term);
             self.note(client, Channel::Stream { resumed }, render::change(change, &copy.stored.fleet), copy);

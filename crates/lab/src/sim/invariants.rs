@@ -12,7 +12,8 @@ use crate::promises::SLACK_MS;
 /// Checks a transaction that took the store from `old` to `new`.
 pub fn assert_transaction(old: &LocalCopy, new: &LocalCopy) {
     let mut incidents = BTreeMap::<AlertId, Option<Incident>>::new();
-    for change in new.history.held_after(old.stored.epoch).map(|it| &it.change) {
+    for published in new.history.held_after(old.stored.epoch) {
+        let change = &*published.change();
         let before = incidents.insert(change.alert(), change.incident);
         let stored = || old.stored.alerts.get(&change.alert())?.incident;
         assert_incident_goes_on(before.unwrap_or_else(stored), change);
@@ -23,7 +24,7 @@ pub fn assert_transaction(old: &LocalCopy, new: &LocalCopy) {
 pub fn assert_is_stored(served: &RuleStatus, copy: &LocalCopy) {
     let gist = |it: &RuleStatus| (it.status, it.cut_tick, it.partial.map(|partial| partial.across));
     let stored =
-        copy.change(Epoch(served.epoch)).map(|it| gist(&render::change(&it.change, &copy.stored.fleet)));
+        copy.change(Epoch(served.epoch)).map(|it| gist(&render::change(&it.change(), &copy.stored.fleet)));
     assert_eq!(stored, Some(gist(served)), "a replica made up a status of {}", served.rule);
 }
 

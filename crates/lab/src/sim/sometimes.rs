@@ -122,12 +122,12 @@ impl Reached {
     /// The store has gone from `old` to `new`, in a run with this many coordinators.
     pub(super) fn see_commit(&mut self, old: &Stored, new: &Stored, coordinators: usize) {
         let firing =
-            || old.alerts.iter().filter(|(_, state)| state.incident.is_some()).map(|(id, _)| &id.rule);
+            || old.alerts.iter().filter(|(_, state)| state.incident.is_some()).map(|(id, _)| id.rule);
         let waiting = || {
             old.alerts
                 .iter()
                 .filter(|(_, state)| state.pending_since().or(state.recovering_since()).is_some())
-                .map(|(id, _)| &id.rule)
+                .map(|(id, _)| id.rule)
         };
         if old.leader.is_some() && new.leader != old.leader {
             self.note(Sometimes::WaitAcrossFailover, waiting().next().is_some());
@@ -142,8 +142,8 @@ impl Reached {
             );
             for difference in old.rules.set.diff(&new.rules.set) {
                 let Subject::Rule(edited) = &difference.subject else { continue };
-                self.note(Sometimes::FiringRuleEdited, firing().any(|rule| rule == edited));
-                self.note(Sometimes::WaitingRuleEdited, waiting().any(|rule| rule == edited));
+                self.note(Sometimes::FiringRuleEdited, firing().any(|rule| rule == *edited));
+                self.note(Sometimes::WaitingRuleEdited, waiting().any(|rule| rule == *edited));
             }
         }
         if let Some(added) = new.fleet.sites.get(old.fleet.sites.len()) {

@@ -130,7 +130,8 @@ impl Outside<'_> {
         if *term != head.stored.term {
             self.agenda.tell(Detail::Story, node, format_args!("claims term {term}"));
         }
-        for change in next.history.held_after(head.stored.epoch).map(|it| &it.change) {
+        for published in next.history.held_after(head.stored.epoch) {
+            let change = &*published.change();
             self.reached.see_change(change, &next.stored);
             let status = safezone_store::render::change(change, fleet);
             let start_ms = self.agenda.start_ms;

@@ -41,7 +41,7 @@ pub fn pages(visits: &[Visit]) -> Vec<Page> {
         }
         known = copy.stamp;
         let before = paging.epoch();
-        let changes = copy.history.held_after(before).map(|it| it.change.clone()).collect();
+        let changes = copy.history.held_after(before).map(|it| it.change().into_owned().into()).collect();
         paging.catch_up(*at_ms, &News { stored: copy.stored.clone(), changes, has_gap: false }, |_, _| {
             String::new()
         });

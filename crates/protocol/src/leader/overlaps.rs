@@ -8,8 +8,8 @@ use safezone_rules::RuleSet;
 
 use super::rules::RunningRule;
 use crate::monitor::{Changes, Scope};
-use crate::store::{AlertState, States, Wait};
-use crate::{AlertId, Caveat, Gap, Now, TICK_MS, Tick};
+use crate::store::{AlertState, StateRow, States, Wait};
+use crate::{Caveat, Gap, Now, TICK_MS, Tick};
 
 /// The rules whose statuses are published.
 pub(super) fn deciding(running: &[RunningRule]) -> &[RunningRule] {
@@ -85,13 +85,14 @@ impl Overlaps {
             let (rule, Some(validity)) = (monitor.rule(), monitor.validity()) else { continue };
             let seen = validity.checked_through;
             let over = Wait { since: seen - rule.for_ms.div_ceil(TICK_MS), seen };
-            let with_wait = |(id, unseen): (&AlertId, &AlertState)| {
-                let state = saved.get(id).cloned().unwrap_or_default().under(rule);
+            let with_wait = |row: &StateRow| {
+                let (id, unseen) = (row.id(), row.state()?);
+                let state = saved.get(&id).unwrap_or_default().under(rule);
                 let opening = unseen.incident.map(|_| over).or(unseen.opening)?;
                 let has_none = rule.for_ms > 0 && state.incident.is_none() && state.opening.is_none();
-                has_none.then(|| (id.clone(), Some(AlertState { opening: Some(opening), ..state })))
+                has_none.then_some((id, Some(AlertState { opening: Some(opening), ..state })))
             };
-            let own = self.states.iter().filter(|(id, _)| monitor.names().include(id));
+            let own = self.states.rows().filter(|row| monitor.names().include(row));
             changes.states.extend(own.filter_map(with_wait));
         }
         changes
@@ -101,7 +102,7 @@ impl Overlaps {
     pub fn follow_edit(&mut self, rules: &RuleSet) {
         let switches = BTreeMap::from_iter(rules.switches());
         let lasting = self.states.iter().filter(|(id, _)| switches.contains_key(id.rule.as_str()));
-        self.states = lasting.map(|(id, state)| (id.clone(), state.clone())).collect();
+        self.states = lasting.collect();
         self.not_before.retain(|name, _| switches.contains_key(name.as_str()));
     }
 }

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use safezone_rules::{GroupBy, GroupKey, Rule};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use crate::store::{OfGroup, StateRow};
 use crate::{AlertId, Group};
 
 /// A rule, and the labels in its `by` that one monitor's sites have in common.
@@ -34,11 +35,13 @@ impl Names {
     }
 
     /// Whether an alert is one of these.
-    pub fn include(&self, id: &AlertId) -> bool {
-        let labels = self.rule.by.iter().zip(id.group.0.iter()).filter(|(entry, _)| entry.field().is_none());
-        id.rule == self.rule.name
-            && id.group.0.iter().map(|(name, _)| name).eq(&self.rule.by_names)
-            && labels.map(|(_, label)| label).eq(self.labels.0.iter())
+    pub fn include(&self, alert: &StateRow) -> bool {
+        let labels = self.rule.by.iter().zip(alert.labels()).filter(|(entry, _)| entry.field().is_none());
+        alert.rule() == self.rule.name
+            && alert.0.names().eq(&self.rule.by_names)
+            // Its values are elsewhere in memory, and a new leader asks this of a million alerts in one step.
+            && (self.rule.by.iter().all(|entry| entry.field().is_some())
+                || labels.map(|(_, label)| label).eq(self.labels.labels()))
     }
 
     /// The alert of a key. A rule that is grouped by labels which no site has cannot name any.

@@ -1,10 +1,10 @@
 //! Taking over the stored alerts. After a storm they are too many for one step.
 
-use safezone_rules::GroupKey;
+use safezone_rules::{GroupKey, Rule};
 
 use super::KEY_COST;
 use super::{Monitor, Prover};
-use crate::store::{AlertState, States};
+use crate::store::{AlertState, OfGroup, StateRow, States};
 use crate::{AlertId, Tick};
 
 /// The stored states that a monitor goes on from.
@@ -24,18 +24,18 @@ impl<P: Prover + ?Sized> Monitor<P> {
         let rule = self.rule().clone();
         if !rule.is_keyed() {
             // It always has its one alert.
-            let state = self.subject.names.id_of(None).and_then(|id| saved.get(&id).cloned());
+            let state = self.subject.names.id_of(None).and_then(|id| saved.get(&id));
             self.take_over(None, state, seeds);
             return true;
         }
-        for (id, state) in saved.from(seeds.next.clone()).take_while(|(id, _)| id.rule == rule.name) {
+        for row in saved.from(seeds.next.clone()).take_while(|row| row.rule() == rule.name) {
             if *cost >= end {
-                seeds.next = id.clone();
+                seeds.next = row.id();
                 return false;
             }
             *cost += 1;
-            if self.subject.names.include(id) {
-                self.take_over(id.group.split(&rule).0, Some(state.clone()), seeds);
+            if self.subject.names.include(row) {
+                self.take_over(Some(key_of(&rule, row)), row.state(), seeds);
                 *cost += KEY_COST;
             }
         }
@@ -52,4 +52,10 @@ impl<P: Prover + ?Sized> Monitor<P> {
             watch.alert.doubt_waits(self.subject.cadence.is_slow);
         }
     }
+}
+
+fn key_of(rule: &Rule, row: &StateRow) -> GroupKey {
+    GroupKey::new(
+        rule.by.iter().zip(row.labels()).filter_map(|(entry, (_, value))| entry.field().map(|_| value)),
+    )
 }

@@ -4,12 +4,12 @@
 //! other alert.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::hash::BuildHasher;
 
 use foldhash::fast::FixedState;
 use hashbrown::hash_map::Entry::Occupied;
 use hashbrown::{HashMap, HashTable};
 
-use super::inherited::hash_of;
 use crate::store::{AlertState, Commit};
 use crate::{AlertId, Change, Group};
 
@@ -221,6 +221,10 @@ impl Entry {
     fn bytes(&self) -> usize {
         self.change.as_ref().map_or(0, bytes_of_change) + self.state.as_ref().map_or(0, bytes_of_state)
     }
+}
+
+fn hash_of(rule: &str, group: &Group) -> u64 {
+    FixedState::default().hash_one((rule, group))
 }
 
 /// The rule and the bytes of each change and state.

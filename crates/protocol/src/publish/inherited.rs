@@ -3,42 +3,26 @@
 //! A new leader judges every key that has a state. What it finds for most of them is what the store already says, and
 //! storing that again would cost each takeover one change for every key that fires.
 
-use std::hash::BuildHasher;
 use std::sync::Arc;
 
-use foldhash::fast::FixedState;
-use hashbrown::HashTable;
-
 use crate::status::Verdict;
-use crate::{AlertId, Change, Group, Status};
+use crate::store::{Alerts, Inheritance, Stored};
+use crate::{AlertId, Status};
 
 /// The stored changes of the keys that this leader has yet to judge.
 #[derive(Clone, Debug, Default)]
-pub(super) struct Inherited(HashTable<Arc<Change>>);
-
-pub(super) fn hash_of(rule: &str, group: &Group) -> u64 {
-    FixedState::default().hash_one((rule, group))
-}
+pub(super) struct Inherited(Option<(Arc<dyn Inheritance>, Alerts)>);
 
 impl Inherited {
-    pub fn new(changes: &[Arc<Change>]) -> Self {
-        let (mut table, hash) =
-            (HashTable::with_capacity(changes.len()), |it: &Arc<Change>| hash_of(&it.rule, &it.group));
-        for change in changes {
-            table.insert_unique(hash(change), change.clone(), hash);
-        }
-        Self(table)
+    pub fn new(stored: &Stored) -> Self {
+        Self(stored.inherited.clone().map(|changes| (changes, stored.alerts.clone())))
     }
 
     /// Takes an alert's verdict. True if it is the first, and clients have already been told the same.
     pub fn confirms(&mut self, id: &AlertId, verdict: &Verdict) -> bool {
-        if self.0.is_empty() {
-            return false;
-        }
-        let found =
-            self.0.find_entry(hash_of(&id.rule, &id.group), |it| it.rule == id.rule && it.group == id.group);
-        found.is_ok_and(|entry| {
-            let (stored, _) = entry.remove();
+        let Some((changes, unjudged)) = &mut self.0 else { return false };
+        let stored = unjudged.remove(&id.rule, &id.group).then(|| changes.change_of(id)).flatten();
+        stored.is_some_and(|stored| {
             (stored.incident, &stored.holders) == (verdict.incident, &verdict.holders)
                 && are_alike(&stored.status, &verdict.status)
         })

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use rpds::RedBlackTreeMapSync;
 use safezone_rules::Rule;
 
-use super::{AlertState, GroupMap, OfGroup, Wait};
+use super::{AlertState, GroupMap, OfGroup, StateRow, Wait};
 use crate::{AlertId, Group, Tick};
 
 /// Each alert's state: by the names of the rules, and within a rule in the order of a [`GroupMap`].
@@ -20,32 +20,20 @@ pub struct Alerts {
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 struct OfRule {
-    states: GroupMap<Entry>,
+    states: GroupMap<StateRow>,
     /// How many of them are waiting out `for`, by the start of their wait and their fingerprint.
     waits: BTreeMap<(Tick, u64), usize>,
 }
 
-type Entry = (AlertId, AlertState);
-
-impl OfGroup for Entry {
-    fn group(&self) -> &Group {
-        &self.0.group
-    }
-}
-
-fn parts(entry: &Arc<Entry>) -> (&AlertId, &AlertState) {
-    (&entry.0, &entry.1)
-}
-
 impl Alerts {
     /// An alert's state.
-    pub fn get(&self, id: &AlertId) -> Option<&AlertState> {
+    pub fn get(&self, id: &AlertId) -> Option<AlertState> {
         self.of_group(&id.rule, &id.group)
     }
 
     /// The same, by the parts of its id.
-    pub fn of_group(&self, rule: &str, group: &Group) -> Option<&AlertState> {
-        Some(&self.rules.get(rule)?.states.get(group)?.1)
+    pub fn of_group(&self, rule: &str, group: &impl OfGroup) -> Option<AlertState> {
+        self.rules.get(rule)?.states.get(group)?.state()
     }
 
     /// Whether an alert has a state.
@@ -55,33 +43,45 @@ impl Alerts {
 
     /// Sets an alert's state, or removes it.
     pub fn set(&mut self, id: AlertId, state: Option<AlertState>) {
-        let Some(state) = state else { return self.remove(&id) };
-        if let Some(rule) = self.rules.get_mut(&id.rule) {
-            return Arc::make_mut(rule).insert(id, state);
+        match state {
+            Some(_) => self.set_row(StateRow::new(id, state)),
+            None => _ = self.remove(&id.rule, &id.group),
         }
-        let (name, mut rule) = (id.rule.clone(), OfRule::default());
-        rule.insert(id, state);
-        self.rules.insert_mut(name, Arc::new(rule));
     }
 
-    /// The same, unless that would change nothing. Says whether it does.
+    /// The same for a row, which it keeps as it is.
+    pub fn set_row(&mut self, row: StateRow) {
+        if row.like().is_none() {
+            self.remove(row.rule(), &row);
+        } else if let Some(rule) = self.rules.get_mut(row.rule()) {
+            Arc::make_mut(rule).insert(row);
+        } else {
+            self.rules.insert_mut(row.rule().to_owned(), Arc::default());
+            self.set_row(row);
+        }
+    }
+
+    /// Sets an alert's state or removes it, unless that would change nothing. Says whether it does.
     pub fn update(&mut self, id: &AlertId, state: Option<&AlertState>) -> bool {
-        let is_news = self.get(id) != state;
+        if state.is_none() {
+            return self.remove(&id.rule, &id.group);
+        }
+        let is_news = self.get(id).as_ref() != state;
         if is_news {
             self.set(id.clone(), state.cloned());
         }
         is_news
     }
 
-    /// Removes an alert's state.
-    pub fn remove(&mut self, id: &AlertId) {
-        let Some(rule) = self.rules.get_mut(&id.rule).map(Arc::make_mut) else { return };
-        if let Some(old) = rule.states.remove(&id.group) {
-            rule.count_wait(&old.1, -1);
+    /// Removes an alert's state. Says whether it had one.
+    pub fn remove(&mut self, rule: &str, group: &impl OfGroup) -> bool {
+        let Some(own) = self.rules.get_mut(rule).map(Arc::make_mut) else { return false };
+        let Some(old) = own.states.remove(group) else { return false };
+        own.count_wait(&old, -1);
+        if own.states.is_empty() {
+            self.rules.remove_mut(rule);
         }
-        if rule.states.is_empty() {
-            self.rules.remove_mut(&id.rule);
-        }
+        true
     }
 
     /// The ticks since which alerts of a rule are waiting out its `for`, in order, each with their number. It leaves out
@@ -99,28 +99,41 @@ impl Alerts {
     }
 
     /// All of them.
-    pub fn iter(&self) -> impl Iterator<Item = (&AlertId, &AlertState)> {
-        self.rules.values().flat_map(|rule| rule.states.iter()).map(parts)
+    pub fn rows(&self) -> impl Iterator<Item = &StateRow> {
+        self.rules.values().flat_map(|rule| rule.states.iter())
+    }
+
+    /// The same, each put together.
+    pub fn iter(&self) -> impl Iterator<Item = (AlertId, AlertState)> {
+        self.rows().filter_map(|row| Some((row.id(), row.state()?)))
     }
 
     /// The alerts that have a state.
-    pub fn keys(&self) -> impl Iterator<Item = &AlertId> {
-        self.iter().map(|(id, _)| id)
+    pub fn keys(&self) -> impl Iterator<Item = AlertId> {
+        self.rows().map(StateRow::id)
     }
 
     /// Those from the place of `first` on, whether or not that has a state.
-    pub fn from(&self, first: AlertId) -> impl Iterator<Item = (&AlertId, &AlertState)> {
+    pub fn from(&self, first: AlertId) -> impl Iterator<Item = &StateRow> {
         let (rules, start) = (self.rules.range(first.rule.clone()..), Group::default());
-        rules
-            .flat_map(move |(name, it)| {
-                it.states.from(if *name == first.rule { &first.group } else { &start })
-            })
-            .map(parts)
+        rules.flat_map(move |(name, it)| {
+            it.states.from(if *name == first.rule { &first.group } else { &start })
+        })
     }
 
     /// Those of a rule and of its groups.
-    pub fn of_rule(&self, rule: &str) -> impl Iterator<Item = (&AlertId, &AlertState)> + use<'_> {
-        self.rules.get(rule).into_iter().flat_map(|it| it.states.iter()).map(parts)
+    pub fn of_rule(&self, rule: &str) -> impl Iterator<Item = &StateRow> + use<'_> {
+        self.rules.get(rule).into_iter().flat_map(|it| it.states.iter())
+    }
+
+    /// Whether each of these groups of a rule has a state, if it `counts`.
+    pub fn cover<V: OfGroup + Clone>(
+        &self,
+        rule: &str,
+        groups: &GroupMap<V>,
+        counts: impl Fn(&V) -> bool,
+    ) -> bool {
+        self.rules.get(rule).map(|it| it.states.clone()).unwrap_or_default().covers(groups, counts)
     }
 
     /// How many alerts have a state.
@@ -135,15 +148,15 @@ impl Alerts {
 }
 
 impl OfRule {
-    fn insert(&mut self, id: AlertId, state: AlertState) {
-        self.count_wait(&state, 1);
-        if let Some(old) = self.states.insert(Arc::new((id, state))) {
-            self.count_wait(&old.1, -1);
+    fn insert(&mut self, row: StateRow) {
+        self.count_wait(&row, 1);
+        if let Some(old) = self.states.insert(row) {
+            self.count_wait(&old, -1);
         }
     }
 
-    fn count_wait(&mut self, state: &AlertState, step: isize) {
-        let Some(key) = state.pending_since().map(|since| (since, state.fingerprint)) else { return };
+    fn count_wait(&mut self, row: &StateRow, step: isize) {
+        let Some(key) = row.like().and_then(|it| Some((it.pending_since()?, it.fingerprint))) else { return };
         match self.waits.get(&key).unwrap_or(&0).saturating_add_signed(step) {
             0 => self.waits.remove(&key),
             count => self.waits.insert(key, count),

@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use super::OfGroup;
 use crate::Group;
 
 /// The bits of a hash that one level of the trie goes by.
@@ -18,12 +19,6 @@ const LEVELS: u32 = u64::BITS / BITS;
 /// A write copies its leaf if a reader still holds that, so leaves are short.
 const LEAF_MAX: usize = 16;
 
-/// What a [`GroupMap`] holds.
-pub trait OfGroup {
-    /// The group that it is found by.
-    fn group(&self) -> &Group;
-}
-
 /// One value for each group. A clone shares all of it, and a write copies only its own path.
 ///
 /// The order is that of the hashes, which means nothing, but is the same in every map.
@@ -32,7 +27,7 @@ pub struct GroupMap<V> {
     len: usize,
 }
 
-type Entry<V> = (u64, Arc<V>);
+type Entry<V> = (u64, V);
 
 enum Node<V> {
     Empty,
@@ -40,19 +35,19 @@ enum Node<V> {
     Branch(Arc<[Node<V>; CHILDREN]>),
 }
 
-fn hash_of(group: &Group) -> u64 {
-    group.0.iter().fold(0, |hash, (_, value)| xxh3_64_with_seed(value.as_bytes(), hash))
+fn hash_of(group: &impl OfGroup) -> u64 {
+    group.labels().fold(0, |hash, (_, value)| xxh3_64_with_seed(value.as_bytes(), hash))
 }
 
 fn child_at(hash: u64, level: u32) -> usize {
     usize::try_from(hash << (level * BITS) >> (u64::BITS - BITS)).expect("it has four bits")
 }
 
-fn search<V: OfGroup>(leaf: &[Entry<V>], hash: u64, group: &Group) -> Result<usize, usize> {
-    leaf.binary_search_by(|(other, value)| other.cmp(&hash).then_with(|| value.group().cmp(group)))
+fn search<V: OfGroup>(leaf: &[Entry<V>], hash: u64, group: &impl OfGroup) -> Result<usize, usize> {
+    leaf.binary_search_by(|(other, value)| other.cmp(&hash).then_with(|| value.labels().cmp(group.labels())))
 }
 
-impl<V: OfGroup> GroupMap<V> {
+impl<V: OfGroup + Clone> GroupMap<V> {
     /// How many groups it has.
     pub fn len(&self) -> usize {
         self.len
@@ -64,7 +59,7 @@ impl<V: OfGroup> GroupMap<V> {
     }
 
     /// A group's value.
-    pub fn get(&self, group: &Group) -> Option<&Arc<V>> {
+    pub fn get(&self, group: &impl OfGroup) -> Option<&V> {
         let (hash, mut node, mut level) = (hash_of(group), &self.root, 0);
         loop {
             match node {
@@ -76,26 +71,49 @@ impl<V: OfGroup> GroupMap<V> {
     }
 
     /// Sets the value of its group, and gives the one that it replaces.
-    pub fn insert(&mut self, value: Arc<V>) -> Option<Arc<V>> {
-        let old = self.root.insert(hash_of(value.group()), 0, value);
+    pub fn insert(&mut self, value: V) -> Option<V> {
+        let old = self.root.insert(hash_of(&value), 0, value);
         self.len += usize::from(old.is_none());
         old
     }
 
     /// Takes a group's value out.
-    pub fn remove(&mut self, group: &Group) -> Option<Arc<V>> {
+    pub fn remove(&mut self, group: &impl OfGroup) -> Option<V> {
         let old = self.root.remove(hash_of(group), 0, group);
         self.len -= usize::from(old.is_some());
         old
     }
 
+    /// Drops the values that fail a test.
+    pub fn retain(&mut self, mut stays: impl FnMut(&V) -> bool) {
+        let mut counted = |value: &V| {
+            let stays = stays(value);
+            self.len -= usize::from(!stays);
+            stays
+        };
+        if let Some(rest) = self.root.retained(&mut counted) {
+            self.root = rest;
+        }
+    }
+
+    /// Whether it has the group of each of the other's values that `counts`. It reads no name, and goes by their 64-bit hashes.
+    pub fn covers<W: OfGroup + Clone>(&self, other: &GroupMap<W>, counts: impl Fn(&W) -> bool) -> bool {
+        let mut own = self.entries_from(&Group::default());
+        let mut wanted = other.entries_from(&Group::default()).filter(|(_, value)| counts(value));
+        wanted.all(|(hash, _)| own.any(|(own, _)| own == hash))
+    }
+
     /// All values.
-    pub fn iter(&self) -> impl Iterator<Item = &Arc<V>> + use<'_, V> {
+    pub fn iter(&self) -> impl Iterator<Item = &V> + use<'_, V> {
         self.from(&Group::default())
     }
 
     /// Those from the place of `first` on, whether or not the map has that. The empty group comes before all others.
-    pub fn from(&self, first: &Group) -> impl Iterator<Item = &Arc<V>> + use<'_, V> {
+    pub fn from(&self, first: &Group) -> impl Iterator<Item = &V> + use<'_, V> {
+        self.entries_from(first).map(|(_, value)| value)
+    }
+
+    fn entries_from(&self, first: &Group) -> impl Iterator<Item = &Entry<V>> + use<'_, V> {
         let (hash, mut node, mut above) = (hash_of(first), &self.root, Vec::new());
         for level in 0..LEVELS {
             let Node::Branch(children) = node else { break };
@@ -109,8 +127,8 @@ impl<V: OfGroup> GroupMap<V> {
         };
         std::iter::from_fn(move || {
             loop {
-                if let Some((_, value)) = entries.next() {
-                    return Some(value);
+                if let Some(entry) = entries.next() {
+                    return Some(entry);
                 }
                 match above.last_mut()?.next() {
                     Some(Node::Empty) => {}
@@ -123,8 +141,8 @@ impl<V: OfGroup> GroupMap<V> {
     }
 }
 
-impl<V: OfGroup> Node<V> {
-    fn insert(&mut self, hash: u64, level: u32, value: Arc<V>) -> Option<Arc<V>> {
+impl<V: OfGroup + Clone> Node<V> {
+    fn insert(&mut self, hash: u64, level: u32, value: V) -> Option<V> {
         let leaf = match self {
             Self::Empty => {
                 *self = Self::Leaf(Arc::new(vec![(hash, value)]));
@@ -135,7 +153,7 @@ impl<V: OfGroup> Node<V> {
                 return Arc::make_mut(children)[child_at(hash, level)].insert(hash, level + 1, value);
             }
         };
-        match search(leaf, hash, value.group()) {
+        match search(leaf, hash, &value) {
             Ok(place) => return Some(std::mem::replace(&mut leaf[place].1, value)),
             Err(place) => leaf.insert(place, (hash, value)),
         }
@@ -151,7 +169,7 @@ impl<V: OfGroup> Node<V> {
         None
     }
 
-    fn remove(&mut self, hash: u64, level: u32, group: &Group) -> Option<Arc<V>> {
+    fn remove(&mut self, hash: u64, level: u32, group: &impl OfGroup) -> Option<V> {
         let (old, is_empty) = match self {
             Self::Empty => return None,
             Self::Leaf(leaf) => {
@@ -160,13 +178,37 @@ impl<V: OfGroup> Node<V> {
             }
             Self::Branch(children) => {
                 let old = Arc::make_mut(children)[child_at(hash, level)].remove(hash, level + 1, group)?;
-                (old, children.iter().all(|child| matches!(child, Self::Empty)))
+                (old, children.iter().all(Self::is_empty))
             }
         };
         if is_empty {
             *self = Self::Empty;
         }
         Some(old)
+    }
+
+    /// What is left of it, unless all of its values stay.
+    fn retained(&self, stays: &mut impl FnMut(&V) -> bool) -> Option<Self> {
+        match self {
+            Self::Empty => None,
+            Self::Leaf(leaf) => {
+                let first = leaf.iter().position(|(_, value)| !stays(value))?;
+                let later = leaf[first + 1..].iter().filter(|(_, value)| stays(value));
+                let rest = Vec::from_iter(leaf[..first].iter().chain(later).cloned());
+                Some(if rest.is_empty() { Self::Empty } else { Self::Leaf(Arc::new(rest)) })
+            }
+            Self::Branch(children) => {
+                let mut rests = children.each_ref().map(|child| child.retained(stays));
+                rests.iter().find(|rest| rest.is_some())?;
+                let rest: [Self; CHILDREN] =
+                    std::array::from_fn(|nth| rests[nth].take().unwrap_or_else(|| children[nth].clone()));
+                Some(if rest.iter().all(Self::is_empty) { Self::Empty } else { Self::Branch(Arc::new(rest)) })
+            }
+        }
+    }
+
+    fn is_empty(&self) -> bool {
+        matches!(self, Self::Empty)
     }
 }
 
@@ -192,15 +234,15 @@ impl<V> Default for GroupMap<V> {
     }
 }
 
-impl<V: OfGroup + Eq> PartialEq for GroupMap<V> {
+impl<V: OfGroup + Clone + Eq> PartialEq for GroupMap<V> {
     fn eq(&self, other: &Self) -> bool {
         self.len == other.len && self.iter().eq(other.iter())
     }
 }
 
-impl<V: OfGroup + Eq> Eq for GroupMap<V> {}
+impl<V: OfGroup + Clone + Eq> Eq for GroupMap<V> {}
 
-impl<V: OfGroup + fmt::Debug> fmt::Debug for GroupMap<V> {
+impl<V: OfGroup + Clone + fmt::Debug> fmt::Debug for GroupMap<V> {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.debug_list().entries(self.iter()).finish()
     }
@@ -216,8 +258,8 @@ mod tests {
     use super::*;
 
     impl OfGroup for (Group, usize) {
-        fn group(&self) -> &Group {
-            &self.0
+        fn labels(&self) -> impl Iterator<Item = (&str, &str)> {
+            self.0.labels()
         }
     }
 
@@ -238,7 +280,7 @@ mod tests {
             let place = |nth| (hash_of(&group(nth)), group(nth));
             for (step, (nth, inserts)) in edits.into_iter().enumerate() {
                 pairs.extend((step % 100 == 0).then(|| (map.clone(), model.clone())));
-                let value = Arc::new((group(nth), step));
+                let value = (group(nth), step);
                 if inserts {
                     prop_assert_eq!(map.insert(value.clone()), model.insert(place(nth), value));
                 } else {
@@ -246,7 +288,12 @@ mod tests {
                 }
             }
             pairs.push((map, model));
-            for (mut map, model) in pairs {
+            for (mut map, mut model) in pairs {
+                let whole = map.clone();
+                map.retain(|(_, step)| step % 3 > 0);
+                model.retain(|_, (_, step)| *step % 3 > 0);
+                prop_assert!(whole.covers(&map, |_| true) && map.covers(&whole, |(_, step)| step % 3 > 0));
+                prop_assert_eq!(map.covers(&whole, |_| true), map.len() == whole.len());
                 prop_assert!(map.len() == model.len() && map.iter().eq(model.values()));
                 prop_assert!(map.from(&group(first)).eq(model.range(place(first)..).map(|(_, value)| value)));
                 prop_assert!((0..300).all(|nth| map.get(&group(nth)) == model.get(&place(nth))));

@@ -1,5 +1,7 @@
 //! A client that asks every replica at every step, and holds the answers against the truth.
 
+use std::borrow::Cow;
+
 use safezone_protocol::{Caveat, Epoch, Group, Reason, RuleView, Status, TICK_MS, Tick, View};
 
 use crate::fault::{Fault, Node};
@@ -108,8 +110,8 @@ impl Client {
         let changes = &copy.changes;
         let change_of = |group: &Group| {
             let last = changes.get(group)?;
-            let inherited = || Some(&*copy.statuses.of_group(&last.rule, group)?.change);
-            Some(last).filter(|last| last.epoch.term() == view.term).or_else(inherited)
+            let inherited = || Some(copy.statuses.of_group(&last.rule, group)?.change());
+            Some(Cow::Borrowed(last)).filter(|last| last.epoch.term() == view.term).or_else(inherited)
         };
         // An edit's record ends the statuses of the rule and of its groups together.
         let own = change_of(&Group::default()).filter(|own| copy.statuses.of_rule(&own.rule).is_some());
@@ -118,7 +120,8 @@ impl Client {
         self.epoch = self.epoch.max(own.epoch);
 
         let (crossing, calm) = self.rule.alerts();
-        let status = change_of(&crossing).map(|change| &change.status);
+        let of_crossing = change_of(&crossing);
+        let status = of_crossing.as_ref().map(|change| &change.status);
         let is_uncertain = |status: &Status| matches!(status, Status::Uncertain { .. });
         let is_across = |status: &Status| status.decision().is_some_and(|decision| decision.across);
         let is_firing = |status: &Status| matches!(status, Status::Firing(_));

@@ -35,7 +35,7 @@ impl Content {
     }
 
     fn note_changes_after(&mut self, known: Epoch) {
-        let news = self.copy.history.held_after(known).map(|it| Change::clone(&it.change));
+        let news = self.copy.history.held_after(known).map(|it| it.change().into_owned());
         self.changes.extend(news.map(|change| (change.group.clone(), change)));
     }
 }

@@ -212,7 +212,7 @@ impl Stage {
             last_sums: Arc::default(),
             marks: Arc::default(),
             alerts: Default::default(),
-            inherited: Arc::default(),
+            inherited: None,
             tables: Default::default(),
             lacks_shards: false,
         };

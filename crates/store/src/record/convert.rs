@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use anyhow::Context;
-use safezone_protocol::store::{AlertState, Fleet, HighWaterMark, Maintenance, Member};
+use safezone_protocol::store::{AlertState, Fleet, HighWaterMark, Maintenance, Member, Row, StateRow};
 use safezone_protocol::{
     AlertId, Caveat, Change, Crowding, Cut, Decision, Edition, Epoch, Group, Incident, Lineage, LogId, Mover,
     Phase, Reason, RegionMover, ScopeStatus, SiteId, Status, Term, Tick, Unseen,
@@ -13,7 +13,8 @@ use safezone_rules::table::{Limit, OwnLimit, Shard};
 use safezone_zones::Undefined;
 
 use super::columns::{self, AlertRuns};
-use super::{ChangeInputs, CheckpointPart, PackedInputs, Record, Stamp, schema};
+use super::published::{FirstChange, Published};
+use super::{ChangeInputs, CheckpointPart, Epochs, PackedInputs, Record, Stamp, schema};
 use crate::ended::Ended;
 use crate::json::{Author, Config, Edit, Subject};
 
@@ -21,10 +22,10 @@ const BAD_COLUMNS: &str = "its columns do not fit together";
 
 pub fn record(stored: schema::Record, bytes: usize) -> anyhow::Result<Record> {
     let shared = Shared { cuts: stored.cuts.into_iter().map(cut).collect(), site_lists: stored.site_lists };
-    let changes = shared.changes(stored.changes)?;
+    let stamp: Stamp = stored.stamp.parse()?;
+    let changes = shared.changes(stored.changes, stamp, Epoch(stored.previous_epoch), bytes)?;
     let alerts = read_alerts(stored.alerts, &changes)?;
     let ended_rules = stored.config.iter().flat_map(|config| config.ended_rules.clone()).collect();
-    let stamp: Stamp = stored.stamp.parse()?;
     Ok(Record {
         stamp,
         restated_in: stored.restated_in_term.map_or(stamp.term, Term),
@@ -55,17 +56,24 @@ struct Shared {
 }
 
 impl Shared {
-    fn changes(&self, stored: Vec<schema::Change>) -> anyhow::Result<Vec<(Change, ChangeInputs)>> {
-        let in_runs = stored.iter().filter_map(|first| Some(first.run.as_ref()?.lengths.len()));
-        let mut changes = Vec::with_capacity(stored.len() + in_runs.sum::<usize>());
+    fn changes(
+        &self,
+        stored: Vec<schema::Change>,
+        stamp: Stamp,
+        previous: Epoch,
+        record_bytes: usize,
+    ) -> anyhow::Result<Vec<Published>> {
+        let in_runs = stored.iter().filter_map(|first| usize::try_from(first.run.as_ref()?.rows).ok());
+        let count = in_runs.fold(stored.len(), usize::saturating_add);
+        let mut changes = Vec::with_capacity(count.min(record_bytes));
         for mut first in stored {
-            let run = first.run.take();
-            changes.push(self.change(first)?);
-            if let Some(run) = run
-                && let Some((first, inputs)) = changes.last().cloned()
-            {
-                columns::changes_after(first, &run, |change| changes.push((change, inputs.clone())))
-                    .context(BAD_COLUMNS)?;
+            let (run, previous) = (first.run.take(), changes.last().map_or(previous, Published::epoch));
+            let (change, inputs) = self.change(first)?;
+            let group = change.group.clone();
+            let first = FirstChange { change, stamp, previous, inputs, bytes: record_bytes / count };
+            match run {
+                Some(run) => columns::read_changes(first, &run, &mut changes).context(BAD_COLUMNS)?,
+                None => changes.push(Published(Row::alone(first, group))),
             }
         }
         Ok(changes)
@@ -177,17 +185,14 @@ pub fn alert(id: &AlertId, state: Option<&AlertState>) -> schema::Alert {
     schema::Alert { rule: id.rule.clone(), group: group(&id.group), state: state.map(Into::into), run: None }
 }
 
-fn read_alerts(
-    stored: Vec<schema::Alert>,
-    changes: &[(Change, ChangeInputs)],
-) -> anyhow::Result<Vec<(AlertId, Option<AlertState>)>> {
+fn read_alerts(stored: Vec<schema::Alert>, changes: &[Published]) -> anyhow::Result<Vec<StateRow>> {
     let mut alerts = Vec::new();
     for mut first in stored {
-        let run = first.run.take();
-        alerts.push(read_alert(first));
-        if let Some(run) = run {
-            columns::alerts_after(&mut alerts, &run, |index| Some(&changes.get(index)?.0))
-                .context(BAD_COLUMNS)?;
+        match (first.run.take(), read_alert(first)) {
+            (Some(run), first) => {
+                columns::read_states(first, &run, changes, &mut alerts).context(BAD_COLUMNS)?
+            }
+            (None, (id, state)) => alerts.push(StateRow::new(id, state)),
         }
     }
     Ok(alerts)
@@ -454,14 +459,15 @@ impl From<schema::HighWaterMarks> for BTreeMap<SiteId, HighWaterMark> {
 
 impl From<&CheckpointPart> for schema::CheckpointPart {
     fn from(part: &CheckpointPart) -> Self {
-        let step = |last: &mut u64, epoch: &Epoch| Some(epoch.0 - std::mem::replace(last, epoch.0));
+        let step = |last: &mut u64, epoch: Epoch| Some(epoch.0 - std::mem::replace(last, epoch.0));
+        let whole = Vec::from_iter(part.states.iter().map(|row| (row.id(), row.state())));
         let mut states = AlertRuns::default();
-        part.states.iter().for_each(|(id, state)| states.push(id, Some(state), None));
+        whole.iter().for_each(|(id, state)| states.push(id, state.as_ref(), None));
         Self {
             is_first: part.is_first,
             is_last: part.in_force.is_some(),
             states: states.finish(),
-            in_force_steps: part.in_force.iter().flatten().scan(0, step).collect(),
+            in_force_steps: part.in_force.iter().flat_map(Epochs::iter).scan(0, step).collect(),
         }
     }
 }
@@ -474,10 +480,9 @@ impl TryFrom<schema::CheckpointPart> for CheckpointPart {
             *epoch = epoch.saturating_add(*step);
             Some(Epoch(*epoch))
         };
-        let states = read_alerts(stored.states, &[])?.into_iter();
         Ok(Self {
             is_first: stored.is_first,
-            states: states.filter_map(|(id, state)| Some((id, state?))).collect(),
+            states: read_alerts(stored.states, &[])?,
             in_force: stored.is_last.then(|| stored.in_force_steps.iter().scan(0, add).collect()),
         })
     }

@@ -7,8 +7,10 @@ mod alert_state;
 mod columns;
 mod convert;
 mod draft;
+mod epochs;
 mod format_1;
 mod inputs;
+mod published;
 mod schema;
 mod stamp;
 
@@ -18,12 +20,14 @@ use std::sync::Arc;
 use anyhow::{Context, bail};
 use bytes::Bytes;
 use prost::Message;
-use safezone_protocol::store::{AlertState, Fleet, HighWaterMark};
-use safezone_protocol::{AlertId, Change, Epoch, Lineage, SiteId, Term};
+use safezone_protocol::store::{Fleet, HighWaterMark, StateRow};
+use safezone_protocol::{Epoch, Lineage, SiteId, Term};
 use safezone_rules::table::Shard;
 
 pub(crate) use self::draft::Draft;
+pub use self::epochs::Epochs;
 pub use self::inputs::{ChangeInputs, PackedInputs};
+pub use self::published::Published;
 pub use self::schema::Manifest;
 pub use self::stamp::Stamp;
 use crate::ended::Ended;
@@ -43,8 +47,8 @@ pub struct Record {
     pub stamp: Stamp,
     /// The last epoch before this record. It shows a reader where history has a hole.
     pub previous: Epoch,
-    /// The changes. Each one's cut has its inputs taken out, and left packed beside it.
-    pub changes: Vec<(Change, ChangeInputs)>,
+    /// The changes.
+    pub changes: Vec<Published>,
     /// Replaces the running rules.
     pub config: Option<Config>,
     /// The rules that `config` removes or gives another meaning.
@@ -67,8 +71,8 @@ pub struct Record {
     pub marks: Option<Arc<BTreeMap<SiteId, HighWaterMark>>>,
     /// Replaces the sites' last sums.
     pub last_sums: Option<Arc<[u8]>>,
-    /// Sets the states of alerts, in order. None removes a state.
-    pub alerts: Vec<(AlertId, Option<AlertState>)>,
+    /// Sets the states of alerts, or removes them, in order.
+    pub alerts: Vec<StateRow>,
     /// The incidents that end with no change to say so.
     pub(crate) ended_incidents: Vec<Ended>,
     /// Its share of a checkpoint.
@@ -85,9 +89,9 @@ pub struct CheckpointPart {
     /// Whether a checkpoint begins with it.
     pub is_first: bool,
     /// The next states.
-    pub states: Vec<(AlertId, AlertState)>,
+    pub states: Vec<StateRow>,
     /// In the last part only: the epochs of all the changes that are still in force.
-    pub in_force: Option<BTreeSet<Epoch>>,
+    pub in_force: Option<Epochs>,
 }
 
 /// A record in its binary form.

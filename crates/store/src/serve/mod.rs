@@ -5,7 +5,6 @@
 mod rule;
 
 use std::collections::{BTreeSet, HashMap};
-use std::sync::Arc;
 
 use safezone_protocol::timing::{CUT_DEADLINE_MS, PATIENCE_MS, READ_LEASE_MS};
 use safezone_protocol::{Epoch, View};
@@ -29,7 +28,7 @@ pub struct Leased<'a> {
 /// What a fresh stream of events begins with.
 pub struct InForce {
     /// The changes that are in force, in no order.
-    pub changes: Vec<Arc<Published>>,
+    pub changes: Vec<Published>,
     /// The rules that the leader has yet to judge. Their changes are the last that are known, and none of those is SAFE.
     pub unjudged: Vec<String>,
 }
@@ -74,18 +73,18 @@ impl<'a> Leased<'a> {
     }
 
     fn is_judged(&self, rule: &str) -> bool {
-        self.copy.statuses.of_rule(rule).is_some_and(|own| own.stamp.term == self.view.term)
+        self.copy.statuses.of_rule(rule).is_some_and(|own| own.stamp().term == self.view.term)
     }
 
     fn is_storing_groups(&self) -> bool {
         let history = &self.copy.history;
         let newest =
-            history.newest_first().next().map(|last| last.stamp).filter(|it| it.term == self.view.term);
+            history.newest_first().next().map(|last| last.stamp()).filter(|it| it.term == self.view.term);
         // Every commit has some changes of each rule that has any waiting.
-        let last_record = history.newest_first().take_while(|past| Some(past.stamp) == newest);
-        let of_groups = last_record.filter(|past| !past.change.group.is_empty());
-        let mut changing = BTreeSet::from_iter(of_groups.map(|past| &past.change.rule));
-        self.view.rules.iter().for_each(|live| _ = changing.remove(&live.name));
+        let last_record = history.newest_first().take_while(|past| Some(past.stamp()) == newest);
+        let of_groups = last_record.filter(|past| past.is_of_a_group());
+        let mut changing = BTreeSet::from_iter(of_groups.map(Published::rule));
+        self.view.rules.iter().for_each(|live| _ = changing.remove(live.name.as_str()));
         changing.iter().any(|rule| self.is_judged(rule))
     }
 
@@ -97,7 +96,7 @@ impl<'a> Leased<'a> {
         // Both times are by the leader's clock.
         let is_recent = |at_ms: u64| self.view.until_unix_ms < at_ms + FIRST_CUTS_MS + READ_LEASE_MS;
         let first = history.change(Epoch(start.0 + 1));
-        let is_new = stored.epoch <= start || first.is_some_and(|it| is_recent(it.change.at_unix_ms));
+        let is_new = stored.epoch <= start || first.is_some_and(|it| is_recent(it.like().at_unix_ms));
         // An edit's commit ends the statuses of the rules that it redefines, and their next come with a later commit.
         let edit = self.copy.edits().into_iter().find(|edit| edit.subject == Subject::Rules);
         is_new || edit.is_some_and(|it| it.at_unix_ms <= self.view.until_unix_ms && is_recent(it.at_unix_ms))

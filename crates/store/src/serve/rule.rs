@@ -1,8 +1,9 @@
 //! One rule and its groups. A group has its own change if one is in force, and otherwise the status of its scope.
 
+use std::borrow::Cow;
 use std::collections::BTreeSet;
 
-use safezone_protocol::store::{AlertState, Stored};
+use safezone_protocol::store::{AlertState, OfGroup, Stored};
 use safezone_protocol::{Change, Crowding, Group, Reason, RuleView, Status, View};
 use safezone_rules::{GroupKey, Rule};
 
@@ -16,7 +17,7 @@ pub struct ServedRule<'a> {
     pub rule: &'a Rule,
     /// The leader's view of it.
     pub live: &'a RuleView,
-    own: &'a Change,
+    own: Cow<'a, Change>,
     view: &'a View,
     stored: &'a Stored,
     statuses: &'a Statuses,
@@ -38,7 +39,7 @@ impl DetachedRule {
     /// The rule, as it was when it was detached.
     pub fn served(&self) -> ServedRule<'_> {
         let Self { rule, live, own, view, stored, statuses } = self;
-        ServedRule { rule, live, own, view, stored, statuses }
+        ServedRule { rule, live, own: Cow::Borrowed(own), view, stored, statuses }
     }
 }
 
@@ -51,7 +52,7 @@ impl<'a> ServedRule<'a> {
         copy: &'a LocalCopy,
     ) -> Option<Self> {
         let LocalCopy { stored, statuses, .. } = copy;
-        let own = &statuses.of_rule(&rule.name).filter(|own| own.stamp.term == view.term)?.change;
+        let own = statuses.of_rule(&rule.name).filter(|own| own.stamp().term == view.term)?.change();
         Some(Self { rule, live, own, view, stored, statuses })
     }
 
@@ -60,7 +61,7 @@ impl<'a> ServedRule<'a> {
         DetachedRule {
             rule: self.rule.clone(),
             live: self.live.clone(),
-            own: self.own.clone(),
+            own: Change::clone(&self.own),
             view: self.view.clone(),
             stored: self.stored.clone(),
             statuses: self.statuses.clone(),
@@ -70,9 +71,9 @@ impl<'a> ServedRule<'a> {
     /// The rule's own status.
     pub fn status(&self) -> RuleStatus {
         if !self.rule.is_grouped() {
-            return self.render(self.own);
+            return self.render(&self.own);
         }
-        let mut status = self.render_as_of_lease(self.own);
+        let mut status = self.render_as_of_lease(&self.own);
         if status.status != State::Firing {
             status.pending_since_tick =
                 self.stored.alerts.waits_under(self.rule).next().map(|(since, _)| since.0);
@@ -89,7 +90,7 @@ impl<'a> ServedRule<'a> {
     /// this is right only if it [`Self::knows_every_group`].
     pub fn group_status(&self, group: &Group) -> RuleStatus {
         if let Some(last) = self.last_of(group) {
-            return self.render(last);
+            return self.render(&last);
         }
         let Change { epoch, rules_version, at_unix_ms, .. } = *self.own;
         let (rule, status) = (self.rule.name.clone(), self.status_in_scope(group));
@@ -113,33 +114,37 @@ impl<'a> ServedRule<'a> {
     }
 
     /// A group's own change, if one is in force.
-    pub fn last_of(&self, group: &Group) -> Option<&'a Change> {
-        Some(&self.statuses.of_group(&self.rule.name, group)?.change)
+    pub fn last_of(&self, group: &Group) -> Option<Cow<'a, Change>> {
+        Some(self.statuses.of_group(&self.rule.name, group)?.change())
     }
 
     /// The groups that fire, or whose partial finding is across.
-    pub fn groups_across(&self) -> BTreeSet<&'a Group> {
+    pub fn groups_across(&self) -> BTreeSet<Group> {
         self.groups_with(is_across)
     }
 
     /// The groups that are waiting out `for`, over all their sites or over those at hand.
-    pub fn groups_pending(&self) -> BTreeSet<&'a Group> {
-        let waiting = self.waiting().map(|(group, _)| group);
-        waiting.filter(|group| !group.is_empty() && !self.last_of(group).is_some_and(is_across)).collect()
+    pub fn groups_pending(&self) -> BTreeSet<Group> {
+        self.pending().collect()
+    }
+
+    /// So many groups that are across, or else pending. It does not go through the others.
+    pub fn some_active_groups(&self, count: usize) -> BTreeSet<Group> {
+        self.each_with(is_across).chain(self.pending()).take(count).collect()
     }
 
     /// The groups whose page is still open, although the data at hand are not across.
-    pub fn groups_unresolved(&self) -> BTreeSet<&'a Group> {
+    pub fn groups_unresolved(&self) -> BTreeSet<Group> {
         self.groups_with(is_unresolved)
     }
 
     /// The groups that are UNCERTAIN because they have their records and no value.
-    pub fn groups_out_of_domain(&self) -> BTreeSet<&'a Group> {
+    pub fn groups_out_of_domain(&self) -> BTreeSet<Group> {
         self.groups_with(|last| last.status.is_out_of_domain())
     }
 
     /// The groups that have a status of their own and are no calm key.
-    pub fn groups_with_a_status(&self) -> BTreeSet<&'a Group> {
+    pub fn groups_with_a_status(&self) -> BTreeSet<Group> {
         self.groups_with(|last| !(self.rule.is_keyed() && last.is_calm()))
     }
 
@@ -149,19 +154,26 @@ impl<'a> ServedRule<'a> {
         GroupCounts { pending, ..self.statuses.counts_of(&self.rule.name) }
     }
 
-    fn group_changes(&self) -> impl Iterator<Item = &'a Change> + use<'a> {
-        self.statuses.of_groups(&self.rule.name).map(|last| &*last.change)
+    fn groups_with(&self, is_wanted: impl Fn(&Change) -> bool) -> BTreeSet<Group> {
+        self.each_with(is_wanted).collect()
     }
 
-    fn groups_with(&self, is_wanted: impl Fn(&Change) -> bool) -> BTreeSet<&'a Group> {
-        self.group_changes().filter(|last| is_wanted(last)).map(|last| &last.group).collect()
+    /// The test is given a change that is [like](crate::Published::like) each group's.
+    fn each_with(&self, is_wanted: impl Fn(&Change) -> bool) -> impl Iterator<Item = Group> {
+        self.statuses
+            .of_groups(&self.rule.name)
+            .filter(move |last| is_wanted(last.like()))
+            .map(OfGroup::to_group)
     }
 
-    /// The stored states that are waiting out `for`, as far as their waits have survived any edit.
-    fn waiting(&self) -> impl Iterator<Item = (&'a Group, AlertState)> {
-        let waits = |state: &AlertState| state.pending_since().is_some();
-        let stored = self.stored.alerts.of_rule(&self.rule.name).filter(move |(_, state)| waits(state));
-        stored.map(|(id, state)| (&id.group, state.under(self.rule))).filter(move |(_, state)| waits(state))
+    /// The groups that are waiting out `for`, as far as their waits have survived any edit.
+    fn pending(&self) -> impl Iterator<Item = Group> {
+        let waits = |state: AlertState| state.opening.is_some() && state.under(self.rule).opening.is_some();
+        let waiting =
+            self.stored.alerts.of_rule(&self.rule.name).filter(move |row| row.state().is_some_and(waits));
+        let is_pending =
+            |group: &Group| !group.is_empty() && !self.last_of(group).is_some_and(|last| is_across(&last));
+        waiting.map(OfGroup::to_group).filter(is_pending)
     }
 
     /// What the rule's last change says of a group that has none of its own.

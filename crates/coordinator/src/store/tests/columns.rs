@@ -64,8 +64,8 @@ fn changes_and_states_are_read_as_they_were_written_wherever_their_runs_end() {
     for variety in [None, Some(1), Some(3), Some(17)] {
         let commit = storm(variety);
         let read = record(Stamp::default(), &commit).unpack().unwrap();
-        assert!(read.changes.iter().map(|(change, _)| change).eq(&commit.changes), "{variety:?}");
-        assert!(BTreeMap::from_iter(read.alerts) == BTreeMap::from_iter(commit.alerts), "{variety:?}");
+        assert!(read.changes.iter().map(|it| it.change().into_owned()).eq(commit.changes), "{variety:?}");
+        assert!(BTreeMap::from_iter(states_in(&read)) == BTreeMap::from_iter(commit.alerts), "{variety:?}");
     }
 }
 

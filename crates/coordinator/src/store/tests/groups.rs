@@ -55,8 +55,8 @@ pub fn turn(term: u64, after: u64, customers: impl IntoIterator<Item = u64>, fir
 fn in_force(author: &Author) -> (Vec<AlertId>, Vec<AlertId>) {
     let copy = author.store.copy();
     (
-        copy.statuses.of_groups("a").map(|last| last.change.alert()).collect(),
-        copy.stored.alerts.keys().cloned().collect(),
+        copy.statuses.of_groups("a").map(|last| last.change().alert()).collect(),
+        copy.stored.alerts.keys().collect(),
     )
 }
 
@@ -234,8 +234,7 @@ async fn pages_hear_of_every_firing_group_even_if_more_fire_than_the_history_hol
     let mut author = open(directory.path(), Retention { changes: 10, ..AMPLE }).await;
     assert!(author.claims(0, 5).await && author.commits(turn(5, 0, 0..20, true)).await);
     assert!(author.commits(turn(5, 20, 20..25, true)).await);
-    let heard: Vec<_> =
-        author.store.copy().retained_after(epoch(5, 2)).iter().map(|it| it.change.epoch).collect();
+    let heard: Vec<_> = author.store.copy().retained_after(epoch(5, 2)).iter().map(|it| it.epoch()).collect();
     assert_eq!(heard, (3..=25).map(|count| epoch(5, count)).collect::<Vec<_>>());
 }
 
@@ -306,7 +305,10 @@ fn a_record_of_an_earlier_release_still_reads_the_same() {
     let commit = specimen();
     for packed in [record(Stamp::default(), &commit), Packed(include_bytes!("format-2.bin")[..].into())] {
         let read = packed.unpack().unwrap();
-        assert_eq!((&read.changes[0].0, read.alerts), (&commit.changes[0], commit.alerts.clone()));
+        assert_eq!(
+            (&*read.changes[0].change(), states_in(&read)),
+            (&commit.changes[0], commit.alerts.clone())
+        );
         assert_eq!(read.fleet, commit.fleet);
     }
 }
@@ -323,7 +325,7 @@ fn why_an_alert_is_not_safe_and_how_the_fleet_last_changed_are_stored() {
         (fleet.regrouped_before, fleet.sites[0].excused_since) = (Tick(3), Tick(4));
         fleet.former.insert(SiteId(0), fleet.sites[0].clone());
         let read = record(Stamp::default(), &commit).unpack().unwrap();
-        assert_eq!((read.alerts, read.fleet), (commit.alerts, commit.fleet));
+        assert_eq!((states_in(&read), read.fleet), (commit.alerts, commit.fleet));
     }
 }
 
@@ -333,7 +335,7 @@ fn the_comparison_of_sites_is_stored() {
     let Status::Firing(decision) = &mut commit.changes[0].status else { unreachable!() };
     (decision.cut, decision.compares_sites) = (cut(0, 0), true);
     decision.regions = vec![RegionMover { rest_value: Some(0.5), records: 7, ..RegionMover::default() }];
-    assert_eq!(record(Stamp::default(), &commit).unpack().unwrap().changes[0].0, commit.changes[0]);
+    assert_eq!(*record(Stamp::default(), &commit).unpack().unwrap().changes[0].change(), commit.changes[0]);
 }
 
 #[test]
@@ -344,7 +346,7 @@ fn a_field_that_a_newer_release_added_is_skipped() {
     let field_99 = [0x98, 0x06, 0x01];
     let newer = [decompress(&packed.0[1..]).unwrap(), field_99.into()].concat();
     let newer = Packed([&packed.0[..1], &compress(&newer).unwrap()].concat().into());
-    assert_eq!(newer.unpack().unwrap().changes[0].0, specimen().changes[0]);
+    assert_eq!(*newer.unpack().unwrap().changes[0].change(), specimen().changes[0]);
 }
 
 #[tokio::test]

@@ -14,11 +14,12 @@ use std::collections::BTreeMap;
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::sync::Arc;
 
-use safezone_protocol::store::{Commit, Fleet, HighWaterMark, Reply, Request, Rules, Stored};
+use safezone_protocol::store::{AlertState, Commit, Fleet, HighWaterMark, Reply, Request, Rules, Stored};
 use safezone_protocol::{
-    Change, CoordinatorId, Cut, Decision, Epoch, Inputs, LogId, SiteId, Span, Status, Term, Tick,
+    AlertId, Change, CoordinatorId, Cut, Decision, Epoch, Inputs, LogId, SiteId, Span, Status, Term, Tick,
 };
 use safezone_rules::RuleSet;
+use safezone_store::record::Record;
 use safezone_store::record::{Packed, Stamp};
 use safezone_store::{Base, CommitPlan, Gone, Retention};
 
@@ -44,7 +45,7 @@ fn seed(sites: u32) -> Stored {
         last_sums: Arc::default(),
         marks: Arc::default(),
         alerts: Default::default(),
-        inherited: Arc::default(),
+        inherited: None,
         tables: Default::default(),
         lacks_shards: false,
     }
@@ -158,10 +159,14 @@ impl Author {
 
     fn changes_after(&self, cursor: Epoch) -> Result<Vec<Epoch>, Gone> {
         let changes = self.store.copy().history.after(cursor, usize::MAX)?;
-        Ok(changes.iter().map(|published| published.change.epoch).collect())
+        Ok(changes.iter().map(|published| published.epoch()).collect())
     }
 
     fn status(&self, rule: &str) -> Option<Epoch> {
-        self.store.copy().statuses.of_rule(rule).map(|published| published.change.epoch)
+        self.store.copy().statuses.of_rule(rule).map(|published| published.epoch())
     }
+}
+
+fn states_in(record: &Record) -> Vec<(AlertId, Option<AlertState>)> {
+    record.alerts.iter().map(|row| (row.id(), row.state())).collect()
 }

@@ -25,14 +25,14 @@ async fn claim_and_state_the_rule(author: &mut Author) -> usize {
     let reply = author.writer.carry_out(Request::Claim { expected: Term(5), term: Term(6) }.into()).await;
     let Some(Reply::Claimed(stored)) = reply else { panic!("{reply:?}") };
     assert!(author.commits(commit(6, &[("a", 1)])).await);
-    stored.inherited.len()
+    (0..4).filter_map(|number| stored.inherited.as_ref()?.change_of(&customer(number))).count()
 }
 
 fn firing(author: &Author) -> Vec<u64> {
     let copy = author.store.copy();
     let last = |number: &u64| copy.statuses.of_group("a", &customer(*number).group);
     (0..4)
-        .filter(|number| last(number).is_some_and(|it| matches!(it.change.status, Status::Firing(_))))
+        .filter(|number| last(number).is_some_and(|it| matches!(it.change().status, Status::Firing(_))))
         .collect()
 }
 

@@ -420,7 +420,7 @@ impl World {
     }
 
     pub fn going_on(&self) -> BTreeSet<(AlertId, u64)> {
-        self.stored.alerts.keys().map(|id| (id.clone(), self.firing_since(id).unwrap())).collect()
+        self.stored.alerts.keys().map(|id| (id.clone(), self.firing_since(&id).unwrap())).collect()
     }
 
     /// Sends Alertmanager all that is due after so long, and gives for each of those alerts whether it fires.

@@ -6,7 +6,7 @@
 mod read;
 mod write;
 
-pub(super) use self::read::{alerts_after, changes_after};
+pub(super) use self::read::{read_changes, read_states};
 pub(super) use self::write::{AlertRuns, ChangeRun};
 
 /// It is a NaN, which no value is.

@@ -1,0 +1,127 @@
+//! The changes or the states that one round gives many keys, held as they are stored: the first whole, and of the others
+//! only what is their own.
+//!
+//! Whole, a key's change and state take over a kilobyte in a dozen allocations. Touching that much fresh memory was most
+//! of what a storm and a start cost a replica.
+
+use std::sync::Arc;
+
+use crate::Group;
+
+/// One row that is still in force keeps its whole run in memory, so runs are no longer than this.
+const RUN_ROWS_MAX: usize = 256;
+
+/// Whatever is of one group.
+pub trait OfGroup {
+    /// The group's names, each with its value.
+    fn labels(&self) -> impl Iterator<Item = (&str, &str)>;
+
+    /// The group.
+    fn to_group(&self) -> Group {
+        Group(self.labels().map(|(name, value)| (name.to_owned(), value.to_owned())).collect())
+    }
+}
+
+impl OfGroup for Group {
+    fn labels(&self) -> impl Iterator<Item = (&str, &str)> {
+        self.0.iter().map(|(name, value)| (name.as_str(), value.as_str()))
+    }
+}
+
+/// A first row, and others that differ from it only in the values of their labels and in their `Own`.
+#[derive(Debug)]
+pub struct Run<First, Own> {
+    first: First,
+    group: Group,
+    /// The values of the other rows' labels, one after another, and where each ends.
+    text: String,
+    ends: Vec<usize>,
+    rest: Vec<Own>,
+}
+
+impl<First, Own> Run<First, Own> {
+    /// Begins with a row of this `group`, and has room for so many `more`.
+    pub fn new(first: First, group: Group, more: usize) -> Self {
+        let more = more.min(RUN_ROWS_MAX - 1);
+        let (ends, rest) = (Vec::with_capacity(more * group.0.len()), Vec::with_capacity(more));
+        Self { first, group, text: String::new(), ends, rest }
+    }
+
+    /// Whether the next row should begin another.
+    pub fn is_full(&self) -> bool {
+        self.rest.len() + 1 >= RUN_ROWS_MAX
+    }
+
+    /// Adds a row, with a value for each label of the first.
+    pub fn push(&mut self, values: &[&str], own: Own) {
+        debug_assert_eq!(values.len(), self.group.0.len());
+        for value in values {
+            self.text += value;
+            self.ends.push(self.text.len());
+        }
+        self.rest.push(own);
+    }
+
+    /// All of its rows.
+    pub fn into_rows(mut self) -> impl Iterator<Item = Row<First, Own>> {
+        self.text.shrink_to_fit();
+        let run = Arc::new(self);
+        (0..=run.rest.len()).map(move |nth| Row { run: run.clone(), nth })
+    }
+}
+
+/// One row of a [`Run`].
+pub struct Row<First, Own> {
+    run: Arc<Run<First, Own>>,
+    nth: usize,
+}
+
+impl<First, Own> Row<First, Own> {
+    /// The only row of its run.
+    pub fn alone(first: First, group: Group) -> Self {
+        Self { run: Arc::new(Run::new(first, group, 0)), nth: 0 }
+    }
+
+    /// The first row of its run.
+    pub fn first(&self) -> &First {
+        &self.run.first
+    }
+
+    /// What sets it apart from that, unless it is the first.
+    pub fn own(&self) -> Option<&Own> {
+        self.run.rest.get(self.nth.checked_sub(1)?)
+    }
+
+    /// The names of its labels.
+    pub fn names(&self) -> impl Iterator<Item = &String> {
+        self.run.group.0.iter().map(|(name, _)| name)
+    }
+
+    /// How many rows of its run come before it.
+    pub fn nth(&self) -> usize {
+        self.nth
+    }
+
+    /// Whether the other is a clone of it.
+    pub fn is(&self, other: &Self) -> bool {
+        Arc::ptr_eq(&self.run, &other.run) && self.nth == other.nth
+    }
+}
+
+impl<First, Own> OfGroup for Row<First, Own> {
+    fn labels(&self) -> impl Iterator<Item = (&str, &str)> {
+        let Run { group, text, ends, .. } = &*self.run;
+        group.labels().enumerate().map(move |(label, (name, value))| {
+            let Some(place) = self.nth.checked_sub(1).map(|row| row * group.0.len() + label) else {
+                return (name, value);
+            };
+            (name, &text[place.checked_sub(1).map_or(0, |before| ends[before])..ends[place]])
+        })
+    }
+}
+
+impl<First, Own> Clone for Row<First, Own> {
+    fn clone(&self) -> Self {
+        Self { run: self.run.clone(), nth: self.nth }
+    }
+}

@@ -1,0 +1,129 @@
+//! A change that has been committed, as a replica holds it.
+
+use std::borrow::Cow;
+use std::fmt;
+
+use safezone_protocol::store::{Fleet, OfGroup, Row};
+use safezone_protocol::{Change, Cut, Epoch, Group, Incident, Inputs};
+use smallvec::SmallVec;
+
+use super::{ChangeInputs, PackedInputs, Stamp};
+use crate::{json, render};
+
+/// A committed change. A clone is cheap, and needs no lock on the copy that it came from.
+#[derive(Clone)]
+pub struct Published(pub(crate) Row<FirstChange, OwnChange>);
+
+/// The first change of a run. The epochs of the others follow it one by one.
+#[derive(Clone)]
+pub(crate) struct FirstChange {
+    pub change: Change,
+    pub stamp: Stamp,
+    /// The epoch of the change before it.
+    pub previous: Epoch,
+    pub inputs: ChangeInputs,
+    /// Each change's share of its record's size.
+    pub bytes: usize,
+}
+
+/// What the changes of one run do not have in common.
+pub(crate) struct OwnChange {
+    pub incident: Option<Incident>,
+    pub value: Option<f64>,
+    /// As they are stored. They have been read once, so they can be again.
+    pub sums: SmallVec<[u8; 16]>,
+}
+
+impl OwnChange {
+    /// The change that is otherwise like `first`.
+    pub fn beside(&self, first: &Change, epoch: Epoch, group: Group) -> Change {
+        let mut change = Change { epoch, group, incident: self.incident, ..first.clone() };
+        if let Some(found) = change.status.decision_mut() {
+            (found.value, found.sums) = (self.value, postcard::from_bytes(&self.sums).unwrap_or_default());
+        }
+        change
+    }
+}
+
+impl Published {
+    /// The change. Its cut's inputs are left packed: see [`Self::inputs`]. That of a storm's key is put together for the occasion.
+    pub fn change(&self) -> Cow<'_, Change> {
+        let whole = |own: &OwnChange| Cow::Owned(own.beside(self.like(), self.epoch(), self.to_group()));
+        self.0.own().map_or(Cow::Borrowed(self.like()), whole)
+    }
+
+    /// A change that differs from it at most in its epoch, its value and sums, the values of its labels, and the id, start
+    /// and value of its incident.
+    pub fn like(&self) -> &Change {
+        &self.0.first().change
+    }
+
+    /// Its epoch.
+    pub fn epoch(&self) -> Epoch {
+        Epoch(self.like().epoch.0 + self.0.nth() as u64)
+    }
+
+    /// The name of its rule.
+    pub fn rule(&self) -> &str {
+        &self.like().rule
+    }
+
+    /// Whether it is of one of that rule's groups.
+    pub fn is_of_a_group(&self) -> bool {
+        !self.like().group.is_empty()
+    }
+
+    /// The record that holds it.
+    pub fn stamp(&self) -> Stamp {
+        self.0.first().stamp
+    }
+
+    /// The inputs of the change's cut; none if it has no cut.
+    pub fn inputs(&self) -> anyhow::Result<Vec<Inputs>> {
+        self.0.first().inputs.own.as_ref().map_or(Ok(Vec::new()), PackedInputs::unpack)
+    }
+
+    /// What the change and the statuses of its scopes were computed from, if any of them has a cut.
+    pub fn cut(&self, fleet: &Fleet) -> anyhow::Result<Option<json::Cut>> {
+        let (change, inputs) = (self.change(), &self.0.first().inputs);
+        let of_scopes = change.scopes.iter().map(|scope| &scope.status).zip(&inputs.of_scopes);
+        let all = [(&change.status, &inputs.own)].into_iter().chain(of_scopes);
+        let cuts = all.filter_map(|(status, inputs)| status.decision().zip(inputs.as_ref()));
+        let cuts = cuts.map(|(found, inputs)| Ok(Cut { inputs: inputs.unpack()?, ..Cut::clone(&found.cut) }));
+        Ok(render::cut(&change, &cuts.collect::<anyhow::Result<Vec<_>>>()?, fleet))
+    }
+
+    pub(crate) fn incident(&self) -> Option<Incident> {
+        self.0.own().map_or(self.like().incident, |own| own.incident)
+    }
+
+    pub(crate) fn value(&self) -> Option<f64> {
+        self.0.own().map_or_else(|| self.like().status.decision()?.value, |own| own.value)
+    }
+
+    /// Its share of its record's size.
+    pub(crate) fn bytes(&self) -> usize {
+        self.0.first().bytes
+    }
+
+    /// Whether a client that has seen everything up to `cursor` misses nothing if this comes next.
+    pub(crate) fn follows(&self, cursor: Epoch) -> bool {
+        let previous = if self.0.nth() == 0 { self.0.first().previous } else { Epoch(self.epoch().0 - 1) };
+        // A cursor in the gap between two changes is either a number that was skipped, or a change that
+        // the store lost. The store's going backward always starts a new term, which tells them apart.
+        let skipped = cursor.term() >= self.stamp().term || cursor.term().0 == 0;
+        previous == cursor || (previous < cursor && skipped)
+    }
+}
+
+impl OfGroup for Published {
+    fn labels(&self) -> impl Iterator<Item = (&str, &str)> {
+        self.0.labels()
+    }
+}
+
+impl fmt::Debug for Published {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        (self.stamp(), self.change(), &self.0.first().inputs).fmt(f)
+    }
+}
