@@ -140,6 +140,8 @@ def send(sites: list[Node], values: dict[str, int]) -> None:
 
 
 def time_latecomers(site: Node, watcher: Watcher, receivers: dict[str, Receiver]) -> None:
+    # The stream began with the other rule's old status.
+    watcher.first.clear()
     post(site, ['{"customer":"latecomer","y":1000,"z":1000}\n'])
     began = time.time()
     firsts = {where: it.first for where, it in receivers.items()} | {"stream": watcher.first}

@@ -20,6 +20,9 @@ const HEARTBEAT: Duration = Duration::from_millis(LEADER_HEARTBEAT_MS);
 /// After long work the leader needs a round of pings before its own heartbeats go on.
 const RECOVERY: Duration = HEARTBEAT.saturating_mul(3);
 
+/// If the stand-in has had no turn for this long, the process has been paused.
+const PAUSE: Duration = HEARTBEAT.saturating_mul(3);
+
 /// A leader that has sent no heartbeat of its own for this long is left to be replaced.
 const MAX_SILENCE: Duration = Duration::from_secs(5);
 
@@ -59,15 +62,20 @@ struct Pulse {
     stepped: Instant,
     /// The same for the last step that came a heartbeat late.
     busy_until: Option<Instant>,
+    /// Since when the stand-in has had its turns without a break, and its last turn.
+    awake: (Instant, Instant),
 }
 
 impl StandIn {
     /// Starts a task that calls `beat` whenever a heartbeat of that term must be sent for the driver.
     pub fn start(beat: impl Fn(Term) + Send + 'static) -> Self {
-        let (sender, pulse) =
-            watch::channel(Pulse { heartbeat: None, stepped: Instant::now(), busy_until: None });
+        let now = Instant::now();
+        let sender =
+            watch::Sender::new(Pulse { heartbeat: None, stepped: now, busy_until: None, awake: (now, now) });
+        let pulse = sender.clone();
         tokio::spawn(async move {
-            while pulse.has_changed().is_ok() {
+            while pulse.sender_count() > 1 {
+                pulse.send_modify(|pulse| pulse.awake = (pulse.awake_since(), Instant::now()));
                 let owed = pulse.borrow().owed();
                 owed.into_iter().for_each(&beat);
                 sleep(HEARTBEAT / 2).await;
@@ -78,6 +86,12 @@ impl StandIn {
 
     pub fn note_heartbeat(&self, term: Term) {
         self.0.send_modify(|pulse| pulse.heartbeat = Some((term, Instant::now())));
+    }
+
+    /// Whether the driver's next step is late although the process has not been paused.
+    pub fn has_been_busy(&self) -> bool {
+        let pulse = self.0.borrow();
+        pulse.stepped.elapsed() > HEARTBEAT && pulse.awake_since() <= pulse.stepped
     }
 
     pub fn note_step(&self, is_leading: bool) {
@@ -91,6 +105,10 @@ impl StandIn {
 }
 
 impl Pulse {
+    fn awake_since(&self) -> Instant {
+        if self.awake.1.elapsed() < PAUSE { self.awake.0 } else { Instant::now() }
+    }
+
     /// A leader that has time to spare and is silent all the same, as when it has lost the store, means to be replaced.
     fn owed(&self) -> Option<Term> {
         let (term, sent) = self.heartbeat?;
@@ -107,6 +125,17 @@ mod tests {
     use safezone_protocol::timing::TAKEOVER_MS;
 
     use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_late_step_is_put_down_to_work_only_if_the_process_has_not_been_paused() {
+        let stand_in = StandIn::start(|_| {});
+        sleep(Duration::from_secs(2)).await;
+        assert!(stand_in.has_been_busy());
+        tokio::time::advance(Duration::from_secs(1)).await;
+        assert!(!stand_in.has_been_busy());
+        sleep(Duration::from_secs(2)).await;
+        assert!(!stand_in.has_been_busy());
+    }
 
     /// When heartbeats are sent for a driver that has sent one of its own, and then takes steps of this length for 8 s.
     async fn beats_ms(step_ms: u64, is_leading: bool) -> Vec<u128> {

@@ -1,5 +1,7 @@
 //! Telling the store and clients what has changed for single keys.
 
+use std::cell::LazyCell;
+
 use super::KEY_COST;
 use super::Validity;
 use super::watch::Watch;
@@ -133,7 +135,13 @@ impl<P: Prover + ?Sized> Monitor<P> {
                 watch.alert.note_failing(&review::failing(names.rule(), movers, &blames), |_| false);
             }
         }
+        let mut statuses = statuses.into_iter().peekable();
+        changes.statuses.reserve(statuses.len());
         for slot in touched {
+            let id = LazyCell::new(|| names.id_of(self.prover.key(slot)));
+            if let Some((_, verdict)) = statuses.next_if(|(of, _)| *of == slot) {
+                changes.statuses.extend(Option::clone(&id).map(|id| (id, verdict)));
+            }
             let Some(mut watch) = watches.publishing(slot) else { continue };
             // The state of a key that was cut since the last round depends on when the next comes.
             if is_held(&watch) || watch.judged > round {
@@ -142,13 +150,9 @@ impl<P: Prover + ?Sized> Monitor<P> {
             if !is_held(&watch)
                 && let Some(state) = watch.take_state(names.rule(), round)
             {
-                changes.states.extend(names.id_of(self.prover.key(slot)).map(|id| (id, state)));
+                changes.states.extend(Option::clone(&id).map(|id| (id, state)));
             }
         }
-        let named = statuses
-            .into_iter()
-            .filter_map(|(slot, status)| Some((names.id_of(self.prover.key(slot))?, status)));
-        changes.statuses.extend(named);
         if progress.touched.len() > 0 {
             return false;
         }

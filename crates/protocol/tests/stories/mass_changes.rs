@@ -161,3 +161,20 @@ fn another_rule_has_a_status_although_two_commits_of_a_storm_outlast_a_read_leas
         assert!(served_through(&mut stage, "other").is_some());
     }
 }
+
+#[test]
+fn a_leader_that_is_busy_for_over_a_second_time_after_time_keeps_its_cuts_and_rounds() {
+    let mut stage = settled(50);
+    set_errors(&mut stage, 50, 100);
+    let mut said = String::new();
+    for _ in 0..6 {
+        stage.are_busy = true;
+        stage.run(1_500);
+        stage.are_busy = false;
+        let (leader, now) = stage.first();
+        leader.handle_long_work(now);
+        said += &stage.run(60);
+    }
+    assert_eq!(stage.stored_alerts(), 50);
+    assert!(!said.contains("UNCERTAIN"), "{said}");
+}

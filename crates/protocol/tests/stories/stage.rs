@@ -118,6 +118,8 @@ pub struct Stage {
     /// Pairs of a site and a coordinator between which everything is lost.
     pub cut_off: BTreeSet<(usize, u8)>,
     pub dead: Option<u8>,
+    /// The coordinators take their messages, but do not step.
+    pub are_busy: bool,
     /// Whether the store keeps the sites' high-water marks.
     pub keeps_marks: bool,
     /// Whether the sites are still filling the rule's window from their logs.
@@ -243,6 +245,7 @@ impl Stage {
             growth: [[0; 2]; 3],
             cut_off: BTreeSet::new(),
             dead: None,
+            are_busy: false,
             keeps_marks: false,
             filling: false,
             caveat: None,
@@ -655,8 +658,8 @@ impl Stage {
     }
 
     fn drive_coordinators(&mut self, now: Now) {
-        let dead = self.dead;
-        for id in (0..self.coordinators.len() as u8).filter(|id| Some(*id) != dead) {
+        let (dead, are_busy) = (self.dead, self.are_busy);
+        for id in (0..self.coordinators.len() as u8).filter(|id| Some(*id) != dead && !are_busy) {
             self.coordinators[usize::from(id)].handle_step(now);
             if let Some(lease) = self.coordinators[usize::from(id)].view(now) {
                 self.records.note_lease(id, lease);
