@@ -23,7 +23,7 @@ const RECOVERY: Duration = HEARTBEAT.saturating_mul(3);
 /// If the stand-in has had no turn for this long, the process has been paused.
 const PAUSE: Duration = HEARTBEAT.saturating_mul(3);
 
-/// A leader that has sent no heartbeat of its own for this long is left to be replaced.
+/// A leader that has spent this long on one step, or on one write to the store, is left to be replaced.
 const MAX_SILENCE: Duration = Duration::from_secs(5);
 
 /// A copy of the leader's election, which is given each ping as it comes.
@@ -64,14 +64,20 @@ struct Pulse {
     busy_until: Option<Instant>,
     /// Since when the stand-in has had its turns without a break, and its last turn.
     awake: (Instant, Instant),
+    writing_since: Option<Instant>,
 }
 
 impl StandIn {
     /// Starts a task that calls `beat` whenever a heartbeat of that term must be sent for the driver.
     pub fn start(beat: impl Fn(Term) + Send + 'static) -> Self {
         let now = Instant::now();
-        let sender =
-            watch::Sender::new(Pulse { heartbeat: None, stepped: now, busy_until: None, awake: (now, now) });
+        let sender = watch::Sender::new(Pulse {
+            heartbeat: None,
+            stepped: now,
+            busy_until: None,
+            writing_since: None,
+            awake: (now, now),
+        });
         let pulse = sender.clone();
         tokio::spawn(async move {
             while pulse.sender_count() > 1 {
@@ -88,10 +94,14 @@ impl StandIn {
         self.0.send_modify(|pulse| pulse.heartbeat = Some((term, Instant::now())));
     }
 
-    /// Whether the driver's next step is late although the process has not been paused.
-    pub fn has_been_busy(&self) -> bool {
-        let pulse = self.0.borrow();
-        pulse.stepped.elapsed() > HEARTBEAT && pulse.awake_since() <= pulse.stepped
+    /// Whether the process has not been paused since an instant.
+    pub fn has_run_since(&self, instant: Instant) -> bool {
+        self.0.borrow().awake_since() <= instant
+    }
+
+    /// The driver has asked the store for a write, or has had the answer.
+    pub fn note_write(&self, is_awaited: bool) {
+        self.0.send_modify(|pulse| pulse.writing_since = is_awaited.then(Instant::now));
     }
 
     pub fn note_step(&self, is_leading: bool) {
@@ -114,7 +124,9 @@ impl Pulse {
         let (term, sent) = self.heartbeat?;
         let is_busy =
             self.stepped.elapsed() > HEARTBEAT || self.busy_until.is_some_and(|end| end.elapsed() < RECOVERY);
-        (is_busy && (HEARTBEAT..MAX_SILENCE).contains(&sent.elapsed())).then_some(term)
+        let is_stuck =
+            self.writing_since.into_iter().chain([self.stepped]).any(|it| it.elapsed() >= MAX_SILENCE);
+        (is_busy && !is_stuck && sent.elapsed() >= HEARTBEAT).then_some(term)
     }
 }
 
@@ -128,13 +140,27 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn a_late_step_is_put_down_to_work_only_if_the_process_has_not_been_paused() {
-        let stand_in = StandIn::start(|_| {});
+        let (stand_in, began) = (StandIn::start(|_| {}), Instant::now());
         sleep(Duration::from_secs(2)).await;
-        assert!(stand_in.has_been_busy());
+        assert!(stand_in.has_run_since(began));
         tokio::time::advance(Duration::from_secs(1)).await;
-        assert!(!stand_in.has_been_busy());
+        assert!(!stand_in.has_run_since(began));
         sleep(Duration::from_secs(2)).await;
-        assert!(!stand_in.has_been_busy());
+        assert!(!stand_in.has_run_since(began));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_minute_of_long_steps_costs_the_lead_only_if_the_store_does_not_answer() {
+        for is_store_lost in [false, true] {
+            let stand_in = StandIn::start(|_| {});
+            stand_in.note_heartbeat(Term(1));
+            stand_in.note_write(is_store_lost);
+            for _ in 0..20 {
+                stand_in.note_step(true);
+                sleep(Duration::from_secs(3)).await;
+            }
+            assert_eq!(stand_in.0.borrow().owed().is_none(), is_store_lost);
+        }
     }
 
     /// When heartbeats are sent for a driver that has sent one of its own, and then takes steps of this length for 8 s.
@@ -152,13 +178,13 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn a_busy_leader_is_heard_without_a_gap_and_a_stuck_one_is_given_up() {
-        for step_ms in [200, 800, 8_000] {
+        for (step_ms, last_ms) in [(200, 7_900..8_001), (800, 7_900..8_001), (8_000, 4_900..5_000)] {
             let beats = [vec![0], beats_ms(step_ms, true).await].concat();
             assert!(
                 beats.windows(2).all(|pair| pair[1] - pair[0] < u128::from(TAKEOVER_MS) / 2),
                 "{beats:?}"
             );
-            assert!((4_900..5_000).contains(&beats[beats.len() - 1]), "{beats:?}");
+            assert!(last_ms.contains(&beats[beats.len() - 1]), "{beats:?}");
         }
     }
 
