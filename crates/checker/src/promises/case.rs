@@ -176,10 +176,11 @@ impl<'a> Case<'a> {
             edits.filter(|(ms, _)| *ms > 0 && rule.key_limits.forget_after_ticks > 0)
         {
             for site in (0..self.record.sites).filter(|site| !self.scope.others.contains(site)) {
-                // One that is retired is told of no rule either.
+                // One that is retired is told of no rule either, nor is any while there is no leader.
                 let is_untold = |kind: &FaultKind| kind.is_silence() || *kind == FaultKind::NotInFleet(site);
-                let silences =
-                    self.faults.iter().filter(|it| is_untold(&it.kind) && it.kind.site() == Some(site));
+                let silences = self.faults.iter().filter(|it| {
+                    is_untold(&it.kind) && it.kind.site() == Some(site) || it.kind.is_outside_model()
+                });
                 let told_ms = silences.fold(edited_ms, |told_ms, fault| {
                     let is_away = fault.touches(edited_ms.saturating_sub(DEADLINE_MS), told_ms);
                     if is_away { told_ms.max(fault.until_ms.saturating_add(DEADLINE_MS)) } else { told_ms }

@@ -358,6 +358,8 @@ impl<'a> Held<'a> {
                 let is_back = |sides: &Sides| sides.at(self.alert.key, tick).keeps_firing == Some(false);
                 !self.case.oracle.rule.is_grouped() && sides.is_some_and(has_no_value)
                     || is_blind && is_new && due == Due::Firing && sides.is_some_and(is_back)
+                    // Nor does a crossing that an absence explains.
+                    || is_new && due == Due::Safe && self.stretch.is_whole != Some(true) && !sides.is_none_or(is_back)
             }
         }
     }

@@ -214,7 +214,7 @@ impl Incidents<'_> {
                     && fault.touches(earlier.start * TICK_MS, earlier.end * TICK_MS)
             });
         it.open_ms.start <= last.open_ms.end
-            && !self.case.has_rollback(last.open_ms.start, it.open_ms.start)
+            && !self.case.has_rollback(self.soonest_ms(last.open_ms.start), it.open_ms.start)
             && !may_have_eased
             && !self.ended_as_safe(last)
             && !between.rev().any(follows_from)
