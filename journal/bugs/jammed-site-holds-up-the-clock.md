@@ -1,6 +1,6 @@
 # A jammed site holds up a lone coordinator that starts on a wrong clock
 
-**Open.** It was 1.7 s late, and is now up to 0.9 s late under a rare timing.
+**Fixed.** It was 1.7 s late.
 
 Found by a sweep of the simulator.
 
@@ -10,7 +10,7 @@ Found by a sweep of the simulator.
 
 **What is mended.** After the first second, if two nodes have given precise readings, one whose exchange was too slow has no vote. The plan `900003299` shows that.
 
-**What is left.** Setting the clock took 2 s and begins a new term, whose first cut waits another second for the jammed site. The plan `lone-coordinator-waits-for-a-jammed-site` is marked as a known failure.
+**What was left.** Setting the clock took 2 s and begins a new term, whose first cut waits another second for the jammed site. The plan `lone-coordinator-waits-for-a-jammed-site` shows that.
 The cut cannot begin sooner, since the sites would be asked for ticks that have not ended.
 
 **A second attempt.** The new term now carries the old one's wait over, and gives such a site 0.7 s and not 1.4. That mends the timing that showed it. Of 300 timings the first that fails is now the 57th, for the other cause:
@@ -18,3 +18,6 @@ the jammed site's readings take 3.5 s to set the clock, and UNCERTAIN is 0.9 s l
 
 **Review.** Slow sites lost their votes even against a time that their readings ruled out. One quick site that shared the coordinator's wrong clock, or lied, could then set the fleet's time an hour wrong against any number of them.
 A slow site now gives up its vote only if two precise readings agree with it. `slow_sites_still_outvote_a_time_that_they_rule_out` shows that.
+
+**The fix.** The jammed site's first echo took those 3.5 s, and a reading with no echo always kept its vote. It now keeps it only while the sites with precise readings are not most of those heard.
+The plan passes under 300 timings.

@@ -210,8 +210,13 @@ impl CoordinatorClock {
             let precise = Vec::from_iter(times.iter().copied().filter(|time| time.is_precise()));
             let is_spare =
                 |time: Bounds| precise.iter().filter(|it| it.may_agree_with(time)).nth(1).is_some();
+            // Its first echo may take seconds too, and is waited for only while it could outvote them.
+            let awaits_echoes = 2 * precise.len() <= times.len();
             times.retain(|time| {
-                time.is_precise() || !time.has_echo() || time.confirms(before) || !is_spare(*time)
+                time.is_precise()
+                    || (awaits_echoes && !time.has_echo())
+                    || time.confirms(before)
+                    || !is_spare(*time)
             });
         }
         // A fleet of two has no majority. A site that has kept the fleet's time wins, or one that is a little ahead.

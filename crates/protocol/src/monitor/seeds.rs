@@ -44,8 +44,9 @@ impl<P: Prover + ?Sized> Monitor<P> {
 
     fn take_over(&mut self, key: Option<GroupKey>, state: Option<AlertState>, seeds: &Seeds) {
         let mut watch = self.keys.watch_key(self.prover.slot_for(key.as_ref()), key.as_ref(), state);
-        if watch.alert.has_new_limits() && key.is_some() {
-            watch.end_nothing_before(seeds.ended);
+        if key.is_some() {
+            let edited = if watch.alert.has_new_limits() { seeds.ended } else { self.subject.watched_since };
+            watch.end_nothing_before(edited);
         }
         watch.judged = watch.judged.min(seeds.ended);
         if seeds.are_waits_doubted {
