@@ -365,7 +365,8 @@ impl<'a> Guesses<'a> {
             case.oracle.arrivals(Some(site), |_, key| _ = keys.insert(key));
             keys.len()
         };
-        is_new && self.may_have_forgotten(began, tick)
+        // A site sends the sums of all its keys only from a rule's second round on.
+        is_new && (case.oracle.rule.is_keyed() || self.may_have_forgotten(began, tick))
             || *self.keys.borrow_mut().entry(site).or_insert_with(count_keys)
                 > case.record.few_keys.unwrap_or(FEW_KEYS)
     }

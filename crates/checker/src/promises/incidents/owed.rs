@@ -141,6 +141,7 @@ impl Incidents<'_> {
                 );
                 sites.is_empty()
                     || !is_restored
+                        && !sites.iter().any(|site| is_forgotten(site) && self.left_failing(it, *site, tick))
                         && case.judged_ticks().start <= it.opening.start
                         && blames.iter().all(|blame| blame.is_under(part, &sites))
                         && later.iter().all(|blame| blame.is_under(part, &sites))
@@ -153,6 +154,18 @@ impl Incidents<'_> {
         ranges::within(&recovery.shown, open)
             .into_iter()
             .find_map(|ticks| self.overdue(&recovery, ticks, is_over))
+    }
+
+    /// Whether a site that is absent at a tick left before an incident opened, and was across by itself when it was last
+    /// heard. Its last sums may then have kept the value across.
+    fn left_failing(&self, it: &Paged, site: usize, tick: u64) -> bool {
+        let (guesses, left) = (self.guesses(), self.guesses().absences().since(site, tick));
+        guesses.history(Some(site), self.alert).filter(|_| left < it.opening.end).is_some_and(|own| {
+            let fails = |then| guesses.excess(self.alert, then, &own.at(then)).is_some_and(|it| it > 0.0);
+            // Any one site is across by itself under a total that fires on silence, and none can hide its failure.
+            let silence = Side::of_key(self.case.oracle, self.alert.key, tick, &vec![0; own.at(left).len()]);
+            silence.across == Some(false) && (left.saturating_sub(self.case.news_ticks())..=left).any(fails)
+        })
     }
 
     /// A wait for one side, in the stretches that `counts` picks by whether they are whole.
