@@ -49,6 +49,7 @@ impl<P: Prover + ?Sized> Monitor<P> {
             watch.end_nothing_before(edited);
         }
         watch.judged = watch.judged.min(seeds.ended);
+        watch.alert.end_future_waits(seeds.ended);
         if seeds.are_waits_doubted {
             watch.alert.doubt_waits(self.subject.cadence.is_slow);
         }
