@@ -16,12 +16,25 @@ struct Draft {
 }
 
 impl LedgerProver {
-    /// Call it before the sites leave the panel, so that each word has the totals that all of them were still part of.
-    pub(super) fn take_down_last_words(&mut self, sites: &[SiteId]) {
-        self.last_words.extend(self.last_words_of(sites));
+    /// Takes down the words of the sites that are leaving, until those have had about `most` statements. True once it has
+    /// them all. The book must not change until then, so that each word has the totals that all were still part of.
+    pub(super) fn take_down_last_words(&mut self, most: usize) -> bool {
+        let mut work = 0;
+        while work < most
+            && let Some(site) = self.leaving.pop_front()
+        {
+            work += self.cost_of_last_word(site);
+            self.last_words.extend(self.last_words_of(&[site]));
+        }
+        self.is_out_of_time |= !self.leaving.is_empty();
+        self.leaving.is_empty()
     }
 
-    /// It goes through the whole book.
+    /// In statements.
+    pub(super) fn cost_of_last_word(&self, site: SiteId) -> usize {
+        self.book.held_by(site) + self.named.len()
+    }
+
     pub(super) fn last_words_of(&self, sites: &[SiteId]) -> Vec<(SiteId, LastWord)> {
         let stated = |site: &SiteId| self.feeds.get(site)?.stated.as_ref().filter(|it| !it.window.is_blank());
         let mut drafts = BTreeMap::from_iter(

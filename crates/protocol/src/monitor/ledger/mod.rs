@@ -132,6 +132,8 @@ pub(crate) struct LedgerProver {
     answered: VecDeque<Round>,
     at_hand: AtHand,
     last_words: Vec<(SiteId, LastWord)>,
+    /// The sites whose last words have yet to be taken down.
+    leaving: VecDeque<SiteId>,
     pub(super) left_out: LeftOut,
     orders: orders::Orders,
     inbox: inbox::Inbox,
@@ -181,6 +183,7 @@ impl LedgerProver {
             answered,
             at_hand,
             last_words,
+            leaving: VecDeque::new(),
             left_out,
             inbox: inbox::Inbox::default(),
             unsent: Unsent::default(),
@@ -260,6 +263,7 @@ impl Prover for LedgerProver {
         if self.answered.is_empty() {
             self.at_hand.forget_answers();
             self.follow_sites(now, scope);
+            self.go_on_with_query(now);
             self.finish_query(now, scope, keys);
         }
         if let Some(round) = self.answered.pop_front() {
@@ -346,8 +350,8 @@ impl Prover for LedgerProver {
         };
         self.queries.0 += 1;
         let wanted = Vec::from_iter(wanted.into_iter().map(with_past));
-        self.query = Some(Query::new(self.queries.0, (tick, interval), &wanted));
-        scope.present.iter().for_each(|site| self.put_query_to(now, *site));
+        self.query = Some(Query::new(self.queries.0, (tick, interval), &wanted, &scope.present));
+        self.go_on_with_query(now);
     }
 
     fn awaited(&self) -> Box<dyn Iterator<Item = (SiteId, u64)> + '_> {

@@ -1,6 +1,9 @@
 //! Cutting keys at a past tick, or at one between rounds, by asking every site for their sums.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use foldhash::fast::FixedState;
+use hashbrown::HashMap;
 
 use super::feed::Feed;
 use super::findings;
@@ -40,6 +43,8 @@ pub(super) struct Query {
     cut: PendingCut<Vec<Part>>,
     /// The parts of the sites that have yet to send them all.
     begun: BTreeMap<SiteId, Vec<Part>>,
+    /// The sites that it has yet to be put to.
+    unasked: BTreeSet<SiteId>,
 }
 
 /// Every site's answers to a query.
@@ -53,7 +58,12 @@ pub(super) struct Answers {
 
 impl Query {
     /// For each key at `tick`, and at as many of the judged ticks before it as go with the key.
-    pub fn new(serial: u64, (tick, interval): (Tick, u64), wanted: &[(Slot, Bucket, u64)]) -> Self {
+    pub fn new(
+        serial: u64,
+        (tick, interval): (Tick, u64),
+        wanted: &[(Slot, Bucket, u64)],
+        sites: &[SiteId],
+    ) -> Self {
         let layer = |back: u64| {
             let asked = || wanted.iter().filter(|(.., past)| back <= *past);
             let mut buckets = Vec::from_iter(asked().map(|(_, bucket, _)| *bucket));
@@ -67,6 +77,7 @@ impl Query {
             layers: (0..=most).rev().map(layer).collect(),
             cut: PendingCut::default(),
             begun: BTreeMap::new(),
+            unasked: sites.iter().copied().collect(),
         }
     }
 
@@ -78,7 +89,18 @@ impl Query {
     pub fn put_to(&mut self, now: Now, site: SiteId, feed: &mut Feed) {
         self.cut.wait_again(now, self.tick(), &[site]);
         self.begun.insert(site, Vec::new());
+        self.unasked.remove(&site);
         self.layers.iter().for_each(|layer| feed.query(self.serial, layer.tick, layer.buckets.clone()));
+    }
+
+    /// The next sites to put it to, with about so many buckets among them.
+    pub fn take_unasked(&mut self, most: usize) -> Vec<SiteId> {
+        let each: usize = self.layers.iter().map(|layer| layer.buckets.len()).sum();
+        std::iter::from_fn(|| self.unasked.pop_first()).take(most.div_ceil(each.max(1))).collect()
+    }
+
+    pub fn has_unasked(&self) -> bool {
+        !self.unasked.is_empty()
     }
 
     /// How many keys it asks for.
@@ -106,7 +128,7 @@ impl Query {
     /// Whether no site that is present owes an answer.
     pub fn is_answered(&mut self, now: Now, present: &[SiteId]) -> bool {
         self.cut.wait_only_for(present);
-        !self.cut.is_waiting() && self.tick() < now.tick()
+        !self.has_unasked() && !self.cut.is_waiting() && self.tick() < now.tick()
     }
 
     pub fn into_answers(self, present: &[SiteId], hashing: Hashing, dims: usize) -> Answers {
@@ -119,7 +141,7 @@ impl Answers {
     pub fn rounds(&self, rule: &Rule, named: &Named, scope: &Scope, keys: &Keys) -> VecDeque<Round> {
         let round = |(nth, layer): (usize, &Layer)| {
             let parts = || self.by_site.iter().map(move |(site, parts)| (*site, &parts[nth]));
-            let mut totals = BTreeMap::<KeyId, Vec<i128>>::new();
+            let mut totals = HashMap::<KeyId, Vec<i128>, FixedState>::default();
             for (id, sums) in
                 parts().flat_map(|(_, part)| &part.rows).flat_map(|(_, rows)| rows.iter(self.dims))
             {

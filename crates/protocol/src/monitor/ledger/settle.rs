@@ -23,8 +23,8 @@ use crate::{Now, SiteId};
 /// One step of the leader judges this many buckets, which takes some 10 ms, and leaves the rest to the next.
 const BUCKETS_PER_STEP: usize = 50_000;
 
-/// A start is large if having every site push what is open would take more directives than this.
-const LARGE_START: usize = 500_000;
+/// A step is large if having every site push what is open would take more directives than this.
+const LARGE_STEP: usize = 500_000;
 
 /// To survey a key is so many times less work than for the kernel to judge it.
 const SURVEYED_SLICES: usize = 2;
@@ -75,7 +75,9 @@ impl LedgerProver {
             return None;
         }
         self.seat_panel();
-        if !self.book.count_over(&self.panel, self.changes_per_step) {
+        if !self.take_down_last_words(self.changes_per_step)
+            || !self.book.count_over(&self.panel, self.changes_per_step)
+        {
             self.is_out_of_time = true;
             return None;
         }
@@ -98,7 +100,9 @@ impl LedgerProver {
         let lacks_cut = lacks.needs_cut && self.silent_sites().next().is_some();
         let lacks_names = !lacks.names.is_empty() && attempt.steps < self.cheap_steps() + FULL_STEPS;
         if !lacks.open.is_empty() || lacks_cut || lacks_names {
-            self.phase = Phase::Directing(attempt, lacks);
+            if !(self.is_large(&lacks) && self.pass_overdue_tick(now, attempt)) {
+                self.phase = Phase::Directing(attempt, lacks);
+            }
             return None;
         }
         self.phase = Phase::Closed;
@@ -270,10 +274,14 @@ impl LedgerProver {
         self.unsent = unsent;
     }
 
+    fn is_large(&self, lacks: &Lacks) -> bool {
+        lacks.open.len() * self.feeds.len() > LARGE_STEP
+    }
+
     /// Until when the round would wait for a step that asks only some sites, if it has the time for one.
     fn cheap_step_end_ms(&self, now: Now, attempt: Attempt, lacks: &Lacks) -> Option<u64> {
         // Asking every site for all that is open at a large start would take longer than the round trip that it spares.
-        let is_large_start = self.rounds == 0 && lacks.open.len() * self.feeds.len() > LARGE_START;
+        let is_large_start = self.rounds == 0 && self.is_large(lacks);
         let has_time =
             self.cadence.is_slow || is_large_start || now.unix_ms <= self.tick.end_ms() + CHEAP_STEP_MS;
         let end_ms = match self.rounds {

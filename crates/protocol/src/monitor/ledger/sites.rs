@@ -7,7 +7,8 @@ use crate::message::Share;
 use crate::message::ledger::Terms;
 use crate::monitor::stand_ins::LastWord;
 use crate::monitor::{Regrouping, Scope};
-use crate::{Now, SiteId, Tick};
+use crate::timing::PROMISE_MS;
+use crate::{Now, SiteId, TICK_MS, Tick};
 
 /// A site that keeps skipping ticks cannot keep more rounds than this in a row from closing.
 const MAX_PASSED: u32 = 2;
@@ -73,7 +74,8 @@ impl LedgerProver {
         if lost.is_empty() && returned.is_empty() {
             return;
         }
-        self.take_down_last_words(&lost);
+        self.leaving.extend(&lost);
+        self.take_down_last_words(self.changes_per_step);
         for site in lost.iter().chain(&returned) {
             self.feeds.entry(*site).and_modify(|feed| feed.is_present = !feed.is_present);
         }
@@ -109,11 +111,29 @@ impl LedgerProver {
         let Some(tick) = later.map(|step| step.tick).max().filter(may_pass) else {
             return;
         };
+        self.pass_on_to(now, tick, passed);
+        self.apply_steps();
+    }
+
+    /// A site that is ahead of the round answers each directive for every tick between. A round that is overdue and has
+    /// very many would thus fall further behind, so it moves on to the latest tick. True if it does.
+    pub(super) fn pass_overdue_tick(&mut self, now: Now, attempt: Attempt) -> bool {
+        let latest = self.cadence.judged_at(now.tick() - 1);
+        let passes = attempt.is_fresh
+            && attempt.passed < MAX_PASSED
+            && latest.since(self.tick) >= PROMISE_MS / TICK_MS;
+        if passes {
+            self.pass_on_to(now, latest, attempt.passed);
+        }
+        passes
+    }
+
+    /// Gives up a round for that of a later tick, after so many others.
+    fn pass_on_to(&mut self, now: Now, tick: Tick, passed: u32) {
         self.open_round(now, tick);
         if let Phase::Gathering(attempt) = &mut self.phase {
             attempt.passed = passed + 1;
         }
-        self.apply_steps();
     }
 
     fn seat(&mut self, site: SiteId) {
@@ -122,6 +142,14 @@ impl LedgerProver {
             feed.open_limits(self.limits.opening());
             self.feeds.insert(site, feed);
         }
+    }
+
+    /// Puts the query to as many more sites as one step has time for.
+    pub(super) fn go_on_with_query(&mut self, now: Now) {
+        let Some(query) = &mut self.query else { return };
+        let sites = query.take_unasked(self.changes_per_step);
+        self.is_out_of_time |= query.has_unasked();
+        sites.into_iter().for_each(|site| self.put_query_to(now, site));
     }
 
     pub(super) fn put_query_to(&mut self, now: Now, site: SiteId) {
@@ -155,6 +183,7 @@ impl LedgerProver {
             self.inbox.forget(*site);
             self.news.has_other_sites = true;
         }
+        self.take_down_last_words(usize::MAX);
         self.book.strike(&change.removed);
         let round_stands = matches!(self.phase, Phase::Closed)
             && self.query.is_none()
@@ -171,6 +200,9 @@ impl LedgerProver {
     /// Enters in the book what the sites have stated up to the round's tick. False if some is left for the next step.
     pub(super) fn apply_steps(&mut self) -> bool {
         let mut changes_left = self.changes_per_step;
+        if !self.take_down_last_words(changes_left) {
+            return false;
+        }
         loop {
             let (mut due, mut starting, mut outlived) = (Vec::new(), Vec::new(), Vec::new());
             let mut is_done = true;
@@ -188,6 +220,9 @@ impl LedgerProver {
                 outlived.extend(
                     old.filter(|it| LastWord::is_outlived((it.log, &it.window.gaps), new)).map(|_| *site),
                 );
+                if [starting.last(), outlived.last()].contains(&Some(site)) {
+                    changes_left = changes_left.saturating_sub(self.cost_of_last_word(*site));
+                }
                 if feed.is_present {
                     self.news.has_updates |= step.is_news;
                     self.news.has_other_sites |=
@@ -198,7 +233,8 @@ impl LedgerProver {
                 self.is_out_of_time |= !is_done;
                 return is_done;
             }
-            self.take_down_last_words(&outlived);
+            self.leaving.extend(outlived);
+            self.take_down_last_words(usize::MAX);
             self.book.strike(&starting);
             for site in due {
                 let Some(feed) = self.feeds.get_mut(&site) else { continue };
@@ -228,9 +264,7 @@ impl LedgerProver {
                     .get(site)
                     .is_some_and(|feed| feed.is_present && feed.stated_at(self.tick).is_none())
             };
-            self.take_down_last_words(&Vec::from_iter(
-                self.panel.sites().iter().copied().filter(has_skipped),
-            ));
+            self.leaving.extend(Vec::from_iter(self.panel.sites().iter().copied().filter(has_skipped)));
             (self.panel, self.news.has_other_sites) = (panel, true);
         }
     }

@@ -9,7 +9,7 @@ use super::requests::names;
 use super::statement::{Cell, Occasion};
 use super::window::Windows;
 use crate::Tick;
-use crate::message::ledger::{Answer, Bucket, Frame, Mode, Reply, Request, Statement, Update};
+use crate::message::ledger::{Answer, Bucket, Frame, Mode, Reply, Request, Rows, Statement, Update};
 use crate::wire::WireError;
 
 const UNASKED: WireError = WireError("a frame answers no request");
@@ -120,6 +120,11 @@ impl Frames {
     ) -> Result<Answer, WireError> {
         let tick = self.tick(coder, answer.tick)?;
         let window = self.windows.code(coder, self.kind.into(), &answer.window)?;
+        let has_no_rows = || answer.rows.iter().all(Rows::is_empty);
+        if window.is_blank() && coder.flag(Topic::Flag.given([u8::MAX.into()]), has_no_rows()) {
+            coder.spend(buckets.len() * size_of::<Rows>())?;
+            return Ok(Answer { tick, window, rows: vec![Rows::NONE; buckets.len()] });
+        }
         let rows = buckets.iter().enumerate().map(|(at, &bucket)| {
             let given = Statement::Pushes(answer.rows.get(at).cloned().unwrap_or_default());
             match self.cell(coder, bucket, Occasion::Queried, &given)? {

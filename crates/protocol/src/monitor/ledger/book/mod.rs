@@ -10,6 +10,8 @@ mod site_set;
 mod tests;
 mod totals;
 
+use std::hint::black_box;
+
 use fixedbitset::FixedBitSet;
 use foldhash::fast::FixedState;
 use hashbrown::HashMap;
@@ -39,6 +41,7 @@ pub(super) struct Marks {
 
 /// What the sites state about one bucket, other than what they state without a word.
 #[derive(Clone, Debug, Default)]
+#[repr(C)]
 struct Entry {
     /// With none, its place is free.
     bucket: Option<Bucket>,
@@ -195,7 +198,7 @@ impl Book {
         let (hashing, role) = (self.hashing, self.panel.role_of(site));
         let (mut places, mut olds) = (Vec::new(), Vec::new());
         for batch in changes.chunks(BATCH) {
-            self.change_each(batch, &mut places);
+            self.change_each(site, batch, &mut places);
             let Account { cells, before_firing, has_pushed } = &mut self.accounts[site.index()];
             olds.extend(batch.iter().map(|(bucket, new)| cells.replace(hashing, *bucket, as_cell(new))));
             for (((bucket, new), old), place) in batch.iter().zip(olds.drain(..)).zip(&places) {
@@ -230,7 +233,7 @@ impl Book {
             pushers.extend(std::mem::take(&mut account.has_pushed).then_some(site.index()));
             let (cells, shift) =
                 (std::mem::take(&mut account.cells), Shift::withdrawn(self.panel.role_of(site)));
-            self.shift_all(&cells, shift, |entry| entry.holders.set(site, false));
+            self.shift_all(site, &cells, shift, |entry| entry.holders.set(site, false));
         }
         if pushers.is_empty() {
             return;
@@ -260,7 +263,7 @@ impl Book {
             return;
         }
         if let Some(cells) = self.accounts.get_mut(site.index()).map(|it| std::mem::take(&mut it.cells)) {
-            self.shift_all(&cells, Shift::recounted(old, role), |_| {});
+            self.shift_all(site, &cells, Shift::recounted(old, role), |_| {});
             self.accounts[site.index()].cells = cells;
         }
         self.panel.set(site, role);
@@ -268,12 +271,12 @@ impl Book {
         self.change_all();
     }
 
-    fn shift_all(&mut self, cells: &Page, shift: Shift, also: impl Fn(&mut Entry)) {
+    fn shift_all(&mut self, site: SiteId, cells: &Page, shift: Shift, also: impl Fn(&mut Entry)) {
         let (mut cells, mut batch, mut places) =
             (cells.iter(self.hashing).peekable(), Vec::new(), Vec::new());
         while cells.peek().is_some() {
             batch.extend(cells.by_ref().take(BATCH));
-            self.change_each(&batch, &mut places);
+            self.change_each(site, &batch, &mut places);
             for ((_, statement), place) in batch.drain(..).zip(&places) {
                 let entry = &mut self.entries[place.0 as usize];
                 entry.totals.shift(&statement, shift, self.dims);
@@ -282,12 +285,20 @@ impl Book {
         }
     }
 
-    /// Has these buckets judged again, and fetches their entries into the cache.
-    fn change_each(&mut self, batch: &[(Bucket, Statement)], places: &mut Vec<Place>) {
+    /// Has these buckets judged again, and fetches into the cache what a site's statements about them would change.
+    fn change_each(&mut self, site: SiteId, batch: &[(Bucket, Statement)], places: &mut Vec<Place>) {
         places.clear();
         places.extend(batch.iter().map(|(bucket, _)| self.change(*bucket)));
-        for entry in places.iter().map(|place| &self.entries[place.0 as usize]) {
-            std::hint::black_box((entry.bucket, entry.totals.unnamed_debt, entry.totals.ids().next()));
+        let entries = || places.iter().map(|place| &self.entries[place.0 as usize]);
+        for entry in entries() {
+            black_box((entry.bucket, entry.totals.unused_share, entry.marks));
+        }
+        for entry in entries() {
+            black_box((
+                entry.holders.contains(site),
+                entry.pushers.contains(site),
+                entry.totals.firing_sites(),
+            ));
         }
     }
 }

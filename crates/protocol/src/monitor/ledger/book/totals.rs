@@ -126,6 +126,11 @@ impl Totals {
         }
     }
 
+    /// How many sites state that its first key fires.
+    pub fn firing_sites(&self) -> usize {
+        self.keys.first().and_then(|key| key.rare.as_ref()).map_or(0, |rare| rare.firing.sites)
+    }
+
     pub fn ids(&self) -> impl Iterator<Item = KeyId> {
         self.keys.iter().map(|key| key.id)
     }
