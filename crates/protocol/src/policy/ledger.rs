@@ -56,7 +56,7 @@ impl LedgerPolicy {
     fn settle(&mut self, monitor: &LedgerMonitor, open: &[Bucket], steps: u32) -> Vec<LedgerAdvice> {
         let prover = monitor.prover();
         self.opened = Some(self.seen + 1);
-        self.releases.withdraw(open);
+        self.releases.withdraw(monitor, open, steps == 0);
         let mut sites = prover.panel().sites().to_vec();
         let (is_slow, all) = (monitor.cadence().is_slow, sites.len());
         if steps >= prover.cheap_steps() || (!is_slow && all < FEW_SITES) {

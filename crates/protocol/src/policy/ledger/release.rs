@@ -5,10 +5,11 @@ use std::collections::BTreeMap;
 use fixedbitset::FixedBitSet;
 use foldhash::fast::FixedState;
 use hashbrown::HashMap;
+use safezone_zones::KeyZones;
 
 use crate::SiteId;
 use crate::advice::LedgerAdvice;
-use crate::message::ledger::{Bucket, Mode, Statement, floor_under};
+use crate::message::ledger::{Bucket, KeyId, Mode, Statement, floor_under};
 use crate::monitor::ledger::LedgerMonitor;
 
 /// A review goes through about this many statements in one step of the leader. It ends once so many for each tick of its
@@ -32,6 +33,9 @@ const FEW_ACROSS: usize = 200;
 /// A key that fires is given floors only if it has this many times the records that it needs.
 const SPARE_RECORDS: i128 = 2;
 
+/// A release that goes with the next round's order is still sent if its key then has this part of the room that it needed.
+const LEAST_ROOM: f64 = 0.6;
+
 #[derive(Clone, Debug, Default)]
 pub(super) struct Releases {
     /// The review goes on from this bucket, for this many more statements.
@@ -39,6 +43,8 @@ pub(super) struct Releases {
     cells_left: usize,
     /// What each site could keep floors for, and has yet to be told.
     found: BTreeMap<SiteId, Vec<(Bucket, Mode)>>,
+    /// The same buckets, each with how far under its margin the floors would be.
+    losses: HashMap<Bucket, (Mode, f64), FixedState>,
     /// The sites that would still push something.
     pushing: FixedBitSet,
     /// The records of each key that could fire on floors, in this pass through the keys and in the last. One that stays the same costs
@@ -52,6 +58,7 @@ impl Releases {
         let ticks = usize::try_from(monitor.cadence().interval).unwrap_or(1);
         self.cells_left = CELLS_PER_TICK.saturating_mul(ticks);
         self.found.clear();
+        self.losses.clear();
         self.pushing.clear();
     }
 
@@ -66,10 +73,12 @@ impl Releases {
                 self.next = bucket;
                 return self.cells_left == 0;
             }
-            let mode = mode_for(monitor, bucket).filter(|&(mode, records)| {
+            let prospect = Prospect::of(monitor, bucket).filter(|&Prospect { mode, records, .. }| {
                 self.records[0].extend((mode == Mode::Fire).then_some((bucket, records)));
                 mode != Mode::Fire || self.records[1].get(&bucket).is_some_and(|last| *last != records)
             });
+            let mode = prospect.and_then(|it| Some((it.mode, it.bearable_loss(monitor, bucket)?)));
+            self.losses.extend(mode.map(|mode| (bucket, mode)));
             let cost = CELLS_PER_BUCKET + prover.book().holders(bucket).count();
             work += cost;
             self.cells_left = self.cells_left.saturating_sub(if mode.is_none() { cost } else { 0 });
@@ -85,9 +94,22 @@ impl Releases {
         true
     }
 
-    /// These buckets, which are in order, are open again.
-    pub fn withdraw(&mut self, open: &[Bucket]) {
-        self.found.values_mut().for_each(|all| all.retain(|(bucket, _)| open.binary_search(bucket).is_err()));
+    /// Drops the releases of these buckets, which are open again. In a round's first step, it also drops those that the new
+    /// sums no longer bear: such a key would open at once, and cost its sites another order.
+    pub fn withdraw(&mut self, monitor: &LedgerMonitor, open: &[Bucket], is_first_step: bool) {
+        let before = self.losses.len();
+        open.iter().for_each(|bucket| _ = self.losses.remove(bucket));
+        if is_first_step {
+            self.losses.retain(|bucket, (mode, loss)| {
+                Prospect::of(monitor, *bucket)
+                    .is_some_and(|it| it.mode == *mode && it.cover - *loss >= LEAST_ROOM * it.room)
+            });
+        }
+        if self.losses.len() < before {
+            self.found
+                .values_mut()
+                .for_each(|all| all.retain(|(bucket, _)| self.losses.contains_key(bucket)));
+        }
     }
 
     /// Those of some sites, which are in order.
@@ -113,40 +135,61 @@ fn advice((site, all): (SiteId, Vec<(Bucket, Mode)>)) -> impl Iterator<Item = Le
     })
 }
 
-/// The mode in which the sites that push a bucket's one key would prove it with room for its usual noise, and
-/// about how many records it has.
-fn mode_for(monitor: &LedgerMonitor, bucket: Bucket) -> Option<(Mode, i128)> {
-    let (prover, keys, condition) = (monitor.prover(), monitor.keys(), &monitor.rule().condition);
-    let (tally, dims) = (prover.tally(bucket), condition.dims());
-    let [key] = &tally.keys[..] else { return None };
-    let zones = prover.zones_of(key.id)?;
-    let records = condition.count(&key.sums).saturating_add(key.firing.records);
-    let may_fire =
-        prover.keys_across() > FEW_ACROSS && records >= SPARE_RECORDS * i128::from(zones.least_records());
-    let (mode, floors) = match prover.slot_of(key.id).filter(|slot| keys.has_alert(*slot)) {
-        None => (Mode::Lend, key.floors + tally.unnamed_debt),
-        Some(slot) if keys.is_firing(slot) && keys.is_whole(slot) && may_fire => {
-            (Mode::Fire, key.firing.floors)
-        }
-        Some(_) => return None,
-    };
-    // The leader keeps the whole of a limit on a total in a proof that a key fires. Otherwise each site takes its share.
-    let margin = |share: f64, sums: &[i128]| match mode {
-        Mode::Fire => zones.firing(share, sums),
-        _ => zones.calm(share, sums),
-    };
-    let mut share = if mode == Mode::Fire { 1.0 } else { tally.share() };
-    let room = zones.noise(&key.sums);
-    let mut cover = floors as f64;
-    if cover + margin(share, &key.sums) < room {
-        return None;
+/// What the sites that push a bucket's one key could keep floors for.
+struct Prospect {
+    key: KeyId,
+    mode: Mode,
+    /// About how many the key has.
+    records: i128,
+    /// What its other floors add up to, and the same with the margin of the pushed sums.
+    floors: f64,
+    cover: f64,
+    /// The part of a limit on a total that goes with those sums.
+    share: f64,
+    /// What must be left for its usual noise.
+    room: f64,
+}
+
+impl Prospect {
+    fn of(monitor: &LedgerMonitor, bucket: Bucket) -> Option<Self> {
+        let (prover, keys) = (monitor.prover(), monitor.keys());
+        let tally = prover.tally(bucket);
+        let [key] = &tally.keys[..] else { return None };
+        let zones = prover.zones_of(key.id)?;
+        let records = monitor.rule().condition.count(&key.sums).saturating_add(key.firing.records);
+        let may_fire = |slot| {
+            let is_worth = prover.keys_across() > FEW_ACROSS
+                && records >= SPARE_RECORDS * i128::from(zones.least_records());
+            is_worth && keys.is_firing(slot) && keys.is_whole(slot) && !keys.is_to_be_restated(slot)
+        };
+        // The leader keeps the whole of a limit on a total in a proof that a key fires. Otherwise each site takes its share.
+        let (mode, floors, share) = match prover.slot_of(key.id).filter(|slot| keys.has_alert(*slot)) {
+            None => (Mode::Lend, (key.floors + tally.unnamed_debt) as f64, tally.share()),
+            Some(slot) if may_fire(slot) => (Mode::Fire, key.firing.floors as f64, 1.0),
+            Some(_) => return None,
+        };
+        let cover = floors + margin(zones, mode, share, &key.sums);
+        Some(Self { key: key.id, mode, records, floors, cover, share, room: zones.noise(&key.sums) })
     }
-    for (site, statement) in prover.book().cells(bucket) {
-        if let (Statement::Pushes(rows), true) = (statement, prover.panel().is_selective(site)) {
-            let own = if mode == Mode::Fire { 0.0 } else { prover.panel().share_of(site)?.fraction() };
-            cover += floor_under(margin(own, &rows.get(key.id, dims)?))? as f64;
-            share -= own;
+
+    /// How much of the cover the floors would lose, if that leaves the room.
+    fn bearable_loss(&self, monitor: &LedgerMonitor, bucket: Bucket) -> Option<f64> {
+        let (prover, dims) = (monitor.prover(), monitor.rule().condition.dims());
+        let zones = prover.zones_of(self.key).filter(|_| self.cover >= self.room)?;
+        let (mut cover, mut share) = (self.floors, self.share);
+        for (site, statement) in prover.book().cells(bucket) {
+            if let (Statement::Pushes(rows), true) = (statement, prover.panel().is_selective(site)) {
+                let own =
+                    if self.mode == Mode::Fire { 0.0 } else { prover.panel().share_of(site)?.fraction() };
+                cover += floor_under(margin(zones, self.mode, own, &rows.get(self.key, dims)?))? as f64;
+                share -= own;
+            }
         }
+        cover += margin(zones, self.mode, share, &vec![0; dims]);
+        (cover >= self.room).then_some(self.cover - cover)
     }
-    (cover + margin(share, &vec![0; dims]) >= room).then_some((mode, records))
+}
+
+fn margin(zones: &KeyZones, mode: Mode, share: f64, sums: &[i128]) -> f64 {
+    if mode == Mode::Fire { zones.firing(share, sums) } else { zones.calm(share, sums) }
 }
