@@ -115,6 +115,8 @@ pub enum LedgerAdvice {
     },
     /// Have every site push every key, or stop that. Either begins all streams anew.
     PushAll(bool),
+    /// Ask nobody in this step of the round. It does nothing in a step that must ask every site.
+    Pass,
 }
 
 /// What an [`Adviser`] is shown of a keyed rule.

@@ -2,6 +2,8 @@
 //!
 //! A step does only a slice of each lane's work, so the election and the other lanes wait no longer than that.
 
+use itertools::{Itertools, MinMaxResult};
+
 use super::Leader;
 use super::rules::{Keyed, Monitored, RunningRule};
 use crate::monitor::{Changes, Scope};
@@ -45,6 +47,8 @@ impl Leader {
         self.scopes.iter_mut().for_each(|scope| scope.is_time_presumed = self.is_time_presumed);
         let keyed = self.monitored().filter_map(Monitored::keyed);
         let workers = self.workers.for_statements(keyed.map(|it| it.monitor.prover().book().size()).sum());
+        let stages = self.monitored().filter_map(|it| it.keyed()?.monitor.prover().stage());
+        let hindmost = if let MinMaxResult::MinMax(stage, _) = stages.minmax() { Some(stage) } else { None };
         let (crew, mut lanes, mut dealt) = (self.crew(), vec![Vec::new()], 0);
         for running in &mut self.running {
             let lane = if running.rule.is_keyed() { dealt % self.bounds.lanes.max(1) } else { 0 };
@@ -60,7 +64,12 @@ impl Leader {
                 for Keyed { monitor, policy } in
                     keyed.filter(|it| self.adviser.is_none() && !it.monitor.is_interrupted())
                 {
-                    monitor.follow(now, policy.advise(monitor));
+                    while hindmost.is_none_or(|stage| !monitor.prover().waits_for(now, stage)) {
+                        monitor.follow(now, policy.advise(monitor));
+                        if monitor.prover().turn().is_none() {
+                            break;
+                        }
+                    }
                     monitor.send_some(now, crew);
                 }
             }

@@ -28,8 +28,6 @@ pub(crate) struct LedgerPolicy {
     seen: u64,
     /// The latest round that had a bucket open.
     opened: Option<u64>,
-    /// How many of the largest sites the steps of this round have taken in.
-    reached: usize,
     releases: Releases,
     unrest: Unrest,
 }
@@ -38,7 +36,7 @@ impl LedgerPolicy {
     pub fn advise(&mut self, monitor: &LedgerMonitor) -> Vec<LedgerAdvice> {
         let prover = monitor.prover();
         if let Some((open, steps)) = prover.turn() {
-            return if open.is_empty() { Vec::new() } else { self.settle(monitor, open, steps) };
+            return self.settle(monitor, open, steps);
         }
         let Some(round) = prover.idle_after() else { return Vec::new() };
         let had_orders = self.opened == Some(round);
@@ -55,27 +53,26 @@ impl LedgerPolicy {
     /// The sites that get an order for the open buckets are sent their releases with it.
     fn settle(&mut self, monitor: &LedgerMonitor, open: &[Bucket], steps: u32) -> Vec<LedgerAdvice> {
         let prover = monitor.prover();
-        self.opened = Some(self.seen + 1);
-        self.releases.withdraw(monitor, open, steps == 0);
-        let mut sites = prover.panel().sites().to_vec();
-        let (is_slow, all) = (monitor.cadence().is_slow, sites.len());
-        if steps >= prover.cheap_steps() || (!is_slow && all < FEW_SITES) {
+        if !open.is_empty() {
+            self.opened = Some(self.seen + 1);
+            self.releases.withdraw(monitor, open, steps == 0);
+        }
+        let mut sites = if open.is_empty() { Vec::new() } else { prover.panel().sites().to_vec() };
+        let (is_slow, left) = (monitor.cadence().is_slow, prover.cheap_steps().saturating_sub(steps));
+        if left == 0 || (!is_slow && sites.len() < FEW_SITES) {
             return self.releases.of_sites(&sites);
         }
-        sites.sort_by_cached_key(|site| Reverse(prover.feed(*site).map(|feed| feed.size())));
-        let can_help = |site: SiteId| {
-            let pushes = |bucket: &Bucket| prover.book().pushers(*bucket)(site);
-            prover.panel().is_selective(site) && !open.iter().all(pushes)
-        };
-        let reached = if steps == 0 { 0 } else { self.reached };
-        let next = (reached..all).find(|rank| can_help(sites[*rank])).unwrap_or(all);
         let growth = if is_slow { GROWTH } else { URGENT_GROWTH };
-        let mut tiers = (1..=prover.cheap_steps() - steps).rev().map(|left| all.div_ceil(growth.pow(left)));
-        let Some(tier) = tiers.find(|tier| *tier > next) else {
-            return self.releases.of_sites(prover.panel().sites());
+        let [before, reached] = [left + 1, left].map(|left| sites.len().div_ceil(growth.pow(left)));
+        sites.sort_by_cached_key(|site| Reverse(prover.feed(*site).map(|feed| feed.size())));
+        sites.truncate(reached);
+        let can_help = |site: &SiteId| {
+            prover.panel().is_selective(*site)
+                && !open.iter().all(|bucket| prover.book().pushers(*bucket)(*site))
         };
-        self.reached = tier;
-        sites.truncate(tier);
+        if !sites[if steps == 0 { 0 } else { before }..].iter().any(can_help) {
+            return vec![LedgerAdvice::Pass];
+        }
         sites.sort_unstable();
         let mut advice = self.releases.of_sites(&sites);
         advice.push(LedgerAdvice::Direct { sites, buckets: open.to_vec(), mode: Mode::Push });

@@ -14,6 +14,7 @@ mod grant;
 mod inbox;
 mod last_words;
 mod limits;
+mod lockstep;
 mod named;
 mod orders;
 mod panel;

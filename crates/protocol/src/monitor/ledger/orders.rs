@@ -259,6 +259,7 @@ impl LedgerMonitor {
                         Wish { buckets, mode, except: [].into() },
                     ));
                 }
+                LedgerAdvice::Pass if prover.pass_step() => return,
                 LedgerAdvice::PushAll(is_storm) if is_idle => {
                     prover.orders.is_storm = is_storm;
                     prover.follow_terms(now);
