@@ -201,6 +201,8 @@ impl ProductHub {
                     let bytes = replica.ends[site.0 as usize].encode(&message);
                     self.outputs.push_back(HubOutput::Send(id, site, bytes));
                 }
+                // Mirrors would treble a replay's time and memory, and change the sites' traffic only at a takeover.
+                coordinator::Output::Peer(_, PeerMessage::Mirror(_)) => {}
                 coordinator::Output::Peer(to, message) => {
                     let bytes = replica.peers[usize::from(to.0)].encode(&message);
                     self.outputs.push_back(HubOutput::SendToPeer(id, to, bytes));

@@ -28,6 +28,13 @@ pub enum Event {
     Pushing(AlertId, Why),
     /// A cut has changed an alert's status.
     Decided(AlertId, CutTimes),
+    /// A new leader has offered the sites its mirror of the keyed rules' streams.
+    Resumed {
+        /// How many went on from there.
+        resumed: usize,
+        /// How many there are.
+        streams: usize,
+    },
     /// This coordinator's claim is durable.
     Leading {
         /// The term that it leads.
@@ -100,6 +107,10 @@ impl fmt::Display for Event {
                 "the cut at tick {} changes {alert}: it was asked for at {asked_ms:+} ms, half of the sites had \
                  answered at +{half_ms} ms, nine tenths at +{nine_tenths_ms} ms, and all at +{all_ms} ms",
                 tick.0
+            ),
+            Self::Resumed { resumed, streams } => write!(
+                f,
+                "{resumed} of {streams} streams went on from this coordinator's mirror; sites restate any others"
             ),
             Self::Leading { term } => write!(f, "this coordinator now leads term {term}"),
         }

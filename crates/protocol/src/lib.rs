@@ -21,6 +21,7 @@ mod lineage;
 mod link_probes;
 pub mod lookup;
 pub mod message;
+mod mirror;
 mod monitor;
 mod outbox;
 mod own_limits;

@@ -4,6 +4,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use safezone_net::link::{Hello, Incoming, Listener, Role};
+use safezone_protocol::message::mirror::Lane;
 use safezone_protocol::store::Fleet;
 use safezone_protocol::{CoordinatorId, SiteId};
 use tokio::runtime::Handle;
@@ -27,7 +28,7 @@ pub struct Acceptor {
     admits_sites: bool,
     peers_runtime: Handle,
     peer_ids: HashMap<String, CoordinatorId>,
-    peer_links: HashMap<CoordinatorId, AbortHandle>,
+    peer_links: HashMap<(CoordinatorId, Lane), AbortHandle>,
     /// The fleet that `site_ids` was made from.
     fleet: Arc<Fleet>,
     site_ids: HashMap<String, SiteId>,
@@ -122,8 +123,9 @@ impl Acceptor {
             tokio::spawn(incoming.refuse(why));
             return;
         };
+        let lane = incoming.hello.lane;
         let link = self.peers_runtime.spawn(peers::receive_from(incoming, peer, self.driver.clone()));
-        if let Some(replaced) = self.peer_links.insert(peer, link.abort_handle()) {
+        if let Some(replaced) = self.peer_links.insert((peer, lane), link.abort_handle()) {
             replaced.abort();
         }
     }

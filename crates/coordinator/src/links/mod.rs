@@ -3,6 +3,7 @@
 mod accept;
 mod allowance;
 mod backlog;
+mod mirror_lane;
 mod peers;
 mod site;
 

@@ -64,6 +64,9 @@ pub struct Failovers {
     /// Also watch this many keys, with a rule that has no `for`
     #[arg(long, default_value_t = 0)]
     pub keys: u32,
+    /// Make the keys long-tailed and busy, with about this many records a second at each site, of which 1 in 100 fails
+    #[arg(long, value_name = "RECORDS", requires = "keys")]
+    pub busy: Option<u32>,
     /// How many of the keys cross
     #[arg(long, default_value_t = 1)]
     pub crossing: u32,
@@ -222,10 +225,11 @@ impl Failovers {
 
     /// Every key has a request at some site every few seconds. Those that cross get a burst of errors.
     fn add_keys(&self, plan: &mut Plan, crossing_ms: u64, present: Vec<usize>) -> anyhow::Result<()> {
+        let (limit, least, window) = if self.busy.is_some() { (0.05, 1_000, "1m") } else { (0.5, 1, "10s") };
         let source = format!(
             "{}\n[fields.{CUSTOMER}]\ntype = 'string'\n[fields.{STATUS}]\ntype = 'number'\n\
              [[rule]]\nname = '{KEYED_RULE}'\nvalue = 'mean({STATUS} >= 500)'\nby = ['{CUSTOMER}']\n\
-             above = 0.5\nmin_records = 1\nmax_groups = {}\n",
+             above = {limit}\nmin_records = {least}\nwindow = '{window}'\nmax_groups = {}\n",
             plan.rules.source(),
             self.keys
         );
@@ -252,8 +256,33 @@ impl Failovers {
             status: 503,
             ..healthy.clone()
         };
-        plan.flows = vec![healthy, failing];
+        plan.flows = match self.busy {
+            None => vec![healthy, failing],
+            Some(rate) => {
+                let customers = self.keys.saturating_sub(self.crossing)..self.keys;
+                self.long_tail(rate, &healthy)
+                    .chain([Flow { customers, records: least, ..failing }])
+                    .collect()
+            }
+        };
         Ok(())
+    }
+
+    /// Zipf's law: each band of keys is twice as wide as the last, and has as many records. The window starts full.
+    fn long_tail(&self, rate: u32, like: &Flow) -> impl Iterator<Item = Flow> {
+        let bands = self.keys.ilog2() + 1;
+        let requests = (u64::from(rate) * self.sites as u64 / 100 / u64::from(bands)).max(1);
+        (0..bands).flat_map(move |band| {
+            [(99, 200), (1, 503)].map(|(records, status)| Flow {
+                seed: like.seed.wrapping_add(records),
+                customers: (1 << band) - 1..self.keys.min((2 << band) - 1),
+                when_ms: -60_000..like.when_ms.end,
+                every_ms: (1_000 << band) / requests,
+                records,
+                status,
+                ..like.clone()
+            })
+        })
     }
 }
 

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use safezone_coordinator::{CHECK_STORE_EVERY, SWEEP_EVERY};
 use safezone_protocol::coordinator::{Coordinator, Output, STEP_MS, STORE_WAIT_MS};
+use safezone_protocol::message::mirror::Lane;
 use safezone_protocol::message::{Directive, FromSite, PeerMessage, ToSite};
 use safezone_protocol::store::Request;
 use safezone_protocol::wire::max_report_bytes;
@@ -31,7 +32,7 @@ pub enum ReplicaTimer {
     /// It tries to read the store before it starts, and has done since this instant.
     Boot(u64),
     Step,
-    Dial(usize),
+    Dial(usize, Lane),
     /// Its copy of the store may be behind.
     Follow,
     /// The log after a transaction for this request, unless the answer was lost.
@@ -77,8 +78,10 @@ pub struct Process {
     ids: BTreeMap<Socket, SiteId>,
     /// The largest message that it takes from a site. As in the daemon, that never falls.
     max_report_bytes: usize,
-    dialed: BTreeMap<usize, (Link<PeerMessage, PeerMessage>, bool)>,
-    accepted: BTreeMap<usize, Link<PeerMessage, PeerMessage>>,
+    dialed: BTreeMap<(usize, Lane), (Link<PeerMessage, PeerMessage>, bool)>,
+    accepted: BTreeMap<(usize, Lane), Link<PeerMessage, PeerMessage>>,
+    /// The mirror's lanes that are up or being dialed, each with the last message that waits for it.
+    lanes: BTreeMap<(usize, Lane), Option<PeerMessage>>,
 }
 
 impl Replica {
@@ -146,11 +149,12 @@ impl Replica {
             ids: BTreeMap::new(),
             dialed,
             accepted,
+            lanes: BTreeMap::new(),
         });
         outside.network.listening.insert(self.node());
         outside.wake(self.node(), 0..=STEP_MS, Input::Replica(ReplicaTimer::Step));
         for peer in (0..coordinators).filter(|peer| *peer != self.index) {
-            outside.wake(self.node(), 0..=20, Input::Replica(ReplicaTimer::Dial(peer)));
+            outside.wake(self.node(), 0..=20, Input::Replica(ReplicaTimer::Dial(peer, Lane::MAIN)));
         }
     }
 
@@ -163,9 +167,10 @@ impl Replica {
                 process.step(outside, now, id);
                 outside.wake(node, STEP_MS..=STEP_MS, Input::Replica(ReplicaTimer::Step));
             }
-            (ReplicaTimer::Dial(peer), Some(process)) => {
+            (ReplicaTimer::Dial(peer, lane), Some(process)) => {
                 let socket = outside.network.dial(&mut outside.agenda, node, Node::Coordinator(peer));
-                process.dialed.insert(peer, (Link::new(socket), false));
+                outside.lanes.extend([(socket, lane), (socket.other(), lane)]);
+                process.dialed.insert((peer, lane), (Link::new(socket), false));
             }
             (ReplicaTimer::Follow, Some(process)) => match outside.read_store(self.index) {
                 Some(log) => {
@@ -217,8 +222,14 @@ impl Replica {
                     }
                 }
                 Output::Peer(peer, message) => {
-                    if let Some((link, true)) = process.dialed.get_mut(&peer.0.into()) {
+                    let (peer, lane) = (peer.0.into(), message.lane());
+                    if let Some((link, true)) = process.dialed.get_mut(&(peer, lane)) {
                         link.send(&mut outside.network, &mut outside.agenda, &message);
+                    } else if lane != Lane::MAIN
+                        && process.lanes.insert((peer, lane), Some(message)).is_none()
+                    {
+                        let dial = Input::Replica(ReplicaTimer::Dial(peer, lane));
+                        outside.wake(Node::Coordinator(self.index), 0..=0, dial);
                     }
                 }
                 Output::Event(event) => {
@@ -414,19 +425,27 @@ impl Process {
         socket: Socket,
         segment: Segment,
     ) {
-        let dialed = self.dialed.get_mut(&peer).filter(|(link, _)| link.socket == socket);
-        let accepted = self.accepted.get_mut(&peer).filter(|link| link.socket == socket);
+        let lane = outside.lanes[&socket];
+        let dialed = self.dialed.get_mut(&(peer, lane)).filter(|(link, _)| link.socket == socket);
+        let accepted = self.accepted.get_mut(&(peer, lane)).filter(|link| link.socket == socket);
         match (segment, dialed, accepted) {
             (Segment::Hello, ..) => {
-                if let Some(replaced) = self.accepted.insert(peer, Link::new(socket)) {
+                if let Some(replaced) = self.accepted.insert((peer, lane), Link::new(socket)) {
                     outside.network.close(&mut outside.agenda, replaced.socket);
                 }
                 outside.network.send(&mut outside.agenda, socket, Segment::Welcome);
             }
-            (Segment::Welcome, Some((_, is_up)), _) => *is_up = true,
+            (Segment::Welcome, Some((link, is_up)), _) => {
+                *is_up = true;
+                if let Some(message) = self.lanes.get_mut(&(peer, lane)).and_then(Option::take) {
+                    link.send(&mut outside.network, &mut outside.agenda, &message);
+                }
+            }
             (end @ (Segment::Closed | Segment::TimedOut), Some(_), _) => {
-                self.dialed.remove(&peer);
-                outside.wake(node, end.redial_ms(), Input::Replica(ReplicaTimer::Dial(peer)));
+                self.dialed.remove(&(peer, lane));
+                if self.lanes.remove(&(peer, lane)).is_none() {
+                    outside.wake(node, end.redial_ms(), Input::Replica(ReplicaTimer::Dial(peer, lane)));
+                }
             }
             (Segment::Data(bytes), _, Some(link)) => {
                 self.machine.handle_peer(now, CoordinatorId(peer as u8), link.read(&bytes));

@@ -77,6 +77,8 @@ pub struct Outside<'a> {
     pub site_of_host: Vec<usize>,
     /// The incarnation in each site's greeting, by the coordinator's end of the link.
     pub greetings: BTreeMap<safezone_simnet::Socket, u64>,
+    /// The same for the lane that a coordinator has dialed.
+    pub lanes: BTreeMap<safezone_simnet::Socket, safezone_protocol::message::mirror::Lane>,
     /// Each time that a coordinator was out of touch with its peers. One that has lost only the store still has a vote.
     pub lost_votes: Vec<(usize, Range<u64>)>,
     /// Each time that a coordinator's process first read a message from a site.
@@ -176,6 +178,7 @@ impl<'a> World<'a> {
             deliveries: vec![Deliveries::default(); sites],
             site_of_host,
             greetings: BTreeMap::new(),
+            lanes: BTreeMap::new(),
             lost_votes: Vec::new(),
             first_heard_ms: Vec::new(),
             timeless_starts_ms: Vec::new(),

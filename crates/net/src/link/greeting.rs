@@ -8,6 +8,7 @@
 use std::collections::BTreeMap;
 use std::fmt;
 
+use safezone_protocol::message::mirror::Lane;
 use safezone_protocol::wire::{VERSION, WireError};
 
 use super::LinkError;
@@ -74,6 +75,8 @@ pub struct Hello {
     pub incarnation: Option<u64>,
     /// The labels that a site would like to join with. They have no control characters.
     pub labels: BTreeMap<String, String>,
+    /// Which of a coordinator's links to another this is.
+    pub lane: Lane,
 }
 
 impl Hello {
@@ -85,12 +88,20 @@ impl Hello {
             url: Some(url.into()),
             incarnation: None,
             labels: BTreeMap::new(),
+            lane: Lane::MAIN,
         }
     }
 
     /// A coordinator's hello to another.
     pub fn peer(name: impl Into<String>) -> Self {
-        Self { role: Role::Peer, name: name.into(), url: None, incarnation: None, labels: BTreeMap::new() }
+        Self {
+            role: Role::Peer,
+            name: name.into(),
+            url: None,
+            incarnation: None,
+            labels: BTreeMap::new(),
+            lane: Lane::MAIN,
+        }
     }
 
     /// Whether a coordinator would read all of it.
@@ -104,7 +115,7 @@ impl Hello {
         let labels = if labels.is_empty() { String::new() } else { format!("\n{}", labels.join("\t")) };
         let text =
             format!("{}\n{}\n{incarnation}{labels}", self.name, self.url.as_deref().unwrap_or_default());
-        [MAGIC, &VERSION.to_be_bytes(), &[self.role as u8], text.as_bytes()].concat()
+        [MAGIC, &VERSION.to_be_bytes(), &[self.role as u8 + self.lane.0], text.as_bytes()].concat()
     }
 
     /// Refuses a dialer of another wire version, by its name.
@@ -112,9 +123,9 @@ impl Hello {
         let malformed = || WireError("not a safezone greeting");
         let (version, rest) =
             bytes.strip_prefix(MAGIC).and_then(<[u8]>::split_first_chunk).ok_or_else(malformed)?;
-        let (role, text) = match rest {
-            [0, text @ ..] => (Role::Site, text),
-            [1, text @ ..] => (Role::Peer, text),
+        let (role, lane, text) = match rest {
+            [0, text @ ..] => (Role::Site, Lane::MAIN, text),
+            [kind @ 1..=u8::MAX, text @ ..] => (Role::Peer, Lane(kind - 1), text),
             _ => return Err(malformed().into()),
         };
         let mut lines = str::from_utf8(text).map_err(|_| malformed())?.split('\n');
@@ -129,7 +140,7 @@ impl Hello {
             line().map(|it| u64::from_str_radix(it, 16)).transpose().map_err(|_| malformed())?;
         let labels = line().unwrap_or_default().split('\t').filter_map(|label| label.split_once('='));
         let labels = labels.map(|(name, value)| (name.to_owned(), value.to_owned())).collect();
-        Ok(Self { role, name, url, incarnation, labels })
+        Ok(Self { role, name, url, incarnation, labels, lane })
     }
 }
 

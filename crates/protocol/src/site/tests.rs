@@ -132,6 +132,7 @@ impl Rig {
             let section = LedgerOrder {
                 stream: StreamId { session: 1, attempt: tick.0 },
                 terms: Terms { hashing: HASHING, share, interval, from: START, pushes_all: false },
+                mirrored: None,
                 every_round: false,
                 credit: 10,
                 window: 1 << 20,

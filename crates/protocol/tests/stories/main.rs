@@ -21,6 +21,7 @@ mod lost_memory;
 mod lost_store;
 mod mass_changes;
 mod message_sizes;
+mod mirrors;
 mod old_keys;
 mod outages;
 mod pages;

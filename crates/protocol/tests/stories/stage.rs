@@ -120,6 +120,8 @@ pub struct Stage {
     pub dead: Option<u8>,
     /// The coordinators take their messages, but do not step.
     pub are_busy: bool,
+    /// Whether all messages about the mirrors are lost.
+    pub loses_mirroring: bool,
     /// Whether the store keeps the sites' high-water marks.
     pub keeps_marks: bool,
     /// Whether the sites are still filling the rule's window from their logs.
@@ -246,6 +248,7 @@ impl Stage {
             cut_off: BTreeSet::new(),
             dead: None,
             are_busy: false,
+            loses_mirroring: false,
             keeps_marks: false,
             filling: false,
             caveat: None,
@@ -609,6 +612,7 @@ impl Stage {
                 }
                 self.sites[site].handle_message(now, CoordinatorId(from), over_the_wire(&message));
             }
+            Packet::Peer(_, _, PeerMessage::Mirror(_)) if self.loses_mirroring => {}
             Packet::Peer(from, to, message) => {
                 if let PeerMessage::Down(_, relayed) = &message {
                     self.longest_relayed = self.longest_relayed.max(encode(relayed).len());

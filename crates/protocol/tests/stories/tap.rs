@@ -42,6 +42,10 @@ struct Tapped {
     dims: usize,
     requests: (Bytes, SiteCodec),
     frames: (Bytes, LeaderCodec),
+    /// Until the site has answered an offer: the codecs of its last stream, and the requests so far.
+    offered: Option<(SiteCodec, LeaderCodec, Vec<Request>)>,
+    /// Whether each request has had a new codec.
+    is_early: bool,
 }
 
 /// By site, rule and stream.
@@ -54,6 +58,9 @@ impl Tap {
         for (rule, section) in &order.ledgers {
             let Some(dims) = rules.rules().get(*rule).map(|rule| rule.condition.dims()) else { continue };
             let hashing = section.terms.hashing;
+            let mut earlier = self.0.range((site, *rule, StreamId::default())..(site, *rule, section.stream));
+            let last = section.mirrored.and(earlier.rfind(|(_, it)| it.offered.is_none()));
+            let offered = last.map(|(_, it)| (it.requests.1.clone(), it.frames.1.clone(), Vec::new()));
             let tapped = self.0.entry((site, *rule, section.stream)).or_insert_with(|| {
                 let all = if section.terms.pushes_all { " of every key" } else { "" };
                 words.push(format!("start a stream{all} at {}", time(section.terms.from)));
@@ -63,11 +70,12 @@ impl Tap {
                     dims,
                     requests,
                     frames: (Bytes::default(), LeaderCodec::new(hashing, dims)),
+                    is_early: offered.is_some(),
+                    offered,
                 }
             });
             let (frames, rest) = tapped.requests.0.take(&section.chunk);
-            for request in Vec::from_iter(frames.iter().filter_map(|it| tapped.requests.1.decode(it).ok())) {
-                tapped.frames.1.encode(&request);
+            for request in Vec::from_iter(frames.iter().filter_map(|it| tapped.read_request(it))) {
                 words.extend(tapped.request(&request, keys));
             }
             words.extend(rest);
@@ -80,7 +88,7 @@ impl Tap {
         for (rule, section) in &report.ledgers {
             let Some(tapped) = self.0.get_mut(&(site, *rule, section.stream)) else { continue };
             let (frames, rest) = tapped.frames.0.take(&section.chunk);
-            for frame in Vec::from_iter(frames.iter().filter_map(|it| tapped.frames.1.decode(it).ok())) {
+            for frame in Vec::from_iter(frames.iter().filter_map(|it| tapped.read_frame(it))) {
                 match frame {
                     Frame::Update(update) => words.extend(tapped.update(&update, keys)),
                     Frame::Reply(reply) => {
@@ -99,6 +107,28 @@ impl Tap {
 }
 
 impl Tapped {
+    fn read_request(&mut self, bytes: &[u8]) -> Option<Request> {
+        self.is_early &= !bytes.is_empty();
+        let mut early = SiteCodec::new(self.hashing, self.dims);
+        let codec = if self.is_early || bytes.is_empty() { &mut early } else { &mut self.requests.1 };
+        let request = codec.decode(bytes).ok()?;
+        self.frames.1.expect_answer_to(&request);
+        self.offered.iter_mut().for_each(|(.., requests)| requests.push(request.clone()));
+        Some(request)
+    }
+
+    fn read_frame(&mut self, bytes: &[u8]) -> Option<Frame> {
+        let Some((requests, mut frames, early)) = self.offered.take() else {
+            return self.frames.1.decode(bytes).ok();
+        };
+        if !bytes.is_empty() {
+            frames.forget_requests();
+            early.iter().for_each(|request| frames.expect_answer_to(request));
+            (self.requests.1, self.frames.1) = (requests, frames);
+        }
+        None
+    }
+
     fn key(&self, bucket: Bucket, keys: &[&String]) -> String {
         let key = keys.iter().find(|key| self.hashing.bucket(self.hashing.id(key.as_bytes())) == bucket);
         key.map_or("a key that has gone".to_owned(), |key| key.to_string())

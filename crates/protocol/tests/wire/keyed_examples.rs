@@ -35,6 +35,7 @@ pub fn orders() -> [ToSite; 3] {
                 from: Tick(18_000_000_135),
                 pushes_all: false,
             },
+            mirrored: None,
             every_round: nth == 2,
             credit: 1 << 20,
             window: 4_096,

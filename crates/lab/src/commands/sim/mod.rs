@@ -96,6 +96,9 @@ struct Generator {
     /// Give every seed customers with limits of their own, and edits of their rows
     #[arg(long, conflicts_with = "never_whole")]
     tables: bool,
+    /// Give every seed customers, and standbys that lag, restart empty and take over in a row
+    #[arg(long, conflicts_with = "never_whole")]
+    successions: bool,
     // Off by default; why was not recorded. It brings a site's checkpoints into the simulation. What it finds was not
     // measured. Turn it on after a change to checkpoints, or to how an edit keeps old sums. No journal entry covers
     // it.
@@ -115,6 +118,7 @@ impl Generator {
             is_crowded: self.crowded,
             is_never_whole: self.never_whole,
             has_tables: self.tables,
+            has_successions: self.successions,
             has_checkpoints: self.checkpoints,
             without: self.without.clone(),
         }
@@ -142,7 +146,8 @@ impl Generator {
             ""
         };
         let checkpoints = if self.checkpoints { "-checkpoints" } else { "" };
-        format!("{seed}{size}{checkpoints}{policy}{without}{features}")
+        let successions = if self.successions { "-successions" } else { "" };
+        format!("{seed}{size}{successions}{checkpoints}{policy}{without}{features}")
     }
 }
 

@@ -62,6 +62,8 @@ pub struct Generator {
     pub is_never_whole: bool,
     /// Whether every seed has customers with limits of their own, and edits of their rows.
     pub has_tables: bool,
+    /// Whether every seed has customers, and standbys that lag, restart empty and take over in a row.
+    pub has_successions: bool,
     /// See [`Plan::has_checkpoints`].
     pub has_checkpoints: bool,
     /// What is never drawn.
@@ -93,6 +95,7 @@ impl Generator {
                 && !self.is_large
                 && [Feature::Crowds, Feature::Customers, Feature::Options].into_iter().all(allows);
         let may_churn = !self.has_tables
+            && !self.has_successions
             && !is_crowded
             && !self.is_large
             && allows(Feature::Churn)
@@ -100,8 +103,10 @@ impl Generator {
         if self.is_never_whole || may_churn && Dice::new(seed.rotate_left(32)).one_in(CHURN_ONE_IN) {
             return self.never_whole(dice, seed, has_options, has_edits);
         }
-        let (has_customers, has_bounds) =
-            (has_customers || is_crowded || self.has_tables, has_bounds && !is_crowded);
+        let (has_customers, has_bounds) = (
+            has_customers || is_crowded || self.has_tables || self.has_successions,
+            has_bounds && !is_crowded,
+        );
         let has_edits = has_edits || is_crowded && allows(Feature::Edits);
         let mut plan = self.fleet(&mut dice.fork(), seed, has_customers, is_crowded);
 
@@ -125,8 +130,11 @@ impl Generator {
         crossings.extend(scout::customers(&plan));
         let mut troubles = Troubles::new(dice.fork(), &plan, &crossings, culprit);
         troubles.add_failover();
+        if self.has_successions {
+            troubles.add_successions();
+        }
         // Most other faults would excuse a wait that starts again.
-        if !is_crowded || rolls.one_in(4) {
+        if !(is_crowded || self.has_successions) || rolls.one_in(4) {
             troubles.add_faults(has_clones);
         }
         troubles.add_membership();
@@ -135,7 +143,9 @@ impl Generator {
         }
         let mut next_configs =
             if has_edits { edits::add(&mut dice.fork(), &plan, &mut troubles) } else { Vec::new() };
-        troubles.add_lasting_losses();
+        if !self.has_successions {
+            troubles.add_lasting_losses();
+        }
         troubles.add_late_input();
         troubles.add_return();
         troubles.add_slow_healing();
@@ -215,7 +225,7 @@ impl Generator {
         plan.boot_ms = if is_quiet { plan.traffic.fill_ticks() * TICK_MS } else { 0 };
         let sites = plan.traffic.sites();
         plan.members = sites - usize::from(sites > 2 && dice.one_in(6));
-        plan.coordinators = dice.pick(&[1, 3, 3, 3, 3, 3, 5]);
+        plan.coordinators = dice.pick(&[1, 3, 3, 3, 3, 3, 5]).max(if self.has_successions { 3 } else { 1 });
         plan.round_trip_ms = dice.pick(&[2..=10, 20..=200, 20..=200, 180..=200]);
         plan.skew_ms = dice.pick(&[0, 100, 100]);
         plan.draw_network(seed);

@@ -118,6 +118,32 @@ impl<'a> Troubles<'a> {
         }
     }
 
+    /// Leaders are lost one after another. Before each loss a standby may fall behind or restart, so that it takes over
+    /// with a mirror that is old or empty, and a site may be out of reach.
+    pub fn add_successions(&mut self) {
+        let (mut cluster, mut at_ms) = (Vec::new(), 0);
+        for _ in 0..self.dice.within(2..6) {
+            let (site, dice) = (Target::Site(self.site()), &mut self.dice);
+            let standby = Target::Standby(dice.within(1..self.plan.coordinators));
+            let losses =
+                |it| [Fault::Kill(it, Disk::Intact), Fault::Pause(it), Fault::Isolate(it, Way::Both)];
+            let lags = [&losses(standby)[..], &[Fault::Jam(standby, dice.span(100, 1500))]].concat();
+            let mut add = |at_ms, for_ms, fault| cluster.push(Episode { at_ms, cue: None, for_ms, fault });
+            if dice.one_in(2) {
+                let for_ms = dice.span(200, 8000);
+                add(at_ms, for_ms, dice.pick(&lags));
+                at_ms += for_ms + dice.span(200, 4000);
+            }
+            if dice.one_in(4) {
+                add(at_ms, dice.span(200, 5000), dice.pick(&losses(site)));
+            }
+            let for_ms = dice.span(600, 3000);
+            add(at_ms, for_ms, dice.pick(&losses(Target::Leader)));
+            at_ms += for_ms + dice.span(200, 6000);
+        }
+        self.place(cluster);
+    }
+
     /// Clusters of faults of a few kinds, and now and then a hostile site.
     pub fn add_faults(&mut self, has_clones: bool) {
         let all =

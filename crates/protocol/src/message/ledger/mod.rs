@@ -7,6 +7,7 @@ mod limits;
 mod packed;
 mod rows;
 mod statement;
+mod transcript;
 mod window;
 
 use safezone_rules::GroupKey;
@@ -15,6 +16,8 @@ pub(crate) use self::limits::LimitsChange;
 pub use self::packed::Packed;
 pub use self::rows::{KeyId, Rows, Sums};
 pub use self::statement::{Bucket, Hashing, Mode, Statement, floor_under, gap_under};
+pub use self::transcript::StreamMark;
+pub(crate) use self::transcript::{Entry, Layout, Resumption, Transcript};
 pub use self::window::Window;
 use super::Share;
 use crate::Tick;
@@ -43,6 +46,8 @@ pub struct LedgerOrder {
     pub stream: StreamId,
     /// They are the same in every order of a stream.
     pub terms: Terms,
+    /// How far the leader's copy of an earlier leader's stream has come, until the site has said whether it goes on from there.
+    pub mirrored: Option<StreamMark>,
     /// Whether to send an update at every judged tick, even with no news.
     pub every_round: bool,
     /// A site that has this many statements with a debt or a key makes no more unasked. It lists those keys as unwatched.

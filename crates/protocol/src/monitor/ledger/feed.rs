@@ -2,17 +2,19 @@
 
 use std::collections::VecDeque;
 
+use super::book::Book;
+use super::copy::StreamCopy;
 use super::excuse::Excuse;
 use super::grant::{Allowance, Grant};
+use super::recorder::Recorder;
 use crate::message::Report;
 use crate::message::ledger::Window;
 use crate::message::ledger::{
-    Answer, Bucket, Chunk, Direction, Frame, LedgerReport, Mode, Reply, Request, Statement, StreamId, Terms,
-    Update,
+    Answer, Bucket, Chunk, Direction, Frame, Layout, LedgerReport, Mode, Reply, Request, Statement, StreamId,
+    Terms, Update,
 };
 use crate::stream::{Malformed, Stream};
-use crate::wire::ledger::LeaderCodec;
-use crate::{LogId, Now, Tick};
+use crate::{LogId, Now, SiteId, Tick};
 use safezone_rules::GroupKey;
 
 /// Fewer bytes than this take no longer than any message.
@@ -33,8 +35,10 @@ pub(super) struct Step {
     pub window: Window,
     /// The last tick at which the statements then hold. With `None` it only gives sums, and counts only if they do already.
     pub through: Option<Tick>,
-    /// With this it begins a stream, and replaces all that the site has stated.
+    /// With this it begins a stream…
     pub start: Option<Terms>,
+    /// …and replaces all that the site has stated, unless the stream goes on from a copy.
+    pub replaces: bool,
     /// Whether the site sent it unasked.
     pub is_news: bool,
     /// See [`Stated::edition`].
@@ -81,7 +85,7 @@ struct Line {
     /// The incarnation of the process at the other end, and the number that it has for the stream.
     peer: (Option<u64>, Option<u64>),
     stream: Stream,
-    codec: LeaderCodec,
+    recorder: Recorder,
     asked: VecDeque<Asked>,
     /// The tick of the last update, and whether another must follow at the next.
     heard: Option<(Tick, bool)>,
@@ -124,7 +128,7 @@ impl Line {
             terms,
             peer,
             stream,
-            codec: LeaderCodec::new(terms.hashing, dims),
+            recorder: Recorder::new(Layout::of(terms, dims)),
             asked,
             heard,
             is_broken,
@@ -152,6 +156,31 @@ impl Feed {
             excuse: Excuse::default(),
             credit: 0,
         }
+    }
+
+    /// Offers the site to go on from a copy of its last stream. Nothing may have been sent yet.
+    pub(super) fn offer(&mut self, copy: StreamCopy) {
+        self.grant = Grant::resuming(copy.transcript.large_frame());
+        (self.line.recorder, self.line.stream) = (Recorder::offering(copy), Stream::default());
+    }
+
+    pub(super) fn recorder(&self) -> &Recorder {
+        &self.line.recorder
+    }
+
+    pub(super) fn into_copy(self) -> StreamCopy {
+        self.line.recorder.into_copy()
+    }
+
+    /// What the stream has stated that is not in the book yet, and first whether that adds to what is.
+    pub(super) fn unentered(&self) -> (bool, Vec<(Bucket, Statement)>) {
+        let Line { heard, recorder, .. } = &self.line;
+        if heard.is_none() {
+            return (recorder.is_resumed() || recorder.offer().is_some(), Vec::new());
+        }
+        let start = self.steps.iter().rposition(|step| step.replaces);
+        let updates = self.steps.range(start.unwrap_or(0)..).filter(|step| step.through.is_some());
+        (start.is_none(), updates.flat_map(|step| step.changes.iter().cloned()).collect())
     }
 
     pub fn id(&self) -> StreamId {
@@ -254,7 +283,7 @@ impl Feed {
     }
 
     pub(super) fn write(&mut self, request: &Request) {
-        self.line.stream.write(&self.line.codec.encode(request));
+        self.line.recorder.write(request, &mut self.line.stream);
     }
 
     /// A stream of a rule whose keys have limits of their own begins with a digest of those.
@@ -302,15 +331,17 @@ impl Feed {
         now: Now,
         report: &Report,
         section: Option<&LedgerReport>,
+        book: (SiteId, &mut Book),
         affords: impl FnOnce(u64) -> bool,
     ) -> Result<Brought, Malformed> {
         if self.is_busy() || section.is_some_and(|it| it.chunk.bytes.len() as u64 > BUSY_BYTES) {
             self.grant.busy_ms = now.steady_ms;
         }
         let brought =
-            if self.line.is_broken { Err(Malformed) } else { self.read(now, report, section, affords) };
+            if self.line.is_broken { Err(Malformed) } else { self.read(now, report, section, book, affords) };
         if brought.is_err() {
             (self.line.heard, self.line.is_broken) = (None, true);
+            self.line.recorder = Recorder::new(self.line.recorder.copy().layout);
         }
         brought
     }
@@ -327,6 +358,7 @@ impl Feed {
         now: Now,
         report: &Report,
         section: Option<&LedgerReport>,
+        book: (SiteId, &mut Book),
         affords: impl FnOnce(u64) -> bool,
     ) -> Result<Brought, Malformed> {
         let (Line { peer, stream, .. }, mut brought) = (&mut self.line, Brought::default());
@@ -353,9 +385,9 @@ impl Feed {
             stream.ask_again();
         }
         self.grant.note_received(now, before..stream.received());
-        self.line.codec.begin_report(self.credit);
+        self.line.recorder.begin_report(self.credit, &mut self.line.stream, book)?;
         while let Some(bytes) = self.line.stream.read()? {
-            match self.line.codec.decode(&bytes).map_err(|_| Malformed)? {
+            match self.line.recorder.decode(&bytes)? {
                 Frame::Update(update) if self.line.heard.is_some_and(|(last, _)| update.tick <= last) => {
                     return Err(Malformed);
                 }
@@ -393,6 +425,7 @@ impl Feed {
             window,
             through,
             start,
+            replaces: start.is_some() && !self.line.recorder.is_resumed(),
             is_news,
             edition: self.line.edition,
             changes,
@@ -436,6 +469,7 @@ impl Feed {
                 window,
                 through: None,
                 start: None,
+                replaces: false,
                 is_news: false,
                 edition: 0,
                 changes,

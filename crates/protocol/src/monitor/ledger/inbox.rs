@@ -92,10 +92,12 @@ impl LedgerMonitor {
         let Arrival { at, site, ref report, ref section } = arrival;
         let Some(feed) = self.prover.feeds.get_mut(&site) else { return Some(0) };
         feed.in_inbox -= 1;
-        // The start of a stream costs by what the book has of the last.
-        let (before, start) = (feed.queued_changes(), usize::from(feed.lacks_start()));
+        // The start of a stream costs by what the book has of the last, unless it goes on from there.
+        let (before, start) = (feed.queued_changes(), feed.lacks_start());
         self.take_report(at, site, report, section.iter(), |_| false);
         let queued = self.prover.feeds.get(&site).map_or(0, Feed::queued_changes);
+        let is_resumed = self.prover.feeds.get(&site).is_some_and(|feed| feed.recorder().is_resumed());
+        let start = usize::from(start && !is_resumed);
         Some(queued.saturating_sub(before).max(arrival.bytes()) + start * self.prover.book.held_by(site))
     }
 }

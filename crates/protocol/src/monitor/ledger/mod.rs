@@ -5,6 +5,7 @@
 //! gives the kernel one round with the few keys that are across or have an alert.
 
 mod book;
+mod copy;
 mod credit;
 mod excuse;
 mod explain;
@@ -15,11 +16,13 @@ mod inbox;
 mod last_words;
 mod limits;
 mod lockstep;
+mod mirrored;
 mod named;
 mod orders;
 mod panel;
 mod proof;
 mod query;
+mod recorder;
 mod seats;
 mod settle;
 mod sites;
@@ -33,6 +36,7 @@ use safezone_rules::{GroupKey, Rule};
 use safezone_zones::KeyZones;
 
 pub(crate) use self::book::Book;
+pub(crate) use self::copy::{LedgerCopy, Piece};
 use self::explain::AtHand;
 use self::feed::Feed;
 pub(crate) use self::grant::Allowance;

@@ -214,7 +214,7 @@ impl LedgerMonitor {
         let prover = &mut self.prover;
         let Some(feed) = prover.feeds.get_mut(&site) else { return };
         let section = sections.find(|section| section.stream == feed.id());
-        let brought = feed.take(now, report, section, affords).ok();
+        let brought = feed.take(now, report, section, (site, &mut prover.book), affords).ok();
         let Some(brought) = brought.filter(|_| prover.book.held_by(site) <= MOST_HELD || feed.lacks_start())
         else {
             if feed.afford_start(now) {
@@ -302,6 +302,7 @@ impl LedgerMonitor {
         Some(LedgerOrder {
             stream: feed.id(),
             terms: feed.terms(),
+            mirrored: feed.recorder().offer(),
             every_round: prover.cadence.is_slow || prover.tick <= prover.orders.speak_until,
             credit: feed.tell_credit(prover.orders.credit),
             window: feed.window(allowance),

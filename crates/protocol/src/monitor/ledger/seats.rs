@@ -55,7 +55,7 @@ impl Seats {
 }
 
 /// An equal part of half of the whole.
-fn share_among(sites: usize) -> u32 {
+pub(super) fn share_among(sites: usize) -> u32 {
     u32::try_from(WHOLE_SHARE / 2 / sites.max(1) as u64).expect("half of the whole fits 32 bits")
 }
 

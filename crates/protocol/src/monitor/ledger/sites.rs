@@ -215,7 +215,7 @@ impl LedgerProver {
                 changes_left = changes_left.saturating_sub(step.changes.len());
                 let old = feed.stated.as_ref().filter(|_| feed.is_present);
                 due.push(*site);
-                starting.extend(step.start.map(|_| *site));
+                starting.extend(step.replaces.then_some(*site));
                 let new = (step.log, &step.window.gaps);
                 outlived.extend(
                     old.filter(|it| LastWord::is_outlived((it.log, &it.window.gaps), new)).map(|_| *site),

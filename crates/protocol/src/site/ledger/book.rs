@@ -88,22 +88,40 @@ impl Book {
         }
     }
 
-    /// The book for a new stream, whose reader holds no statement. It keeps the modes, so that its first update proves
-    /// about as much as the last did.
-    pub fn reopen(mut self, mut chooser: Chooser, hashing: Hashing) -> Self {
+    /// The book for a new stream. It keeps the modes, so that its first update proves about as much as the last did.
+    /// With it comes whether it also has just the statements that the last stream has carried.
+    pub fn reopen(mut self, mut chooser: Chooser, hashing: Hashing) -> (Self, bool) {
         if hashing != self.hashing || self.held.len() - self.unasked > MOST_INHERITED {
-            return Self::new(chooser, hashing);
+            return (Self::new(chooser, hashing), false);
         }
-        if !chooser.succeed(&self.chooser) {
+        let are_true = chooser.succeed(&self.chooser);
+        if !are_true {
             (self.table, self.records) = (Arc::default(), 0);
             self.held.values_mut().for_each(|held| held.said = chooser.default());
             self.doubtful.extend(self.held.keys().chain(self.left_out.keys()));
         }
-        self.chooser = chooser;
+        let are_sent = self.changed.is_empty();
+        (Self { chooser, ..self }, are_true && are_sent)
+    }
+
+    /// The stream's reader holds no statement.
+    pub fn restate_all(&mut self) {
         let default = self.chooser.default();
         self.changed =
             self.held.iter().filter(|(_, it)| it.said != default).map(|(bucket, _)| *bucket).collect();
-        self
+    }
+
+    /// About how many statements it has made.
+    pub fn statements(&self) -> usize {
+        self.held.len()
+    }
+
+    /// That of all its statements.
+    pub fn digest(&self, pushes_all: bool) -> u64 {
+        self.held
+            .iter()
+            .map(|(bucket, held)| held.said.digest(*bucket, pushes_all))
+            .fold(0, u64::wrapping_add)
     }
 
     /// Takes on the keys that the next table to be checked has spared.

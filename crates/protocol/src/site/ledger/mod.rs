@@ -5,6 +5,7 @@ mod choice;
 mod credit;
 mod ids;
 mod limits;
+mod line;
 mod sender;
 mod spared;
 #[cfg(test)]
@@ -136,10 +137,15 @@ impl Ledgers {
                 old => {
                     self.starts += 1;
                     // A candidate, or a rule whose limit was edited, is likely to need the same modes.
-                    let mut others = self.streams.values().chain(ordered.values());
-                    let like =
-                        || others.find(|it| it.rule().name == rule.name).map(|it| it.sender.book.clone());
-                    Sender::new(rule, order, self.starts - 1, old.map(|it| it.sender.book).or_else(like))
+                    let others = self.streams.values().chain(ordered.values());
+                    let mut like = others.filter(|it| it.rule().name == rule.name).map(|it| &it.sender);
+                    let is_mirrored = |it: &Sender| it.lacked_by(order).is_some();
+                    let mut old = old.map(|it| it.sender);
+                    let earlier = (old.take_if(|it| is_mirrored(it)))
+                        .or_else(|| like.clone().find(|it| is_mirrored(it)).cloned())
+                        .or(old)
+                        .or_else(|| like.next().cloned());
+                    Sender::new(rule, order, self.starts - 1, earlier)
                 }
             };
             sender.follow(order);

@@ -10,18 +10,18 @@ use super::book::Book;
 use super::choice::Chooser;
 use super::ids::KeyIds;
 use super::limits::{KnownLimits, Outcome};
+use super::line::{Heard, Line};
 use super::spared::Spared;
 use crate::Tick;
 use crate::message::RuleIndex;
 use crate::message::ledger::Window;
 use crate::message::ledger::{
-    Answer, Bucket, Chunk, Direction, Frame, LedgerOrder, LedgerReport, LimitsChange, PACKET_BYTES, Reply,
-    Request, StreamId, Terms, Update,
+    Answer, Bucket, Chunk, Direction, Entry, Frame, Layout, LedgerOrder, LedgerReport, LimitsChange,
+    PACKET_BYTES, Reply, Request, Resumption, StreamId, Terms, Update,
 };
 use crate::site::history::{History, Snapshot};
-use crate::stream::{Malformed, Stream};
+use crate::stream::Malformed;
 use crate::timing::BEAT_TICKS;
-use crate::wire::ledger::SiteCodec;
 
 /// A site that is more judged ticks behind than this skips to its latest.
 const MOST_BEHIND: u64 = 4;
@@ -37,6 +37,9 @@ const NEWS_WEIGHT: f32 = 0.1;
 /// while it fills. Sizes are in quarters of a doubling, and those under 64 count as the same.
 const SIZE_STEP: u8 = 8;
 const SMALL_SIZE: u8 = 24;
+
+/// About what a statement takes in a new stream.
+const STATEMENT_BYTES: usize = 8;
 
 /// Room is kept for no more keys than this. The oldest requests go first.
 const MAX_RESERVED: usize = 1 << 17;
@@ -85,30 +88,31 @@ pub(super) struct Sender {
     news_rate: f32,
 }
 
-#[derive(Clone, Debug)]
-struct Line {
-    stream: Stream,
-    codec: SiteCodec,
-    /// Whether the next frame is a change of the limits.
-    expects_limits: bool,
-}
-
 impl Sender {
-    /// A sender for the stream of an order. It takes the modes of an earlier one's book.
-    pub fn new(rule: &Rule, order: &LedgerOrder, start: u64, earlier: Option<Book>) -> Self {
+    /// A sender for the stream of an order. It takes the modes of an earlier one. If the leader has a copy of that one's
+    /// stream, it goes on from there, and restates nothing.
+    pub fn new(rule: &Rule, order: &LedgerOrder, start: u64, earlier: Option<Self>) -> Self {
         let (chooser, hashing) = (Chooser::new(rule, &order.terms), order.terms.hashing);
-        let line = Line {
-            stream: Stream::default(),
-            codec: SiteCodec::new(hashing, chooser.dims()),
-            expects_limits: false,
+        let layout = Layout::of(order.terms, chooser.dims());
+        let entries = earlier.as_ref().and_then(|it| it.lacked_by(order));
+        let (book, line) = earlier.map(|it| (it.book, it.line)).unzip();
+        let (mut book, do_statements_stand) = match book {
+            Some(book) => book.reopen(chooser, hashing),
+            None => (Book::new(chooser, hashing), false),
+        };
+        let line = match line.flatten().zip(entries).filter(|_| do_statements_stand) {
+            Some((line, entries)) => {
+                line.resume(&Resumption { entries, digest: book.digest(layout.pushes_all) })
+            }
+            None => {
+                book.restate_all();
+                Line::new(layout, order.mirrored.is_some())
+            }
         };
         Self {
             id: order.stream,
             terms: order.terms,
-            book: match earlier {
-                Some(book) => book.reopen(chooser, hashing),
-                None => Book::new(chooser, hashing),
-            },
+            book,
             reserved: Arc::default(),
             asked_room: Vec::new(),
             urgency: Urgency::Silent,
@@ -123,6 +127,14 @@ impl Sender {
             has_new_limits: false,
             news_rate: 0.0,
         }
+    }
+
+    /// What the copy that an order names lacks of this stream, unless restating would take fewer bytes.
+    pub fn lacked_by(&self, order: &LedgerOrder) -> Option<Vec<Entry>> {
+        let layout = Layout::of(order.terms, self.book.chooser.dims());
+        let entries = self.line.as_ref()?.since(order.mirrored?, layout)?;
+        let bytes: usize = entries.iter().map(|entry| entry.bytes().len()).sum();
+        (bytes <= STATEMENT_BYTES * self.book.statements()).then_some(entries)
     }
 
     /// Takes on the latest order of its stream.
@@ -147,15 +159,11 @@ impl Sender {
     fn read(&mut self, chunk: &Chunk) -> Result<(), Malformed> {
         self.line.as_mut().ok_or(Malformed)?.stream.take(chunk)?;
         while let Some(line) = &mut self.line
-            && let Some(bytes) = line.stream.read()?
+            && let Some(heard) = line.read()?
         {
-            if std::mem::take(&mut line.expects_limits) {
-                self.take_limits(LimitsChange::decode(&bytes)?);
-                continue;
-            }
-            match line.codec.decode(&bytes).map_err(|_| Malformed)? {
-                Request::Limits => line.expects_limits = true,
-                request => self.requests.push_back(request),
+            match heard {
+                Heard::Limits(change) => self.take_limits(change),
+                Heard::Request(request) => self.requests.push_back(request),
             }
         }
         Ok(())
@@ -319,9 +327,7 @@ impl Sender {
             self.said = Some(Update { tick, window: window.clone(), again, size, keys, changes: Vec::new() });
             self.has_new_limits = false;
         }
-        if let Some(Line { stream, codec, .. }) = &mut self.line {
-            stream.write(&codec.encode(frame));
-        }
+        self.line.iter_mut().for_each(|line| line.write(frame));
         self.urgency = self.urgency.max(urgency);
     }
 

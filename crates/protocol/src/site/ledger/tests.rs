@@ -52,6 +52,7 @@ impl Rig {
         let order = LedgerOrder {
             stream: StreamId::default(),
             terms,
+            mirrored: None,
             every_round: false,
             credit: u64::MAX,
             window: 1 << 30,

@@ -55,10 +55,11 @@ impl End {
         }
     }
 
-    fn read_request(&mut self, bytes: &[u8]) -> Result<Request, WireError> {
+    fn read_request(&mut self, bytes: &[u8], memory: usize) -> Result<Request, WireError> {
         let Self { requests, request_chances, .. } = self;
         let blank = Request::Direct(Direction::default());
-        Coder::read(request_chances, bytes, |coder| requests.code(coder, &blank))
+        Ok(Coder::read(request_chances, bytes, |coder| coder.within(memory, |it| requests.code(it, &blank)))?
+            .0)
     }
 }
 
@@ -81,7 +82,9 @@ impl LeaderCodec {
 
     /// Reads the next request that a copy of this codec has encoded, and is then in the same state as that.
     pub fn overhear(&mut self, bytes: &[u8]) -> Result<Request, WireError> {
-        self.0.read_request(bytes).inspect(|request| self.expect_answer_to(request))
+        self.0
+            .read_request(bytes, room::for_request(bytes.len()))
+            .inspect(|request| self.expect_answer_to(request))
     }
 
     /// The site will answer this request next. Call it for one that another codec has encoded.
@@ -125,7 +128,7 @@ impl SiteCodec {
 
     /// The next request. Its lists are in order.
     pub fn decode(&mut self, bytes: &[u8]) -> Result<Request, WireError> {
-        self.0.read_request(bytes).inspect(|request| self.expect_answer_to(request))
+        self.0.read_request(bytes, usize::MAX).inspect(|request| self.expect_answer_to(request))
     }
 
     /// As [`LeaderCodec::expect_answer_to`].

@@ -21,6 +21,11 @@ const ROUNDS_IN_REPORT: usize = 16;
 /// Buckets are hashes, so it takes over four bits to name a new one.
 const NEW_BUCKETS_PER_BYTE: usize = 2;
 
+/// What a request may take that a site says it has had from an earlier leader.
+pub fn for_request(bytes: usize) -> usize {
+    LEAST_FOR_FRAME + 64 * bytes
+}
+
 #[derive(Clone, Debug, serde::Serialize, serde::Deserialize)]
 pub struct Room {
     /// What a statement with a row takes, with some to spare.

@@ -22,10 +22,13 @@ use self::totals::{Shift, Totals};
 use super::panel::{Panel, Role};
 use super::proof::Tally;
 use crate::SiteId;
-use crate::message::ledger::{Bucket, Hashing, Mode, Statement};
+use crate::message::ledger::{Bucket, Hashing, Mode, Rows, Statement};
 
 /// So many changes go through each stage together. Their cache misses then overlap.
 const BATCH: usize = 64;
+
+/// What a site states that is among a bucket's pushers, and not among its holders.
+static NO_ROWS: Statement = Statement::Pushes(Rows::NONE);
 
 /// Where a bucket's entry is.
 #[derive(Clone, Copy, Debug)]
@@ -62,6 +65,8 @@ struct Account {
     before_firing: Page,
     /// Whether it may be among some bucket's pushers.
     has_pushed: bool,
+    /// That of all its statements, by which the site can check a standby's copy.
+    digest: u64,
 }
 
 /// The statements of one monitor's sites, whether or not those count for the round.
@@ -161,6 +166,17 @@ impl Book {
         self.accounts.get(site.index()).map_or(0, |it| it.cells.len())
     }
 
+    /// Those, and the buckets that it pushes with no rows. It looks at every bucket.
+    pub(super) fn statements_of(&self, site: SiteId) -> impl Iterator<Item = (Bucket, Statement)> {
+        let bare =
+            self.entries.iter().filter(move |it| it.pushers.contains(site) && !it.holders.contains(site));
+        self.cells_of(site).chain(bare.filter_map(|entry| Some((entry.bucket?, NO_ROWS.clone()))))
+    }
+
+    pub(super) fn digest_of(&self, site: SiteId) -> u64 {
+        self.accounts.get(site.index()).map_or(0, |it| it.digest)
+    }
+
     /// What a site last pushed of a bucket that it states firing floors for.
     pub(super) fn before_firing(&self, bucket: Bucket, site: SiteId) -> Option<Statement> {
         self.accounts.get(site.index())?.before_firing.get(self.hashing, bucket)
@@ -199,12 +215,16 @@ impl Book {
         let (mut places, mut olds) = (Vec::new(), Vec::new());
         for batch in changes.chunks(BATCH) {
             self.change_each(site, batch, &mut places);
-            let Account { cells, before_firing, has_pushed } = &mut self.accounts[site.index()];
+            let Account { cells, before_firing, has_pushed, digest } = &mut self.accounts[site.index()];
             olds.extend(batch.iter().map(|(bucket, new)| cells.replace(hashing, *bucket, as_cell(new))));
             for (((bucket, new), old), place) in batch.iter().zip(olds.drain(..)).zip(&places) {
                 let (entry, old) = (&mut self.entries[place.0 as usize], old.map(|old| old.statement()));
                 as_cell(new).inspect(|new| entry.totals.shift(new, Shift::made(role), self.dims));
                 old.as_ref().inspect(|old| entry.totals.shift(old, Shift::withdrawn(role), self.dims));
+                let no_rows = || entry.pushers.contains(site).then_some(&NO_ROWS);
+                let withdrawn =
+                    old.as_ref().or_else(no_rows).map_or(0, |old| old.digest(*bucket, pushes_all));
+                *digest = digest.wrapping_sub(withdrawn).wrapping_add(new.digest(*bucket, pushes_all));
                 if old.is_some() != as_cell(new).is_some() {
                     entry.holders.set(site, old.is_none());
                 }
@@ -230,6 +250,7 @@ impl Book {
         let mut pushers = FixedBitSet::new();
         for &site in sites {
             let Some(account) = self.accounts.get_mut(site.index()) else { continue };
+            account.digest = 0;
             pushers.extend(std::mem::take(&mut account.has_pushed).then_some(site.index()));
             let (cells, shift) =
                 (std::mem::take(&mut account.cells), Shift::withdrawn(self.panel.role_of(site)));
@@ -331,6 +352,11 @@ impl Book {
         if std::mem::replace(&mut self.changed.1, self.entries.len()) < self.entries.len() {
             self.changed.0.insert_range(..self.entries.len());
         }
+    }
+
+    /// For a prover that has judged none of it.
+    pub(super) fn forget_marks(&mut self) {
+        self.entries.iter_mut().for_each(|entry| entry.marks = Marks::default());
     }
 
     /// Up to so many of the buckets that have changed. Each is to be [marked](Self::mark).

@@ -1,0 +1,61 @@
+//! A term begins from this coordinator's mirror of the ledgers, feeds those of the standbys, and ends as a mirror again.
+
+use std::collections::BTreeMap;
+
+use super::Leader;
+use super::rules::{Keyed, Kind, Monitored};
+use crate::message::mirror::{LedgerId, Mirroring};
+use crate::mirror::Feeder;
+use crate::monitor::ledger::LedgerCopy;
+use crate::outbox::Outbox;
+use crate::timing::PROMISE_MS;
+use crate::{CoordinatorId, Event, Now};
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct Feeders {
+    each: BTreeMap<CoordinatorId, Feeder>,
+    /// When to log what has come of the copies that it adopted, on the steady clock.
+    log_ms: Option<u64>,
+}
+
+impl Leader {
+    /// Call it before the first step.
+    pub fn adopt(&mut self, now: Now, mut copies: BTreeMap<LedgerId, LedgerCopy>) {
+        for monitored in self.running.iter_mut().flat_map(|running| &mut running.monitored) {
+            if let Some(Keyed { monitor, .. }) = monitored.keyed_mut()
+                && let Some(copy) = copies.remove(&monitor.heading().id)
+            {
+                monitor.adopt(copy);
+                self.feeders.log_ms = Some(now.steady_ms + PROMISE_MS);
+            }
+        }
+    }
+
+    pub fn into_copies(self) -> BTreeMap<LedgerId, LedgerCopy> {
+        let copy = |monitored: Monitored| match monitored.kind {
+            Kind::Keyed(keyed) => Some((keyed.monitor.heading().id, keyed.monitor.into_copy())),
+            Kind::Plain(_) => None,
+        };
+        self.running.into_iter().flat_map(|running| running.monitored).filter_map(copy).collect()
+    }
+
+    pub fn handle_mirror(&mut self, standby: CoordinatorId, message: Mirroring) {
+        if let Some(feeder) = self.feeders.each.get_mut(&standby) {
+            feeder.handle(message);
+        }
+    }
+
+    pub(super) fn feed_mirrors(&mut self, now: Now, outbox: &mut Outbox) {
+        let keyed = self.running.iter().flat_map(|running| &running.monitored).filter_map(Monitored::keyed);
+        let ledgers = Vec::from_iter(keyed.map(|it| (it.monitor.heading(), it.monitor.prover())));
+        for standby in outbox.peers().filter(|_| !ledgers.is_empty()) {
+            let feeder = self.feeders.each.entry(standby).or_insert_with(|| Feeder::new(standby, self.term));
+            feeder.step(&ledgers, outbox);
+        }
+        if self.feeders.log_ms.take_if(|ms| *ms <= now.steady_ms).is_some() {
+            let counts = ledgers.iter().map(|(_, prover)| prover.resumed());
+            let (resumed, streams) = counts.fold((0, 0), |all, one| (all.0 + one.0, all.1 + one.1));
+            outbox.event(Event::Resumed { resumed, streams });
+        }
+    }
+}

@@ -1,0 +1,69 @@
+//! A prover's side of the mirror: what it sends the standbys, and how it begins and ends as a standby's copy.
+
+use super::copy::{LedgerCopy, Piece};
+use super::seats::share_among;
+use super::{LedgerMonitor, LedgerProver};
+use crate::SiteId;
+use crate::message::Share;
+use crate::message::ledger::Transcript;
+use crate::message::mirror::Heading;
+
+impl LedgerMonitor {
+    pub fn heading(&self) -> Heading {
+        let parts = (self.rule().fingerprint, self.prover.hashing, &self.names().labels().0);
+        let id = xxhash_rust::xxh3::xxh3_64(&postcard::to_allocvec(&parts).expect("a Vec takes it"));
+        let prover = &self.prover;
+        Heading { id, hashing: prover.hashing, dims: prover.dims(), share: share_among(prover.feeds.len()) }
+    }
+
+    /// Call it before the first order. Each site is offered its stream, and none of its statements counts until it has
+    /// sent an update.
+    pub fn adopt(&mut self, LedgerCopy { book, mut streams, .. }: LedgerCopy) {
+        let prover = &mut self.prover;
+        prover.book = book;
+        prover.book.change_all();
+        for (site, feed) in &mut prover.feeds {
+            let fits = streams.get(site).is_some_and(|copy| copy.layout == feed.recorder().copy().layout);
+            let Some(copy) = fits.then(|| streams.remove(site)).flatten() else { continue };
+            feed.offer(copy);
+            feed.open_limits(prover.limits.opening());
+        }
+        prover.book.strike(&Vec::from_iter(streams.into_keys()));
+    }
+
+    /// What is left of it once its term or its candidacy is over.
+    pub fn into_copy(self) -> LedgerCopy {
+        let share = Share(self.heading().share);
+        let LedgerProver { mut book, feeds, .. } = self.prover;
+        let unentered = Vec::from_iter(feeds.iter().map(|(site, feed)| (*site, feed.unentered())));
+        book.strike(&Vec::from_iter(unentered.iter().filter(|(_, (adds, _))| !adds).map(|(site, _)| *site)));
+        for (site, (_, changes)) in unentered {
+            book.state(site, feeds[&site].terms().pushes_all, &changes);
+        }
+        book.forget_marks();
+        let streams = feeds.into_iter().map(|(site, feed)| (site, feed.into_copy())).collect();
+        LedgerCopy { share, book, streams }
+    }
+}
+
+impl LedgerProver {
+    /// Those of the streams that their sites are known to share.
+    pub fn transcripts(&self) -> impl Iterator<Item = (SiteId, &Transcript)> {
+        let shared = self.feeds.iter().filter(|(_, feed)| feed.recorder().offer().is_none());
+        let shared = shared.filter(|(_, feed)| feed.stream().received() > 0);
+        shared.map(|(site, feed)| (*site, &feed.recorder().copy().transcript))
+    }
+
+    /// How many sites have gone on from the copy that it adopted, and how many it has.
+    pub fn resumed(&self) -> (usize, usize) {
+        (self.feeds.values().filter(|feed| feed.recorder().is_resumed()).count(), self.feeds.len())
+    }
+
+    /// A site's stream as of the mark of its transcript. There is none while a request is on its way.
+    pub fn snapshot(&self, site: SiteId) -> Option<Piece> {
+        let feed = self.feeds.get(&site).filter(|feed| feed.recorder().is_at_rest())?;
+        let (adds_to_book, changes) = feed.unentered();
+        let entered = self.book.statements_of(site).filter(|_| adds_to_book);
+        Some(feed.recorder().copy().snapshot(entered.chain(changes).collect()))
+    }
+}

@@ -1,0 +1,134 @@
+//! The leader's codec for one stream, which keeps a transcript for the standbys and can go on from a standby's copy.
+
+use std::collections::VecDeque;
+
+use super::book::Book;
+use super::copy::{StreamCopy, new_codec};
+use crate::SiteId;
+use crate::message::ledger::{Entry, Frame, Layout, MOST_INHERITED, Request, Resumption, StreamMark};
+use crate::stream::{Malformed, Stream};
+
+#[derive(Clone, Debug)]
+enum Origin {
+    /// The stream began from nothing.
+    New,
+    /// The site has yet to say whether it goes on from the copy. These requests have been written meanwhile.
+    Offered(Vec<Request>),
+    /// It does, and the digest has shown that the book has its statements.
+    Resumed,
+}
+
+#[derive(Clone, Debug)]
+pub(super) struct Recorder {
+    copy: StreamCopy,
+    origin: Origin,
+    /// Whether the site still takes requests for early ones. An empty one ends that.
+    is_early: bool,
+    /// The requests that the site may lack, each with the offset of its end. They are not in the transcript yet, so no
+    /// standby is ever ahead of the site.
+    unacked: VecDeque<(u64, Entry)>,
+}
+
+impl Recorder {
+    pub fn new(layout: Layout) -> Self {
+        Self { copy: StreamCopy::new(layout), origin: Origin::New, is_early: false, unacked: VecDeque::new() }
+    }
+
+    pub fn offering(copy: StreamCopy) -> Self {
+        Self { copy, origin: Origin::Offered(Vec::new()), is_early: true, unacked: VecDeque::new() }
+    }
+
+    /// See [`LedgerOrder::mirrored`](crate::message::ledger::LedgerOrder::mirrored).
+    pub fn offer(&self) -> Option<StreamMark> {
+        matches!(self.origin, Origin::Offered(_)).then(|| self.copy.transcript.mark())
+    }
+
+    /// Whether the site's first update changes what the book has, and does not replace it.
+    pub fn is_resumed(&self) -> bool {
+        matches!(self.origin, Origin::Resumed)
+    }
+
+    pub fn copy(&self) -> &StreamCopy {
+        &self.copy
+    }
+
+    /// Whether the codec has seen just what the transcript has.
+    pub fn is_at_rest(&self) -> bool {
+        self.unacked.is_empty()
+    }
+
+    pub fn into_copy(mut self) -> StreamCopy {
+        self.note_acked(u64::MAX);
+        self.copy
+    }
+
+    pub fn write(&mut self, request: &Request, stream: &mut Stream) {
+        let entry = if let Origin::Offered(early) = &mut self.origin {
+            early.push(request.clone());
+            Entry::EarlyRequest(new_codec(self.copy.layout).encode(request).into())
+        } else {
+            if std::mem::take(&mut self.is_early) {
+                stream.write(&[]);
+            }
+            Entry::Request(self.copy.codec.encode(request).into())
+        };
+        stream.write(entry.bytes());
+        self.unacked.push_back((stream.acked() + stream.unacked(), entry));
+    }
+
+    /// Call it before the frames of each report are decoded. It reads the site's answer to an offer, once that has come.
+    pub fn begin_report(
+        &mut self,
+        credit: usize,
+        stream: &mut Stream,
+        (site, book): (SiteId, &mut Book),
+    ) -> Result<(), Malformed> {
+        if let Origin::Offered(early) = &mut self.origin
+            && let Some(bytes) = stream.read()?
+        {
+            let early = std::mem::take(early);
+            if let Some(resumption) = Resumption::decode(&bytes)? {
+                self.copy.codec.begin_report(credit);
+                resume(&mut self.copy, resumption, site, book)?;
+                self.origin = Origin::Resumed;
+            } else {
+                (self.copy, self.origin) = (StreamCopy::new(self.copy.layout), Origin::New);
+            }
+            early.iter().for_each(|request| self.copy.codec.expect_answer_to(request));
+        }
+        self.note_acked(stream.acked());
+        self.copy.codec.begin_report(credit);
+        Ok(())
+    }
+
+    pub fn decode(&mut self, bytes: &[u8]) -> Result<Frame, Malformed> {
+        let frame = self.copy.codec.decode(bytes).map_err(|_| Malformed)?;
+        self.copy.transcript.push(Entry::Frame(bytes.into()));
+        Ok(frame)
+    }
+
+    fn note_acked(&mut self, acked: u64) {
+        while self.offer().is_none()
+            && let Some((_, entry)) = self.unacked.pop_front_if(|(end, _)| *end <= acked)
+        {
+            self.copy.transcript.push(entry);
+        }
+    }
+}
+
+/// Brings a copy to where the site is. The site's statements count for nothing yet, so the book may change at any time.
+fn resume(
+    copy: &mut StreamCopy,
+    resumption: Resumption,
+    site: SiteId,
+    book: &mut Book,
+) -> Result<(), Malformed> {
+    let mut asked = 0;
+    for entry in resumption.entries.into_iter().chain([Entry::Takeover]) {
+        asked += copy.follow(entry, site, book)?;
+        if asked > MOST_INHERITED {
+            return Err(Malformed);
+        }
+    }
+    if book.digest_of(site) == resumption.digest { Ok(()) } else { Err(Malformed) }
+}

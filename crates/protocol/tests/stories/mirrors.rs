@@ -1,0 +1,81 @@
+//! Takeovers by standbys that mirror the ledger. Each site has debts for 5,000 keys, which take it 35 kB to state.
+
+use crate::floods::{ERRORS, acme_fires_in_time, junk};
+use crate::stage::Stage;
+use crate::tell::changes;
+
+const DEBTS: usize = 5_000;
+
+fn indebted() -> Stage {
+    let mut stage = Stage::keyed(3, ERRORS);
+    (0..3 * DEBTS).for_each(|nth| stage.set(nth % 3, &junk(nth, 0), [1, 1]));
+    stage.run(8_000);
+    assert!(stage.site_bytes.iter().all(|bytes| *bytes > 30_000));
+    stage
+}
+
+/// Has every site change a debt at so many beats.
+fn change_debts(stage: &mut Stage, beats: usize) {
+    for beat in 0..beats {
+        (0..3).for_each(|site| stage.set(site, &junk(site, 0), [[9, 9], [1, 0]][beat % 2]));
+        stage.run(1_500);
+    }
+}
+
+/// Stops the leader, lets any other go on, and gives the most bytes that a site has in the next 3 s.
+fn take_over(stage: &mut Stage) -> usize {
+    let (leader, term) = (stage.back_up().leader, stage.back_up().term);
+    (stage.dead, stage.site_bytes) = (leader.map(|it| it.0), [0; 3]);
+    let transcript = stage.run(3_000);
+    assert!(stage.back_up().term > term && changes(&transcript) == ["SAFE"], "{transcript}");
+    stage.site_bytes.into_iter().max().unwrap()
+}
+
+#[test]
+fn takeovers_in_a_row_cost_a_site_no_restating() {
+    let mut stage = indebted();
+    for _ in 0..4 {
+        change_debts(&mut stage, 2);
+        let bytes = take_over(&mut stage);
+        assert!(bytes < 2_000, "{bytes} bytes");
+    }
+    assert!(acme_fires_in_time(&mut stage, 1));
+}
+
+#[test]
+fn a_site_sends_the_updates_that_the_last_leader_did_not_pass_on() {
+    let mut stage = indebted();
+    stage.loses_mirroring = true;
+    // Neither of these two sites has enough records to take the key across by itself.
+    stage.set(0, "cove", [60, 60]);
+    stage.run(3_000);
+    let bytes = take_over(&mut stage);
+    assert!(bytes < 2_000, "{bytes} bytes");
+    stage.set(1, "cove", [60, 0]);
+    assert_eq!(changes(&stage.run(3_000)), ["{customer=\"cove\"} FIRING", "FIRING"]);
+}
+
+#[test]
+fn a_standby_that_is_far_behind_gets_a_snapshot_and_until_then_costs_only_bytes() {
+    for (catching_up_ms, expected) in [(0, 30_000..50_000), (15_000, 0..2_000)] {
+        let mut stage = indebted();
+        stage.loses_mirroring = true;
+        change_debts(&mut stage, 70);
+        stage.loses_mirroring = false;
+        stage.run(catching_up_ms);
+        let bytes = take_over(&mut stage);
+        assert!(expected.contains(&bytes), "{bytes} bytes");
+        assert!(acme_fires_in_time(&mut stage, 1));
+    }
+}
+
+#[test]
+fn mirrored_statements_prove_nothing_until_their_site_has_been_heard() {
+    let mut stage = indebted();
+    stage.cut_off.extend([(2, 0), (2, 1), (2, 2)]);
+    stage.set(2, "acme", [9_000, 9_000]);
+    stage.dead = Some(0);
+    let changes = changes(&stage.run(4_000));
+    assert!(!changes.iter().any(|it| it == "SAFE"), "the new leader says SAFE");
+    assert!(changes[0].starts_with("UNCERTAIN"), "{changes:?}");
+}
