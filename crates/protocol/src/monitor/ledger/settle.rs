@@ -6,6 +6,7 @@ use std::ops::Bound::{Excluded, Unbounded};
 use std::sync::Arc;
 
 use itertools::Itertools;
+use smallvec::SmallVec;
 
 use safezone_zones::{Condition, Side};
 
@@ -25,6 +26,10 @@ const BUCKETS_PER_STEP: usize = 50_000;
 
 /// A step is large if having every site push what is open would take more directives than this.
 const LARGE_STEP: usize = 500_000;
+
+/// With the 3 s deadline, more names than this are shared out among a few of each key's sites.
+const MANY_NAMES: usize = 500;
+const NAMING_SITES: usize = 8;
 
 /// To survey a key is so many times less work than for the kernel to judge it.
 const SURVEYED_SLICES: usize = 2;
@@ -330,12 +335,17 @@ impl LedgerProver {
                 directions.entry(site).or_default().names.push(bucket);
             }
         }
-        for &id in &lacks.names {
+        for (nth, &id) in lacks.names.iter().enumerate() {
             let holders = || holders(self.hashing.bucket(id));
             let is_named = holders().any(|site| has_name(&site, id));
             let will_do =
                 |site: &SiteId| if is_named { has_name(site, id) } else { self.row_at(*site, id).is_some() };
-            let asked = holders().find(|site| directions.contains_key(site) && will_do(site));
+            let asked = if lacks.names.len() > MANY_NAMES && !self.cadence.is_slow {
+                let some: SmallVec<[SiteId; NAMING_SITES]> = holders().take(NAMING_SITES).collect();
+                some.get(nth % some.len().max(1)).copied().filter(will_do)
+            } else {
+                holders().find(|site| directions.contains_key(site) && will_do(site))
+            };
             // Under a long `for` it can wait for a later step, in which its site may get an order.
             let first =
                 asked.or_else(|| holders().find(will_do).filter(|_| !is_cheap || !self.cadence.is_slow));
