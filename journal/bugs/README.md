@@ -19,7 +19,6 @@ A name such as `bad_sector_stops_site`, given as a bug's reproduction or with ho
 - [A rule whose keys change by tens of thousands at once is late, and has no status meanwhile](mass-change-is-slow-to-store.md)
 - [A partial finding can be a few tenths of a second late after sites return, or after a takeover](partial-finding-is-late-after-a-return.md)
 - [Rare seeds give a wrong page or status](rare-wrong-pages.md)
-- [A slow keyed rule can have no status for seconds when sites lose power](slow-rule-has-no-status-after-sites-lose-power.md)
 - [A takeover soon after a flood puts old keys in doubt](takeover-after-a-flood-doubts-old-keys.md)
 - [On a narrow line, statuses are late after a takeover or a site's return](state-outgrows-the-line.md)
 - [A storm that meets a failover is late](storm-across-a-failover-is-late.md)
@@ -423,3 +422,4 @@ Each has two worlds that look the same to the product, and need opposite answers
 - [Correcting a webhook's password dropped the pages that waited for it](webhook-password-strands-page.md)
 - [A total that was withheld was answered as not across](withheld-total-is-called-not-across.md)
 - [A lone coordinator on a wrong clock named a cut that was days ahead](wrong-clock-dates-a-cut-of-no-site.md)
+- [A slow keyed rule was late to get a status after a loss of power](slow-rule-has-no-status-after-sites-lose-power.md)
