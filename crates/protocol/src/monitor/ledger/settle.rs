@@ -31,6 +31,9 @@ const LARGE_STEP: usize = 500_000;
 const MANY_NAMES: usize = 500;
 const NAMING_SITES: usize = 8;
 
+/// When more keys than this are open, few are across. If there is time, their names are asked for once that is known.
+const MOST_NAMED_AHEAD: usize = 30_000;
+
 /// To survey a key is so many times less work than for the kernel to judge it.
 const SURVEYED_SLICES: usize = 2;
 
@@ -317,7 +320,8 @@ impl LedgerProver {
         let holders = |bucket: Bucket| self.book.holders(bucket).filter(|site| self.panel.has(*site));
         // A row of zeros may outlast its key's name.
         let has_name = |site: &SiteId, id| self.row_at(*site, id).is_some_and(|sums| has_records(&sums));
-        for &bucket in &lacks.open {
+        let is_in_haste = !self.cadence.is_slow && (self.rounds > 0 || !is_cheap);
+        for &bucket in lacks.open.iter().filter(|_| is_in_haste || lacks.open.len() <= MOST_NAMED_AHEAD) {
             if self.named.has_any(self.hashing.ids(bucket)) {
                 continue;
             }
