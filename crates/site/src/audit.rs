@@ -51,6 +51,10 @@ pub struct Testimony {
     /// Why the log cannot speak for the whole window, if it cannot.
     #[schema(value_type = Option<Value>)]
     pub caveat: Option<Caveat>,
+    /// For a rule that remembers silent keys, whether the site had that key at the tick. It is left out if the site no
+    /// longer knows, as after a restart.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub remembered: Option<bool>,
 }
 
 /// What a coordinator says that a change of status was computed from.
@@ -93,7 +97,7 @@ pub struct Witness {
 pub enum Verdict {
     /// The logs give the same inputs, the same value and the same side of the limit.
     Match,
-    /// Some site could not be asked, or no longer holds the records, or the window alone cannot tell.
+    /// Some site could not be asked, or no longer holds the records.
     Unverifiable,
     /// The logs contradict the cut.
     Mismatch,
@@ -174,7 +178,7 @@ impl Claim {
         }
     }
 
-    /// A silent key is no longer across once it has been forgotten. Its window cannot say whether that was due.
+    /// A silent key is no longer across once it has been forgotten.
     fn may_be_forgotten(&self, rule: &Rule, sums: &[i128]) -> bool {
         !self.across && rule.key_limits.forget_after_ticks > 0 && sums.iter().all(|sum| *sum == 0)
     }
@@ -187,6 +191,7 @@ impl Claim {
         let condition = &rule.condition;
 
         let (mut total, mut problems) = (vec![0; condition.dims()], Vec::new());
+        let remembered = Vec::from_iter(answers.iter().map(|answer| answer.as_ref().ok()?.remembered));
         for (witness, answer) in self.witnesses.iter().zip(answers) {
             match witness.check(answer, total.len()) {
                 Ok(sums) => window::add(&mut total, &sums),
@@ -209,9 +214,9 @@ impl Claim {
             };
             let side_fits = self.side_fits(&rule, &total);
             if same_value && !side_fits && self.may_be_forgotten(&rule, &total) {
-                let detail = "the key is silent, so the cut is right only if its `forget_after` was over, \
-                              which an audit cannot tell";
-                problems.push(Problem { verdict: Verdict::Unverifiable, site: None, detail: detail.into() });
+                let sites = self.witnesses.iter().zip(remembered);
+                problems
+                    .extend(sites.filter_map(|(witness, remembered)| witness.check_forgotten(remembered)));
             } else if !same_value || !side_fits {
                 let claimed = self.value.map_or_else(|| "no value".into(), |value| value.to_string());
                 let detail = format!("the logs give {finding:?}, and the cut has {claimed}");
@@ -229,6 +234,20 @@ impl Claim {
 }
 
 impl Witness {
+    /// What stands against a claim that the site had forgotten a silent key.
+    fn check_forgotten(&self, remembered: Option<bool>) -> Option<Problem> {
+        let (verdict, detail) = match remembered {
+            Some(false) => return None,
+            Some(true) => {
+                (Verdict::Mismatch, "it had not yet forgotten this silent key, which was thus across")
+            }
+            None => {
+                (Verdict::Unverifiable, "it no longer knows whether it had forgotten this silent key by then")
+            }
+        };
+        Some(Problem { verdict, site: Some(self.site.clone()), detail: detail.into() })
+    }
+
     /// The site's sums, if they are over exactly the batches that the cut names.
     fn check(&self, answer: anyhow::Result<Testimony>, dims: usize) -> Result<Vec<i128>, (Verdict, String)> {
         let unverifiable = |detail| (Verdict::Unverifiable, detail);
@@ -273,7 +292,14 @@ mod tests {
             across: true,
             witnesses: vec![Witness { site: "a".into(), url: None, log: log.clone(), first, last }],
         };
-        let mut said = Testimony { log, first, last, sums: vec!["4".into(), "12".into()], caveat: None };
+        let mut said = Testimony {
+            log,
+            first,
+            last,
+            sums: vec!["4".into(), "12".into()],
+            caveat: None,
+            remembered: None,
+        };
         change(&mut said);
         claim.weigh(vec![Ok(said)]).unwrap().verdict
     }
@@ -303,8 +329,8 @@ mod tests {
     }
 
     #[test]
-    fn a_silent_key_that_may_have_been_forgotten_is_neither_contradicted_nor_confirmed() {
-        let verdict = |by: &str, count: u8| {
+    fn the_safe_of_a_silent_key_is_confirmed_or_contradicted() {
+        let verdict = |by: &str, count: u8, remembered| {
             let rule = format!("name = 'r'\nvalue = 'count()'\nby = ['{by}']\nbelow = 5\n");
             let config = format!("fields.customer.type = 'string'\n[[rule]]\n{rule}");
             let (log, first, last) = (String::from("9f"), Some(3), Some(7));
@@ -317,34 +343,19 @@ mod tests {
                 across: false,
                 witnesses: vec![Witness { site: "a".into(), url: None, log: log.clone(), first, last }],
             };
-            let said = Testimony { log, first, last, sums: vec![count.to_string()], caveat: None };
+            let said =
+                Testimony { log, first, last, sums: vec![count.to_string()], caveat: None, remembered };
             claim.weigh(vec![Ok(said)]).unwrap().verdict
         };
-        assert_eq!(verdict("customer", 0), Verdict::Unverifiable);
-        assert_eq!(verdict("customer", 1), Verdict::Mismatch, "a key that has a record is known");
-        assert_eq!(verdict("site.name", 0), Verdict::Mismatch, "only keys are forgotten");
-    }
-
-    /// See journal/bugs/audit-cannot-judge-a-forgotten-key.md.
-    #[test]
-    #[should_panic(expected = "a true change and a false one get the same verdict")]
-    fn the_safe_of_a_silent_key_is_confirmed_or_contradicted() {
-        let config = "fields.customer.type = 'string'\n\
-                      [[rule]]\nname = 'r'\nvalue = 'count()'\nby = ['customer']\nbelow = 5\n";
-        let (log, first, last) = (String::from("9f"), Some(3), Some(7));
-        let claim = Claim {
-            limit: None,
-            recover_at: None,
-            question: Question { config: config.into(), rule: "r".into(), key: vec!["c".into()], tick: 100 },
-            value: Some(0.0),
-            is_of_group: true,
-            across: false,
-            witnesses: vec![Witness { site: "a".into(), url: None, log: log.clone(), first, last }],
-        };
-        // A site says this whether it last saw the key just before the window or a week ago.
-        let said = Testimony { log, first, last, sums: vec!["0".into()], caveat: None };
-        let verdict = claim.weigh(vec![Ok(said)]).unwrap().verdict;
-        assert_ne!(verdict, Verdict::Unverifiable, "a true change and a false one get the same verdict");
+        assert_eq!(verdict("customer", 0, Some(false)), Verdict::Match);
+        assert_eq!(verdict("customer", 0, Some(true)), Verdict::Mismatch);
+        assert_eq!(verdict("customer", 0, None), Verdict::Unverifiable);
+        assert_eq!(
+            verdict("customer", 1, Some(false)),
+            Verdict::Mismatch,
+            "a key that has a record is known"
+        );
+        assert_eq!(verdict("site.name", 0, Some(false)), Verdict::Mismatch, "only keys are forgotten");
     }
 
     #[test]

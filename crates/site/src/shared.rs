@@ -15,6 +15,7 @@ use crate::lock;
 use crate::log::Catalog;
 use crate::metrics::Metrics;
 use crate::sequencer::Sequencer;
+use crate::silent_keys::SilentKeys;
 
 pub struct Shared {
     pub core: Mutex<Core>,
@@ -27,6 +28,7 @@ pub struct Shared {
     pub sealed: Mutex<Option<Arc<SealedTick>>>,
     /// For each keyed rule by name, the groups that were last sealed.
     pub sealed_groups: Mutex<BTreeMap<String, SealedGroups>>,
+    pub silent_keys: Mutex<SilentKeys>,
     /// Why the disk takes no batches, while that is so.
     pub fault: Mutex<Option<String>>,
     pub intake: Mutex<Intake>,
@@ -84,6 +86,7 @@ impl Shared {
             sealable,
             sealed,
             sealed_groups: Mutex::default(),
+            silent_keys: Mutex::default(),
             fault,
             intake,
             metrics,
@@ -99,6 +102,8 @@ impl Shared {
 
     /// Shows a sealed tick to the HTTP API.
     pub fn publish(&self, sealed: &SealedTick) {
+        let removed = lock(&self.catalog).removed.unwrap_or_default();
+        lock(&self.silent_keys).note(sealed, removed.tick);
         *lock(&self.sealed) = Some(Arc::new(sealed.clone()));
         let (rules, mut known) = (sealed.rules.rules(), lock(&self.sealed_groups));
         known.retain(|name, _| rules.iter().any(|rule| rule.is_keyed() && rule.name == *name));

@@ -85,6 +85,7 @@ fn testify(api: &Api, question: &Question) -> Result<Testimony, ApiError> {
         last: window.map(|span| span.last),
         sums: sums.iter().map(i128::to_string).collect(),
         caveat: gaps.of(&rules, rule).within(rule, tick).cloned().or(hole),
+        remembered: group.and_then(|key| lock(&api.shared.silent_keys).had(rule, &key, tick)),
     })
 }
 

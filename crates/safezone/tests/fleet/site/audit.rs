@@ -3,10 +3,11 @@
 use std::fs;
 use std::process::Command;
 
+use safezone_coordinator::client::Event;
 use serde_json::Value;
 
 use super::*;
-use crate::harness::safezone;
+use crate::harness::{client, safezone};
 
 const COORDINATOR: Node = Node::Coordinator(0);
 
@@ -44,6 +45,40 @@ async fn a_groups_alert_matches_that_groups_records_at_every_site() {
     assert_eq!(report["group"]["customer"], "acme");
     let (code, report) = audit(&cluster, &rule["epoch"]);
     assert_eq!((code, &report["recomputed_value"]), (0, &Value::Null), "{report}");
+}
+
+#[tokio::test]
+async fn the_safe_of_a_forgotten_key_matches_and_its_site_denies_having_forgotten_it_sooner() {
+    let config = "fields.customer.type = 'string'\n[[rule]]\nname = 'r'\nvalue = 'count()'\nby = ['customer']\n\
+                  below = 1\nwindow = '2s'\nforget_after = '6s'\n";
+    let mut cluster = Cluster::start(Spec::new(BINARY, config, 2)).await.unwrap();
+    let send = || answer(post(&cluster, "/v1/records").body(r#"{"customer": "acme"}"#));
+    let client = client(&[cluster.url(COORDINATOR).into()]);
+    let mut events = client.events(Some(0));
+    let mut change_to = async |status: &str| loop {
+        let event = tokio::time::timeout(2 * PATIENCE, events.next()).await.unwrap().unwrap();
+        let Event::Change(change) = event else { continue };
+        let change = serde_json::json!(change);
+        if change["status"] == status && change["group"]["customer"] == "acme" {
+            return change["epoch"].clone();
+        }
+    };
+    send().await;
+    let (firing, safe) = (change_to("FIRING").await, change_to("SAFE").await);
+    // A key that has come back since was forgotten all the same.
+    send().await;
+    let (code, report) = audit(&cluster, &safe);
+    assert_eq!(code, 0, "{report}");
+
+    let cut = cluster.get(COORDINATOR, &format!("/v1/cuts/{firing}")).await.unwrap();
+    let config = cluster.get(COORDINATOR, &format!("/v1/config/{}", cut["rules_version"])).await.unwrap();
+    let question =
+        serde_json::json!({"config": config["source"], "rule": "r", "key": ["acme"], "tick": cut["tick"]});
+    let said: Value = post(&cluster, "/v1/audit").json(&question).send().await.unwrap().json().await.unwrap();
+    assert_eq!((&said["sums"][0], &said["remembered"]), (&"0".into(), &true.into()), "{said}");
+
+    cluster.restart(SITE).await.unwrap();
+    assert_ne!(audit(&cluster, &safe).0, 1);
 }
 
 #[tokio::test]
