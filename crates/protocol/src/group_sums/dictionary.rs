@@ -1,11 +1,12 @@
 //! The spellings of keys, each once, under small numbers.
 
 use std::hash::{BuildHasher, Hasher};
-use std::hint::black_box;
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU32, AtomicUsize};
+
+use prefetch_index::prefetch_index;
 
 const PAGE_KEYS: usize = 256;
 /// How many keys are looked up together, so that their cache misses overlap.
@@ -79,28 +80,37 @@ impl Dictionary {
 
     /// [Interns](Self::intern) keys in order, and faster than one at a time.
     pub fn intern_all(&mut self, keys: &[&[u8]]) -> Vec<usize> {
-        let mut ids = Vec::with_capacity(keys.len());
-        for keys in keys.chunks(BATCH_KEYS) {
-            for (&key, hint) in keys.iter().zip(self.prefetch(keys)) {
-                ids.push(hint.filter(|&id| self.key(id) == Some(key)).unwrap_or_else(|| self.intern(key)));
-            }
-        }
-        ids
+        let found = self.find_all(keys).into_iter().zip(keys);
+        found.map(|(id, key)| id.map_or_else(|| self.intern(key), |id| id as usize)).collect()
     }
 
-    /// Each key's likeliest id. A look-up misses the cache three times in a row, so each step is taken for all keys at once.
-    fn prefetch(&self, keys: &[&[u8]]) -> [Option<usize>; BATCH_KEYS] {
-        let (mut hashes, mut hints) = ([0; BATCH_KEYS], [None; BATCH_KEYS]);
-        let (hashes, index) = (&mut hashes[..keys.len()], &*self.index);
-        hashes.iter_mut().zip(keys).for_each(|(hash, key)| *hash = index.hash(key));
-        black_box(hashes.iter().fold(0, |all, &hash| all | index.probe(hash).next().map_or(0, load)));
-        hints.iter_mut().zip(hashes).for_each(|(hint, hash)| *hint = index.hints(*hash).next());
-        let end = |id: &usize| self.pages.get(id / PAGE_KEYS)?.ends.get(id % PAGE_KEYS);
-        black_box(hints.iter().flatten().filter_map(end).fold(0, |all, end| all | end));
-        black_box(
-            hints.iter().flatten().filter_map(|&id| self.key(id)?.last()).fold(0, |all, byte| all | byte),
-        );
-        hints
+    /// [Finds](Self::find) keys. A look-up misses the cache four times in a row, so each step is taken for many keys at once.
+    pub fn find_all(&self, keys: &[&[u8]]) -> Vec<Option<u32>> {
+        let (mut ids, index, pages) = (Vec::with_capacity(keys.len()), &*self.index, &self.pages[..]);
+        for keys in keys.chunks(BATCH_KEYS) {
+            let (mut hashes, mut hints) = ([0; BATCH_KEYS], [usize::MAX; BATCH_KEYS]);
+            for (hash, key) in hashes.iter_mut().zip(keys) {
+                *hash = index.hash(key);
+                prefetch_index(&index.cells, index.place(*hash, 0));
+            }
+            let hints = &mut hints[..keys.len()];
+            for (hint, &hash) in hints.iter_mut().zip(&hashes) {
+                *hint = index.hints(hash).next().unwrap_or(usize::MAX);
+            }
+            let places =
+                || hints.iter().filter_map(|id| Some((&**pages.get(id / PAGE_KEYS)?, id % PAGE_KEYS)));
+            places().for_each(|(page, place)| prefetch_index(&page.ends, place));
+            for (page, span) in places().filter_map(|(page, place)| Some((page, page.span(place)?))) {
+                prefetch_index(&page.bytes, span.start);
+                prefetch_index(&page.bytes, span.end.saturating_sub(1));
+            }
+            ids.extend(keys.iter().zip(&*hints).map(|(&key, &hint)| match hint {
+                usize::MAX => None,
+                _ if self.key(hint) == Some(key) => u32::try_from(hint).ok(),
+                _ => u32::try_from(self.find(key)?).ok(),
+            }));
+        }
+        ids
     }
 
     /// Frees an id.
@@ -235,12 +245,17 @@ impl Index {
         (hash >> 32) as u32 & !self.mask
     }
 
-    /// Every cell, from the one where the search for a hash begins.
+    /// Where the search for a hash is after so many steps.
     #[inline]
     #[expect(clippy::cast_possible_truncation, reason = "only the low bits of the hash choose the cell")]
+    fn place(&self, hash: u64, step: usize) -> usize {
+        step.wrapping_add(hash as usize) & self.mask as usize
+    }
+
+    /// Every cell, from the one where the search for a hash begins.
+    #[inline]
     fn probe(&self, hash: u64) -> impl Iterator<Item = &AtomicU32> {
-        (0..self.cells.len())
-            .map(move |step| &self.cells[step.wrapping_add(hash as usize) & self.mask as usize])
+        (0..self.cells.len()).map(move |step| &self.cells[self.place(hash, step)])
     }
 
     #[inline]

@@ -2,11 +2,7 @@
 //!
 //! Most keys are rare, so most sums fit in one byte. An array has no end: what was never written is zero.
 
-use std::sync::Arc;
-
-use crate::Tick;
-
-const PAGE_LEN: usize = 512;
+use prefetch_index::prefetch_index;
 
 /// An array in which every value takes the room of the largest that it has held. Sums wrap only at 128 bits.
 #[derive(Clone, Debug)]
@@ -34,11 +30,9 @@ macro_rules! with_vec {
     };
 }
 
-static ZEROS: Integers = Integers(Width::I8(Vec::new()));
-
 impl Default for Integers {
     fn default() -> Self {
-        ZEROS.clone()
+        Self(Width::I8(Vec::new()))
     }
 }
 
@@ -61,11 +55,10 @@ impl Integers {
         self.update(index, |value| value.wrapping_add(more));
     }
 
-    fn truncate(&mut self, len: usize) {
-        with_vec!(&mut self.0, values => {
-            values.truncate(len);
-            values.shrink_to(2 * len);
-        });
+    /// Has the processor fetch a value that will soon be used.
+    #[inline]
+    pub fn prefetch(&self, index: usize) {
+        with_vec!(&self.0, values => prefetch_index(values, index));
     }
 
     #[inline]
@@ -106,108 +99,4 @@ where
 {
     let Some(value) = values.get_mut(index) else { return false };
     T::try_from(change((*value).into())).map(|new| *value = new).is_ok()
-}
-
-fn visit_unequal<A, B>(ours: &[A], theirs: &[B], mut visit: impl FnMut(usize))
-where
-    A: Copy + Into<i128>,
-    B: Copy + Into<i128>,
-{
-    // Which values differ cannot be predicted, so they are found without a branch.
-    for (block, (ours, theirs)) in ours.chunks(64).zip(theirs.chunks(64)).enumerate() {
-        let pairs = ours.iter().zip(theirs).rev();
-        let mut unequal = pairs.fold(0_u64, |bits, (&a, &b)| bits << 1 | u64::from(a.into() != b.into()));
-        while unequal != 0 {
-            visit(block * 64 + unequal.trailing_zeros() as usize);
-            unequal &= unequal - 1;
-        }
-    }
-    let rest = ours.len().min(theirs.len())..ours.len().max(theirs.len());
-    rest.filter(|&index| read(ours, index) != read(theirs, index)).for_each(visit);
-}
-
-/// [`Integers`] in pages, each as wide as its own values need. A clone shares every page that neither has changed.
-#[derive(Clone, Debug, Default)]
-pub struct PagedIntegers {
-    pages: Vec<Arc<Integers>>,
-}
-
-impl PartialEq for PagedIntegers {
-    fn eq(&self, other: &Self) -> bool {
-        let mut is_equal = true;
-        self.differences(other, |_| is_equal = false);
-        is_equal
-    }
-}
-
-impl PagedIntegers {
-    /// The value at an index.
-    #[inline]
-    pub fn get(&self, index: usize) -> i128 {
-        self.page(index / PAGE_LEN).get(index % PAGE_LEN)
-    }
-
-    /// The value at an index, in an array of ticks.
-    pub fn tick(&self, index: usize) -> Tick {
-        Tick(self.get(index).try_into().expect("the array holds ticks"))
-    }
-
-    /// Replaces the value at an index.
-    pub fn set(&mut self, index: usize, value: impl Into<i128>) {
-        let value = value.into();
-        if self.get(index) != value {
-            self.page_mut(index / PAGE_LEN).set(index % PAGE_LEN, value);
-        }
-    }
-
-    /// Adds to the values at some indexes. That is fastest if they ascend.
-    #[inline]
-    pub fn add_all(&mut self, mut terms: impl Iterator<Item = (usize, i128)>) {
-        let Some((first, more)) = terms.next() else { return };
-        let (mut number, mut page) = (first / PAGE_LEN, self.page_mut(first / PAGE_LEN));
-        page.add(first % PAGE_LEN, more);
-        for (index, more) in terms {
-            if index / PAGE_LEN != number {
-                number = index / PAGE_LEN;
-                page = self.page_mut(number);
-            }
-            page.add(index % PAGE_LEN, more);
-        }
-    }
-
-    /// Makes every value from this index on zero, and gives back their memory.
-    pub fn truncate(&mut self, len: usize) {
-        self.pages.truncate(len.div_ceil(PAGE_LEN));
-        if let Some(last) = self.pages.get_mut(len / PAGE_LEN) {
-            Arc::make_mut(last).truncate(len % PAGE_LEN);
-        }
-    }
-
-    /// Visits each index at which another array has another value.
-    pub(super) fn differences(&self, other: &Self, mut visit: impl FnMut(usize)) {
-        for number in 0..self.pages.len().max(other.pages.len()) {
-            let (ours, theirs) = (self.page(number), other.page(number));
-            if !std::ptr::eq(ours, theirs) {
-                let visit = |index| visit(number * PAGE_LEN + index);
-                with_vec!(&ours.0, ours => with_vec!(&theirs.0, theirs => visit_unequal(ours, theirs, visit)));
-            }
-        }
-    }
-
-    pub(super) fn held_bytes(&self) -> usize {
-        let bytes = |page: &Arc<Integers>| with_vec!(&page.0, values => size_of_val(values.as_slice()));
-        self.pages.iter().map(|page| size_of::<Integers>() + bytes(page)).sum()
-    }
-
-    #[inline]
-    fn page(&self, number: usize) -> &Integers {
-        self.pages.get(number).map_or(&ZEROS, |page| page)
-    }
-
-    fn page_mut(&mut self, number: usize) -> &mut Integers {
-        if number >= self.pages.len() {
-            self.pages.resize(number + 1, Arc::default());
-        }
-        Arc::make_mut(&mut self.pages[number])
-    }
 }

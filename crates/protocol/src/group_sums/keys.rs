@@ -54,6 +54,12 @@ impl GroupKeys {
         self.slot_by_id.get(id)
     }
 
+    /// Has the processor fetch what [`Self::slot_of_id`] will soon read.
+    #[inline]
+    pub fn prefetch(&self, id: usize) {
+        self.slot_by_id.0.prefetch(id);
+    }
+
     /// See [`Dictionary::intern_all`]. It gives no key a slot.
     pub fn intern_all(&mut self, keys: &[&[u8]]) -> Vec<usize> {
         self.dictionary.intern_all(keys)
@@ -101,19 +107,17 @@ impl GroupKeys {
     /// Whether each slot has the same key as in another.
     pub fn is_like(&self, other: &Self) -> bool {
         let mut is_like = true;
-        self.differences(other, |_| is_like = false);
+        self.may_differ(other, |slot| is_like &= self.key(slot) == other.key(slot));
         is_like
     }
 
-    /// Visits each slot that has one key here, and another or none there, or the other way round.
-    pub(super) fn differences(&self, other: &Self, mut visit: impl FnMut(usize)) {
-        let mut compare = |slot| {
-            if self.key(slot) != other.key(slot) {
-                visit(slot);
-            }
-        };
-        self.id_by_slot.0.differences(&other.id_by_slot.0, &mut compare);
-        self.dictionary.differences(&other.dictionary).filter_map(|id| self.slot_of_id(id)).for_each(compare);
+    /// Visits each slot that has one key here, and another or none there, or the other way round. It may visit others too.
+    pub(super) fn may_differ(&self, other: &Self, mut visit: impl FnMut(usize)) {
+        self.id_by_slot.0.differences(&other.id_by_slot.0, &mut visit);
+        // A slot with an id that the other dictionary lacks has been visited.
+        let end = other.dictionary.end();
+        let ids = self.dictionary.differences(&other.dictionary).take_while(|&id| id < end);
+        ids.filter_map(|id| self.slot_of_id(id)).for_each(visit);
     }
 
     pub(super) fn held_bytes(&self) -> usize {

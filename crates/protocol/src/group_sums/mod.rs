@@ -7,6 +7,7 @@ mod dictionary;
 mod filter;
 mod integers;
 mod keys;
+mod paged;
 #[cfg(test)]
 mod tests;
 
@@ -18,8 +19,9 @@ use smallvec::SmallVec;
 
 pub use self::dictionary::Dictionary;
 pub use self::filter::{KeyBits, KeyFilter};
-pub use self::integers::{Integers, PagedIntegers};
+pub use self::integers::Integers;
 pub use self::keys::GroupKeys;
+pub use self::paged::PagedIntegers;
 use crate::{KeySet, Tick};
 
 /// An immutable table of groups and their sums over the window.
@@ -141,27 +143,42 @@ impl GroupSums {
 
     /// The slots for which [`Self::at`] gives anything else than it does in another table, in order.
     pub fn changed_since(&self, earlier: &Self) -> Vec<usize> {
-        let mut changed = &*self.present | &*earlier.present;
-        if self.columns.len() == earlier.columns.len() {
-            let mut same = self.kept_since(earlier);
-            for (ours, theirs) in self.columns.iter().zip(&earlier.columns) {
-                ours.differences(theirs, |slot| {
-                    if slot < same.len() {
-                        same.remove(slot);
-                    }
-                });
-            }
-            changed.difference_with(&same);
+        self.changed_among(self.kept_since(earlier), earlier)
+    }
+
+    /// The same, given the slots that are [kept](Self::kept_since).
+    pub(crate) fn changed_among(&self, mut same: FixedBitSet, earlier: &Self) -> Vec<usize> {
+        if self.columns.len() != earlier.columns.len() {
+            same.clear();
         }
-        changed.ones().collect()
+        for (ours, theirs) in self.columns.iter().zip(&earlier.columns) {
+            ours.unequal_blocks(theirs, |block, unequal| {
+                same.as_mut_slice().get_mut(block).into_iter().for_each(|bits| *bits &= !unequal);
+            });
+        }
+        let mut changed = &*self.present | &*earlier.present;
+        changed.difference_with(&same);
+        let mut slots = Vec::with_capacity(changed.count_ones(..));
+        slots.extend(changed.ones());
+        slots
+    }
+
+    /// The slots that have a group.
+    pub(crate) fn present(&self) -> &FixedBitSet {
+        &self.present
+    }
+
+    /// For each sum of a row, its value in each slot.
+    pub(crate) fn columns(&self) -> &[Arc<PagedIntegers>] {
+        &self.columns
     }
 
     /// The slots that have the same key as in another table.
     pub(crate) fn kept_since(&self, earlier: &Self) -> FixedBitSet {
         let mut kept = &*self.present & &*earlier.present;
         if !kept.is_clear() {
-            self.keys.differences(&earlier.keys, |slot| {
-                if slot < kept.len() {
+            self.keys.may_differ(&earlier.keys, |slot| {
+                if kept.contains(slot) && self.keys.key(slot) != earlier.keys.key(slot) {
                     kept.remove(slot);
                 }
             });

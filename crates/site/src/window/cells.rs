@@ -19,7 +19,7 @@ pub struct Packer {
 }
 
 impl Packer {
-    #[inline]
+    #[inline(always)]
     pub fn push(&mut self, index: usize, value: i128) {
         if value == 0 {
             return;
@@ -46,11 +46,23 @@ pub fn to_bytes(sums: impl Iterator<Item = (usize, i128)>) -> Bytes {
 
 /// Each cell's index and value, from bytes that were packed here or have been [visited](visit).
 #[inline]
-pub fn iter(mut bytes: &[u8]) -> impl Iterator<Item = (usize, i128)> {
-    let mut next = 0;
-    std::iter::from_fn(move || {
-        (!bytes.is_empty()).then(|| take(&mut bytes, &mut next).expect("cells are whole"))
-    })
+pub fn iter(bytes: &[u8]) -> impl Iterator<Item = (usize, i128)> {
+    Cells { bytes, next: 0 }
+}
+
+struct Cells<'a> {
+    bytes: &'a [u8],
+    next: usize,
+}
+
+impl Iterator for Cells<'_> {
+    type Item = (usize, i128);
+
+    #[inline(always)]
+    fn next(&mut self) -> Option<Self::Item> {
+        self.bytes.first()?;
+        Some(take(&mut self.bytes, &mut self.next).expect("cells are whole"))
+    }
 }
 
 /// Visits each cell's index and value. `None` if the bytes are malformed.

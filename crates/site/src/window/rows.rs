@@ -35,6 +35,7 @@ pub(super) struct LeftOut {
 /// Some rows.
 #[derive(Clone, Copy)]
 pub(super) struct Block<'a> {
+    pub rows: usize,
     keys: &'a [u8],
     columns: &'a [u8],
 }
@@ -90,7 +91,12 @@ impl Rows {
     pub fn blocks(&self) -> impl Iterator<Item = Block<'_>> {
         let mut bytes = self.bytes.as_slice();
         std::iter::from_fn(move || {
-            Some(Block { keys: varint::take_bytes(&mut bytes)?, columns: varint::take_bytes(&mut bytes)? })
+            let rows = varint::take(&mut bytes)?.try_into().ok()?;
+            Some(Block {
+                rows,
+                keys: varint::take_bytes(&mut bytes)?,
+                columns: varint::take_bytes(&mut bytes)?,
+            })
         })
     }
 }
@@ -115,7 +121,7 @@ impl<'a> Block<'a> {
 
 impl Draft {
     fn move_to(&mut self, out: &mut Vec<u8>) {
-        if std::mem::take(&mut self.rows) == 0 {
+        if self.rows == 0 {
             return;
         }
         let mut columns = Vec::with_capacity(self.columns.iter().map(|it| it.bytes.len() + 4).sum());
@@ -123,7 +129,8 @@ impl Draft {
             varint::put(&mut columns, place);
             varint::put_bytes(&mut columns, &std::mem::take(column).bytes);
         }
-        out.reserve(self.keys.len() + columns.len() + 8);
+        out.reserve(self.keys.len() + columns.len() + 12);
+        varint::put(out, std::mem::take(&mut self.rows) as u64);
         varint::put_bytes(out, &self.keys);
         varint::put_bytes(out, &columns);
         self.keys.clear();

@@ -3,75 +3,103 @@
 use fixedbitset::FixedBitSet;
 use safezone_protocol::Dictionary;
 
+use super::threads::share_out;
 use crate::window::cells;
 use crate::window::rows::Block;
 
-/// How much of the packed rows is taken at a time. It bounds the memory that a flood takes.
-const MAX_BYTES: usize = 1 << 20;
+/// How much of the packed rows one part has, and how many parts are taken at a time, each by a thread of its own.
+/// They bound the memory that a flood takes.
+const PART_BYTES: usize = 1 << 20;
+const MAX_PARTS: usize = 4;
 
 /// Some rows, with those of one key added up.
 #[derive(Default)]
 pub(super) struct Columns<'a> {
     /// In the order of their ids, which is mostly that of their slots in any table. So each array is walked one way.
     pub keys: Vec<Key>,
-    /// For each sum of a row, the keys that have it, by their places in `keys`, and its values.
-    pub sums: Vec<Vec<(usize, i128)>>,
-    /// Each row's key.
+    /// One for each sum of a row.
+    pub sums: Vec<Column>,
+    blocks: Vec<Block<'a>>,
+    /// Each row's key, and the id of that once it is known.
     names: Vec<&'a [u8]>,
-    /// One sum of each key, while that is added up. It is all zeros otherwise.
-    totals: Vec<i128>,
+    ids: Vec<Option<u32>>,
 }
 
 #[derive(Clone, Copy, Default)]
 pub(super) struct Key {
-    pub id: usize,
+    pub id: u32,
     /// Which of the rows was its first.
-    pub first_row: usize,
+    pub first_row: u32,
+}
+
+/// One sum of the keys that have it.
+pub(super) struct Column {
+    /// Their places among all the keys, in order.
+    pub keys: Vec<u32>,
+    pub values: Vec<i128>,
 }
 
 impl<'a> Columns<'a> {
-    pub fn new(width: usize) -> Self {
-        Self { sums: vec![Vec::new(); width], ..Self::default() }
+    /// The next few parts of rows that have `width` sums, with their keys interned. It is empty if there are no more.
+    pub fn take(
+        blocks: &mut impl Iterator<Item = Block<'a>>,
+        width: usize,
+        dictionary: &mut Dictionary,
+    ) -> Vec<Self> {
+        let mut parts = Vec::from_iter(std::iter::from_fn(|| Self::next_part(blocks)).take(MAX_PARTS));
+        share_out(parts.len(), parts.iter_mut(), |part| {
+            part.names.reserve_exact(part.blocks.iter().map(|block| block.rows).sum());
+            part.blocks.iter().for_each(|block| part.names.extend(block.keys()));
+            part.ids = dictionary.find_all(&part.names);
+        });
+        for Self { names, ids, .. } in &mut parts {
+            for (id, name) in ids.iter_mut().zip(names).filter(|(id, _)| id.is_none()) {
+                *id = Some(narrow(dictionary.intern(name)));
+            }
+        }
+        share_out(parts.len(), parts.iter_mut(), |part| part.add_up(width));
+        parts
     }
 
-    /// Takes the next rows in place of those that it has, and interns their keys. False if there are no more.
-    pub fn take(
-        &mut self,
-        blocks: &mut impl Iterator<Item = Block<'a>>,
-        dictionary: &mut Dictionary,
-    ) -> bool {
-        let (mut bytes, mut pieces) = (0, vec![Vec::new(); self.sums.len()]);
-        self.names.clear();
-        while bytes < MAX_BYTES
+    fn next_part(blocks: &mut impl Iterator<Item = Block<'a>>) -> Option<Self> {
+        let (mut part, mut bytes) = (Self::default(), 0);
+        while bytes < PART_BYTES
             && let Some(block) = blocks.next()
         {
             bytes += block.bytes();
-            block.columns().for_each(|(column, packed)| pieces[column].push((self.names.len(), packed)));
-            self.names.extend(block.keys());
+            part.blocks.push(block);
         }
-        let places = self.sort_keys(dictionary);
-        let mut touched = FixedBitSet::with_capacity(self.keys.len());
-        self.totals.resize(self.keys.len(), 0);
-        for (sums, pieces) in self.sums.iter_mut().zip(pieces) {
-            for (first_row, packed) in pieces {
+        (bytes > 0).then_some(part)
+    }
+
+    fn add_up(&mut self, width: usize) {
+        let (places, mut pieces, mut first_row) = (self.sort_keys(), vec![Vec::new(); width], 0);
+        for block in &self.blocks {
+            block.columns().for_each(|(column, packed)| pieces[column].push((&places[first_row..], packed)));
+            first_row += block.rows;
+        }
+        let (mut touched, mut totals) =
+            (FixedBitSet::with_capacity(self.keys.len()), vec![0_i128; self.keys.len()]);
+        for pieces in pieces {
+            for (places, packed) in pieces {
                 for (row, value) in cells::iter(packed) {
-                    let place = places[first_row + row] as usize;
-                    self.totals[place] = self.totals[place].wrapping_add(value);
+                    let place = places[row] as usize;
+                    totals[place] = totals[place].wrapping_add(value);
                     touched.insert(place);
                 }
             }
-            sums.clear();
-            sums.extend(touched.ones().map(|place| (place, std::mem::take(&mut self.totals[place]))));
+            let mut keys = Vec::with_capacity(touched.count_ones(..));
+            keys.extend(touched.ones().map(narrow));
+            let values = keys.iter().map(|&place| std::mem::take(&mut totals[place as usize])).collect();
+            self.sums.push(Column { keys, values });
             touched.clear();
         }
-        !self.keys.is_empty()
     }
 
     /// Lists the keys, and gives each row's place among them.
-    fn sort_keys(&mut self, dictionary: &mut Dictionary) -> Vec<u32> {
-        let narrow = |id| u32::try_from(id).expect("`max_groups` bounds the keys");
-        let mut order: Vec<(u32, u32)> =
-            dictionary.intern_all(&self.names).into_iter().map(narrow).zip(0..).collect();
+    fn sort_keys(&mut self) -> Vec<u32> {
+        let ids = std::mem::take(&mut self.ids).into_iter().map(|id| id.expect("every key is interned"));
+        let mut order: Vec<(u32, u32)> = ids.zip(0..).collect();
         radsort::sort_by_key(&mut order, |(id, _)| *id);
         // Which rows repeat a key cannot be predicted, so there is no branch. A key's first row is written last.
         let (mut places, mut count, mut last) = (vec![0; order.len()], 0, u32::MAX);
@@ -80,13 +108,17 @@ impl<'a> Columns<'a> {
             places[row as usize] = count - 1;
         }
         self.keys.resize(count as usize, Key::default());
-        for &(id, row) in order.iter().rev() {
-            self.keys[places[row as usize] as usize] = Key { id: id as usize, first_row: row as usize };
+        for &(id, first_row) in order.iter().rev() {
+            self.keys[places[first_row as usize] as usize] = Key { id, first_row };
         }
         places
     }
 
     pub fn name(&self, key: Key) -> &'a [u8] {
-        self.names[key.first_row]
+        self.names[key.first_row as usize]
     }
+}
+
+fn narrow(number: usize) -> u32 {
+    number.try_into().expect("`max_groups` bounds the keys")
 }

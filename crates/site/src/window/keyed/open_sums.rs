@@ -20,6 +20,11 @@ impl OpenSums {
         self.touched.grow_and_insert(index);
     }
 
+    #[inline]
+    pub fn prefetch(&self, index: usize) {
+        self.values.prefetch(index);
+    }
+
     pub fn add_cells(&mut self, packed: &[u8]) {
         cells::iter(packed).for_each(|(index, value)| self.add(index, value));
     }

@@ -149,10 +149,15 @@ impl Queue {
         self.open_batch = self.open_batch.min(position);
     }
 
+    /// Where the growing pane takes the sum at this place.
+    pub fn open_sums(&mut self, place: usize) -> &mut OpenSums {
+        &mut self.columns[place].uncounted
+    }
+
     /// Adds to some slots' sums at this place.
     #[inline]
     pub fn add(&mut self, place: usize, terms: impl IntoIterator<Item = (usize, i128)>) {
-        let open = &mut self.columns[place].uncounted;
+        let open = self.open_sums(place);
         terms.into_iter().for_each(|(slot, value)| open.add(slot, value));
     }
 

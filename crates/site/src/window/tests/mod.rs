@@ -1,5 +1,6 @@
 mod floods;
 mod groups;
+mod large;
 mod short_log;
 
 use std::collections::BTreeMap;

@@ -10,6 +10,7 @@ mod stays;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use prefetch_index::prefetch_index;
 use safezone_protocol::{Dictionary, GroupKeys, GroupSums, Tick};
 use safezone_rules::{GroupKey, KeyRef};
 use serde::{Deserialize, Serialize};
@@ -19,10 +20,12 @@ pub(super) use self::saved::{SavedDictionary, SavedSlots, SavedTable};
 pub(super) use self::stays::Stay;
 use self::stays::Stays;
 use super::Shape;
-use super::columns::Columns;
+use super::columns::{Column, Columns};
 use super::queue::Queue;
 use super::turned_away::TurnedAway;
 use super::waiting_room::WaitingRoom;
+
+const NO_SLOT: usize = usize::MAX;
 
 #[derive(Clone, Debug)]
 pub(super) struct Table {
@@ -109,28 +112,39 @@ impl Table {
     /// `records` is the column that says how many records a row has for it, and `inputs` has the column of each of its sums.
     pub fn add(&mut self, tick: Tick, columns: &Columns, records: usize, inputs: &[usize]) {
         let (until, ours) = (self.forgets_at(tick), &columns.sums[records]);
-        let (mut slots, mut new) = (vec![None; columns.keys.len()], Vec::new());
-        // Each loop touches one array, and no step waits for the one before, so their cache misses overlap.
-        ours.iter().for_each(|&(key, _)| slots[key] = self.keys.slot_of_id(columns.keys[key].id));
-        for &(key, records) in ours {
-            match slots[key] {
-                Some(slot) => self.stays.note_record(slot, tick, until),
-                None => new.push((key, records)),
+        let (mut slots, mut new) = (vec![NO_SLOT; columns.keys.len()], Vec::new());
+        let id = |key: u32| columns.keys[key as usize].id as usize;
+        // Each loop touches one array, and fetches ahead in it, so that its cache misses overlap.
+        for (key, coming) in looking_ahead(&ours.keys) {
+            self.keys.prefetch(id(coming));
+            slots[key as usize] = self.keys.slot_of_id(id(key)).unwrap_or(NO_SLOT);
+        }
+        for ((key, coming), records) in looking_ahead(&ours.keys).zip(&ours.values) {
+            prefetch_index(self.stays.untils(), slots[coming as usize]);
+            match slots[key as usize] {
+                NO_SLOT => new.push((key, *records)),
+                slot => self.stays.note_record(slot, tick, until),
             }
         }
         // Room goes to the keys that came first. Ids depend on the other tables, and must decide nothing.
-        new.sort_unstable_by_key(|(key, _)| columns.keys[*key].first_row);
+        new.sort_unstable_by_key(|(key, _)| columns.keys[*key as usize].first_row);
         for (key, records) in new {
             let sum = |place: usize| {
-                let column = &columns.sums[inputs[place]];
-                column.binary_search_by_key(&key, |(key, _)| *key).map_or(0, |found| column[found].1)
+                let Column { keys, values } = &columns.sums[inputs[place]];
+                keys.binary_search(&key).map_or(0, |found| values[found])
             };
-            let (name, records) = (columns.name(columns.keys[key]), records.try_into().unwrap_or(u64::MAX));
-            slots[key] = self.take_row(name, columns.keys[key].id, tick, records, sum);
+            let (name, records) =
+                (columns.name(columns.keys[key as usize]), records.try_into().unwrap_or(u64::MAX));
+            slots[key as usize] = self.take_row(name, id(key), tick, records, sum).unwrap_or(NO_SLOT);
         }
         for (&(queue, place), &input) in self.places.iter().zip(inputs) {
-            let terms = columns.sums[input].iter().filter_map(|&(key, value)| Some((slots[key]?, value)));
-            self.queues[queue].add(place, terms);
+            let (open, column) = (self.queues[queue].open_sums(place), &columns.sums[input]);
+            for ((key, coming), &value) in looking_ahead(&column.keys).zip(&column.values) {
+                open.prefetch(slots[coming as usize]);
+                if slots[key as usize] != NO_SLOT {
+                    open.add(slots[key as usize], value);
+                }
+            }
         }
     }
 
@@ -366,4 +380,10 @@ impl Table {
         self.busy = self.busy.min(self.occupied().saturating_sub(self.shape.limits.max_groups));
         self.queues.iter_mut().for_each(|queue| queue.truncate(end, 2 * end < before));
     }
+}
+
+/// Each key, and the one whose memory should be fetched by then.
+fn looking_ahead(keys: &[u32]) -> impl Iterator<Item = (u32, u32)> {
+    const AHEAD: usize = 32;
+    (0..keys.len()).map(|at| (keys[at], keys[(at + AHEAD).min(keys.len() - 1)]))
 }
