@@ -4,7 +4,8 @@
 //! `e − θn` (firing). A key fires only with n ≥ m, so its tilted margin may be as low as `−0.2 θm`: that is the slack.
 
 use crate::derive::default;
-use crate::{Condition, Statistic, Zone};
+use crate::zone::SHARE_SLOT;
+use crate::{Condition, LANES, Lanes, Statistic, Zone};
 
 /// The tilt takes this part of what a harmless record adds to the calm margin, where bad records are rare…
 const RARE_TILT: f64 = 0.4;
@@ -91,6 +92,25 @@ impl KeyZones {
             return calm;
         }
         (calm - (self.tilt * (records as f64).next_up()).next_up()).next_down()
+    }
+
+    /// Which of many keys clearly have no debt: their tilted margin is 0 or more or, if the rule
+    /// [needs a witness](Self::needs_witness), their calm margin is with shares of 0 and of 1. The others may have none either.
+    ///
+    /// `slots` has their sums from its second place on. The rest of it is room to work in.
+    pub fn clearly_calm(&self, share: f64, slots: &mut Vec<Lanes>) -> [bool; LANES] {
+        let (mut least, mut are_calm) = ([0.0; LANES], [true; LANES]);
+        // The nudge is far more than the rounding in `tilted`.
+        let for_each_record = self.tilt * self.unit * (1.0 + NUDGE);
+        for counts in slots.iter().skip(SHARE_SLOT + 1).take(self.counted_dims) {
+            least.iter_mut().zip(counts).for_each(|(least, count)| *least += for_each_record * count.abs());
+        }
+        for &share in if self.needs_witness { &[0.0, 1.0] } else { std::slice::from_ref(&share) } {
+            slots[SHARE_SLOT] = [share; LANES];
+            let Some(margins) = self.calm.margins(slots) else { return [false; LANES] };
+            (0..LANES).for_each(|lane| are_calm[lane] &= margins[lane] > least[lane] + NUDGE * self.unit);
+        }
+        are_calm
     }
 
     /// How far the sums are from recovering. It is −∞ unless the rule [can fire](Self::can_fire) on floors.

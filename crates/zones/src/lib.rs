@@ -24,7 +24,7 @@ pub use crate::default_zone::DefaultZone;
 pub use crate::expr::{Binary, Expr, Unary};
 pub use crate::key_zones::KeyZones;
 pub use crate::statistic::Statistic;
-pub use crate::zone::Zone;
+pub use crate::zone::{LANES, Lanes, Zone};
 
 /// Where a rule fires. A value is across when strictly beyond the limit.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]

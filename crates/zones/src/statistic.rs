@@ -111,7 +111,7 @@ impl Statistic {
     }
 
     /// How many of the leading sums add up to the number of records.
-    pub(crate) fn counted_dims(&self) -> usize {
+    pub fn counted_dims(&self) -> usize {
         match self {
             Self::Entropy { .. }
             | Self::Herfindahl { .. }

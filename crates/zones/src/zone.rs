@@ -15,6 +15,12 @@ const TINY: f64 = 1e-100;
 /// How far [`Step::Root`] may tilt. It is exact while its operands are within this factor squared.
 pub(crate) const ROOT_TILT: f64 = 4.0;
 
+/// How many keys are checked side by side.
+pub const LANES: usize = 64;
+
+/// One number for each of those keys.
+pub type Lanes = [f64; LANES];
+
 /// A safe function, built around a reference.
 #[derive(Clone, Debug)]
 pub struct Zone {
@@ -50,6 +56,19 @@ impl Zone {
             129..=1024 => -self.run(share, drift, &mut [0.0; 1024]),
             slots => -self.run(share, drift, &mut vec![0.0; slots]),
         }
+    }
+
+    /// No more than the [margins](Self::margin) of many drifts, each of whose sums is in a slot after the share's.
+    /// `None` unless the zone is made of maxima of linear functions.
+    pub(crate) fn margins(&self, slots: &mut Vec<Lanes>) -> Option<Lanes> {
+        slots.truncate(1 + self.dims);
+        (self.guards.is_empty() && slots.len() == 1 + self.dims).then_some(())?;
+        for step in &self.steps {
+            let Step::Max(a, b) = step else { return None };
+            let (a, b) = (a.at_all(slots), b.at_all(slots));
+            slots.push(std::array::from_fn(|lane| a[lane].max(b[lane])));
+        }
+        Some(self.risk.at_all(slots).map(|risk| -risk))
     }
 
     fn run(&self, share: f64, drift: &[i128], slots: &mut [f64]) -> f64 {
@@ -172,6 +191,18 @@ impl Blend {
             is_zero &= value == 0.0;
         }
         if is_zero { 0.0 } else { finite_or_top(sum + error) }
+    }
+
+    /// No less than [`Self::at`] in each lane.
+    fn at_all(&self, slots: &[Lanes]) -> Lanes {
+        let (mut sums, mut errors) = ([0.0; LANES], [TINY; LANES]);
+        for term in &self.0 {
+            for ((sum, error), value) in sums.iter_mut().zip(&mut errors).zip(&slots[term.slot]) {
+                *sum += term.weight * value;
+                *error += term.slop * value.abs();
+            }
+        }
+        std::array::from_fn(|lane| finite_or_top(sums[lane] + errors[lane]))
     }
 
     pub fn slots_mut(&mut self) -> impl Iterator<Item = &mut usize> {

@@ -29,6 +29,14 @@ fn check(statistic: &Statistic, sites: &[Vec<i128>], beyond: i128) -> Result<(),
             sites.iter().enumerate().map(|(nth, sums)| margin(&zones, f64::from(nth == 0), sums)).sum()
         };
         prop_assert!(sites.iter().all(|sums| zones.tilted(0.0, sums) <= zones.calm(0.0, sums)));
+        for (sums, share) in sites.iter().chain([&total]).flat_map(|sums| [(sums, 0.0), (sums, 1.0)]) {
+            let mut slots = Vec::from_iter([0].iter().chain(sums).map(|&sum| [sum as f64; crate::LANES]));
+            let margin = match zones.needs_witness() {
+                true => zones.calm(0.0, sums).min(zones.calm(1.0, sums)),
+                false => zones.tilted(share, sums),
+            };
+            prop_assert!(margin >= 0.0 || !zones.clearly_calm(share, &mut slots)[0], "{condition:?}");
+        }
         if matches!(condition.judge(&total), Finding::Across(_)) {
             prop_assert!(add_up(KeyZones::calm) < 0.0, "{condition:?}");
             prop_assert!(add_up(KeyZones::tilted) + (zones.slack() as f64) < 0.0, "{condition:?}");
@@ -61,6 +69,15 @@ proptest! {
     fn no_margins_prove_a_wrong_side_of_an_error_ratio(sites in vec((0..3_000_i128, 0..100_i128), 1..4)) {
         check(&PROPORTION, &Vec::from_iter(sites.into_iter().map(|(good, bad)| vec![good + bad, bad])), 0)?;
     }
+}
+
+#[test]
+fn many_keys_are_found_calm_at_once_just_as_one_by_one() {
+    let zones = zones(&PROPORTION, Limit::Above(0.05), 1000);
+    let errors = std::array::from_fn(|errors| errors as f64);
+    let expected = errors.map(|errors| zones.tilted(0.0, &[701, errors as i128]) >= 0.0);
+    assert!(expected.contains(&true) && expected.contains(&false));
+    assert_eq!(zones.clearly_calm(0.0, &mut vec![errors, [701.0; crate::LANES], errors]), expected);
 }
 
 #[test]

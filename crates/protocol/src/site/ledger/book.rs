@@ -13,6 +13,7 @@ use smallvec::SmallVec;
 use super::choice::Chooser;
 use super::credit::{self, Rank};
 use super::ids::{Indexed, KeyIds};
+use super::screen::{Screened, screen};
 use super::spared::Spared;
 use crate::message::ledger::{Bucket, Hashing, KeyId, MOST_INHERITED, Mode, Statement};
 use crate::{GroupSums, KeySet, Tick};
@@ -145,8 +146,11 @@ impl Book {
         let earlier = std::mem::replace(&mut self.table, Arc::clone(table));
         let indexed = ids.index(table);
         let mut suspects = std::mem::take(&mut self.doubtful);
-        let (kept, mut fallen) = (table.kept_since(&earlier), Vec::new());
-        for slot in table.changed_since(&earlier) {
+        let is_special = |slot| indexed.id_at(slot).is_none_or(|id| self.is_special(id, table, slot));
+        let Screened { kept, notable, more_records } = screen(&self.chooser, table, &earlier, is_special);
+        self.records = self.records.wrapping_add_signed(more_records);
+        let mut fallen = Vec::new();
+        for slot in notable {
             if let Some(sums) = earlier.row(slot) {
                 self.records -= u128::from(self.chooser.records(&sums));
                 if !kept.contains(slot)
@@ -233,6 +237,17 @@ impl Book {
         self.pushing > 0
     }
 
+    /// Whether a key must be looked at although its sums are clearly calm by the rule's limit.
+    #[inline]
+    fn is_special(&self, id: KeyId, table: &GroupSums, slot: usize) -> bool {
+        let is_special = self.knows(self.hashing.bucket(id)) || self.chooser.limits.own.get(id).is_some();
+        debug_assert!(
+            is_special || table.row(slot).is_some_and(|sums| self.chooser.needs_no_word(id, &sums))
+        );
+        is_special
+    }
+
+    #[inline]
     fn knows(&self, bucket: Bucket) -> bool {
         self.held.contains_key(&bucket) || self.left_out.contains_key(&bucket)
     }

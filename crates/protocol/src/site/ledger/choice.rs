@@ -4,7 +4,7 @@
 //! statement stays until it breaks or has become loose.
 
 use safezone_rules::Rule;
-use safezone_zones::{Condition, KeyZones};
+use safezone_zones::{Condition, KeyZones, LANES, Lanes};
 
 use super::ids::Member;
 use super::limits::KnownLimits;
@@ -82,6 +82,16 @@ impl Chooser {
             Some(zones) => zones.tilted(self.share, sums) >= 0.0,
             None => false,
         }
+    }
+
+    /// Of which of many keys that is clearly so, if they have the rule's limit. See [`KeyZones::clearly_calm`].
+    pub fn clearly_need_no_word(&self, slots: &mut Vec<Lanes>) -> [bool; LANES] {
+        self.zones.as_ref().map_or([false; LANES], |zones| zones.clearly_calm(self.share, slots))
+    }
+
+    /// How many of the first sums add up to the records.
+    pub fn counted_dims(&self) -> usize {
+        self.condition.statistic.counted_dims()
     }
 
     #[inline]

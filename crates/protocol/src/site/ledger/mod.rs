@@ -6,6 +6,7 @@ mod credit;
 mod ids;
 mod limits;
 mod line;
+mod screen;
 mod sender;
 mod spared;
 #[cfg(test)]
