@@ -3,7 +3,7 @@
 use safezone_rules::Batch;
 
 use crate::paths::Place;
-use crate::slot::{self, ABSENT, Cell, Converter};
+use crate::slot::{self, ABSENT, Cell, Converter, Flaw};
 use crate::texts::Dictionaries;
 use crate::time::Time;
 use crate::{DecodeError, Decoded, Decoder};
@@ -78,8 +78,19 @@ impl<'a> Row<'a> {
     #[inline]
     pub fn set(&mut self, place: &Place, cell: impl Fn(Converter) -> Cell) {
         for &slot in &place.slots {
-            self.cells[slot] = cell(self.decoder.slots[slot].converter(self.texts.of(slot)));
+            // A cell that was copied whole, just after it had been written in halves, would stall the processor.
+            let cell = cell(self.decoder.slots[slot].converter(self.texts.of(slot)));
+            self.cells[slot] = Ok(cell.unwrap_or_default());
+            if let Err(flaw) = cell {
+                self.set_flaw(slot, flaw);
+            }
         }
+    }
+
+    #[cold]
+    #[inline(never)]
+    fn set_flaw(&mut self, slot: usize, flaw: Flaw) {
+        self.cells[slot] = Err(flaw);
     }
 }
 

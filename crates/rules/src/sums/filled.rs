@@ -36,6 +36,7 @@ impl<'a> Filled<'a> {
         self.batch.weights.get(records)
     }
 
+    #[inline]
     pub fn column(&self, field: usize) -> &[i64] {
         self.columns.get(&field).unwrap_or(&self.batch.columns[field])
     }
@@ -51,6 +52,7 @@ impl<'a> Filled<'a> {
     }
 
     /// The text at an index in the column of a string field.
+    #[inline]
     pub fn text(&self, field: usize, index: i64) -> &str {
         self.batch.dictionary(field).get(index).or_else(|| self.default_text(field)).unwrap_or_default()
     }

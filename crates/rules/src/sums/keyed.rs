@@ -45,14 +45,15 @@ impl Work<'_> {
     /// Says for each rule whether a record was left out only for lack of a key.
     pub fn accumulate(self, batch: &Batch, visit: impl FnMut(KeyRef, &[i128])) -> Vec<bool> {
         let batch = &self.graph.fill(batch);
-        let dims = self.tallies.iter().map(|tally| tally.sums()).sum();
+        let dims: usize = self.tallies.iter().map(|tally| tally.sums()).sum();
+        let most_rows = batch.records().min(MAX_HELD_SUMS / dims.max(1));
         let mut table = Table {
             work: self,
             batch,
             dims,
             rows: Rows::new(self.by, batch),
-            first_records: Vec::new(),
-            sums: Vec::new(),
+            first_records: Vec::with_capacity(most_rows + 1),
+            sums: Vec::with_capacity(most_rows * dims),
             has_keyless: vec![false; self.counted.len()],
             visit,
         };
@@ -85,9 +86,16 @@ impl<F: FnMut(KeyRef, &[i128])> Sink for Table<'_, F> {
         }
         // Every tally passes only records that count for its rule, and those have all the key's fields.
         let mut row_starts = [0; CHUNK_RECORDS];
-        counted.for_each_index(|at| {
-            row_starts[at] = self.row_of(records.start + at) * self.dims;
+        let (dims, first_records) = (self.dims, &mut self.first_records);
+        self.rows.visit(self.work.by, self.batch, records.start, counted, |at, row| {
+            let next = first_records.len();
+            // Which keys are new cannot be predicted, so there is no branch.
+            *row = next.min(*row);
+            first_records.push(records.start + at);
+            first_records.truncate(next + usize::from(*row == next));
+            row_starts[at] = *row * dims;
         });
+        self.sums.resize(self.first_records.len() * dims, 0);
         let (mut first_sum, weights) = (0, self.batch.weights(records));
         for &tally in self.work.tallies {
             columns.tally(tally, weights, |at, bin, amount| {
@@ -103,21 +111,10 @@ impl<F: FnMut(KeyRef, &[i128])> Sink for Table<'_, F> {
 }
 
 impl<F: FnMut(KeyRef, &[i128])> Table<'_, F> {
-    fn row_of(&mut self, record: usize) -> usize {
-        let next = self.first_records.len();
-        let row = *self.rows.entry(self.work.by, self.batch, record).get_or_insert(next);
-        if row == next {
-            self.first_records.push(record);
-            self.sums.resize(self.sums.len() + self.dims, 0);
-        }
-        row
-    }
-
     fn flush(&mut self) {
         let mut key = Vec::new();
         for (&record, sums) in self.first_records.iter().zip(self.sums.chunks(self.dims)) {
-            write_key(self.work.by, self.batch, record, &mut key);
-            (self.visit)(KeyRef(&key), sums);
+            (self.visit)(KeyRef(spell_key(self.work.by, self.batch, record, &mut key)), sums);
         }
         self.rows.forget(self.batch, &self.first_records);
         self.first_records.clear();
@@ -125,17 +122,19 @@ impl<F: FnMut(KeyRef, &[i128])> Table<'_, F> {
     }
 }
 
+const NO_ROW: usize = usize::MAX;
+
 /// Finds the row of a record's key.
 enum Rows {
     /// The key is one field, whose column holds small indexes. This is the usual case, and needs no search.
-    Direct { field: usize, rows: Vec<Option<usize>> },
+    Direct { field: usize, rows: Vec<usize> },
     /// A tree with one level for each field. It maps a node and a value to a child, which may have a row.
-    Tree(BTreeMap<(usize, i64), (usize, Option<usize>)>),
+    Tree(BTreeMap<(usize, i64), (usize, usize)>),
 }
 
 impl Rows {
     fn new(by: &[(usize, FieldKind)], batch: &Filled) -> Self {
-        let direct = |field: usize, values: usize| Self::Direct { field, rows: vec![None; values] };
+        let direct = |field: usize, values: usize| Self::Direct { field, rows: vec![NO_ROW; values] };
         match *by {
             [(field, FieldKind::String)] => direct(field, batch.index_bound(field)),
             [(field, FieldKind::Category { ref values })] => direct(field, values.len() + 1),
@@ -143,23 +142,34 @@ impl Rows {
         }
     }
 
+    /// Visits some records of the chunk that begins with `first`, by their places in it, each with its row or [`NO_ROW`].
     #[expect(
         clippy::cast_possible_truncation,
         clippy::cast_sign_loss,
         reason = "the column holds indexes into its field's values"
     )]
-    fn entry(&mut self, by: &[(usize, FieldKind)], batch: &Filled, record: usize) -> &mut Option<usize> {
+    fn visit(
+        &mut self,
+        by: &[(usize, FieldKind)],
+        batch: &Filled,
+        first: usize,
+        among: Mask,
+        mut visit: impl FnMut(usize, &mut usize),
+    ) {
         match self {
-            Self::Direct { field, rows } => &mut rows[batch.column(*field)[record] as usize],
-            Self::Tree(tree) => {
-                let value = |level: usize| batch.column(by[level].0)[record];
+            Self::Direct { field, rows } => {
+                let column = &batch.column(*field)[first..];
+                among.for_each_index(|at| visit(at, &mut rows[column[at] as usize]));
+            }
+            Self::Tree(tree) => among.for_each_index(|at| {
+                let value = |level: usize| batch.column(by[level].0)[first + at];
                 let mut node = 0;
                 for level in 0..by.len() - 1 {
                     let unused = tree.len() + 1;
-                    node = tree.entry((node, value(level))).or_insert((unused, None)).0;
+                    node = tree.entry((node, value(level))).or_insert((unused, NO_ROW)).0;
                 }
-                &mut tree.entry((node, value(by.len() - 1))).or_default().1
-            }
+                visit(at, &mut tree.entry((node, value(by.len() - 1))).or_insert((0, NO_ROW)).1);
+            }),
         }
     }
 
@@ -171,11 +181,27 @@ impl Rows {
     fn forget(&mut self, batch: &Filled, records: &[usize]) {
         match self {
             Self::Direct { field, rows } => {
-                records.iter().for_each(|&record| rows[batch.column(*field)[record] as usize] = None);
+                let column = batch.column(*field);
+                records.iter().for_each(|&record| rows[column[record] as usize] = NO_ROW);
             }
             Self::Tree(tree) => tree.clear(),
         }
     }
+}
+
+/// A record's key. That of a single string needs no copy.
+#[inline]
+fn spell_key<'a>(
+    by: &[(usize, FieldKind)],
+    batch: &'a Filled,
+    record: usize,
+    key: &'a mut Vec<u8>,
+) -> &'a [u8] {
+    if let [(field, FieldKind::String)] = *by {
+        return batch.text(field, batch.column(field)[record]).as_bytes();
+    }
+    write_key(by, batch, record, key);
+    key
 }
 
 fn write_key(by: &[(usize, FieldKind)], batch: &Filled, record: usize, key: &mut Vec<u8>) {

@@ -19,8 +19,7 @@ pub fn pack(batch: &Batch) -> Vec<u8> {
     let mut dictionaries = Vec::new();
     for (field, column) in batch.columns.iter().enumerate() {
         let dictionary = batch.dictionary(field);
-        let renumbered =
-            (!dictionary.is_empty()).then(|| pack_texts(field, dictionary, column, &mut dictionaries));
+        let renumbered = pack_texts(field, dictionary, column, &mut dictionaries);
         renumbered
             .as_ref()
             .unwrap_or(column)
@@ -104,9 +103,20 @@ fn unpack_weights(bytes: &mut &[u8], batch: &mut Batch) -> Option<()> {
     Some(())
 }
 
-/// Writes the texts that a column uses, and gives the column as indexes of those. The dictionary may hold many more:
-/// those of late records, or all the categories of a data frame.
-fn pack_texts(field: usize, dictionary: &Dictionary, column: &[i64], out: &mut Vec<u8>) -> Vec<i64> {
+/// Writes the texts that a column uses. The dictionary may hold many more: those of late records, or all the categories
+/// of a data frame. It then gives the column as indexes of those that were written.
+fn pack_texts(field: usize, dictionary: &Dictionary, column: &[i64], out: &mut Vec<u8>) -> Option<Vec<i64>> {
+    if dictionary.is_empty() {
+        return None;
+    }
+    varint::put(out, field as u64);
+    let met_in_order = column.iter().fold(0, |next, &value| next + i64::from(value == next));
+    if usize::try_from(met_in_order) == Ok(dictionary.len()) {
+        out.reserve(32 * dictionary.len());
+        varint::put(out, dictionary.len() as u64);
+        dictionary.iter().for_each(|text| varint::put_bytes(out, text.as_bytes()));
+        return None;
+    }
     let (mut indexes, mut used) = (vec![None; dictionary.len()], Vec::new());
     let renumber = |&value: &i64| {
         let Ok(old) = usize::try_from(value) else { return value };
@@ -116,10 +126,9 @@ fn pack_texts(field: usize, dictionary: &Dictionary, column: &[i64], out: &mut V
         })
     };
     let column = column.iter().map(renumber).collect();
-    varint::put(out, field as u64);
     varint::put(out, used.len() as u64);
     used.iter().for_each(|text| varint::put_bytes(out, text.as_bytes()));
-    column
+    Some(column)
 }
 
 fn pack_block(block: &[i64], out: &mut Vec<u8>) {
