@@ -39,6 +39,13 @@ pub(crate) struct Accepted {
     pub permit: OwnedSemaphorePermit,
 }
 
+impl Accepted {
+    /// Has the runtime of the calling thread watch its socket.
+    pub fn move_to_this_runtime(self) -> std::io::Result<Self> {
+        Ok(Self { tcp: TcpStream::from_std(self.tcp.into_std()?)?, ..self })
+    }
+}
+
 impl Port {
     pub fn bind(address: SocketAddr, security: &Security, max_connections: usize) -> anyhow::Result<Self> {
         security.allow_listening(address)?;

@@ -73,7 +73,7 @@ pub fn run(args: &SiteArgs) -> anyhow::Result<()> {
     anyhow::ensure!(args.max_body_size <= ByteSize::mib(256), "--max-body-size may be at most 256MiB");
     let usual_threads = || thread::available_parallelism().map_or(0, NonZero::get).clamp(2, 8);
     let threads = args.threads.map_or_else(usual_threads, NonZero::get);
-    let runtime = Builder::new_multi_thread().worker_threads(threads).enable_all().build()?;
+    let runtime = Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
     let entered = runtime.enter();
     let shutdown = safezone_net::daemon_shutdown_signal();
     let security = args.security.load()?;
@@ -106,7 +106,7 @@ pub fn run(args: &SiteArgs) -> anyhow::Result<()> {
     .with_context(cannot_open)?;
     let shared = Arc::clone(&writer.shared);
 
-    let server = Server::bind(args.listen, &security)?;
+    let server = Server::bind(args.listen, &security)?.with_threads(threads);
     let url = args.advertise_url.clone().unwrap_or_else(|| default_url(&server));
     anyhow::ensure!(
         args.hello(&url, Some(u64::MAX)).fits(),

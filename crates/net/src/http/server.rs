@@ -12,7 +12,7 @@ use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use tokio_util::sync::CancellationToken;
-use tokio_util::task::TaskTracker;
+use tokio_util::task::{LocalPoolHandle, TaskTracker};
 
 use super::body::bound_stalls;
 use super::error::Withheld;
@@ -37,12 +37,25 @@ const DRAIN_TIMEOUT: Duration = Duration::from_secs(1);
 pub struct Server {
     port: Port,
     security: Security,
+    threads: Option<LocalPoolHandle>,
 }
 
 impl Server {
     /// Binds the port. Call it inside a runtime.
     pub fn bind(address: SocketAddr, security: &Security) -> anyhow::Result<Self> {
-        Ok(Self { port: Port::bind(address, security, MAX_CONNECTIONS)?, security: security.clone() })
+        Ok(Self {
+            port: Port::bind(address, security, MAX_CONNECTIONS)?,
+            security: security.clone(),
+            threads: None,
+        })
+    }
+
+    /// Serves on so many threads of its own, and keeps each connection on the one that had the fewest.
+    ///
+    /// A runtime whose threads steal work wakes another of them for each piece of a body, which then finds nothing to do.
+    #[must_use]
+    pub fn with_threads(self, threads: usize) -> Self {
+        Self { threads: Some(LocalPoolHandle::new(threads)), ..self }
     }
 
     /// The address that was bound.
@@ -65,9 +78,19 @@ impl Server {
         let connections = TaskTracker::new();
         while let Some(accepted) = shutdown.run_until_cancelled(self.port.accept()).await {
             let remote = accepted.remote;
-            let connection = converse(accepted, self.security.clone(), router.clone(), shutdown.clone());
+            let (security, router, shutdown) = (self.security.clone(), router.clone(), shutdown.clone());
+            let (talk, threads) =
+                (|accepted| converse(accepted, security, router, shutdown), self.threads.clone());
             connections.spawn(async move {
-                if let Err(error) = connection.await {
+                let outcome = match threads {
+                    Some(threads) => {
+                        let task =
+                            threads.spawn_pinned(async || talk(accepted.move_to_this_runtime()?).await);
+                        task.await.unwrap_or_else(|error| Err(error.into()))
+                    }
+                    None => talk(accepted).await,
+                };
+                if let Err(error) = outcome {
                     tracing::debug!(%remote, %error, "an HTTP connection failed");
                 }
             });
