@@ -40,6 +40,10 @@ RULES = {
     "spread": 'value = "variance(ms)"\nabove = 1e9\nby = ["customer"]\nfor = "1m"',
     "bandwidth": 'value = "rate(bytes)"\nabove = 1e12\nby = ["customer"]',
 }
+TERMS = ["ms", "bytes", "bytes * (ms > 300)", "status == 200", "status == 404"]
+TERMS += [f"ms > {ms}" for ms in (30, 100, 200, 400, 800, 3000)] + [f"bytes > {4**power}" for power in range(6, 12)]
+MEANS = {f"m{at}": f'value = "mean({term})"\nabove = 1e9\nby = ["customer"]' for at, term in enumerate(TERMS)}
+RULES |= MEANS
 # The rules, the keys, the records a second, and whether a few keys have most of the records.
 MEMORY_CASES = [
     (["fleet"], 1000, 50_000, False),
@@ -49,6 +53,8 @@ MEMORY_CASES = [
     (["errors", "latency", "bandwidth"], 20_000, 50_000, False),
     (["errors", "latency", "bandwidth"], 20_000, 50_000, True),
     (["errors", "latency", "bandwidth"], 300_000, 100_000, True),
+    (["errors", "latency", "bandwidth", *MEANS], 100_000, 100_000, False),
+    (["errors", "latency", "bandwidth", *MEANS], 100_000, 100_000, True),
 ]
 # The scenario, its rules, its keys, and whether it is calm. A keyed rule is at its busiest when it is pushed.
 TRAFFIC_CASES = [
@@ -63,13 +69,14 @@ def run(program, *arguments):
     return subprocess.check_output([PROGRAMS / program, *map(str, arguments)], text=True)
 
 
-def estimates(text, keys, rate):
+def estimates(text, keys, rate, is_skewed=True):
     """What `rules check` gives for the whole file: its memory, its calm traffic, and its busy traffic."""
     with tempfile.NamedTemporaryFile("w") as file:
         print(text, file=file, flush=True)
         total = run("safezone", "rules", "check", file.name, "--keys", keys, "--rate", rate).split("is valid")[1]
     sizes = [float(number) * UNITS[unit] for number, unit in re.findall(r"([\d.]+) (\w?B)(?:,|/s)", total)]
-    return sizes[0], sizes[1], sizes[-1]
+    even = None if is_skewed else re.search(r"or ([\d.]+) (\w?B) if no keys", total)
+    return float(even[1]) * UNITS[even[2]] if even else sizes[0], sizes[1], sizes[-1]
 
 
 def feed(url, keys, rate, is_skewed):
@@ -109,8 +116,8 @@ def memory(case):
         finally:
             cluster.terminate()
             cluster.wait()
-    what = f"MB: {', '.join(names)}; {keys} {'uneven' if is_skewed else 'even'} keys, {rate} a second"
-    return what, estimates(text, keys, rate)[0] / 1e6, peak / 1e6
+    what = f"MB: {', '.join(names[:3])}{' and more' * (len(names) > 3)}; {keys} {'uneven' if is_skewed else 'even'} keys, {rate} a second"
+    return what, estimates(text, keys, rate, is_skewed)[0] / 1e6, peak / 1e6
 
 
 def traffic(scenario, rules, keys, is_calm, wait):

@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use safezone_protocol::TICK_MS;
 use safezone_protocol::timing::Schedule;
-use safezone_rules::sums::Tally;
+use safezone_rules::sums::{Arithmetic, Node, NodeId, Tally};
 use safezone_rules::{FieldKind, GroupBy, Rule, RuleSet, Window};
 use serde::Serialize;
 
@@ -24,7 +24,7 @@ const STATEMENT_BYTES: f64 = 400.0;
 /// more of them.
 const SUM_COPIES: f64 = 8.0;
 const SLOW_SUM_COPIES: f64 = 12.0;
-/// A count of the records that pass a test, such as errors, is taken to have this part of them.
+/// A sum over the records that pass a test, such as errors, is taken to have this part of them.
 const PASSING_PART: f64 = 0.1;
 /// A keyed rule's window moves in steps of at least this many ticks.
 const KEYED_STEP_TICKS: u64 = 5;
@@ -61,12 +61,36 @@ pub struct Load {
 /// The cost of one rule, or of a whole file, at one site. Traffic counts both directions, with all headers.
 #[derive(Clone, Copy, Debug, Serialize)]
 pub struct Estimate {
-    /// Memory, once the window is full.
+    /// Memory, once the window is full, if a few keys are far busier than the rest.
     pub memory_bytes: f64,
+    /// The same if all keys are equally busy, which is the most that they can take.
+    pub even_memory_bytes: f64,
     /// Traffic while every value is far from its limit.
     pub calm_bytes_per_s: f64,
     /// Traffic while every value stays near its limit, so that the site sends all its sums.
     pub busy_bytes_per_s: f64,
+}
+
+/// How records are spread over keys.
+#[derive(Clone, Copy)]
+enum Spread {
+    /// The key of rank r has records in proportion to 1/r.
+    Zipf,
+    Even,
+}
+
+impl Spread {
+    /// Bands of keys that are about equally busy: how many each has, and its part of the records.
+    fn bands(self, keys: f64) -> Vec<(f64, f64)> {
+        let harmonic = |ranks: f64| (1.0 + ranks * std::f64::consts::EULER_GAMMA.exp()).ln();
+        let next = |&ranks: &f64| (ranks < keys).then(|| keys.min(2.0 * ranks + 1.0));
+        let ends = match self {
+            Self::Zipf => Vec::from_iter(std::iter::successors(Some(0.0), next)),
+            Self::Even => vec![0.0, keys],
+        };
+        let band = |it: &[f64]| (it[1] - it[0], (harmonic(it[1]) - harmonic(it[0])) / harmonic(keys));
+        ends.windows(2).map(band).collect()
+    }
 }
 
 /// Some of a site's memory, which rules may share.
@@ -108,25 +132,39 @@ impl Load {
     /// The memory that a rule adds, and the traffic of a site that has no other rule.
     pub fn of_rule(self, rules: &RuleSet, rule: &Rule) -> Estimate {
         let [calm, busy] = self.flows(rules, rule).map(Flow::bytes_per_s);
-        let memory_bytes = self.memory(rules, rule).iter().map(|(_, bytes)| bytes).sum();
-        Estimate { memory_bytes, calm_bytes_per_s: calm, busy_bytes_per_s: busy }
+        let [memory_bytes, even_memory_bytes] = self.memory(rules, std::slice::from_ref(rule));
+        Estimate { memory_bytes, even_memory_bytes, calm_bytes_per_s: calm, busy_bytes_per_s: busy }
     }
 
     /// The cost of a site that runs all of them, with the program's own memory.
     pub fn of_file(self, rules: &RuleSet) -> Estimate {
-        let (mut parts, mut calm, mut busy) = (BTreeMap::new(), Flow::default(), Flow::default());
+        let (mut calm, mut busy) = (Flow::default(), Flow::default());
         for rule in rules.rules() {
-            for (part, bytes) in self.memory(rules, rule) {
-                parts.entry(part).and_modify(|most| *most = bytes.max(*most)).or_insert(bytes);
-            }
             let [rule_calm, rule_busy] = self.flows(rules, rule);
             (calm, busy) = (calm.join(rule_calm), busy.join(rule_busy));
         }
-        let memory_bytes = PROGRAM_BYTES + parts.values().sum::<f64>();
-        Estimate { memory_bytes, calm_bytes_per_s: calm.bytes_per_s(), busy_bytes_per_s: busy.bytes_per_s() }
+        let [memory_bytes, even_memory_bytes] =
+            self.memory(rules, rules.rules()).map(|it| PROGRAM_BYTES + it);
+        Estimate {
+            memory_bytes,
+            even_memory_bytes,
+            calm_bytes_per_s: calm.bytes_per_s(),
+            busy_bytes_per_s: busy.bytes_per_s(),
+        }
     }
 
-    fn memory(self, rules: &RuleSet, rule: &Rule) -> Vec<(Part, f64)> {
+    /// What some rules take together, with uneven keys and with even ones.
+    fn memory(self, rules: &RuleSet, some: &[Rule]) -> [f64; 2] {
+        [Spread::Zipf, Spread::Even].map(|spread| {
+            let mut parts = BTreeMap::new();
+            for (part, bytes) in some.iter().flat_map(|rule| self.parts(rules, rule, spread)) {
+                parts.entry(part).and_modify(|most| *most = bytes.max(*most)).or_insert(bytes);
+            }
+            parts.values().sum()
+        })
+    }
+
+    fn parts(self, rules: &RuleSet, rule: &Rule, spread: Spread) -> Vec<(Part, f64)> {
         let (keys, mut parts) = (self.keys_of(rules, rule), Vec::new());
         let member = rules.groupings().iter().enumerate().find_map(|(grouping, it)| {
             Some((grouping, it.members().iter().find(|member| rules.rules()[member.rule].name == rule.name)?))
@@ -145,15 +183,19 @@ impl Load {
         let (sizes, least_step) =
             if rule.is_keyed() { (KEYED_IN_WINDOW, KEYED_STEP_TICKS) } else { (PLAIN_IN_WINDOW, 1) };
         let copies = if is_slow(rules, rule) { SLOW_SUM_COPIES } else { SUM_COPIES };
+        let bands = spread.bands(keys);
         for (first_sum, tally) in tallies(rule) {
-            let is_narrow = matches!(tally, Tally::Count(_))
-                && member.is_some_and(|(_, it)| it.sums[first_sum] != it.records);
+            let is_narrow = match tally {
+                Tally::Count(_) => member.is_some_and(|(_, it)| it.sums[first_sum] != it.records),
+                Tally::Total(_, term) => needs_a_test(rule, term.id()),
+                Tally::Histogram(..) => false,
+            };
             let (window, part) = (rule.windows[first_sum], if is_narrow { PASSING_PART } else { 1.0 });
             // A rule without keys also keeps the newer part of a long window in finer steps, in case it is shortened.
             let panes = window.finer().filter(|_| !rule.is_keyed()).chain([window]).map(|window| {
                 let step_ticks = window.step_ticks.max(least_step);
                 (window.span_ticks() / step_ticks) as f64
-                    * self.changed_bytes(tally, keys, part * seconds(step_ticks), &sizes)
+                    * self.changed_bytes(tally, &bands, part * seconds(step_ticks), &sizes)
             });
             let totals = keys * tally.sums() as f64 * sizes.of(tally) * copies;
             parts.push((
@@ -171,8 +213,9 @@ impl Load {
             (self.keys_of(rules, rule), if rule.is_keyed() { KEYED_ON_WIRE } else { PLAIN_ON_WIRE });
         let all_sums_every = |ticks: u64| {
             // A sum changes when a record enters the window, and when one leaves it.
-            let bytes =
-                tallies(rule).map(|(_, tally)| self.changed_bytes(tally, keys, seconds(2 * ticks), &sizes));
+            let bytes = tallies(rule).map(|(_, tally)| {
+                self.changed_bytes(tally, &Spread::Even.bands(keys), seconds(2 * ticks), &sizes)
+            });
             let messages_per_s = 1.0 / seconds(ticks);
             Flow { messages_per_s, content_bytes_per_s: messages_per_s * bytes.sum::<f64>() }
         };
@@ -214,11 +257,15 @@ impl Load {
         keys.min(f64::from(self.keys))
     }
 
-    /// The size of those sums of a tally that get a record within some time. Records are taken to be spread evenly
-    /// over keys and bins, which touches the most sums.
-    fn changed_bytes(self, tally: Tally, keys: f64, seconds: f64, sizes: &Sizes) -> f64 {
-        let (records, sums) = (f64::from(self.records_per_s) * seconds, keys * tally.sums() as f64);
-        sizes.of(tally) * sums * (1.0 - (-records / sums).exp())
+    /// The size of those sums of a tally that get a record within some time, among these [bands](Spread::bands) of keys.
+    /// A key's records are taken to be spread evenly over its bins, which touches the most sums.
+    fn changed_bytes(self, tally: Tally, bands: &[(f64, f64)], seconds: f64, sizes: &Sizes) -> f64 {
+        let changed = |(keys, part): &(f64, f64)| {
+            let (records, sums) =
+                (f64::from(self.records_per_s) * seconds * part, keys * tally.sums() as f64);
+            sums * (1.0 - (-records / sums).exp())
+        };
+        sizes.of(tally) * bands.iter().map(changed).sum::<f64>()
     }
 }
 
@@ -234,6 +281,17 @@ fn tallies(rule: &Rule) -> impl Iterator<Item = (usize, Tally)> {
         .1
         .iter()
         .scan(0, |next_sum, &tally| Some((std::mem::replace(next_sum, *next_sum + tally.sums()), tally)))
+}
+
+/// Whether a term is zero unless its record passes a test, as `bytes * (status >= 500)` is.
+fn needs_a_test(rule: &Rule, term: NodeId) -> bool {
+    match rule.definition().0[term] {
+        Node::Indicator(_) => true,
+        Node::Arithmetic(Arithmetic::Multiply, a, b) => {
+            needs_a_test(rule, a) || (a != b && needs_a_test(rule, b))
+        }
+        _ => false,
+    }
 }
 
 fn is_slow(rules: &RuleSet, rule: &Rule) -> bool {

@@ -74,6 +74,13 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         args.file.display()
     )?;
     writeln!(out, "  memory   about {}, with the program itself", size(total.memory_bytes))?;
+    if total.even_memory_bytes > 1.1 * total.memory_bytes {
+        writeln!(
+            out,
+            "           or {} if no keys are far busier than the rest",
+            size(total.even_memory_bytes)
+        )?;
+    }
     writeln!(out, "  traffic  {}", traffic(total))?;
     write!(out, "These are rough estimates for a site with {} records a second (--rate)", args.rate)?;
     if rules.rules().iter().any(|rule| rule.is_keyed()) {
