@@ -7,7 +7,6 @@ A name such as `bad_sector_stops_site`, given as a bug's reproduction or with ho
 
 ## Open
 
-- [`audit` can neither confirm nor contradict the SAFE of a forgotten key](audit-cannot-judge-a-forgotten-key.md)
 - [After a cold start in a flood, a watched key that crosses is UNCERTAIN until it fires](cold-start-in-a-flood-doubts-watched-keys.md)
 - [After every coordinator restarts with a long history, the first answers can be late](cold-start-with-a-long-history-is-late.md)
 - [A large flood puts every calm customer in doubt while it lasts](flood-at-several-sites-doubts-all.md)
@@ -50,6 +49,7 @@ Each has two worlds that look the same to the product, and need opposite answers
 - [An Arrow decimal matched no category, and made a key of its own](arrow-decimal-is-other.md)
 - [`audit` vouched for the SAFE of a silent key that may have been forgotten too soon](audit-accepts-a-key-forgotten-too-soon.md)
 - [`audit` called a true alert forged if a site had lost an old segment](audit-accuses-a-true-alert-over-a-lost-segment.md)
+- [`audit` could neither confirm nor contradict the SAFE of a forgotten key](audit-cannot-judge-a-forgotten-key.md)
 - [`audit` called the recovery of a forgotten key forged](audit-contradicts-a-forgotten-key.md)
 - [`audit` called the end of a region's alert forged](audit-contradicts-ended-group.md)
 - [`audit` could be refused while the store lacked an edit](audit-is-refused-while-the-store-is-behind.md)

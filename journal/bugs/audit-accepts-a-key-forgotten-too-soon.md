@@ -1,6 +1,6 @@
 # `audit` vouched for the SAFE of a silent key that may have been forgotten too soon
 
-**Fixed.** That `audit` now gives no verdict on such a key is [an open bug](audit-cannot-judge-a-forgotten-key.md).
+**Fixed.** That `audit` then gave no verdict on such a key was [fixed later](audit-cannot-judge-a-forgotten-key.md).
 
 Found by a reviewer of [an earlier fix](audit-contradicts-a-forgotten-key.md), by reading.
 

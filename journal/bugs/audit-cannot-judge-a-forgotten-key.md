@@ -1,17 +1,25 @@
-# `audit` can neither confirm nor contradict the SAFE of a forgotten key
+# `audit` could neither confirm nor contradict the SAFE of a forgotten key
 
-**Open.** It is what is left of two fixes. `audit` no longer gives a wrong verdict here, but it gives none.
+**Fixed.** It was what two earlier fixes had left: `audit` gave no wrong verdict here, but it gave none.
 
 Found by a tester who tried to break [the second of those fixes](audit-accepts-a-key-forgotten-too-soon.md).
 
-**How it shows.** A silent key fires under `count()` with `below`, and is SAFE once `forget_after` is over. `audit` of that change exits with 3, whether the key was forgotten rightly or too soon.
+**How it showed.** A silent key fires under `count()` with `below`, and is SAFE once `forget_after` is over. `audit` of that change exited with 3, whether the key was forgotten rightly or too soon.
 [Promise C2](../../checks/promises.md) is 0 for a true change and 1 for a false one, and keeps 3 for a site or records that are away.
 
-**The cause.** `audit` asks each site for the sums of one window. Those are 0 in both cases, and no site says when it last saw the key.
+**The cause.** `audit` asked each site for the sums of one window. Those are 0 in both cases, and no site said when it last saw the key.
 
 **What was tried.** At `010f926` both cases exit with 1, which [calls a true change forged](audit-contradicts-a-forgotten-key.md). The first fix made both exit with 0, which vouched for a false one.
 Asking for earlier windows was weighed and not built. The log is seldom kept for as long as `forget_after`, and a key that was forgotten before `forget_after` was raised stays so, which would again call a true change forged.
 
-**What is left to try.** A site could say when it last saw the key, and the cut could name the `forget_after` under which it was forgotten. That changes both formats.
+**The fix.** A site compares the keys of each beat with those of the beat before, and keeps a hash of each that has gone, for as long as its log has that beat.
+So it can say whether it had a key at the cut's tick, even if the key has come back since. The SAFE matches if no site had it, and is contradicted if one did.
+This needs no `forget_after`, so raising that cannot make a true change look forged, and neither the cut nor any stored format changes.
 
-**The test.** `the_safe_of_a_silent_key_is_confirmed_or_contradicted` is expected to fail.
+Reading the table as it is at the audit would not do: a forgotten key's slot may have been freed or taken again.
+
+**What it leaves.** That history is in memory, and holds about a million forgotten keys for a table. After a restart the site says that it does not know, and `audit` exits with 3, as for records that are gone.
+It holds the leader to what the sites remembered. A site that itself forgot too soon would not be noticed.
+
+**The tests.** `the_safe_of_a_silent_key_is_confirmed_or_contradicted`, which takes in the earlier fixes' test, and on real processes
+`the_safe_of_a_forgotten_key_matches_and_its_site_denies_having_forgotten_it_sooner`.

@@ -1,6 +1,6 @@
 # `audit` called the recovery of a forgotten key forged
 
-**Fixed.** That `audit` does not confirm such a change either is [an open bug](audit-cannot-judge-a-forgotten-key.md).
+**Fixed.** That `audit` did not confirm such a change either was [fixed later](audit-cannot-judge-a-forgotten-key.md).
 
 Found by a tester who tried [variants of the fixed bugs](../variants-of-the-fixed-bugs.md) on real processes.
 
