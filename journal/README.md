@@ -52,6 +52,7 @@ Older entries use the names that the code had then:
 | [parsing](parsing.md), [accumulation](accumulation.md) | From bytes to exact sums |
 | [log](site-log.md), [window](site-window.md), [clock](site-clock.md) | What survives a crash, a change of rules, and a step in time |
 | [groups](site-groups.md), [their shared table](shared-table.md), [checkpoints](site-checkpoints.md) | Sums for keys that nobody declared, long windows, and a quick start |
+| [a site's processor time](site-processor-time.md) | Prefetching, threads for a large tick, and a check of many keys at once: each gain, and the distance from the roofline |
 | [a site near its limit](site-near-the-limit.md) | One table for many rules, small batches and 8 cores: what each change gained, and what is missed |
 | [a full table](full-table.md) | How a flood of made-up keys hides no busy one |
 | [a site's past](site-past.md) | What a site keeps through an edit, silent keys included, and groups on demand |

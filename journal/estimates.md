@@ -11,6 +11,23 @@ site has the memory for it, and what it adds to the bill for traffic.
 
 [`estimate.rs`](../crates/backtest/src/estimate.rs) has the formula. Everything was measured once.
 
+## Uneven keys
+
+The second fit was three times too high for 20 rules. A pane of 75,000 records touches 53,000 of 100,000 even keys, and about 20,000 by Zipf's law, so no one figure can suit both.
+The formula now adds up bands of keys whose ranks double, and gives the even case beside that. A total such as `bytes * (status >= 500)` counts as narrow, as a count of errors did. No constant was refitted.
+
+| Memory, in MB, by `scripts/check-estimates.py` | Estimate | Measured |
+|---|--:|--:|
+| a correlation for the fleet | 25 | 23 |
+| errors; a quantile, 30,000 even keys | 34; 34 | 50; 37 |
+| a variance, 3,000 | 34 | 33 |
+| three rules, 20,000 even; uneven | 61; 46 | 82; 53 |
+| … 300,000 uneven | 160 | 228 |
+| 20 rules, 100,000 even; uneven, which are new cases | 230; 140 | 319; 215 |
+
+That is 0.65 to 1.08 times the measurements, and traffic is 0.67 to 1.32 times. The script's batches have up to 25,000 records, whose buffers the formula leaves out.
+The case of 300,000 keys measured 181 at the second fit. Why it has grown was not traced.
+
 ## The second fit
 
 Shared tables and the ledger left the first fit up to six times too high. Memory is now made of parts that rules share: 70 bytes for a key's name, 50 for its place in

@@ -1,7 +1,7 @@
 # A site near its limit: one table for many rules, and what is left
 
 [The shared dictionary](shared-table.md) left a full window at 930 MiB, and processor time at 3 to 5 times DuckDB's. Memory, restarts and acknowledgements now meet their targets.
-**Processor time (20 rules over a million keys take 0.48 core, against 0.3), small batches, `tail` and the use of 8 cores miss theirs.**
+**Processor time (20 rules over a million keys take 0.48 core, against 0.3), small batches, `tail` and the use of 8 cores missed theirs.** [A later page](site-processor-time.md) goes on from here.
 
 Everything ran on four cores of a virtual AMD EPYC whose other 28 were compiling, with a load of 25 to 120. One binary varied by up to 65% between runs. So a single change is
 given as its share of a profile where that is steadier. Each figure is of one run, and every run's answer was checked.
