@@ -19,8 +19,8 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
             let Ok(request) = site.clone().decode(bytes) else { continue };
             assert_eq!(site.decode(&leader.encode(&request)).unwrap(), request);
         } else {
-            let Ok(frame) = leader.clone().decode(bytes) else { continue };
-            assert_eq!(leader.decode(&site.encode(&frame)).unwrap(), frame);
+            let Ok(Some(frame)) = leader.clone().decode(bytes) else { continue };
+            assert_eq!(leader.decode(&site.encode(&frame)).unwrap(), Some(frame));
         }
     }
 });

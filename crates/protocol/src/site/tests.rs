@@ -156,7 +156,7 @@ impl Rig {
                 return Some(sample.gaps.flaw().cloned().map_or_else(|| Ok(sample.sums[0]), Err));
             }
             stream.take(&report.ledgers.first()?.1.chunk).unwrap();
-            let mut frames = std::iter::from_fn(|| Some(codec.decode(&stream.read().unwrap()?).unwrap()));
+            let mut frames = std::iter::from_fn(|| codec.decode(&stream.read().unwrap()?).unwrap());
             let answer =
                 frames.find_map(|frame| if let Frame::Answer(it) = frame { Some(it) } else { None })?;
             let requests = answer.rows[0].iter(dims).map(|(_, sums)| sums[0]).sum();

@@ -263,3 +263,29 @@ fn a_leader_that_is_behind_asks_once_for_the_rounds_that_it_has_missed() {
     assert_eq!(cuts_after_a_slow_query(""), [first, third, third]);
     assert_eq!(cuts_after_a_slow_query("keep_firing_for = '2s'"), [first, second, third]);
 }
+
+/// The leader has never heard of these keys, so it must ask for their ids.
+#[test]
+fn keys_whose_ids_are_withheld_fire_in_time_through_a_lost_answer_or_a_takeover() {
+    for (fault_ms, is_takeover) in (0..400).step_by(50).flat_map(|ms| [(ms, false), (ms, true)]) {
+        let mut stage = Stage::keyed(3, &format!("{ERRORS}for = '18s'"));
+        stage.run_to(16.0);
+        (0..60).for_each(|nth| stage.set(2, &format!("customer-{nth}"), [2_000, 1_000]));
+        stage.run_to(21.1);
+        let mut story = stage.run(fault_ms);
+        if is_takeover {
+            stage.dead = Some(0);
+        } else {
+            stage.lost_reports[2] += 1;
+        }
+        story += &stage.run(21_000);
+        assert!(is_takeover || story.contains("spell 60 ids"), "{story}");
+        for nth in 0..60 {
+            assert_eq!(
+                stage.answer_for(&format!("customer-{nth}")),
+                Some("FIRING"),
+                "{fault_ms} ms: {story}"
+            );
+        }
+    }
+}

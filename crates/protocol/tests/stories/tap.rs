@@ -88,7 +88,7 @@ impl Tap {
         for (rule, section) in &report.ledgers {
             let Some(tapped) = self.0.get_mut(&(site, *rule, section.stream)) else { continue };
             let (frames, rest) = tapped.frames.0.take(&section.chunk);
-            for frame in Vec::from_iter(frames.iter().filter_map(|it| tapped.read_frame(it))) {
+            for frame in Vec::from_iter(frames.iter().filter_map(|it| tapped.read_frame(it, keys))) {
                 match frame {
                     Frame::Update(update) => words.extend(tapped.update(&update, keys)),
                     Frame::Reply(reply) => {
@@ -117,9 +117,13 @@ impl Tapped {
         Some(request)
     }
 
-    fn read_frame(&mut self, bytes: &[u8]) -> Option<Frame> {
+    fn read_frame(&mut self, bytes: &[u8], keys: &[&String]) -> Option<Frame> {
         let Some((requests, mut frames, early)) = self.offered.take() else {
-            return self.frames.1.decode(bytes).ok();
+            return self.frames.1.decode(bytes).ok()?.or_else(|| {
+                let ids = keys.iter().map(|key| self.hashing.id(key.as_bytes()));
+                let ids = BTreeMap::from_iter(ids.map(|id| (self.hashing.bucket(id), id)));
+                self.frames.1.fill(|bucket| ids.get(&bucket).copied()).ok()?
+            });
         };
         if !bytes.is_empty() {
             frames.forget_requests();
@@ -150,6 +154,7 @@ impl Tapped {
                 vec![format!("send {} at {}", buckets(asked).unwrap_or("a cut".to_owned()), time(*tick))]
             }
             Request::Limits => vec!["take these limits".into()],
+            Request::Spell(wanted) => vec![format!("spell {} ids", wanted.places.len())],
             Request::Reserve(keys) => {
                 Vec::from_iter(list(keys, name).map(|it| format!("keep room for {it}")))
             }

@@ -118,6 +118,19 @@ pub enum Request {
     /// What follows it in the stream is a change of the keys' own limits, in bytes of its own. It waits for no tick, and
     /// for no other request.
     Limits,
+    /// Answered at once, by ids. The frames that the site has written meanwhile wait for those.
+    Spell(Spelling),
+}
+
+/// Some of the ids that one frame has withheld.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Spelling {
+    /// The hash of all of them.
+    pub hash: u64,
+    /// How many they are.
+    pub ids: u64,
+    /// Those that are wanted, in order.
+    pub places: Vec<u32>,
 }
 
 /// Changes what a site states. With no directives it only has the site speak of a tick.

@@ -65,15 +65,21 @@ pub(crate) enum Entry {
     Request(Arc<[u8]>),
     /// A request from a leader that did not yet know the state of the site's codec, so a new codec has encoded it.
     EarlyRequest(Arc<[u8]>),
-    Frame(Arc<[u8]>),
+    /// With the spelling of the ids that it withholds, if it does.
+    Frame(Arc<[u8]>, Option<Arc<[u8]>>),
 }
 
 impl Entry {
     pub fn bytes(&self) -> &[u8] {
         match self {
-            Self::Request(bytes) | Self::EarlyRequest(bytes) | Self::Frame(bytes) => bytes,
+            Self::Request(bytes) | Self::EarlyRequest(bytes) | Self::Frame(bytes, _) => bytes,
             Self::Start(_) | Self::Takeover => &[],
         }
+    }
+
+    /// How many bytes it holds.
+    pub fn size(&self) -> usize {
+        self.bytes().len() + if let Self::Frame(_, Some(spelling)) = self { spelling.len() } else { 0 }
     }
 
     fn mark_after(&self, StreamMark { requests, frames }: StreamMark) -> StreamMark {
@@ -86,7 +92,7 @@ impl Entry {
             Self::Takeover => StreamMark { requests: hash(requests, frames), frames: hash(frames, requests) },
             Self::Request(_) => StreamMark { requests: hash(requests, 1), frames },
             Self::EarlyRequest(_) => StreamMark { requests: hash(requests, 2), frames },
-            Self::Frame(_) => StreamMark { requests, frames: hash(frames, 3) },
+            Self::Frame(..) => StreamMark { requests, frames: hash(frames, 3) },
         }
     }
 }
@@ -146,11 +152,11 @@ impl Transcript {
 
     pub fn push(&mut self, entry: Entry) {
         let mark = entry.mark_after(self.mark());
-        self.bytes += entry.bytes().len();
+        self.bytes += entry.size();
         self.entries.push_back((entry, mark));
         while self.entries.len() > if self.bytes > MOST_BYTES { LEAST_ENTRIES } else { MOST_ENTRIES } {
             let (entry, mark) = self.entries.pop_front().expect("it has several");
-            (self.bytes, self.first) = (self.bytes - entry.bytes().len(), mark);
+            (self.bytes, self.first) = (self.bytes - entry.size(), mark);
         }
     }
 
@@ -160,15 +166,15 @@ impl Transcript {
         let requests = marks().position(|it| it.requests == mark.requests)?;
         let frames = marks().position(|it| it.frames == mark.frames)?;
         let lacking = |(at, (entry, _)): (usize, &(Entry, _))| {
-            (at >= if matches!(entry, Entry::Frame(_)) { frames } else { requests }).then(|| entry.clone())
+            (at >= if matches!(entry, Entry::Frame(..)) { frames } else { requests }).then(|| entry.clone())
         };
         Some(self.entries.iter().enumerate().filter_map(lacking).collect())
     }
 
     /// The bytes of a large frame. The largest is passed over, since a first update is no sign of what comes next.
     pub fn large_frame(&self) -> usize {
-        let frames = self.entries.iter().filter(|(entry, _)| matches!(entry, Entry::Frame(_)));
-        let mut lengths = Vec::from_iter(frames.map(|(entry, _)| entry.bytes().len()));
+        let frames = self.entries.iter().filter(|(entry, _)| matches!(entry, Entry::Frame(..)));
+        let mut lengths = Vec::from_iter(frames.map(|(entry, _)| entry.size()));
         lengths.sort_unstable();
         lengths.iter().rev().nth(1).copied().unwrap_or(0)
     }
@@ -189,7 +195,7 @@ mod tests {
     }
 
     fn frame(byte: u8) -> Entry {
-        Entry::Frame([byte].into())
+        Entry::Frame([byte].into(), None)
     }
 
     #[test]

@@ -61,7 +61,7 @@ impl StreamCopy {
                 let early = new_codec(self.layout).overhear(bytes).map_err(|_| Malformed)?;
                 self.codec.expect_answer_to(request.insert(early));
             }
-            Entry::Frame(bytes) => match self.codec.decode(bytes).map_err(|_| Malformed)? {
+            Entry::Frame(bytes, spelling) => match self.decode(bytes, spelling.as_deref())? {
                 Frame::Update(update) | Frame::Reply(Reply { update, .. }) => {
                     let is_floor =
                         |(_, statement): &(_, Statement)| !matches!(statement, Statement::Pushes(_));
@@ -79,6 +79,11 @@ impl StreamCopy {
             Some(Request::Query { buckets, .. }) => buckets.len(),
             _ => 0,
         })
+    }
+
+    fn decode(&mut self, bytes: &[u8], spelling: Option<&[u8]>) -> Result<Frame, Malformed> {
+        let frame = [bytes].into_iter().chain(spelling).try_fold(None, |_, bytes| self.codec.decode(bytes));
+        frame.ok().flatten().ok_or(Malformed)
     }
 }
 

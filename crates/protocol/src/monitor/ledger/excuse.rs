@@ -15,7 +15,7 @@ pub(super) struct Excuse {
 
 impl Excuse {
     pub fn extend(&mut self, unread_ms: Range<u64>) {
-        self.total_ms += unread_ms.end.saturating_sub(unread_ms.start);
+        self.total_ms += unread_ms.end.saturating_sub(unread_ms.start.max(self.until_ms));
         self.until_ms = unread_ms.end;
     }
 

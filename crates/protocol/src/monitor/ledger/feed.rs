@@ -7,11 +7,12 @@ use super::copy::StreamCopy;
 use super::excuse::Excuse;
 use super::grant::{Allowance, Grant};
 use super::recorder::Recorder;
+use super::unread::{Origin, Unread};
 use crate::message::Report;
 use crate::message::ledger::Window;
 use crate::message::ledger::{
-    Answer, Bucket, Chunk, Direction, Frame, Layout, LedgerReport, Mode, Reply, Request, Statement, StreamId,
-    Terms, Update,
+    Answer, Bucket, Chunk, Direction, Frame, KeyId, Layout, LedgerReport, Mode, Reply, Request, Statement,
+    StreamId, Terms, Update,
 };
 use crate::stream::{Malformed, Stream};
 use crate::{LogId, Now, SiteId, Tick};
@@ -71,8 +72,8 @@ enum Asked {
 #[derive(Debug, Default)]
 pub(super) struct Brought {
     pub names: Vec<GroupKey>,
-    /// Each with the serial of its query.
-    pub answers: Vec<(u64, Answer)>,
+    /// Each with its site's log and the serial of its query.
+    pub answers: Vec<(LogId, (u64, Answer))>,
     /// Whether the site has asked for all the limits of single keys.
     pub lacks_limits: bool,
 }
@@ -86,6 +87,7 @@ struct Line {
     peer: (Option<u64>, Option<u64>),
     stream: Stream,
     recorder: Recorder,
+    unread: Unread,
     asked: VecDeque<Asked>,
     /// The tick of the last update, and whether another must follow at the next.
     heard: Option<(Tick, bool)>,
@@ -129,6 +131,7 @@ impl Line {
             peer,
             stream,
             recorder: Recorder::new(Layout::of(terms, dims)),
+            unread: Unread::default(),
             asked,
             heard,
             is_broken,
@@ -223,9 +226,8 @@ impl Feed {
     /// Whether the site has yet to start a stream that is due by `tick`, to send bytes that it is known to have, or to answer.
     pub fn lacks_updates(&self, tick: Tick) -> bool {
         (self.line.heard.is_none() && self.line.terms.from <= tick)
-            || self.line.stream.lacks_bytes()
+            || self.has_more()
             || !self.line.asked.is_empty()
-            || self.in_inbox > 0
     }
 
     /// Whether the book still has the statements of an earlier stream.
@@ -235,11 +237,27 @@ impl Feed {
 
     /// Whether its silence says nothing of a tick.
     pub(super) fn owes_update(&self, tick: Tick) -> bool {
-        let Line { terms, heard, stream, .. } = &self.line;
-        terms.from <= tick
-            && heard.is_none_or(|(last, again)| {
-                last < tick && (again || self.in_inbox > 0 || stream.lacks_bytes())
-            })
+        let Line { terms, heard, .. } = &self.line;
+        terms.from <= tick && heard.is_none_or(|(last, again)| last < tick && (again || self.has_more()))
+    }
+
+    /// Whether the site has written frames that have yet to be read.
+    fn has_more(&self) -> bool {
+        self.in_inbox > 0 || self.line.stream.lacks_bytes() || !self.line.unread.is_empty()
+    }
+
+    /// Since when a frame has lacked the ids that it withholds, on the steady clock, and its bytes.
+    pub(super) fn lacks_ids_since(&self) -> Option<(u64, usize)> {
+        self.line.unread.lacks_ids_since()
+    }
+
+    /// How many of those the site has yet to spell, if it has been asked for any.
+    pub(super) fn asked_ids(&self) -> Option<usize> {
+        self.line.recorder.copy().codec.asked_ids()
+    }
+
+    pub(super) fn ask_for_ids(&mut self, guess: impl Fn(Bucket) -> Option<KeyId>) {
+        self.line.recorder.ask_for_ids(guess).iter().for_each(|request| self.write(request));
     }
 
     /// Since when a reply has been awaited, on the steady clock.
@@ -324,8 +342,8 @@ impl Feed {
         stream.unacked().max(stream.announced() - stream.received()) > BUSY_BYTES
     }
 
-    /// Takes in any report of the site's, with its section if that is of this stream. After an error it must start over,
-    /// and until then its silence proves nothing. `affords` says whether the line can carry so many bytes a second time.
+    /// Takes in any report of the site's, with its section if that is of this stream. Call [`Self::read_frames`] next.
+    /// `affords` says whether the line can carry so many bytes a second time.
     pub(super) fn take(
         &mut self,
         now: Now,
@@ -333,14 +351,23 @@ impl Feed {
         section: Option<&LedgerReport>,
         book: (SiteId, &mut Book),
         affords: impl FnOnce(u64) -> bool,
-    ) -> Result<Brought, Malformed> {
+    ) {
         if self.is_busy() || section.is_some_and(|it| it.chunk.bytes.len() as u64 > BUSY_BYTES) {
             self.grant.busy_ms = now.steady_ms;
         }
-        let brought =
-            if self.line.is_broken { Err(Malformed) } else { self.read(now, report, section, book, affords) };
+        self.line.is_broken = self.line.is_broken || self.read(now, report, section, book, affords).is_err();
+    }
+
+    /// Decodes the frames that have come, as far as their ids follow from a guess for each bucket. After an error the site
+    /// must start over, and until then its silence proves nothing.
+    pub(super) fn read_frames(
+        &mut self,
+        now: Now,
+        guess: impl Fn(Bucket) -> Option<KeyId>,
+    ) -> Result<Brought, Malformed> {
+        let brought = if self.line.is_broken { Err(Malformed) } else { self.take_frames(now, guess) };
         if brought.is_err() {
-            (self.line.heard, self.line.is_broken) = (None, true);
+            (self.line.heard, self.line.is_broken, self.line.unread) = (None, true, Unread::default());
             self.line.recorder = Recorder::new(self.line.recorder.copy().layout);
         }
         brought
@@ -360,12 +387,12 @@ impl Feed {
         section: Option<&LedgerReport>,
         book: (SiteId, &mut Book),
         affords: impl FnOnce(u64) -> bool,
-    ) -> Result<Brought, Malformed> {
-        let (Line { peer, stream, .. }, mut brought) = (&mut self.line, Brought::default());
+    ) -> Result<(), Malformed> {
+        let Line { peer, stream, recorder, unread, .. } = &mut self.line;
         if *peer.0.get_or_insert(report.process.incarnation) != report.process.incarnation {
             return Err(Malformed);
         }
-        let Some(section) = section else { return Ok(brought) };
+        let Some(section) = section else { return Ok(()) };
         if *peer.1.get_or_insert(section.start) != section.start {
             return Err(Malformed);
         }
@@ -385,9 +412,21 @@ impl Feed {
             stream.ask_again();
         }
         self.grant.note_received(now, before..stream.received());
-        self.line.recorder.begin_report(self.credit, &mut self.line.stream, book)?;
-        while let Some(bytes) = self.line.stream.read()? {
-            match self.line.recorder.decode(&bytes)? {
+        recorder.begin_report(self.credit, stream, book)?;
+        while let Some(bytes) = stream.read()? {
+            unread.push(bytes, Origin { through: report.through, log: report.log });
+        }
+        Ok(())
+    }
+
+    fn take_frames(
+        &mut self,
+        now: Now,
+        guess: impl Fn(Bucket) -> Option<KeyId>,
+    ) -> Result<Brought, Malformed> {
+        let mut brought = Brought::default();
+        while let Some((frame, report)) = self.line.unread.next(now, &mut self.line.recorder, &guess)? {
+            match frame {
                 Frame::Update(update) if self.line.heard.is_some_and(|(last, _)| update.tick <= last) => {
                     return Err(Malformed);
                 }
@@ -400,13 +439,13 @@ impl Feed {
                 // A site that has spoken has had them, and could otherwise have the leader send them without end.
                 Frame::Limits(None) if self.line.heard.is_some() => return Err(Malformed),
                 Frame::Limits(None) => brought.lacks_limits = true,
-                Frame::Answer(answer) => brought.answers.push(self.take_answer(answer)?),
+                Frame::Answer(answer) => brought.answers.push((report.log, self.take_answer(answer)?)),
             }
         }
         Ok(brought)
     }
 
-    fn take_update(&mut self, report: &Report, update: Update, is_news: bool) -> Result<(), Malformed> {
+    fn take_update(&mut self, report: Origin, update: Update, is_news: bool) -> Result<(), Malformed> {
         let (Update { tick, window, again, size, keys, changes }, terms) = (update, self.line.terms);
         let is_sound = self.line.heard.is_none_or(|(last, _)| last <= tick)
             && (terms.from..=report.through).contains(&tick)
@@ -433,7 +472,7 @@ impl Feed {
         Ok(())
     }
 
-    fn take_reply(&mut self, report: &Report, Reply { update, earlier, .. }: Reply) -> Result<(), Malformed> {
+    fn take_reply(&mut self, report: Origin, Reply { update, earlier, .. }: Reply) -> Result<(), Malformed> {
         let Some(Asked::Direct { tick, directives, .. }) = self.take_asked(true) else {
             return Err(Malformed);
         };

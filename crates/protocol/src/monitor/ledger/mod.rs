@@ -26,6 +26,8 @@ mod recorder;
 mod seats;
 mod settle;
 mod sites;
+mod spelling;
+mod unread;
 mod unsent;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};

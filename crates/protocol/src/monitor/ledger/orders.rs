@@ -214,7 +214,15 @@ impl LedgerMonitor {
         let prover = &mut self.prover;
         let Some(feed) = prover.feeds.get_mut(&site) else { return };
         let section = sections.find(|section| section.stream == feed.id());
-        let brought = feed.take(now, report, section, (site, &mut prover.book), affords).ok();
+        feed.take(now, report, section, (site, &mut prover.book), affords);
+        self.read_frames(now, site);
+    }
+
+    /// Takes in the frames that have come from a site, as far as their ids are known.
+    pub(super) fn read_frames(&mut self, now: Now, site: SiteId) {
+        let prover = &mut self.prover;
+        let Some(feed) = prover.feeds.get_mut(&site) else { return };
+        let brought = feed.read_frames(now, |bucket| prover.book.only_id(bucket)).ok();
         let Some(brought) = brought.filter(|_| prover.book.held_by(site) <= MOST_HELD || feed.lacks_start())
         else {
             if feed.afford_start(now) {
@@ -239,13 +247,14 @@ impl LedgerMonitor {
             prover.named.insert(key, prover.tick);
         }
         if let Some(query) = &mut prover.query {
-            brought.answers.into_iter().for_each(|answer| query.take(site, report.log, answer));
+            brought.answers.into_iter().for_each(|(log, answer)| query.take(site, log, answer));
         }
     }
 
     /// Follows the policy's advice as far as that delays no status, and drafts what the round needs. No advice can cause
     /// a wrong status.
     pub fn follow(&mut self, now: Now, all: Vec<LedgerAdvice>) {
+        self.ask_for_ids(now);
         let prover = &mut self.prover;
         let (is_idle, mut advised) = (prover.idle_after().is_some(), Vec::new());
         for advice in all {

@@ -1,11 +1,14 @@
 //! The leader's codec for one stream, which keeps a transcript for the standbys and can go on from a standby's copy.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 
 use super::book::Book;
 use super::copy::{StreamCopy, new_codec};
 use crate::SiteId;
-use crate::message::ledger::{Entry, Frame, Layout, MOST_INHERITED, Request, Resumption, StreamMark};
+use crate::message::ledger::{
+    Bucket, Entry, Frame, KeyId, Layout, MOST_INHERITED, Request, Resumption, StreamMark,
+};
 use crate::stream::{Malformed, Stream};
 
 #[derive(Clone, Debug)]
@@ -27,15 +30,29 @@ pub(super) struct Recorder {
     /// The requests that the site may lack, each with the offset of its end. They are not in the transcript yet, so no
     /// standby is ever ahead of the site.
     unacked: VecDeque<(u64, Entry)>,
+    /// The frame that lacks ids, which is not in the transcript either.
+    lacking: Option<Arc<[u8]>>,
 }
 
 impl Recorder {
     pub fn new(layout: Layout) -> Self {
-        Self { copy: StreamCopy::new(layout), origin: Origin::New, is_early: false, unacked: VecDeque::new() }
+        Self {
+            copy: StreamCopy::new(layout),
+            origin: Origin::New,
+            is_early: false,
+            unacked: VecDeque::new(),
+            lacking: None,
+        }
     }
 
     pub fn offering(copy: StreamCopy) -> Self {
-        Self { copy, origin: Origin::Offered(Vec::new()), is_early: true, unacked: VecDeque::new() }
+        Self {
+            copy,
+            origin: Origin::Offered(Vec::new()),
+            is_early: true,
+            unacked: VecDeque::new(),
+            lacking: None,
+        }
     }
 
     /// See [`LedgerOrder::mirrored`](crate::message::ledger::LedgerOrder::mirrored).
@@ -54,12 +71,12 @@ impl Recorder {
 
     /// Whether the codec has seen just what the transcript has.
     pub fn is_at_rest(&self) -> bool {
-        self.unacked.is_empty()
+        self.unacked.is_empty() && self.lacking.is_none()
     }
 
     pub fn into_copy(mut self) -> StreamCopy {
         self.note_acked(u64::MAX);
-        self.copy
+        if self.is_at_rest() { self.copy } else { StreamCopy::new(self.copy.layout) }
     }
 
     pub fn write(&mut self, request: &Request, stream: &mut Stream) {
@@ -101,10 +118,31 @@ impl Recorder {
         Ok(())
     }
 
-    pub fn decode(&mut self, bytes: &[u8]) -> Result<Frame, Malformed> {
-        let frame = self.copy.codec.decode(bytes).map_err(|_| Malformed)?;
-        self.copy.transcript.push(Entry::Frame(bytes.into()));
-        Ok(frame)
+    /// As [`LeaderCodec::decode`](crate::wire::ledger::LeaderCodec::decode).
+    pub fn decode(&mut self, bytes: &[u8]) -> Result<Option<Frame>, Malformed> {
+        if !crate::wire::ledger::is_spelling(bytes) {
+            self.lacking = Some(bytes.into());
+        }
+        self.copy.codec.decode(bytes).map(|frame| self.record(frame)).map_err(|_| Malformed)
+    }
+
+    pub fn fill(&mut self, guess: impl Fn(Bucket) -> Option<KeyId>) -> Result<Option<Frame>, Malformed> {
+        self.copy.codec.fill(guess).map(|frame| self.record(frame)).map_err(|_| Malformed)
+    }
+
+    fn record(&mut self, frame: Option<Frame>) -> Option<Frame> {
+        if let Some(bytes) = self.lacking.take_if(|_| frame.is_some()) {
+            self.copy.transcript.push(Entry::Frame(bytes, self.copy.codec.last_spelling().map(Into::into)));
+        }
+        frame
+    }
+
+    pub fn rate_guesses(&mut self, guess: impl Fn(Bucket) -> Option<KeyId>) {
+        self.copy.codec.rate_guesses(guess);
+    }
+
+    pub fn ask_for_ids(&mut self, guess: impl Fn(Bucket) -> Option<KeyId>) -> Option<Request> {
+        self.copy.codec.ask_for_ids(guess)
     }
 
     fn note_acked(&mut self, acked: u64) {

@@ -26,8 +26,11 @@ pub(super) struct Line {
 
 impl Line {
     /// A stream that begins from nothing. If the leader has offered another, it first declines that.
-    pub fn new(layout: Layout, declines: bool) -> Self {
-        let (codec, transcript) = (SiteCodec::new(layout.hashing, layout.dims), Transcript::starting(layout));
+    pub fn new(layout: Layout, declines: bool, is_urgent: bool) -> Self {
+        let (codec, transcript) = (
+            SiteCodec::new(layout.hashing, layout.dims).withholding(is_urgent),
+            Transcript::starting(layout),
+        );
         let mut stream = Stream::default();
         if declines {
             stream.write(&[]);
@@ -60,6 +63,9 @@ impl Line {
             }
             match self.decode(bytes)? {
                 Request::Limits => self.expects_limits = true,
+                Request::Spell(wanted) => {
+                    self.stream.write(&self.codec.spell(&wanted).map_err(|_| Malformed)?)
+                }
                 request => return Ok(Some(Heard::Request(request))),
             }
         }
@@ -83,6 +89,6 @@ impl Line {
     pub fn write(&mut self, frame: &Frame) {
         let bytes = self.codec.encode(frame);
         self.stream.write(&bytes);
-        self.transcript.push(Entry::Frame(bytes.into()));
+        self.transcript.push(Entry::Frame(bytes.into(), self.codec.last_spelling().map(Into::into)));
     }
 }

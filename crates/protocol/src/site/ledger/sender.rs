@@ -106,7 +106,7 @@ impl Sender {
             }
             None => {
                 book.restate_all();
-                Line::new(layout, order.mirrored.is_some())
+                Line::new(layout, order.mirrored.is_some(), order.terms.interval <= BEAT_TICKS)
             }
         };
         Self {
@@ -133,7 +133,7 @@ impl Sender {
     pub fn lacked_by(&self, order: &LedgerOrder) -> Option<Vec<Entry>> {
         let layout = Layout::of(order.terms, self.book.chooser.dims());
         let entries = self.line.as_ref()?.since(order.mirrored?, layout)?;
-        let bytes: usize = entries.iter().map(|entry| entry.bytes().len()).sum();
+        let bytes: usize = entries.iter().map(|entry| entry.size()).sum();
         (bytes <= STATEMENT_BYTES * self.book.statements()).then_some(entries)
     }
 
@@ -201,7 +201,7 @@ impl Sender {
             let is_ready = |request: &mut Request| match request {
                 Request::Direct(direction) => Some(direction.tick) <= checked,
                 Request::Query { tick, .. } => *tick <= source.sealed,
-                Request::Reserve(_) | Request::Limits => true,
+                Request::Reserve(_) | Request::Limits | Request::Spell(_) => true,
             };
             if let Some(request) = self.requests.pop_front_if(is_ready) {
                 self.serve(request, source);
@@ -284,7 +284,7 @@ impl Sender {
         let frame = match request {
             Request::Direct(direction) => Frame::Reply(self.reply(&direction, source)),
             Request::Query { tick, buckets } => Frame::Answer(self.answer(tick, &buckets, source)),
-            Request::Limits => return,
+            Request::Limits | Request::Spell(_) => return,
             Request::Reserve(keys) => {
                 let kept = MAX_RESERVED.saturating_sub(keys.len()).min(self.asked_room.len());
                 self.asked_room.drain(..self.asked_room.len() - kept);

@@ -151,7 +151,11 @@ impl Rig {
         let (_, report) = self.ledgers.take_reports(None, true).remove(0);
         self.stream.take(&report.chunk).unwrap();
         while let Some(bytes) = self.stream.read().unwrap() {
+            let keys = self.tables.values().flat_map(BTreeMap::keys);
+            let ids = BTreeMap::from_iter(keys.map(|key| (self.bucket(key), self.id(key))));
             let frame = self.codec.decode(&bytes).unwrap();
+            let frame =
+                frame.or_else(|| self.codec.fill(|bucket| ids.get(&bucket).copied()).unwrap()).unwrap();
             if let Frame::Update(update) | Frame::Reply(crate::message::ledger::Reply { update, .. }) = &frame
             {
                 let vouched =

@@ -96,6 +96,8 @@ pub struct Coder<'a> {
     arithmetic: Arithmetic<'a>,
     chances: &'a mut Chances,
     memory_left: usize,
+    /// The ids that go at the end of the frame, unless each goes in its place. A reader has the first id of each one's bucket.
+    pub deferred: Option<Vec<u64>>,
 }
 
 impl<'a> Coder<'a> {
@@ -105,7 +107,8 @@ impl<'a> Coder<'a> {
         value: &T,
         code: impl FnOnce(&mut Self) -> Result<T, WireError>,
     ) -> Vec<u8> {
-        let mut coder = Self { arithmetic: Arithmetic::writer(), chances, memory_left: FRAME_MEMORY };
+        let mut coder =
+            Self { arithmetic: Arithmetic::writer(), chances, memory_left: FRAME_MEMORY, deferred: None };
         let is_same = code(&mut coder).map(|read| read == *value);
         debug_assert!(matches!(is_same, Ok(true)), "it does not fit its stream: {is_same:?}");
         if matches!(is_same, Ok(true)) { coder.arithmetic.finish() } else { Vec::new() }
@@ -117,7 +120,12 @@ impl<'a> Coder<'a> {
         bytes: &'a [u8],
         code: impl FnOnce(&mut Self) -> Result<T, WireError>,
     ) -> Result<T, WireError> {
-        let mut coder = Self { arithmetic: Arithmetic::reader(bytes), chances, memory_left: FRAME_MEMORY };
+        let mut coder = Self {
+            arithmetic: Arithmetic::reader(bytes),
+            chances,
+            memory_left: FRAME_MEMORY,
+            deferred: None,
+        };
         let value = code(&mut coder)?;
         (coder.arithmetic.surplus() == 0).then_some(value).ok_or(WireError("a frame has the wrong length"))
     }
@@ -137,6 +145,11 @@ impl<'a> Coder<'a> {
     pub fn spend(&mut self, memory: usize) -> Result<(), WireError> {
         self.memory_left = self.memory_left.checked_sub(memory).ok_or(WireError("a frame is too large"))?;
         if self.arithmetic.surplus() < 0 { Err(WireError("a frame is cut short")) } else { Ok(()) }
+    }
+
+    /// As the first decision, it keeps the first byte from being 0. That takes 0.006 bits.
+    pub fn avoid_zero(&mut self) -> Result<(), WireError> {
+        if self.arithmetic.decide(257, false) { Err(OUT_OF_RANGE) } else { Ok(()) }
     }
 
     pub fn flag(&mut self, context: Context, yes: bool) -> bool {

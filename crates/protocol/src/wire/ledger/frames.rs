@@ -6,10 +6,12 @@ use super::Shape;
 use super::coder::{Coder, Topic};
 use super::held::{CLASSES, Held, Place};
 use super::requests::names;
-use super::statement::{Cell, Occasion};
+use super::seal::Seal;
+use super::statement::{Cell, Occasion, fill_id, fill_row};
 use super::window::Windows;
+use super::withheld::Deferred;
 use crate::Tick;
-use crate::message::ledger::{Answer, Bucket, Frame, Mode, Reply, Request, Rows, Statement, Update};
+use crate::message::ledger::{Answer, Bucket, Frame, KeyId, Mode, Reply, Request, Rows, Statement, Update};
 use crate::wire::WireError;
 
 const UNASKED: WireError = WireError("a frame answers no request");
@@ -59,7 +61,7 @@ impl Frames {
         match request {
             Request::Direct(direction) => self.directions.push_back(direction.directives.clone()),
             Request::Query { buckets, .. } => self.queries.push_back(buckets.clone()),
-            Request::Reserve(_) | Request::Limits => {}
+            Request::Reserve(_) | Request::Limits | Request::Spell(_) => {}
         }
     }
 
@@ -73,7 +75,29 @@ impl Frames {
         self.held.count()
     }
 
-    pub fn code(&mut self, coder: &mut Coder<'_>, frame: &Frame) -> Result<Frame, WireError> {
+    /// A frame, and after it the new ids of its statements about one key. A writer's `seal` may stand for those.
+    #[expect(clippy::cast_possible_truncation, reason = "it has fewer bits than an id")]
+    pub fn with_ids(
+        &mut self,
+        coder: &mut Coder<'_>,
+        frame: &Frame,
+        seal: impl FnOnce(&[KeyId]) -> Option<Seal>,
+    ) -> Result<(Frame, Deferred), WireError> {
+        coder.avoid_zero()?;
+        coder.deferred = coder.flag(Topic::Key.given([4]), self.can_defer(frame)).then(Vec::new);
+        let frame = self.code(coder, frame)?;
+        let mut ids = coder.deferred.take().unwrap_or_default();
+        let (seal, many) = (seal(&ids), ids.len().checked_ilog2());
+        if many.is_some_and(|many| coder.flag(Topic::Key.given([1, many]), seal.is_some())) {
+            let seal = seal.unwrap_or_default().code(coder, ids.len())?;
+            return Ok((frame, (ids, Some(seal))));
+        }
+        ids.iter_mut()
+            .for_each(|id| *id |= coder.bits(self.shape.hashing.rest_bits(), (*id).into()) as KeyId);
+        Ok((frame, (ids, None)))
+    }
+
+    fn code(&mut self, coder: &mut Coder<'_>, frame: &Frame) -> Result<Frame, WireError> {
         let (no_reply, no_answer) = (Reply::default(), Answer::default());
         let (kind, update, reply, answer) = match frame {
             Frame::Update(update) => (UPDATE, update, &no_reply, &no_answer),
@@ -99,13 +123,50 @@ impl Frames {
         }
     }
 
+    /// Whether a reader could tell every id of a frame from the blank that it has for a deferred one.
+    fn can_defer(&self, frame: &Frame) -> bool {
+        let (Frame::Reply(reply), Shape { hashing, dims }) = (frame, self.shape) else { return true };
+        let mut ids = reply.earlier.iter().flat_map(|answer| &answer.rows).flat_map(|rows| rows.ids(dims));
+        ids.all(|id| id != *hashing.ids(hashing.bucket(id)).start())
+    }
+
+    /// Puts the deferred ids into the frame that was last read, and into the statements that it has left.
+    pub fn fill(&mut self, mut frame: Frame, mut ids: Vec<KeyId>) -> Frame {
+        let Shape { hashing, dims } = self.shape;
+        let (changes, answers) = match &mut frame {
+            _ if ids.is_empty() => return frame,
+            Frame::Update(update) => (&mut update.changes[..], &mut [][..]),
+            Frame::Reply(reply) => (&mut reply.update.changes[..], &mut reply.earlier[..]),
+            Frame::Answer(answer) => (&mut [][..], std::slice::from_mut(answer)),
+            Frame::Limits(_) => return frame,
+        };
+        ids.sort_unstable();
+        let find = |bucket: Bucket| {
+            let at = ids.binary_search_by_key(&bucket, |id| hashing.bucket(*id)).ok()?;
+            Some((*hashing.ids(bucket).start(), ids[at]))
+        };
+        for (bucket, statement) in changes {
+            let Some((blank, id)) = find(*bucket) else { continue };
+            fill_id(statement, blank, id, dims);
+            self.held.place(*bucket).into_iter().for_each(|place| _ = self.held.replace(place, statement));
+        }
+        for rows in answers.iter_mut().flat_map(|answer| &mut answer.rows) {
+            let found = rows.ids(dims).next().and_then(|first| find(hashing.bucket(first)));
+            found.into_iter().for_each(|(blank, id)| fill_row(rows, blank, id, dims));
+        }
+        frame
+    }
+
     fn reply(&mut self, coder: &mut Coder<'_>, reply: &Reply, blank: &Answer) -> Result<Reply, WireError> {
         let directives = self.directions.pop_front().ok_or(UNASKED)?;
         let update = self.update(coder, &directives, &reply.update)?;
         let buckets = Vec::from_iter(directives.iter().map(|(bucket, _)| *bucket));
+        // A bucket has at most one id at the end of the frame.
+        let deferred = coder.deferred.take();
         let earlier = coder.list(Topic::Count.given([0]), &reply.earlier, |coder, answer| {
             self.answer(coder, &buckets, answer.unwrap_or(blank))
         })?;
+        coder.deferred = deferred;
         if earlier.len() > Reply::MAX_EARLIER {
             return Err(WireError("a reply speaks of too many ticks"));
         }

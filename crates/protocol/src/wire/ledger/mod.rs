@@ -7,19 +7,24 @@ mod arithmetic;
 mod coder;
 mod frames;
 mod held;
+mod parity;
 mod requests;
 mod room;
+mod seal;
 mod statement;
 #[cfg(test)]
 mod tests;
 mod window;
+mod withheld;
 
 use self::coder::{Chances, Coder};
 use self::frames::Frames;
 use self::requests::Requests;
 use self::room::Room;
+pub use self::seal::is_spelling;
+use self::withheld::{Guesser, Withholder};
 use super::WireError;
-use crate::message::ledger::{Direction, Frame, Hashing, Request, Update};
+use crate::message::ledger::{Bucket, Direction, Frame, Hashing, KeyId, Request, Spelling, Update};
 
 /// What a stream's buckets and rows are like.
 #[derive(Clone, Copy, Debug, serde::Serialize, serde::Deserialize)]
@@ -58,92 +63,160 @@ impl End {
     fn read_request(&mut self, bytes: &[u8], memory: usize) -> Result<Request, WireError> {
         let Self { requests, request_chances, .. } = self;
         let blank = Request::Direct(Direction::default());
-        Ok(Coder::read(request_chances, bytes, |coder| coder.within(memory, |it| requests.code(it, &blank)))?
-            .0)
+        Ok(Coder::read(request_chances, bytes, |coder| {
+            coder.within(memory, |it| requests.code(it, &blank, requests.needs))
+        })?
+        .0)
     }
 }
 
 /// The leader's end of a stream.
 #[derive(Clone, Debug, serde::Serialize, serde::Deserialize)]
-pub struct LeaderCodec(End, Room);
+pub struct LeaderCodec {
+    end: End,
+    room: Room,
+    guesser: Guesser,
+}
 
 impl LeaderCodec {
     /// For a new stream about a rule with `dims` sums.
     pub fn new(hashing: Hashing, dims: usize) -> Self {
-        Self(End::new(hashing, dims), Room::new(dims))
+        Self { end: End::new(hashing, dims), room: Room::new(dims), guesser: Guesser::new(hashing) }
     }
 
     /// The bytes of the next request. One that breaks its type's rules gets bytes that the site refuses.
     pub fn encode(&mut self, request: &Request) -> Vec<u8> {
         self.expect_answer_to(request);
-        let End { requests, request_chances, .. } = &mut self.0;
-        Coder::write(request_chances, request, |coder| requests.code(coder, request))
+        let End { requests, request_chances, .. } = &mut self.end;
+        Coder::write(request_chances, request, |coder| requests.code(coder, request, self.guesser.needs))
     }
 
     /// Reads the next request that a copy of this codec has encoded, and is then in the same state as that.
     pub fn overhear(&mut self, bytes: &[u8]) -> Result<Request, WireError> {
-        self.0
+        self.end
             .read_request(bytes, room::for_request(bytes.len()))
             .inspect(|request| self.expect_answer_to(request))
     }
 
     /// The site will answer this request next. Call it for one that another codec has encoded.
     pub fn expect_answer_to(&mut self, request: &Request) {
-        self.0.frames.expect_answer_to(request);
-        self.1.expect_answer_to(request);
+        self.end.frames.expect_answer_to(request);
+        self.room.expect_answer_to(request);
     }
 
     /// The site will answer none of the requests so far.
     pub fn forget_requests(&mut self) {
-        self.0.frames.forget_requests();
-        self.1.forget_requests();
+        self.end.frames.forget_requests();
+        self.room.forget_requests();
     }
 
     /// The next frames have come in one report, from a site with this much credit. They share the memory which that allows.
     pub fn begin_report(&mut self, credit: usize) {
-        self.1.begin_report(credit, self.0.frames.held());
+        self.room.begin_report(credit, self.end.frames.held());
     }
 
     /// The next frame. Its lists are in order, its ids in their buckets, and it answers the oldest request of its kind.
-    pub fn decode(&mut self, bytes: &[u8]) -> Result<Frame, WireError> {
-        let End { frames, frame_chances, .. } = &mut self.0;
-        let (memory, blank) =
-            (self.1.for_frame(bytes.len(), frames.held()), Frame::Update(Update::default()));
-        let (frame, taken) =
-            Coder::read(frame_chances, bytes, |coder| coder.within(memory, |it| frames.code(it, &blank)))?;
-        self.1.note_frame(&frame, taken);
-        Ok(frame)
+    ///
+    /// It is `None` for a frame that has withheld ids, which [`Self::fill`] then gives. Until it has, only
+    /// [spellings](is_spelling) may be decoded.
+    pub fn decode(&mut self, bytes: &[u8]) -> Result<Option<Frame>, WireError> {
+        if is_spelling(bytes) {
+            self.guesser.take_spelling(bytes);
+            return self.fill(|_| None);
+        }
+        if self.lacks_ids() {
+            return Err(WireError("the frame before it still lacks ids"));
+        }
+        let End { frames, frame_chances, .. } = &mut self.end;
+        let blank = Frame::Update(Update::default());
+        let memory = self.room.for_frame(bytes.len(), frames.held());
+        let read = |coder: &mut Coder<'_>| coder.within(memory, |it| frames.with_ids(it, &blank, |_| None));
+        let ((frame, ids), taken) = Coder::read(frame_chances, bytes, read)?;
+        self.room.note_frame(&frame, taken);
+        Ok(self.guesser.begin(frame, ids).map(|(frame, ids)| frames.fill(frame, ids)))
+    }
+
+    /// The frame that [lacks ids](Self::lacks_ids), if they follow from a guess for each bucket.
+    pub fn fill(&mut self, guess: impl Fn(Bucket) -> Option<KeyId>) -> Result<Option<Frame>, WireError> {
+        Ok(self.guesser.solve(guess)?.map(|(frame, ids)| self.end.frames.fill(frame, ids)))
+    }
+
+    /// Whether a frame waits for the ids that it has withheld.
+    pub fn lacks_ids(&self) -> bool {
+        self.guesser.riddle().is_some()
+    }
+
+    /// The request for what that frame lacks, unless one is under way.
+    pub fn ask_for_ids(&mut self, guess: impl Fn(Bucket) -> Option<KeyId>) -> Option<Request> {
+        self.guesser.ask(guess).map(Request::Spell)
+    }
+
+    /// How many ids the site has yet to spell, if it has been asked for any.
+    pub fn asked_ids(&self) -> Option<usize> {
+        self.guesser.riddle()?.asked()
+    }
+
+    /// Call it after each frame. Later requests tell the site how many checks such guesses need.
+    pub fn rate_guesses(&mut self, guess: impl Fn(Bucket) -> Option<KeyId>) {
+        self.guesser.rate(guess);
+    }
+
+    /// The spelling from which a copy of this codec gets the last frame with no guess, if that withheld ids.
+    /// Call it before [`Self::rate_guesses`].
+    pub fn last_spelling(&self) -> Option<Vec<u8>> {
+        self.guesser.last_spelling()
     }
 }
 
 /// A site's end of a stream.
 #[derive(Clone, Debug)]
-pub struct SiteCodec(End);
+pub struct SiteCodec {
+    end: End,
+    withholder: Withholder,
+}
 
 impl SiteCodec {
     /// For a new stream about a rule with `dims` sums.
     pub fn new(hashing: Hashing, dims: usize) -> Self {
-        Self(End::new(hashing, dims))
+        Self { end: End::new(hashing, dims), withholder: Withholder::new(hashing) }
+    }
+
+    /// The same, but it leaves out the ids that the leader is likely to have. For a rule that `is_urgent`, it takes more care
+    /// to spare a round trip.
+    pub fn withholding(mut self, is_urgent: bool) -> Self {
+        self.withholder.begin(is_urgent);
+        self
+    }
+
+    /// As [`LeaderCodec::last_spelling`].
+    pub fn last_spelling(&self) -> Option<Vec<u8>> {
+        self.withholder.last_spelling()
+    }
+
+    /// The bytes that answer [`Request::Spell`].
+    pub fn spell(&self, wanted: &Spelling) -> Result<Vec<u8>, WireError> {
+        self.withholder.spell(wanted)
     }
 
     /// The next request. Its lists are in order.
     pub fn decode(&mut self, bytes: &[u8]) -> Result<Request, WireError> {
-        self.0.read_request(bytes, usize::MAX).inspect(|request| self.expect_answer_to(request))
+        self.end.read_request(bytes, usize::MAX).inspect(|request| self.expect_answer_to(request))
     }
 
     /// As [`LeaderCodec::expect_answer_to`].
     pub fn expect_answer_to(&mut self, request: &Request) {
-        self.0.frames.expect_answer_to(request);
+        self.end.frames.expect_answer_to(request);
     }
 
     /// As [`LeaderCodec::forget_requests`].
     pub fn forget_requests(&mut self) {
-        self.0.frames.forget_requests();
+        self.end.frames.forget_requests();
     }
 
     /// The bytes of the next frame. One that breaks its type's rules gets bytes that the leader refuses.
     pub fn encode(&mut self, frame: &Frame) -> Vec<u8> {
-        let End { frames, frame_chances, .. } = &mut self.0;
-        Coder::write(frame_chances, frame, |coder| frames.code(coder, frame))
+        let End { frames, frame_chances, requests, .. } = &mut self.end;
+        let seal = |ids: &[KeyId]| self.withholder.seal(frame, ids, requests.needs);
+        Coder::write(frame_chances, frame, |coder| Ok(frames.with_ids(coder, frame, seal)?.0))
     }
 }

@@ -4,8 +4,9 @@ use safezone_rules::GroupKey;
 
 use super::Shape;
 use super::coder::{Coder, Topic};
+use super::seal::Need;
 use crate::Tick;
-use crate::message::ledger::{Bucket, Direction, Mode, Request};
+use crate::message::ledger::{Bucket, Direction, Mode, Request, Spelling};
 use crate::wire::WireError;
 
 const MODES: [Mode; 4] = [Mode::Owe, Mode::Lend, Mode::Fire, Mode::Push];
@@ -21,22 +22,34 @@ pub struct Requests {
     name: Vec<u8>,
     /// The buckets that have had a directive, in order.
     directed: Vec<Bucket>,
+    /// What the last request told the site, for its updates and for its other frames.
+    pub needs: [Need; 2],
 }
 
 impl Requests {
     pub fn new(shape: Shape) -> Self {
-        Self { shape, tick: 0, name: Vec::new(), directed: Vec::new() }
+        Self { shape, tick: 0, name: Vec::new(), directed: Vec::new(), needs: [Need::USUAL; 2] }
     }
 
-    pub fn code(&mut self, coder: &mut Coder<'_>, request: &Request) -> Result<Request, WireError> {
+    pub fn code(
+        &mut self,
+        coder: &mut Coder<'_>,
+        request: &Request,
+        needs: [Need; 2],
+    ) -> Result<Request, WireError> {
+        for (Need(told), Need(need)) in self.needs.iter_mut().zip(needs) {
+            let is_news = need.abs_diff(*told) > *told / 4;
+            coder.after(Topic::Key.given([]), told, if is_news { need } else { *told })?;
+        }
         let blank = Direction::default();
         let (kind, direction, tick, buckets, keys) = match request {
             Request::Direct(direction) => (0, direction, direction.tick, &[][..], &[][..]),
             Request::Query { tick, buckets } => (1, &blank, *tick, &buckets[..], &[][..]),
             Request::Reserve(keys) => (2, &blank, Tick(0), &[][..], &keys[..]),
             Request::Limits => (3, &blank, Tick(0), &[][..], &[][..]),
+            Request::Spell(spelling) => (4, &blank, Tick(0), &spelling.places[..], &[][..]),
         };
-        match coder.symbol(Topic::Kind.given([]), 2, kind) {
+        match coder.symbol(Topic::Kind.given([]), 3, kind) {
             0 => Ok(Request::Direct(Direction {
                 tick: self.tick(coder, tick)?,
                 directives: self.directives(coder, &direction.directives)?,
@@ -47,7 +60,17 @@ impl Requests {
                 buckets: coder.subset(Topic::Count.given([1]), self.shape.buckets(), buckets)?,
             }),
             2 => names(coder, &mut self.name, keys).map(Request::Reserve),
-            _ => Ok(Request::Limits),
+            3 => Ok(Request::Limits),
+            _ => {
+                let (hash, ids) = if let Request::Spell(it) = request { (it.hash, it.ids) } else { (0, 0) };
+                let [hash, ids] = [
+                    coder.bits(u64::BITS, hash.into()),
+                    coder.unsigned(Topic::Count.given([2]), 0, ids.into()),
+                ]
+                .map(|number| u64::try_from(number).unwrap_or(u64::MAX));
+                let places = coder.subset(Topic::Count.given([2]), ids, buckets)?;
+                Ok(Request::Spell(Spelling { hash, ids, places }))
+            }
         }
     }
 

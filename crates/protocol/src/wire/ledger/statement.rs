@@ -45,6 +45,7 @@ impl Cell<'_> {
         new: &Statement,
     ) -> Result<Statement, WireError> {
         coder.spend(size_of::<(Bucket, Statement)>())?;
+        let is_queried = matches!(occasion, Occasion::Queried);
         let occasion = match occasion {
             Occasion::Directed(mode) => mode as u32,
             Occasion::Unasked => 4,
@@ -57,18 +58,22 @@ impl Cell<'_> {
         Ok(match kind {
             kind::NO_DEBT => Statement::NO_DEBT,
             kind::UNNAMED_DEBT | kind::DEBT => {
-                let key = (kind == kind::DEBT).then(|| self.key(coder, key));
+                let key = (kind == kind::DEBT).then(|| self.key(coder, key, true).0);
                 let floor = self.floor(coder, kind, floor)?;
                 (floor <= 0).then_some(Statement::Owes { key, floor }).ok_or(OUT_OF_RANGE)?
             }
             kind::LENDS => {
-                Statement::Lends { key: self.key(coder, key), floor: self.floor(coder, kind, floor)? }
+                Statement::Lends { key: self.key(coder, key, true).0, floor: self.floor(coder, kind, floor)? }
             }
             kind::FIRES => Statement::Fires {
-                key: self.key(coder, key),
+                key: self.key(coder, key, true).0,
                 floor: self.floor(coder, kind, floor)?,
                 records: self.records(coder, records_of(new))?,
             },
+            // The reader may have yet to learn the old id, without which it could not put the rows in order.
+            kind::ROWS if is_queried => {
+                Statement::Pushes(Cell { old: &Statement::NO_DEBT, ..self }.rows(coder, kind, new)?)
+            }
             _ => Statement::Pushes(self.rows(coder, kind, new)?),
         })
     }
@@ -101,17 +106,22 @@ impl Cell<'_> {
         Some(self.old_rows().first_sum()?.unsigned_abs())
     }
 
-    /// An id, which costs its bits only if the old statement lacks it.
+    /// An id, which costs its bits only if the old statement lacks it, and whether that has it.
     #[expect(clippy::cast_possible_truncation, reason = "it has fewer bits than an id")]
-    fn key(self, coder: &mut Coder<'_>, key: KeyId) -> KeyId {
+    fn key(self, coder: &mut Coder<'_>, key: KeyId, is_alone: bool) -> (KeyId, bool) {
         let known = key_of(self.old).into_iter().chain(self.old_rows().ids(self.shape.dims));
         for (at, old) in known.enumerate() {
             if coder.flag(Topic::Key.given([u32::from(at > 0)]), key == old) {
-                return old;
+                return (old, true);
             }
         }
         let hashing = self.shape.hashing;
-        hashing.ids(self.bucket).start() | coder.bits(hashing.rest_bits(), key.into()) as KeyId
+        let (first, last) = hashing.ids(self.bucket).into_inner();
+        if let Some(deferred) = coder.deferred.as_mut().filter(|_| is_alone) {
+            deferred.push(first | (key & (last - first)));
+            return (first | (key & (last - first)), false);
+        }
+        (first | coder.bits(hashing.rest_bits(), key.into()) as KeyId, false)
     }
 
     /// A floor is nearly always on a rung, and near the old one or in proportion to the old count.
@@ -142,10 +152,13 @@ impl Cell<'_> {
         let mut given = rows_of(new).iter(dims);
         let count = match kind {
             kind::NO_ROW => return Ok(Rows::default()),
-            kind::ONE_ROW => return self.row(coder, given.next()).map(|(key, sums)| Rows::one(key, &sums)),
+            kind::ONE_ROW => {
+                return self.row(coder, given.next(), true).map(|(key, sums)| Rows::one(key, &sums));
+            }
             _ => coder.count(Topic::Key.given([2]), given.len())?,
         };
-        let rows: Vec<_> = (0..count).map(|_| self.row(coder, given.next())).collect::<Result<_, _>>()?;
+        let rows: Vec<_> =
+            (0..count).map(|_| self.row(coder, given.next(), false)).collect::<Result<_, _>>()?;
         if !rows.is_sorted_by(|(before, _), (after, _)| before < after) {
             return Err(WireError("a bucket's rows are out of order"));
         }
@@ -153,13 +166,18 @@ impl Cell<'_> {
     }
 
     #[inline]
-    fn row(self, coder: &mut Coder<'_>, given: Option<(KeyId, Sums)>) -> Result<(KeyId, Sums), WireError> {
+    fn row(
+        self,
+        coder: &mut Coder<'_>,
+        given: Option<(KeyId, Sums)>,
+        is_alone: bool,
+    ) -> Result<(KeyId, Sums), WireError> {
         let dims = self.shape.dims;
         // Each row is compared with every old one, which is paid for as if it took memory.
         coder.spend(size_of::<i128>() * (8 + 2 * dims + self.old_rows().ids(dims).len()))?;
         let (key, sums) = given.unwrap_or_default();
-        let key = self.key(coder, key);
-        let sums = match self.old_rows().get(key, dims) {
+        let (key, is_old) = self.key(coder, key, is_alone);
+        let sums = match self.old_rows().get(key, dims).filter(|_| is_old) {
             Some(old) => changed_sums(coder, &old, &sums),
             None => self.sums(coder, &sums),
         };
@@ -202,6 +220,24 @@ fn changed_sums(coder: &mut Coder<'_>, old: &[i128], new: &[i128]) -> Sums {
         read.push(expected.wrapping_add(coder.signed(context, (width / 2).saturating_sub(3), error)));
     }
     read
+}
+
+/// Gives a statement about one key, which has the id `blank`, another.
+pub fn fill_id(statement: &mut Statement, blank: KeyId, id: KeyId, dims: usize) {
+    match statement {
+        Statement::Owes { key: Some(key), .. }
+        | Statement::Lends { key, .. }
+        | Statement::Fires { key, .. } => *key = id,
+        Statement::Pushes(rows) => fill_row(rows, blank, id, dims),
+        Statement::Owes { key: None, .. } => {}
+    }
+}
+
+/// The same for rows, if they are just one with that id.
+pub fn fill_row(rows: &mut Rows, blank: KeyId, id: KeyId, dims: usize) {
+    if let Some(sums) = rows.get(blank, dims).filter(|_| rows.ids(dims).len() == 1) {
+        *rows = Rows::one(id, &sums);
+    }
 }
 
 fn key_of(statement: &Statement) -> Option<KeyId> {

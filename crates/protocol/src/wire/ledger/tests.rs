@@ -4,6 +4,8 @@ use proptest::collection::{btree_map, btree_set, vec};
 use proptest::prelude::*;
 use safezone_rules::GroupKey;
 
+mod withheld;
+
 use super::*;
 use crate::message::ledger::Window;
 use crate::message::ledger::{Answer, Bucket, Mode, Reply, Rows, Statement};
@@ -142,7 +144,7 @@ proptest! {
                 let bytes = written.next().unwrap_or_else(|| leader.encode(request));
                 prop_assert_eq!(&site.decode(&bytes).unwrap(), request);
             }
-            prop_assert_eq!(&leader.decode(&site.encode(frame)).unwrap(), frame);
+            prop_assert_eq!(&leader.decode(&site.encode(frame)).unwrap().unwrap(), frame);
         }
     }
 
@@ -165,8 +167,8 @@ proptest! {
                 site.decode(&bytes).unwrap();
             }
             let (mut other, bytes) = (site.clone(), site.encode(frame));
-            if let Ok(read) = leader.clone().decode(&damaged(bytes.clone())) {
-                prop_assert_eq!(leader.clone().decode(&other.encode(&read)).unwrap(), read);
+            if let Ok(Some(read)) = leader.clone().decode(&damaged(bytes.clone())) {
+                prop_assert_eq!(leader.clone().decode(&other.encode(&read)).unwrap(), Some(read));
             }
             leader.decode(&bytes).unwrap();
         }

@@ -22,7 +22,7 @@ use self::totals::{Shift, Totals};
 use super::panel::{Panel, Role};
 use super::proof::Tally;
 use crate::SiteId;
-use crate::message::ledger::{Bucket, Hashing, Mode, Rows, Statement};
+use crate::message::ledger::{Bucket, Hashing, KeyId, Mode, Rows, Statement};
 
 /// So many changes go through each stage together. Their cache misses then overlap.
 const BATCH: usize = 64;
@@ -154,6 +154,12 @@ impl Book {
     /// How many buckets some site has something to say of.
     pub fn size(&self) -> usize {
         self.places.len()
+    }
+
+    /// The one id that any site gives for a bucket. A new statement about it is likely to have that too.
+    pub fn only_id(&self, bucket: Bucket) -> Option<KeyId> {
+        let mut ids = self.entry(bucket)?.totals.ids();
+        ids.next().filter(|_| ids.next().is_none())
     }
 
     /// A site's statements that have a floor or a row, in no order.

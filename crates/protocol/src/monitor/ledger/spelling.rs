@@ -1,0 +1,61 @@
+//! Asking sites for the ids that their frames have withheld, and that the book cannot supply.
+//!
+//! When a rule starts the book is empty, and each id is in the first updates of many sites. So sites are asked in turn, and
+//! what the first have spelt spares the others.
+
+use super::{LedgerMonitor, LedgerProver};
+use crate::timing::PATIENCE_MS;
+use crate::{Now, SiteId};
+
+/// No other site is asked while this many ids for each site of the fleet are on their way, from at least this many sites.
+const IDS_PER_SITE: usize = 128;
+const LEAST_SITES: usize = 4;
+
+/// Under a long `for`, a site waits for its turn no longer than this. Otherwise it does not wait.
+const TURN_MS: u64 = 3 * PATIENCE_MS;
+
+/// A frame takes about this many bytes for each id that it withholds.
+const BYTES_PER_ID: usize = 2;
+
+impl LedgerProver {
+    /// The sites whose frames lack ids, and have not been asked for them, each with since when and the bytes.
+    /// The largest come first.
+    fn unasked_for_ids(&self) -> Vec<(SiteId, (u64, usize))> {
+        let unasked = self.feeds.iter().filter(|(_, feed)| feed.asked_ids().is_none());
+        let mut sites =
+            Vec::from_iter(unasked.filter_map(|(site, feed)| Some((*site, feed.lacks_ids_since()?))));
+        sites.sort_by_cached_key(|(site, _)| std::cmp::Reverse(self.feeds[site].size()));
+        sites
+    }
+}
+
+impl LedgerMonitor {
+    /// Tries those frames again whose turn has come, and asks for what they still lack.
+    pub(super) fn ask_for_ids(&mut self, now: Now) {
+        let waiting = self.prover.unasked_for_ids();
+        if waiting.is_empty() {
+            return;
+        }
+        let present = self.prover.feeds.values().filter(|feed| feed.is_present);
+        let mut asked = Vec::from_iter(present.filter_map(|feed| feed.asked_ids()));
+        let most = IDS_PER_SITE * self.prover.feeds.len();
+        let mut work = 0;
+        for (site, (since_ms, bytes)) in waiting {
+            self.prover.feeds.entry(site).and_modify(|feed| feed.excuse.extend(since_ms..now.steady_ms));
+            let is_full = asked.len() >= LEAST_SITES && asked.iter().sum::<usize>() >= most;
+            let may_wait = self.prover.cadence.is_slow && now.steady_ms < since_ms + TURN_MS;
+            if (is_full && may_wait) || work >= self.prover.changes_per_step {
+                continue;
+            }
+            work += bytes / BYTES_PER_ID;
+            self.read_frames(now, site);
+            let prover = &mut self.prover;
+            let Some(feed) = prover.feeds.get_mut(&site) else { continue };
+            feed.ask_for_ids(|bucket| prover.book.only_id(bucket));
+            if let Some(ids) = feed.asked_ids() {
+                asked.push(ids);
+                prover.orders.post_request(site, prover.tick);
+            }
+        }
+    }
+}

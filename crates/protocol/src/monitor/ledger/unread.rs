@@ -1,0 +1,65 @@
+//! The frames that have come from a site and have yet to be read. One that lacks ids holds up those behind it.
+
+use std::collections::VecDeque;
+
+use super::recorder::Recorder;
+use crate::message::ledger::{Bucket, Frame, KeyId};
+use crate::stream::Malformed;
+use crate::wire::ledger::is_spelling;
+use crate::{LogId, Now, Tick};
+
+/// No correct site sends frames that take more memory than this before it spells the ids of an earlier one.
+const MOST_MEMORY: usize = 64 << 20;
+
+/// What the report that completed a frame says of its site.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Origin {
+    pub through: Tick,
+    pub log: LogId,
+}
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct Unread {
+    frames: VecDeque<(Vec<u8>, Origin)>,
+    /// The one before them if it lacks ids, with since when on the steady clock, and its bytes.
+    lacking: Option<(Origin, (u64, usize))>,
+}
+
+impl Unread {
+    pub fn push(&mut self, bytes: Vec<u8>, origin: Origin) {
+        self.frames.push_back((bytes, origin));
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.frames.is_empty() && self.lacking.is_none()
+    }
+
+    pub fn lacks_ids_since(&self) -> Option<(u64, usize)> {
+        self.lacking.map(|(_, since)| since)
+    }
+
+    /// The next frame that has all its ids. Spellings overtake the frames that wait.
+    pub fn next(
+        &mut self,
+        now: Now,
+        recorder: &mut Recorder,
+        guess: &impl Fn(Bucket) -> Option<KeyId>,
+    ) -> Result<Option<(Frame, Origin)>, Malformed> {
+        let (Self { frames, lacking }, mut frame) = (self, None);
+        while frame.is_none() {
+            let next = frames.iter().position(|(bytes, _)| lacking.is_none() || is_spelling(bytes));
+            let Some((bytes, origin)) = next.and_then(|at| frames.remove(at)) else {
+                frame = recorder.fill(guess)?;
+                break;
+            };
+            *lacking = lacking.or((!is_spelling(&bytes)).then_some((origin, (now.steady_ms, bytes.len()))));
+            frame = recorder.decode(&bytes)?;
+        }
+        let Some(frame) = frame else {
+            let memory: usize = frames.iter().map(|it| size_of_val(it) + it.0.len()).sum();
+            return if memory > MOST_MEMORY { Err(Malformed) } else { Ok(None) };
+        };
+        recorder.rate_guesses(guess);
+        Ok(lacking.take().map(|(origin, _)| (frame, origin)))
+    }
+}
