@@ -178,7 +178,7 @@ def count_wrong_keys(events: list[tuple[float, dict]], values: dict[str, int]) -
     return sum(not is_right(key) for key in values)
 
 
-def run(cluster: Cluster, receivers: dict[str, Receiver], keys: int, wait_s: int, kills_in_storm: bool) -> int:
+def run(cluster: Cluster, receivers: dict[str, Receiver], keys: int, wait_s: int, kills_in_storm: bool, restarts_in_storm: bool) -> int:
     dice = random.Random()
     values = {dice.randbytes(8).hex(): 101 + int(dice.paretovariate(0.5)) % 10**6 for _ in range(keys)}
     send(cluster.sites, dict.fromkeys(values, 0))
@@ -203,6 +203,12 @@ def run(cluster: Cluster, receivers: dict[str, Receiver], keys: int, wait_s: int
         phases.append((name, began + wait_s * (sign > 0), time.time()))
         print(f"{name}: " + ", ".join(f"{where} had {it.pages} pages after {it.last - began:.2f} s" for where, it in receivers.items()))
     time_cold_start(cluster)
+    if restarts_in_storm:
+        send(cluster.sites, values)
+        path = "/v1/rules/keyed"
+        web.wait_for(lambda: (web.get(watched.url, path)[1] or {}).get("status") == "FIRING", PATIENCE_S)
+        print("with every key firing again:")
+        time_cold_start(cluster)
     for name, began, ended in phases:
         events = [(at, status) for at, status in watcher.events(began - 0.5, ended) if status["group"]["customer"] in values]
         last = max((at - began for at, _ in events), default=0)
@@ -214,7 +220,7 @@ def run(cluster: Cluster, receivers: dict[str, Receiver], keys: int, wait_s: int
             decided = [status["changed_at_unix_ms"] / 1000 - cut for _, status in events]
             print(f"    after the first cut's tick: decided from {min(decided):.2f} to {max(decided):.2f} s, all out by {began + last - cut:.2f} s")
         print(f"    {watcher.answers('keyed', began, ended)}; {watcher.answers('plain', began, ended)}")
-    return count_wrong_keys(watcher.events(0, time.time()), values)
+    return count_wrong_keys(watcher.events(0, phases[-1][2]), values)
 
 
 if __name__ == "__main__":
@@ -225,6 +231,7 @@ if __name__ == "__main__":
     parser.add_argument("--for", dest="wait", type=int, default=0, help="the rule's `for` in seconds, which is taken off the times")
     parser.add_argument("--sites", type=int, default=4)
     parser.add_argument("--kill-in-storm", action="store_true", help="kill the leader once the first key has fired, and not after the last")
+    parser.add_argument("--restart-in-storm", action="store_true", help="end with a second storm, and another restart of all coordinators")
     parser.add_argument("--no-pages", action="store_true", help="page nobody, which leaves more of a few cores to the statuses")
     args = parser.parse_args()
     args.out.mkdir()
@@ -232,6 +239,6 @@ if __name__ == "__main__":
     pagers = {} if args.no_pages else {"webhook": Receiver(0.005), "alertmanager": Receiver(0.02)}
     flags = [word for flag, it in pagers.items() for word in (f"--{flag}", it.url)]
     with Cluster(args.binary.resolve(), args.out.resolve(), config, args.sites, 3, *flags) as started:
-        wrong = run(started, pagers, args.keys, args.wait, args.kill_in_storm)
+        wrong = run(started, pagers, args.keys, args.wait, args.kill_in_storm, args.restart_in_storm)
     print(f"{wrong} keys did not fire and recover as they should")
     sys.exit(wrong > 0)

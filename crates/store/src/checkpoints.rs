@@ -29,6 +29,8 @@ pub struct Checkpoints {
     /// The last finished checkpoint's records, and those with differences since it began.
     needed: Vec<Stamp>,
     differences: usize,
+    /// The states of the records that are being taken in together.
+    unsettled: Vec<StateRow>,
 }
 
 #[derive(Clone, Debug)]
@@ -87,7 +89,7 @@ impl Checkpoints {
         Some((first..last, in_force))
     }
 
-    /// Moves a record's states into `stored`. If it ends a checkpoint, gives the epochs that were in force before it.
+    /// Takes a record's states, to be [settled](Self::settle). If it ends a checkpoint, gives the epochs that were in force before it.
     pub fn apply(&mut self, record: &mut Record, stored: &mut Stored) -> Option<Epochs> {
         let part = record.checkpoint.take();
         let of_groups = record.changes.iter().filter(|change| change.is_of_a_group()).count();
@@ -97,15 +99,20 @@ impl Checkpoints {
         }
         let in_force = part.and_then(|part| self.apply_part(record.stamp, part, stored));
         self.differences += differences;
-        if let Some(unfinished) = &mut self.unfinished {
-            record.alerts.iter().for_each(|row| _ = unfinished.unmentioned.remove(row.rule(), row));
-        }
-        record.alerts.drain(..).for_each(|row| stored.alerts.set_row(row));
+        self.unsettled.append(&mut record.alerts);
         in_force
+    }
+
+    /// Brings the states up to the last record that has been applied.
+    pub fn settle(&mut self, states: &mut Alerts) {
+        let rows = std::mem::take(&mut self.unsettled);
+        states.set_rows(&rows);
+        self.unfinished.iter_mut().for_each(|it| it.unmentioned.remove_rows(&rows));
     }
 
     fn apply_part(&mut self, stamp: Stamp, part: CheckpointPart, stored: &mut Stored) -> Option<Epochs> {
         if part.is_first {
+            self.settle(&mut stored.alerts);
             (self.term, self.differences) = (stamp.term, 0);
             self.unfinished =
                 Some(Unfinished { began: stamp, reached: None, unmentioned: stored.alerts.clone() });
@@ -113,15 +120,11 @@ impl Checkpoints {
         // A later part whose first has been deleted belongs to a checkpoint that a newer one has replaced.
         let unfinished = self.unfinished.as_mut()?;
         unfinished.reached = part.states.last().map(StateRow::id);
-        for row in part.states {
-            unfinished.unmentioned.remove(row.rule(), &row);
-            if stored.alerts.of_group(row.rule(), &row) != row.state() {
-                stored.alerts.set_row(row);
-            }
-        }
+        self.unsettled.extend(part.states);
         let in_force = part.in_force?;
+        self.settle(&mut stored.alerts);
         let finished = self.unfinished.take()?;
-        finished.unmentioned.rows().for_each(|leftover| _ = stored.alerts.remove(leftover.rule(), leftover));
+        stored.alerts.remove_rows(&Vec::from_iter(finished.unmentioned.rows().cloned()));
         self.needed.retain(|stamp| *stamp >= finished.began);
         Some(in_force)
     }

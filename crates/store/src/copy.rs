@@ -128,6 +128,8 @@ impl LocalCopy {
         }
         records.into_iter().for_each(|record| self.apply(record, None));
         if is_news {
+            self.checkpoints.settle(&mut self.stored.alerts);
+            self.statuses.settle();
             self.succession.end_loading();
         }
         is_news

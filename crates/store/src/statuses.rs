@@ -27,6 +27,8 @@ struct OfRule {
     /// Whether keys have had calm changes since `own`. The rule's next change speaks for those keys, so that none is kept for ever,
     /// and none ever goes back to an earlier epoch.
     has_calm_keys: bool,
+    /// The groups' changes in the records that are being taken in together.
+    unsettled: Vec<Published>,
 }
 
 /// The changes of the keys that are not calm, from a term on.
@@ -100,7 +102,7 @@ impl Statuses {
             .then_some(lasting)
     }
 
-    /// Takes in the next change. `restated_in` is the last term that restates every key.
+    /// Takes in the next change, to be [settled](Self::settle). `restated_in` is the last term that restates every key.
     pub(crate) fn update(&mut self, published: &Published, restated_in: Term) {
         let change = published.like();
         // One commit can hold both a new definition and the last changes under the old one. Those that were decided
@@ -119,8 +121,13 @@ impl Statuses {
         if change.group.is_empty() {
             statuses.set_own(published, restated_in);
         } else {
-            statuses.set_group(published);
+            statuses.unsettled.push(published.clone());
         }
+    }
+
+    /// Brings the groups up to the last change that has been taken in.
+    pub(crate) fn settle(&mut self) {
+        self.rules.values_mut().for_each(OfRule::settle);
     }
 
     /// A status says nothing about a rule that has since been removed, or given another meaning.
@@ -132,6 +139,7 @@ impl Statuses {
     /// Drops the changes that a checkpoint does not list: whatever replaced them may have been deleted.
     pub(crate) fn keep_only(&mut self, in_force: &Epochs) {
         for statuses in self.rules.values_mut() {
+            statuses.settle();
             statuses.own.take_if(|own| !in_force.contains(own.epoch()));
             statuses.retain_groups(|last| in_force.contains(last.epoch()));
         }
@@ -140,6 +148,7 @@ impl Statuses {
 
 impl OfRule {
     fn set_own(&mut self, published: &Published, restated_in: Term) {
+        self.settle();
         if std::mem::take(&mut self.has_calm_keys) {
             self.retain_groups(|last| !is_of_calm_key(last));
         }
@@ -152,15 +161,11 @@ impl OfRule {
         }
     }
 
-    fn set_group(&mut self, published: &Published) {
-        let old = if only_ends_an_alert(published) {
-            self.groups.remove(published)
-        } else {
-            count(&mut self.counts, published.like(), 1);
-            self.has_calm_keys |= is_of_calm_key(published);
-            self.groups.insert(published.clone())
-        };
-        old.into_iter().for_each(|old| count(&mut self.counts, old.like(), -1));
+    fn settle(&mut self) {
+        self.groups.apply(std::mem::take(&mut self.unsettled), only_ends_an_alert, |last, step| {
+            count(&mut self.counts, last.like(), step);
+            self.has_calm_keys |= is_of_calm_key(last);
+        });
     }
 
     fn retain_groups(&mut self, stays: impl Fn(&Published) -> bool) {

@@ -14,6 +14,8 @@ pub struct SharedCopy {
     pub stored: watch::Sender<Stored>,
     /// Held while records are taken in. Each comes from every member of etcd, and unpacking it once is enough.
     taking_in: Arc<Mutex<()>>,
+    /// Held while the whole of a long log is fetched from one member, which is enough too.
+    pub fetching_all: Arc<tokio::sync::Mutex<()>>,
 }
 
 impl SharedCopy {
@@ -23,6 +25,7 @@ impl SharedCopy {
             whole: watch::Sender::new(LocalCopy::new(seed.clone(), retention)),
             stored: watch::Sender::new(seed),
             taking_in: Arc::default(),
+            fetching_all: Arc::default(),
         }
     }
 

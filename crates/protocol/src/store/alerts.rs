@@ -21,9 +21,11 @@ pub struct Alerts {
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 struct OfRule {
     states: GroupMap<StateRow>,
-    /// How many of them are waiting out `for`, by the start of their wait and their fingerprint.
-    waits: BTreeMap<(Tick, u64), usize>,
+    waits: Waits,
 }
+
+/// How many alerts are waiting out `for`, by the start of their wait and their fingerprint.
+type Waits = BTreeMap<(Tick, u64), usize>;
 
 impl Alerts {
     /// An alert's state.
@@ -43,21 +45,40 @@ impl Alerts {
 
     /// Sets an alert's state, or removes it.
     pub fn set(&mut self, id: AlertId, state: Option<AlertState>) {
-        match state {
-            Some(_) => self.set_row(StateRow::new(id, state)),
-            None => _ = self.remove(&id.rule, &id.group),
+        if state.is_none() {
+            self.remove(&id.rule, &id.group);
+        } else if let Some(rule) = self.rules.get_mut(&id.rule) {
+            Arc::make_mut(rule).insert(StateRow::new(id, state));
+        } else {
+            self.set_rows(&[StateRow::new(id, state)]);
         }
     }
 
-    /// The same for a row, which it keeps as it is.
-    pub fn set_row(&mut self, row: StateRow) {
-        if row.like().is_none() {
-            self.remove(row.rule(), &row);
-        } else if let Some(rule) = self.rules.get_mut(row.rule()) {
-            Arc::make_mut(rule).insert(row);
-        } else {
-            self.rules.insert_mut(row.rule().to_owned(), Arc::default());
-            self.set_row(row);
+    /// The same for any number of rows in turn, which it keeps as they are.
+    pub fn set_rows(&mut self, rows: &[StateRow]) {
+        self.apply(rows, |row| row.like().is_none());
+    }
+
+    /// Removes the states of these rows' alerts.
+    pub fn remove_rows(&mut self, rows: &[StateRow]) {
+        if !self.is_empty() {
+            self.apply(rows, |_| true);
+        }
+    }
+
+    fn apply(&mut self, rows: &[StateRow], is_removal: fn(&StateRow) -> bool) {
+        let mut by_rule = BTreeMap::<&str, Vec<StateRow>>::new();
+        for rows in rows.chunk_by(|a, b| a.rule() == b.rule()) {
+            by_rule.entry(rows[0].rule()).or_default().extend_from_slice(rows);
+        }
+        for (name, rows) in by_rule {
+            let mut rule = self.rules.get(name).cloned().unwrap_or_default();
+            self.rules.remove_mut(name);
+            let OfRule { states, waits } = Arc::make_mut(&mut rule);
+            states.apply(rows, is_removal, |row, step| count_wait(waits, row, step));
+            if !states.is_empty() {
+                self.rules.insert_mut(name.to_owned(), rule);
+            }
         }
     }
 
@@ -77,7 +98,7 @@ impl Alerts {
     pub fn remove(&mut self, rule: &str, group: &impl OfGroup) -> bool {
         let Some(own) = self.rules.get_mut(rule).map(Arc::make_mut) else { return false };
         let Some(old) = own.states.remove(group) else { return false };
-        own.count_wait(&old, -1);
+        count_wait(&mut own.waits, &old, -1);
         if own.states.is_empty() {
             self.rules.remove_mut(rule);
         }
@@ -149,19 +170,19 @@ impl Alerts {
 
 impl OfRule {
     fn insert(&mut self, row: StateRow) {
-        self.count_wait(&row, 1);
+        count_wait(&mut self.waits, &row, 1);
         if let Some(old) = self.states.insert(row) {
-            self.count_wait(&old, -1);
+            count_wait(&mut self.waits, &old, -1);
         }
     }
+}
 
-    fn count_wait(&mut self, row: &StateRow, step: isize) {
-        let Some(key) = row.like().and_then(|it| Some((it.pending_since()?, it.fingerprint))) else { return };
-        match self.waits.get(&key).unwrap_or(&0).saturating_add_signed(step) {
-            0 => self.waits.remove(&key),
-            count => self.waits.insert(key, count),
-        };
-    }
+fn count_wait(waits: &mut Waits, row: &StateRow, step: isize) {
+    let Some(key) = row.like().and_then(|it| Some((it.pending_since()?, it.fingerprint))) else { return };
+    match waits.get(&key).unwrap_or(&0).saturating_add_signed(step) {
+        0 => waits.remove(&key),
+        count => waits.insert(key, count),
+    };
 }
 
 impl FromIterator<(AlertId, AlertState)> for Alerts {

@@ -1,12 +1,14 @@
 //! A table by group that many readers can hold as of some commit, while the next is taken in.
 //!
-//! It is a trie over the groups' hashes, with short sorted leaves. A search compares numbers that lie side by side, and
-//! reads one name. A tree in the order of the names would miss the cache several times at each of twenty levels.
+//! It is a trie over the groups' digests, with short sorted leaves. A search compares numbers that lie side by side, and
+//! reads no name. A tree in the order of the names would miss the cache several times at each of twenty levels.
+//! A digest has 128 bits, twice those of the id by which sites tell keys apart, so it stands for its group.
 
 use std::fmt;
+use std::hash::Hasher;
 use std::sync::Arc;
 
-use xxhash_rust::xxh3::xxh3_64_with_seed;
+use siphasher::sip128::{Hasher128, SipHasher13};
 
 use super::OfGroup;
 use crate::Group;
@@ -14,7 +16,7 @@ use crate::Group;
 /// The bits of a hash that one level of the trie goes by.
 const BITS: u32 = 4;
 const CHILDREN: usize = 1 << BITS;
-const LEVELS: u32 = u64::BITS / BITS;
+const LEVELS: u32 = u128::BITS / BITS;
 
 /// A write copies its leaf if a reader still holds that, so leaves are short.
 const LEAF_MAX: usize = 16;
@@ -27,7 +29,7 @@ pub struct GroupMap<V> {
     len: usize,
 }
 
-type Entry<V> = (u64, V);
+type Entry<V> = (u128, V);
 
 enum Node<V> {
     Empty,
@@ -35,16 +37,25 @@ enum Node<V> {
     Branch(Arc<[Node<V>; CHILDREN]>),
 }
 
-fn hash_of(group: &impl OfGroup) -> u64 {
-    group.labels().fold(0, |hash, (_, value)| xxh3_64_with_seed(value.as_bytes(), hash))
+fn hash_of(group: &impl OfGroup) -> u128 {
+    let mut hasher = None;
+    for text in group.labels().flat_map(|(name, value)| [name, value]) {
+        let hasher = hasher.get_or_insert_with(SipHasher13::new);
+        hasher.write(text.as_bytes());
+        // No text has this byte.
+        hasher.write_u8(0xff);
+    }
+    hasher.map_or(0, |hasher| hasher.finish128().into())
 }
 
-fn child_at(hash: u64, level: u32) -> usize {
-    usize::try_from(hash << (level * BITS) >> (u64::BITS - BITS)).expect("it has four bits")
+fn child_at(hash: u128, level: u32) -> usize {
+    usize::try_from(hash << (level * BITS) >> (u128::BITS - BITS)).expect("it has four bits")
 }
 
-fn search<V: OfGroup>(leaf: &[Entry<V>], hash: u64, group: &impl OfGroup) -> Result<usize, usize> {
-    leaf.binary_search_by(|(other, value)| other.cmp(&hash).then_with(|| value.labels().cmp(group.labels())))
+/// The processor fetches a leaf ahead of a walk, and could not for a binary search.
+fn search<V>(leaf: &[Entry<V>], hash: u128) -> Result<usize, usize> {
+    let place = leaf.iter().filter(|(other, _)| *other < hash).count();
+    if leaf.get(place).is_some_and(|(other, _)| *other == hash) { Ok(place) } else { Err(place) }
 }
 
 impl<V: OfGroup + Clone> GroupMap<V> {
@@ -64,7 +75,7 @@ impl<V: OfGroup + Clone> GroupMap<V> {
         loop {
             match node {
                 Node::Empty => return None,
-                Node::Leaf(leaf) => return search(leaf, hash, group).ok().map(|place| &leaf[place].1),
+                Node::Leaf(leaf) => return search(leaf, hash).ok().map(|place| &leaf[place].1),
                 Node::Branch(children) => (node, level) = (&children[child_at(hash, level)], level + 1),
             }
         }
@@ -79,9 +90,39 @@ impl<V: OfGroup + Clone> GroupMap<V> {
 
     /// Takes a group's value out.
     pub fn remove(&mut self, group: &impl OfGroup) -> Option<V> {
-        let old = self.root.remove(hash_of(group), 0, group);
+        let old = self.root.remove(hash_of(group), 0);
         self.len -= usize::from(old.is_some());
         old
+    }
+
+    /// Takes in values, of which each group's last counts. One that `is_removal` takes its group out.
+    ///
+    /// `count` is given 1 with each value that comes, and -1 with each that goes. They go in in the map's own order, so
+    /// that a million of them walk through its memory once.
+    pub fn apply(
+        &mut self,
+        values: Vec<V>,
+        is_removal: impl Fn(&V) -> bool,
+        mut count: impl FnMut(&V, isize),
+    ) {
+        let mut entries = Vec::from_iter(values.into_iter().map(|value| (hash_of(&value), value)));
+        entries.sort_by_key(|(hash, _)| *hash);
+        let mut entries = entries.into_iter().peekable();
+        while let Some((hash, value)) = entries.next() {
+            let old = if entries.peek().is_some_and(|(next, _)| *next == hash) {
+                continue;
+            } else if is_removal(&value) {
+                self.root.remove(hash, 0)
+            } else {
+                count(&value, 1);
+                self.len += 1;
+                self.root.insert(hash, 0, value)
+            };
+            if let Some(old) = old {
+                count(&old, -1);
+                self.len -= 1;
+            }
+        }
     }
 
     /// Drops the values that fail a test.
@@ -96,7 +137,7 @@ impl<V: OfGroup + Clone> GroupMap<V> {
         }
     }
 
-    /// Whether it has the group of each of the other's values that `counts`. It reads no name, and goes by their 64-bit hashes.
+    /// Whether it has the group of each of the other's values that `counts`.
     pub fn covers<W: OfGroup + Clone>(&self, other: &GroupMap<W>, counts: impl Fn(&W) -> bool) -> bool {
         let mut own = self.entries_from(&Group::default());
         let mut wanted = other.entries_from(&Group::default()).filter(|(_, value)| counts(value));
@@ -122,7 +163,7 @@ impl<V: OfGroup + Clone> GroupMap<V> {
             node = &children[place];
         }
         let mut entries = match node {
-            Node::Leaf(leaf) => leaf[search(leaf, hash, first).unwrap_or_else(|place| place)..].iter(),
+            Node::Leaf(leaf) => leaf[search(leaf, hash).unwrap_or_else(|place| place)..].iter(),
             _ => [].iter(),
         };
         std::iter::from_fn(move || {
@@ -142,7 +183,7 @@ impl<V: OfGroup + Clone> GroupMap<V> {
 }
 
 impl<V: OfGroup + Clone> Node<V> {
-    fn insert(&mut self, hash: u64, level: u32, value: V) -> Option<V> {
+    fn insert(&mut self, hash: u128, level: u32, value: V) -> Option<V> {
         let leaf = match self {
             Self::Empty => {
                 *self = Self::Leaf(Arc::new(vec![(hash, value)]));
@@ -153,11 +194,11 @@ impl<V: OfGroup + Clone> Node<V> {
                 return Arc::make_mut(children)[child_at(hash, level)].insert(hash, level + 1, value);
             }
         };
-        match search(leaf, hash, &value) {
+        match search(leaf, hash) {
             Ok(place) => return Some(std::mem::replace(&mut leaf[place].1, value)),
             Err(place) => leaf.insert(place, (hash, value)),
         }
-        if leaf.len() > LEAF_MAX && level < LEVELS {
+        if leaf.len() > LEAF_MAX {
             let children = std::array::from_fn(|child| {
                 match leaf.partition_point(|(hash, _)| child_at(*hash, level) == child) {
                     0 => Self::Empty,
@@ -169,15 +210,15 @@ impl<V: OfGroup + Clone> Node<V> {
         None
     }
 
-    fn remove(&mut self, hash: u64, level: u32, group: &impl OfGroup) -> Option<V> {
+    fn remove(&mut self, hash: u128, level: u32) -> Option<V> {
         let (old, is_empty) = match self {
             Self::Empty => return None,
             Self::Leaf(leaf) => {
-                let place = search(leaf, hash, group).ok()?;
+                let place = search(leaf, hash).ok()?;
                 (Arc::make_mut(leaf).remove(place).1, leaf.is_empty())
             }
             Self::Branch(children) => {
-                let old = Arc::make_mut(children)[child_at(hash, level)].remove(hash, level + 1, group)?;
+                let old = Arc::make_mut(children)[child_at(hash, level)].remove(hash, level + 1)?;
                 (old, children.iter().all(Self::is_empty))
             }
         };
@@ -263,7 +304,7 @@ mod tests {
         }
     }
 
-    /// The first forty differ only in their names, and so have the same hash.
+    /// The first forty differ only in their names.
     fn group(nth: u16) -> Group {
         Group([(nth.min(40).to_string(), nth.max(40).to_string())].into())
     }
@@ -278,6 +319,9 @@ mod tests {
         ) {
             let (mut map, mut model, mut pairs) = (GroupMap::default(), BTreeMap::new(), Vec::new());
             let place = |nth| (hash_of(&group(nth)), group(nth));
+            let mut at_once = GroupMap::default();
+            let values = edits.iter().enumerate().map(|(step, (nth, _))| (group(*nth), step));
+            at_once.apply(values.collect(), |(_, step)| !edits[*step].1, |_, _| {});
             for (step, (nth, inserts)) in edits.into_iter().enumerate() {
                 pairs.extend((step % 100 == 0).then(|| (map.clone(), model.clone())));
                 let value = (group(nth), step);
@@ -287,7 +331,7 @@ mod tests {
                     prop_assert_eq!(map.remove(&group(nth)), model.remove(&place(nth)));
                 }
             }
-            pairs.push((map, model));
+            pairs.extend([(at_once, model.clone()), (map, model)]);
             for (mut map, mut model) in pairs {
                 let whole = map.clone();
                 map.retain(|(_, step)| step % 3 > 0);

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::Context;
 use bytes::Bytes;
-use safezone_store::record::Packed;
+use safezone_store::record::{Packed, Stamp};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::Keys;
@@ -25,6 +25,13 @@ const RETRY: Duration = Duration::from_millis(100);
 
 /// Small, since one record can hold a cut of 10,000 sites.
 const RECORDS_PER_PAGE: i64 = 64;
+
+/// At a start, a member that turns out to have more than this lets another go first, for so long.
+const LONG_LOG_BYTES: usize = 1 << 20;
+const FETCH_PATIENCE: Duration = Duration::from_millis(1_500);
+
+/// So its first page is short.
+const RECORDS_PER_FIRST_PAGE: i64 = 16;
 
 pub async fn follow(member: Member, keys: Keys, copy: SharedCopy) {
     let mut failing = false;
@@ -58,12 +65,20 @@ async fn watch(member: &Member, keys: &Keys, copy: &SharedCopy, failing: &mut bo
 /// Reads what the member has after the copy's last record. It has only committed records, however stale it is.
 async fn look(member: &Member, keys: &Keys, copy: &SharedCopy) -> anyhow::Result<()> {
     let mut after = Bytes::from(keys.record(copy.stamp()));
-    let mut records = Vec::new();
+    let (mut records, mut turn) = (Vec::<(Stamp, Packed)>::new(), None);
+    let is_start = copy.stamp() == Stamp::default();
     loop {
+        let is_long = || records.iter().map(|(_, record)| record.0.len()).sum::<usize>() > LONG_LOG_BYTES;
+        if is_start && turn.is_none() && is_long() {
+            turn = Some(timeout(FETCH_PATIENCE, copy.fetching_all.lock()).await);
+            if copy.stamp() != Stamp::default() {
+                (after, records) = (keys.record(copy.stamp()).into(), Vec::new());
+            }
+        }
         let request = RangeRequest {
             key: [&after[..], b"\0"].concat().into(),
             range_end: keys.records_end().into(),
-            limit: RECORDS_PER_PAGE,
+            limit: if is_start && records.is_empty() { RECORDS_PER_FIRST_PAGE } else { RECORDS_PER_PAGE },
             serializable: true,
             keys_only: false,
         };
