@@ -6,6 +6,7 @@ While the keys fire, one more key and another rule cross. Those are timed to the
 """
 
 import argparse
+import gc
 import http.server
 import itertools
 import json
@@ -231,10 +232,15 @@ if __name__ == "__main__":
     parser.add_argument("--for", dest="wait", type=int, default=0, help="the rule's `for` in seconds, which is taken off the times")
     parser.add_argument("--sites", type=int, default=4)
     parser.add_argument("--kill-in-storm", action="store_true", help="kill the leader once the first key has fired, and not after the last")
+    # Off by default, since it takes a second storm. It times the slowest start, that with the most state: see journal/storms.md.
     parser.add_argument("--restart-in-storm", action="store_true", help="end with a second storm, and another restart of all coordinators")
+    # Off by default, since a real storm pages. On four cores it takes the last change from 7.9 to 3.5 s in the build that
+    # journal/storms.md starts from. Turn it on to profile the leader and the store on a small machine.
     parser.add_argument("--no-pages", action="store_true", help="page nobody, which leaves more of a few cores to the statuses")
     args = parser.parse_args()
     args.out.mkdir()
+    # It would search millions of parsed events for cycles, again and again.
+    gc.disable()
     config = CONFIG.format(wait=args.wait, room=args.keys * 6 // 5)
     pagers = {} if args.no_pages else {"webhook": Receiver(0.005), "alertmanager": Receiver(0.02)}
     flags = [word for flag, it in pagers.items() for word in (f"--{flag}", it.url)]

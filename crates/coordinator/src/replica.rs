@@ -26,6 +26,9 @@ use crate::store::Store;
 /// How long a request waits for a read lease, before it gets a 503.
 const PATIENCE: Duration = Duration::from_millis(250);
 
+/// While a storm is being stored, it waits this long for the end. No other replica could answer sooner.
+const STORM_PATIENCE: Duration = Duration::from_millis(750);
+
 /// It waits this many round trips longer where coordinators are far apart. A linearizable read takes two, it may
 /// queue behind another, the copy may then have to catch up, and a lost packet is sent again.
 const PATIENCE_ROUND_TRIPS: u64 = 8;
@@ -108,7 +111,7 @@ impl Replica {
     /// Reads what is no older than anything that any replica served before this call. Waits briefly for that,
     /// and for `read` to find what it wants.
     pub async fn read_linearizable<T>(&self, read: impl Fn(&Leased) -> Option<T>) -> Result<T, ApiError> {
-        let deadline = Instant::now() + self.patience();
+        let (began, mut deadline) = (Instant::now(), Instant::now() + self.patience());
         let stable_since_ms = self.confirm_stable().await?;
         let stable_since_unix_ms = stable_since_ms.map(|ms| ms.saturating_add_signed(now().offset_ms()));
         // A store that has just elected may have lost a change that another replica has served.
@@ -121,6 +124,9 @@ impl Replica {
                 Some(None) => "the leader has no status for this rule yet; ask again",
                 None => self.why_no_lease(),
             };
+            if self.read_local(|leased| leased.is_storing_groups()) == Some(true) {
+                deadline = deadline.max(began + STORM_PATIENCE);
+            }
             let news = async {
                 tokio::select! {
                     Ok(()) = last_step.changed() => {}

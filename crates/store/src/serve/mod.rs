@@ -76,7 +76,8 @@ impl<'a> Leased<'a> {
         self.copy.statuses.of_rule(rule).is_some_and(|own| own.stamp().term == self.view.term)
     }
 
-    fn is_storing_groups(&self) -> bool {
+    /// Whether the lease leaves out a rule because its groups' changes are being stored.
+    pub fn is_storing_groups(&self) -> bool {
         let history = &self.copy.history;
         let newest =
             history.newest_first().next().map(|last| last.stamp()).filter(|it| it.term == self.view.term);
