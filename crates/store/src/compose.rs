@@ -172,7 +172,9 @@ impl Base {
         if let Some(marks) = commit.marks.as_ref().filter(|marks| **marks != self.stored.marks) {
             draft.set_marks(marks);
         }
-        if let Some(sums) = commit.last_sums.as_ref().filter(|sums| **sums != self.stored.last_sums) {
+        if let Some(sums) = commit.last_sums.as_ref().filter(|sums| **sums != self.stored.last_sums)
+            && draft.bytes() < FULL_BYTES
+        {
             draft.set_last_sums(sums);
         }
     }

@@ -245,6 +245,7 @@ fn inherit_notes(heir: &mut Monitored, old: &Monitored, old_scope: &Scope) {
         let is_let_in = heir.rule().key_limits.max_key_bytes > old.rule().key_limits.max_key_bytes;
         let keys = if crowded.is_some() && is_let_in { Some(KeySet::ALL) } else { old.unwatched_keys() };
         heir.keep_unwatched_keys(keys, crowded);
+        heir.keep_crowded_sites(old.crowded_sites().clone());
     }
 }
 

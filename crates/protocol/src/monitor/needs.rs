@@ -51,7 +51,8 @@ impl<P: Prover + ?Sized> Monitor<P> {
         (!skips_ticks).then_some(from)
     }
 
-    pub(super) fn ask_for_needs(&mut self, now: Now, scope: &Scope) {
+    /// True if it has asked for a cut.
+    pub(super) fn ask_for_needs(&mut self, now: Now, scope: &Scope) -> bool {
         let (covered, came_ms) =
             self.cover.as_ref().map(|cover| (cover.tick, cover.came_ms)).unwrap_or_default();
         // The policy has a moment to settle a plain rule more cheaply. Of a keyed one, it has had its turn within the round.
@@ -61,7 +62,7 @@ impl<P: Prover + ?Sized> Monitor<P> {
             Need::Whole(_) => true,
         };
         let next = |need: &Need| Some((*need, self.prover.tick_for(now, *need, scope)?));
-        let Some((need, tick)) = self.needs.iter().filter(is_due).find_map(next) else { return };
+        let Some((need, tick)) = self.needs.iter().filter(is_due).find_map(next) else { return false };
         let wanted = match need {
             Need::WaitEnds(_) => {
                 let due = BTreeSet::from_iter(self.keys.wait_ends(tick).map(|(slot, _)| (slot, tick)));
@@ -87,5 +88,6 @@ impl<P: Prover + ?Sized> Monitor<P> {
             }
         };
         self.prover.ask(now, tick, wanted, scope);
+        true
     }
 }

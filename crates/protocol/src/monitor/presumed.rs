@@ -86,6 +86,8 @@ pub(super) struct Filling<'a> {
     pub aged_at: Tick,
     /// With [`GapKind::Refused`], gaps of both kinds are filled.
     pub up_to: GapKind,
+    /// Whether it is to tell if an incident is over, and not if one opens.
+    pub holds: bool,
     /// These sites get nothing.
     pub except: &'a [SiteId],
 }
@@ -180,7 +182,7 @@ impl<'a> Absences<'a> {
     pub fn stand_in(&self, absent: &Absent<'_>, key: KeyId, filling: Filling<'_>) -> Option<Vec<i128>> {
         let (rule, aged_at) = (self.rule, filling.aged_at);
         let stand_in = absent.stand_in.filter(|stand_in| stand_in.counts_at(rule, aged_at))?;
-        let row = stand_in.word.sums.get(key)?;
+        let row = if filling.holds { stand_in.word.holding() } else { &stand_in.word.sums }.get(key)?;
         let refused = |it: &Uncovered, window| match &absent.lack {
             // A site may have been refusing records for a while before it knew, and its last word lacks those.
             Lack::Gaps(gaps) if filling.up_to == GapKind::Refused && stand_in.word.gaps.is_empty() => {

@@ -208,12 +208,12 @@ impl Reading<'_> {
 
     /// The presumed sums without some sites, as a calm alert would have them.
     fn elsewhere(&self, except: &[SiteId]) -> Option<Vec<i128>> {
-        let filling = Filling { aged_at: self.absences.tick, up_to: GapKind::Unseen, except };
+        let filling = Filling { aged_at: self.absences.tick, up_to: GapKind::Unseen, holds: false, except };
         Some(self.absences.presume(self.key, &self.absences.without(self.key, self.sums, except)?, filling))
     }
 
     fn as_at_start(&self, up_to: GapKind) -> Filling<'static> {
-        Filling { aged_at: self.start(), up_to, except: &[] }
+        Filling { aged_at: self.start(), up_to, holds: true, except: &[] }
     }
 
     fn has_stand_in(&self, absent: &Absent<'_>) -> bool {
@@ -263,6 +263,9 @@ impl Reading<'_> {
         let crowded = || self.crowded.iter().copied().filter(|_| state.incident.is_some());
         let unheard = hiding.clone().filter(|it| !self.has_stand_in(it) && was_in_it(it));
         let unheard = Vec::from_iter(unheard.map(|it| it.site).chain(crowded()));
+        // What a site last counted says little of the records that it still refuses.
+        let refusing = hiding.clone().filter(|it| matches!(&it.lack, Lack::Gaps(gaps) if gaps.is_growing()));
+        let refusing = Vec::from_iter(refusing.map(|it| it.site));
         let movers = Vec::from_iter(hiding.map(|it| it.site).filter(|site| self.blame_of(*site) > 0));
         // A key's few records may have moved to any site since the movers were found.
         let sees_nothing = self.finding == Finding::Undefined(Undefined::TooFewRecords)
@@ -272,7 +275,7 @@ impl Reading<'_> {
             state.movers.is_empty() || sees_nothing || self.part_of(&unheard) >= HOLDING_PART;
         if may_be_failing && !unheard.is_empty() {
             unheard
-        } else if self.part_of(&movers) >= CHIEF_PART {
+        } else if self.part_of(&movers) >= CHIEF_PART || self.part_of(&refusing) >= HOLDING_PART {
             movers
         } else {
             // A site turns a key away only if it has records of it.
@@ -383,7 +386,12 @@ impl Reading<'_> {
         let holders = &self.state.holders;
         let has_no_gaps = self.absences.sites.is_empty() && self.crowded.is_empty();
         let is_theirs = || {
-            let filling = Filling { aged_at: self.absences.tick, up_to: GapKind::Unseen, except: holders };
+            let filling = Filling {
+                aged_at: self.absences.tick,
+                up_to: GapKind::Unseen,
+                holds: false,
+                except: holders,
+            };
             self.level(&self.absences.presume(self.key, self.sums, filling)) > Some(Level::Back)
                 && (self.absences.fires_on_silence || self.is_over_without(holders))
         };

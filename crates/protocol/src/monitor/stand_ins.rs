@@ -55,6 +55,8 @@ pub(crate) struct LastWord {
     /// What those sums already lacked.
     pub gaps: Gaps,
     pub sums: Rows,
+    /// The same with a guess at the records that it had refused, if there were any. Those may hold an incident, and open none.
+    pub with_refused: Option<Rows>,
     /// Whether the site may have been a witness for keys that `sums` lacks.
     pub may_lack_keys: bool,
     /// The same keys' sums over the sites at hand, if the rule [fires on silence](fires_on_silence).
@@ -66,6 +68,11 @@ pub(crate) struct LastWord {
 }
 
 impl LastWord {
+    /// The sums that count toward keeping an incident open.
+    pub fn holding(&self) -> &Rows {
+        self.with_refused.as_ref().unwrap_or(&self.sums)
+    }
+
     /// Whether sums with the `new` log and gaps lack something that those with the `old` had. What a log never
     /// held, no sums have had.
     pub fn is_outlived(old: (LogId, &Gaps), new: (LogId, &Gaps)) -> bool {
@@ -193,23 +200,12 @@ impl StandIns {
             {
                 return None;
             }
-            let rows = word.sums.numbers.chunks_exact_mut(rule.condition.dims());
-            for (key, row) in word.sums.keys.iter().zip(rows) {
-                match old.and_then(|old| old.sums.get(*key)) {
-                    Some(old) => {
-                        add_scaled(rule, row, old, uncovered.iter().map(|it| it.unseen + it.refused))
-                    }
-                    None => {
-                        let covered = row.to_vec();
-                        add_scaled(
-                            rule,
-                            row,
-                            &covered,
-                            uncovered.iter().map(|it| stretch(it.unseen + it.refused)),
-                        );
-                    }
-                }
-            }
+            let (own, with_refused) = (&word.sums, uncovered.iter().map(|it| it.unseen + it.refused));
+            let has_refused = uncovered.iter().any(|it| it.refused > 0.0)
+                || old.is_some_and(|it| it.with_refused.is_some());
+            word.with_refused =
+                has_refused.then(|| fill(rule, own, old.map(LastWord::holding), with_refused));
+            word.sums = fill(rule, own, old.map(|old| &old.sums), uncovered.iter().map(|it| it.unseen));
         }
         Some(word)
     }
@@ -225,6 +221,19 @@ impl StandIns {
             self.has_news = true;
         }
     }
+}
+
+/// Sums with the `uncovered` part of each filled from `old` ones, or else from themselves.
+fn fill(rule: &Rule, sums: &Rows, old: Option<&Rows>, uncovered: impl Iterator<Item = f64> + Clone) -> Rows {
+    let (mut filled, dims) = (sums.clone(), rule.condition.dims());
+    let rows = sums.keys.iter().zip(sums.numbers.chunks_exact(dims));
+    for ((key, covered), row) in rows.zip(filled.numbers.chunks_exact_mut(dims)) {
+        match old.and_then(|old| old.get(*key)) {
+            Some(old) => add_scaled(rule, row, old, uncovered.clone()),
+            None => add_scaled(rule, row, covered, uncovered.clone().map(stretch)),
+        }
+    }
+    filled
 }
 
 /// Whether a window with no records is across, as for a total with `below`. Only records can bring such a value back.

@@ -1,7 +1,9 @@
 //! Which keys a flood has left unwatched, so that a replica can still answer SAFE for the others.
 
+use std::collections::BTreeSet;
+
 use super::ledger::LedgerMonitor;
-use super::left_out::LeftOut;
+use super::watches::Mark;
 use super::{Keys, Prover};
 use crate::{KeySet, SiteId};
 
@@ -18,7 +20,17 @@ impl LedgerMonitor {
     /// Goes on from the keys that were not watched before an edit or a takeover, if those are known.
     pub fn keep_unwatched_keys(&mut self, keys: Option<KeySet>, site: Option<SiteId>) {
         let left_out = &mut self.prover.left_out;
-        *left_out = LeftOut { keys, site: site.or(left_out.site) };
+        (left_out.keys, left_out.site) = (keys, site.or(left_out.site));
+    }
+
+    /// These sites had no room for those.
+    pub fn keep_crowded_sites(&mut self, sites: impl IntoIterator<Item = SiteId>) {
+        self.prover.left_out.crowded.extend(sites);
+    }
+
+    /// The sites that must all be in one round before its keys are taken to have room, if those are known.
+    pub fn crowded_sites(&self) -> &BTreeSet<SiteId> {
+        &self.prover.left_out.crowded
     }
 
     /// The keys that are not watched, if they are known, apart from those that are too long.
@@ -26,9 +38,11 @@ impl LedgerMonitor {
         Some(self.keys.and_unwatched(&[self.prover.left_out.keys.as_ref()?], &self.prover))
     }
 
-    /// Whether there may be any such key.
+    /// Whether there may be any such key whose stored state does not say so.
     pub fn may_have_unwatched_keys(&self) -> bool {
-        self.prover.left_out.keys != Some(KeySet::empty()) || self.keys.unwatched().next().is_some()
+        self.prover.left_out.keys != Some(KeySet::empty())
+            || self.keys.given_up().next().is_some()
+            || self.keys.marked(Mark::Unwatched).any(|(_, it)| it.crowded_site().is_some())
     }
 
     /// Whether all other keys are watched, and nothing else is in doubt. While the past is unknown, any key may have fired.

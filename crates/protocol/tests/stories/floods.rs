@@ -80,9 +80,27 @@ fn a_key_that_is_too_long_casts_no_doubt_on_any_other() {
     assert_eq!(changes(&stage.run(3_000)), ["{customer=\"acme\"} SAFE", SITE_2_IS_CROWDED]);
 }
 
-/// A known issue: see journal/bugs/cold-start-in-a-flood-doubts-watched-keys.md.
 #[test]
-#[should_panic(expected = "it is in doubt, and a cold start is true")]
+fn a_flood_that_has_ended_beside_a_missing_site_leaves_no_doubt_for_the_next_leader() {
+    let mut stage = Stage::keyed(1, &format!("{ERRORS}for = '8s'"));
+    stage.keeps_marks = true;
+    stage.run_to(5.0);
+    stage.cut_off.insert((0, 0));
+    (stage.crowded, stage.turned_away) = (Some(2), KeySet::of([KeySet::hash(b"cove")]));
+    stage.run_to(25.0);
+    stage.crowded = None;
+    stage.run_to(40.0);
+    stage.restore(stage.back_up());
+    stage.run_to(50.0);
+    stage.set(1, "acme", [2_000, 1_000]);
+    stage.run_to(53.0);
+    stage.cut_off.clear();
+    stage.redial(0);
+    stage.run_to(57.0);
+    assert_eq!((stage.answer_for("acme"), stage.is_pending("acme")), (Some("SAFE"), true));
+}
+
+#[test]
 fn a_watched_key_that_crosses_during_a_cold_start_in_a_flood_is_pending() {
     for is_cold in [false, true] {
         let mut stage = Stage::keyed(1, &format!("{ERRORS}for = '1m'"));

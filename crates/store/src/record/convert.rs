@@ -436,6 +436,7 @@ impl From<&BTreeMap<SiteId, HighWaterMark>> for schema::HighWaterMarks {
             is_silent: mark.is_silent,
             crowded_rules: mark.crowded_rules,
             duplicate_through: mark.duplicate_through.map(|tick| tick.0),
+            away_since: mark.away_since.map(|tick| tick.0),
         };
         Self { marks: marks.iter().map(mark).collect() }
     }
@@ -452,6 +453,7 @@ impl From<schema::HighWaterMarks> for BTreeMap<SiteId, HighWaterMark> {
             is_silent: mark.is_silent,
             crowded_rules: mark.crowded_rules,
             duplicate_through: mark.duplicate_through.map(Tick),
+            away_since: mark.away_since.map(Tick),
         };
         stored.marks.iter().map(|stored| (SiteId(stored.site), mark(stored))).collect()
     }

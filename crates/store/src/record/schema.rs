@@ -384,6 +384,8 @@ pub struct HighWaterMark {
     pub duplicate_through: Option<u64>,
     #[prost(uint64, tag = "10")]
     pub crowded_rules: u64,
+    #[prost(uint64, optional, tag = "11")]
+    pub away_since: Option<u64>,
 }
 
 /// With no `state`, it removes the alert's state.

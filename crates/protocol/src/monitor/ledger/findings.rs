@@ -108,12 +108,18 @@ impl LedgerProver {
         let crowded = reading.crowded.first().map(|(site, _)| *site).or_else(|| holder(nameless.first()?));
         let all = nameless.first().map(|_| &KeySet::ALL);
         let left_out = KeySet::union(reading.crowded.iter().map(|(_, it)| &it.unwatched).chain(all));
-        let is_whole = flaw.is_none() && scope.missing.is_empty();
+        let has_all_at_hand = windows.iter().filter(|(_, it)| !it.is_blank()).count() >= scope.present.len();
+        let is_whole = |site: SiteId| {
+            let nth = windows.binary_search_by_key(&site, |(site, _)| *site);
+            nth.map_or(scope.missing_since(site).is_none(), |nth| windows[nth].1.gaps.flaw().is_none())
+        };
+        let sites = reading.crowded.iter().map(|(site, _)| *site).chain(crowded);
+        let is_settled = self.left_out.settle(sites, has_all_at_hand && !windows.is_empty(), is_whole);
         self.plan_orders(now, &findings);
         // Such a key is among those that are left out, so it is not taken to be calm.
         findings.retain(|(slot, finding)| keys.has_alert(*slot) || !self.awaits_room(*slot, finding));
-        let unwatched = self.left_out.name_site(crowded, is_whole, scope);
-        let returned = self.leave_out((left_out, is_whole), &findings, keys);
+        let unwatched = self.left_out.name_site(crowded, is_settled, scope);
+        let returned = self.leave_out((left_out, is_settled), &findings, keys);
 
         self.at_hand.note_round(&source, findings.iter().map(|(slot, _)| *slot).collect());
         if is_fresh {
@@ -157,14 +163,14 @@ impl LedgerProver {
     /// have not been judged since.
     fn leave_out(
         &mut self,
-        (left_out, is_whole): (KeySet, bool),
+        (left_out, is_settled): (KeySet, bool),
         findings: &[(Slot, Finding)],
         keys: &Keys,
     ) -> Vec<(Slot, SiteId)> {
         let before = self.left_out.keys.take().unwrap_or_else(KeySet::empty);
         // A site that is missing says nothing of the keys that it had no room for.
         self.left_out.keys =
-            Some(if is_whole { left_out } else { keys.and_unwatched(&[&before, &left_out], self) });
+            Some(if is_settled { left_out } else { keys.and_unwatched(&[&before, &left_out], self) });
         if before == KeySet::empty() {
             return Vec::new();
         }

@@ -84,6 +84,7 @@ impl LedgerProver {
                 log: stated.log,
                 gaps: stated.window.gaps.clone(),
                 sums: draft.sums.into_iter().chain(without).collect(),
+                with_refused: None,
                 may_lack_keys: !stated.terms.pushes_all
                     && self.zones.as_ref().is_some_and(|it| it.needs_witness()),
                 totals: draft.totals.drain(..).collect(),
