@@ -177,8 +177,14 @@ impl Reading<'_> {
         let holders = &self.state.holders[..];
         // A key that only its holders knew of is silent everywhere else, and that is no new failure.
         let is_held = self.phase() == Some(Phase::Held) && !holders.is_empty();
-        if (self.absences.fires_on_silence && (!self.is_known || is_held))
-            || (!self.is_known && self.has_no_site())
+        // With no site at hand nobody knows of a key, and yet their last sums keep its wait going.
+        let is_presumed = self.has_no_site()
+            && !is_held
+            && self.absences.sites.iter().all(|it| self.has_stand_in(it))
+            && self.elsewhere(&[]).is_some_and(|sums| self.level(&sums) == Some(Level::Across));
+        if !is_presumed
+            && ((self.absences.fires_on_silence && (!self.is_known || is_held))
+                || (!self.is_known && self.has_no_site()))
         {
             return (!self.has_lost_sight()).then_some(false).filter(|_| !self.has_no_site());
         }
