@@ -359,6 +359,11 @@ impl Site {
         if is_probed {
             self.links.probed(now);
             self.report(now, Occasion::Probed, &[from]);
+        } else if order.ledgers.iter().any(|(_, it)| it.chunk.resend)
+            && !self.links.usual_links().contains(&from)
+        {
+            // The usual link has lost those bytes once, and may work only toward this site. See the plan `5025246`.
+            self.report(now, Occasion::Due, &[from]);
         }
         let confirms_edit = !is_probed && followed != (self.plan.rules.digest(), self.edition);
         self.answer(
