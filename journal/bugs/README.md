@@ -7,7 +7,6 @@ A name such as `bad_sector_stops_site`, given as a bug's reproduction or with ho
 
 ## Open
 
-- [After a cold start in a flood, a watched key that crosses is UNCERTAIN until it fires](cold-start-in-a-flood-doubts-watched-keys.md)
 - [After every coordinator restarts with a long history, the first answers can be late](cold-start-with-a-long-history-is-late.md)
 - [A large flood puts every calm customer in doubt while it lasts](flood-at-several-sites-doubts-all.md)
 - [Two seeds with tables are UNCERTAIN for too long, and are not traced](two-untraced-seeds-with-tables.md)
@@ -16,9 +15,7 @@ A name such as `bad_sector_stops_site`, given as a bug's reproduction or with ho
 - [Single keys are late after a failover under packet loss](keys-are-late-after-a-failover-under-loss.md)
 - [On saturated cores with a slow disk, alerts and pages are late](late-on-saturated-cores.md)
 - [A rule whose keys change by tens of thousands at once is late, and has no status meanwhile](mass-change-is-slow-to-store.md)
-- [A partial finding can be a few tenths of a second late after sites return, or after a takeover](partial-finding-is-late-after-a-return.md)
 - [Rare seeds give a wrong page or status](rare-wrong-pages.md)
-- [A takeover soon after a flood puts old keys in doubt](takeover-after-a-flood-doubts-old-keys.md)
 - [On a narrow line, statuses are late after a takeover or a site's return](state-outgrows-the-line.md)
 - [A storm that meets a failover is late](storm-across-a-failover-is-late.md)
 
@@ -39,6 +36,9 @@ Each has two worlds that look the same to the product, and need opposite answers
 
 ## Fixed
 
+- [After a cold start in a flood, a watched key that crosses is UNCERTAIN until it fires](cold-start-in-a-flood-doubts-watched-keys.md)
+- [A partial finding can be a few tenths of a second late after sites return, or after a takeover](partial-finding-is-late-after-a-return.md)
+- [A takeover soon after a flood puts old keys in doubt](takeover-after-a-flood-doubts-old-keys.md)
 - [An outage that began around a takeover or an edit was not paged while a site was missing](outage-around-a-takeover-is-not-paged.md)
 - [One frame of a site's stream could take a gigabyte at the leader](frame-can-claim-much-memory.md)
 - [An incident pages Alertmanager again if etcd is lost a second time](adopted-id-is-lost-with-etcd.md)

@@ -1,6 +1,6 @@
 # After a cold start in a flood, a watched key that crosses is UNCERTAIN until it fires
 
-**Open.** It is the cost of [the fix for an unwatched key that was SAFE](cold-start-calls-unwatched-key-safe.md), which was the worse bug.
+**Fixed.** It is the cost of [the fix for an unwatched key that was SAFE](cold-start-calls-unwatched-key-safe.md), which was the worse bug.
 
 Found by the outside check in `checks/`.
 
@@ -10,9 +10,11 @@ No page was late or lost for it.
 
 **The cause.** The store says only which rules had unwatched keys, and not which keys those were. A leader with no read lease to go by takes any key of those rules to have been one.
 
-**What is left to try.** No fix was tried. A site says how long it has had each key, so a key that every site has had since before the last stored tick, and that is on no site's list of unwatched keys, need not be doubted.
+**The fix.** A new leader already asks the sites for each such key at the judged ticks that they keep, and each answer says whether the key had room then.
+A tick at which it had room everywhere and was calm now lifts the doubt, since every later one is judged too. That takes no new message.
 
-**The test.** The story `a_watched_key_that_crosses_during_a_cold_start_in_a_flood_is_pending`, which is expected to fail. Its outage lasts 12 s, and one of 2 s does not show it. It first plays the same flood with no cold start, and that passes.
+Storing the list of unwatched keys would cost up to 1 MiB at every round of a flood. Having each answer say since when the site has watched the key would change the wire, for the same result.
 
-Seed 950102525 is the same, and is saved as the known failure `cold-start-in-a-flood-doubts-a-watched-key`. A leader that takes over with no read lease of the last 1.5 s is in the same position,
-which seems to be what is left in the plan `takeovers-on-a-full-line-restart-waits`.
+**What is left.** Sites keep 3 s of a rule whose `for` is under a lease. A key that has been across for longer may really have had no room, and is UNCERTAIN until that short `for` is over.
+
+**The tests** are `a_watched_key_that_crosses_during_a_cold_start_in_a_flood_is_pending` and the plan `cold-start-in-a-flood-doubts-a-watched-key`.

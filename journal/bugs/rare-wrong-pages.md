@@ -12,15 +12,16 @@
 | 6301374, from another sweep at `d1af598d` | A plain rule pages falsely for 135 ms | Untraced |
 | 850000078 | A site is missing for 0.5 s after it was owed to be back | Untraced |
 
-One plan is a known failure. In `stand-in-lacks-records-that-were-refused`, an entropy lies within 0.002 of `recover_at` while a site at fault turns its records away.
-Its stand-in is rounded to whole records, which takes the presumed value back, and no guess of the checker's is. The page resolves.
-
 What earlier sweeps left had these causes. Printing both values, the movers and the stand-ins at each round showed each in minutes.
 
 ## In the product
 
 | Plan | The cause | The rule now |
 |---|---|---|
+| `stand-in-lacks-records-that-were-refused`, `refusing-site-stops-holding-a-page` | The stand-in of a site that refuses records is a guess built on a guess, and a rounding took the value back | A site with a tenth of the blame holds for as long as it refuses |
+| `refused-records-keep-a-wait-going` | That guess counted toward a wait of `for` once its site went missing | It only ever holds an incident |
+| `new-disk-is-stretched-over-a-new-key` | Four records on a new disk were stretched to 706, and hid a failure | What is left of a window that was mostly lost is never stretched |
+| `3053240`, under 10 of 24 timings | A key's wait lapsed while its only site was missing for 3 s | Its last sums keep it going |
 | `old-disk-ends-an-incident`, `chief-site-stops-holding-a-key-with-no-records` | For a key with too few records, an empty list of unheard sites took the place of its chief movers | Either list holds. And what is left of a window that was mostly lost is no stand-in |
 | `held-incident-does-not-resume`, `held-finding-is-lost-at-a-takeover` | That a held incident's finding was across again was only in the leader's memory | It is stored |
 | `holder-is-relabelled-away` | A holder that no longer counted never returned, so its incident never resumed | The first cut without it counts as its return |

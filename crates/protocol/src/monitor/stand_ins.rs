@@ -194,18 +194,23 @@ impl StandIns {
         if !word.gaps.is_empty() {
             let uncovered = Vec::from_iter(rule.windows.iter().map(|it| word.gaps.uncovered(*it, word.tick)));
             // What is left after most of a window was lost says nothing of what the site had.
-            if old.is_none()
-                && word.gaps.has(&Caveat::LostInput)
-                && uncovered.iter().any(|it| it.unseen > 0.5)
-            {
+            let is_mostly_lost =
+                word.gaps.has(&Caveat::LostInput) && uncovered.iter().any(|it| it.unseen > 0.5);
+            if old.is_none() && is_mostly_lost {
                 return None;
             }
             let (own, with_refused) = (&word.sums, uncovered.iter().map(|it| it.unseen + it.refused));
             let has_refused = uncovered.iter().any(|it| it.refused > 0.0)
                 || old.is_some_and(|it| it.with_refused.is_some());
-            word.with_refused =
-                has_refused.then(|| fill(rule, own, old.map(LastWord::holding), with_refused));
-            word.sums = fill(rule, own, old.map(|old| &old.sums), uncovered.iter().map(|it| it.unseen));
+            word.with_refused = has_refused
+                .then(|| fill(rule, own, old.map(LastWord::holding), with_refused, is_mostly_lost));
+            word.sums = fill(
+                rule,
+                own,
+                old.map(|old| &old.sums),
+                uncovered.iter().map(|it| it.unseen),
+                is_mostly_lost,
+            );
         }
         Some(word)
     }
@@ -223,13 +228,20 @@ impl StandIns {
     }
 }
 
-/// Sums with the `uncovered` part of each filled from `old` ones, or else from themselves.
-fn fill(rule: &Rule, sums: &Rows, old: Option<&Rows>, uncovered: impl Iterator<Item = f64> + Clone) -> Rows {
+/// Sums with the `uncovered` part of each filled from `old` ones, or else from themselves unless they are `mostly_lost`.
+fn fill(
+    rule: &Rule,
+    sums: &Rows,
+    old: Option<&Rows>,
+    uncovered: impl Iterator<Item = f64> + Clone,
+    mostly_lost: bool,
+) -> Rows {
     let (mut filled, dims) = (sums.clone(), rule.condition.dims());
     let rows = sums.keys.iter().zip(sums.numbers.chunks_exact(dims));
     for ((key, covered), row) in rows.zip(filled.numbers.chunks_exact_mut(dims)) {
         match old.and_then(|old| old.get(*key)) {
             Some(old) => add_scaled(rule, row, old, uncovered.clone()),
+            None if mostly_lost => {}
             None => add_scaled(rule, row, covered, uncovered.clone().map(stretch)),
         }
     }
