@@ -37,7 +37,6 @@ Each has two worlds that look the same to the product, and need opposite answers
 ## Fixed
 
 - [After a cold start in a flood, a watched key that crosses is UNCERTAIN until it fires](cold-start-in-a-flood-doubts-watched-keys.md)
-- [A partial finding can be a few tenths of a second late after sites return, or after a takeover](partial-finding-is-late-after-a-return.md)
 - [A takeover soon after a flood puts old keys in doubt](takeover-after-a-flood-doubts-old-keys.md)
 - [An outage that began around a takeover or an edit was not paged while a site was missing](outage-around-a-takeover-is-not-paged.md)
 - [One frame of a site's stream could take a gigabyte at the leader](frame-can-claim-much-memory.md)

@@ -26,5 +26,8 @@ They are one opaque field of a record, and not part of the lineage, which is rew
 Other rules were left out: a ratio's stored sums may be from before its site began to fail, and a stand-in that looks well would end the incident that the stored movers now hold.
 
 **What is left.** A site with over 1,000 keys states only those that it is a witness for, so no leader knows its part of the others. They wait out its two minutes, which no takeover prolongs.
+So does a rule that is newer than a site's absence. There the removed rule paged sooner, if the total halved. It now costs two minutes once in a rule's life.
+
+`checks/week.py` with the seeds 7302 and 7305 now has no complaint in 127 incidents.
 
 **The tests** are the stories in `outages.rs`.

@@ -1,6 +1,6 @@
 # A partial finding can be a few tenths of a second late after sites return, or after a takeover
 
-**Fixed.** Both causes are waits that keep a page from being false or early. A plain rule now skips the first if each missing site has a fresh [stand-in](../incidents.md).
+**Open.** Both causes are waits that keep a page from being false or early. A plain rule now skips the first if each missing site has a fresh [stand-in](../incidents.md).
 
 Found by a sweep of the simulator.
 
@@ -14,4 +14,4 @@ A shorter wait would let the first sites page by themselves again. So the cut is
 and the finding is 70 ms late. By reading, that is because it dates the site's absence from its own start, and no wait may begin before that: the last leader may have had that site, and a whole value that was not across.
 The plan is `new-leader-starts-a-partial-wait-a-beat-late`. A site's mark now stores since when it has been missing.
 
-Both plans now pass under 300 timings, and so does `923000096`.
+The second plan now passes under 300 timings. The first is still 0.1 s late under a few: the first of those came after 60 that passed.

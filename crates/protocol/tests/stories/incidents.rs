@@ -221,6 +221,16 @@ fn an_open_incident_is_restated_within_a_minute_if_its_value_moves_and_otherwise
 }
 
 #[test]
+fn a_site_that_was_gone_before_an_incident_does_not_hold_it_when_its_records_end_at_a_takeover() {
+    let [.., config] = configs("");
+    let mut stage = paged_beside_a_missing_site(&config);
+    (0..2).for_each(|site| stage.set(site, "acme", [0, 0]));
+    stage.restore(stage.back_up());
+    stage.run(20_000);
+    assert_eq!(told(&stage), ["firing", "resolved"]);
+}
+
+#[test]
 fn a_holder_that_returns_failing_pages_nobody() {
     for config in with_any_waits() {
         let mut stage = held_by_a_dark_site(&config);
