@@ -75,6 +75,9 @@ pub struct Lineage {
     /// For a digest of each rule and region, the tick through which its alerts were judged. After a restore, one that has
     /// none has yet to be judged.
     pub watermarks: BTreeMap<u64, Tick>,
+    /// For the same digests, the tick through which the waits that [keep up](crate::store::AlertState::keeps_up) have gone on.
+    /// It is stored only after every state from before it.
+    pub waits_through: BTreeMap<u64, Tick>,
 }
 
 impl Lineage {

@@ -135,8 +135,9 @@ impl Leader {
         (self.schedule, self.rules, self.lengthened) = (Schedule::set_by(&rules.set), rules, 0);
 
         let (regions, last_sums) = (self.keyless_alerts(), super::past::last_sums(now, &self.running));
+        let waits_through = self.waits_through(|_| false);
         let (running, scopes) = (std::mem::take(&mut self.running), std::mem::take(&mut self.scopes));
-        let before = Before { running, scopes, places: places.clone(), may_go_on, last_sums };
+        let before = Before { running, scopes, places: places.clone(), may_go_on, last_sums, waits_through };
         let mut after = self.reconcile(now, before, now.tick() - 1);
         let changes = after.introduce(now, &self.sites);
         (self.running, self.scopes) = (after.running, after.scopes);

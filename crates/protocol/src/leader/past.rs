@@ -57,6 +57,24 @@ impl Leader {
         self.monitors_mut().for_each(|(monitor, _)| monitor.doubt_waits());
     }
 
+    /// See [`Lineage::waits_through`]. A rule that `has_unstored_states` keeps the ticks that it has in the store.
+    pub(super) fn waits_through(&self, has_unstored_states: impl Fn(&str) -> bool) -> BTreeMap<u64, Tick> {
+        let of_monitor = |it: &Monitored| {
+            let (tick, digest) = (it.monitor().waits_through(), it.monitor().names().digest());
+            let stored = self.publisher.lineage().waits_through.get(&digest).copied();
+            let must_wait = stored != tick && has_unstored_states(&it.monitor().rule().name);
+            Some((digest, if must_wait { stored } else { tick }?))
+        };
+        self.monitored().filter_map(of_monitor).collect()
+    }
+
+    pub(super) fn store_waits_through(&mut self) {
+        let ticks = self.waits_through(|rule| self.publisher.has_unsent_states(rule));
+        if ticks != self.publisher.lineage().waits_through {
+            self.publisher.edit_lineage(|lineage| lineage.waits_through = ticks);
+        }
+    }
+
     fn monitors_mut(&mut self) -> impl Iterator<Item = (&mut Monitor<dyn Prover>, &Scope)> {
         let monitored = self.running.iter_mut().flat_map(|running| &mut running.monitored);
         monitored.map(|it| (&self.scopes[it.scope], it)).map(|(scope, it)| (it.monitor_mut(), scope))

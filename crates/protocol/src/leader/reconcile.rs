@@ -50,6 +50,8 @@ pub(super) struct Before {
     pub may_go_on: bool,
     /// What they, or the last leader, knew of the sites' sums.
     pub last_sums: LastSums,
+    /// See [`crate::Lineage::waits_through`].
+    pub waits_through: BTreeMap<u64, Tick>,
 }
 
 /// The monitors after an edit, and what the leader must do about it.
@@ -79,11 +81,12 @@ impl After {
 }
 
 pub(super) fn reconcile(before: Before, setting: Setting<'_>) -> After {
-    let Before { running, scopes: old_scopes, places, may_go_on, last_sums } = before;
+    let Before { running, scopes: old_scopes, places, may_go_on, last_sums, waits_through } = before;
     let mut old_rules: BTreeMap<_, _> =
         running.into_iter().map(|old| ((old.rule.name.clone(), old.rule.is_incoming), old)).collect();
     let (scope_ids, after) = Default::default();
-    let mut reconciler = Reconciler { setting, old_scopes, places, may_go_on, last_sums, scope_ids, after };
+    let mut reconciler =
+        Reconciler { setting, old_scopes, places, may_go_on, last_sums, waits_through, scope_ids, after };
     for (index, rule) in setting.rules.rules().iter().enumerate() {
         reconciler.add_rule(
             index,
@@ -100,6 +103,7 @@ struct Reconciler<'a> {
     places: Renumbering,
     may_go_on: bool,
     last_sums: LastSums,
+    waits_through: BTreeMap<u64, Tick>,
     /// Rules over the same sites share a scope.
     scope_ids: BTreeMap<Vec<SiteId>, usize>,
     after: After,
@@ -209,7 +213,8 @@ impl Reconciler<'_> {
         let cadence = Cadence::of(&rule, lease_ms, schedule);
         let watched_since = watched_since.max(fleet.same_sites_since(&rule, names.labels()));
         let limits = Limits::new(rule.clone(), self.setting.tables);
-        let subject = Subject { names, limits, index, lease_ms, cadence, watched_since };
+        let waits_through = self.waits_through.get(&names.digest()).copied().filter(|_| !rule.is_incoming);
+        let subject = Subject { names, limits, index, lease_ms, cadence, watched_since, waits_through };
         let sites = &self.after.scopes[scope];
         let kind = if rule.is_keyed() {
             let prover = LedgerProver::new(&subject, schedule, session, sites, bounds);

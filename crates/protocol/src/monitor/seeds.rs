@@ -42,7 +42,8 @@ impl<P: Prover + ?Sized> Monitor<P> {
         true
     }
 
-    fn take_over(&mut self, key: Option<GroupKey>, state: Option<AlertState>, seeds: &Seeds) {
+    fn take_over(&mut self, key: Option<GroupKey>, mut state: Option<AlertState>, seeds: &Seeds) {
+        state.iter_mut().zip(self.subject.waits_through).for_each(|(state, tick)| state.catch_up(tick));
         let mut watch = self.keys.watch_key(self.prover.slot_for(key.as_ref()), key.as_ref(), state);
         if key.is_some() {
             let edited = if watch.alert.has_new_limits() { seeds.ended } else { self.subject.watched_since };

@@ -83,6 +83,7 @@ impl<P: Prover + ?Sized> Monitor<P> {
         if std::mem::replace(&mut self.setting, setting.clone()) != setting {
             self.keys.change_all(|_, _| {});
         }
+        self.keys.touch_lagging_waits();
         let touched = self.keys.watches_mut().take_touched().into_iter();
         Publishing { touched, can_wait: self.can_wait(now), has_explained: false }
     }
@@ -142,13 +143,14 @@ impl<P: Prover + ?Sized> Monitor<P> {
             if let Some((_, verdict)) = statuses.next_if(|(of, _)| *of == slot) {
                 changes.statuses.extend(Option::clone(&id).map(|id| (id, verdict)));
             }
-            let Some(mut watch) = watches.publishing(slot) else { continue };
+            let kept_up_at = self.keys.kept_up_at(slot).max(self.subject.waits_through.unwrap_or_default());
+            let Some(mut watch) = self.keys.watches_mut().publishing(slot) else { continue };
             // The state of a key that was cut since the last round depends on when the next comes.
             if is_held(&watch) || watch.judged > round {
                 watch.keep_touched();
             }
             if !is_held(&watch)
-                && let Some(state) = watch.take_state(names.rule(), round)
+                && let Some(state) = watch.take_state(names.rule(), round, kept_up_at)
             {
                 changes.states.extend(Option::clone(&id).map(|id| (id, state)));
             }
@@ -158,6 +160,8 @@ impl<P: Prover + ?Sized> Monitor<P> {
         }
         let is_held = can_wait && lacks_sums(&self.flaw());
         self.held_since_ms = self.held_since_ms.or(Some(now.steady_ms)).filter(|_| is_held);
+        self.subject.waits_through =
+            self.keys.waits_through().map(|it| it.max(self.subject.waits_through.unwrap_or_default()));
         self.summarize(scope);
         true
     }

@@ -49,6 +49,11 @@ impl<P: Prover + ?Sized> Monitor<P> {
         Some(self.keys.all_settled_through().map_or(judged, |tick| tick.min(judged)))
     }
 
+    /// See [`crate::Lineage::waits_through`].
+    pub fn waits_through(&self) -> Option<Tick> {
+        self.subject.waits_through
+    }
+
     /// What its keys come to. Until that is known, none of its statuses is served.
     pub fn summary(&self) -> Option<&Summary> {
         self.summary.as_ref()

@@ -59,6 +59,11 @@ impl Backlog {
         self.queues.get(rule).is_some_and(|queue| queue.owed > 0)
     }
 
+    /// Whether any change or state of this rule waits.
+    pub fn has_any_of(&self, rule: &str) -> bool {
+        self.queues.contains_key(rule)
+    }
+
     /// The earliest version of the rules under which a change that waits was decided.
     pub fn oldest_version(&self) -> Option<u64> {
         let owing = self.queues.values().filter(|queue| queue.owed > 0);

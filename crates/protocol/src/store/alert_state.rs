@@ -32,6 +32,10 @@ pub struct AlertState {
     pub changed: Tick,
     /// For how many ticks its waits could go without a finding when they last had one. An edit may have shortened the lease since.
     pub gap: u64,
+    /// Whether its waits have also gone on through its monitor's tick in [`crate::Lineage::waits_through`]. So a wait
+    /// is stored as it starts, and not at every round.
+    #[serde(default)]
+    pub keeps_up: bool,
 }
 
 /// A run of judged ticks at which a value was on the other side of the limit.
@@ -107,6 +111,20 @@ impl AlertState {
             (state.seen, state.presumed) = Default::default();
         }
         state
+    }
+
+    /// Its waits have gone on through this tick, if it keeps up.
+    pub fn catch_up(&mut self, through: Tick) {
+        let recoveries = [&mut self.seen, &mut self.presumed]
+            .map(|it| if let Recovery::Waiting(wait) = it { Some(wait) } else { None });
+        for wait in recoveries.into_iter().flatten().chain(&mut self.opening).filter(|_| self.keeps_up) {
+            wait.seen = wait.seen.max(through);
+        }
+    }
+
+    /// The last tick that kept all of its waits going, if it has any.
+    pub(crate) fn waits_through(&self) -> Option<Tick> {
+        [self.opening, self.seen.wait(), self.presumed.wait()].into_iter().flatten().map(|it| it.seen).min()
     }
 
     /// Ends the waits of `keep_firing_for` that pass a test.

@@ -26,6 +26,24 @@ fn a_key_that_dips_just_as_its_wait_ends_fires_although_its_sums_are_the_same_at
 }
 
 #[test]
+fn a_wait_is_stored_only_as_it_starts_and_still_outlasts_edits_and_takeovers() {
+    for wait in [9.0, 120.0] {
+        let rule = format!("{ERRORS}for = '{wait}s'\n");
+        let mut stage = settled(3, &rule);
+        stage.run_to(21.0);
+        stage.set(1, "acme", FAILING);
+        stage.run_to(22.0);
+        let first = stage.back_up().alerts;
+        stage.run_to(21.0 + wait * 0.6);
+        assert!(stage.is_pending("acme") && stage.back_up().alerts == first);
+        stage.apply_rules(&format!("{KEYED_CONFIG}{rule}keep_firing_for = '5s'"));
+        stage.run_to(21.0 + wait * 0.9);
+        stage.dead = Some(0);
+        assert_first(&stage.run_to(45.0 + wait), ACME_FIRES, 21.0 + wait..=24.0 + wait * 1.1);
+    }
+}
+
+#[test]
 fn a_new_leader_does_not_date_a_wait_back_to_when_a_site_that_it_lacks_was_there() {
     let mut stage = settled(3, &format!("{ERRORS}for = '30s'"));
     // Only the good requests at site-2 keep acme under its limit.

@@ -23,6 +23,7 @@ impl From<&AlertState> for schema::AlertState {
             changed: state.changed.0,
             gap: state.gap,
             is_across_again: state.is_across_again,
+            keeps_up: state.keeps_up,
             ..Self::default()
         }
     }
@@ -50,6 +51,7 @@ impl From<schema::AlertState> for AlertState {
             changed: Tick(stored.changed),
             gap: stored.gap,
             is_across_again: stored.is_across_again,
+            keeps_up: stored.keeps_up,
         };
         let Some(tracks) = stored.whole.zip(stored.partial) else { return state };
         let was_blind = reason.is_some() && state.unknown.is_none();

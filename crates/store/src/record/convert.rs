@@ -380,7 +380,16 @@ impl From<schema::Fleet> for Fleet {
 
 impl From<&Lineage> for schema::Lineage {
     fn from(
-        Lineage { editions, known_before, lost, maintenance, has_unknown_past, skipped, watermarks }: &Lineage,
+        Lineage {
+            editions,
+            known_before,
+            lost,
+            maintenance,
+            has_unknown_past,
+            skipped,
+            watermarks,
+            waits_through,
+        }: &Lineage,
     ) -> Self {
         let epochs = skipped.iter().map(|it| schema::Epochs { from: it.start.0, until: it.end.0 });
         let edition = |it: &Edition| schema::Edition {
@@ -400,6 +409,7 @@ impl From<&Lineage> for schema::Lineage {
             skipped_epochs: epochs.collect(),
             recalled: Vec::new(),
             watermarks: watermarks.iter().map(|(scope, tick)| (*scope, tick.0)).collect(),
+            waits_through: waits_through.iter().map(|(scope, tick)| (*scope, tick.0)).collect(),
         }
     }
 }
@@ -419,6 +429,11 @@ impl From<schema::Lineage> for Lineage {
             maintenance: Tick(stored.maintenance_from_tick)..Tick(stored.maintenance_until_tick),
             has_unknown_past: stored.has_unknown_past || !stored.recalled.is_empty(),
             watermarks: stored.watermarks.into_iter().map(|(scope, tick)| (scope, Tick(tick))).collect(),
+            waits_through: stored
+                .waits_through
+                .into_iter()
+                .map(|(scope, tick)| (scope, Tick(tick)))
+                .collect(),
             skipped: stored.skipped_epochs.iter().map(|it| Epoch(it.from)..Epoch(it.until)).collect(),
         }
     }

@@ -109,6 +109,8 @@ pub struct Lineage {
     pub recalled: Vec<Vec<u8>>,
     #[prost(btree_map = "fixed64, uint64", tag = "12")]
     pub watermarks: std::collections::BTreeMap<u64, u64>,
+    #[prost(btree_map = "fixed64, uint64", tag = "13")]
+    pub waits_through: std::collections::BTreeMap<u64, u64>,
 }
 
 #[derive(Clone, PartialEq, Message)]
@@ -438,6 +440,8 @@ pub struct AlertState {
     pub mover_parts: Vec<u32>,
     #[prost(bool, tag = "16")]
     pub is_across_again: bool,
+    #[prost(bool, tag = "17")]
+    pub keeps_up: bool,
 }
 
 #[derive(Clone, PartialEq, Message)]

@@ -76,6 +76,7 @@ fn cut(sites: u32, window: u64) -> Arc<Cut> {
 
 fn marks(sites: u32) -> Arc<BTreeMap<SiteId, HighWaterMark>> {
     let mark = |inputs: &Inputs| HighWaterMark {
+        away_since: None,
         log: inputs.log,
         position: inputs.span.map_or(0, |span| span.last),
         tick: Tick(17_990_000_000 + inputs.log.0 % 90),
