@@ -21,6 +21,7 @@ What earlier sweeps left had these causes. Printing both values, the movers and 
 | `stand-in-lacks-records-that-were-refused`, `refusing-site-stops-holding-a-page` | The stand-in of a site that refuses records is a guess built on a guess, and a rounding took the value back | A site with a tenth of the blame holds for as long as it refuses |
 | `refused-records-keep-a-wait-going` | That guess counted toward a wait of `for` once its site went missing | It only ever holds an incident |
 | `new-disk-is-stretched-over-a-new-key` | Four records on a new disk were stretched to 706, and hid a failure | What is left of a window that was mostly lost is never stretched |
+| `old-disk-counts-again-at-each-absence` | A loss has no known start, so each departure added the last stand-in to sums that lacked little | Filling a lost window adds no more records than the site had |
 | `3053240`, under 10 of 24 timings | A key's wait lapsed while its only site was missing for 3 s | Its last sums keep it going |
 | `old-disk-ends-an-incident`, `chief-site-stops-holding-a-key-with-no-records` | For a key with too few records, an empty list of unheard sites took the place of its chief movers | Either list holds. And what is left of a window that was mostly lost is no stand-in |
 | `held-incident-does-not-resume`, `held-finding-is-lost-at-a-takeover` | That a held incident's finding was across again was only in the leader's memory | It is stored |

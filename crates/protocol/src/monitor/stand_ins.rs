@@ -240,7 +240,12 @@ fn fill(
     let rows = sums.keys.iter().zip(sums.numbers.chunks_exact(dims));
     for ((key, covered), row) in rows.zip(filled.numbers.chunks_exact_mut(dims)) {
         match old.and_then(|old| old.get(*key)) {
-            Some(old) => add_scaled(rule, row, old, uncovered.clone()),
+            Some(old) => {
+                // A loss has no known start, so the gap may overlap what is covered. It must not grow with each absence.
+                let (had, has) = (rule.condition.count(old) as f64, rule.condition.count(covered) as f64);
+                let most = if mostly_lost && had > 0.0 { (1.0 - has / had).max(0.0) } else { 1.0 };
+                add_scaled(rule, row, old, uncovered.clone().map(|part| part.min(most)));
+            }
             None if mostly_lost => {}
             None => add_scaled(rule, row, covered, uncovered.clone().map(stretch)),
         }
