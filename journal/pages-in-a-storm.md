@@ -35,8 +35,10 @@ It went only past pages of which over 100 had changed in one commit. So it waite
 | If its commit also had recoveries or restatements | Only openings with the same cut are counted with it |
 | For a checkpoint, if a storm followed before it was saved | It stays in the recent note |
 
+A resolution waited behind all else of its rule, by up to 100 s, even if its page had gone past. Now that of a page which the receiver holds takes the urgent turn when no new incident wants it.
+A mass recovery still waits.
+
 ## What was not done
 
 - **Several requests at once to a plain webhook.** Receivers were promised one at a time, and batches exist for those that can take more.
 - **Saving a storm in segments.** Checkpoints would then be rare, and a new leader could load the newest pages first. They are still whole, and JSON.
-- **A share for resolutions.** They still wait behind all else of their rule.

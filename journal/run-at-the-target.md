@@ -31,3 +31,10 @@ There were 19 terms, and the coordinators took in 2.4 GB, or 13 kB for each site
 
 Two first guesses were wrong. Pings did share a connection with bursts of up to 1.6 MB of relayed reports, but both standbys lost the leader at once.
 And the machines lost a tenth of their time to their hosts, but a probe on each core found no stall over 120 ms.
+
+## The second kept its leader, and lost its sites
+
+At `936ae991`, with seed 6102, frames were decoded in slices on several threads, and long steps no longer cost the lead. There was one term in 190 s, and the leader took 2.3 cores and 5.5 GiB.
+
+But in the cold start each site had about 300 kB to say, and idle, healthy sites were given up as out of time: one after 21 s, 411 after 65 s and 540 after 125 s. None came back.
+So even the plain rule was UNCERTAIN, and three keyed rules had no status. With so many missing, their stand-ins took a fifth of the leader's time.

@@ -2,7 +2,7 @@
 //!
 //! They leave in order. One that fails is **set aside**, with the later pages of its alert, and is tried again while
 //! those of other alerts go on. An **urgent** page, which is that of a new incident outside any storm, goes past a storm's
-//! or any other backlog.
+//! or any other backlog. So does the end of one that the receiver holds open, when no new incident waits.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet, VecDeque};
 
@@ -103,14 +103,22 @@ impl Lane {
     pub fn push(&mut self, page: Page) {
         self.bytes += page.alert.bytes();
         self.storm_pages += usize::from(page.origin == Origin::Storm);
-        if page.is_urgent() && (self.storm_pages > 0 || self.pages.len() >= BACKLOG) {
+        let ends_an_open_page = page.origin == Origin::Few
+            && !page.alert.is_firing()
+            && self
+                .alerts
+                .get(page.alert.subject())
+                .is_none_or(|it| it.iter().any(|it| self.urgent.contains_key(it)));
+        if (page.is_urgent() || ends_an_open_page) && (self.storm_pages > 0 || self.pages.len() >= BACKLOG) {
             self.urgent.insert(page.number, 0);
-            if self.urgent.len() > URGENT_MAX {
-                self.urgent.pop_first();
-            }
         }
         self.alerts.entry(page.alert.subject().clone()).or_default().push_back(page.number);
         self.pages.insert(page.number, page);
+        if self.urgent.len() > URGENT_MAX
+            && let Some(&least) = self.urgent.keys().min_by_key(|number| self.pages[number].alert.is_firing())
+        {
+            self.urgent.remove(&least);
+        }
     }
 
     pub fn remove(&mut self, number: u64) {
@@ -132,7 +140,8 @@ impl Lane {
     pub fn next(&mut self, now_ms: u64, most: usize, may_leave: impl Fn(&Page) -> bool) -> Option<Vec<Page>> {
         // Urgent pages get every second request, so that the backlog shrinks however many of them come.
         let in_order = self.was_last_urgent.then(|| self.next_in_order(now_ms, &may_leave)).flatten();
-        let first = in_order.or_else(|| self.next_urgent(now_ms, &may_leave));
+        let urgent = |is_firing| self.next_urgent(now_ms, is_firing, &may_leave);
+        let first = in_order.or_else(|| [true, false].into_iter().find_map(urgent));
         let first =
             first.or_else(|| (!self.was_last_urgent).then(|| self.next_in_order(now_ms, &may_leave))?)?;
         self.was_last_urgent = first.number > self.passed;
@@ -152,10 +161,16 @@ impl Lane {
         Some(pages)
     }
 
-    /// The worst of the newest urgent pages, or the first of its group's that are ahead of it.
-    fn next_urgent(&mut self, now_ms: u64, may_leave: impl Fn(&Page) -> bool) -> Option<Page> {
+    /// The worst of the newest urgent pages on one side, or the first of its group's that are ahead of it.
+    fn next_urgent(
+        &mut self,
+        now_ms: u64,
+        is_firing: bool,
+        may_leave: impl Fn(&Page) -> bool,
+    ) -> Option<Page> {
         let due = self.urgent.iter().filter(|(_, due_ms)| self.open.is_empty() && now_ms >= **due_ms);
         let alerts = due.rev().map(|(number, _)| &self.pages[number].alert);
+        let alerts = alerts.filter(|alert| alert.is_firing() == is_firing);
         let firsts = alerts.map(|it| (it.starts_at_unix_ms, &self.pages[&self.alerts[it.subject()][0]]));
         let mut ready = firsts.filter(|(_, page)| page.number > self.passed && may_leave(page)).peekable();
         let newest_ms = ready.peek()?.0;

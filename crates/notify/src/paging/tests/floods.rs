@@ -293,6 +293,26 @@ fn a_new_incident_goes_past_a_storm_that_came_a_few_keys_at_a_time() {
 }
 
 #[test]
+fn the_end_of_an_incident_that_the_receiver_holds_open_goes_past_a_storm_and_the_next_still_pages() {
+    let mut world = World::new(Bounds::default());
+    world.commit_together("keyed", 1..900);
+    world.catch_up();
+    for _ in 0..3 {
+        world.commit("keyed", 0);
+        world.catch_up();
+        world.land(world.checkpoint());
+        assert!((0..2).all(|_| world.deliver(|_| Answer::Takes)));
+        world.land(world.progress());
+    }
+    let heard = world.heard.iter().map(describe).filter(|it| it.ends_with("keyed 0"));
+    assert_eq!(heard.collect::<Vec<_>>(), ["+keyed 0", "-keyed 0", "+keyed 0"]);
+    world.fail_over();
+    world.settle();
+    world.assert_right();
+    assert_eq!(world.heard.len(), 902, "a page was lost or repeated");
+}
+
+#[test]
 fn a_new_incident_is_no_part_of_the_mass_recovery_that_it_is_committed_with() {
     let mut world = World::new(Bounds::default());
     world.commit_together("keyed", 1..1500);
