@@ -26,6 +26,7 @@ The formula now adds up bands of keys whose ranks double, and gives the even cas
 | 20 rules, 100,000 even; uneven, which are new cases | 230; 140 | 319; 215 |
 
 That is 0.65 to 1.08 times the measurements, and traffic is 0.67 to 1.32 times. The script's batches have up to 25,000 records, whose buffers the formula leaves out.
+The benchmark's three full windows are put at 480, 310 and 980 MB, and take 530, 321 and 950.
 The case of 300,000 keys measured 181 at the second fit. Why it has grown was not traced.
 
 ## The second fit

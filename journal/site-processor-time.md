@@ -1,7 +1,7 @@
 # A site's processor time, and its use of 8 cores
 
 [The last page](site-near-the-limit.md) left a site at 2.9, 2.5 and 1.2 times DuckDB's processor time, and its keyed sums on one thread. It now takes 6 million records a second on 8 cores.
-**Its processor time is 1.9, 1.9 and 1.0 times DuckDB's, which still misses 1.5, 1.5 and 0.8. Small batches and `tail` miss too.**
+**Its processor time is 1.9, 1.9 and 1.0 times DuckDB's, which still misses 1.5, 1.5 and 0.8. Small batches and `tail` miss too, and so now does memory.**
 
 An outside script sends 150,000 records a second with Zipf keys, in batches of 1,500 on 8 connections, checks an alert's exact value, and has DuckDB group the same file.
 ClickHouse, which was the slower before, was not run. Even on an idle virtual AMD EPYC one binary varied by a third between runs.
@@ -30,6 +30,12 @@ Each row adds one change to the row before. The five programs ran in turn, three
 |---|---|
 | Keys shared out by hash, each share with its own tables | Edits, `max_groups` and checkpoints would all have to know of shares |
 | **Up to four parts of a tick are looked up and sorted side by side, and then each table adds them on a thread** | Chosen. Nothing that is stored changes. New keys are still interned by one thread, and rules with one table add on one |
+
+## Memory has grown, and why is not known
+
+Full windows took 438, 269 and 795 MiB, and now take 505, 306 and 906. Side by side for 80 s of 20 rules over 100,000 keys, `3df884b9` took 130 MiB and 0.28 core, and today's program 159 MiB and 0.22.
+The ledger changed in the same span, and the two were not measured apart. After 12 s, the first form of these changes took no more than `3df884b9`: 68 against 70 MiB.
+Its pages had a fixed length, and they now grow by doubling. That, the heaps of the threads that parse, and the past tables that the ledger keeps are the suspects.
 
 ## The distance from the roofline
 
