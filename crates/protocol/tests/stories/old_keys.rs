@@ -96,6 +96,17 @@ fn an_old_key_is_not_in_doubt_although_one_site_turns_away_60_000_keys() {
     }
 }
 
+#[test]
+fn an_old_key_is_not_in_doubt_although_two_sites_leave_more_keys_unwatched_than_a_view_can_list() {
+    let mut stage = settled("max_groups = 40000", Bounds { statements: 300, ..Bounds::default() });
+    (0..5_000).for_each(|nth| stage.set(1, &junk(nth, 0), [1, 1]));
+    let hashes = (5_000..265_000).map(|nth| KeySet::hash(junk(nth, 0).as_bytes()));
+    (stage.crowded, stage.turned_away) = (Some(2), KeySet::of(hashes));
+    stage.run(6_000);
+    let answers = ["acme", &junk(4_999, 0), &junk(264_999, 0)].map(|key| stage.answer_for(key));
+    assert_eq!(answers, ["SAFE", "UNCERTAIN", "UNCERTAIN"].map(Some));
+}
+
 /// The keys of the second wave fire from the room for old ones, and then lose it to those of the first.
 #[test]
 fn a_key_that_fires_and_loses_its_room_to_an_older_one_does_not_resolve() {

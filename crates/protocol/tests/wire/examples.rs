@@ -287,7 +287,8 @@ pub fn flooded_view(hashes: std::ops::Range<u32>) -> PeerMessage {
     if let PeerMessage::LeaderHeartbeat { view: Some(view), .. } = &mut message {
         let rules = &mut Arc::make_mut(view).rules;
         rules.truncate(1);
-        rules[0].unwatched = Some(Unwatched { rule: 77, regions: vec![SiteId(3)], keys: KeySet::of(hashes) });
+        let keys = KeySet::union(&[0, 1].map(|first| KeySet::of(hashes.clone().skip(first).step_by(2))));
+        rules[0].unwatched = Some(Unwatched { rule: 77, regions: vec![SiteId(3)], keys });
     }
     message
 }

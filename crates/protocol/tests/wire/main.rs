@@ -113,6 +113,13 @@ fn a_view_repeats_no_unwatched_key() {
 }
 
 #[test]
+fn a_view_has_a_filter_for_more_keys_than_it_can_list_and_repeats_none_of_that() {
+    let views = [0..9, 0..300_000, 0..300_000, 9..300_009, 0..9].map(examples::flooded_view);
+    let bytes = Vec::from_iter(send(views).iter().map(Vec::len));
+    assert!(bytes[1] > 1 << 20 && bytes[2].max(bytes[3]) < 300, "{bytes:?}");
+}
+
+#[test]
 fn a_short_message_cannot_claim_much_memory() {
     let mut bytes = Vec::new();
     Codec::default().encode(&pushed(0, vec![0; 1 << 20]), &mut bytes);

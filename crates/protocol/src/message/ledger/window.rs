@@ -37,6 +37,7 @@ impl Window {
     /// Adds to the keys that it leaves unwatched.
     pub(crate) fn leave_unwatched(&mut self, keys: &KeySet) {
         let was_crowded = std::mem::replace(&mut self.crowded, true);
-        self.unwatched = if was_crowded { KeySet::union([&self.unwatched, keys]) } else { keys.clone() };
+        self.unwatched =
+            if was_crowded { KeySet::union([&self.unwatched, keys]).as_list() } else { keys.clone() };
     }
 }
