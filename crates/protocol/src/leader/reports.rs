@@ -19,7 +19,7 @@ impl Leader {
         mut report: Report,
         outbox: &mut Outbox,
     ) {
-        let owes_updates = self.sites.is_on_probation(now, site) && self.owes_updates(site);
+        let owes_updates = self.is_distrusted(now, site) && self.owes_updates(site);
         self.sites.hold_back(now, site, owes_updates);
         self.sites.renumber(&mut report);
         let old_via = self.sites.addressee(site).via;

@@ -10,6 +10,7 @@ use super::rules::{Keyed, Monitored};
 use crate::advice::LedgerSituation;
 use crate::message::Report;
 use crate::monitor::ledger::Posting;
+use crate::timing::PROMISE_MS;
 use crate::{Now, SiteId};
 
 impl Leader {
@@ -18,7 +19,7 @@ impl Leader {
         let (mut sections, shared) =
             (std::mem::take(&mut report.ledgers), LazyCell::new(|| Arc::new(report.clone())));
         // Whether it may come back hangs on what it has just sent.
-        let may_wait = !self.sites.is_on_probation(now, site);
+        let may_wait = !self.is_distrusted(now, site);
         for (index, running) in self.running.iter_mut().enumerate() {
             let monitored = running.monitored_at(site, &self.scopes);
             let Some(Keyed { monitor, .. }) = monitored.and_then(Monitored::keyed_mut) else {
@@ -36,6 +37,19 @@ impl Leader {
     pub(super) fn has_urgent_bytes_with(&self, now: Now, site: SiteId) -> bool {
         let mut keyed = self.monitored_at(site).filter_map(Monitored::keyed);
         keyed.any(|it| !it.monitor.cadence().is_slow && it.monitor.is_busy_with(site, now.steady_ms))
+    }
+
+    /// Whether no rule is to wait for a site's large parts. Probation does not count while the site sends as fast as the
+    /// leader lets it. With many rules on a busy leader, it might otherwise never be found to have caught up.
+    pub(super) fn is_distrusted(&self, now: Now, site: SiteId) -> bool {
+        if !self.sites.is_on_probation(now, site) {
+            return false;
+        }
+        let monitors = || self.monitored_at(site).filter_map(Monitored::keyed).map(|it| &it.monitor);
+        let mut waits =
+            monitors().filter_map(|it| it.kept_waiting_ms(site)).chain(self.line.shut_out_ms(site));
+        let lately_ms = now.steady_ms.saturating_sub(PROMISE_MS);
+        !waits.any(|ms| ms > lately_ms) || monitors().any(|it| it.is_stuck_with(site, lately_ms))
     }
 
     /// Whether a site has yet to start some stream, to send bytes that it is known to have, or to answer.

@@ -265,6 +265,7 @@ impl<'a> Absences<'a> {
     /// For each sum, the part of it that the sites at hand have kept since the stand-ins were heard. A total's
     /// stand-ins fall as much, or else a site that is restarting would hide an outage everywhere.
     fn falls(&self, key: KeyId, at_hand: &[i128], aged_at: Tick) -> Option<Vec<f64>> {
+        self.sites.iter().find(|absent| absent.stand_in.is_some_and(|it| !it.word.totals.is_empty()))?;
         let unseen = self.sites.iter().filter(|absent| absent.kind() == GapKind::Unseen);
         let stand_ins = unseen
             .filter_map(|absent| Some((absent, absent.stand_in?, absent.stand_in?.word.sums.get(key)?)));

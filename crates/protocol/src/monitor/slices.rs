@@ -17,6 +17,9 @@ use crate::{AlertId, Now};
 /// However much other monitors have done in a step, each may do this part of a slice.
 const LEAST_PART: usize = 64;
 
+/// Looking for a key's stand-ins at this many missing sites takes as long as a look at the key.
+const MISSING_PER_LOOK: usize = 4;
+
 type Findings = vec::IntoIter<(Slot, Finding)>;
 
 /// What is left of a step.
@@ -151,7 +154,11 @@ impl<P: Prover + ?Sized> Monitor<P> {
             while changes.cost < end
                 && let Some((slot, finding)) = findings.next()
             {
-                changes.cost += if matches!(finding, Finding::Proved { .. }) { 1 } else { KEY_COST };
+                changes.cost += if matches!(finding, Finding::Proved { .. }) {
+                    1
+                } else {
+                    KEY_COST + scope.missing.len() / MISSING_PER_LOOK
+                };
                 round.findings.push((slot, finding));
             }
             self.judge(round, basis, scope);

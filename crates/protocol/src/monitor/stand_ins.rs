@@ -27,6 +27,10 @@ impl<Number> Default for Rows<Number> {
 }
 
 impl<Number> Rows<Number> {
+    pub fn is_empty(&self) -> bool {
+        self.keys.is_empty()
+    }
+
     pub fn get(&self, key: KeyId) -> Option<&[Number]> {
         let nth = self.keys.binary_search(&key).ok()?;
         self.numbers.chunks_exact(self.numbers.len() / self.keys.len()).nth(nth)

@@ -19,6 +19,10 @@ impl Excuse {
         self.until_ms = unread_ms.end;
     }
 
+    pub fn until_ms(self) -> u64 {
+        self.until_ms
+    }
+
     /// Since when it has been the site's own fault that it owes what it has since then.
     pub fn put_off(self, since_ms: u64) -> u64 {
         self.until_ms.clamp(since_ms, since_ms + self.total_ms.min(MOST_EXCUSED_MS))

@@ -324,6 +324,17 @@ impl LedgerMonitor {
         self.prover.feeds.get(&site).is_none_or(|feed| feed.lacks_updates(self.prover.tick))
     }
 
+    /// When the leader last had no time for what a site had sent, on the steady clock.
+    pub fn kept_waiting_ms(&self, site: SiteId) -> Option<u64> {
+        self.prover.feeds.get(&site).map(|feed| feed.excuse.until_ms())
+    }
+
+    /// Whether a site has had room for bytes since then, on the steady clock, and has sent none.
+    pub fn is_stuck_with(&self, site: SiteId, since_ms: u64) -> bool {
+        let feed = self.prover.feeds.get(&site);
+        feed.is_some_and(|feed| feed.grant.on_its_way(feed.stream()) > 0 && feed.grant.moved_ms() < since_ms)
+    }
+
     /// Whether more than a few packets have been under way to a site or from it since then, on the steady clock.
     pub fn is_busy_with(&self, site: SiteId, since_ms: u64) -> bool {
         self.prover.feeds.get(&site).is_some_and(|feed| feed.is_busy_since(since_ms))
