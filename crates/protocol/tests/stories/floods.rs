@@ -201,9 +201,11 @@ fn a_site_that_garbles_its_stream_goes_missing() {
     assert!(named >= 200, "it was named for {named} ticks of 200");
 }
 
-/// Each site has 30 kB of debts to state, and the leader is lost. Gives the changes, and how many times those bytes were sent.
+/// Each site has 30 kB of debts to state, and a standby with no mirror takes over. Gives the changes, and how many times
+/// those bytes were sent.
 fn fail_over_with_large_streams(bulk_delay_ms: u64) -> (Vec<String>, f64) {
     let mut stage = Stage::keyed(3, ERRORS);
+    stage.loses_mirroring = true;
     for site in 0..3 {
         (0..4_000).for_each(|nth| stage.set(site, &junk(nth, 0), [1, 1]));
     }
