@@ -182,6 +182,9 @@ impl LedgerProver {
             self.feeds.remove(site);
             self.inbox.forget(*site);
             self.news.has_other_sites = true;
+            if let Phase::Directing(attempt, _) = self.phase {
+                self.phase = Phase::Gathering(attempt);
+            }
         }
         self.take_down_last_words(usize::MAX);
         self.book.strike(&change.removed);
