@@ -13,6 +13,7 @@ pub use self::scrape::Scrape;
 pub struct Metrics {
     pub links: Gauge,
     pub streams: Gauge,
+    pub mirrored: Gauge,
     pub step_seconds: Histogram,
     pub write_seconds: Histogram,
 }
@@ -23,12 +24,18 @@ impl Metrics {
         let metrics = Self {
             links: Gauge::default(),
             streams: Gauge::default(),
+            mirrored: Gauge::default(),
             step_seconds: seconds(),
             write_seconds: seconds(),
         };
-        let Self { links, streams, step_seconds, write_seconds } = metrics.clone();
+        let Self { links, streams, mirrored, step_seconds, write_seconds } = metrics.clone();
         registry.register("safezone_site_links", "Sites that are linked to this coordinator", links);
         registry.register("safezone_event_streams", "Open event streams", streams);
+        registry.register(
+            "safezone_mirrored_statements",
+            "Statements about keys that this standby could take over from",
+            mirrored,
+        );
         registry.register(
             "safezone_step_seconds",
             "From when a protocol step was due to its end",

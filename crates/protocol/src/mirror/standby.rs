@@ -81,6 +81,10 @@ impl Mirror {
         self.answer(outbox);
     }
 
+    pub fn statements(&self) -> usize {
+        self.ledgers.values().map(|ledger| ledger.copy.statements()).sum()
+    }
+
     /// Gives all that it has to a candidate.
     pub fn take(&mut self) -> BTreeMap<LedgerId, LedgerCopy> {
         std::mem::take(self).ledgers.into_iter().map(|(id, ledger)| (id, ledger.copy)).collect()

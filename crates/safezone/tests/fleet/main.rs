@@ -21,6 +21,7 @@ mod joining;
 mod labels;
 mod lost_input;
 mod lost_store;
+mod mirror;
 mod namespaces;
 mod operations;
 mod package;

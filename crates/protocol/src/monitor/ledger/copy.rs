@@ -110,6 +110,10 @@ impl LedgerCopy {
         self.streams.iter().map(|(site, stream)| (*site, stream.transcript.mark()))
     }
 
+    pub fn statements(&self) -> usize {
+        self.streams.keys().map(|site| self.book.held_by(*site)).sum()
+    }
+
     /// After an error it has nothing of that site.
     pub fn take(&mut self, site: SiteId, piece: Piece) -> Result<(), Malformed> {
         let outcome = self.apply(site, piece);
