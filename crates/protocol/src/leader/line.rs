@@ -4,7 +4,7 @@
 //! small, and is twice the most that has ever been asked for and delivered within one slow round trip. So it soon fits a
 //! fast line, and never gets far ahead of a slow one.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use crate::message::ledger::PACKET_BYTES;
 use crate::monitor::ledger::{Allowance, Backlog};
@@ -26,6 +26,12 @@ const MOST_BYTES: u64 = 4 << 20;
 /// Bytes that come within this long of being asked for show what the line can carry.
 const PROMPT_MS: u64 = MAX_ROUND_TRIP_MS + 50;
 
+/// That allows for steps of this length.
+const USUAL_STEP_MS: u64 = 20;
+
+/// The window is shared among up to this many streams at a time, or one for each site.
+const SHARING_STREAMS: usize = 64;
+
 /// What cannot wait its turn may take this many times what the line has carried promptly, which takes it a second.
 const URGENT_TIMES_PROVEN: u64 = 4;
 
@@ -39,6 +45,9 @@ const LEAST_PROVEN_BYTES: u64 = 16 << 10;
 pub(super) struct Line {
     /// When it was first shared out.
     first_ms: Option<u64>,
+    /// The same for the last time, and about how long the leader's steps have lately taken.
+    last_ms: Option<u64>,
+    step_ms: u64,
     /// Until then, bytes that have not come are taken to be slow, since others have been.
     slow_until_ms: u64,
     /// The bytes that have lately been asked for again, and until when they count.
@@ -47,7 +56,7 @@ pub(super) struct Line {
     delivered: VecDeque<(u64, u64)>,
     /// The most bytes that the line has carried promptly.
     proven: u64,
-    /// Whether some site had bytes to send, and the window had no room for any of them.
+    /// Whether some site had bytes to send, and the window had no room for them.
     is_full: bool,
     /// When that was last so.
     full_ms: u64,
@@ -66,13 +75,15 @@ impl Line {
 
     /// How many more bytes each of these streams may send now, in a fleet of so many sites. The most urgent come first.
     pub fn share(&mut self, now: Now, backlogs: &[Backlog], sites: usize) -> Vec<u64> {
-        self.delivered.retain(|(asked_ms, _)| now.steady_ms <= asked_ms + PROMPT_MS);
+        let prompt_ms = self.prompt_ms(now);
+        self.delivered.retain(|(asked_ms, _)| now.steady_ms <= asked_ms + prompt_ms);
         self.proven = self.proven.max(self.delivered.iter().map(|(_, bytes)| bytes).sum());
         if now.steady_ms >= *self.first_ms.get_or_insert(now.steady_ms) + PROMISE_MS {
             self.proven = self.proven.max(LEAST_PROVEN_BYTES);
         }
         let window = (2 * self.proven).max((sites * PACKET_BYTES) as u64).max(2 * LEAST_BYTES);
-        let share = (window / backlogs.len().max(1) as u64).max(LEAST_BYTES);
+        // In a large fleet the rules take turns, which spares messages.
+        let share = (window / backlogs.len().clamp(1, sites.max(SHARING_STREAMS)) as u64).max(LEAST_BYTES);
         let mut by_site = BTreeMap::<SiteId, u64>::new();
         for backlog in backlogs {
             // Bytes that have not moved for this long are more likely lost than slow.
@@ -82,15 +93,20 @@ impl Line {
         }
         // A site that sends slowly keeps its bytes on their way for long. So it takes at most half of the window from the others.
         let mut taken: u64 = by_site.values().map(|bytes| (window / 2).min(*bytes)).sum();
+        let mut held_back = BTreeSet::new();
         let grant = |backlog: &Backlog| {
             let own = by_site.entry(backlog.site).or_default();
             let of_others = taken - (window / 2).min(*own);
             let (last, asked_ms) = backlog.last;
-            let earned = last * if backlog.moved_ms <= asked_ms + PROMPT_MS { PROMPT_GROWTH } else { 1 };
+            let earned = last * if backlog.moved_ms <= asked_ms + prompt_ms { PROMPT_GROWTH } else { 1 };
             // The site may have written a little more by the time that it hears of this.
             let with_more = backlog.waiting + SPARE_BYTES;
             let bytes = with_more.min(share).min(earned.clamp(FIRST_BYTES, MOST_BYTES));
-            if backlog.on_its_way > 0 || of_others + *own + bytes > window {
+            let fits = of_others + *own + bytes <= window;
+            if backlog.on_its_way == 0 && (!fits || share < with_more) && of_others > window / 2 {
+                held_back.insert(backlog.site);
+            }
+            if backlog.on_its_way > 0 || !fits {
                 return 0;
             }
             *own += bytes;
@@ -98,14 +114,24 @@ impl Line {
             bytes
         };
         let grants = backlogs.iter().map(grant).collect();
-        // A site's own bytes are no excuse for it, so the line is full only if some site gets no room at all.
-        self.is_full = by_site.values().any(|bytes| *bytes == 0);
+        // A site's own bytes are no excuse for it. It is held back if it gets no room at all, or if one of its streams
+        // gets too little while other sites take most of the window.
+        held_back.extend(by_site.iter().filter(|(_, bytes)| **bytes == 0).map(|(site, _)| *site));
+        self.is_full = !held_back.is_empty();
         self.full_ms = if self.is_full { now.steady_ms } else { self.full_ms };
         // A site that has only now announced bytes may have been held up until the line was last full.
-        let shut_out_ms =
-            |(site, bytes)| (site, self.shut_out_ms(site).filter(|_| bytes > 0).unwrap_or(self.full_ms));
-        self.shut_out_ms = by_site.into_iter().map(shut_out_ms).collect();
+        let shut_out_ms = |site| {
+            (site, self.shut_out_ms(site).filter(|_| !held_back.contains(&site)).unwrap_or(self.full_ms))
+        };
+        self.shut_out_ms = by_site.into_keys().map(shut_out_ms).collect();
         grants
+    }
+
+    /// An order leaves at the end of a step, and its answer waits for the end of another. Neither is the line's doing.
+    fn prompt_ms(&mut self, now: Now) -> u64 {
+        let gap_ms = now.steady_ms - self.last_ms.replace(now.steady_ms).unwrap_or(now.steady_ms);
+        self.step_ms = gap_ms.min(PROMPT_MS).max(self.step_ms.saturating_sub(gap_ms / 8));
+        PROMPT_MS + 2 * self.step_ms.saturating_sub(USUAL_STEP_MS)
     }
 
     /// The equal part of each of so many sites.
@@ -156,10 +182,20 @@ mod tests {
 
     /// So many sites that are 100 ms away each announce so many bytes. Gives the time until all have come, and the
     /// longest queue.
-    fn gather(mut line: Line, (sites, bytes): (u32, u64), bytes_per_ms: u64) -> (u64, u64) {
+    fn gather(line: Line, announced: (u32, u64), bytes_per_ms: u64) -> (u64, u64) {
+        gather_in_steps(line, announced, bytes_per_ms, 10)
+    }
+
+    /// The same for a leader whose steps take this long. Its orders leave at their ends.
+    fn gather_in_steps(
+        mut line: Line,
+        (sites, bytes): (u32, u64),
+        bytes_per_ms: u64,
+        step_ms: u64,
+    ) -> (u64, u64) {
         let mut backlogs = Vec::from_iter((0..sites).map(|site| backlog(site, bytes)));
         let (mut on_the_line, mut free_us, mut longest_ms) = (VecDeque::<(u64, SiteId)>::new(), 0, 0);
-        for ms in (0..).step_by(10) {
+        for ms in (0..).step_by(step_ms.try_into().unwrap()) {
             while let Some((_, site)) = on_the_line.pop_front_if(|(due_us, _)| *due_us <= ms * 1_000) {
                 let backlog = backlogs.iter_mut().find(|it| it.site == site).unwrap();
                 line.note_delivered(at(ms), vec![(backlog.last.1, std::mem::take(&mut backlog.on_its_way))]);
@@ -180,7 +216,7 @@ mod tests {
                     moved_ms: ms,
                     ..*it
                 };
-                free_us = free_us.max((ms + 100) * 1_000) + bytes * 1_000 / bytes_per_ms;
+                free_us = free_us.max((ms + step_ms + 90) * 1_000) + bytes * 1_000 / bytes_per_ms;
                 longest_ms = longest_ms.max(free_us / 1_000 - ms - 100);
                 on_the_line.push_back((free_us, it.site));
             }
@@ -204,6 +240,23 @@ mod tests {
     fn a_site_on_a_fast_line_sends_a_storm_in_two_round_trips() {
         let (total_ms, _) = gather(Line { proven: 1 << 20, ..Line::default() }, (1, 320_000), 125_000);
         assert!(total_ms < 300, "{total_ms} ms");
+    }
+
+    #[test]
+    fn a_leaders_own_long_steps_do_not_keep_a_fast_line_narrow() {
+        let (total_ms, _) = gather_in_steps(Line::default(), (800, 300_000), 125_000, 100);
+        assert!(total_ms < 4_000, "{total_ms} ms");
+    }
+
+    #[test]
+    fn a_site_whose_last_rule_waits_for_room_is_excused_although_its_first_has_some() {
+        let mut backlogs = Vec::from_iter((0..10).flat_map(|_| 0..100).map(|site| backlog(site, 1 << 20)));
+        let mut line = Line { proven: 1 << 20, ..Line::default() };
+        let grants = line.share(at(0), &backlogs, 100);
+        assert!(grants[..100].iter().all(|bytes| *bytes > 0));
+        backlogs.iter_mut().zip(grants).for_each(|(it, bytes)| it.on_its_way = bytes);
+        line.share(at(1_000), &backlogs, 100);
+        assert!((0..100).all(|site| line.shut_out_ms(SiteId(site)) == Some(1_000)));
     }
 
     #[test]
