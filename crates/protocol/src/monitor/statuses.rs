@@ -4,6 +4,7 @@ use std::cell::LazyCell;
 
 use super::KEY_COST;
 use super::Validity;
+use super::keys::EXPLAINED_LATE;
 use super::watch::Watch;
 use super::watches::Mark;
 use super::{Changes, Monitor, Prover, Scope, Slot, lacks_sums, review, stand_ins};
@@ -12,9 +13,6 @@ use crate::{Now, Reason, Status, TICK_MS};
 
 /// The statuses wait no longer than this for a cut that is not void: the longest beat, and a query.
 const MAX_HOLD_MS: u64 = BEAT_TICKS * TICK_MS + 2 * PATIENCE_MS;
-
-/// So many keys of a storm may get their movers at each later cut.
-const EXPLAINED_LATE: usize = 1_024;
 
 /// All that a key's status depends on besides its own watch. Only when this changes is every key looked at.
 #[derive(Clone, Debug, Default, PartialEq)]

@@ -94,6 +94,8 @@ struct Index {
     are_touched: FixedBitSet,
     /// Those that are not idle.
     alerts: FixedBitSet,
+    /// See [`Watch::is_steady`].
+    steady: FixedBitSet,
 }
 
 impl Index {
@@ -152,6 +154,7 @@ impl Drop for WatchMut<'_> {
         let place = Place::of(&self.entry.watch);
         self.index.relocate(self.slot, std::mem::replace(&mut self.entry.place, place), place);
         self.index.alerts.set(self.slot, place.marks != 1 << Mark::Idle as u16);
+        self.index.steady.set(self.slot, self.entry.watch.is_steady());
         if self.touches && !self.index.are_touched.put(self.slot) {
             self.index.touched.push(self.slot);
         }
@@ -183,6 +186,7 @@ impl Watches {
         let new = || Box::new(Entry { watch: new(), place: Place::default() });
         self.entries.resize_with(self.entries.len().max(slot + 1), || None);
         self.index.alerts.grow(slot + 1);
+        self.index.steady.grow(slot + 1);
         self.index.are_touched.grow(slot + 1);
         WatchMut {
             slot,
@@ -204,6 +208,11 @@ impl Watches {
             .filter(|(_, block)| **block != 0)
             .flat_map(|(nth, _)| nth * BLOCK_BITS..(nth + 1) * BLOCK_BITS);
         slots.filter(move |slot| *slot >= first && self.has_alert(*slot))
+    }
+
+    /// The slots whose watches are [steady](Watch::is_steady).
+    pub fn steady(&self) -> &FixedBitSet {
+        &self.index.steady
     }
 
     /// All from `first` on.

@@ -178,3 +178,16 @@ fn a_leader_that_is_busy_for_over_a_second_time_after_time_keeps_its_cuts_and_ro
     assert_eq!(stage.stored_alerts(), 50);
     assert!(!said.contains("UNCERTAIN"), "{said}");
 }
+
+#[test]
+fn a_key_of_a_lasting_storm_recovers_and_fires_again_in_time_although_the_others_are_passed_over() {
+    let mut stage = settled(600);
+    set_errors(&mut stage, 600, 100);
+    stage.run(15_000);
+    for (errors, status) in [(0, "SAFE"), (100, "FIRING"), (0, "SAFE")] {
+        set_errors(&mut stage, 1, errors);
+        assert_eq!(crate::tell::changes(&stage.run(3_000)), [format!("{{customer=\"c0\"}} {status}")]);
+        stage.run(6_000);
+        assert!(served_through(&mut stage, "by-customer").is_some());
+    }
+}

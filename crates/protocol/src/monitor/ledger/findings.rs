@@ -1,5 +1,6 @@
 //! What the kernel is told once a round has closed.
 
+use fixedbitset::FixedBitSet;
 use safezone_rules::{GroupKey, Rule};
 
 use super::LedgerProver;
@@ -16,6 +17,8 @@ pub(super) struct Listed {
     /// With what is pushed of each, unless that is nothing.
     pub exact: Vec<(Slot, Option<Vec<i128>>)>,
     pub firing: Vec<Slot>,
+    /// See [`Round::still_across`].
+    pub still_across: FixedBitSet,
 }
 
 /// A name is kept for this many rounds after its last use, since a key that is near its limit may soon cross it again.
@@ -127,6 +130,8 @@ impl LedgerProver {
             let is_listed = |slot: Slot| findings.binary_search_by_key(&slot, |(slot, _)| *slot).is_ok();
             let before = self.tick - NAME_ROUNDS * self.cadence.interval;
             self.named.sweep(before, self.tick, |_, slot| keys.holds(slot) || is_listed(slot));
+            // A slot that is given to another key must not take this along.
+            self.known_across = self.known_across.ones().filter(|slot| keys.has_alert(*slot)).collect();
         }
         let tick = self.tick;
         Some(Round {
@@ -139,6 +144,7 @@ impl LedgerProver {
             unwatched,
             returned,
             findings,
+            still_across: listed.still_across,
         })
     }
 

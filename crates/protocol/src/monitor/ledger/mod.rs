@@ -33,6 +33,7 @@ mod unsent;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
+use fixedbitset::FixedBitSet;
 use safezone_rules::table::Limits;
 use safezone_rules::{GroupKey, Rule};
 use safezone_zones::KeyZones;
@@ -126,6 +127,8 @@ pub(crate) struct LedgerProver {
     /// The buckets that were then open, and those that had a key which is across or may be.
     open: BTreeSet<Bucket>,
     notable: BTreeSet<Bucket>,
+    /// By slot, the keys that a survey has found alone in their buckets and across, if those have not changed since.
+    known_across: FixedBitSet,
     /// The buckets that some site pushes rows of, although it does not push every key.
     pushed: BTreeSet<Bucket>,
     news: sites::News,
@@ -182,6 +185,7 @@ impl LedgerProver {
             panel,
             open,
             notable,
+            known_across: FixedBitSet::new(),
             pushed,
             news,
             has_lost_past: false,

@@ -51,6 +51,10 @@ impl Named {
         self.slots.range(ids).next().is_some()
     }
 
+    pub fn slots_in(&self, ids: RangeInclusive<KeyId>) -> impl Iterator<Item = Slot> {
+        self.slots.range(ids).map(|(_, slot)| *slot)
+    }
+
     pub fn id(&self, slot: Slot) -> KeyId {
         self.name(slot).id
     }

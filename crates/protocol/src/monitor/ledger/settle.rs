@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use std::ops::Bound::{Excluded, Unbounded};
 use std::sync::Arc;
 
+use fixedbitset::FixedBitSet;
 use itertools::Itertools;
 use smallvec::SmallVec;
 
@@ -36,6 +37,12 @@ const MOST_NAMED_AHEAD: usize = 30_000;
 
 /// To survey a key is so many times less work than for the kernel to judge it.
 const SURVEYED_SLICES: usize = 2;
+
+/// With more keys across than this, or than a slice has, a survey passes over those that have not changed.
+const STORM_KEYS: usize = 500;
+
+/// It passes over so many in the time that one takes to add up.
+const PASSED_FOR_A_TALLY: usize = 8;
 
 /// Under a long `for`, so many steps of a round may ask only the sites that the policy picks. Otherwise one may. From
 /// the next step on, every site pushes what is open.
@@ -139,6 +146,11 @@ impl LedgerProver {
             };
             let is_open = proof == Proof::Open;
             let old = self.book.mark(place, Marks { is_open, is_notable, is_pushed });
+            if old.is_notable && !self.known_across.is_empty() {
+                let known = self.known_across.len();
+                let slots = self.named.slots_in(self.hashing.ids(bucket)).filter(|slot| *slot < known);
+                slots.for_each(|slot| self.known_across.remove(slot));
+            }
             for (set, was_in, is_in) in [
                 (&mut self.open, old.is_open, is_open),
                 (&mut self.notable, old.is_notable, is_notable),
@@ -150,12 +162,26 @@ impl LedgerProver {
         !self.book.has_changed()
     }
 
+    /// The condition with a key's own limit, if sites are told of one.
+    fn condition_of(&self, id: KeyId) -> Cow<'_, Condition> {
+        let own =
+            self.limits.own.get(id).map(|own| Condition { limit: own.limit, ..self.rule.condition.clone() });
+        own.map_or(Cow::Borrowed(&self.rule.condition), Cow::Owned)
+    }
+
+    /// Whether a key that every site pushes is certainly across.
+    fn is_across(&self, key: &KeyTally) -> bool {
+        key.has_rows
+            && (self.rule.lists_limits() || !self.rule.has_own_limits())
+            && self.condition_of(key.id).judge(&key.sums).side() == Some(Side::Across)
+    }
+
     /// Whether the kernel must see a key's sums although it has no alert.
     fn is_notable(&self, key: &KeyTally, is_directed: bool) -> bool {
         let (rule, sums) = (&self.rule, &key.sums[..]);
         let own = self.limits.own.get(key.id);
         let at = |limit| Condition { limit, ..rule.condition.clone() };
-        let condition = own.map_or(Cow::Borrowed(&rule.condition), |own| Cow::Owned(at(own.limit)));
+        let condition = self.condition_of(key.id);
         let is_across = |condition: &Condition| condition.judge(sums).side() == Some(Side::Across);
         let may_have_fired = || {
             let recover_at = own.map_or(rule.recover_at, |own| own.recover_at);
@@ -172,24 +198,42 @@ impl LedgerProver {
     }
 
     /// Goes through a slice of the keys that are across or have an alert. True if that was the last.
-    fn go_on_with(&self, Survey { last, is_whole, listed, lacks }: &mut Survey, keys: &Keys) -> bool {
+    fn go_on_with(&mut self, Survey { last, is_whole, listed, lacks }: &mut Survey, keys: &Keys) -> bool {
         let (is_whole, room) = (*is_whole, self.slice.saturating_mul(SURVEYED_SLICES));
         let notable = self.notable.range((last.map_or(Unbounded, Excluded), Unbounded));
         let named = self.named.after(last.map(|bucket| *self.hashing.ids(bucket).end()));
         let named =
             named.map(|(id, slot)| (self.hashing.bucket(id), keys.has_alert(slot).then_some((id, slot))));
         let all = notable.map(|bucket| (*bucket, None)).merge_by(named, |a, b| a.0 <= b.0);
-        for (nth, (bucket, entries)) in all.chunk_by(|(bucket, _)| *bucket).into_iter().enumerate() {
-            if nth >= room {
+        // Fewer keys are cheap to judge at every round, which keeps their sums fresh.
+        let is_storm = is_whole && self.notable.len() > self.slice.min(STORM_KEYS);
+        let (steady, mut work) = (if is_storm { keys.steady() } else { FixedBitSet::new() }, 0);
+        for (bucket, entries) in &all.chunk_by(|(bucket, _)| *bucket) {
+            if work / PASSED_FOR_A_TALLY >= room {
                 return false;
             }
-            *last = Some(bucket);
+            (*last, work) = (Some(bucket), work + 1);
             let mut alerts = Vec::from_iter(entries.filter_map(|(_, alert)| alert));
+            let only = if let [only] = alerts[..] { Some(only) } else { None };
+            if let Some((_, slot)) =
+                only.filter(|(_, it)| steady.contains(*it) && self.known_across.contains(*it))
+            {
+                listed.still_across.grow_and_insert(slot);
+                continue;
+            }
+            work += PASSED_FOR_A_TALLY - 1;
             if alerts.is_empty() && !self.notable.contains(&bucket) {
                 continue;
             }
             let tally = self.tally(bucket);
-            match self.proof_of(bucket, &tally) {
+            let proof = self.proof_of(bucket, &tally);
+            if let (Some((id, slot)), [key], true) = (only, &tally.keys[..], is_storm)
+                && key.id == id
+                && (proof == Proof::Firing(id) || (proof == Proof::Exact && self.is_across(key)))
+            {
+                self.known_across.grow_and_insert(slot);
+            }
+            match proof {
                 Proof::Exact => {
                     for key in tally.keys.iter().filter(|key| key.has_rows) {
                         let has_alert = alerts.extract_if(.., |(id, _)| *id == key.id).count() > 0;
