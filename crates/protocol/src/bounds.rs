@@ -14,7 +14,7 @@ pub struct Bounds {
     /// The bytes that the rule may take in one report. Sites keep to it, and send the rest in the next.
     pub report_bytes: usize,
     /// About the bytes of changes and states in one commit, which all rules share, if each were stored whole. That is some
-    /// 12,000 keys, which one record holds in columns.
+    /// 18,000 keys, which one record holds in columns.
     pub commit_bytes: usize,
     /// About how many keys the leader judges or publishes in one step, which takes it some 20 ms. The rules of a lane share them.
     pub slice: usize,
@@ -32,7 +32,7 @@ impl Default for Bounds {
             statements: 16_000_000,
             few_keys: 1_000,
             report_bytes: 4 << 20,
-            commit_bytes: 2 << 20,
+            commit_bytes: 3 << 20,
             slice: 4_096,
             changes_per_step: 50_000,
             lanes: 1,

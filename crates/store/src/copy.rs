@@ -37,7 +37,11 @@ impl Unpacked {
         packed: impl IntoIterator<Item = &'a Packed>,
         running: &Arc<RuleSet>,
     ) -> anyhow::Result<Self> {
-        let records: Vec<_> = packed.into_iter().map(Packed::unpack).collect::<Result<_, _>>()?;
+        Self::of(packed.into_iter().map(Packed::unpack).collect::<Result<_, _>>()?, running)
+    }
+
+    /// The same for records that have been read.
+    pub fn of(records: Vec<Record>, running: &Arc<RuleSet>) -> anyhow::Result<Self> {
         let config = records.iter().rev().find_map(|record| record.config.as_ref());
         let rules = config.map(|config| compile(config, running)).transpose()?;
         Ok(Self { records, rules })

@@ -2,10 +2,15 @@
 
 use std::sync::{Arc, Mutex, PoisonError};
 
+use rayon::ThreadPoolBuilder;
+use rayon::prelude::*;
 use safezone_protocol::store::Stored;
-use safezone_store::record::{Packed, Stamp};
+use safezone_store::record::{Packed, Record, Stamp};
 use safezone_store::{LocalCopy, Retention, Unpacked};
 use tokio::sync::watch;
+
+/// More than this, as at a start after a storm, is unpacked on all cores.
+const ONE_CORE_BYTES: usize = 4 << 20;
 
 #[derive(Clone)]
 pub struct SharedCopy {
@@ -38,7 +43,7 @@ impl SharedCopy {
         let _turn = self.taking_in.lock().unwrap_or_else(PoisonError::into_inner);
         let (known, running) = (self.stamp(), self.stored.borrow().rules.set.clone());
         let fresh = records.iter().filter(|(stamp, _)| *stamp > known).map(|(_, record)| record);
-        let records = Unpacked::new(fresh, &running)?;
+        let records = Unpacked::of(unpack(&Vec::from_iter(fresh))?, &running)?;
         self.whole.send_if_modified(|copy| {
             let is_news = copy.take_in(records);
             if is_news {
@@ -61,4 +66,11 @@ impl SharedCopy {
             outcome => outcome?,
         }
     }
+}
+
+fn unpack(records: &[&Packed]) -> anyhow::Result<Vec<Record>> {
+    if records.iter().map(|record| record.0.len()).sum::<usize>() <= ONE_CORE_BYTES {
+        return records.iter().map(|record| record.unpack()).collect();
+    }
+    ThreadPoolBuilder::new().build()?.install(|| records.par_iter().map(|record| record.unpack()).collect())
 }

@@ -2,13 +2,9 @@
 //!
 //! It is a trie over the groups' digests, with short sorted leaves. A search compares numbers that lie side by side, and
 //! reads no name. A tree in the order of the names would miss the cache several times at each of twenty levels.
-//! A digest has 128 bits, twice those of the id by which sites tell keys apart, so it stands for its group.
 
 use std::fmt;
-use std::hash::Hasher;
 use std::sync::Arc;
-
-use siphasher::sip128::{Hasher128, SipHasher13};
 
 use super::OfGroup;
 use crate::Group;
@@ -37,17 +33,6 @@ enum Node<V> {
     Branch(Arc<[Node<V>; CHILDREN]>),
 }
 
-fn hash_of(group: &impl OfGroup) -> u128 {
-    let mut hasher = None;
-    for text in group.labels().flat_map(|(name, value)| [name, value]) {
-        let hasher = hasher.get_or_insert_with(SipHasher13::new);
-        hasher.write(text.as_bytes());
-        // No text has this byte.
-        hasher.write_u8(0xff);
-    }
-    hasher.map_or(0, |hasher| hasher.finish128().into())
-}
-
 fn child_at(hash: u128, level: u32) -> usize {
     usize::try_from(hash << (level * BITS) >> (u128::BITS - BITS)).expect("it has four bits")
 }
@@ -71,7 +56,7 @@ impl<V: OfGroup + Clone> GroupMap<V> {
 
     /// A group's value.
     pub fn get(&self, group: &impl OfGroup) -> Option<&V> {
-        let (hash, mut node, mut level) = (hash_of(group), &self.root, 0);
+        let (hash, mut node, mut level) = (group.digest(), &self.root, 0);
         loop {
             match node {
                 Node::Empty => return None,
@@ -83,14 +68,14 @@ impl<V: OfGroup + Clone> GroupMap<V> {
 
     /// Sets the value of its group, and gives the one that it replaces.
     pub fn insert(&mut self, value: V) -> Option<V> {
-        let old = self.root.insert(hash_of(&value), 0, value);
+        let old = self.root.insert(value.digest(), 0, value);
         self.len += usize::from(old.is_none());
         old
     }
 
     /// Takes a group's value out.
     pub fn remove(&mut self, group: &impl OfGroup) -> Option<V> {
-        let old = self.root.remove(hash_of(group), 0);
+        let old = self.root.remove(group.digest(), 0);
         self.len -= usize::from(old.is_some());
         old
     }
@@ -105,7 +90,7 @@ impl<V: OfGroup + Clone> GroupMap<V> {
         is_removal: impl Fn(&V) -> bool,
         mut count: impl FnMut(&V, isize),
     ) {
-        let mut entries = Vec::from_iter(values.into_iter().map(|value| (hash_of(&value), value)));
+        let mut entries = Vec::from_iter(values.into_iter().map(|value| (value.digest(), value)));
         entries.sort_by_key(|(hash, _)| *hash);
         let mut entries = entries.into_iter().peekable();
         while let Some((hash, value)) = entries.next() {
@@ -155,7 +140,7 @@ impl<V: OfGroup + Clone> GroupMap<V> {
     }
 
     fn entries_from(&self, first: &Group) -> impl Iterator<Item = &Entry<V>> + use<'_, V> {
-        let (hash, mut node, mut above) = (hash_of(first), &self.root, Vec::new());
+        let (hash, mut node, mut above) = (first.digest(), &self.root, Vec::new());
         for level in 0..LEVELS {
             let Node::Branch(children) = node else { break };
             let place = child_at(hash, level);
@@ -318,7 +303,7 @@ mod tests {
             first in 0..300_u16,
         ) {
             let (mut map, mut model, mut pairs) = (GroupMap::default(), BTreeMap::new(), Vec::new());
-            let place = |nth| (hash_of(&group(nth)), group(nth));
+            let place = |nth| (group(nth).digest(), group(nth));
             let mut at_once = GroupMap::default();
             let values = edits.iter().enumerate().map(|(step, (nth, _))| (group(*nth), step));
             at_once.apply(values.collect(), |(_, step)| !edits[*step].1, |_, _| {});

@@ -4,7 +4,10 @@
 //! Whole, a key's change and state take over a kilobyte in a dozen allocations. Touching that much fresh memory was most
 //! of what a storm and a start cost a replica.
 
+use std::hash::Hasher;
 use std::sync::Arc;
+
+use siphasher::sip128::{Hasher128, SipHasher13};
 
 use crate::Group;
 
@@ -15,6 +18,18 @@ const RUN_ROWS_MAX: usize = 256;
 pub trait OfGroup {
     /// The group's names, each with its value.
     fn labels(&self) -> impl Iterator<Item = (&str, &str)>;
+
+    /// Stands for the group. It has twice the bits of the id by which sites tell keys apart. That of the empty group is 0.
+    fn digest(&self) -> u128 {
+        let mut hasher = None;
+        for text in self.labels().flat_map(|(name, value)| [name, value]) {
+            let hasher = hasher.get_or_insert_with(SipHasher13::new);
+            hasher.write(text.as_bytes());
+            // No text has this byte.
+            hasher.write_u8(0xff);
+        }
+        hasher.map_or(0, |hasher| hasher.finish128().into())
+    }
 
     /// The group.
     fn to_group(&self) -> Group {
