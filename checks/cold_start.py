@@ -10,7 +10,7 @@ from pathlib import Path
 
 import web
 from cluster import Cluster
-from firing_flood import send
+from flood_failovers import send
 from record import PROMISE_MS, now_ms
 from silent_flood import CONFIG, KEYS_AT_A_SITE, SITES, WATCH_S
 

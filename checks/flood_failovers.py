@@ -1,24 +1,40 @@
 #!/usr/bin/env python3
-"""The waves of firing_flood.py, while the leader is killed in every other one. Another rule's page must still reach both receivers within 3 s."""
+"""Waves of 25,000 made-up hosts fire a rule, while the leader is killed in every other one. Another rule's page must still reach both receivers within 3 s."""
 
 import argparse
+import json
 import signal
 import sys
 import time
 from pathlib import Path
 
+import web
 from cluster import Cluster
-from firing_flood import CONFIG, KEYS, send
 from receiver import Receiver
-from record import PROMISE_MS, Record
+from record import PROMISE_MS, TICK_MS, Record
 
-WAVES = 6
+KEYS, WAVES, WAVES_WITH_KILLS = 25_000, 8, 6
+CONFIG = """window = "10s"
+fields = { status.type = "number", alarm.type = "number", host.type = "string", status.required = false, alarm.required = false, host.required = false }
+[[rule]]
+name = "hosts"
+value = "mean(status >= 500)"
+by = ["host"]
+above = 0.05
+""" + "".join(f'[[rule]]\nname = "p{wave}"\nvalue = "sum(alarm == {wave})"\nabove = 0\n' for wave in range(WAVES))
+
+
+def send(site, records):
+    """Gives the instant at which their tick ended."""
+    code, answer = web.Client(site.url, 10).call("/v1/records", "".join(json.dumps(record) + "\n" for record in records))
+    assert code == 200, answer
+    return (answer["tick"] + 1) * TICK_MS
 
 
 def delays_ms(binary, out, is_leader_lost):
     record, crossed = Record(), {}
     with Cluster(binary, out, CONFIG, 2, 3, *Receiver(record).flags) as cluster:
-        for wave in range(WAVES):
+        for wave in range(WAVES_WITH_KILLS if is_leader_lost else WAVES):
             began, leader = time.time(), cluster.leader()
             send(cluster.sites[0], ({"host": f"junk-{wave}-{nth}", "status": 500} for nth in range(KEYS)))
             time.sleep(1.5)

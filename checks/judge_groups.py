@@ -8,6 +8,7 @@ import re
 from collections import defaultdict
 
 from alerts import open_incident, owed_pages
+from oracle import Oracle
 
 TICK_MS, DEADLINE, BEAT, MAX_KEY_BYTES = 100, 30, 15, 256
 
@@ -30,13 +31,8 @@ class Truth:
         self.begin, self.end = (tick_at(step["at"]) for step in record["step"])
         self.rules = {rule["name"]: rule for rule in self.plan["rules"]}
         self.cohorts = self.plan["cohorts"] | {it["cohort"]: it for it in record["cohort"]}
-        self.arrivals, self.sums = defaultdict(list), defaultdict(lambda: defaultdict(lambda: [0, 0]))
-        for ack in sorted(record["ack"], key=lambda ack: ack["tick"]):
-            for cohort, (count, errors) in ack["sums"].items():
-                self.arrivals[cohort, ack["site"]].append(ack["tick"])
-                for tick in range(ack["tick"], ack["tick"] + self.window):
-                    sums = self.sums[cohort, ack["site"]][tick]
-                    sums[0], sums[1] = sums[0] + count, sums[1] + errors
+        self.oracle = Oracle(2, (((cohort, ack["site"]), ack["tick"], sums) for ack in record["ack"] for cohort, sums in ack["sums"].items()))
+        self.arrivals = self.oracle.ticks
         for fault in self.faults:
             fault["first"], fault["last"] = tick_at(fault["began"]), tick_at(fault["at"]) + 1
         self.has_dropped_pages = bool(record["dropped"])
@@ -108,7 +104,7 @@ class Alert:
         self.sides, self.may = functools.cache(self.sides), functools.cache(self.may)
 
     def value(self, tick, without, more=(0, 0)):
-        sums = [more, *(self.truth.sums[self.cohort, site].get(tick, (0, 0)) for site in self.sites - without)]
+        sums = [more, self.truth.oracle.sums(((self.cohort, site) for site in self.sites - without), tick, self.truth.window)]
         count, errors = sum(it[0] for it in sums), sum(it[1] for it in sums)
         return {"count()": count, "sum(status >= 500)": errors, "mean(status >= 500)": errors / count if count else None}[self.rule["value"]]
 
@@ -130,7 +126,7 @@ class Alert:
     def may_be_explained(self, tick):
         """Whether it is not across with what the missing site had in the lease before it left."""
         fault, limit = self.scope.away[tick], self.scope.limits[tick]
-        last = {tuple(self.truth.sums[self.cohort, fault["site"]].get(then, (0, 0))) for then in range(fault["first"] - self.truth.lease, fault["first"] + 1)}
+        last = {tuple(self.truth.oracle.sums([(self.cohort, fault["site"])], then, self.truth.window)) for then in range(fault["first"] - self.truth.lease, fault["first"] + 1)}
         values = (self.value(tick, {fault["site"]}, sums) for sums in last)
         return any(value != 0 if limit is None else value is None or value <= limit for value in values)
 

@@ -12,7 +12,7 @@ from pathlib import Path
 
 import web
 from cluster import Cluster
-from firing_flood import send
+from flood_failovers import send
 
 CONFIG = """window = "1m"
 fields = { status.type = "number", http_x_cache = { type = "category", values = ["HIT", "MISS"], required = false } }

@@ -1,12 +1,12 @@
 """What was true in a trial of operations.py, from the acknowledgements alone, and what was owed at each tick."""
 
-import bisect
 import functools
 import itertools
 from collections import defaultdict
 
 from customers import COHORTS, LEASE_S, MAX_GROUPS, RULES, WINDOW_S
 from judge_groups import BEAT, DEADLINE, tick_at, ticks_in
+from oracle import Oracle
 from record import PROMISE_MS
 
 LEASE = 10 * LEASE_S
@@ -26,20 +26,18 @@ class History:
             self.deeds[deed["what"]].append(deed)
         self.site_outages = [outage for outage in record["outage"] if outage["role"] == "site"]
         self.coordinator_outages = [outage for outage in record["outage"] if outage["role"] == "coordinator"]
-        self.ticks, self.totals, self.batches = defaultdict(list), defaultdict(lambda: [(0, 0, 0)]), defaultdict(list)
+        self.batches, counted = defaultdict(list), []
         for ack in sorted(record["ack"], key=lambda ack: ack["answer"]["position"]):
             self.batches[ack["site"]].append(ack["answer"])
             for cohort, (size, count, errors) in ack["shapes"].items():
                 for key, sums in ((cohort, (count, errors, 0)), ("all", (0, 0, size * count * ack["weight"]))):
-                    totals = self.totals[key, ack["site"]]
-                    self.ticks[key, ack["site"]].append(ack["answer"]["tick"])
-                    totals.append(tuple(have + more for have, more in zip(totals[-1], sums)))
+                    counted.append(((key, ack["site"]), ack["answer"]["tick"], sums))
+        self.oracle = Oracle(3, counted)
         self.sums, self.regions = functools.cache(self.sums), functools.cache(self.regions)
         self.alert = functools.cache(lambda rule, group: Alert(self, rule, group))
 
     def sums(self, cohort, site, tick, window):
-        ticks, totals = self.ticks[cohort, site], self.totals[cohort, site]
-        return [new - old for new, old in zip(totals[bisect.bisect(ticks, tick)], totals[bisect.bisect(ticks, tick - window)])]
+        return self.oracle.sums([(cohort, site)], tick, window)
 
     def regions(self, tick, margin):
         """The regions that each site may be counted in. None stands for no member."""
@@ -79,7 +77,7 @@ class Alert:
 
     def without_room(self):
         """The ticks at which a key may be unwatched, because it came back to some site's window during a flood of more keys than a table holds, or just before."""
-        arrivals = (self.history.ticks[self.cohort, site] for site in self.history.batches)
+        arrivals = (self.history.oracle.ticks[self.cohort, site] for site in self.history.batches)
         returns = [tick for ticks in arrivals for before, tick in itertools.pairwise(ticks) if tick - before >= self.window]
         floods, news = [span(flood, after=self.window) for flood in self.history.deeds["flood"] if flood["size"] >= MAX_GROUPS], LEASE + DEADLINE
         return ticks_in((max(tick, first), last + self.window + news) for first, last in floods for tick in returns if first - news <= tick <= last)

@@ -21,6 +21,7 @@ from pathlib import Path
 import web
 from cluster import Cluster
 from network import Network
+from oracle import Oracle
 from receiver import Receiver
 
 SITES, WAVE, STRAGGLERS = 12, 3000, 25
@@ -237,16 +238,12 @@ class Truth:
 
     def __init__(self, record):
         self.begin, self.end = (record["step"][nth]["at"] for nth in (0, -1))
-        self.excuses, self.sums = record["excuse"], defaultdict(lambda: defaultdict(lambda: [0, 0]))
-        for ack in record["ack"]:
-            for cohort, (count, total) in ack["sums"].items():
-                for tick in range(ack["tick"], ack["tick"] + WINDOW_TICKS):
-                    self.sums[cohort][tick][0] += count
-                    self.sums[cohort][tick][1] += total
-        self.runs = {cohort: list(self.runs_of(cohort)) for cohort in self.sums}
+        self.excuses = record["excuse"]
+        self.oracle = Oracle(2, ((cohort, ack["tick"], sums) for ack in record["ack"] for cohort, sums in ack["sums"].items()))
+        self.runs = {cohort: list(self.runs_of(cohort)) for cohort in self.oracle.ticks}
 
     def at(self, alert, tick):
-        count, total = self.sums[cohort := alert.split("-")[0]][tick]
+        count, total = self.oracle.sums([cohort := alert.split("-")[0]], tick, WINDOW_TICKS)
         return total / count if count else None, total > 100 * count if cohort == "latency" else 4 * total > count
 
     def runs_of(self, cohort):

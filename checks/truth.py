@@ -1,7 +1,6 @@
 """What was true, worked out from a record: the values from the acknowledgements, and who was away."""
 
 import bisect
-import itertools
 from collections import defaultdict
 from functools import cache, cached_property
 
@@ -9,6 +8,7 @@ import lost_edits
 import options
 import workload
 from alerts import Alert, group_of
+from oracle import Oracle
 from record import PROMISE_MS, TICK_MS
 
 SKEW_MS = 100
@@ -62,20 +62,15 @@ class Truth:
         return {alert.name: {tick: workload.status_of(alert.rule, alert.value(tick)) for tick in self.ticks} for alert in self.plain_alerts}
 
     @cached_property
-    def prefixes(self):
-        return {site: self.prefix_sums(self.acks[site]) for site in self.sites}
+    def oracle(self):
+        acks, bodies = self.record["ack"], self.record["body"]
+        return Oracle(workload.SUMS, ((ack["site"], ack["answer"]["tick"], bodies[ack["body"]]["sums"]) for ack in acks))
 
     def requests(self, sites, customer):
         """For each tick, the requests and the errors in the window. With no customer, those of all."""
-        changes = defaultdict(lambda: [0, 0])
-        for ack in itertools.chain.from_iterable(self.acks[site] for site in sites):
-            for name, counts in self.record["body"][ack["body"]]["requests"].items():
-                if customer in (None, name):
-                    for nth, count in enumerate(counts):
-                        changes[ack["answer"]["tick"]][nth] += count
-                        changes[ack["answer"]["tick"] + self.window_ms // TICK_MS][nth] -= count
-        rows = itertools.accumulate((changes[tick] for tick in self.ticks), lambda a, b: (a[0] + b[0], a[1] + b[1]))
-        return dict(zip(self.ticks, rows))
+        sent = ((ack["answer"]["tick"], self.record["body"][ack["body"]]["requests"]) for site in sites for ack in self.acks[site])
+        oracle = Oracle(2, ((customer, tick, counts) for tick, body in sent for name, counts in body.items() if customer in (None, name)))
+        return {tick: oracle.sums([customer], tick, self.window_ms // TICK_MS) for tick in self.ticks}
 
     def first_tick_of(self, customer):
         """Nobody can know of a key before its first record."""
@@ -83,21 +78,13 @@ class Truth:
             return self.ticks.start
         return next((tick for tick, counts in self.requests(self.sites, customer).items() if counts[0]), self.ticks.stop)
 
-    def prefix_sums(self, acks):
-        rows = (self.record["body"][ack["body"]]["sums"] for ack in acks)
-        return list(itertools.accumulate(rows, lambda a, b: workload.total([a, b]), initial=workload.total([])))
-
     def span(self, site, tick):
         """The range of the site's acknowledgements that is in the window at this tick."""
         edges = (tick - self.window_ms // TICK_MS, tick)
         return [bisect.bisect_right(self.acks[site], edge, key=lambda ack: ack["answer"]["tick"]) for edge in edges]
 
     def sums(self, tick, sites):
-        rows = []
-        for site in sites:
-            first, end = self.span(site, tick)
-            rows.append([after - before for before, after in zip(self.prefixes[site][first], self.prefixes[site][end])])
-        return workload.total(rows)
+        return self.oracle.sums(sites, tick, self.window_ms // TICK_MS)
 
     def steady_status(self, rule, first_tick):
         """The true status, if it is the same from this tick until 3 s after its end."""

@@ -16,7 +16,7 @@ Found by [the outside check](../independent-check.md), as its finding AK, and th
 and storms are ranked on another thread. The pager keeps its state for as long as the coordinator leads the term, and sends once the store has confirmed that. Another rule's page now leaves within about 0.2 s of being stored.
 
 **The test.** `another_rules_page_does_not_wait_for_a_flood_to_be_taken_in`, `a_floods_outdated_pages_are_given_up_a_slice_at_a_time` and `pages_go_on_while_a_flood_keeps_the_read_lease_lapsed`. The randomised test of the pager now also runs
-in small slices. `python3 checks/firing_flood.py NEW_FOLDER` is the whole case.
+in small slices. `python3 checks/flood_failovers.py NEW_FOLDER --keep-leader` is the whole case.
 
 **What it cost.** A checkpoint has a new field, for the rules that are ahead of a flood. An earlier release ignores it, and if it takes over in the middle of a flood it repeats those rules' last pages.
 A leader that is stuck without a lease sends the watchdog for 10 s more. In a flood, the words about the storm in a webhook's page can be a moment old.
