@@ -9,7 +9,7 @@ import signal
 import sys
 import threading
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any
 
@@ -23,6 +23,8 @@ from on_call import on_call
 
 BATCH_S, RESTLESS = 0.25, 60
 FAULTS = "leader leader_paused leader_cut both_leaders cold_start site site_for_long site_paused site_cut site_wiped site_and_leader edit flood"
+# Each ends in a takeover by a standby whose copy of the ledgers may be empty, old or have a gap.
+TAKEOVERS = "takeovers standbys_killed standbys_paused standbys_cut standbys_rolled site_killed_unseen site_wiped_unseen edit_unseen"
 
 
 def config(args: argparse.Namespace, extra: int = 0) -> str:
@@ -112,6 +114,37 @@ class Run:
                         self.record.events.append((time.time(), event := json.loads(line[5:])))
                         resume = {"Last-Event-ID": str(event["epoch"])}
 
+    @contextlib.contextmanager
+    def unseen_by(self, standbys: list[Node]) -> Iterator[None]:
+        self.network.set_cut(standbys, self.cluster.sites, True)
+        yield
+        self.network.set_cut(standbys, self.cluster.sites, False)
+
+    def take_over(self, fault: str, site: Node, seconds: float) -> None:
+        leader = self.cluster.leader()
+        standbys = [node for node in self.cluster.coordinators if node is not leader]
+        self.dice.shuffle(standbys)
+        if fault == "takeovers":
+            for _ in range(3):
+                self.away([self.cluster.leader()], self.dice.choice(["killed", "paused", "cut"]), 1.5)
+                time.sleep(3)
+        elif fault in ("standbys_killed", "standbys_paused"):
+            for standby in standbys:
+                self.away([standby], fault.partition("_")[2], seconds)
+                time.sleep(1)
+        elif fault == "standbys_rolled":
+            for standby in standbys:
+                self.cluster.restart([standby])
+        else:
+            with self.unseen_by(standbys):
+                if fault == "edit_unseen":
+                    self.edit()
+                elif fault.startswith("site"):
+                    self.away([site], fault.split("_")[1], 0.3)
+                time.sleep(seconds)
+        time.sleep(self.dice.choice([0, 0, 0.3, 2]))
+        self.away([self.cluster.leader()], self.dice.choice(["killed", "paused"]), 2)
+
     def away(self, nodes: list[Node], how: str, seconds: float) -> None:
         if how == "cut":
             self.network.set_cut(nodes, self.cluster.nodes, True)
@@ -141,6 +174,8 @@ class Run:
         nodes = {"both_leaders": [leader, *self.cluster.etcd_leader()], "cold_start": self.cluster.coordinators, "site_and_leader": [site, leader]}
         if fault == "edit":
             self.edit()
+        elif fault in TAKEOVERS.split():
+            self.take_over(fault, site, seconds)
         elif fault == "flood":
             for flooded in self.dice.sample(self.up, self.dice.choice([1, 3])):
                 self.floods[flooded] = began + 10
@@ -188,6 +223,7 @@ def main() -> int:
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--seconds", type=float, default=180, help="no fault begins after this")
     parser.add_argument("--faults", default=FAULTS)
+    parser.add_argument("--takeovers", dest="faults", action="store_const", const=TAKEOVERS, help="every fault ends in a takeover")
     parser.add_argument("--down", action="store_true", help="one site is dead throughout")
     parser.add_argument("--max-groups", type=int, default=100_000, help="2,000 lets a flood fill the tables")
     parser.add_argument("--apart", default="10ms", help="coordinators_apart, which sets the beat")

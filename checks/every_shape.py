@@ -16,8 +16,8 @@ from typing import Any
 import web
 from cluster import Cluster
 
-SITES, KEYS, ROUNDS = 4, 1300, 10
-FIELDS = """window = "10m"\nlease = "3s"\nweight_field = "w"\n[fields]\nkey = { type = "string" }\nx = { type = "number" }
+SITES, KEYS, ROUNDS, BULK = 4, 1300, 10, 90_000
+FIELDS = """lease = "3s"\nweight_field = "w"\n[fields]\nkey = { type = "string" }\nx = { type = "number" }
 y = { type = "number" }\nbig = { type = "number" }\nc = { type = "category", values = ["a", "b", "d"] }\n"""
 Sums = Counter[str]
 Value = Callable[[Sums], Any]
@@ -41,7 +41,7 @@ SHAPES: dict[str, tuple[Value, list[float]]] = {
     "mean(x)": (lambda it: Fraction(it["x"], it["n"]), [-5, 0, 20]),
     "sum(x)": (lambda it: it["x"], [-100, 0, 500]),
     "count()": (lambda it: it["n"], [30]),
-    "rate(y)": (lambda it: Fraction(it["y"], 600), [0.25]),
+    "rate(y)[10m]": (lambda it: Fraction(it["y"], 600), [0.25]),
     "ratio(y, x)": (lambda it: Fraction(it["y"], it["x"]), [-0.5, 0.75]),
     "ratio(x, y)": (lambda it: Fraction(it["x"], it["y"]), [2]),
     "sum(big)": (lambda it: it["big"], [1e19]),
@@ -61,15 +61,15 @@ SHAPES: dict[str, tuple[Value, list[float]]] = {
 RULES = [(text, side, limit) for text, (_, limits) in SHAPES.items() for limit in limits for side in ("above", "below")]
 
 
-def config(minimums: list[int]) -> str:
-    return FIELDS + "".join(
+def config(window: str, minimums: list[int]) -> str:
+    return f'window = "{window}"\n{FIELDS}' + "".join(
         f'[[rule]]\nname = "r{nth}"\nby = ["key"]\nvalue = "{text}"\n{side} = {limit}\nmin_records = {minimum}\n'
         for nth, ((text, side, limit), minimum) in enumerate(zip(RULES, minimums))
     )
 
 
-def draw(dice: random.Random, sums: dict[str, Sums]) -> dict[str, Any]:
-    key = f"k{int(KEYS * dice.random() ** 1.5)}"
+def draw(dice: random.Random, sums: dict[str, Sums], prefix: str = "k", keys: int = KEYS) -> dict[str, Any]:
+    key = f"{prefix}{int(keys * dice.random() ** 1.5)}"
     x, y, c = dice.choice([0, 1, -1, 20, 21, -5, dice.randint(-60, 60)]), dice.choice([0, 1, 8, 10, 11, 25]), dice.choice("aabd")
     weight = dice.choice([1, 1, 1, 2, 7, 2**32 - 1 if dice.random() < 0.02 else 1])
     big = dice.choice([0, 0, 0, 10**14, 10**14 + 1, 9 * 10**18, -9 * 10**18])
@@ -102,26 +102,30 @@ def main() -> int:
     parser.add_argument("--binary", type=Path, default=Path("target/release/safezone"))
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--coordinators", type=int, default=3)
+    parser.add_argument("--window", default="10m", help="at least that; sites keep a longer one in another way")
     parser.add_argument("--down", action="store_true", help="a site with no records is dead throughout")
     args = parser.parse_args()
     args.out.mkdir()
     dice, broken = random.Random(args.seed), 0
     sums: dict[str, Sums] = {}
     minimums = [dice.choice([1, 10, 25]) for _ in RULES]
-    with Cluster(args.binary.resolve(), args.out, config(minimums), SITES + 1, args.coordinators) as cluster:
+    with Cluster(args.binary.resolve(), args.out, config(args.window, minimums), SITES + 1, args.coordinators) as cluster:
         time.sleep(5)
         if args.down:
             cluster.sites[SITES].signal(signal.SIGKILL)
-        for _ in range(ROUNDS):
+        for turn in range(ROUNDS):
             for site in dice.sample(cluster.sites[:SITES], dice.randint(1, SITES)):
                 body = "".join(json.dumps(draw(dice, sums)) + "\n" for _ in range(dice.choice([30, 1500]))).encode()
+                if turn % 4 == 2:
+                    # A site shares a tick of this size among threads.
+                    body += "".join(json.dumps(draw(dice, sums, "bulk", 100)) + "\n" for _ in range(BULK)).encode()
                 if web.Client(site.url, 60).send_batch((body, {}), str(dice.random()))[0] != 200:
                     raise RuntimeError(f"{site.name} did not take a batch")
             time.sleep(dice.random() * 2)
             fault = dice.choice(["nothing", "leader", "site", "edit"])
             if fault == "edit":
                 minimums[dice.randrange(len(RULES))] += 1
-                (args.out / "edited.toml").write_text(config(minimums))
+                (args.out / "edited.toml").write_text(config(args.window, minimums))
                 cluster.run("rules", "apply", str(args.out / "edited.toml")).check_returncode()
             elif fault != "nothing":
                 cluster.restart([cluster.leader() if fault == "leader" else dice.choice(cluster.sites[:SITES])])

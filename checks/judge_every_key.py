@@ -85,6 +85,13 @@ def key_of(group: Json) -> int | None:
     return int(name[1:]) if name.startswith("c") else None
 
 
+def may_have_waited(rule: Rule, values: Any, cut: int) -> bool:
+    """Whether the value was across a whole wait before the cut, or then in a dip so short that it may have fallen between two beats."""
+    across = np.flatnonzero(values[: cut + 1] > (rule.recover_at or rule.limit))
+    before, after = across[across <= cut - rule.wait], across[across >= cut - rule.wait]
+    return bool(len(before) and after[0] - before[-1] <= BEAT and np.diff(after).max(initial=0) <= LEASE)
+
+
 class Judge:
     def __init__(self, record: Record) -> None:
         ticks = [tick for _, tick, _ in record.batches]
@@ -118,7 +125,7 @@ class Judge:
         """Whether no such fault touches those ticks. A wiped disk and a flood last until they are forgotten."""
         lasts = {"site_wiped": WINDOW_S + FORGET_S, "flood": WINDOW_S + FORGET_S + LEASE_S}
         return until < self.last and not any(
-            fault.startswith(kinds) and self.tick(began) <= until and since <= self.tick(ended + lasts.get(fault, 0) + 3)
+            fault.startswith(kinds) and self.tick(began) <= until and since <= self.tick(ended + lasts.get(fault.removesuffix("_unseen"), 0) + 3)
             for began, ended, fault, _ in self.record.faults
         )
 
@@ -172,7 +179,7 @@ class Judge:
             value, incident = values[cut], event.get("incident") or {}
             if set(event["missing_sites"]) <= {f"site-{site}" for site in self.record.down} and self.is_quiet(cut - rule.wait, cut, ("site", "flood")):
                 if incident.get("id") == epoch:
-                    self.check("an incident opens only when across", value > rule.limit and values[cut - rule.wait] > (rule.recover_at or rule.limit), at, (value, event))
+                    self.check("an incident opens only when across", value > rule.limit and may_have_waited(rule, values, cut), at, (value, event))
                 if incident.get("state") == "ended" and rule.sign >= 0 and not event.get("lacks_a_live_site"):
                     self.check("and ends only when back", not value > (rule.recover_at or rule.limit), at, (value, event))
             if event["status"] == "UNCERTAIN" or event["value"] is None:

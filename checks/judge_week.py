@@ -42,6 +42,7 @@ class Pages:
     """What one receiver has been told."""
 
     lag_s: float
+    answers_after_s: float = 0
     all: list[Page] = field(default_factory=list)
     unheard: list[Page] = field(default_factory=list)
     latest: dict[frozenset[tuple[str, str]], Page] = field(default_factory=dict)

@@ -6,6 +6,7 @@ import json
 import socket
 import subprocess
 import threading
+import time
 from collections.abc import Callable, Iterator
 from pathlib import Path
 
@@ -32,6 +33,7 @@ def on_call(folder: Path, now: Callable[[], float]) -> Iterator[tuple[list[str],
                         pages["Alertmanager"].hear(alert["labels"], alert["status"] == "firing", now())
                 elif self.path == "/webhook" and "rule" in body["alert"]["labels"] and body["alert"]["kind"] != "uncertain":
                     pages["webhook"].hear(body["alert"]["labels"], body["state"] == "firing", now())
+            time.sleep(pages["webhook" if self.path == "/webhook" else "Alertmanager"].answers_after_s)
             self.do_HEAD()
 
         def do_HEAD(self) -> None:

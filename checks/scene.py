@@ -31,6 +31,7 @@ def config(rules: str, fields: str = FIELDS) -> str:
 class Scene:
     def __init__(self, cluster: Cluster, pages: dict[str, Pages], now: Callable[[], float]) -> None:
         self.cluster, self.pages, self.now, self.sites = cluster, pages, now, cluster.sites
+        self.usual: dict[str, object] = {"failed": 0, "status": 200, "sold": 1}
         # What each site's records of the first customer have in place of the usual values.
         self.acme: list[dict[str, object]] = [{} for _ in self.sites]
         # Further lines for each of its batches.
@@ -46,7 +47,7 @@ class Scene:
         """As a shipper does, it keeps what the site does not take, and sends that again under the same key."""
         client, began, sent = web.Client(self.sites[site].url), self.now(), 0
         while not self.is_over.wait(max(0, began + sent * BATCH_S - self.now())):
-            records = [{"customer": name, "failed": 0, "status": 200, "sold": 1} for name in CUSTOMERS]
+            records = [{"customer": name, **self.usual} for name in CUSTOMERS]
             records[0] |= self.acme[site]
             body = "".join(json.dumps(record) + "\n" for record in records).encode() * (RECORDS // len(records))
             if client.send_batch((body + self.more[site], {}), str(sent))[0] == 200:

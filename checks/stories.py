@@ -111,6 +111,170 @@ def empty_disk_under_a_total(it: Scene) -> None:
     it.expect_pages(SALES, 0, 0)
 
 
+def roll_coordinators(it: Scene) -> None:
+    for node in it.cluster.coordinators:
+        it.note(f"{node.name} restarts")
+        it.cluster.restart([node])
+        time.sleep(3)
+
+
+def stop_all_coordinators(it: Scene) -> None:
+    it.kill(*it.cluster.coordinators)
+    it.start(*it.cluster.coordinators)
+
+
+@story(coordinators=3)
+def rolling_restart_and_edits_during_a_restart(it: Scene) -> None:
+    def meanwhile() -> None:
+        for sites in (3.4, 3.6):
+            it.apply(sales(sites))
+            roll_coordinators(it)
+        stop_all_coordinators(it)
+
+    restart_pages_nobody(it, meanwhile)
+
+
+@story(coordinators=3)
+def restart_together_with_the_leader(it: Scene) -> None:
+    begin(it, sales())
+    for site in it.sites[:3]:
+        it.kill(site)
+        it.lose_leader()
+        time.sleep(10)
+        site.replace_disk("empty")
+        it.start(site)
+        it.lose_leader()
+        time.sleep(3)
+    it.expect_pages(SALES, 0, 0)
+
+
+def sell(it: Scene, sold: int) -> None:
+    it.note(f"each record sells {sold}")
+    it.usual["sold"] = sold
+
+
+def outage_pages(it: Scene, before: Callable[[], None], wait_s: int = 0) -> None:
+    """Sales stop everywhere while two sites are down, and come back."""
+    begin(it, sales(2.5, f'for = "{wait_s}s"'))
+    time.sleep(10)
+    it.kill(it.sites[0])
+    time.sleep(5)
+    before()
+    sell(it, 0)
+    it.expect_pages(SALES, 1, 1, SETTLES_S + wait_s)
+    before()
+    it.expect_pages(SALES, 1, 1, 5)
+    it.start(it.sites[0], it.sites[SITES - 1])
+    sell(it, 1)
+    it.expect_pages(SALES, 1, 0)
+
+
+@story(coordinators=3)
+def outage_after_a_takeover(it: Scene) -> None:
+    outage_pages(it, it.lose_leader)
+
+
+@story(coordinators=3)
+def slow_outage_after_a_rolling_restart(it: Scene) -> None:
+    outage_pages(it, lambda: roll_coordinators(it), wait_s=5)
+
+
+@story(coordinators=3)
+def second_absence_has_its_own_two_minutes(it: Scene) -> None:
+    """The sites return with empty windows, which is a true dip until their shippers have caught up. The wait outlasts that."""
+    it.apply(sales(options='for = "4s"'))
+    time.sleep(15)
+    it.kill(*it.sites[:2])
+    time.sleep(95)
+    it.start(*it.sites[:2])
+    time.sleep(4)
+    it.kill(*it.sites[:2])
+    it.lose_leader()
+    it.expect_pages(SALES, 0, 0, 45)
+
+
+@story(coordinators=3)
+def outage_after_a_cold_start(it: Scene) -> None:
+    outage_pages(it, lambda: stop_all_coordinators(it))
+
+
+@story()
+def outage_after_an_edit_and_a_restart(it: Scene) -> None:
+    limits = iter((2.4, 2.6))
+
+    def before() -> None:
+        it.apply(sales(next(limits)))
+        it.lose_leader()
+
+    outage_pages(it, before)
+
+
+@story(coordinators=3)
+def site_that_has_grown_restarts_with_the_leader(it: Scene) -> None:
+    """The sales move to one site, so its earlier sums would not keep the total up."""
+    begin(it, sales(2.5))
+    it.acme[0] = {"sold": 16}
+    time.sleep(7)
+    sell(it, 0)
+    it.expect_pages(SALES, 0, 0, 25)
+    it.kill(it.sites[0])
+    it.lose_leader()
+    it.expect_pages(SALES, 0, 0, 20)
+
+
+def restart_after_an_outage(it: Scene, after_s: float) -> None:
+    """The sums that were stored during the outage would not keep the total up."""
+    begin(it, sales())
+    it.start(it.sites[SITES - 1])
+    sell(it, 0)
+    it.expect_pages(SALES, 1, 1, 20)
+    it.acme[0] = {"sold": 100}
+    it.expect_pages(SALES, 1, 0, after_s)
+    it.kill(*it.sites[:2])
+    it.lose_leader()
+    it.expect_pages(SALES, 1, 0, 20)
+
+
+@story(coordinators=3)
+def restart_soon_after_an_outage(it: Scene) -> None:
+    restart_after_an_outage(it, 20)
+
+
+@story(coordinators=3)
+def restart_just_after_an_outage(it: Scene) -> None:
+    restart_after_an_outage(it, 4.2)
+
+
+@story(coordinators=3)
+def death_pages_through_takeovers_and_edits(it: Scene) -> None:
+    it.apply(sales())
+    time.sleep(15)
+    it.kill(*it.sites[:2])
+    died = it.now()
+    for sites in (3.4, 3.6, 3.5):
+        time.sleep(15)
+        it.lose_leader()
+        time.sleep(15)
+        it.apply(sales(sites))
+    it.expect_pages(SALES, 0, 0, died + 115 - it.now())
+    it.expect_pages(SALES, 1, 1, died + 120 + SETTLES_S - it.now())
+    roll_coordinators(it)
+    it.start(*it.sites[:2])
+    it.expect_pages(SALES, 1, 0, SETTLES_S + 5)
+
+
+@story(coordinators=3)
+def one_page_through_rolling_restarts(it: Scene) -> None:
+    begin_failing(it, errors())
+    for above in (0.021, 0.022):
+        it.apply(errors(above=above))
+        roll_coordinators(it)
+    it.expect_pages(ERRORS, 1, 1, 3)
+    it.mend(0)
+    roll_coordinators(it)
+    it.expect_pages(ERRORS, 1, 0)
+
+
 @story(coordinators=3)
 def held_through_edits_and_failovers(it: Scene) -> None:
     begin_held(it)
@@ -249,6 +413,21 @@ def bystander_and_leader_die_in_a_storm(it: Scene) -> None:
 
 
 @story()
+def resolution_goes_past_a_flood(it: Scene) -> None:
+    begin(it, errors())
+    it.pages["webhook"].answers_after_s = 0.2
+    it.more[1] = b"".join(b'{"customer":"%d","failed":1}\n' % nth for nth in range(10_000))
+    time.sleep(5)
+    it.fail(0)
+    time.sleep(SETTLES_S)
+    own = [page for page in it.pages["webhook"].all if page.alert == ("customer-errors", "acme")]
+    it.expect(len(own) == 1, f"acme should have had one page: {own}")
+    it.mend(0)
+    time.sleep(SETTLES_S)
+    it.expect(all(page.resolved < it.now() for page in own), "its resolution waits behind the flood")
+
+
+@story()
 def restore_during_an_incident(it: Scene) -> None:
     begin_failing(it, errors())
     back_up(it)
@@ -345,6 +524,38 @@ def held_rule_is_removed_and_added(it: Scene) -> None:
     it.expect_pages(ERRORS, 1, 0, 5)
     it.start(it.sites[0])
     it.expect_pages(ERRORS, 2, 1)
+
+
+def limited_by(table: str) -> str:
+    return f'[[rule]]\nname = "tiers"\nby = ["customer"]\nvalue = "mean(failed)"\ntable = "{table}"\nabove = {{ column = "limit" }}\n'
+
+
+@story(coordinators=3)
+def table_is_missing(it: Scene) -> None:
+    def set_limit(limit: float) -> None:
+        path = it.cluster.directory / "limits.csv"
+        path.write_text(f"customer,limit\nacme,{limit}\nbolt,0.5\n")
+        it.administer("tables", "apply", "limits", str(path))
+
+    it.apply(limited_by("limits"))
+    it.fail(0)
+    it.expect_pages("tiers", 0, 0, 7)
+    it.expect_status("tiers", "UNCERTAIN")
+    it.kill(it.sites[SITES - 1])
+    set_limit(0.02)
+    it.expect_pages("tiers", 1, 1, 7)
+    it.apply(limited_by("typo"))
+    it.expect_pages("tiers", 1, 1, 7)
+    it.lose_leader()
+    it.expect_pages("tiers", 1, 1, 7)
+    it.apply(limited_by("limits"))
+    it.expect_pages("tiers", 1, 1, 7)
+    set_limit(0.9)
+    it.lose_leader()
+    it.expect_pages("tiers", 1, 0, 7)
+    set_limit(0.1)
+    it.lose_leader()
+    it.expect_pages("tiers", 2, 1, 7)
 
 
 @story()
