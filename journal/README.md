@@ -92,6 +92,7 @@ Older entries use the names that the code had then:
 | [model check](model-check.md) | Every order of a few faults, on the shipped code |
 | [planted bugs](planted-bugs.md) | Showing that the tests can fail, and the bug that only a lucky seed had caught |
 | [one checker](one-checker.md) | Judging waits and 10,000 groups, and push with groups |
+| [the mirror, from outside](outside-check-of-the-mirror.md) | The latest runs on real processes, and the review of the changed tests |
 | [independent check](independent-check.md), [first use](first-use.md) | From outside, with fresh eyes |
 | [packaging](packaging.md) | A static binary and a Debian package, the upgrade, and what CI tests of them |
 | [earlier figures](earlier-figures.md), [relays](relays.md) | What the page of performance no longer holds, and 100,000 sites on paper |

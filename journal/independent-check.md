@@ -25,7 +25,7 @@ Counts are from seed 205 at 097f4e5. None broke, and all 27 mutated records were
 | 5. A change is true at its cut to 1e-9, and `audit` agrees | the cut's batches, added up again to 40 digits | 1,761 |
 | 6. A healthy fleet is never UNCERTAIN; a new rule is soon decided, and pages nobody | every status; rules applied mid-run | 189,935; 54 |
 
-**Not checked from outside then** ([now](../checks/README.md#what-is-promised-and-not-checked-here))**:** that an acknowledgement waits for its fsync (a kill loses no writes), clocks, slow and
+**Not checked from outside then** ([now](../checks/promises.md#not-checked-from-outside))**:** that an acknowledgement waits for its fsync (a kill loses no writes), clocks, slow and
 full disks, duplicate sites, changes of the fleet, credentials, damping, signatures, OTLP, Arrow, `tail`, statistics other than
 entropy, correlation and means, fleets above 12 sites, undefined values, refused settings, and round trips over 160 ms. These rest on the
 simulator and the authors' tests. Coordinators are up to 10 ms apart in the simulator, and no further anywhere.
@@ -148,7 +148,7 @@ An older falsehood, a partial finding that joins an open alert, was missed. Ever
 ## After the kernel was rebuilt
 
 Groups, `sites`, waits, `recover_at`, maintenance and fleet time came with a new leader and a new election. Another checker, who had
-written none of it, [listed the promises afresh](../checks/README.md#what-is-promised) from the documents, and added eight trials, 15 judges and
+written none of it, [listed the promises afresh](../checks/promises.md) from the documents, and added eight trials, 15 judges and
 29 mutations. The old twelve trials keep their rules, faults and timing: with 38 more rules beside them, most cuts would be made anyway, and a wrong
 floor could hide. Clock steps are no outage in the record, so they excuse nothing.
 
@@ -276,8 +276,8 @@ FIRING may lapse after any fault outside the model; the simulator's group polls 
 
 ### What is still unchecked
 
-The promises were listed again from the documents. None was missing from [the list](../checks/README.md#what-is-promised), but some are checked more narrowly than
-it said, and those are now [named there](../checks/README.md#what-is-promised-and-not-checked-here). The widest gap is "never sooner". It is skipped for partial
+The promises were listed again from the documents. None was missing from [the list](../checks/promises.md), but some are checked more narrowly than
+it said, and those are now [named there](../checks/promises.md#not-checked-from-outside). The widest gap is "never sooner". It is skipped for partial
 findings and near a site's outage, and any chain of ticks under a lease apart satisfies it, so a wait that ignored a short dip would pass.
 
 A clean run here does not outweigh the simulator, in which [some seeds](simulator.md#what-still-fails) still break promises.
@@ -514,7 +514,7 @@ No SAFE or FIRING was found to be untrue, and no page was lost.
 | AO | the judge's, by reading | Twice, as a lone coordinator's links healed, it published partial findings that were across, over the few sites that had reconnected, at a tick up to 1.5 s old. The one that was traced paged, and resolved 0.2 s later. The judge calls them too soon. But the rule of both that were looked at has no `for`, and every value is true at its cut, and the judge lets a site be missing only near its own outage, not when its coordinator is cut off. The judge is unchanged. Still, on-call gets a page for a fleet that was not across |
 | AP | late | After a site's restart that overlapped a failover, groups of a rule that silence fires were UNCERTAIN (`too_many_groups`) for about 5 s, though no flood was near. A FIRING came 4.0 s late on the stream. The key that was traced stayed across, and its page stayed open. It looks like AM, but the reason names a site that had not restarted |
 
-Not checked: `storm.py`, floods of AK's size, and all that [`checks/` leaves out](../checks/README.md#what-is-promised-and-not-checked-here). Trials of 130 s are about half the default.
+Not checked: `storm.py`, floods of AK's size, and all that [`checks/` leaves out](../checks/promises.md#not-checked-from-outside). Trials of 130 s are about half the default.
 
 ### The last changes to the checker and the tests
 

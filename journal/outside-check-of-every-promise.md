@@ -471,4 +471,4 @@ At `c576ea75`, `operations.py` ran its 19 usual trials with seed 5300, with the 
 
 Each row names its commit. The whole check ran at its default length at da4692e5, e27d5a00 and b7264784, but not on an idle machine.
 `fleet_failovers.py` ran only at the last, and in one form. Nor were most of the checks by hand, or the two checkers of 1551cbac that were not kept.
-[The checks' README](../checks/README.md#what-is-promised-and-not-checked-here) lists what no trial reaches, such as `tail` and hostile sites.
+[The checks' README](../checks/promises.md#not-checked-from-outside) lists what no trial reaches, such as `tail` and hostile sites.
