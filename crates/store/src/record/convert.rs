@@ -6,15 +6,15 @@ use std::sync::Arc;
 use anyhow::Context;
 use safezone_protocol::store::{AlertState, Fleet, HighWaterMark, Maintenance, Member, Row, StateRow};
 use safezone_protocol::{
-    AlertId, Caveat, Change, Crowding, Cut, Decision, Edition, Epoch, Group, Incident, Lineage, LogId, Mover,
-    Phase, Reason, RegionMover, ScopeStatus, SiteId, Status, Term, Tick, Unseen,
+    AlertId, Caveat, Change, Crowding, Cut, Decision, Edition, Epoch, Group, Incident, Lineage, LogId, Phase,
+    Reason, ScopeStatus, SiteId, Status, Term, Tick, Unseen,
 };
-use safezone_rules::table::{Limit, OwnLimit, Shard};
+use safezone_rules::table::Shard;
 use safezone_zones::Undefined;
 
 use super::columns::{self, AlertRuns};
 use super::published::{FirstChange, Published};
-use super::{ChangeInputs, CheckpointPart, Epochs, PackedInputs, Record, Stamp, schema};
+use super::{ChangeInputs, CheckpointPart, Epochs, PackedInputs, Record, Stamp, details, schema};
 use crate::ended::Ended;
 use crate::json::{Author, Config, Edit, Subject};
 
@@ -123,35 +123,16 @@ impl Shared {
     fn decision(&self, stored: schema::Decision) -> anyhow::Result<(Decision, PackedInputs)> {
         let (cut, inputs) =
             self.cuts.get(stored.cut as usize).context("a change names a cut that its record lacks")?;
-        let site = |schema::Mover { site, moved_by, own_value, rest_value, records, .. }| Mover {
-            site: SiteId(site),
-            moved_by,
-            own_value,
-            rest_value,
-            records,
-        };
-        let region = |schema::Mover { region, moved_by, own_value, rest_value, records, .. }| RegionMover {
-            region,
-            moved_by,
-            own_value,
-            rest_value,
-            records,
-        };
-        let limit = stored.above.map(Limit::Above).or(stored.below.map(Limit::Below));
-        let decision = Decision {
-            limit: limit.map(|limit| OwnLimit { limit, recover_at: stored.recover_at }),
+        let mut decision = Decision {
             value: stored.value,
             across: stored.across,
             cut: cut.clone(),
-            compares_sites: stored.compares_sites,
             unseen: (stored.has_unwatched_keys.then_some(Unseen::UnwatchedKeys))
                 .or(stored.is_of_forgotten_key.then_some(Unseen::ForgottenKey)),
-            movers: stored.movers.into_iter().map(site).collect(),
-            regions: stored.regions.into_iter().map(region).collect(),
-            moved_since: stored.moved_since.map(Tick),
             sums: postcard::from_bytes(&stored.sums)?,
-            earlier_sums: stored.earlier_sums.as_deref().map(postcard::from_bytes).transpose()?,
+            ..Decision::default()
         };
+        details::set(&mut decision, stored)?;
         Ok((decision, inputs.clone()))
     }
 }
@@ -240,19 +221,6 @@ impl From<Ended> for schema::EndedIncident {
 impl From<schema::EndedIncident> for Ended {
     fn from(schema::EndedIncident { rule, group, incident, at_unix_ms }: schema::EndedIncident) -> Self {
         Self { alert: AlertId { rule, group: read_group(group) }, incident: incident.into(), at_unix_ms }
-    }
-}
-
-impl From<&Mover> for schema::Mover {
-    fn from(&Mover { site, moved_by, own_value, rest_value, records }: &Mover) -> Self {
-        Self { site: site.0, region: String::new(), moved_by, own_value, rest_value, records }
-    }
-}
-
-impl From<&RegionMover> for schema::Mover {
-    fn from(mover: &RegionMover) -> Self {
-        let RegionMover { region, moved_by, own_value, rest_value, records } = mover.clone();
-        Self { site: 0, region, moved_by, own_value, rest_value, records }
     }
 }
 

@@ -9,10 +9,10 @@ use safezone_protocol::store::{AlertState, Fleet, HighWaterMark, Rules};
 use safezone_protocol::{
     AlertId, Change, Cut, Decision, Epoch, Group, Lineage, ScopeStatus, SiteId, Status, Term, Unseen,
 };
-use safezone_rules::table::{Limit, Shard, Tables};
+use safezone_rules::table::{Shard, Tables};
 
 use super::columns::{AlertRuns, ChangeRun};
-use super::{CheckpointPart, Packed, PackedInputs, Stamp, convert, schema};
+use super::{CheckpointPart, Packed, PackedInputs, Stamp, convert, details, schema};
 use crate::ended::Ended;
 use crate::json::Edit;
 
@@ -174,22 +174,14 @@ impl<'a> Draft<'a> {
     }
 
     fn decision(&mut self, decision: &Decision) -> anyhow::Result<schema::Decision> {
-        let limit = decision.limit.map(|own| own.limit);
         Ok(schema::Decision {
-            above: limit.filter(|it| matches!(it, Limit::Above(_))).map(Limit::threshold),
-            below: limit.filter(|it| matches!(it, Limit::Below(_))).map(Limit::threshold),
-            recover_at: decision.limit.and_then(|own| own.recover_at),
             value: decision.value,
             across: decision.across,
             cut: self.cut_index(&decision.cut)?,
-            compares_sites: decision.compares_sites,
             has_unwatched_keys: decision.unseen == Some(Unseen::UnwatchedKeys),
             is_of_forgotten_key: decision.unseen == Some(Unseen::ForgottenKey),
-            movers: decision.movers.iter().map(Into::into).collect(),
-            regions: decision.regions.iter().map(Into::into).collect(),
-            moved_since: decision.moved_since.map(|tick| tick.0),
             sums: postcard::to_stdvec(&decision.sums)?,
-            earlier_sums: decision.earlier_sums.as_ref().map(postcard::to_stdvec).transpose()?,
+            ..details::of(decision)?
         })
     }
 

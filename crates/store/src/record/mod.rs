@@ -6,6 +6,7 @@
 mod alert_state;
 mod columns;
 mod convert;
+mod details;
 mod draft;
 mod epochs;
 mod format_1;

@@ -3,11 +3,12 @@
 use std::borrow::Cow;
 use std::fmt;
 
+use prost::Message;
 use safezone_protocol::store::{Fleet, OfGroup, Row};
-use safezone_protocol::{Change, Cut, Epoch, Group, Incident, Inputs};
+use safezone_protocol::{Change, Cut, Decision, Epoch, Group, Incident, Inputs};
 use smallvec::SmallVec;
 
-use super::{ChangeInputs, PackedInputs, Stamp};
+use super::{ChangeInputs, PackedInputs, Stamp, details, schema};
 use crate::{json, render};
 
 /// A committed change. A clone is cheap, and needs no lock on the copy that it came from.
@@ -30,7 +31,7 @@ pub(crate) struct FirstChange {
 pub(crate) struct OwnChange {
     pub incident: Option<Incident>,
     pub value: Option<f64>,
-    /// As they are stored. They have been read once, so they can be again.
+    /// With the details, as they are stored.
     pub sums: SmallVec<[u8; 16]>,
 }
 
@@ -39,9 +40,17 @@ impl OwnChange {
     pub fn beside(&self, first: &Change, epoch: Epoch, group: Group) -> Change {
         let mut change = Change { epoch, group, incident: self.incident, ..first.clone() };
         if let Some(found) = change.status.decision_mut() {
-            (found.value, found.sums) = (self.value, postcard::from_bytes(&self.sums).unwrap_or_default());
+            found.value = self.value;
+            let read = self.read_sums(found);
+            debug_assert!(read.is_ok(), "their record's checksum was right");
         }
         change
+    }
+
+    fn read_sums(&self, found: &mut Decision) -> anyhow::Result<()> {
+        let stored: &[u8];
+        (found.sums, stored) = postcard::from_bytes(&self.sums)?;
+        details::set(found, schema::Decision::decode(stored)?)
     }
 }
 
@@ -52,8 +61,8 @@ impl Published {
         self.0.own().map_or(Cow::Borrowed(self.like()), whole)
     }
 
-    /// A change that differs from it at most in its epoch, its value and sums, the values of its labels, and the id, start
-    /// and value of its incident.
+    /// A change that differs from it at most in its epoch, its value, sums, movers and limit, the values of its labels,
+    /// and the id, start and value of its incident.
     pub fn like(&self) -> &Change {
         &self.0.first().change
     }

@@ -191,7 +191,8 @@ pub struct Columns {
     /// The bits in which its opening value differs from the value of its change.
     #[prost(uint64, repeated, tag = "6")]
     pub opening_values: Vec<u64>,
-    /// Of changes: the bits of each value, or all ones for none, and then their sums as in a [`Decision`].
+    /// Of changes: the bits of each value, or all ones for none, and then for each its sums as in a [`Decision`],
+    /// and the length and the bytes of a `Decision` with its [details](super::details).
     #[prost(fixed64, repeated, tag = "7")]
     pub values: Vec<u64>,
     #[prost(bytes, tag = "8")]

@@ -25,7 +25,19 @@ fn storm(variety: Option<u64>) -> Commit {
             value: if differs("opening") { Some(-1.5) } else { value },
         });
         let sums = vec![(dice("sum") % 10_000).into(), if differs("sums") { i128::MIN } else { 3 }];
-        let found = Decision { value, across: true, cut: cut.clone(), sums, ..Decision::default() };
+        let mover =
+            safezone_protocol::Mover { site: SiteId(2), records: dice("records"), ..Default::default() };
+        let (movers, compares_sites) =
+            (Vec::from_iter(differs("moved").then_some(mover)), differs("compared"));
+        let found = Decision {
+            movers,
+            compares_sites,
+            value,
+            across: true,
+            cut: cut.clone(),
+            sums,
+            ..Decision::default()
+        };
         let status = if differs("status") {
             let missing = vec![SiteId(differs("missing").into())];
             Status::Uncertain {

@@ -20,12 +20,13 @@ fn next<T: Copy>(column: &mut &[T]) -> Option<T> {
     column.split_off_first().copied()
 }
 
-/// The bytes of the next list of sums.
+/// The bytes of the next list of sums, and of the details that follow it.
 fn next_sums<'a>(column: &mut &'a [u8]) -> Option<&'a [u8]> {
     let (count, mut rest) = postcard::take_from_bytes::<usize>(column).ok()?;
     for _ in 0..count {
         rest = postcard::take_from_bytes::<i128>(rest).ok()?.1;
     }
+    rest = postcard::take_from_bytes::<&[u8]>(rest).ok()?.1;
     column.split_off(..column.len() - rest.len())
 }
 

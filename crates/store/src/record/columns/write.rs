@@ -6,7 +6,7 @@ use safezone_protocol::store::AlertState;
 use safezone_protocol::{AlertId, Change, Decision, Group, Incident, Status};
 
 use super::{bits_of, value_in};
-use crate::record::{convert, schema};
+use crate::record::{convert, details, schema};
 
 /// Columns, and about their size.
 #[derive(Default)]
@@ -69,10 +69,11 @@ impl<'a> ChangeRun<'a> {
         rows.columns.rows += 1;
         rows.push_group(&change.group);
         rows.push_incident(last.incident, change.incident, value_in(change));
-        if let Some(Decision { value, sums, .. }) = change.status.decision() {
+        if let Some(found @ Decision { value, sums, .. }) = change.status.decision() {
             let before = rows.columns.sums.len();
             rows.columns.values.push(bits_of(*value));
             postcard::to_io(sums, &mut rows.columns.sums)?;
+            details::of(found)?.encode_length_delimited(&mut rows.columns.sums)?;
             rows.bytes += size_of::<u64>() + rows.columns.sums.len() - before;
         }
         Ok(true)
@@ -182,30 +183,19 @@ fn are_statuses_alike(a: &Status, b: &Status) -> bool {
 
 fn are_decisions_alike(a: &Decision, b: &Decision) -> bool {
     let Decision {
-        value: _,
-        sums: _,
         cut,
         across,
-        compares_sites,
-        movers,
-        regions,
-        moved_since,
-        earlier_sums,
         unseen,
-        limit,
+        value: _,
+        sums: _,
+        compares_sites: _,
+        movers: _,
+        regions: _,
+        moved_since: _,
+        earlier_sums: _,
+        limit: _,
     } = a;
-    (cut, across, compares_sites, movers, regions, moved_since, earlier_sums, unseen, limit)
-        == (
-            &b.cut,
-            &b.across,
-            &b.compares_sites,
-            &b.movers,
-            &b.regions,
-            &b.moved_since,
-            &b.earlier_sums,
-            &b.unseen,
-            &b.limit,
-        )
+    (cut, across, unseen) == (&b.cut, &b.across, &b.unseen)
 }
 
 fn are_states_alike(a: Option<&AlertState>, b: Option<&AlertState>) -> bool {
