@@ -8,7 +8,7 @@ use safezone_rules::RuleSet;
 
 use super::rules::RunningRule;
 use crate::monitor::{Changes, Scope};
-use crate::store::{AlertState, StateRow, States, Wait};
+use crate::store::{AlertState, Alerts, StateRow, Wait};
 use crate::{Caveat, Gap, Now, TICK_MS, Tick};
 
 /// The rules whose statuses are published.
@@ -30,7 +30,7 @@ fn has_lost_a_field(now: Now, running: &RunningRule, scopes: &[Scope]) -> bool {
 #[derive(Clone, Debug, Default)]
 pub(super) struct Overlaps {
     /// The alerts of the incoming versions. They are not stored.
-    states: States,
+    states: Alerts,
     /// So a new leader begins their waits again, and puts each of these switches off until they could be over.
     not_before: BTreeMap<String, Tick>,
 }
@@ -41,10 +41,10 @@ impl Overlaps {
         let waiting = rules.with_incoming().rules().iter().filter(|rule| rule.is_incoming && rule.for_ms > 0);
         let end = |for_ms: u64| now.tick() + (for_ms + rules.lease_ms()).div_ceil(TICK_MS);
         let not_before = waiting.map(|rule| (rule.name.clone(), end(rule.for_ms))).collect();
-        Self { states: States::default(), not_before }
+        Self { states: Alerts::default(), not_before }
     }
 
-    pub fn states(&self) -> &States {
+    pub fn states(&self) -> &Alerts {
         &self.states
     }
 
@@ -76,7 +76,7 @@ impl Overlaps {
 
     /// The states that give the `saved` alerts the waits of the incoming versions which decide in `next`. An alert that would
     /// have fired gets a wait that is over, and so opens its incident on the next cut that is across.
-    pub fn hand_over(&self, running: &[RunningRule], next: &RuleSet, saved: &States) -> Changes {
+    pub fn hand_over(&self, running: &[RunningRule], next: &RuleSet, saved: &Alerts) -> Changes {
         let decides = |it: &&RunningRule| {
             it.rule.is_incoming && next.rules().iter().any(|rule| rule.fingerprint == it.rule.fingerprint)
         };

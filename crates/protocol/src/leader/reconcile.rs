@@ -17,7 +17,7 @@ use crate::monitor::{Changes, LastSums, Monitor, Names, Regrouping, Scope, Subje
 use crate::policy::Tuner;
 use crate::renumbering::Renumbering;
 use crate::sites::SiteTracker;
-use crate::store::{Fleet, States};
+use crate::store::{Alerts, Fleet};
 use crate::timing::Schedule;
 use crate::{AlertId, Bounds, Caveat, Group, KeySet, Now, Reason, SiteId, Tick};
 
@@ -33,9 +33,9 @@ pub(super) struct Setting<'a> {
     pub bounds: Bounds,
     pub sites: &'a SiteTracker,
     /// The alerts' states in the store.
-    pub saved: &'a States,
+    pub saved: &'a Alerts,
     /// The same for incoming versions, whose states are not stored.
-    pub unseen: &'a States,
+    pub unseen: &'a Alerts,
     /// No new monitor starts a wait before this tick.
     pub watched_since: Tick,
 }

@@ -4,7 +4,7 @@ use safezone_rules::{GroupKey, Rule};
 
 use super::KEY_COST;
 use super::{Monitor, Prover};
-use crate::store::{AlertState, OfGroup, StateRow, States};
+use crate::store::{AlertState, Alerts, OfGroup, StateRow};
 use crate::{AlertId, Tick};
 
 /// The stored states that a monitor goes on from.
@@ -20,7 +20,7 @@ pub(super) struct Seeds {
 
 impl<P: Prover + ?Sized> Monitor<P> {
     /// Takes over alerts until `cost` comes to `end`. True if none is left.
-    pub(super) fn seed(&mut self, saved: &States, seeds: &mut Seeds, cost: &mut usize, end: usize) -> bool {
+    pub(super) fn seed(&mut self, saved: &Alerts, seeds: &mut Seeds, cost: &mut usize, end: usize) -> bool {
         let rule = self.rule().clone();
         if !rule.is_keyed() {
             // It always has its one alert.

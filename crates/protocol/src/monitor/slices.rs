@@ -11,7 +11,7 @@ use super::seeds::Seeds;
 use super::statuses::Publishing;
 use super::watch::Basis;
 use super::{Changes, Monitor, Prover, Scope};
-use crate::store::States;
+use crate::store::Alerts;
 use crate::{AlertId, Now};
 
 /// However much other monitors have done in a step, each may do this part of a slice.
@@ -25,7 +25,7 @@ type Findings = vec::IntoIter<(Slot, Finding)>;
 /// What is left of a step.
 #[derive(Clone, Debug, Default)]
 pub(super) struct Work {
-    seeds: Option<(States, Seeds)>,
+    seeds: Option<(Alerts, Seeds)>,
     /// A round without its findings, and those of them that have yet to be judged.
     round: Option<(Round, Basis, Findings)>,
     /// Whether the keys are then published, and how far that has got.
@@ -56,7 +56,7 @@ impl Work {
 
 impl<P: Prover + ?Sized> Monitor<P> {
     /// Takes over the first of its alerts, and asks the sites. A new leader starts all of its monitors in one step.
-    pub(super) fn start(&mut self, now: Now, saved: &States, scope: &Scope) {
+    pub(super) fn start(&mut self, now: Now, saved: &Alerts, scope: &Scope) {
         let next = AlertId::of_rule(&self.rule().name);
         let mut seeds = Seeds { next, ended: now.tick() - 1, are_waits_doubted: false };
         let is_done = self.seed(saved, &mut seeds, &mut 0, self.least_room());
@@ -67,7 +67,7 @@ impl<P: Prover + ?Sized> Monitor<P> {
     }
 
     /// The alerts that it has yet to take over.
-    pub(super) fn seeds_mut(&mut self) -> Option<&mut (States, Seeds)> {
+    pub(super) fn seeds_mut(&mut self) -> Option<&mut (Alerts, Seeds)> {
         self.interrupted.as_mut()?.work.seeds.as_mut()
     }
 
