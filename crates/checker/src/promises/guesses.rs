@@ -100,8 +100,8 @@ pub struct Guesses<'a> {
     histories: RefCell<Histories>,
     /// By key: the tick of each cut that clients were told of, and the tick at which they were.
     cuts: RefCell<HashMap<usize, Vec<(u64, u64)>>>,
-    /// By site: how many keys it has had.
-    keys: RefCell<HashMap<usize, usize>>,
+    /// By site, and by the tick at which it left: how many keys it had lately had.
+    keys: RefCell<HashMap<(usize, u64), usize>>,
 }
 
 impl<'a> Guesses<'a> {
@@ -362,12 +362,13 @@ impl<'a> Guesses<'a> {
             || case.has_rollback(from_ms, until_ms);
         let count_keys = || {
             let mut keys = BTreeSet::new();
-            case.oracle.arrivals(Some(site), |_, key| _ = keys.insert(key));
+            let lately = began.saturating_sub(case.oracle.rule.reach_ticks() + case.news_ticks())..=began;
+            case.oracle.arrivals(Some(site), |tick, key| keys.extend(lately.contains(&tick).then_some(key)));
             keys.len()
         };
         // A site sends the sums of all its keys only from a rule's second round on.
         is_new && (case.oracle.rule.is_keyed() || self.may_have_forgotten(began, tick))
-            || *self.keys.borrow_mut().entry(site).or_insert_with(count_keys)
+            || *self.keys.borrow_mut().entry((site, began)).or_insert_with(count_keys)
                 > case.record.few_keys.unwrap_or(FEW_KEYS)
     }
 

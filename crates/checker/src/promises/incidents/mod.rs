@@ -169,8 +169,10 @@ impl Incidents<'_> {
         let has_absence =
             self.guesses().absences().sites(cuts.clone()).next().is_some() && !self.ended_as_safe(it);
         let is_its_own = self.case.judged_ticks().start <= it.opening.start;
+        // Records that were turned away hold a page, and start no wait again.
+        let is_back = |tick| Lean::Back.fits(self.timeline.whole.at(self.alert.key, tick));
         !may_be_back(first..cuts.end, &[])
-            || is_its_own && !may_be_back(wait_starts, &[])
+            || is_its_own && !wait_starts.clone().rev().any(is_back) && !may_be_back(wait_starts, &[])
             || is_its_own && has_absence && !may_be_back(first..cuts.end, &Blame::of(self, it).at_fault())
     }
 
@@ -251,8 +253,11 @@ impl Incidents<'_> {
                 || left.is_some_and(|left| left < opened && guesses.may_lack_its_part(site, left, tick))
         };
         let outsiders = guesses.outsiders(tick);
-        let is_moving =
-            |site| case.has_fault(tick * TICK_MS, Tick(tick).end_ms(), |it| *it == FaultKind::Moving(site));
+        let is_moving = |site| {
+            case.has_fault(tick * TICK_MS, Tick(tick + case.grace_ticks()).end_ms(), |it| {
+                *it == FaultKind::Moving(site)
+            })
+        };
         (0..case.record.sites)
             .filter(|site| !outsiders.contains(site) && !is_moving(*site))
             .all(has_forgotten)

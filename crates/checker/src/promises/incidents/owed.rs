@@ -13,6 +13,7 @@ use super::super::sides::Side;
 use super::super::timing::Due;
 use super::super::{DEADLINE_MS, DEADLINE_TICKS, FaultKind, Promise, SLACK_MS, Verdict};
 use super::{Blame, HOLDERS_MAX, Incidents, Paged, subsets};
+use crate::oracle::Truth;
 
 /// A wait that ends in a page, or in a resolution.
 struct Wait {
@@ -141,7 +142,11 @@ impl Incidents<'_> {
                 );
                 sites.is_empty()
                     || !is_restored
-                        && !sites.iter().any(|site| is_forgotten(site) && self.left_failing(it, *site, tick))
+                        && !sites.iter().any(|site| {
+                            is_forgotten(site)
+                                && (self.left_failing(it, *site, tick)
+                                    || self.may_have_the_key(it, *site, tick))
+                        })
                         && case.judged_ticks().start <= it.opening.start
                         && blames.iter().all(|blame| blame.is_under(part, &sites))
                         && later.iter().all(|blame| blame.is_under(part, &sites))
@@ -166,6 +171,18 @@ impl Incidents<'_> {
             let silence = Side::of_key(self.case.oracle, self.alert.key, tick, &vec![0; own.at(left).len()]);
             silence.across == Some(false) && (left.saturating_sub(self.case.news_ticks())..=left).any(fails)
         })
+    }
+
+    /// Whether a key has too few records at hand to go by, and a site has left during its incident. Its failing records may
+    /// have moved there.
+    fn may_have_the_key(&self, it: &Paged, site: usize, tick: u64) -> bool {
+        let (guesses, condition) = (self.guesses(), &self.case.oracle.rule.condition);
+        let away = guesses.absences().sites(tick..tick + 1).chain(guesses.outsiders(tick)).collect();
+        self.alert.is_key
+            && guesses.absences().since(site, tick) >= it.opening.start
+            && guesses
+                .sums_without(&away, self.alert, tick)
+                .is_some_and(|sums| Truth::has_too_few_records(condition, &sums))
     }
 
     /// A wait for one side, in the stretches that `counts` picks by whether they are whole.
