@@ -73,6 +73,17 @@ impl Uncounted {
         self.no_keys.binary_search_by_key(&rule, |(rule, _)| *rule).ok().map(|place| self.no_keys[place].1)
     }
 
+    /// The same, where these rules are not known to have a key either.
+    pub(crate) fn and_unknown(&self, rules: impl Iterator<Item = usize>) -> Self {
+        let mut no_keys = self.no_keys.clone();
+        for rule in rules {
+            if let Err(place) = no_keys.binary_search_by_key(&rule, |(rule, _)| *rule) {
+                no_keys.insert(place, (rule, NoKeys { since: Tick(0), keyless_since: None }));
+            }
+        }
+        Self { no_keys }
+    }
+
     /// The rules that have records but no key, and since when they have had those records.
     pub(crate) fn keyless(&self) -> impl Iterator<Item = (usize, Tick)> {
         self.no_keys.iter().filter_map(|(rule, it)| Some((*rule, it.keyless_since?)))

@@ -94,6 +94,7 @@ impl Own {
     fn replaces(&self, shown: &Self) -> bool {
         match self.status.decision() {
             Some(_) => (self.gist, self.has_no_side) != (shown.gist, shown.has_no_side),
+            None if Some(self.gist) == Gist::of(Some(&Reason::NoTable), None) => self.gist != shown.gist,
             // After a change of rules or fleet, the partial finding stands until the cut that is on its way has come.
             None => !shown.gist.is_uncertain(),
         }

@@ -36,7 +36,7 @@ impl Leader {
     }
 
     /// The store has gone backward, so any alert may have fired or recovered without a trace in it.
-    pub(super) fn note_restore(&mut self, now: Now, restore: Restore) {
+    pub(crate) fn note_restore(&mut self, now: Now, restore: Restore) {
         self.finish_steps(now);
         if restore == Restore::Proved {
             self.publisher.edit_lineage(Lineage::note_restore);

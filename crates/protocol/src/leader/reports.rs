@@ -61,6 +61,7 @@ impl Leader {
                 plain.monitor.forget(site);
             }
         }
+        let hides_loss = self.sites.addressee(site).repair.is_some();
         for sample in report.samples {
             let monitored = self
                 .running
@@ -75,6 +76,7 @@ impl Leader {
                 site,
                 Part { log: report.log, sample: Arc::new(sample) },
                 floors != Floors::Ignore,
+                hides_loss,
             );
         }
     }

@@ -72,10 +72,6 @@ impl<P: Prover + ?Sized> Monitor<P> {
     /// over the new sites. Until now the value was that of others, so no wait is dated back.
     pub fn regroup(&mut self, now: Now, change: &Regrouping, scope: &Scope) {
         self.start_no_wait_before(scope.fleet.regrouped.max(now.tick() - 1));
-        // Keys are judged again at the last round, when they still had the old sites. See the plan `retired-site-ends-an-incident-in-the-past`.
-        if self.rule().is_keyed() && !change.removed.is_empty() {
-            self.keys.change_all(|_, watch| watch.end_nothing_before(now.tick() - 1));
-        }
         self.prover.regroup(now, change, scope);
         self.needs = self.find_needs(scope);
     }

@@ -14,6 +14,9 @@ use crate::{Cut, Now, Tick};
 impl<P: Prover + ?Sized> Monitor<P> {
     pub(super) fn find_needs(&self, scope: &Scope) -> Vec<Need> {
         let Some(cover) = &self.cover else { return vec![Need::Whole(Tick(0))] };
+        if self.subject.limits.lacks_table() {
+            return Vec::from_iter(self.keys.is_any_due_at(cover.tick).then_some(Need::Open(cover.tick)));
+        }
         let wait_ends = self.keys.first_wait_end();
         // A cut of no site is a finding only while sites are missing and none is present. A total that fires `below` is across
         // on it, so the floors of those that return would prove that side for ever. See the plan `cut-of-no-site-outlasts-a-return`.
@@ -39,8 +42,11 @@ impl<P: Prover + ?Sized> Monitor<P> {
 
     /// The first tick at which a cut of all alerts would do, unless the open keys must be cut first.
     fn next_whole_cut(&self, cover: &Cover, scope: &Scope) -> Option<Tick> {
-        let judged =
-            self.keys.alerts().map(|(_, watch)| watch.judged).chain(self.latest.iter().map(|it| it.tick));
+        let judged = self
+            .keys
+            .alerts()
+            .map(|(_, watch)| watch.next_cut_from())
+            .chain(self.latest.iter().map(|it| it.tick));
         // A cut that was only put off can be had again at once. See the plan `put-off-finding-waits-for-a-later-tick`.
         let was_put_off = !scope.missing.is_empty() && self.latest.as_ref().is_some_and(|it| it.is_put_off);
         let from = judged.fold(cover.tick + u64::from(cover.flaw.is_some() && !was_put_off), Tick::max);

@@ -26,7 +26,7 @@ pub(super) struct Reading<'a> {
     pub is_whole: bool,
     /// The sites that have not been heard since the store lost the past.
     pub unheard: &'a [SiteId],
-    /// An edit that some site has followed, or the rule's table. The failing site or its limit may be lacking with it.
+    /// An edit that some site has followed. The failing site may be lacking with it.
     pub store_lacks: Option<&'a Reason>,
     /// Its last cut, if this leader has had one.
     pub last: Option<&'a Cut>,

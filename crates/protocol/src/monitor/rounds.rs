@@ -24,13 +24,17 @@ impl<P: Prover + ?Sized> Monitor<P> {
     /// What its sites put in doubt, and what they keep it from seeing.
     pub(super) fn doubts_in(&self, ended: Tick, scope: &Scope) -> (Option<Reason>, Option<Reason>) {
         let blindness = self.store_lacks(scope).or_else(|| scope.blindness(self.subject.index));
-        (scope.doubt(self.subject.index, self.rule(), ended), blindness)
+        (self.doubt_at(ended, scope), blindness)
     }
 
-    /// What the store lacks of the rule's definition. No incident ends meanwhile.
-    fn store_lacks(&self, scope: &Scope) -> Option<Reason> {
+    fn doubt_at(&self, tick: Tick, scope: &Scope) -> Option<Reason> {
         let table = self.subject.limits.lacks_table().then_some(Reason::NoTable);
-        scope.site_ahead().map(Reason::StoreBehind).or(table)
+        table.or_else(|| scope.doubt(self.subject.index, self.rule(), tick))
+    }
+
+    /// The edit that the store lacks. No incident ends meanwhile.
+    fn store_lacks(&self, scope: &Scope) -> Option<Reason> {
+        scope.site_ahead().map(Reason::StoreBehind)
     }
 
     /// Marks every finding at hand as flawed while there is a doubt. It stays so afterward. True if anything is new.
@@ -42,9 +46,7 @@ impl<P: Prover + ?Sized> Monitor<P> {
         if scope.site_ahead().is_some() {
             self.past.doubt(Unjudged::Gap, Tick(0), scope);
         }
-        if matches!(self.blindness, Some(Reason::StoreBehind(_) | Reason::NoTable))
-            && self.store_lacks(scope).is_none()
-        {
+        if matches!(self.blindness, Some(Reason::StoreBehind(_))) && self.store_lacks(scope).is_none() {
             for slot in Vec::from_iter(self.keys.marked(Mark::Held).map(|(slot, _)| slot)) {
                 self.keys.watch(slot, None).reconsider(|_| {});
             }
@@ -76,6 +78,8 @@ impl<P: Prover + ?Sized> Monitor<P> {
         };
         let lacks_part = matches!(round.source, Source::Void)
             || matches!(round.flaw, Some(Reason::Incomplete(_, Caveat::Filling)))
+            // With no limits, every key would seem to be back.
+            || subject.limits.lacks_table()
             // The sites run another rule of this name, which the store has lost.
             || (matches!(self.doubt, Some(Reason::StoreBehind(_))) && scope.is_filling(subject.index))
             // A partial finding must not page while the statuses wait for a whole one.
@@ -90,7 +94,7 @@ impl<P: Prover + ?Sized> Monitor<P> {
             } else {
                 None
             },
-            flaw: scope.doubt(subject.index, self.rule(), tick).or(round.flaw.clone()).or(earlier_flaw),
+            flaw: self.doubt_at(tick, scope).or(round.flaw.clone()).or(earlier_flaw),
             is_void,
             is_put_off,
             // A site that has only just returned may be left out of past ticks at which it was there.

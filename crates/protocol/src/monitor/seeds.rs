@@ -45,6 +45,7 @@ impl<P: Prover + ?Sized> Monitor<P> {
     fn take_over(&mut self, key: Option<GroupKey>, mut state: Option<AlertState>, seeds: &Seeds) {
         state.iter_mut().zip(self.subject.waits_through).for_each(|(state, tick)| state.catch_up(tick));
         let mut watch = self.keys.watch_key(self.prover.slot_for(key.as_ref()), key.as_ref(), state);
+        // See the plan `retired-site-ends-an-incident-in-the-past`.
         if key.is_some() {
             let edited = if watch.alert.has_new_limits() { seeds.ended } else { self.subject.watched_since };
             watch.end_nothing_before(edited);

@@ -139,9 +139,14 @@ impl SiteProgress {
             self.route.heard(now, via);
         }
         let (mut is_news, known_through) = (false, self.reported.through);
-        if same_rules && (timely || report.through >= self.reported.through) {
-            is_news = self.reported.uncounted != report.uncounted;
-            self.reported = Reported { uncounted: report.uncounted.clone(), through: report.through };
+        // A new site that runs former rules would seem to have keys for those that it lacks. See the plan `new-site-ends-blindness`.
+        let is_behind = known_through == Tick(0) && report.rules_digest != rules.digest();
+        if same_rules && !is_behind && (timely || report.through >= self.reported.through) {
+            // Nor does a site speak of the keys of a rule that it is filling.
+            let filling = report.gaps.iter().filter(|(_, gaps)| gaps.has(&Caveat::Filling));
+            let uncounted = report.uncounted.and_unknown(filling.map(|(rule, _)| *rule));
+            is_news = self.reported.uncounted != uncounted;
+            self.reported = Reported { uncounted, through: report.through };
         }
         let lacks_rules = !same_rules && self.rules_digest != Some(report.rules_digest);
         self.rules_digest = Some(report.rules_digest);

@@ -86,7 +86,7 @@ impl Heard {
         Vec::from_iter(lost).into_iter().for_each(|site| self.remove(site, true));
     }
 
-    fn remove(&mut self, site: SiteId, is_last_word: bool) {
+    pub fn remove(&mut self, site: SiteId, is_last_word: bool) {
         let Some(newest) = self.by_site.remove(&site) else { return };
         self.total = self.total.take().map(|total| difference(&total, &newest.part.sample.sums));
         self.last_words.extend(is_last_word.then(|| (site, newest.word())));
