@@ -84,7 +84,10 @@ impl Leader {
 /// What the monitors know of the sites' sums, for those that may follow them.
 pub(super) fn last_sums(now: Now, running: &[RunningRule]) -> LastSums {
     let mut all = LastSums::default();
-    running.iter().flat_map(|it| &it.monitored).for_each(|it| it.monitor().note_last_sums(now, &mut all));
+    let plain_first = [false, true]
+        .into_iter()
+        .flat_map(|keyed| running.iter().filter(move |it| it.rule.is_keyed() == keyed));
+    plain_first.flat_map(|it| &it.monitored).for_each(|it| it.monitor().note_last_sums(now, &mut all));
     all
 }
 

@@ -16,7 +16,7 @@ use crate::{LogId, Now, SiteId, Tick};
 /// What all rules together may take in the store. A site takes about 20 bytes, or as many for each key.
 const STORED_BYTES: usize = 256 << 10;
 
-/// No entry is of more sums than this.
+/// No stand-in is of more rows of sums than this, nor are the sites at hand of all rules together.
 const ROWS_MAX: usize = 10_000;
 
 /// One site's sums.
@@ -42,7 +42,10 @@ enum Entry {
 
 /// The entries of some monitors, by their [digests](Monitor::digest_of_sums).
 #[derive(Clone, Debug, Default)]
-pub(crate) struct LastSums(BTreeMap<u64, Vec<Entry>>);
+pub(crate) struct LastSums {
+    entries: BTreeMap<u64, Vec<Entry>>,
+    rows_at_hand: usize,
+}
 
 impl Word {
     fn new(site: SiteId, word: &LastWord, tick: Tick) -> Self {
@@ -68,7 +71,8 @@ impl LastSums {
     /// As many entries as the store has room for: those of absent sites first, and the smallest first.
     /// A change to this encoding needs another tag in the store's schema.
     pub fn encode(&self) -> Arc<[u8]> {
-        let entries = self.0.iter().flat_map(|(digest, entries)| entries.iter().map(move |it| (digest, it)));
+        let entries =
+            self.entries.iter().flat_map(|(digest, entries)| entries.iter().map(move |it| (digest, it)));
         let mut encoded =
             Vec::from_iter(entries.filter_map(|it| {
                 Some((matches!(it.1, Entry::AtHand(..)), postcard::to_allocvec(&it).ok()?))
@@ -86,7 +90,7 @@ impl LastSums {
     pub fn decode(mut bytes: &[u8]) -> Self {
         let mut all = Self::default();
         while let Ok(((digest, entry), rest)) = postcard::take_from_bytes(bytes) {
-            all.0.entry(digest).or_default().push(entry);
+            all.entries.entry(digest).or_default().push(entry);
             bytes = rest;
         }
         all
@@ -110,23 +114,25 @@ impl<P: Prover + ?Sized> Monitor<P> {
         if !fires_on_silence(rule) {
             return;
         }
-        let entries = all.0.entry(self.digest_of_sums()).or_default();
+        let entries = all.entries.entry(self.digest_of_sums()).or_default();
         for (site, it) in self.stand_ins.iter() {
             if it.counts_at(rule, tick) && it.word.sums.len() <= ROWS_MAX {
                 entries.push(Entry::Absent(it.since, Word::new(site, &it.word, it.since)));
             }
         }
         let recalled = self.stand_ins.recalled().map(|(site, word)| (site, Word::new(site, word, tick)));
-        let newest = self.prover.newest_words(ROWS_MAX).into_iter().filter_map(|(site, word)| {
-            Some((site, Word::new(site, &self.stand_ins.filled(rule, site, word)?, tick)))
-        });
+        let newest =
+            self.prover.newest_words(ROWS_MAX.saturating_sub(all.rows_at_hand)).into_iter().filter_map(
+                |(site, word)| Some((site, Word::new(site, &self.stand_ins.filled(rule, site, word)?, tick))),
+            );
         let by_site = BTreeMap::from_iter(recalled.chain(newest));
+        all.rows_at_hand += by_site.values().map(|word| word.sums.len()).sum::<usize>();
         entries.push(Entry::AtHand(tick, by_site.into_values().collect()));
     }
 
     /// Goes on from what was known of its sums before it started. `log_of` gives the log that a site last had.
     pub fn recall_last_sums(&mut self, now: Now, all: &LastSums, log_of: impl Fn(SiteId) -> LogId) {
-        for entry in all.0.get(&self.digest_of_sums()).into_iter().flatten() {
+        for entry in all.entries.get(&self.digest_of_sums()).into_iter().flatten() {
             match entry {
                 Entry::Absent(since, word) => {
                     let since = (*since).min(now.tick());
@@ -159,8 +165,9 @@ mod tests {
         let at_hand = |keys| vec![Entry::AtHand(Tick(0), vec![word(keys)])];
         let absent = Entry::Absent(Tick(0), word(10_000));
         let large = (0..10).map(|digest| (digest, at_hand(9_000)));
-        let bytes = LastSums(large.chain([(10, at_hand(1)), (11, vec![absent])]).collect()).encode();
+        let entries = large.chain([(10, at_hand(1)), (11, vec![absent])]).collect();
+        let bytes = LastSums { entries, ..LastSums::default() }.encode();
         assert!(bytes.len() <= STORED_BYTES);
-        assert_eq!(Vec::from_iter(LastSums::decode(&bytes).0.into_keys()), [0, 10, 11]);
+        assert_eq!(Vec::from_iter(LastSums::decode(&bytes).entries.into_keys()), [0, 10, 11]);
     }
 }

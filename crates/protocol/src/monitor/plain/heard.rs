@@ -92,9 +92,10 @@ impl Heard {
         self.last_words.extend(is_last_word.then(|| (site, newest.word())));
     }
 
-    /// What each site's last word would be now.
-    pub fn words(&self) -> Vec<(SiteId, LastWord)> {
-        self.by_site.iter().map(|(site, newest)| (*site, newest.word())).collect()
+    /// What each site's last word would be now, unless there are more than so many.
+    pub fn words(&self, most: usize) -> Vec<(SiteId, LastWord)> {
+        let all = self.by_site.iter().take_while(|_| self.by_site.len() <= most);
+        all.map(|(site, newest)| (*site, newest.word())).collect()
     }
 
     /// Each site's newest sums.
