@@ -25,6 +25,9 @@ Some site has always left within the last two minutes, so every takeover was fol
 They are one opaque field of a record, and not part of the lineage, which is rewritten with every cut. A claim does not restate them, so it is no larger.
 Other rules were left out: a ratio's stored sums may be from before its site began to fail, and a stand-in that looks well would end the incident that the stored movers now hold.
 
+**A fault of the first version**, which the outside check found: it stored the empty window of a site that had just returned. If that site was lost again with the leader, a restart paged.
+Such a site is now stored as it was before, and the sums are written again as soon as an alert comes back.
+
 **What is left.** A site with over 1,000 keys states only those that it is a witness for, so no leader knows its part of the others. They wait out its two minutes, which no takeover prolongs.
 So does a rule that is newer than a site's absence. There the removed rule paged sooner, if the total halved. It now costs two minutes once in a rule's life.
 

@@ -95,7 +95,7 @@ impl Outcome {
             let (scope, known) = (&scopes[monitored.scope], changes.statuses.len());
             monitored.keyed_mut().into_iter().for_each(|it| it.monitor.follow_past(now));
             has_judged |= monitored.monitor_mut().step(now, scope, changes);
-            self.has_new_stand_ins |= monitored.monitor_mut().take_new_stand_ins();
+            self.has_new_stand_ins |= monitored.monitor_mut().take_news_of_sums();
             let Some((plain, _)) = monitored.plain_mut() else { continue };
             for (id, Verdict { status, .. }) in &changes.statuses[known..] {
                 let times =

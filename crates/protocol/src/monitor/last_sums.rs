@@ -103,8 +103,8 @@ impl<P: Prover + ?Sized> Monitor<P> {
         self.names().digest() ^ self.rule().sums_fingerprint
     }
 
-    /// Whether the stand-ins that the store should have are others than when this was last asked.
-    pub fn take_new_stand_ins(&mut self) -> bool {
+    /// Whether what the store has is outdated, since this was last asked.
+    pub fn take_news_of_sums(&mut self) -> bool {
         self.stand_ins.take_news() && fires_on_silence(self.rule())
     }
 
@@ -123,7 +123,13 @@ impl<P: Prover + ?Sized> Monitor<P> {
         let recalled = self.stand_ins.recalled().map(|(site, word)| (site, Word::new(site, word, tick)));
         let newest =
             self.prover.newest_words(ROWS_MAX.saturating_sub(all.rows_at_hand)).into_iter().filter_map(
-                |(site, word)| Some((site, Word::new(site, &self.stand_ins.filled(rule, site, word)?, tick))),
+                |(site, word)| {
+                    let before = self.stand_ins.before_return(site, tick).cloned();
+                    Some((
+                        site,
+                        Word::new(site, &before.or_else(|| self.stand_ins.filled(rule, site, word))?, tick),
+                    ))
+                },
             );
         let by_site = BTreeMap::from_iter(recalled.chain(newest));
         all.rows_at_hand += by_site.values().map(|word| word.sums.len()).sum::<usize>();

@@ -162,7 +162,8 @@ impl<P: Prover + ?Sized> Monitor<P> {
         stand_ins.use_recalled(rule, lacks.iter().filter_map(lost_since).collect());
         // A site that is back may leave again before it has sent any sums. See the plan `brief-return-loses-a-stand-in`.
         if basis.cut.is_some() || (rule.is_keyed() && !basis.is_void && !lacks_sums(&round.flaw)) {
-            stand_ins.retain(|site, stand_in| lacks.contains_key(&site) || tick <= stand_in.word.tick);
+            stand_ins
+                .retain(rule, tick, |site, stand_in| lacks.contains_key(&site) || tick <= stand_in.word.tick);
         }
         let absent =
             |(site, lack)| Absent::new(rule, tick, site, lack, scope.departure(site), stand_ins.of(site));

@@ -137,6 +137,8 @@ pub(super) struct StandIns {
     by_site: BTreeMap<SiteId, StandIn>,
     /// What an earlier monitor last heard of the sites that have yet to be in a round of this one.
     recalled: BTreeMap<SiteId, LastWord>,
+    /// For a total that fires on silence, the stand-ins of the sites that have returned, each until its window has filled.
+    returned: BTreeMap<SiteId, (Tick, LastWord)>,
     has_news: bool,
 }
 
@@ -149,9 +151,19 @@ impl StandIns {
         self.by_site.iter().map(|(site, stand_in)| (*site, stand_in))
     }
 
-    /// Whether any has come or gone since this was last asked.
+    /// Whether the store should have the sites' sums again, since this was last asked.
     pub fn take_news(&mut self) -> bool {
         std::mem::take(&mut self.has_news)
+    }
+
+    /// An alert has come back, so the sums that the store has may be across.
+    pub fn note_recovery(&mut self) {
+        self.has_news = true;
+    }
+
+    /// What a site had before it was away, if its sums at `tick` are still low for that reason.
+    pub fn before_return(&self, site: SiteId, tick: Tick) -> Option<&LastWord> {
+        self.returned.get(&site).filter(|(until, _)| tick < *until).map(|(_, word)| word)
     }
 
     /// Makes a site's last word its stand-in from `since` on.
@@ -165,6 +177,7 @@ impl StandIns {
     /// Goes on from those of the same sums before an edit.
     pub fn succeed(&mut self, old: &Self) {
         self.by_site.clone_from(&old.by_site);
+        self.returned.clone_from(&old.returned);
     }
 
     pub fn recall(&mut self, site: SiteId, word: LastWord) {
@@ -221,13 +234,17 @@ impl StandIns {
 
     /// A round has had every site's sums but those that pass a test. The others leave the totals: a site that has been
     /// away has few records for that reason, and shows nothing of how a total has fallen.
-    pub fn retain(&mut self, keep: impl Fn(SiteId, &StandIn) -> bool) {
+    pub fn retain(&mut self, rule: &Rule, tick: Tick, keep: impl Fn(SiteId, &StandIn) -> bool) {
         self.recalled.clear();
-        for (_, dropped) in
+        self.returned.retain(|_, (until, _)| tick < *until);
+        for (site, dropped) in
             Vec::from_iter(self.by_site.extract_if(.., |site, stand_in| !keep(*site, stand_in)))
         {
             self.by_site.values_mut().for_each(|kept| kept.leave_out(&dropped));
             self.has_news = true;
+            if fires_on_silence(rule) {
+                self.returned.insert(site, (tick + rule.span_ticks().min(ABSENCE_TICKS), dropped.word));
+            }
         }
     }
 }

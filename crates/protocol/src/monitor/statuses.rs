@@ -150,6 +150,9 @@ impl<P: Prover + ?Sized> Monitor<P> {
             if !is_held(&watch)
                 && let Some(state) = watch.take_state(names.rule(), round, kept_up_at)
             {
+                if state.as_ref().is_none_or(|it| it.incident.is_none() && it.opening.is_none()) {
+                    self.stand_ins.note_recovery();
+                }
                 changes.states.extend(Option::clone(&id).map(|id| (id, state)));
             }
         }

@@ -69,3 +69,27 @@ fn a_lost_site_pages_after_two_minutes_however_many_takeovers_and_edits_those_ha
         assert_eq!(told(stage), ["firing"], "{name}");
     });
 }
+
+#[test]
+fn a_site_that_is_lost_again_just_after_its_window_has_filled_pages_nobody() {
+    // The others make up for it at first, or the total dips.
+    for others in [150, 100] {
+        beside_a_lost_site(|stage, upheaval, name| {
+            stage.run_to(50.0);
+            set_sales(stage, others);
+            stage.windows[2] = [0, 0];
+            stage.set(2, "acme", [0, 0]);
+            stage.run(3_000);
+            stage.cut_off.clear();
+            stage.redial(2);
+            stage.run(2_000);
+            set_sales(stage, 100);
+            stage.run(2_000);
+            let before = told(stage);
+            stage.cut_off.insert((2, 0));
+            upheaval(stage);
+            stage.run(30_000);
+            assert_eq!(told(stage), before, "{others} and {name}");
+        });
+    }
+}
