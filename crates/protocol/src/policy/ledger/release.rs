@@ -33,6 +33,9 @@ const FEW_ACROSS: usize = 200;
 /// A key that fires is given floors only if it has this many times the records that it needs.
 const SPARE_RECORDS: i128 = 2;
 
+/// What floors lose moves by about this part too, as they are rounded anew.
+const LOSS_NOISE: f64 = 0.15;
+
 /// A release that goes with the next round's order is still sent if its key then has this part of the room that it needed.
 const LEAST_ROOM: f64 = 0.6;
 
@@ -102,7 +105,7 @@ impl Releases {
         if is_first_step {
             self.losses.retain(|bucket, (mode, loss)| {
                 Prospect::of(monitor, *bucket)
-                    .is_some_and(|it| it.mode == *mode && it.cover - *loss >= LEAST_ROOM * it.room)
+                    .is_some_and(|it| it.mode == *mode && it.cover - *loss >= LEAST_ROOM * it.room(*loss))
             });
         }
         if self.losses.len() < before {
@@ -146,8 +149,8 @@ struct Prospect {
     cover: f64,
     /// The part of a limit on a total that goes with those sums.
     share: f64,
-    /// What must be left for its usual noise.
-    room: f64,
+    /// See [`KeyZones::noise`].
+    noise: f64,
 }
 
 impl Prospect {
@@ -169,13 +172,13 @@ impl Prospect {
             Some(_) => return None,
         };
         let cover = floors + margin(zones, mode, share, &key.sums);
-        Some(Self { key: key.id, mode, records, floors, cover, share, room: zones.noise(&key.sums) })
+        Some(Self { key: key.id, mode, records, floors, cover, share, noise: zones.noise(&key.sums) })
     }
 
     /// How much of the cover the floors would lose, if that leaves the room.
     fn bearable_loss(&self, monitor: &LedgerMonitor, bucket: Bucket) -> Option<f64> {
         let (prover, dims) = (monitor.prover(), monitor.rule().condition.dims());
-        let zones = prover.zones_of(self.key).filter(|_| self.cover >= self.room)?;
+        let zones = prover.zones_of(self.key).filter(|_| self.cover >= self.noise)?;
         let (mut cover, mut share) = (self.floors, self.share);
         for (site, statement) in prover.book().cells(bucket) {
             if let (Statement::Pushes(rows), true) = (statement, prover.panel().is_selective(site)) {
@@ -186,7 +189,12 @@ impl Prospect {
             }
         }
         cover += margin(zones, self.mode, share, &vec![0; dims]);
-        (cover >= self.room).then_some(self.cover - cover)
+        Some(self.cover - cover).filter(|loss| cover >= self.room(*loss))
+    }
+
+    /// What floors that lose so much must leave of the cover.
+    fn room(&self, loss: f64) -> f64 {
+        self.noise + LOSS_NOISE * loss
     }
 }
 
