@@ -52,13 +52,14 @@ class Run:
         self.floods = [0.0] * SITES
 
     def steer(self) -> None:
+        dice = random.Random(f"{self.args.seed} steering")
         while not self.is_over.wait(0.3):
-            key = self.dice.choice(self.restless)
-            sites = self.dice.choice([self.up, self.up, [self.dice.choice(self.up)]])
+            key = dice.choice(self.restless)
+            sites = dice.choice([self.up, self.up, [dice.choice(self.up)]])
             self.rates[:, key], self.failing[:, key], self.slow[:, key] = self.usual[:, key], 0.003, 0.01
-            self.rates[sites, key] *= self.dice.choice([1, 1, 1, 1, 1, 5, 0])
-            self.failing[sites, key] = self.dice.choice([0, 0, 0.03, 0.045, 0.06, 0.2, 1])
-            self.slow[sites, key] = self.dice.choice([0, 0, 0.08, 0.13, 0.6])
+            self.rates[sites, key] *= dice.choice([1, 1, 1, 1, 1, 5, 0])
+            self.failing[sites, key] = dice.choice([0, 0, 0.03, 0.045, 0.06, 0.2, 1])
+            self.slow[sites, key] = dice.choice([0, 0, 0.08, 0.13, 0.6])
 
     def feed(self, site: int) -> None:
         client, dice = web.Client(self.cluster.sites[site].url, 5), np.random.default_rng([self.args.seed, site])

@@ -12,16 +12,16 @@ from pathlib import Path
 from scene import BATCH_S, FIELDS, RECORDS, SETTLES_S, SITES, Scene, scene
 
 Story = Callable[[Scene], None]
-# Each has its number of coordinators.
-STORIES: dict[str, tuple[Story, int]] = {}
+# Each has its number of coordinators, and the file in journal/bugs/ for which it is expected to fail.
+STORIES: dict[str, tuple[Story, int, str]] = {}
 ERRORS, SALES = "errors customer-errors", "sales customer-sales"
 STORM = 1200
 WITH_STATUS = FIELDS + 'status = { type = "number" }\n'
 
 
-def story(coordinators: int = 1) -> Callable[[Story], Story]:
+def story(coordinators: int = 1, known_issue: str = "") -> Callable[[Story], Story]:
     def add(function: Story) -> Story:
-        STORIES[function.__name__] = function, coordinators
+        STORIES[function.__name__] = function, coordinators, known_issue
         return function
 
     return add
@@ -412,8 +412,7 @@ def bystander_and_leader_die_in_a_storm(it: Scene) -> None:
     storm_resolves(it, 4, it.lose_leader)
 
 
-@story()
-def resolution_goes_past_a_flood(it: Scene) -> None:
+def resolves_in_a_flood(it: Scene, meanwhile: Callable[[], None]) -> None:
     begin(it, errors())
     it.pages["webhook"].answers_after_s = 0.2
     it.more[1] = b"".join(b'{"customer":"%d","failed":1}\n' % nth for nth in range(10_000))
@@ -423,8 +422,25 @@ def resolution_goes_past_a_flood(it: Scene) -> None:
     own = [page for page in it.pages["webhook"].all if page.alert == ("customer-errors", "acme")]
     it.expect(len(own) == 1, f"acme should have had one page: {own}")
     it.mend(0)
+    meanwhile()
     time.sleep(SETTLES_S)
     it.expect(all(page.resolved < it.now() for page in own), "its resolution waits behind the flood")
+
+
+@story()
+def resolution_goes_past_a_flood(it: Scene) -> None:
+    resolves_in_a_flood(it, lambda: None)
+
+
+@story(known_issue="resolution-waits-behind-a-flood")
+def resolution_goes_past_a_flood_that_ends_with_it(it: Scene) -> None:
+    def end_in_one_cut() -> None:
+        it.more[1] = b""
+        it.cluster.coordinators[0].signal(signal.SIGSTOP)
+        time.sleep(7)
+        it.cluster.coordinators[0].signal(signal.SIGCONT)
+
+    resolves_in_a_flood(it, end_in_one_cut)
 
 
 @story()
@@ -584,14 +600,14 @@ def loss_is_accepted(it: Scene) -> None:
 
 
 def tell(name: str, binary: Path, out: Path) -> bool:
-    function, coordinators = STORIES[name]
+    function, coordinators, known_issue = STORIES[name]
     (out / name).mkdir(parents=True)
     with scene(binary, out / name, coordinators) as it:
         function(it)
-    print(f"{name}: {'BROKEN' if it.complaints else 'kept'}", *it.complaints, sep="\n  ", flush=True)
+    print(f"{name}: {'BROKEN' if it.complaints else 'kept'}{known_issue and f', and is expected to fail for {known_issue}'}", *it.complaints, sep="\n  ", flush=True)
     if not it.complaints:
         shutil.rmtree(out / name)
-    return not it.complaints
+    return bool(it.complaints) == bool(known_issue)
 
 
 def main() -> int:
