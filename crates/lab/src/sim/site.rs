@@ -54,7 +54,7 @@ pub struct SiteHost {
     /// The index among the run's faults of the last fsync, if that hung.
     hang: Option<usize>,
     pub is_disk_full: bool,
-    /// When its last process started.
+    /// When its last process started, or later noted that on its disk.
     pub started_ms: u64,
     /// How many in a hundred of its batches are too old.
     pub late_percent: u64,
@@ -224,6 +224,7 @@ impl SiteHost {
             witnessed: log.witnessed,
             rules,
         });
+        self.started_ms = outside.agenda.now_ms;
         self.log.unheard_start.get_or_insert(Start { tick, position });
         machine.set_bounds(outside.plan.bounds);
         while let Some(sealed) = sequencer.poll_sealed(now, |rule, tick| machine.wants_groups(rule, tick)) {
