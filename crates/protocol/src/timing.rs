@@ -29,7 +29,7 @@ pub const CUT_DEADLINE_MS: u64 = 1_400;
 /// How often the leader tells the standbys that it is alive.
 pub const LEADER_HEARTBEAT_MS: u64 = 100;
 
-/// How long the first standby waits for that heartbeat. Each further one waits one heartbeat longer.
+/// How long the first standby waits for that heartbeat. Each further one waits one heartbeat and the time of a claim longer.
 pub const TAKEOVER_MS: u64 = 400;
 
 /// The longest that one read lease holds: several of the leader's heartbeats, and less than a failover.

@@ -76,11 +76,15 @@ pub struct Failovers {
     /// Lose no leader, for comparison
     #[arg(long, conflicts_with = "at_the_commit")]
     pub no_fault: bool,
+    /// Give the standbys no mirror, for comparison
+    #[arg(long)]
+    pub no_mirror: bool,
 }
 
-/// The median, the 99th percentile and the largest of some figures.
+/// The mean, the median, the 99th percentile and the largest of some figures.
 #[derive(Clone, Copy, Debug, Default, Serialize)]
 pub struct Spread {
+    mean: u64,
     median: u64,
     p99: u64,
     max: u64,
@@ -100,6 +104,8 @@ pub struct FailoverReport {
     no_answer_ms: Spread,
     /// For each site over the whole run, with packets' headers and whatever TCP sent again.
     bytes_per_site: Spread,
+    /// What leaders have sent to both standbys of each site's streams.
+    mirrored_per_site: Spread,
 }
 
 struct Figures {
@@ -108,6 +114,7 @@ struct Figures {
     delays_ms: Vec<u64>,
     no_answer_ms: u64,
     bytes_per_site: u64,
+    mirrored_per_site: u64,
 }
 
 impl Failovers {
@@ -126,12 +133,13 @@ impl Failovers {
             delay_ms: Spread::of(delays_ms),
             no_answer_ms: Spread::of(runs.iter().map(|run| run.no_answer_ms)),
             bytes_per_site: Spread::of(runs.iter().map(|run| run.bytes_per_site)),
+            mirrored_per_site: Spread::of(runs.iter().map(|run| run.mirrored_per_site)),
         })
     }
 
     fn play(&self, seed: u64) -> anyhow::Result<Figures> {
         let (plan, crossing_ms) = self.plan(seed)?;
-        let Outcome { record, verdict, start_ms, site_bytes, .. } = run(&plan);
+        let Outcome { record, verdict, start_ms, site_bytes, mirrored_bytes, .. } = run(&plan);
         let span_ms = start_ms + crossing_ms - 2 * AROUND_MS..start_ms + crossing_ms + FAILOVER_MS;
         let polls = record.sightings.iter().filter(|seen| matches!(seen.channel, Channel::Poll { .. }));
         let answers_ms = polls.map(|seen| seen.at_ms).filter(|ms| span_ms.contains(ms));
@@ -142,6 +150,7 @@ impl Failovers {
             delays_ms: self.delays_ms(&record, start_ms + crossing_ms),
             no_answer_ms: answers_ms.windows(2).map(|pair| pair[1] - pair[0]).max().unwrap_or(0),
             bytes_per_site: site_bytes / self.sites as u64,
+            mirrored_per_site: mirrored_bytes / self.sites as u64,
         })
     }
 
@@ -189,6 +198,7 @@ impl Failovers {
         let outage = Episode { at_ms: FILL_MS, cue: None, for_ms: STORY_MS, fault: outage };
         let mut plan = Plan {
             boot_ms: FILL_MS,
+            has_no_mirror: self.no_mirror,
             regions: Regions { round_trip_ms: self.apart_ms, loss_percent: self.loss },
             links: Links { site_loss: Loss::percent(self.loss), ..Links::default() },
             episodes: Vec::from_iter((self.missing > 0).then_some(outage)),
@@ -290,19 +300,20 @@ impl Spread {
     fn of(figures: impl IntoIterator<Item = u64>) -> Self {
         let figures = Vec::from_iter(figures);
         let [median, p99, max] = [50, 99, 100].map(|percent| percentile(&figures, percent).unwrap_or(0));
-        Self { median, p99, max }
+        Self { mean: figures.iter().sum::<u64>() / figures.len().max(1) as u64, median, p99, max }
     }
 }
 
 impl fmt::Display for FailoverReport {
     fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
-        writeln!(out, "{:<24}{:>8}{:>8}{:>8}", "", "median", "p99", "max")?;
-        for (name, Spread { median, p99, max }) in [
+        writeln!(out, "{:<24}{:>8}{:>8}{:>8}{:>8}", "", "mean", "median", "p99", "max")?;
+        for (name, Spread { mean, median, p99, max }) in [
             ("delay of a change, ms", self.delay_ms),
             ("no answer, ms", self.no_answer_ms),
             ("bytes for each site", self.bytes_per_site),
+            ("… mirrored", self.mirrored_per_site),
         ] {
-            writeln!(out, "{name:<24}{median:>8}{p99:>8}{max:>8}")?;
+            writeln!(out, "{name:<24}{mean:>8}{median:>8}{p99:>8}{max:>8}")?;
         }
         writeln!(
             out,

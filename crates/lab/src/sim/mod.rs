@@ -64,6 +64,8 @@ pub struct Outcome {
     pub start_ms: u64,
     /// The bytes of all packets with data between sites and coordinators.
     pub site_bytes: u64,
+    /// The bytes of streams and snapshots that leaders have sent to all standbys.
+    pub mirrored_bytes: u64,
 }
 
 /// Runs a plan until everything has healed and settled, and judges it.
@@ -91,5 +93,12 @@ fn judge(mut world: World, falsify: impl FnOnce(&mut Record)) -> Outcome {
     let mut reached = world.outside.reached;
     reached.note(Sometimes::AlertOwedInFailover, verdict.counts.alerts_in_failover > 0);
     reached.note(Sometimes::LineFull, !record.full_lines.is_empty());
-    Outcome { verdict, record, reached, start_ms, site_bytes: world.outside.network.site_traffic().bytes }
+    Outcome {
+        verdict,
+        record,
+        reached,
+        start_ms,
+        site_bytes: world.outside.network.site_traffic().bytes,
+        mirrored_bytes: world.outside.mirrored_bytes,
+    }
 }

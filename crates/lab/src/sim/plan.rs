@@ -71,6 +71,10 @@ pub struct Plan {
     /// Has the sites' machines answer clients before the fsync, which the checker must catch.
     #[serde(default, skip_serializing_if = "is_default")]
     pub acks_before_fsync: bool,
+    // Off by default, since the product always mirrors. Turn it on to measure what that gains, as journal/mirror.md does.
+    /// Has coordinators send nothing about their mirrors, so that sites restate everything at a takeover.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub has_no_mirror: bool,
     // Off by default. `sim --checkpoints` turns it on, and the comment there says when to.
     /// Has sites restart from checkpoints, and fill new rules from only the last ten minutes of their logs where that is enough.
     #[serde(default, skip_serializing_if = "is_default")]
@@ -100,6 +104,7 @@ impl Plan {
             policy: Policy::Shipped,
             episodes: Vec::new(),
             acks_before_fsync: false,
+            has_no_mirror: false,
             has_checkpoints: false,
         }
     }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use safezone_coordinator::{CHECK_STORE_EVERY, SWEEP_EVERY};
 use safezone_protocol::coordinator::{Coordinator, Output, STEP_MS, STORE_WAIT_MS};
-use safezone_protocol::message::mirror::Lane;
+use safezone_protocol::message::mirror::{Lane, Mirroring, Word};
 use safezone_protocol::message::{Directive, FromSite, PeerMessage, ToSite};
 use safezone_protocol::store::Request;
 use safezone_protocol::wire::max_report_bytes;
@@ -221,7 +221,11 @@ impl Replica {
                         link.send(&mut outside.network, &mut outside.agenda, &message);
                     }
                 }
+                Output::Peer(_, PeerMessage::Mirror(_)) if outside.plan.has_no_mirror => {}
                 Output::Peer(peer, message) => {
+                    if let PeerMessage::Mirror(Mirroring { word: Word::Bytes(_, bytes), .. }) = &message {
+                        outside.mirrored_bytes += bytes.len() as u64;
+                    }
                     let (peer, lane) = (peer.0.into(), message.lane());
                     if let Some((link, true)) = process.dialed.get_mut(&(peer, lane)) {
                         link.send(&mut outside.network, &mut outside.agenda, &message);

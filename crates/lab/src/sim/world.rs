@@ -79,6 +79,8 @@ pub struct Outside<'a> {
     pub greetings: BTreeMap<safezone_simnet::Socket, u64>,
     /// The same for the lane that a coordinator has dialed.
     pub lanes: BTreeMap<safezone_simnet::Socket, safezone_protocol::message::mirror::Lane>,
+    /// See [`Outcome::mirrored_bytes`](super::Outcome::mirrored_bytes).
+    pub mirrored_bytes: u64,
     /// Each time that a coordinator was out of touch with its peers. One that has lost only the store still has a vote.
     pub lost_votes: Vec<(usize, Range<u64>)>,
     /// Each time that a coordinator's process first read a message from a site.
@@ -179,6 +181,7 @@ impl<'a> World<'a> {
             site_of_host,
             greetings: BTreeMap::new(),
             lanes: BTreeMap::new(),
+            mirrored_bytes: 0,
             lost_votes: Vec::new(),
             first_heard_ms: Vec::new(),
             timeless_starts_ms: Vec::new(),

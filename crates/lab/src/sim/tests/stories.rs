@@ -49,6 +49,7 @@ fn tear_before_crossing(ramp_at: f64) -> Option<Outcome> {
         reached: Reached::default(),
         start_ms,
         site_bytes: 0,
+        mirrored_bytes: 0,
     };
     assert_one_timely_alert(&outcome);
     (torn_ms <= crossing_ms
