@@ -125,16 +125,15 @@ impl Feeder {
                     && session.unsent.len() < lane_bytes
                     && copy.next_snapshot <= self.step;
                 let since = |mark| Some(Piece::Entries(mark, transcript.since(mark)?));
-                let piece = since(copy.mark)
-                    .or_else(|| since(StreamMark::default()))
-                    .or_else(|| may_snapshot.then(|| prover.snapshot(site)).flatten());
+                let mut piece = since(copy.mark).or_else(|| since(StreamMark::default()));
+                if piece.is_none() && may_snapshot && prover.is_at_rest(site) {
+                    (piece, copy.next_snapshot) = (prover.snapshot(site), self.step + SNAPSHOT_STEPS);
+                    self.snapshot_debt += if piece.is_none() { 4 * SNAPSHOT_BYTES } else { 0 };
+                }
                 let Some(piece) = piece else { continue };
                 let bytes = postcard::to_allocvec(&piece).expect("a Vec takes any piece");
                 copy.mark = transcript.mark();
-                if matches!(piece, Piece::Snapshot(_)) {
-                    copy.next_snapshot = self.step + SNAPSHOT_STEPS;
-                    self.snapshot_debt += bytes.len();
-                }
+                self.snapshot_debt += if matches!(piece, Piece::Snapshot(_)) { bytes.len() } else { 0 };
                 let record: Record<'_> = (ledger, site, &bytes);
                 session.unsent.extend(postcard::to_allocvec(&record).expect("a Vec takes any record"));
             }

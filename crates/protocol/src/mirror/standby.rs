@@ -10,8 +10,9 @@ use crate::monitor::ledger::LedgerCopy;
 use crate::outbox::{Outbox, Output};
 use crate::{CoordinatorId, SiteId, Workers};
 
-/// One step reads about this many bytes of each ledger, which takes some 10 ms. The leader needs this standby's pings.
+/// One step reads no more of a ledger once it has had this many bytes or statements. The leader needs this standby's pings.
 const STEP_BYTES: usize = 32 << 10;
+const STEP_STATEMENTS: usize = 25_000;
 
 /// While a ledger has more than this to read, the standby acknowledges nothing.
 const UNREAD_BYTES: usize = 16 * STEP_BYTES;
@@ -124,13 +125,20 @@ impl Mirrored {
     /// Gives the lanes of the pieces that were of no use.
     fn read_some(&mut self) -> Vec<Lane> {
         let (left, mut failed) = (self.unread_bytes.saturating_sub(STEP_BYTES), Vec::new());
-        while let Some((site, bytes)) = self.unread.pop_front_if(|_| self.unread_bytes > left) {
+        let mut work = STEP_STATEMENTS;
+        while let Some((site, bytes)) = self.unread.pop_front_if(|_| work > 0 && self.unread_bytes > left) {
             self.unread_bytes -= bytes.len();
-            let is_taken =
-                postcard::from_bytes(&bytes).is_ok_and(|piece| self.copy.take(site, piece).is_ok());
-            failed.extend((!is_taken).then(|| Lane::of(site)));
+            match postcard::from_bytes(&bytes).map(|piece| self.copy.take(site, piece, &mut work)) {
+                Ok(Ok(None)) => {}
+                Ok(Ok(Some(rest))) => {
+                    let rest = postcard::to_allocvec(&rest).expect("a Vec takes any piece");
+                    self.unread_bytes += rest.len();
+                    self.unread.push_front((site, rest));
+                }
+                _ => failed.push(Lane::of(site)),
+            }
         }
-        self.copy.tidy(STEP_BYTES);
+        self.copy.tidy(2 * STEP_STATEMENTS);
         failed
     }
 }

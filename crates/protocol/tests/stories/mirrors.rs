@@ -79,3 +79,12 @@ fn mirrored_statements_prove_nothing_until_their_site_has_been_heard() {
     assert!(!changes.iter().any(|it| it == "SAFE"), "the new leader says SAFE");
     assert!(changes[0].starts_with("UNCERTAIN"), "{changes:?}");
 }
+
+#[test]
+fn a_frame_that_would_keep_a_standby_from_its_pings_is_not_mirrored() {
+    let mut stage = indebted();
+    (0..140_000).for_each(|nth| stage.set(2, &format!("y{nth}"), [1, 1]));
+    stage.run(6_000);
+    take_over(&mut stage);
+    assert!(stage.site_bytes[0] < 2_000 && stage.site_bytes[2] > 200_000, "{:?}", stage.site_bytes);
+}

@@ -157,6 +157,20 @@ pub enum Frame {
     Limits(Option<u64>),
 }
 
+impl Frame {
+    /// How many statements, rows and names it has.
+    pub(crate) fn size(&self) -> usize {
+        match self {
+            Self::Update(update) => update.changes.len(),
+            Self::Reply(Reply { update, earlier, names }) => {
+                update.changes.len() + earlier.iter().map(|it| it.rows.len()).sum::<usize>() + names.len()
+            }
+            Self::Answer(answer) => answer.rows.len(),
+            Self::Limits(_) => 0,
+        }
+    }
+}
+
 /// With these changes, all of a site's statements hold at a judged tick.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Update {

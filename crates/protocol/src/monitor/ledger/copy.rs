@@ -15,6 +15,9 @@ use crate::message::mirror::Heading;
 use crate::stream::Malformed;
 use crate::wire::ledger::LeaderCodec;
 
+/// A frame or a snapshot with more statements is not mirrored. A standby would read it in one go, and miss its pings.
+pub(super) const MOST_MIRRORED: usize = 1 << 17;
+
 /// Brings a copy of one stream up to date.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Piece {
@@ -50,9 +53,9 @@ impl StreamCopy {
         Piece::Snapshot(Box::new(Snapshot { layout, mark, codec, statements }))
     }
 
-    /// Reads what another end of the stream has. Gives the number of buckets that it asks about.
+    /// Reads what another end of the stream has. Gives the number of buckets that it speaks of.
     pub fn follow(&mut self, entry: Entry, site: SiteId, book: &mut Book) -> Result<usize, Malformed> {
-        let mut request = None;
+        let (mut request, mut size) = (None, 0);
         match &entry {
             Entry::Start(_) => return Err(Malformed),
             Entry::Takeover => self.codec.forget_requests(),
@@ -61,23 +64,25 @@ impl StreamCopy {
                 let early = new_codec(self.layout).overhear(bytes).map_err(|_| Malformed)?;
                 self.codec.expect_answer_to(request.insert(early));
             }
-            Entry::Frame(bytes, spelling) => match self.decode(bytes, spelling.as_deref())? {
-                Frame::Update(update) | Frame::Reply(Reply { update, .. }) => {
-                    let is_floor =
-                        |(_, statement): &(_, Statement)| !matches!(statement, Statement::Pushes(_));
-                    if self.layout.pushes_all && update.changes.iter().any(is_floor) {
-                        return Err(Malformed);
+            Entry::Frame(bytes, spelling) => {
+                match self.decode(bytes, spelling.as_deref()).inspect(|it| size = it.size())? {
+                    Frame::Update(update) | Frame::Reply(Reply { update, .. }) => {
+                        let is_floor =
+                            |(_, statement): &(_, Statement)| !matches!(statement, Statement::Pushes(_));
+                        if self.layout.pushes_all && update.changes.iter().any(is_floor) {
+                            return Err(Malformed);
+                        }
+                        book.state(site, self.layout.pushes_all, &update.changes);
                     }
-                    book.state(site, self.layout.pushes_all, &update.changes);
+                    Frame::Answer(_) | Frame::Limits(_) => {}
                 }
-                Frame::Answer(_) | Frame::Limits(_) => {}
-            },
+            }
         }
         self.transcript.push(entry);
         Ok(match request {
             Some(Request::Direct(direction)) => direction.directives.len(),
             Some(Request::Query { buckets, .. }) => buckets.len(),
-            _ => 0,
+            _ => size,
         })
     }
 
@@ -114,9 +119,10 @@ impl LedgerCopy {
         self.streams.keys().map(|site| self.book.held_by(*site)).sum()
     }
 
-    /// After an error it has nothing of that site.
-    pub fn take(&mut self, site: SiteId, piece: Piece) -> Result<(), Malformed> {
-        let outcome = self.apply(site, piece);
+    /// Takes in a piece until the `work`, in statements, is used up, and gives the rest. After an error it has nothing
+    /// of that site.
+    pub fn take(&mut self, site: SiteId, piece: Piece, work: &mut usize) -> Result<Option<Piece>, Malformed> {
+        let outcome = self.apply(site, piece, work);
         if outcome.is_err() {
             self.streams.remove(&site);
             self.book.strike(&[site]);
@@ -136,7 +142,7 @@ impl LedgerCopy {
         self.streams.insert(site, stream);
     }
 
-    fn apply(&mut self, site: SiteId, piece: Piece) -> Result<(), Malformed> {
+    fn apply(&mut self, site: SiteId, piece: Piece, work: &mut usize) -> Result<Option<Piece>, Malformed> {
         let (mark, mut entries) = match piece {
             Piece::Entries(mark, entries) => (mark, entries.into_iter()),
             Piece::Snapshot(snapshot) => {
@@ -144,7 +150,8 @@ impl LedgerCopy {
                 let stream = StreamCopy { layout, codec, transcript: Transcript::at(mark) };
                 self.begin(site, stream);
                 self.book.state(site, layout.pushes_all, &statements);
-                return Ok(());
+                *work = work.saturating_sub(statements.len());
+                return Ok(None);
             }
         };
         if mark == StreamMark::default() {
@@ -156,6 +163,11 @@ impl LedgerCopy {
         let stream = self.streams.get_mut(&site).ok_or(Malformed)?;
         // The leader has held the site to its credit.
         stream.codec.begin_report(usize::MAX);
-        entries.try_for_each(|entry| stream.follow(entry, site, &mut self.book).map(drop))
+        while *work > 0
+            && let Some(entry) = entries.next()
+        {
+            *work = work.saturating_sub(stream.follow(entry, site, &mut self.book)?);
+        }
+        Ok((entries.len() > 0).then(|| Piece::Entries(stream.transcript.mark(), entries.collect())))
     }
 }

@@ -1,6 +1,6 @@
 //! A prover's side of the mirror: what it sends the standbys, and how it begins and ends as a standby's copy.
 
-use super::copy::{LedgerCopy, Piece};
+use super::copy::{LedgerCopy, MOST_MIRRORED, Piece};
 use super::seats::share_among;
 use super::{LedgerMonitor, LedgerProver};
 use crate::SiteId;
@@ -59,11 +59,17 @@ impl LedgerProver {
         (self.feeds.values().filter(|feed| feed.recorder().is_resumed()).count(), self.feeds.len())
     }
 
-    /// A site's stream as of the mark of its transcript. There is none while a request is on its way.
+    /// Whether a site's stream can have a snapshot, as it cannot while a request is on its way.
+    pub fn is_at_rest(&self, site: SiteId) -> bool {
+        self.feeds.get(&site).is_some_and(|feed| feed.recorder().is_at_rest())
+    }
+
+    /// Such a stream as of the mark of its transcript, unless it is too large.
     pub fn snapshot(&self, site: SiteId) -> Option<Piece> {
-        let feed = self.feeds.get(&site).filter(|feed| feed.recorder().is_at_rest())?;
+        let feed = self.feeds.get(&site)?;
         let (adds_to_book, changes) = feed.unentered();
         let entered = self.book.statements_of(site).filter(|_| adds_to_book);
-        Some(feed.recorder().copy().snapshot(entered.chain(changes).collect()))
+        let statements = Vec::from_iter(entered.chain(changes).take(MOST_MIRRORED + 1));
+        (statements.len() <= MOST_MIRRORED).then(|| feed.recorder().copy().snapshot(statements))
     }
 }

@@ -4,10 +4,10 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use super::book::Book;
-use super::copy::{StreamCopy, new_codec};
+use super::copy::{MOST_MIRRORED, StreamCopy, new_codec};
 use crate::SiteId;
 use crate::message::ledger::{
-    Bucket, Entry, Frame, KeyId, Layout, MOST_INHERITED, Request, Resumption, StreamMark,
+    Bucket, Entry, Frame, KeyId, Layout, MOST_INHERITED, Request, Resumption, StreamMark, Transcript,
 };
 use crate::stream::{Malformed, Stream};
 
@@ -133,6 +133,9 @@ impl Recorder {
     fn record(&mut self, frame: Option<Frame>) -> Option<Frame> {
         if let Some(bytes) = self.lacking.take_if(|_| frame.is_some()) {
             self.copy.transcript.push(Entry::Frame(bytes, self.copy.codec.last_spelling().map(Into::into)));
+        }
+        if frame.as_ref().is_some_and(|frame| frame.size() > MOST_MIRRORED) {
+            self.copy.transcript = Transcript::at(self.copy.transcript.mark());
         }
         frame
     }
