@@ -64,6 +64,8 @@ pub struct Failovers {
     /// Also watch this many keys, with a rule that has no `for`
     #[arg(long, default_value_t = 0)]
     pub keys: u32,
+    // Off by default, since each request is simulated, and 800 busy sites are slow. Without it no key has a debt, so turn
+    // it on to measure the bytes of a takeover. See journal/mirror.md.
     /// Make the keys long-tailed and busy, with about this many records a second at each site, of which 1 in 100 fails
     #[arg(long, value_name = "RECORDS", requires = "keys")]
     pub busy: Option<u32>,
@@ -76,6 +78,7 @@ pub struct Failovers {
     /// Lose no leader, for comparison
     #[arg(long, conflicts_with = "at_the_commit")]
     pub no_fault: bool,
+    // See `Plan::has_no_mirror`.
     /// Give the standbys no mirror, for comparison
     #[arg(long)]
     pub no_mirror: bool,

@@ -96,6 +96,8 @@ struct Generator {
     /// Give every seed customers with limits of their own, and edits of their rows
     #[arg(long, conflicts_with = "never_whole")]
     tables: bool,
+    // Off by default, since it takes the place of most other faults. It gives a seed two to five more takeovers. Turn it
+    // on after a change to the mirror, the ledger's codec or the election. See journal/mirror.md.
     /// Give every seed customers, and standbys that lag, restart empty and take over in a row
     #[arg(long, conflicts_with = "never_whole")]
     successions: bool,
