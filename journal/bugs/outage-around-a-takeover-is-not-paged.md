@@ -31,6 +31,6 @@ Such a site is now stored as it was before, and the sums are written again as so
 **What is left.** A site with over 1,000 keys states only those that it is a witness for, so no leader knows its part of the others. They wait out its two minutes, which no takeover prolongs.
 So does a rule that is newer than a site's absence. There the removed rule paged sooner, if the total halved. It now costs two minutes once in a rule's life.
 
-`checks/week.py` with the seeds 7302 and 7305 now has no complaint in 127 incidents.
+`checks/week.py` with the seeds 7302 and 7305 now has no complaint in 127 incidents, nor with the fresh seeds 9101 to 9105 in 323. `checks/every_key.py --seed 4 --down` has none either.
 
 **The tests** are the stories in `outages.rs`.
