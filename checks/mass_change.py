@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Times a mass change on real processes: many keys fire at once, the leader is killed, they recover, and all coordinators restart.
 
-Every key must fire and recover with its own value, and keep one incident. It exits with 1 if not. The times are printed, and not judged.
+Every key must fire and recover with its own value, and keep one incident. It exits with 1 if not. It exits with 2 if something was only late.
 While the keys fire, one more key and another rule cross. Those are timed to the event stream, a webhook and a stand-in for Alertmanager.
 """
 
@@ -31,6 +31,12 @@ BATCH, PATIENCE_S = 100_000, 90
 
 # What shows a page or an event of the key and of the rule that cross during the storm.
 LATECOMERS = {"a new key": b'"customer":"latecomer"', "another rule": b'"rule":"plain"'}
+MISSED: list[str] = []
+
+
+def note_deadline(what: str, took_s: float, due_s: float) -> None:
+    if took_s > due_s:
+        MISSED.append(what)
 
 
 def note_latecomers(first: dict[str, float], text: bytes) -> None:
@@ -150,6 +156,7 @@ def time_latecomers(site: Node, watcher: Watcher, receivers: dict[str, Receiver]
     for name in LATECOMERS:
         times = {where: first.get(name, math.inf) for where, first in firsts.items()}
         print(f"{name} in the storm: " + ", ".join(f"{where} after {at - began:.2f} s" for where, at in times.items()))
+        note_deadline(name, max(times.values()) - began, 3)
 
 
 def time_cold_start(cluster: Cluster) -> None:
@@ -164,6 +171,7 @@ def time_cold_start(cluster: Cluster) -> None:
         path = f"/v1/rules/{rule}"
         web.wait_for(lambda path=path: web.get(cluster.coordinators[0].url, path)[0] == 200, PATIENCE_S)
         print(f"cold start: {rule} answers after {time.time() - began:.2f} s")
+        note_deadline(f"{rule} after a cold start", time.time() - began, 3 if rule == "plain" else 15)
 
 
 def count_wrong_keys(events: list[tuple[float, dict]], values: dict[str, int]) -> int:
@@ -216,6 +224,7 @@ def run(cluster: Cluster, receivers: dict[str, Receiver], keys: int, wait_s: int
         storing = max((at - status["changed_at_unix_ms"] / 1000 for at, status in events), default=0)
         first = min((at - began for at, _ in events), default=0)
         print(f"{name}: {len(events)} changes from {first:.2f} to {last:.2f} s, and none over {storing:.2f} s after it was decided")
+        note_deadline(name, last, 60 if keys > 100_000 else 5 if kills_in_storm and name == "firing" else 3)
         if events:
             cut = min(status["cut_tick"] + 1 for _, status in events if status.get("cut_tick")) / 10
             decided = [status["changed_at_unix_ms"] / 1000 - cut for _, status in events]
@@ -247,4 +256,5 @@ if __name__ == "__main__":
     with Cluster(args.binary.resolve(), args.out.resolve(), config, args.sites, 3, *flags) as started:
         wrong = run(started, pagers, args.keys, args.wait, args.kill_in_storm, args.restart_in_storm)
     print(f"{wrong} keys did not fire and recover as they should")
-    sys.exit(wrong > 0)
+    print(f"late: {', '.join(MISSED) or 'nothing'}")
+    sys.exit(1 if wrong else 2 if MISSED else 0)

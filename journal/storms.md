@@ -1,6 +1,56 @@
-# A storm must not cost the lead
+# What a key costs in a storm
 
 ## The problem
+
+At `3df884b9`, `checks/mass_change.py` had the last of 100,000 keys in the stream 3.1 s after the beat that showed them, and 7.9 s after the crossing if they were paged too.
+A crossing can wait 1.4 s for its beat, so the promise leaves **1.6 s**. The rule's old status runs out at 1.2 s.
+
+## The roofline
+
+A key's news is about 35 bytes in a record. Its state at the leader is about 1 kB, and a replica needs two entries in tables.
+The machine is a virtual one, with a shared cache. By its profiles, a miss costs 0.1 to 0.3 µs, and a kilobyte of fresh memory 1 to 4 µs in page faults.
+So five misses and that kilobyte put the leader at about 2 µs a key, and a replica at under 1. Six commits of 15 ms overlap with that. That makes **0.3 s** from a closed round to the stream.
+
+## What each change gained
+
+Four sites, three coordinators, etcd and the check on four cores, with `--no-pages`, while other work kept the machine's other cores busy. One run each. Seconds of processor time are for the whole run:
+a storm, a takeover, the recovery and a cold start. The rows add up, and changes to different threads can be told apart by their columns.
+
+| 100,000 keys | All out, after the beat | Leaders' threads | Stores' threads | Cold start |
+|---|--:|--:|--:|--:|
+| `3df884b9` | 3.13 s | 13.7 | 14.0 | 3.3 s |
+| + mimalloc with huge pages, and the next row's tables | 4.30 s | 9.0 | 13.0 | 2.6 s |
+| + without huge pages; judging in integers, watches by slot, tries by hash | 2.35 s | 7.1 | 9.0 | 2.2 s |
+| + runs kept in columns, no wait between slices, and a new book in the ledger | 1.91 s | 6.4 | 4.3 | 1.5 s |
+| + digests, sorted batches, 3 MiB commits, and the standbys' mirror | 1.71 and 2.35 s | | | 1.5 s |
+
+| 700,000 keys | All out, after the beat | Stores' threads | Cold start, plain and keyed | Unasked failovers | Served while they fire |
+|---|--:|--:|--:|--:|---|
+| `9871e669`: the third row above | 19.1 s | 71.4 | 13.7, 15.5 s | 2 | never |
+| + runs kept in columns, and long work told from a pause | 10.9 s | 27.8 | 6.0, 6.9 s | 0 | never |
+| + digests, sorted batches, unpacking on all cores, passing over steady keys, and the mirror | 12.2 s | 18.7 | 3.6, 5.2 s | 0 | yes |
+
+- **The allocator** and `memcmp` had about a third of the threads' samples. Big rationals had a tenth of the leader's, and the tree of states a twelfth. These were not timed apart.
+- **Runs stay in columns in memory.** A table holds a run and a row's number, and a change is put together when someone reads it. By the types' sizes that is about 300 bytes a key in place of 1,100.
+  One key that stays in force keeps its run, so runs end at 256 rows. Movers and own limits used to end a run, and are now a column. That was not timed alone.
+- **A group is its 128-bit digest.** With 64 bits and a comparison of names, the comparison was a quarter of a start.
+- **A start** puts nothing into the tables that the last whole checkpoint has replaced, sorts the rest into one batch, and fetches a long log from one member of etcd.
+- **A firing key that has not changed is passed over.** Judging 700,000 again took over 2 s a round, so the rule never caught up. The leader's thread went from about 80% busy to 30%.
+  Keys whose sums change at every beat still cost that, until they have floors.
+- **Long work is no pause.** A step of over a second restarted every monitor, and pings waited behind reports until the leader stepped down. The stand-in now says whether the process has run, and pings have their own queue.
+- **A request waits 750 ms** while a storm is being stored. That turns the last 503s of 100,000 keys into an answer after 0.3 to 0.6 s, and makes nothing faster.
+
+## Wrong guesses, and what was not built
+
+- **Huge pages** were to spare page faults. The host had to back each one as it was zeroed, and the storm took twice as long.
+- **That the trees were not the cost** (below) was half right. A trie by hash gained a third. The rest was fresh memory.
+- **Reading the state before the history**, with keyed rules loaded later, was designed and dropped. The pager, edits, restores and checkpoints all take a missing state to mean a calm key, so each would need a case for a half-read store.
+- **Counting the reading toward the second's wait for a leader** would gain 0.6 s. That wait lets a peer that remembers more stand first, so it stays.
+- **Publishing the rule's own FIRING ahead of its keys** was dropped. Calm keys name the cut of that change, on which some of them are across. It would help only between about 100,000 and 250,000 keys.
+
+QUIET
+
+## Before that: a storm must not cost the lead
 
 With 100,000 keys firing, `checks/mass_change.py` showed a takeover that took five terms and left the rule without a status for 8 s. Each candidate spent over 400 ms copying the stored alerts, missed its pings, and stepped down.
 A storm also held the leader's thread for a second or more, in which no rule had a lease.
@@ -16,7 +66,7 @@ All runs here had four sites, three coordinators, etcd and the check's own recei
 
 **Other rules now keep their statuses. The storm itself is no faster, and misses its 3 s.** The changes within a row were not timed apart.
 
-## What was done
+### What was done
 
 - **A round is judged and published in slices** of 4,096 keys, which all rules share. It is one step that is interrupted, and goes by a copy of the scope. If the real one changes meanwhile, the rule is not served.
   Judging and publishing do not overlap. That would store the first keys sooner, but the review of incidents would see half a round. An edit finishes the step at once, however long that takes.
@@ -29,7 +79,7 @@ All runs here had four sites, three coordinators, etcd and the check's own recei
 
 **Wrong guess: that the store's trees were the cost.** A hash trie for the statuses (`66d70d33`) left the store's threads at 12.7 s of processor time, against 12.2. Both miss the cache.
 
-## Where the time goes
+### Where the time goes
 
 Of 80 s of processor time in the third row's whole run, the leaders' threads took 15 and the three replicas' stores 13. In the run before it, the pager took 21, etcd 11 and the check itself 13. No function has over a seventh of a thread.
 The first key fires after about 2 s, which is a beat and the round's questions. The others follow at 30,000 to 50,000 a second. That is some 40 µs of work for each key in the leader and each replica together, against a few if tables went by a key's id.
@@ -37,7 +87,7 @@ The pager needs about 75 µs and 4 kB for each page, and saves them all as JSON.
 
 A new key of the same rule waits until the storm's round is published: 2 to 6 s. Another rule's alert took 0.5 to 0.9 s.
 
-## 700,000 keys
+### 700,000 keys
 
 Before the last row, a leader was lost to a long step, and no successor held on. In the last build, with the leader killed at the first key, 590,000 were stored in the first minute, and then the lead changed once more.
 Another rule's alert took 1.9 s. A new key of the same rule had not fired after 90 s. The run was stopped at its time limit, so **its keys were not checked**.
