@@ -1,8 +1,9 @@
 # After every coordinator restarts with a long history, the first answers can be late
 
-**Open.** The whole log was unpacked once for each member of etcd. It now is once, and [columns](../store-batches.md) are quicker to read.
-After 200,000 to 300,000 changes, `checks/mass_change.py` had the first answer after 2.7, 3.5 and 2.1 s, against 3.2, 3.7 and 3.5 s at `1a9b12ab`, on four saturated cores.
-A start still reads all of the history first. Most of that time goes into replaying changes into the trees of states and statuses, and a second into waiting for a leader.
+**Open**, for a history of over about a million changes. After 200,000, the first answer takes 1.2 to 1.5 s, of which a second is the wait for a leader.
+A start still reads the whole log before it serves any rule. [The journal](../storms.md) has what made that quicker, and why keyed rules are not loaded later.
+
+`checks/mass_change.py --keys 700000` exits with 2 for it. `checks/cold_start.py` held on one core at `5edf1cb2`, in one run, with no status for 2.0 s.
 
 ## As it was found
 
@@ -26,5 +27,3 @@ The cores were 94% busy. Seed 5405 had a gap of 3.5 s at 7b2f9016, which was the
 
 **The test.** `taskset -c 0 python3 checks/cold_start.py NEW_FOLDER` is expected to fail, and runs only on request. CI has no test of it, since the time goes into the daemon's reading of the store, which no story or plan runs. With the whole cluster on one core, the gap was 7.6 s at 76a9b6d7 and 2.98 s at 010f926, in one run each.
 The older build makes fewer changes in that flood, and the difference was not traced further. With cores to spare it passes: 1.7 s at 76a9b6d7, 2.2 s at c576ea75 and 2.3 s at 010f926.
-
-**Since then.** A new leader now takes over the stored alerts in slices, so plain rules no longer wait for that. The store is still read whole first: [the journal](../storms.md) has the figures.

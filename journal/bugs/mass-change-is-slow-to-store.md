@@ -1,8 +1,10 @@
 # A rule whose keys change by tens of thousands at once is late, and has no status meanwhile
 
-**Open.** [Columns and larger commits](../store-batches.md) took 100,000 changes from 4.8–6.8 s to 2.5–2.7 s between their decision and the stream, on four saturated cores. From the crossing, that is still over 3 s.
-The rule now has a status until its old ones run out, and a new incident of the same rule no longer waits: see `a_rule_has_a_status_throughout_if_its_changes_outlast_a_read_lease_and_are_in_time`
-and `a_new_incident_does_not_wait_for_a_mass_change_of_its_own_rule`. The test below is still expected to fail.
+**Open**, for storms of over about 100,000 keys. Those are now out 1.7 to 2 s after their beat, with no 503, and a crossing can wait 1.4 s for that beat. [The journal](../storms.md) has the figures.
+A new incident of the same rule goes past the changes that wait for the store, but waits for the storm's round to be judged.
+
+`checks/mass_change.py --keys 700000` exits with 2, and `a_rule_whose_changes_take_many_commits_fires_in_time` is expected to fail.
+`checks/silent_flood.py --rule silent` held at `5edf1cb2`, in one run on three cores, with no status for 2.5 s.
 
 ## As it was found
 
@@ -26,5 +28,3 @@ A lower `max_groups` on such a rule bounds how many keys can change at once.
 
 **The tests.** `a_rule_whose_changes_take_many_commits_fires_in_time` is expected to fail. It shows the queue, with fewer keys and a slower store.
 Real processes show it with `python3 checks/silent_flood.py NEW_FOLDER --rule silent`, which is expected to fail on a few cores, and runs only on request.
-
-**Since then.** Rounds now go in slices, and other rules keep their statuses. The storm itself is no faster: [the journal](../storms.md) has the figures.

@@ -54,7 +54,8 @@ and a new key paged within 1.4 s at every step.
 `a_storm_of_long_names_fires_in_time_across_a_takeover` is expected to fail: in that story ten customers are in time, and 3,000 are 0.4 s late.
 `python3 checks/storm.py NEW_FOLDER --expect-known-issue` prints the late customers, and fails only for something else. It takes three minutes and is not part of `test.sh`.
 
-**Since then.** A takeover in a storm [now takes one term](../storms.md). With the leader killed in a storm of 100,000 keys, the last still fired after 7.7 s on saturated cores.
+**Since then.** A takeover in a storm [now takes one term](../storms.md). With the leader killed in a storm of 100,000 keys, the last now fires after 3.6 to 3.9 s on quiet cores.
+`checks/storm.py` kept every promise at `5edf1cb2`, in one run on four cores.
 
 **The pager's part.** A new leader pages for a storm's rule only once it has loaded that rule's checkpoint and replayed the changes since. Until then it cannot know whether a group has an earlier page waiting.
 `a_new_leader_pages_a_new_incident_before_it_has_taken_over_the_storm_of_its_rule` is expected to fail.
