@@ -48,7 +48,36 @@ a storm, a takeover, the recovery and a cold start. The rows add up, and changes
 - **Counting the reading toward the second's wait for a leader** would gain 0.6 s. That wait lets a peer that remembers more stand first, so it stays.
 - **Publishing the rule's own FIRING ahead of its keys** was dropped. Calm keys name the cut of that change, on which some of them are across. It would help only between about 100,000 and 250,000 keys.
 
-QUIET
+## Against the last release
+
+With pages, on the same four cores, 100,000 keys. `1a9b12ab` needs the check without its field's `default`, and ran once. `5edf1cb2` ran twice.
+
+| | `1a9b12ab` | `5edf1cb2` |
+|---|--:|--:|
+| All out, after the beat | 5.27 s | 1.78, 1.78 s |
+| The first is decided, after the beat | 0.60 s | 0.92, 1.03 s |
+| The rule's 503s, and its longest gap | 14, 4.2 s | 0, 0.4 s |
+| A new key of that rule reaches Alertmanager | 11.9 s | 1.0, 0.8 s |
+| The recovery is out, after the beat | 3.96 s | 0.91, 1.16 s |
+| Cold start | 3.0 s | 1.3, 1.3 s |
+
+## Where the time goes now
+
+On ten quiet cores, at `43ffb1bf`, three runs were out 1.72, 2.01 and 1.89 s after the beat. So a crossing in the first 0.1 to 0.4 s after a beat **still misses the 3 s**. Quiet cores are no faster: it is all one thread.
+
+| From the beat, until | |
+|--:|---|
+| 0.3 s | The sites' updates are decoded, and every site is told to push every key |
+| 0.7 s | Their 400,000 rows and the names are decoded, mostly in the arithmetic coder |
+| 1.0 s | The book is added up and surveyed, and the kernel judges |
+| 1.6 s | The changes are made and queued, at 5 µs each against the roofline's 2. A third is page faults, and a fifth the leader's own table of states |
+| 1.7 s | The last commit is stored and streamed |
+
+A million keys were out 28 s after they crossed, on twelve quiet cores at `43ffb1bf`, all right and with no failover. A new key of that rule took 11 s, since it waits for the storm's round.
+A cold start after their recovery answered in **6.0 s** for the plain rule and 6.8 s for the keyed one. Reading took 2.3 s of that and the wait for a leader 1.1. The rest, after the claim, was not traced.
+With all of them firing it took **3.3 s and 45 s**: a cold start restates every key.
+
+With 700,000 keys on four saturated cores, a round can get so old that a site no longer has its tick. In one run before `93389fa5` that made every firing key UNCERTAIN for ten seconds. At `5edf1cb2` it made only the rule so.
 
 ## Before that: a storm must not cost the lead
 
