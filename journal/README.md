@@ -80,6 +80,7 @@ Older entries use the names that the code had then:
 |---|---|
 | [backtest](backtest.md), [simulator](simulator.md), [real processes](real-process-harness.md), [fuzzing](fuzzing.md) | The test beds, and the bugs that they found |
 | [checker](checker.md) | Telling a wrong answer from a late one, and what is still excused |
+| [wrong seeds](wrong-seeds.md) | The latest sweeps, and the cause of each wrong seed before them |
 | [judging pages](judging-pages-by-incident.md), [an ordinary week](ordinary-week.md), [the redesigns from outside](outside-check-of-the-redesigns.md), [the ledger from outside](outside-check-of-the-ledger.md) | Incident by incident, in fleets that are never whole |
 | [saved plans](saved-plans.md) | Failures that outlive their seeds, the shrinker, and where a sweep's time goes |
 | [the late seeds](late-seeds.md) | The seeds that are late with no loss, by cause |
