@@ -41,7 +41,7 @@ fn no_doubt_outlasts_the_records_that_were_turned_away() {
 
 #[test]
 fn a_blind_recovery_is_held_to_the_wait_that_was_in_force() {
-    let verdict = falsified("blind-recovery-held-to-a-later-wait", |record| {
+    let verdict = falsified("blind-recovery-beside-a-minor-site", |record| {
         // The edit that lengthened the wait is said to have come before the recovery.
         (record.configs[1].asked_ms, record.configs[1].settled_ms) = (record.from_ms, record.from_ms);
     });
