@@ -7,6 +7,7 @@ A name such as `bad_sector_stops_site`, given as a bug's reproduction or with ho
 
 ## Open
 
+- [A silent key waits two minutes for a missing site that has many keys](silent-key-waits-for-a-large-site.md)
 - [A partial finding can be 0.1 s late after most sites return](partial-finding-is-late-after-a-return.md)
 - [After every coordinator restarts with a long history, the first answers can be late](cold-start-with-a-long-history-is-late.md)
 - [A large flood puts every calm customer in doubt while it lasts](flood-at-several-sites-doubts-all.md)

@@ -61,3 +61,17 @@ fn a_witness_that_is_away_for_a_minute_pages_nobody_and_one_that_stays_away_does
     stage.run(80_000);
     assert_eq!(told(&stage), ["firing"]);
 }
+
+/// A known issue: see journal/bugs/silent-key-waits-for-a-large-site.md.
+#[test]
+#[should_panic(expected = "it waits for a site that never had it")]
+fn a_silent_key_pages_at_once_beside_a_missing_site_that_never_had_it() {
+    let mut stage = settled(10);
+    stage.set(0, "new", [1_000; 2]);
+    stage.run(15_000);
+    stage.cut_off.insert((2, 0));
+    stage.run(15_000);
+    stage.set(0, "new", [0, 0]);
+    stage.run(3_000);
+    assert_eq!(told(&stage), ["firing"], "it waits for a site that never had it");
+}
