@@ -31,7 +31,8 @@ Older entries use the names that the code had then:
 | [totals and windows](totals-and-windows.md), [default zones](default-zones.md) | Zones for counts, for several windows, and for keys that nobody has mentioned |
 | [many keys](many-keys.md) | Ten thousand alerts for little more than a heartbeat |
 | [a ledger](ledger.md) | Statements by id in one resumable stream, what that replaced, and the wrong guesses |
-| [what a ledger sends](ledger-traffic.md) | Its code, where its bytes go, the policies that were tried, and why it misses an eighth of push |
+| [what a ledger sends](ledger-traffic.md) | Its code, where its bytes first went, and the tuning that gained nothing |
+| [a third fewer bytes](ledger-bytes.md) | Five steps, withheld ids and rules in step; what each mechanism gains alone, and what is still missed |
 | [a site's statements](statements-at-a-site.md) | The margins of a key, what a site says of them and leaves out, and witnesses against silence |
 | [exact values](exact-values.md) | Judging quickly, and never guessing |
 

@@ -1,7 +1,8 @@
 # What a ledger sends
 
 **The aim** was an eighth of push's bytes for 800 sites and a million keys, in 0.34 messages with `for = "1m"` and 2.0 without.
-[The performance page](../docs/performance.md#many-keys) has the results. Several are misses, and this page says where the bytes go.
+[The performance page](../docs/performance.md#many-keys) has the results. Two rows miss by a twentieth in bytes, and the messages with `for` by up to as much.
+[A later page](ledger-bytes.md) has the changes that brought them there, and the present profile. This one has the first design, at `82de5733`.
 
 ## How it was measured
 
