@@ -3,6 +3,8 @@
 **The problem.** [The first design](ledger-traffic.md) missed most of its targets, and its constants were at a flat optimum. Ids and directives were over half of its bytes.
 [The performance page](../docs/performance.md#many-keys) has the results now.
 
+With `for`, bytes fell by about a third. The 3 s deadline has no time for more steps, and gains less: from 532 to 505 on one sample of 100,000 keys, whose frames have too few ids to withhold many.
+
 ## How it was measured
 
 - **A model** that is not in the tree plays the policy key by key, with ideal codes, in a second for each variant. It counts the start, and no headers.
@@ -60,7 +62,7 @@ The change in the streams' bytes without it, for a million keys with `for = "1m"
 | Firing floors | −8% | +7% | The sample restates each firing key every 45 s, where all keys would take 17 minutes. So with a few hundred firing keys they lose a little |
 | The tilt | +0% | +2% | It is there for scans, which were not run without it |
 | Halving the tilt | +4% | +4% | |
-| Withheld ids | +3% | +32% | A sample's frames have too few ids to withhold any. With all of 100,000 keys, ids take 6.5 bytes where the model's whole ones take 30 |
+| Withheld ids | +3% | +32% | A sample's frames have too few ids to withhold many. With all of 100,000 keys, ids take 6.5 bytes where the model's whole ones take 30 |
 
 Without witnesses, `count()` below 100 took 346 bytes on the wire and not 45, for 5,000 customers at 60 sites.
 
@@ -104,7 +106,7 @@ So the streams are 18% over the model's 87.
 | A quantile, with every key firing | 293 | 308 |
 | A sum, with nearly every key firing | 278 | 597 |
 
-With one of 100 sites dropping out every 15 s, bytes fell from 52 to 45. Burn rates and other skews were not run.
+With one of 100 sites dropping out every 15 s, bytes fell from 52 to 45. At `6978f7b3`, a burn rate over two windows took 52 bytes, against push's 683. Other skews were not run.
 
 ## Wrong guesses
 
