@@ -75,7 +75,7 @@ So **there is no way back to push in a large storm.** Sites push every key only 
 
 With one key in 13, the first minute of a rule with no `for` took 0.94 cores, on a machine that was shared. Most went on cache misses: finding a site's cell in a bucket,
 adding up a bucket's cells through their rows' pointers, and allocating those rows. A bit set now finds the cell, and the decoder replaces a statement without a search. Neither was timed alone.
-Rows that are held in place, and running totals for each bucket, are what to try next.
+Rows that are held in place, and running totals for each bucket, [came next](leaders-cost.md).
 
 ## The rival
 

@@ -15,7 +15,7 @@ and a site that was slow to restate its stream lost it and started again. The ai
 | A statement means the same whatever the leader asked for | modes that both ends must agree on | No directive can cause a wrong status, and a site can keep or retire its modes alone |
 | The prover settles open buckets itself, large sites first, and gives the kernel one round | open keys in the kernel | The kernel needs names, and should see only keys that are across or have an alert. It costs pushed keys up to two round trips |
 | A site that is ahead of the round also replies with the sums of the ticks between | giving up the round | On a slow line no round would ever end |
-| The leader adds up a changed bucket's cells over the sites of the round | running totals | A missing site keeps its stream, and is only left out of the sum |
+| The leader adds up a changed bucket's cells over the sites of the round | running totals | A missing site keeps its stream, and is only left out of the sum. It cost too much, and [was replaced](leaders-cost.md) |
 | One budget of statements, from which sites have credit | nine bounds, with owners and ages | The site knows which of its keys are old or heavy, and the leader refuses nothing |
 
 ## The switch

@@ -1,6 +1,6 @@
 # A large flood puts every calm customer in doubt while it lasts
 
-**Open.** It is mended for floods of up to 262,144 keys, at one site or at many. A larger one still shows it.
+**Open.** It is mended for floods of up to 262,144 keys, and nearly so for a million over many sites. One site with more than it can list still shows it.
 
 Found by the outside check in `checks/`.
 
@@ -17,9 +17,19 @@ All fail with the old bounds. A test in `tests/wire` takes a link of version 5 p
 
 **Cost.** A flooded site keeps up to 6 MB of hashes for a rule, in memory and in its checkpoint, and sends up to 1 MiB of them once. The first heartbeat of a large flood can take 1 MiB for one rule. All rules together still take at most 8 MiB. At the bound, one calm key in 16,000 shares a hash with an unwatched one, and is UNCERTAIN.
 
-**What is left.** Every calm key is still in doubt past 262,144 keys, when the sites' lists add up to over a million with their repeats, or when the leader has refused over 32,768 of one site's.
-`the_largest_floods_cast_no_doubt_on_an_old_key` shows it, and is expected to fail. A longer list would hold up the leader's heartbeats. No bounded list can do, since any key may be asked for and the leader
-does not know the calm ones. A Bloom filter of the same 1 MiB would reach four times as far, and doubt one calm key in fifty there. The mend is to ask the sites about a key that is looked up, which was not built.
+**Past the bound, at many sites.** The leader now joins lists that are too long in a Bloom filter of the same 1 MiB, with three bits for each hash. Views carry only the bits that have changed.
+`the_largest_floods_cast_no_doubt_on_an_old_key`, which was expected to fail, passes, and so does the story `an_old_key_is_not_in_doubt_although_two_sites_leave_more_keys_unwatched_than_a_view_can_list`.
+
+| Option | Calm keys in doubt with 300,000 unwatched | A million | Four million | |
+|---|--:|--:|--:|---|
+| Give up | all | all | all | before |
+| A Bloom filter | 0.1% | 2.7% | 44% | built. The figures are the formula's, and a test holds the second under 3% |
+| A longer list | 0.007% | 0.02% | 0.1% | Its 4 MB for a million would hold up the leader's heartbeats |
+| List the keys that *are* watched | at least 87% of a million | the same | the same | A false match would be a false SAFE, so each takes 8 bytes. And a key must have records at every flooded site |
+
+**What is left.** A site that has turned away over 262,144 keys still says that any key may be unwatched. `a_flood_that_one_site_cannot_list_casts_no_doubt_on_an_old_key` shows it, and is expected to fail.
+That site does know the rest, in up to 96 MiB of filters of its own. No bounded summary can do, since any key may be asked for and the leader does not know the calm ones.
+The mend is to ask the flooded sites about a key that is looked up. It was not built: a replica could then no longer answer from its read lease alone.
 
 **Review.** A new site turned away 250,000 keys under a real leader of the release before. Its link held, a failing customer fired, and the doubt ended with the flood. A list that only shrank [was not sent again](long-list-is-never-sent-again.md).
 The outside check excuses a key that returns to a site during a flood, as the guarantees always have. It no longer does so for a flood that fits the table, or before one begins.

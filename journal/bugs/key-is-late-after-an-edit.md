@@ -38,8 +38,11 @@ The cost is one more message for each request, and one probe of the quiet sites 
 A story's nodes take no time to compute, while that run had four rules of 2,000 keys on busy cores, so it may have been that. A site that has yet to link to the new leader did give 4.35 s, but nothing shows that this happened.
 Seeds 5103 and 5201 of `groups.py` had no late status.
 
+**Since the ledger.** In both cases an edit had every site name all keys of all rules again, on the one thread that also judged them. Now an edit leaves other rules' streams alone, keys travel as ids, and rules run side by side.
+`groups.py --seed 5101` at `b4f5801d`, on four cores that were also compiling, kept all 19,008 deadlines of its groups through 12 edits and 13 faults of nodes. That is one run, and the old cause was never proved, so this stays open.
+
 **The tests.** `keys_fire_in_time_whenever_the_leader_is_cut_off_from_the_sites` fails without the repeats, and `many_keys_fire_in_time_although_the_leader_is_cut_off_as_it_fetches_their_names` without the four changes.
-`keys_fire_in_time_although_the_leader_is_cut_off_as_it_sends_megabytes_of_names` is expected to fail.
+`keys_fire_in_time_although_the_leader_is_cut_off_as_it_fetches_megabytes_of_names` passes since the ledger.
 
 **Review.** The probes of quiet sites were measured in backtests of 100 sites and three coordinators. A calm fleet sends as much as before, with no loss and with 1%. With 1,000 calm customers, `for = "0s"` and 1% loss,
 a site sends 0.385 messages a second, where it was 0.381. By reading, a hostile site that announces a part and keeps changing its route can have the fleet probed once a second.

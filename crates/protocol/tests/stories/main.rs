@@ -15,6 +15,7 @@ mod hostile;
 mod incident_properties;
 mod incidents;
 mod keyed_waits;
+mod lanes;
 mod listed_values;
 mod lookups;
 mod lost_memory;

@@ -1,0 +1,40 @@
+//! Several keyed rules have a storm at once, on a leader that has time for only a little in each step.
+
+use safezone_protocol::{Bounds, Status, Workers};
+
+use crate::floods::{ERRORS, junk};
+use crate::stage::Stage;
+
+const RULES: usize = 4;
+const KEYS: usize = 1_500;
+
+fn after_a_storm(workers: Workers, lanes: usize) -> (String, usize) {
+    let rule = |nth| format!("\n[[rule]]\nname = 'copy-{nth}'\nby = ['customer']\n{ERRORS}");
+    let mut stage = Stage::keyed(1, &format!("{ERRORS}{}", String::from_iter((1..RULES).map(rule))));
+    stage.set_bounds(Bounds { slice: 40, changes_per_step: 100, ..Bounds::default() });
+    stage.first().0.set_workers(workers, lanes);
+    stage.run(6_000);
+    for (site, nth) in (0..3).flat_map(|site| (0..KEYS).map(move |nth| (site, nth))) {
+        stage.set(site, &junk(nth, 0), [100, 90]);
+    }
+    let said = stage.run(2_000);
+    let fired =
+        stage.changes.iter().filter(|it| !it.group.is_empty() && matches!(it.status, Status::Firing(_)));
+    (said, fired.count())
+}
+
+#[test]
+fn a_rule_in_a_lane_of_its_own_does_not_wait_for_the_storms_of_others() {
+    let [together, apart] = [1, RULES].map(|lanes| after_a_storm(Workers::default(), lanes).1);
+    assert!(together < RULES * KEYS && apart == RULES * KEYS, "{together} and {apart} fired");
+}
+
+#[test]
+fn nothing_depends_on_the_order_in_which_workers_do_their_jobs() {
+    let backward = Workers(|jobs| jobs.into_iter().rev().for_each(|job| job()));
+    let at_once =
+        Workers(|jobs| std::thread::scope(|all| jobs.into_iter().for_each(|job| _ = all.spawn(job))));
+    let [expected, others @ ..] =
+        [Workers::default(), backward, at_once].map(|it| after_a_storm(it, 2 * RULES));
+    assert!(others.iter().all(|other| *other == expected));
+}

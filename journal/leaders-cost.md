@@ -1,0 +1,60 @@
+# What a million keys cost the leader
+
+**The aim** was one core, 4 GiB and no step over 50 ms for one rule over a million keys at 800 sites, and ten such rules on eight cores.
+A rule with a long `for` now meets the first two. The step is missed, and so are the cores with the 3 s deadline. [The performance page](../docs/performance.md#many-keys) has the figures.
+
+## The roofline
+
+From [the bytes that sites send](ledger-traffic.md), a slow rule has about 11 million statements. Some 300,000 change or get a directive each second, and its start takes about 28 million directives.
+A change needs about ten binary decisions of the coder, and five cache misses that can overlap: 100 to 150 ns. That is **0.04 cores**, and 4 s for the start.
+Two copies of a 16-byte statement, one for the codec and one for the book, take **0.35 GB**. These are estimates. The measured leader takes nine times those cores, and three times that memory.
+
+## What each change gains
+
+The first 72 s of `backtest --timing` with `for = "1m"`, for one key in 31 of `long-tail --seed 4711`. Four builds ran side by side on a core each, three times, on a shared machine. Each pair sends the same bytes.
+
+| Change | Commits | Cores before | After | Longest step before, ms | After |
+|---|---|--:|--:|--:|--:|
+| Short rows in place, and the codec's statements in 16 bytes | `3df884b9`, `71317fd4` | 0.052–0.066 | 0.042–0.047 | 160–260 | 185–231 |
+| A book by site, with running totals for each bucket | `9871e669`, `8de75ecc` | 0.027–0.033 | 0.024–0.028 | 32–38 | 33–52 |
+
+The fall between the rows is from other changes: five tiers of sites, and integers in the judge. Running totals gain less than was guessed, at least on a sample this small.
+
+The rest bounds the time that others wait, and was not timed alone:
+
+| Change | Why | Evidence |
+|---|---|---|
+| Rules in lanes, with slices of 50,000 statements | One thread had all rules | A storm of 100 rules on four saturated cores ended after 4.9 s, and 11.6 s before. That includes the next row, and faster pages |
+| Reports wait in an inbox | Decoding was half of the driver's time, and had no bound | [At the target](run-at-the-target.md), 19 terms in 227 s became one. Long steps also stopped costing the lead meanwhile |
+| Queries, releases and last words in slices | Each goes by keys times sites | By reading |
+| Probation is suspended while a site waits for the leader | 540 healthy sites never came back | None was lost for 190 s in the next run, which also had a fairer line. A story that was written for it passed without the change, and was dropped |
+| A late round moves on, keeps its patience, and releases keys as it goes | A lagging leader put every open key to every site, and lagged more | Made after the third run. No story has a leader that slow |
+
+## Options that were not built
+
+| Option | Why not |
+|---|---|
+| A thread that owns each rule | Orders, views and edits read all monitors in every step. Lanes that join need no locks, and no scheduler in the simulator. Their price is that the slowest lane sets the step |
+| One copy of each statement | The codec is ahead of the book by the ticks that wait. Memory was within its target |
+| Keep the cells by bucket, and only add totals | A site that leaves would still cost a pass through every list, and at the target one leaves every few seconds |
+| Split a direction into short frames | A list that is cut into k costs log k more bits for each bucket, and updates would stay whole |
+
+## At full size
+
+All million keys, 92 s from a cold start with full windows, on one thread. The build was `f51799ce` with timers and a counting allocator, which are not in the tree. One run of each rule shared 32 quiet cores.
+
+| Each 18 s | Cores with `for` | Longest step, ms | Heap, MiB | Cores within 3 s | Longest step, ms | Heap, MiB |
+|---|--:|--:|--:|--:|--:|--:|
+| First | 0.47 | 269 | 622 | 4.0 | 1,031 | 3,886 |
+| Second | 1.06 | 296 | 1,156 | 2.6 | 446 | 2,197 |
+| Third to fifth | 0.34–0.38 | 365 | 1,184 | out of time | | |
+
+With `for`, calls of 8 ms or more took 19 s to decode, 13 s to enter statements, 5 s to write directions and 3 s to find releases, of 53 s in all.
+The longest to decode took 139 ms, and the longest to enter 121 ms. A slice ends only between frames, and the largest sites' are long.
+So 50 ms needs a decoder that can stop within a frame. A rule with the 3 s deadline also needs its sites decoded side by side, since a lane has one core.
+
+## A hundred rules
+
+With 100 rules over 10,000 keys at four sites, a thousand customers fail at once. Those 100,000 alerts were up to 16 s late.
+In three runs on 20 to 32 quiet cores, the first now came 0.6 to 0.7 s after the beat, and the last 1.6 to 2.2 s after. A crossing may wait 1.5 s for its beat, so **the 3 s hold only if it comes late in one**.
+The runs ended after 1.9, 2.9 and 3.5 s. The first two had a shorter window. The tail is about nine commits in a row, which take a second in all.
