@@ -8,6 +8,7 @@ use std::cmp::Reverse;
 use self::release::Releases;
 use self::unrest::Unrest;
 use crate::SiteId;
+use crate::Tick;
 use crate::advice::LedgerAdvice;
 use crate::message::ledger::{Bucket, Mode};
 use crate::monitor::ledger::LedgerMonitor;
@@ -28,6 +29,10 @@ pub(crate) struct LedgerPolicy {
     seen: u64,
     /// The latest round that had a bucket open.
     opened: Option<u64>,
+    /// The tick of the last round that it has seen, and whether it has seen that closed.
+    last: (Tick, bool),
+    /// Whether that round began with no pause after the one before.
+    is_rushed: bool,
     releases: Releases,
     unrest: Unrest,
 }
@@ -35,10 +40,24 @@ pub(crate) struct LedgerPolicy {
 impl LedgerPolicy {
     pub fn advise(&mut self, monitor: &LedgerMonitor) -> Vec<LedgerAdvice> {
         let prover = monitor.prover();
+        let (tick, was_idle) =
+            std::mem::replace(&mut self.last, (prover.tick(), prover.idle_after().is_some()));
+        // A leader that is behind has no pause for a review, and needs the releases most.
+        if tick != prover.tick() {
+            self.is_rushed = !was_idle;
+            if self.is_rushed {
+                self.releases.begin_review(monitor);
+            }
+        }
         if let Some((open, steps)) = prover.turn() {
             return self.settle(monitor, open, steps);
         }
-        let Some(round) = prover.idle_after() else { return Vec::new() };
+        let Some(round) = prover.idle_after() else {
+            if self.is_rushed {
+                self.releases.review(monitor);
+            }
+            return Vec::new();
+        };
         let had_orders = self.opened == Some(round);
         if std::mem::replace(&mut self.seen, round) < round {
             self.releases.begin_review(monitor);

@@ -152,6 +152,8 @@ pub(crate) struct LedgerProver {
     changes_per_step: usize,
     /// Whether the last step left work on the book to the next.
     is_out_of_time: bool,
+    /// When directions or reports last had to wait for the leader, on the steady clock.
+    busy_ms: u64,
     /// Whether an earlier leader may have served the rule's statuses.
     is_handed_over: bool,
 }
@@ -199,6 +201,7 @@ impl LedgerProver {
             inbox: inbox::Inbox::default(),
             unsent: Unsent::default(),
             is_out_of_time: false,
+            busy_ms: 0,
             is_handed_over: subject.watched_since == Tick(0),
             changes_per_step: bounds.changes_per_step.max(1),
             orders: orders::Orders::new(bounds, scope.members.len()),
@@ -271,6 +274,9 @@ impl LedgerProver {
 impl Prover for LedgerProver {
     fn round(&mut self, now: Now, scope: &Scope, keys: &Keys) -> Option<Round> {
         self.is_out_of_time = false;
+        if self.inbox.has_any() || self.unsent.holds_up_round() {
+            self.busy_ms = now.steady_ms;
+        }
         if self.answered.is_empty() {
             self.at_hand.forget_answers();
             self.follow_sites(now, scope);
@@ -417,6 +423,11 @@ impl Prover for LedgerProver {
 impl LedgerProver {
     pub fn zones(&self) -> Option<&KeyZones> {
         self.zones.as_ref()
+    }
+
+    /// That of the round.
+    pub fn tick(&self) -> Tick {
+        self.tick
     }
 
     pub fn book(&self) -> &Book {

@@ -19,7 +19,7 @@ use super::{Attempt, LedgerProver, NEWS_MS, Phase};
 use crate::message::ledger::{Bucket, KeyId, Mode, Statement};
 use crate::monitor::prover::Round;
 use crate::monitor::{Keys, Scope};
-use crate::timing::PATIENCE_MS;
+use crate::timing::{PATIENCE_MS, PROMISE_MS};
 use crate::{Now, SiteId};
 
 /// One step of the leader judges this many buckets, which takes some 10 ms, and leaves the rest to the next.
@@ -27,6 +27,9 @@ const BUCKETS_PER_STEP: usize = 50_000;
 
 /// A step is large if having every site push what is open would take more directives than this.
 const LARGE_STEP: usize = 500_000;
+
+/// With more than this, it cannot end within the 3 s deadline.
+const HOPELESS_STEP: usize = 4_000_000;
 
 /// With the 3 s deadline, more names than this are shared out among a few of each key's sites.
 const MANY_NAMES: usize = 500;
@@ -83,7 +86,9 @@ impl LedgerProver {
         let news_ms = if self.silent_sites().next().is_some() { NEWS_MS } else { 0 };
         let is_early = now.unix_ms < self.tick.end_ms() + news_ms;
         // Sites keep a tick's sums only in memory, so one slow site must not delay asking the others for long.
-        let is_impatient = attempt.patient_until_ms.is_some_and(|until_ms| now.steady_ms >= until_ms);
+        let is_impatient = attempt
+            .patient_until_ms
+            .is_some_and(|until_ms| now.steady_ms >= until_ms.max(self.busy_ms + PATIENCE_MS));
         let is_awaited = |(site, _): (SiteId, u64)| !is_impatient || self.feeds[&site].owes_update(self.tick);
         let is_early = is_early || self.unsent.holds_up_round();
         if is_early || (attempt.is_fresh && self.query.is_some()) || self.owing().any(is_awaited) {
@@ -115,7 +120,7 @@ impl LedgerProver {
         let lacks_cut = lacks.needs_cut && self.silent_sites().next().is_some();
         let lacks_names = !lacks.names.is_empty() && attempt.steps < self.cheap_steps() + FULL_STEPS;
         if !lacks.open.is_empty() || lacks_cut || lacks_names {
-            if !(self.is_large(&lacks) && self.pass_overdue_tick(now, attempt)) {
+            if !self.pass_overdue_tick(now, attempt, self.is_large(&lacks)) {
                 self.phase = Phase::Directing(attempt, lacks);
             }
             return None;
@@ -332,15 +337,18 @@ impl LedgerProver {
 
     /// Until when the round would wait for a step that asks only some sites, if it has the time for one.
     fn cheap_step_end_ms(&self, now: Now, attempt: Attempt, lacks: &Lacks) -> Option<u64> {
-        // Asking every site for all that is open at a large start would take longer than the round trip that it spares.
-        let is_large_start = self.rounds == 0 && self.is_large(lacks);
+        // Asking every site for all that is open would then cost more time than it spares, in this round and the next.
+        let is_too_large = self.is_large(lacks)
+            && (self.cadence.is_slow
+                || self.rounds == 0
+                || attempt.passed > 0
+                || lacks.open.len() * self.feeds.len() > HOPELESS_STEP);
         let has_time =
-            self.cadence.is_slow || is_large_start || now.unix_ms <= self.tick.end_ms() + CHEAP_STEP_MS;
+            self.cadence.is_slow || is_too_large || now.unix_ms <= self.tick.end_ms() + CHEAP_STEP_MS;
         let end_ms = match self.rounds {
+            _ if is_too_large => now.steady_ms + PROMISE_MS,
             // Clients get no status meanwhile, so all such steps together get the time of one.
-            0 if self.is_handed_over && !is_large_start => {
-                attempt.patient_until_ms.unwrap_or(now.steady_ms + PATIENCE_MS)
-            }
+            0 if self.is_handed_over => attempt.patient_until_ms.unwrap_or(now.steady_ms + PATIENCE_MS),
             // Nobody lends yet, so it is worth waiting for the large sites.
             0 => now.steady_ms + self.cadence.first_patience_ms(),
             _ => now.steady_ms + PATIENCE_MS,

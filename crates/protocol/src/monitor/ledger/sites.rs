@@ -13,6 +13,9 @@ use crate::{Now, SiteId, TICK_MS, Tick};
 /// A site that keeps skipping ticks cannot keep more rounds than this in a row from closing.
 const MAX_PASSED: u32 = 2;
 
+/// To take more statements than this out of the totals, and put them back, takes most of a beat.
+const MANY_STATEMENTS: usize = 1_000_000;
+
 /// What has happened since the kernel last had a round.
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct News {
@@ -117,11 +120,15 @@ impl LedgerProver {
 
     /// A site that is ahead of the round answers each directive for every tick between. A round that is overdue and has
     /// very many would thus fall further behind, so it moves on to the latest tick. True if it does.
-    pub(super) fn pass_overdue_tick(&mut self, now: Now, attempt: Attempt) -> bool {
+    pub(super) fn pass_overdue_tick(&mut self, now: Now, attempt: Attempt, is_large: bool) -> bool {
         let latest = self.cadence.judged_at(now.tick() - 1);
-        let passes = attempt.is_fresh
-            && attempt.passed < MAX_PASSED
-            && latest.since(self.tick) >= PROMISE_MS / TICK_MS;
+        let (behind, overdue) = (latest.since(self.tick), PROMISE_MS / TICK_MS);
+        // Each site that is asked for a tick which it no longer has leaves the round, and opens all that it lent for.
+        let is_forgotten = behind >= self.cadence.backlog_ticks().max(overdue + self.cadence.interval);
+        let holds_many =
+            || self.feeds.keys().map(|site| self.book.held_by(*site)).sum::<usize>() > MANY_STATEMENTS;
+        let passes = (is_forgotten && (is_large || holds_many()))
+            || (is_large && attempt.is_fresh && attempt.passed < MAX_PASSED && behind >= overdue);
         if passes {
             self.pass_on_to(now, latest, attempt.passed);
         }
