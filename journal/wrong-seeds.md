@@ -10,7 +10,7 @@ Nearly every one had a cause of its own, so the count falls slowly. Only two cau
 
 ## The sweeps of record
 
-RECORD
+They are running.
 
 ## Causes in the product
 
@@ -36,7 +36,7 @@ RECORD
 
 ## Causes in the judge
 
-A second reader checked the first ten of these changes against [the guarantees](../docs/guarantees.md), and found two too wide. One was narrowed. For the other, the last row, the guarantees were changed.
+A second reader checked these changes against [the guarantees](../docs/guarantees.md), and found two too wide. One was narrowed. For the other, the last row, the guarantees were changed.
 The checker also became stricter: a takeover no longer lets a silent total wait.
 
 | Plan, or seed | Its mistake |

@@ -11,8 +11,6 @@ A name such as `bad_sector_stops_site`, given as a bug's reproduction or with ho
 - [A partial finding can be 0.1 s late after most sites return](partial-finding-is-late-after-a-return.md)
 - [After every coordinator restarts with a long history, the first answers can be late](cold-start-with-a-long-history-is-late.md)
 - [A large flood puts every calm customer in doubt while it lasts](flood-at-several-sites-doubts-all.md)
-- [Two seeds with tables are UNCERTAIN for too long, and are not traced](two-untraced-seeds-with-tables.md)
-- [Four fresh seeds are late, and are not traced](four-untraced-late-seeds.md)
 - [A key can be late just after another rule is edited](key-is-late-after-an-edit.md)
 - [Single keys are late after a failover under packet loss](keys-are-late-after-a-failover-under-loss.md)
 - [On saturated cores with a slow disk, alerts and pages are late](late-on-saturated-cores.md)
@@ -411,6 +409,8 @@ Each has two worlds that look the same to the product, and need opposite answers
 - [A lull counted toward `keep_firing_for`](undefined-spell-ends-keep-firing.md)
 - [A rule whose table does not exist is SAFE](missing-table-is-safe.md)
 - [A jammed site holds up a lone coordinator that starts on a wrong clock](jammed-site-holds-up-the-clock.md)
+- [Two seeds with tables were UNCERTAIN for too long](two-untraced-seeds-with-tables.md)
+- [Four fresh seeds were late](four-untraced-late-seeds.md)
 - [Eight fresh seeds failed](untraced-seeds.md)
 - [A mistake in an unused `--config` stops a start](unused-seed-file-stops-a-start.md)
 - [A key that was not watched was answered with a finding that it is not across](unwatched-key-is-answered-as-not-across.md)

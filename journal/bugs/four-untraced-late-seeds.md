@@ -1,6 +1,6 @@
-# Four fresh seeds are late, and are not traced
+# Four fresh seeds were late
 
-**Open.** `safezone-lab sim --seeds 923000000..923004000` found them at `c576ea75`. Each is saved under its number as a known failure. None has been shrunk, and no fix has been tried.
+**Fixed.** Three are, and 923000096 is a case of [an open bug](partial-finding-is-late-after-a-return.md). `safezone-lab sim --seeds 923000000..923004000` found them at `c576ea75`. Each is saved under its number.
 
 Found by a sweep of the simulator.
 

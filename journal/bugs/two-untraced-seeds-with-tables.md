@@ -1,9 +1,10 @@
-# Two seeds with tables are UNCERTAIN for too long, and are not traced
+# Two seeds with tables were UNCERTAIN for too long
 
-**Open.** Of 2,200 fresh seeds of `safezone-lab sim --tables`, two still fail. In each, a key that fires is UNCERTAIN for missing sites for longer than the faults excuse, around failovers.
-Neither serves a wrong SAFE or FIRING. It is not known whether the table matters, but shrinking kept it in both.
+**Fixed.** Of 2,200 fresh seeds of `safezone-lab sim --tables`, two failed. In each, a key that fires was UNCERTAIN for missing sites for longer than the faults excuse, around failovers.
 
-| Plan | What happens |
+| Plan | What happened |
 |---|---|
-| `7000027-tables` | The standby that takes over cannot hear the sites directly. The key was owed FIRING for 0.8 s |
-| `7300047-tables` | A long run of failovers among a thousand keys. The checker counts the doubt as wrong in the whole seed, since it outlasts its excuse by a lease |
+| `7000027-tables` | It was never traced, since it had stopped failing by `3df884b9`. It passes under 300 timings |
+| `7300047-tables` | A takeover fills a narrow line, and sites skip ticks. After two such rounds the leader went on without them, although all had spoken of the next. It now goes on to any tick that is at hand |
+
+The second is still late while its line is full, which is [another bug](state-outgrows-the-line.md).
