@@ -4,6 +4,7 @@
 
 **How it shows.** In `checks/every_key.py --down` at `f51799ce`, floods of made-up keys made 23,000 pages, and the receiver took 10 to 1,000 a second.
 One real key's incident ended just after a takeover. Its page was still open when the run ended, 80 s later.
+A real key that begins to fire in the same cut as a flood waits likewise: 19 s with `--seed 8462` at `9b094f97`.
 
 **The cause**, from reading. Since `3a095caa` the end of an open page goes past the backlog, unless it is one of a storm of changes. It is one of those if it falls in a cut at which many made-up keys change too.
 They then all leave in order, although the receiver holds few of them open.
