@@ -61,7 +61,19 @@ With pages, on the same four cores, 100,000 keys. `1a9b12ab` needs the check wit
 | The recovery is out, after the beat | 3.96 s | 0.91, 1.16 s |
 | Cold start | 3.0 s | 1.3, 1.3 s |
 
-## Where the time goes now
+On eight cores of their own, three runs of each went side by side on one machine, with two other clusters. For the release, the check waited 15 s and not 90 for the new key's page.
+
+| | `1a9b12ab` | `474fa444` |
+|---|--:|--:|
+| All out, after the crossing | 7.23, 4.62, 5.65 s | 3.36, 2.93, 3.11 s |
+| All out, after the beat | 5.76, 4.50, 4.55 s | 1.94, 2.82, 2.07 s |
+| The first is decided, after the beat | 0.63, 0.60, 0.60 s | 1.28, 1.45, 1.36 s |
+| The rule's 503s | 16, 12, 13 | 0, 1, 0 |
+| Cold start | 3.1, 4.5, 2.9 s | 1.2, 1.2, 1.2 s |
+
+The first decision was later than at `43ffb1bf` below, but came at 1.0 to 1.1 s in the three runs with a kill. That was not traced.
+
+## Where the time goes
 
 On ten quiet cores, at `43ffb1bf`, three runs were out 1.72, 2.01 and 1.89 s after the beat. So a crossing in the first 0.1 to 0.4 s after a beat **still misses the 3 s**. Quiet cores are no faster: it is all one thread.
 

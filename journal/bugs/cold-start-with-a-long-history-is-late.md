@@ -3,7 +3,7 @@
 **Open**, for a history of over about a million changes. After 200,000, the first answer takes 1.2 to 1.5 s, of which a second is the wait for a leader.
 A start still reads the whole log before it serves any rule. [The journal](../storms.md) has what made that quicker, and why keyed rules are not loaded later.
 
-`checks/mass_change.py --keys 700000` exits with 2 for it. `checks/cold_start.py` held on one core at `5edf1cb2`, in one run, with no status for 2.0 s.
+`checks/mass_change.py --keys 1000000` exits with 2 for it. `checks/cold_start.py` held on one core at `5edf1cb2`, in one run, with no status for 2.0 s.
 
 ## As it was found
 

@@ -1,6 +1,6 @@
 # A rule whose keys change by tens of thousands at once is late, and has no status meanwhile
 
-**Open**, for storms of over about 100,000 keys. Those are now out 1.7 to 2 s after their beat, with no 503, and a crossing can wait 1.4 s for that beat. [The journal](../storms.md) has the figures.
+**Open**, for storms of about 100,000 keys or more. Those are now out 1.7 to 2.8 s after their beat, mostly with no 503, and a crossing can wait 1.4 s for that beat. [The journal](../storms.md) has the figures.
 A new incident of the same rule goes past the changes that wait for the store, but waits for the storm's round to be judged.
 
 `checks/mass_change.py --keys 700000` exits with 2, and `a_rule_whose_changes_take_many_commits_fires_in_time` is expected to fail.

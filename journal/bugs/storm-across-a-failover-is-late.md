@@ -54,7 +54,9 @@ and a new key paged within 1.4 s at every step.
 `a_storm_of_long_names_fires_in_time_across_a_takeover` is expected to fail: in that story ten customers are in time, and 3,000 are 0.4 s late.
 `python3 checks/storm.py NEW_FOLDER --expect-known-issue` prints the late customers, and fails only for something else. It takes three minutes and is not part of `test.sh`.
 
-**Since then.** A takeover in a storm [now takes one term](../storms.md). With the leader killed in a storm of 100,000 keys, the last now fires after 3.6 to 3.9 s on quiet cores.
+**Since then.** A takeover in a storm [now takes one term](../storms.md). With the leader killed in a storm of 100,000 keys, the last now fires after 3.4 to 3.9 s on quiet cores.
+In one of those six runs of `checks/mass_change.py --kill-in-storm`, a new key was in the stream after 1.8 s, at Alertmanager after 6.1 s, and not at the webhook after 90 s.
+It was not traced. The new leader may have found it on the same cut as the rest of the storm, and it then queues with those.
 `checks/storm.py` kept every promise at `5edf1cb2`, in one run on four cores.
 
 **The pager's part.** A new leader pages for a storm's rule only once it has loaded that rule's checkpoint and replayed the changes since. Until then it cannot know whether a group has an earlier page waiting.
