@@ -17,6 +17,7 @@ A name such as `bad_sector_stops_site`, given as a bug's reproduction or with ho
 - [A rule whose keys change by tens of thousands at once is late, and has no status meanwhile](mass-change-is-slow-to-store.md)
 - [A customer's resolution can wait at a webhook behind a flood of its rule](resolution-waits-behind-a-flood.md)
 - [Rare seeds give a wrong page or status](rare-wrong-pages.md)
+- [Thousands of sites overload the simulated leader](thousands-of-sites-overload-the-leader.md)
 - [On a narrow line, statuses are late after a takeover or a site's return](state-outgrows-the-line.md)
 - [A storm that meets a failover is late](storm-across-a-failover-is-late.md)
 

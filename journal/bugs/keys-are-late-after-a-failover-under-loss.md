@@ -56,3 +56,6 @@ Both are new mechanisms. Until then, coordinators that are close to each other, 
 Its control, with no loss after the takeover, passes.
 
 **Since then.** With the ledger, `safezone-lab bench-failovers --keys 100000 --crossing 100 --runs 12` is late in one run, seed 11, by 0.25 s. [Two routes](../two-routes.md) gained nothing.
+
+[The mirror](../mirror.md) removes the second cause. With busy keys at 100 simulated sites, 20 of 66 changes were late without it and none with it.
+The first cause stands: each step of a round waits for a lost packet. With it, one of six runs at 800 sites, seed 3, was still 0.07 s late. The run on real processes has not been repeated.

@@ -1,6 +1,9 @@
 # On a narrow line, statuses are late after a takeover or a site's return
 
-**Open.** [The ledger](../ledger.md) sends 7 bytes for a key whatever its name, and a site that returns keeps its stream. That cures two plans with random names. But regular names compressed better than ids do, so four plans that passed before it now fail:
+**Open** for a rule's start, and for a standby that has no mirror yet. With [the mirror](../mirror.md), the last three plans below passed under 300 timings each, and have lost their marks.
+`30019470` and six other plans that name this page pass under their own timings at `9b094f97`. They keep their marks until they have been run under 300.
+
+[The ledger](../ledger.md) sent 7 bytes for a key whatever its name. Regular names had compressed better than that, so four plans failed from then until the mirror:
 
 | Plan | Line | How late |
 |---|---|---|
@@ -8,7 +11,7 @@
 | `takeover-restates-a-crowd-first` | 1.5 Mbit/s, 5 sites of 1,000 debts | 0.3 s. The first update no longer fits a packet, so it takes one more round trip |
 | `flooded-leader`, `seed-840` | 1.2 Mbit/s, 24 sites of 1,000 debts under two rules | 3.1 s. The first updates take 345 kB, and a second takeover begins them again |
 
-The rest of this page is about the streams of names. A mirror of the book at the standbys would cure it.
+The rest of this page is about the streams of names.
 
 Found by the simulator, in the plan `flooded-leader`, and then taken up by the outside review of `010f926` with more plans.
 

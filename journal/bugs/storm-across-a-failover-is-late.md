@@ -61,3 +61,6 @@ It was not traced. The new leader may have found it on the same cut as the rest 
 
 **The pager's part.** A new leader pages for a storm's rule only once it has loaded that rule's checkpoint and replayed the changes since. Until then it cannot know whether a group has an earlier page waiting.
 `a_new_leader_pages_a_new_incident_before_it_has_taken_over_the_storm_of_its_rule` is expected to fail.
+
+**With [the mirror](../mirror.md)** sites restate no sums, but `a_storm_of_long_names_fires_in_time_across_a_takeover` still fails. Its leader dies while it fetches the names, and the next one fetches them all again.
+A standby reads the names that have come, and drops them. Keeping them has not been tried.
