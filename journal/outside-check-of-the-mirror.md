@@ -7,13 +7,14 @@ It had four to nine cores of a busy machine. "Busy" below is how full those were
 
 ## What it found
 
-No run lost an acknowledged record, or had a SAFE or FIRING that its judge found untrue at its cut. Three kinds of page were wrong, and one still is.
+No run lost an acknowledged record, or had a SAFE or FIRING that its judge found untrue at its cut. Four kinds of page were wrong, and two still are.
 
 | Find | Shown by | State |
 |---|---|---|
 | While a site is down, a typo in a rule's table and its correction page an incident again | the story `table_is_missing` | [Fixed](bugs/missing-table-is-safe.md) in `2cf4fa6c` |
 | Sites return, and restart 4 s later together with the leader. A total that fires `below` then pages, since their empty windows were stored | `second_absence_has_its_own_two_minutes` | [Fixed](bugs/outage-around-a-takeover-is-not-paged.md) in `bdcaadf5` |
 | A real key's resolution waits at a webhook behind a flood of its rule | `every_key.py` | Rarer since `3a095caa`, and [open](bugs/resolution-waits-behind-a-flood.md) |
+| While a failing site is dark, a failure elsewhere gets no page | one week of ten | [Open](bugs/failure-elsewhere-is-swallowed.md), and not traced |
 | Sites that return after more than a window have empty sums until their shippers catch up. A total with no `for` fired for that 1.3 s | the first form of that second story | The value was truly across, so the guarantees allow it. Such a restart does page |
 
 ## The runs of record
@@ -22,9 +23,17 @@ No run lost an acknowledged record, or had a SAFE or FIRING that its judge found
 |---|---|--:|---|
 | `9b094f97` | `week.py --seed 8451` to `8455` | 67% | All held, with 315 incidents and 739 outages |
 | | `operations.py --seed 8461 --trial power-losses --trial lone-power-losses` | 72% | Held, through 84 losses of power |
-| | `every_key.py --seed 8462 --down` | 63% | **Failed** 6 of 266 checks of resolutions, for the open find. Those traced were up to 43 s late, and two pages that opened with a flood's were up to 19 s late. Every status, list, value and explanation held |
+| | `every_key.py --seed 8462 --down` | 63% | **Failed** 6 of 266 checks of resolutions, behind a flood. Those traced were up to 43 s late, and two pages that opened with a flood's were up to 19 s late. Every status, list, value and explanation held |
 | | `every_shape.py --seed 8463` | 72% | Held |
-| | `stories.py` | 54% | 40 of 41 held. The other is the open find's |
+| | `stories.py` | 54% | 40 of 41 held. The other is the flood's expected failure |
+| `e2d42c2f` | `week.py --seed 8471` to `8475` | 62% | Four held. **Seed 8474 missed a page**, in 319 incidents and 770 outages |
+| | The same two trials with `--seed 8481` | 64% | Held, through 84 losses of power |
+| | `every_key.py --seed 8482 --down` | 70% | Held |
+| | `every_shape.py --seed 8483 --window 30d --down` | 41% | **Failed** its first two rounds, for five totals that silence takes across, and then held. A site and the leader were lost seconds after the rules began, so this fits the two minutes that the guarantees allow |
+| | `stories.py` | 74% | The same 40 of 41 held |
+| | Eight trial stories for the missed page, which were not kept | 29 to 100% | None showed it |
+
+The second build has one later fix of the leader. Not run: packet loss, credentials, upgrades, `mass_change.py`, `slow_store.py`, `access_log.py`, and most trials of `promises.py` and `operations.py`.
 
 ## The earlier runs
 

@@ -15,6 +15,7 @@ A name such as `bad_sector_stops_site`, given as a bug's reproduction or with ho
 - [Single keys are late after a failover under packet loss](keys-are-late-after-a-failover-under-loss.md)
 - [On saturated cores with a slow disk, alerts and pages are late](late-on-saturated-cores.md)
 - [A rule whose keys change by tens of thousands at once is late, and has no status meanwhile](mass-change-is-slow-to-store.md)
+- [A failure elsewhere can page nobody while an incident waits for its site](failure-elsewhere-is-swallowed.md)
 - [A customer's resolution can wait at a webhook behind a flood of its rule](resolution-waits-behind-a-flood.md)
 - [Rare seeds give a wrong page or status](rare-wrong-pages.md)
 - [Thousands of sites overload the simulated leader](thousands-of-sites-overload-the-leader.md)
