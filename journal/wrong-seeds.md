@@ -10,7 +10,19 @@ Nearly every one had a cause of its own, so the count falls slowly. Only two cau
 
 ## The sweeps of record
 
-They are running.
+Each ran once at `1fc27e84`, as `safezone-lab sim --seeds A..B`, on seeds that nobody had run. **The goal is missed in all.** [The bug's page](bugs/rare-wrong-pages.md) lists the seeds.
+
+| Arguments | First seed | Seeds | Wrong | Only late | Crashed |
+|---|--:|--:|--:|--:|--:|
+| none | 2000000000 | 20,000 | 5 | 6 | 1 |
+| `--tables` | 2001000000 | 10,000 | 6 | 8 | 0 |
+| `--policy none` | 2002000000 | 5,000 | 1 | not judged | 0 |
+| `--policy random` | 2003000000 | 5,000 | 4 | not judged | 0 |
+| `--successions` | 2004000000 | 10,000 | 2 | 2 | 0 |
+
+In the first, 2.8% of the changes under packet loss were late, counted key by key, where the guarantees allow 1%. All 2,063 were in eight runs. With at most ten for a run it was 0.2%.
+
+The fall from about one seed in 900 to one in 4,000 comes from changes to the judge as well as to the product. Each row below mends one to five seeds.
 
 ## Causes in the product
 

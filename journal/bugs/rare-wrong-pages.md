@@ -1,18 +1,24 @@
 # Rare seeds give a wrong page or status
 
-**Open.** At `82e3832d`, 9 of [20,000 fresh seeds](../judging-pages-by-incident.md#sweeps) were wrong, and 18 more were late. None of these has a fix or a saved plan.
+**Open.** [The latest sweeps](../wrong-seeds.md#the-sweeps-of-record) found these. Each is saved under its number as a known failure, but for those of the last two rows. None is shrunk or fully traced, so some may be the judge's mistakes.
 
-| Seed | What happens | What is known of the cause |
+| Seed | What happens | What is known |
 |---|---|---|
-| 850001717, 850007378, 850015021, 850017115 | A key is served as SAFE once after it had to fire | In the first, a site had no room for the key at one round, which ended its wait. In the others the wait began late. Untraced |
-| 850014300 | A key under a total with `below` is not paged for 13 s | A missing site had stated only some keys, so its share counts as unknown for two minutes. The checker does not allow that here |
-| 850010410 | A page stays open for 52 s | It waits for a dark site that had 70% of the limit. The checker calls that site minor, and may be wrong |
-| 850004848 | Keys page falsely for 0.6 s | The cut lacks a site that the checker takes for present, as links heal |
-| 850000298 | A partial finding is back 0.7 s before `keep_firing_for` is over | An edit added that wait to an incident whose data at hand had already recovered |
-| 6301374, from another sweep at `d1af598d` | A plain rule pages falsely for 135 ms | Untraced |
-| 850000078 | A site is missing for 0.5 s after it was owed to be back | Untraced |
+| 2001002368, 2003001191 | A key is SAFE for 5 or 2 s after it had to fire | A site restarts during its wait and is missing for a second. The wait seems to start again |
+| 2003001245 | A rule whose records lack their key is SAFE for 0.2 s | It follows a takeover, among quick edits |
+| 2001002705 | A rule is FIRING for 84 ms after a site's lease has ended | Its keys were turning UNCERTAIN over several commits, under 2% loss |
+| 2000017789, 2000018430, 2001005773, 2003002418 | A page resolves while a site is missing | Each is under a later leader than the page |
+| 2001003993, 2002001530 | A page resolves as a site stops turning its records away | |
+| 2000001888, 2001007703 | A flood's key fires before its `for` is over | In the first, its wait seems to have begun without a site that had no room for it |
+| 2000016657 | A page stays open 10 s too long | |
+| 2003002565 | A plain rule pages falsely for 5 s | |
+| 2000007976, 2001004103 | A status is 0.5 s or 9 ms late, a lease after its fault | In the first, the line is full |
+| 2000016651 | The simulator's own assertion finds a stored watermark ahead of its leader's clock | That clock had been set back by 12 years |
+| 2004001561 and 2004006623, with `--successions` | A key fires early. A key's SAFE undoes a finding on a later cut | |
 
-What earlier sweeps left had these causes. Printing both values, the movers and the stand-ins at each round showed each in minutes.
+The most frequent late answer is a key that is UNCERTAIN with `unknown_past` for longer than the guarantees allow, as in the plans `2000013979` and `105126`. In 2000007353 and seven other seeds, keys are up to 7 s late under packet loss.
+
+What earlier sweeps left had these causes, and [those](../wrong-seeds.md#causes-in-the-product). Printing both values, the movers and the stand-ins at each round showed each in minutes.
 
 ## In the product
 
