@@ -101,3 +101,8 @@ So f2769bd sends a shape that repeats as one byte, and each difference in about 
 It costs a codec of our own, 140 more lines and a new wire version, and the second message on a link grows, since widths must be learnt.
 It is reverted. Fewer packets would count for more than smaller ones.
 [A later format](wire.md) did go to bits, once the header had grown and wire versions needed a schema anyway.
+
+## Why the runs with customers were void
+
+Their windows were still filling. Sites are scraped at different moments, and a slow rule's sums are up to 9 s old, so sites then weigh differently than they do at any one tick.
+At 60 sites Prometheus was off by 2.8% with `--fill 20s`, by 1.3% with `90s`, and not at all with `320s`. The check was not changed. That age of the sums also adds to Prometheus's delay.

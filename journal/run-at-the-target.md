@@ -38,3 +38,31 @@ At `936ae991`, with seed 6102, frames were decoded in slices on several threads,
 
 But in the cold start each site had about 300 kB to say, and idle, healthy sites were given up as out of time: one after 21 s, 411 after 65 s and 540 after 125 s. None came back.
 So even the plain rule was UNCERTAIN, and three keyed rules had no status. With so many missing, their stand-ins took a fifth of the leader's time.
+
+## The third never closed its rounds
+
+At `6e405cf4` a site was no longer blamed for waiting on the line or on the leader. For 190 s none went missing, and the plain rule always answered. Four keyed rules settled within a minute of their first 503.
+The other six had next to no status. The leader sent 326 MB of orders, grew to 15 GiB, and lost the lead after 207 s.
+
+By reading, a leader that lagged gave up waiting for the large sites, and had all 800 push every open key, which made it lag more. `e2d42c2f` is the answer to that.
+
+With only `customer-errors`, `customer-outage` and `fast-burn`, the same build kept its lead for eight minutes. That run began two minutes behind its load, by mistake.
+`fast-burn` always answered, and `customer-outage` never. Once eight sites were away, `customer-errors` answered a fifth of the polls. A fifth of the leader's time then went on `last_words.rs`.
+
+## The last two
+
+Both were of the code of `e2d42c2f`. [The performance page](../docs/performance.md#on-many-machines) has their results.
+
+A million customers (seed 6106) were watched for 105 s, with five sites lost from the start. The leader was at 2.5 cores and 6.5 GiB, so its eight cores were not the limit: a rule has one thread.
+
+The whole story was then played only for 100,000 (seed 6105), of which 500 are judged. Its faults were these, in seconds after the start.
+
+| At | Fault | The plain rule had no answer at one replica for | Streams that went on from the mirror, of 8,000 |
+|--:|---|--:|--:|
+| 671 | The leader was killed | 1 s | 6,385 |
+| 751 | Two coordinators and their members of etcd were paused for 8 s. One was meant | 12 s | 5,795 |
+| 806 | A host of five sites lost power for 3 s | 0 | |
+| 851 | The leader's host lost power for 5 s. It was the replica that was polled | 8 s | 2,393 |
+
+One host was lost with its record just as the run ended. So the report needed a change, which was not kept, that takes those five sites to have acknowledged every batch in its own tick.
+Fetch the records during a run, and not only after it.
