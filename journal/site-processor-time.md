@@ -31,11 +31,24 @@ Each row adds one change to the row before. The five programs ran in turn, three
 | Keys shared out by hash, each share with its own tables | Edits, `max_groups` and checkpoints would all have to know of shares |
 | **Up to four parts of a tick are looked up and sorted side by side, and then each table adds them on a thread** | Chosen. Nothing that is stored changes. New keys are still interned by one thread, and rules with one table add on one |
 
-## Memory has grown, and why is not known
+## Memory has grown with mimalloc
 
-Full windows took 438, 269 and 795 MiB, and now take 505, 306 and 906. Side by side for 80 s of 20 rules over 100,000 keys, `3df884b9` took 130 MiB and 0.28 core, and today's program 159 MiB and 0.22.
-The ledger changed in the same span, and the two were not measured apart. After 12 s, the first form of these changes took no more than `3df884b9`: 68 against 70 MiB.
-Its pages had a fixed length, and they now grow by doubling. That, the heaps of the threads that parse, and the past tables that the ledger keeps are the suspects.
+Full windows took 438, 269 and 795 MiB, and now take 505, 306 and 906. **That is not fixed.** Each row is one run of
+`safezone-lab bench-site customers --customers 100000 --rules 20 --duration 80s` on a busy machine. The last three ran side by side, with their logs in memory.
+
+| Program | Peak MiB | Cores |
+|---|--:|--:|
+| `3df884b9`, with glibc's allocator | 131 | 0.243 |
+| `97ce5d91`, with mimalloc | 155 | 0.178 |
+| … with `MIMALLOC_PURGE_DELAY=10` | 149 | 0.181 |
+| … with glibc's allocator, and no other change | 124 | 0.177 |
+
+So the allocator explains all of the growth in this run, and saves the site no processor time. Full windows were not run without it.
+Purging sooner is no cure: an earlier build took 168 and 152 MiB as it was, 151 with no delay, and 149 with 10 ms. Huge pages were already off.
+Suspecting the ledger's past tables was a wrong guess.
+
+Coordinators are the same program, and glibc's allocator took a quarter of their processor time in a storm, so going back has a price.
+One guess is untested: a table's page is a power of two and 16 bytes, which mimalloc's size classes round up by nearly a quarter. Pages of 960 values would fit them.
 
 ## The distance from the roofline
 
