@@ -92,16 +92,6 @@ rare customers are still reaching each site for the first time, and their keys m
 An earlier attempt, at 400 sites and 8,000 records a second, ended when batches timed out. A profile on 40 sites then put 39% of the
 benchmark's time in one loop. The oracle walked all 10,000 keys to number each one, under the lock that all load shares. dbc2c40 mends that.
 
-## Why those runs were void
-
-While the 5-minute window is still filling, sites that are scraped at different moments weigh differently in Prometheus's totals. At 60 sites its values were
-off by 2.8% with `--fill 20s`, by 1.3% with `--fill 90s`, and not at all with `--fill 320s`.
-
-That last run gave 1/146 of its bytes, **1/37** of its processor time, which misses 1/50, and 1/96 of its memory. It had a lone coordinator and no etcd, which flatters the last two.
-Larger fleets, and 100,000 customers, have not been run with a full window.
-
-A site's `/v1/sums/RULE` is up to 9 s old for a slow rule. That adds to Prometheus's delays, and is not its fault.
-
 ## A tighter wire format
 
 Of 179 bytes in `backtest --scenario many-rules --sites 800 --seed 7`, 89 are packet headers. A report averages 120 bytes: 63 for the sums of
