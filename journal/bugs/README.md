@@ -8,6 +8,7 @@ A name such as `bad_sector_stops_site`, given as a bug's reproduction or with ho
 ## Open
 
 - [At 800 real sites under loss, some keyed rules have no status for minutes](keyed-rules-fall-behind-at-the-target.md)
+- [After a takeover in a storm, a repeat can come after its id has left the last 1,000](repeats-outrun-the-last-thousand-ids.md)
 - [A silent key waits two minutes for a missing site that has many keys](silent-key-waits-for-a-large-site.md)
 - [A partial finding can be 0.1 s late after most sites return](partial-finding-is-late-after-a-return.md)
 - [After every coordinator restarts with a long history, the first answers can be late](cold-start-with-a-long-history-is-late.md)
