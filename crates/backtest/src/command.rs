@@ -105,6 +105,9 @@ pub struct Replay {
     /// Also say, on standard error, how much real time the coordinators took
     #[arg(long)]
     timing: bool,
+    /// Also say there, at each tick, what each keyed rule's round waits for
+    #[arg(long)]
+    trace_rounds: bool,
     /// Print one line of JSON for each protocol
     #[arg(long)]
     json: bool,
@@ -128,6 +131,7 @@ impl Replay {
             coordinators: self.coordinators.unwrap_or(if self.coordinators_apart.is_some() { 3 } else { 1 }),
             coordinators_apart_ms: self.coordinators_apart.unwrap_or(0),
             threads: self.threads.map_or(threads, usize::from),
+            traces_rounds: self.trace_rounds,
             ..Options::default()
         }
         .losing(self.loss);
@@ -143,6 +147,7 @@ impl Replay {
                 "{protocol}: the coordinators took {cores:.3} cores. The longest step took {longest:.1?}, and {long} took over {:?}.",
                 Work::LONG
             );
+            report.rounds.rules.iter().for_each(|(rule, service)| eprintln!("{protocol}: {rule} {service}."));
         }
         if let Some(path) = &self.plot {
             std::fs::write(path, plot::svg(&outcome))

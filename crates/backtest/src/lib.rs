@@ -14,6 +14,7 @@ pub mod plot;
 mod product;
 mod report;
 mod rivals;
+mod rounds;
 mod settings;
 pub mod table_files;
 #[cfg(test)]
@@ -41,6 +42,7 @@ pub use self::options::{Failover, Options, RoundTrips, Stop};
 use self::product::{ProductEdge, ProductHub};
 pub use self::report::{Change, Report, State, Work, percentile};
 use self::rivals::{Classic, Fgm, Push};
+pub use self::rounds::{Rounds, Service};
 pub use self::settings::RuleSettings;
 use self::trace::{Shape, Trace};
 use self::truth::{Judgment, Truth};
@@ -207,7 +209,7 @@ impl Outcome {
         self.truth.judge(changes).broken_promises
     }
 
-    fn report(&mut self, protocol: Protocol, World { meter, changes, work, .. }: World) -> Report {
+    fn report(&mut self, protocol: Protocol, World { meter, changes, work, rounds, .. }: World) -> Report {
         let Shape { sites, fill_ticks, ticks } = self.shape;
         let Judgment { broken_promises, late_under_loss, alert_delays_ms } = self.truth.judge(&changes);
         Report {
@@ -222,6 +224,7 @@ impl Outcome {
             late_under_loss,
             changes,
             work,
+            rounds,
             messages_per_tick: meter.messages_per_tick,
             packets_per_tick: meter.packets_per_tick,
         }

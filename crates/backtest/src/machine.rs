@@ -1,6 +1,6 @@
 //! What the simulated network asks of a protocol. Only encoded bytes cross it, so no protocol can cheat.
 
-use safezone_protocol::{CoordinatorId, Now, SealedTick, SiteId};
+use safezone_protocol::{CoordinatorId, Now, Progress, SealedTick, SiteId};
 
 use super::options::{Failover, Stop};
 use super::report::Change;
@@ -49,6 +49,8 @@ pub(crate) enum HubOutput {
     SendToPeer(CoordinatorId, CoordinatorId, Vec<u8>),
     /// A change is in the store, where clients can see it.
     Publish(Change),
+    /// How far each keyed rule has come at the end of a tick.
+    Progress(Vec<Progress>),
 }
 
 /// How long a write to the store takes in one building.

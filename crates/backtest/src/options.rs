@@ -32,6 +32,8 @@ pub struct Options {
     pub tables: Tables,
     /// How many threads to use. The result does not depend on it.
     pub threads: usize,
+    /// Whether to say on standard error, at each tick, what each keyed rule's round waits for.
+    pub traces_rounds: bool,
 }
 
 impl Default for Options {
@@ -48,6 +50,7 @@ impl Default for Options {
             failovers: Vec::new(),
             tables: Tables::default(),
             threads: 2,
+            traces_rounds: false,
         }
     }
 }

@@ -11,7 +11,7 @@ use safezone_protocol::message::{FromSite, PeerMessage, ToSite};
 use safezone_protocol::site::{self, Boot, Site};
 use safezone_protocol::store::{Commit, Fleet, Reply, Request, Rules, Stored};
 use safezone_protocol::wire::{Codec, Message};
-use safezone_protocol::{CoordinatorId, Now, SealedTick, SiteId, Status, Term, Tick};
+use safezone_protocol::{CoordinatorId, Now, SealedTick, SiteId, Status, TICK_MS, Term, Tick};
 use safezone_rules::RuleSet;
 use safezone_simnet::Paths;
 use safezone_store::{LocalCopy, MemoryLog, Retention, Writer};
@@ -315,6 +315,12 @@ impl Hub for ProductHub {
             if !self.replicas[usize::from(id)].is_stopped {
                 self.advance_one(now, CoordinatorId(id));
             }
+        }
+        if now.steady_ms.is_multiple_of(TICK_MS) {
+            let running = self.replicas.iter().filter(|it| !it.is_stopped);
+            self.outputs.push_back(HubOutput::Progress(
+                running.flat_map(|it| it.coordinator.progress(now)).collect(),
+            ));
         }
     }
 

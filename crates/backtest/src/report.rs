@@ -8,6 +8,7 @@ pub use safezone_coordinator::json::State;
 use serde::{Deserialize, Serialize};
 
 use super::Protocol;
+use super::rounds::Rounds;
 
 /// One change of the status of a rule, or of one of its groups.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -93,6 +94,9 @@ pub struct Report {
     /// How long the coordinators worked.
     #[serde(skip)]
     pub work: Work,
+    /// How the keyed rules' rounds went.
+    #[serde(skip)]
+    pub rounds: Rounds,
 }
 
 impl Report {

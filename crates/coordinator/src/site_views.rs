@@ -1,11 +1,11 @@
-//! The leader's view of each site, copied out of the protocol once a second for pages and metrics, and what follows from
+//! The leader's view of each site and round, copied out of the protocol once a second for pages and metrics, and what follows from
 //! one copy to the next about a site's input.
 
 use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 use std::time::Duration;
 
-use safezone_protocol::{Reason, SiteId, SiteView, TICK_MS, Term};
+use safezone_protocol::{Progress, Reason, SiteId, SiteView, TICK_MS, Term};
 use tokio::sync::watch;
 use tokio::time::Instant;
 
@@ -25,6 +25,7 @@ const LATE_LEASES: u32 = 2;
 pub struct SiteViews {
     latest: watch::Sender<Option<Snapshot>>,
     late: watch::Sender<HashMap<SiteId, Lateness>>,
+    progress: watch::Sender<Vec<Progress>>,
     input_stopped_after: Duration,
 }
 
@@ -42,7 +43,8 @@ struct Lateness {
 
 impl SiteViews {
     pub fn new(input_stopped_after: Duration) -> Self {
-        Self { latest: Default::default(), late: Default::default(), input_stopped_after }
+        let (latest, late, progress) = Default::default();
+        Self { latest, late, progress, input_stopped_after }
     }
 
     /// The latest views, if this coordinator leads that term.
@@ -53,6 +55,11 @@ impl SiteViews {
     /// The rules that those sites have shown to be blind.
     pub fn blind_rules(&self, term: Term) -> Option<BTreeMap<String, Reason>> {
         self.latest.borrow().as_ref().filter(|it| it.term == term).map(|it| it.blind_rules.clone())
+    }
+
+    /// How far each keyed rule has come, if this coordinator leads. That needs no read lease.
+    pub fn progress(&self) -> Vec<Progress> {
+        self.progress.borrow().clone()
     }
 
     /// A site whose records are all late accepts none, but its input has not stopped.
@@ -83,6 +90,8 @@ impl SiteViews {
             let sites = snapshot.as_ref().map_or(&[][..], |snapshot| &snapshot.sites);
             self.note_late(sites, Duration::from_millis(rules.lease_ms()));
             self.latest.send_replace(snapshot);
+            let progress = driver.call(|machine, now| machine.progress(now)).await;
+            self.progress.send_replace(progress.unwrap_or_default());
             tokio::time::sleep(REFRESH_EVERY).await;
         }
     }

@@ -3,7 +3,7 @@
 use std::fmt;
 
 use crate::advice::Why;
-use crate::{AlertId, CoordinatorId, Term, Tick};
+use crate::{AlertId, CoordinatorId, Progress, Term, Tick};
 
 /// Something that an operator may want explained. It displays as one sentence.
 #[derive(Clone, Debug, PartialEq)]
@@ -35,6 +35,8 @@ pub enum Event {
         /// How many there are.
         streams: usize,
     },
+    /// A keyed rule has no status to serve.
+    Unserved(Box<Progress>),
     /// This coordinator's claim is durable.
     Leading {
         /// The term that it leads.
@@ -112,6 +114,7 @@ impl fmt::Display for Event {
                 f,
                 "{resumed} of {streams} streams went on from this coordinator's mirror; sites restate any others"
             ),
+            Self::Unserved(progress) => write!(f, "a rule has no status: {progress}"),
             Self::Leading { term } => write!(f, "this coordinator now leads term {term}"),
         }
     }

@@ -26,6 +26,7 @@ mod monitor;
 mod outbox;
 mod own_limits;
 mod policy;
+mod progress;
 mod publish;
 mod renumbering;
 mod route;
@@ -54,6 +55,7 @@ pub use ids::{CoordinatorId, Epoch, LogId, Now, SiteId, TICK_MS, Term, Tick};
 pub use incident::{Incident, Phase};
 pub use key_set::KeySet;
 pub use lineage::{Edition, Lineage};
+pub use progress::{Progress, Wait};
 pub use scope_status::{Crowding, ScopeStatus};
 pub use sealed::{InputHealth, NoKeys, RecentInput, SealedTick, Span, Uncounted};
 pub use status::{

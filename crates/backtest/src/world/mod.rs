@@ -16,6 +16,7 @@ use super::machine::{Edge, Hub, HubOutput, at};
 use super::meter::Meter;
 use super::options::{Failover, Options, Stop};
 use super::report::{Change, Work};
+use super::rounds::Rounds;
 
 /// The payloads of a new link's greeting and of its answer, which come before the protocol's messages.
 const GREETING_BYTES: [usize; 2] = [HELLO_BYTES, 0];
@@ -69,6 +70,7 @@ pub(super) struct World {
     pub meter: Meter,
     pub changes: Vec<Change>,
     pub work: Work,
+    pub rounds: Rounds,
     stations: Vec<Station>,
     /// The sites that have something in their inbox.
     waiting: BTreeSet<usize>,
@@ -97,6 +99,7 @@ impl World {
             meter: Meter::new(start_ms),
             changes: Vec::new(),
             work: Work::default(),
+            rounds: Rounds::new(options.traces_rounds),
             stations: edges.into_iter().zip(round_trips_ms).map(station).collect(),
             waiting: BTreeSet::new(),
             shard_sites: shard_sites(rules),
@@ -322,6 +325,7 @@ impl World {
         while let Some(output) = self.hub.poll_output() {
             match output {
                 HubOutput::Publish(change) => self.changes.push(change),
+                HubOutput::Progress(rules) => self.rounds.note(self.agenda.now_ms, rules),
                 HubOutput::Send(from, site, bytes) => {
                     let socket = self.links.get(&(Node::Site(site.0 as usize), from));
                     self.send_counted(socket.map(|socket| socket.other()), bytes);

@@ -16,7 +16,7 @@ use prometheus_client::metrics::gauge::ConstGauge;
 use safezone_net::now;
 use safezone_protocol::store::Member;
 use safezone_protocol::timing::{Distance, Schedule};
-use safezone_protocol::{Now, SiteView, TICK_MS, Tick};
+use safezone_protocol::{Now, Progress, SiteView, TICK_MS, Tick, Wait};
 use safezone_store::{Leased, ServedRule};
 
 use crate::charts::FRESH_TICKS;
@@ -72,6 +72,7 @@ impl Collector for Scrape {
                 Some(unix_s as f64),
             );
         }
+        replica.site_views.progress().iter().for_each(|progress| families.add_round(progress));
         families.encode(&mut encoder)
     }
 }
@@ -179,6 +180,54 @@ impl Families {
             "How long ago every present site was last checked",
             Some(age_s(Tick(status.checked_through_tick))),
         );
+    }
+
+    fn add_round(&mut self, it: &Progress) {
+        let rule = || vec![("rule".into(), it.rule.clone())];
+        let mut add = |name, help, value| self.add(name, help, rule(), Some(value));
+        let [closed_age, age] =
+            [it.closed_age_ms, it.age_ms].map(|ms| Duration::from_millis(ms).as_secs_f64());
+        add(
+            "safezone_round_served",
+            "Whether a keyed rule's statuses may be served",
+            f64::from(it.is_served),
+        );
+        add("safezone_round_closed_age_seconds", "The age of its last round that closed", closed_age);
+        add("safezone_round_age_seconds", "The age of its latest round", age);
+        add("safezone_round_steps", "How many times that round has directed sites", it.steps.into());
+        add("safezone_round_statements", "The sites' statements about its keys", it.statements as f64);
+        add("safezone_rounds_closed_total", "Its rounds that have closed", it.rounds.0 as f64);
+        add("safezone_rounds_passed_total", "Those that were given up for a later one", it.rounds.1 as f64);
+        add("safezone_round_queries_total", "Its queries of all sites", it.queries as f64);
+        let mut add_each = |name, help, label: &'static str, values: &[(&str, f64)]| {
+            for (text, value) in values {
+                self.add(name, help, [rule(), vec![(label.into(), text.to_string())]].concat(), Some(*value));
+            }
+        };
+        let waits = Wait::ALL.map(|wait| (wait.name(), f64::from(wait == it.wait)));
+        add_each("safezone_round_waiting", "1 for what its round waits for", "for", &waits);
+        let sites = [
+            ("awaited", it.awaited_sites),
+            ("spelling", it.spelling_sites),
+            ("undirected", it.unwritten_orders),
+        ];
+        let sites = sites.map(|(state, count)| (state, count as f64));
+        add_each("safezone_round_sites", "The sites that hold it up", "state", &sites);
+        let keys = [
+            ("open", it.open_keys),
+            ("across", it.keys_across),
+            ("nameless", it.nameless_keys),
+            ("pushed", it.pushed_keys),
+        ];
+        let keys = keys.map(|(state, count)| (state, count as f64));
+        add_each("safezone_round_keys", "The keys that it deals with", "state", &keys);
+        let bytes = [
+            ("outgoing", it.outgoing_bytes),
+            ("incoming", it.incoming_bytes),
+            ("undecoded", it.undecoded_bytes),
+        ];
+        let bytes = bytes.map(|(state, count)| (state, count as f64));
+        add_each("safezone_round_bytes", "Its bytes that are under way", "state", &bytes);
     }
 
     /// Those that fire come first. A value from before `since` is left out, as it would show as a flat line.

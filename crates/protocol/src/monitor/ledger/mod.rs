@@ -20,6 +20,7 @@ mod mirrored;
 mod named;
 mod orders;
 mod panel;
+mod progress;
 mod proof;
 mod query;
 mod recorder;
@@ -122,6 +123,7 @@ pub(crate) struct LedgerProver {
     survey: Option<settle::Survey>,
     /// How many fresh rounds have closed.
     rounds: u64,
+    counts: progress::Counts,
     /// The sites that the buckets were last judged over.
     panel: Panel,
     /// The buckets that were then open, and those that had a key which is across or may be.
@@ -184,6 +186,7 @@ impl LedgerProver {
             phase: Phase::Closed,
             survey: None,
             rounds: 0,
+            counts: progress::Counts::default(),
             panel,
             open,
             notable,

@@ -114,6 +114,7 @@ impl LedgerProver {
             return None;
         }
         let Survey { listed, mut lacks, .. } = survey;
+        self.counts.nameless = lacks.names.len();
         lacks.open.extend(&self.open);
         lacks.open.sort_unstable();
         lacks.needs_cut = !listed.exact.is_empty() || !lacks.names.is_empty();

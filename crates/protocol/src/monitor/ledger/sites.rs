@@ -137,6 +137,7 @@ impl LedgerProver {
 
     /// Gives up a round for that of a later tick, after so many others.
     fn pass_on_to(&mut self, now: Now, tick: Tick, passed: u32) {
+        self.counts.passed += 1;
         self.open_round(now, tick);
         if let Phase::Gathering(attempt) = &mut self.phase {
             attempt.passed = passed + 1;

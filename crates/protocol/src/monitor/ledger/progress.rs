@@ -1,0 +1,62 @@
+//! Saying how far the round has come.
+
+use std::collections::BTreeSet;
+
+use super::{LedgerMonitor, LedgerProver, Phase};
+use crate::monitor::Prover;
+use crate::{Now, Progress, Wait};
+
+/// What is counted only to be shown.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Counts {
+    /// The rounds that were given up for a later one.
+    pub passed: u64,
+    /// The keys that lacked a name when the round was last judged.
+    pub nameless: usize,
+}
+
+impl LedgerProver {
+    fn wait(&self) -> Wait {
+        let owes_update = |(site, _)| self.feeds[&site].owes_update(self.tick);
+        match self.phase {
+            _ if self.has_work_left() => Wait::Leader,
+            _ if self.owing().any(owes_update) => Wait::Updates,
+            _ if self.owing().next().is_some() => Wait::Replies,
+            _ if self.query.is_some() => Wait::Query,
+            Phase::Closed => Wait::Nothing,
+            _ => Wait::Time,
+        }
+    }
+}
+
+impl LedgerMonitor {
+    pub fn progress(&self, now: Now) -> Progress {
+        let prover = &self.prover;
+        let present = || prover.feeds.values().filter(|feed| feed.is_present);
+        let closed_age_ms = self.cover.as_ref().map(|cover| now.unix_ms.saturating_sub(cover.tick.end_ms()));
+        Progress {
+            rule: prover.rule.name.clone(),
+            is_served: self.validity.is_some_and(|it| now.unix_ms < it.until_unix_ms),
+            closed_age_ms: closed_age_ms.unwrap_or(now.steady_ms.saturating_sub(self.started_ms)),
+            age_ms: now.unix_ms.saturating_sub(prover.tick.end_ms()),
+            rounds: (prover.rounds, prover.counts.passed),
+            queries: prover.queries.0,
+            steps: match &prover.phase {
+                Phase::Gathering(attempt) | Phase::Directing(attempt, _) => attempt.steps,
+                Phase::Closed => 0,
+            },
+            wait: prover.wait(),
+            awaited_sites: BTreeSet::from_iter(prover.awaited().map(|(site, _)| site)).len(),
+            spelling_sites: present().filter(|feed| feed.lacks_ids_since().is_some()).count(),
+            open_keys: prover.open.len(),
+            keys_across: prover.notable.len(),
+            nameless_keys: prover.counts.nameless,
+            pushed_keys: prover.pushed.len(),
+            statements: prover.feeds.keys().map(|site| prover.book.held_by(*site)).sum(),
+            unwritten_orders: prover.unsent.directions.len(),
+            outgoing_bytes: present().map(|feed| feed.stream().unacked()).sum(),
+            incoming_bytes: present().map(|it| it.stream().announced() - it.stream().received()).sum(),
+            undecoded_bytes: self.unread_bytes() as u64,
+        }
+    }
+}
