@@ -108,6 +108,9 @@ pub struct Replay {
     /// Also say there, at each tick, what each keyed rule's round waits for
     #[arg(long)]
     trace_rounds: bool,
+    /// Have the leader's work take this many times as long as on one core here, and not no time. Runs then differ
+    #[arg(long, value_name = "N", default_value_t = 0)]
+    work_factor: u32,
     /// Print one line of JSON for each protocol
     #[arg(long)]
     json: bool,
@@ -131,6 +134,7 @@ impl Replay {
             coordinators: self.coordinators.unwrap_or(if self.coordinators_apart.is_some() { 3 } else { 1 }),
             coordinators_apart_ms: self.coordinators_apart.unwrap_or(0),
             threads: self.threads.map_or(threads, usize::from),
+            work_factor: self.work_factor,
             traces_rounds: self.trace_rounds,
             ..Options::default()
         }

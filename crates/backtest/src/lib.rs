@@ -11,6 +11,7 @@ mod machine;
 mod meter;
 mod options;
 pub mod plot;
+mod processor;
 mod product;
 mod report;
 mod rivals;

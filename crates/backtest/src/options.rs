@@ -34,6 +34,8 @@ pub struct Options {
     pub threads: usize,
     /// Whether to say on standard error, at each tick, what each keyed rule's round waits for.
     pub traces_rounds: bool,
+    /// The leader's work takes this many times the processor time that it takes here. Unless that is 0, runs differ.
+    pub work_factor: u32,
 }
 
 impl Default for Options {
@@ -51,6 +53,7 @@ impl Default for Options {
             tables: Tables::default(),
             threads: 2,
             traces_rounds: false,
+            work_factor: 0,
         }
     }
 }

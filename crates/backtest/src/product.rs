@@ -10,6 +10,7 @@ use safezone_protocol::coordinator::{self, Coordinator, STEP_MS};
 use safezone_protocol::message::{FromSite, PeerMessage, ToSite};
 use safezone_protocol::site::{self, Boot, Site};
 use safezone_protocol::store::{Commit, Fleet, Reply, Request, Rules, Stored};
+use safezone_protocol::timing::LEADER_HEARTBEAT_MS;
 use safezone_protocol::wire::{Codec, Message};
 use safezone_protocol::{CoordinatorId, Now, SealedTick, SiteId, Status, TICK_MS, Term, Tick};
 use safezone_rules::RuleSet;
@@ -18,6 +19,7 @@ use safezone_store::{LocalCopy, MemoryLog, Retention, Writer};
 
 use super::machine::{COMMIT_MS, Edge, Hub, HubOutput, Replicas};
 use super::options::{Failover, Options, Stop};
+use super::processor::Processor;
 use super::report::{Change, State};
 
 /// The store is swept after this many writes, so that a long run takes no more memory than a short one.
@@ -137,6 +139,7 @@ struct Replica {
     /// How many writes the store had taken when this coordinator last heard from it.
     writes_known: u64,
     is_stopped: bool,
+    processor: Processor,
 }
 
 impl Replica {
@@ -150,6 +153,7 @@ impl Replica {
             request: None,
             writes_known: 0,
             is_stopped: false,
+            processor: Processor::default(),
         }
     }
 }
@@ -163,6 +167,7 @@ pub(super) struct ProductHub {
     /// The store takes no write until it has a leader again.
     store_resumes_ms: u64,
     paths: Paths,
+    work_factor: u32,
     rng: SmallRng,
     outputs: VecDeque<HubOutput>,
 }
@@ -186,6 +191,7 @@ impl ProductHub {
             writes: 0,
             store_resumes_ms: 0,
             paths,
+            work_factor: options.work_factor,
             rng: SmallRng::seed_from_u64(!options.seed),
             outputs: VecDeque::new(),
         }
@@ -194,8 +200,12 @@ impl ProductHub {
     /// Gives a coordinator one input, and carries out what it asks for.
     fn drive(&mut self, now: Now, id: CoordinatorId, input: impl FnOnce(&mut Replica)) {
         let replica = &mut self.replicas[usize::from(id.0)];
+        let began = (self.work_factor > 0 && replica.coordinator.leader() == Some(id)).then(Processor::time);
         input(replica);
-        while let Some(output) = replica.coordinator.poll_output() {
+        began.into_iter().for_each(|began| replica.processor.charge(now, began, self.work_factor));
+        while !replica.processor.is_busy(now)
+            && let Some(output) = replica.coordinator.poll_output()
+        {
             match output {
                 coordinator::Output::Site(site, message) => {
                     let bytes = replica.ends[site.0 as usize].encode(&message);
@@ -241,7 +251,9 @@ impl ProductHub {
             let stored = self.copy.stored.clone();
             self.drive(now, id, |replica| replica.coordinator.handle_stored(now, stored));
         }
-        if now.steady_ms.is_multiple_of(STEP_MS) {
+        if self.work_factor > 0 {
+            self.step_in_time(now, id);
+        } else if now.steady_ms.is_multiple_of(STEP_MS) {
             // The daemon goes on at once with what a step has left, and here computing takes no time.
             for _ in 0..STEPS_AT_ONCE {
                 let mut has_work_left = false;
@@ -251,6 +263,31 @@ impl ProductHub {
                 });
                 if !has_work_left {
                     break;
+                }
+            }
+        }
+    }
+
+    /// The step of a coordinator whose work takes time. As in the daemon, another thread keeps its lead meanwhile.
+    fn step_in_time(&mut self, now: Now, id: CoordinatorId) {
+        let replica = &mut self.replicas[usize::from(id.0)];
+        if !replica.processor.is_busy(now) {
+            let is_due = replica.processor.take_step(now, replica.coordinator.has_work_left());
+            self.drive(now, id, |_| {});
+            if is_due {
+                self.drive(now, id, |replica| {
+                    replica.coordinator.handle_long_work(now);
+                    replica.coordinator.handle_step(now);
+                });
+            }
+        } else if now.steady_ms.is_multiple_of(LEADER_HEARTBEAT_MS) {
+            let (term, sent_unix_ms) = (replica.coordinator.term(), now.unix_ms);
+            for (to, ping) in
+                replica.coordinator.understudy().and_then(|mut it| it.step(now)).unwrap_or_default()
+            {
+                for message in [ping, PeerMessage::LeaderHeartbeat { term, sent_unix_ms, view: None }] {
+                    let bytes = replica.peers[usize::from(to.0)].encode(&message);
+                    self.outputs.push_back(HubOutput::SendToPeer(id, to, bytes));
                 }
             }
         }

@@ -60,6 +60,8 @@ pub struct Settings {
     pub judge_one_in: NonZeroUsize,
     /// The part of them that one site sees.
     pub seen: f64,
+    /// The error ratio that theirs are drawn around, if it is not the limit of the first keyed rule.
+    pub limit: Option<f64>,
     /// The part of them whose error ratio wanders near the limit.
     pub near: f64,
     /// The part of them that fail all the time.
@@ -83,6 +85,7 @@ impl Default for Settings {
             judge_one_in: NonZeroUsize::MIN,
             seen: 1.0,
             broken: 0.0,
+            limit: None,
             near: 0.01,
             incidents: 3.0,
             failing_site,
@@ -212,8 +215,8 @@ impl Customers {
         let first =
             rules.rules().iter().find(|rule| rule.is_keyed()).context("no rule is grouped by customer")?;
         let seed = if cast == Cast::Judged { stage.seed } else { !stage.seed };
-        let (limit, count, mut rng) =
-            (first.condition.limit.threshold(), settings.count_of(cast), rng_for(seed, "customers", 0));
+        let limit = settings.limit.unwrap_or(first.condition.limit.threshold());
+        let (count, mut rng) = (settings.count_of(cast), rng_for(seed, "customers", 0));
 
         let usual = |_| limit * (USUAL_RATIO * lognormal(&mut rng, CUSTOMER_HEALTH)).min(WORST_CALM_RATIO);
         let mut ratios: Vec<f32> = (0..count).map(usual).map(|ratio| ratio as f32).collect();
