@@ -114,6 +114,9 @@ pub struct Replay {
     /// Print one line of JSON for each protocol
     #[arg(long)]
     json: bool,
+    /// See [`Options::tape`].
+    #[arg(skip)]
+    pub tape: Option<PathBuf>,
 }
 
 impl Replay {
@@ -136,6 +139,7 @@ impl Replay {
             threads: self.threads.map_or(threads, usize::from),
             work_factor: self.work_factor,
             traces_rounds: self.trace_rounds,
+            tape: self.tape.clone(),
             ..Options::default()
         }
         .losing(self.loss);

@@ -18,6 +18,7 @@ mod rivals;
 mod rounds;
 mod settings;
 pub mod table_files;
+pub mod tape;
 #[cfg(test)]
 mod tests;
 pub mod text;
@@ -126,7 +127,8 @@ fn replay_in_pool(trace: &mut dyn Trace, ways: &[Options], progress: impl Fn(u64
         protocols.iter().all(|it| *it == Protocol::Floors) || !rules.rules().iter().any(Rule::has_own_limits),
         "only the protocol that ships can replay a rule that takes its limits from a table"
     );
-    let mut worlds: Vec<_> = ways.iter().flat_map(|options| worlds(&rules, shape, &fleet, options)).collect();
+    let mut worlds: Vec<_> =
+        ways.iter().flat_map(|options| worlds(&rules, shape, &fleet, options)).collect::<Result<_>>()?;
     let tick_sums = shape.sites * rules.pane_keys().len();
     // Every site's table of groups is held once for every few ticks of a block.
     #[expect(clippy::cast_possible_truncation, reason = "it is a few ticks")]
@@ -161,7 +163,7 @@ fn replay_in_pool(trace: &mut dyn Trace, ways: &[Options], progress: impl Fn(u64
     Ok(outcome)
 }
 
-fn worlds(rules: &Arc<RuleSet>, shape: Shape, fleet: &Fleet, options: &Options) -> Vec<World> {
+fn worlds(rules: &Arc<RuleSet>, shape: Shape, fleet: &Fleet, options: &Options) -> Vec<Result<World>> {
     let start = machine::at(shape.fill_ticks * TICK_MS);
     let world = |protocol: &Protocol| {
         let (hub, edges) = match protocol {
@@ -170,13 +172,17 @@ fn worlds(rules: &Arc<RuleSet>, shape: Shape, fleet: &Fleet, options: &Options) 
                 let edge = |(id, rules): (u32, &Arc<RuleSet>)| -> Box<dyn Edge> {
                     Box::new(ProductEdge::new(SiteId(id), rules.clone(), options.coordinators))
                 };
-                (Box::new(hub) as Box<dyn Hub>, (0..).zip(fleet.rules()).map(edge).collect())
+                let hub: Box<dyn Hub> = match &options.tape {
+                    Some(path) => Box::new(tape::Taping::new(hub, path, start, rules, shape.sites)?),
+                    None => Box::new(hub),
+                };
+                (hub, (0..).zip(fleet.rules()).map(edge).collect())
             }
             Protocol::Classic => rivals::fleet::<Classic>(start, rules, shape.sites),
             Protocol::Fgm => rivals::fleet::<Fgm>(start, rules, shape.sites),
             Protocol::Push => rivals::fleet::<Push>(start, rules, shape.sites),
         };
-        World::new(rules, hub, edges, options, start.unix_ms)
+        Ok(World::new(rules, hub, edges, options, start.unix_ms))
     };
     options.protocols.iter().map(world).collect()
 }

@@ -3,7 +3,7 @@
 use safezone_protocol::{CoordinatorId, Now, Progress, SealedTick, SiteId};
 
 use super::options::{Failover, Stop};
-use super::report::Change;
+use super::report::{Change, Work};
 
 /// One site's state machine, with its end of every link.
 pub(crate) trait Edge: Send {
@@ -24,6 +24,10 @@ pub(crate) trait Hub: Send {
     fn handle_bytes(&mut self, now: Now, to: CoordinatorId, from: SiteId, bytes: &[u8]);
     /// Called every millisecond, after that millisecond's messages.
     fn advance(&mut self, now: Now);
+    /// Takes another step at the same instant, if the last has left work. True if it does.
+    fn go_on(&mut self, _now: Now) -> bool {
+        false
+    }
     fn poll_output(&mut self) -> Option<HubOutput>;
 
     /// Its coordinators as separate processes. A rival has only one, which never fails.
@@ -59,4 +63,13 @@ pub(crate) const COMMIT_MS: u64 = 5;
 /// In simulated time every clock is right, and starts at 0.
 pub(crate) fn at(ms: u64) -> Now {
     Now { unix_ms: ms, steady_ms: ms }
+}
+
+/// A coordinator that has work left takes up to this many steps at one instant.
+const STEPS_AT_ONCE: usize = 10;
+
+/// Ends a millisecond. The daemon goes on at once with what a step has left, and here computing takes no time.
+pub(crate) fn advance(hub: &mut dyn Hub, now: Now, work: &mut Work) {
+    work.time(|| hub.advance(now));
+    _ = (1..STEPS_AT_ONCE).all(|_| work.time(|| hub.go_on(now)));
 }

@@ -1,6 +1,7 @@
 //! What a replay runs, and on what network.
 
 use std::ops::RangeInclusive;
+use std::path::PathBuf;
 
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
@@ -36,6 +37,8 @@ pub struct Options {
     pub traces_rounds: bool,
     /// The leader's work takes this many times the processor time that it takes here. Unless that is 0, runs differ.
     pub work_factor: u32,
+    /// Where to write a [tape](crate::tape) of the product's coordinator.
+    pub tape: Option<PathBuf>,
 }
 
 impl Default for Options {
@@ -54,6 +57,7 @@ impl Default for Options {
             threads: 2,
             traces_rounds: false,
             work_factor: 0,
+            tape: None,
         }
     }
 }

@@ -12,7 +12,7 @@ use safezone_protocol::site::{self, Boot, Site};
 use safezone_protocol::store::{Commit, Fleet, Reply, Request, Rules, Stored};
 use safezone_protocol::timing::LEADER_HEARTBEAT_MS;
 use safezone_protocol::wire::{Codec, Message};
-use safezone_protocol::{CoordinatorId, Now, SealedTick, SiteId, Status, TICK_MS, Term, Tick};
+use safezone_protocol::{Bounds, CoordinatorId, Now, SealedTick, SiteId, Status, TICK_MS, Term, Tick, Workers};
 use safezone_rules::RuleSet;
 use safezone_simnet::Paths;
 use safezone_store::{LocalCopy, MemoryLog, Retention, Writer};
@@ -24,9 +24,6 @@ use super::report::{Change, State};
 
 /// The store is swept after this many writes, so that a long run takes no more memory than a short one.
 const WRITES_PER_SWEEP: u64 = 256;
-
-/// A coordinator that has work left takes up to this many steps at one instant.
-const STEPS_AT_ONCE: usize = 10;
 
 /// One end of one link.
 struct End<Out, In>(Codec<Out>, Codec<In>);
@@ -254,17 +251,7 @@ impl ProductHub {
         if self.work_factor > 0 {
             self.step_in_time(now, id);
         } else if now.steady_ms.is_multiple_of(STEP_MS) {
-            // The daemon goes on at once with what a step has left, and here computing takes no time.
-            for _ in 0..STEPS_AT_ONCE {
-                let mut has_work_left = false;
-                self.drive(now, id, |replica| {
-                    replica.coordinator.handle_step(now);
-                    has_work_left = replica.coordinator.has_work_left();
-                });
-                if !has_work_left {
-                    break;
-                }
-            }
+            self.drive(now, id, |replica| replica.coordinator.handle_step(now));
         }
     }
 
@@ -291,6 +278,10 @@ impl ProductHub {
                 }
             }
         }
+    }
+
+    pub fn set_workers(&mut self, workers: Workers) {
+        self.replicas.iter_mut().for_each(|it| it.coordinator.set_workers(workers, Bounds::default().lanes));
     }
 
     fn publish(&mut self, now: Now, commit: Commit) {
@@ -359,6 +350,18 @@ impl Hub for ProductHub {
                 running.flat_map(|it| it.coordinator.progress(now)).collect(),
             ));
         }
+    }
+
+    fn go_on(&mut self, now: Now) -> bool {
+        let mut goes_on = false;
+        for id in (0..self.coordinators()).filter(|_| self.work_factor == 0 && now.steady_ms.is_multiple_of(STEP_MS)) {
+            let replica = &self.replicas[usize::from(id)];
+            if !replica.is_stopped && replica.coordinator.has_work_left() {
+                self.drive(now, CoordinatorId(id), |replica| replica.coordinator.handle_step(now));
+                goes_on = true;
+            }
+        }
+        goes_on
     }
 
     fn poll_output(&mut self) -> Option<HubOutput> {

@@ -53,12 +53,13 @@ impl Work {
     /// A step of the leader should take no longer.
     pub const LONG: Duration = Duration::from_millis(50);
 
-    pub(crate) fn time(&mut self, work: impl FnOnce()) {
+    pub(crate) fn time<T>(&mut self, work: impl FnOnce() -> T) -> T {
         let start = Instant::now();
-        work();
+        let result = work();
         let took = start.elapsed();
         (self.total, self.longest) = (self.total + took, self.longest.max(took));
         self.long += u64::from(took > Self::LONG);
+        result
     }
 }
 

@@ -36,3 +36,4 @@ pub use housekeeping::{CHECK_STORE_EVERY, SWEEP_EVERY};
 pub use links::Peer;
 pub use options::Options;
 pub use store::CopyArgs;
+pub use workers::WORKERS;

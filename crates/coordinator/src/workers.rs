@@ -15,6 +15,7 @@ static POOL: LazyLock<ThreadPool> = LazyLock::new(|| {
     builder.thread_name(|_| "rules".into()).build().expect("threads can be started")
 });
 
+/// One for each core, up to a limit.
 pub const WORKERS: Workers =
     Workers(|jobs| POOL.install(|| jobs.into_par_iter().with_max_len(1).for_each(|job| job())));
 

@@ -12,7 +12,7 @@ use safezone_simnet::{Agenda as _, HELLO_BYTES, Network, Node, Segment, Socket};
 
 use self::agenda::{Agenda, Event};
 use super::fleet::{Block, shard_sites};
-use super::machine::{Edge, Hub, HubOutput, at};
+use super::machine::{Edge, Hub, HubOutput, advance, at};
 use super::meter::Meter;
 use super::options::{Failover, Options, Stop};
 use super::report::{Change, Work};
@@ -162,7 +162,7 @@ impl World {
                 self.handle(event);
             }
             self.drive_waiting();
-            self.work.time(|| self.hub.advance(at(self.agenda.now_ms)));
+            advance(self.hub.as_mut(), at(self.agenda.now_ms), &mut self.work);
             self.drain_hub();
             self.agenda.now_ms += 1;
             if self.agenda.now_ms.is_multiple_of(TICK_MS) {

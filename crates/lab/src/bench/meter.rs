@@ -117,7 +117,8 @@ fn highest_ms(metrics: &str, name: &str) -> u64 {
     full.filter_map(|(edge, _)| Some((edge.parse::<f64>().ok()? * 1e3).round() as u64)).min().unwrap_or(0)
 }
 
-pub(super) fn cpu_ms(pid: u32) -> Option<u64> {
+/// The processor time that a process has used.
+pub fn cpu_ms(pid: u32) -> Option<u64> {
     let stat = fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
     // After the program's name, which may hold spaces, `utime` and `stime` are the 12th and 13th fields.
     let times = stat.rsplit_once(')')?.1.split_whitespace().skip(11).take(2);
@@ -125,7 +126,8 @@ pub(super) fn cpu_ms(pid: u32) -> Option<u64> {
     Some(clock_ticks * 1000 / rustix::param::clock_ticks_per_second())
 }
 
-pub(super) fn peak_rss_kib(pid: u32) -> Option<u64> {
+/// The most memory that a process has held.
+pub fn peak_rss_kib(pid: u32) -> Option<u64> {
     let status = fs::read_to_string(format!("/proc/{pid}/status")).ok()?;
     status.split_once("VmHWM:")?.1.split_whitespace().next()?.parse().ok()
 }

@@ -24,6 +24,7 @@ use std::sync::Arc;
 pub use self::cost::Cost;
 pub use self::fault::{ActiveFault, Fault, Signal};
 pub use self::forecast::{Crossing, crossings};
+pub use self::meter::{cpu_ms, peak_rss_kib};
 pub use self::pages::{PagesPlan, PagesReport, run_pages};
 use self::prometheus::Prometheus;
 pub use self::prometheus::{Comparison, Observed, Side};

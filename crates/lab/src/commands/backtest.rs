@@ -42,11 +42,16 @@ pub struct Args {
     #[arg(long, value_name = "FILE", conflicts_with_all = ["panes", "cells", "scenario", "records", "shard"])]
     merge: Option<PathBuf>,
 
+    /// Also write all that the coordinator is told to this file, for `bench-tape`
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["suite", "coordinators_apart"])]
+    tape: Option<PathBuf>,
+
     #[command(flatten)]
     replay: Replay,
 }
 
-pub fn run(args: Args) -> Result<()> {
+pub fn run(mut args: Args) -> Result<()> {
+    args.replay.tape = args.tape.take();
     match (&args.suite, &args.scenario) {
         (Some(rows), _) => run_suite(&args, rows),
         (None, Some(name)) => run_scenario(&args, name),

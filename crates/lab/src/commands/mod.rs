@@ -6,6 +6,7 @@ mod bench_failovers;
 mod bench_leader;
 mod bench_pages;
 mod bench_site;
+mod bench_tape;
 mod calibrate;
 mod load;
 mod long_tail;
@@ -28,6 +29,7 @@ safezone_cli::commands! {
     BenchLeader => bench_leader,
     BenchPages => bench_pages,
     BenchSite => bench_site,
+    BenchTape => bench_tape,
     Testbed => testbed,
 }
 
