@@ -12,7 +12,7 @@ use safezone_protocol::site::{self, Boot, Site};
 use safezone_protocol::store::{Commit, Fleet, Reply, Request, Rules, Stored};
 use safezone_protocol::timing::LEADER_HEARTBEAT_MS;
 use safezone_protocol::wire::{Codec, Message};
-use safezone_protocol::{Bounds, CoordinatorId, Now, SealedTick, SiteId, Status, TICK_MS, Term, Tick, Workers};
+use safezone_protocol::{CoordinatorId, Now, SealedTick, SiteId, Status, TICK_MS, Term, Tick, Workers};
 use safezone_rules::RuleSet;
 use safezone_simnet::Paths;
 use safezone_store::{LocalCopy, MemoryLog, Retention, Writer};
@@ -24,6 +24,9 @@ use super::report::{Change, State};
 
 /// The store is swept after this many writes, so that a long run takes no more memory than a short one.
 const WRITES_PER_SWEEP: u64 = 256;
+
+/// Coordinators whose work takes no time slice it as a daemon with this many cores does.
+const LANES: usize = 8;
 
 /// One end of one link.
 struct End<Out, In>(Codec<Out>, Codec<In>);
@@ -140,10 +143,11 @@ struct Replica {
 }
 
 impl Replica {
-    fn new(now: Now, id: u8, coordinators: u8, stored: &Stored) -> Self {
+    fn new(now: Now, id: u8, coordinators: u8, stored: &Stored, work_factor: u32) -> Self {
+        let mut coordinator = Coordinator::new(now, CoordinatorId(id), coordinators, stored.clone());
+        coordinator.set_workers(Workers::default(), if work_factor == 0 { LANES } else { 1 });
         Self {
-            coordinator: Coordinator::new(now, CoordinatorId(id), coordinators, stored.clone())
-                .trusting_its_clock(),
+            coordinator: coordinator.trusting_its_clock(),
             ends: stored.fleet.sites.iter().map(|_| End::new()).collect(),
             peers: (0..coordinators).map(|_| End::new()).collect(),
             writer: Writer::new(CoordinatorId(id), now.steady_ms << 8 | u64::from(id)),
@@ -182,7 +186,9 @@ impl ProductHub {
             options.coordinators,
         );
         Self {
-            replicas: (0..coordinators).map(|id| Replica::new(now, id, coordinators, &stored)).collect(),
+            replicas: (0..coordinators)
+                .map(|id| Replica::new(now, id, coordinators, &stored, options.work_factor))
+                .collect(),
             log: MemoryLog::default(),
             copy: LocalCopy::new(stored, Retention::NONE),
             writes: 0,
@@ -281,7 +287,7 @@ impl ProductHub {
     }
 
     pub fn set_workers(&mut self, workers: Workers) {
-        self.replicas.iter_mut().for_each(|it| it.coordinator.set_workers(workers, Bounds::default().lanes));
+        self.replicas.iter_mut().for_each(|it| it.coordinator.set_workers(workers, LANES));
     }
 
     fn publish(&mut self, now: Now, commit: Commit) {
@@ -353,8 +359,8 @@ impl Hub for ProductHub {
     }
 
     fn go_on(&mut self, now: Now) -> bool {
-        let mut goes_on = false;
-        for id in (0..self.coordinators()).filter(|_| self.work_factor == 0 && now.steady_ms.is_multiple_of(STEP_MS)) {
+        let (is_due, mut goes_on) = (self.work_factor == 0 && now.steady_ms.is_multiple_of(STEP_MS), false);
+        for id in (0..self.coordinators()).filter(|_| is_due) {
             let replica = &self.replicas[usize::from(id)];
             if !replica.is_stopped && replica.coordinator.has_work_left() {
                 self.drive(now, CoordinatorId(id), |replica| replica.coordinator.handle_step(now));
@@ -399,7 +405,9 @@ impl Replicas for ProductHub {
         let coordinators = self.coordinators();
         let replica = &mut self.replicas[usize::from(id.0)];
         match stop {
-            Stop::Kill => *replica = Replica::new(now, id.0, coordinators, &self.copy.stored),
+            Stop::Kill => {
+                *replica = Replica::new(now, id.0, coordinators, &self.copy.stored, self.work_factor)
+            }
             Stop::Pause => replica.is_stopped = false,
         }
     }

@@ -19,8 +19,8 @@ impl Default for Workers {
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Crew {
     pub workers: Workers,
-    /// How many of them it can count on.
-    pub hands: usize,
+    /// Its part of their time in this step: how many statements it may decode, enter, judge and ask for.
+    pub statements: usize,
 }
 
 /// Waking threads takes about as long as dealing with this many statements.

@@ -1,16 +1,24 @@
 //! Stepping the monitors. Keyed rules are dealt into lanes, which run side by side.
 //!
-//! A step does only a slice of each lane's work, so the election and the other lanes wait no longer than that.
+//! A step does only a slice of each rule's work, so the election and the other rules wait no longer than that. The slices
+//! are cut into jobs by site or by shard, which any worker may take, so one busy rule has all of them.
 
 use itertools::{Itertools, MinMaxResult};
 
 use super::Leader;
 use super::rules::{Keyed, Monitored, RunningRule};
+use crate::monitor::ledger::LedgerMonitor;
 use crate::monitor::{Changes, Scope};
 use crate::outbox::Outbox;
 use crate::status::Verdict;
 use crate::workers::Crew;
 use crate::{AlertId, Event, Now};
+
+/// A rule with the 3 s deadline gets this many times the time of one with a long `for`.
+const URGENT_WEIGHT: usize = 4;
+
+/// However many rules are busy, each may deal with this many statements in a step.
+const LEAST_PART: usize = 4_096;
 
 /// What the rules of one lane have come to in a step.
 #[derive(Default)]
@@ -23,20 +31,22 @@ struct Outcome {
 }
 
 impl Leader {
-    /// With fewer keyed rules than lanes, each can have several of its streams worked on at once.
-    pub(super) fn crew(&self) -> Crew {
-        let keyed = self.running.iter().filter(|running| running.rule.is_keyed()).count();
-        Crew { workers: self.workers, hands: (self.bounds.lanes / keyed.max(1)).max(1) }
-    }
-
-    /// Has each keyed rule read some of the reports that have come.
+    /// Shares this step's time among the keyed rules, and has each read some of the reports that have come.
     pub(super) fn read_streams(&mut self, now: Now) {
-        let keyed = self
-            .running
-            .iter_mut()
-            .flat_map(|running| &mut running.monitored)
-            .filter_map(Monitored::keyed_mut);
-        let monitors = Vec::from_iter(keyed.map(|it| &mut it.monitor).filter(|it| it.has_work_left()));
+        let monitored = self.running.iter_mut().flat_map(|running| &mut running.monitored);
+        let mut monitors =
+            Vec::from_iter(monitored.filter_map(Monitored::keyed_mut).map(|it| &mut it.monitor));
+        let weight = |monitor: &LedgerMonitor| if monitor.cadence().is_slow { 1 } else { URGENT_WEIGHT };
+        let busy: usize = monitors.iter().filter(|it| it.has_work_left()).map(|it| weight(it)).sum();
+        let (one, lanes) = (self.bounds.changes_per_step.max(1), self.bounds.lanes.max(1));
+        for monitor in &mut monitors {
+            let part = match monitor.has_work_left() {
+                true => one.saturating_mul(lanes * weight(monitor)) / busy,
+                false => one,
+            };
+            monitor.equip(Crew { workers: self.workers, statements: part.max(one.min(LEAST_PART)) });
+        }
+        monitors.retain(|it| it.has_work_left());
         // A byte holds about one statement, or many that say nothing.
         let workers = self.workers.for_statements(monitors.iter().map(|it| it.unread_bytes()).sum());
         workers.map(monitors, |monitor| monitor.read_some(now));
@@ -49,7 +59,7 @@ impl Leader {
         let workers = self.workers.for_statements(keyed.map(|it| it.monitor.prover().book().size()).sum());
         let stages = self.monitored().filter_map(|it| it.keyed()?.monitor.prover().stage());
         let hindmost = if let MinMaxResult::MinMax(stage, _) = stages.minmax() { Some(stage) } else { None };
-        let (crew, mut lanes, mut dealt) = (self.crew(), vec![Vec::new()], 0);
+        let (mut lanes, mut dealt) = (vec![Vec::new()], 0);
         for running in &mut self.running {
             let lane = if running.rule.is_keyed() { dealt % self.bounds.lanes.max(1) } else { 0 };
             dealt += usize::from(running.rule.is_keyed());
@@ -70,7 +80,7 @@ impl Leader {
                             break;
                         }
                     }
-                    monitor.send_some(now, crew);
+                    monitor.send_some(now);
                 }
             }
             outcome

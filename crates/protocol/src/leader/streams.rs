@@ -60,7 +60,6 @@ impl Leader {
     /// Keyed rules follow the adviser, if there is one in place of the policy.
     pub(super) fn advise_streams(&mut self, now: Now) {
         let Some(adviser) = &self.adviser else { return };
-        let crew = self.crew();
         for monitored in self.running.iter_mut().flat_map(|running| &mut running.monitored) {
             let sites = &self.scopes[monitored.scope].present;
             let Some(Keyed { monitor, .. }) = monitored.keyed_mut().filter(|it| !it.monitor.is_interrupted())
@@ -70,7 +69,7 @@ impl Leader {
             let open = monitor.prover().turn().map_or(&[][..], |(open, _)| open);
             let buckets = &|| monitor.prover().book().buckets().collect();
             monitor.follow(now, adviser.advise_ledger(LedgerSituation { sites, open, buckets }));
-            monitor.send_some(now, crew);
+            monitor.send_some(now);
         }
     }
 

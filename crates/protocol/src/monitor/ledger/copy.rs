@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use super::book::{Book, Marks};
+use super::book::Book;
 use super::panel::Role;
 use crate::SiteId;
 use crate::message::Share;
@@ -132,7 +132,7 @@ impl LedgerCopy {
 
     /// Forgets the buckets that nobody speaks of any more, among so many that have changed.
     pub fn tidy(&mut self, most: usize) {
-        self.book.changed(most).into_iter().for_each(|place| _ = self.book.mark(place, Marks::default()));
+        self.book.tidy(most);
     }
 
     /// The site's statements go into the totals as they come, so that a new leader only has to take out the missing.

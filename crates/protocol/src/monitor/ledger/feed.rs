@@ -540,9 +540,14 @@ impl Feed {
         self.steps.insert(self.steps.partition_point(|earlier| earlier.tick <= step.tick), step);
     }
 
-    /// How many changes have yet to be entered in the book.
-    pub(super) fn queued_changes(&self) -> usize {
-        self.steps.iter().map(|step| step.changes.len()).sum()
+    /// About how many statements the frames that have come hold. A byte has about one, or many that were asked for.
+    pub(super) fn unread_statements(&self) -> usize {
+        let Line { unread, asked, .. } = &self.line;
+        let buckets = asked.iter().map(|asked| match asked {
+            Asked::Direct { directives, .. } => directives.len(),
+            Asked::Query { buckets, .. } => *buckets,
+        });
+        unread.lengths().sum::<usize>() + buckets.take(unread.lengths().len()).sum::<usize>()
     }
 
     /// The next step that is due by `tick`.

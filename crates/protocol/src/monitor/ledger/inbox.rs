@@ -1,12 +1,13 @@
-//! Reports that wait to be decoded. That is most of a rule's work, so it is done in the rule's lane, a slice at a time.
+//! Reports that wait to be decoded. That is most of a rule's work, so it is done a slice at a time, for many sites at once.
 
-use std::collections::VecDeque;
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use super::LedgerMonitor;
-use super::feed::Feed;
+use super::{LedgerMonitor, LedgerProver};
 use crate::message::Report;
 use crate::message::ledger::LedgerReport;
+use crate::workers::Crew;
 use crate::{Now, SiteId};
 
 /// Beyond this many bytes, each new report has old ones read at once. The links then stop reading.
@@ -38,6 +39,7 @@ pub(super) struct Inbox {
 impl LedgerMonitor {
     /// Takes in any report of a site's, with its sections for this rule. One that adds to the stream waits for
     /// [`Self::read_some`] if it `may_wait`, and so do all behind it. Until then the site's silence proves nothing.
+    /// `affords` says whether the line can carry so many bytes a second time.
     pub fn receive(
         &mut self,
         now: Now,
@@ -51,7 +53,8 @@ impl LedgerMonitor {
         let adds =
             |it: &LedgerReport| !it.chunk.bytes.is_empty() && it.chunk.offset <= feed.stream().received();
         if feed.in_inbox == 0 && !(may_wait && section.as_ref().is_some_and(adds)) {
-            return self.take_report(now, site, report, section.iter(), affords);
+            feed.take(now, report, section.as_ref(), (site, &mut self.prover.book), affords);
+            return self.read_frames(now, site);
         }
         feed.in_inbox += 1;
         let (inbox, arrival) =
@@ -59,7 +62,7 @@ impl LedgerMonitor {
         inbox.bytes += arrival.bytes();
         inbox.arrivals.push_back(arrival);
         while self.unread_bytes() + self.prover.inbox.arrivals.len() * size_of::<Report>() > MOST_BYTES {
-            self.read_next();
+            self.read_batch(self.prover.crew.statements);
         }
     }
 
@@ -75,30 +78,53 @@ impl LedgerMonitor {
                 feed.excuse.extend(left_ms..now.steady_ms);
             }
         }
-        let mut work = 0;
-        while work < self.prover.changes_per_step
-            && !self.prover.is_out_of_time
-            && let Some(more) = self.read_next()
-        {
-            work += more;
+        let mut left = self.prover.crew.statements;
+        while left > 0 && !self.prover.is_out_of_time && self.prover.inbox.has_any() {
+            left = left.saturating_sub(self.read_batch(left));
         }
         self.prover.inbox.left_ms = self.prover.inbox.has_any().then_some(now.steady_ms);
     }
 
-    /// Gives the work that it was, in statements.
-    fn read_next(&mut self) -> Option<usize> {
-        let arrival = self.prover.inbox.arrivals.pop_front()?;
-        self.prover.inbox.bytes -= arrival.bytes();
-        let Arrival { at, site, ref report, ref section } = arrival;
-        let Some(feed) = self.prover.feeds.get_mut(&site) else { return Some(0) };
-        feed.in_inbox -= 1;
-        // The start of a stream costs by what the book has of the last, unless it goes on from there.
-        let (before, start) = (feed.queued_changes(), feed.lacks_start());
-        self.take_report(at, site, report, section.iter(), |_| false);
-        let queued = self.prover.feeds.get(&site).map_or(0, Feed::queued_changes);
-        let is_resumed = self.prover.feeds.get(&site).is_some_and(|feed| feed.recorder().is_resumed());
-        let start = usize::from(start && !is_resumed);
-        Some(queued.saturating_sub(before).max(arrival.bytes()) + start * self.prover.book.held_by(site))
+    /// Reads the oldest report of each of some sites, until that has been about `most` statements of work. Gives how many.
+    fn read_batch(&mut self, most: usize) -> usize {
+        let LedgerProver { inbox, feeds, book, crew, .. } = &mut self.prover;
+        let (mut batch, mut later, mut work) = (BTreeMap::new(), Vec::new(), 0);
+        while work < most
+            && later.len() <= batch.len()
+            && let Some(arrival) = inbox.arrivals.pop_front()
+        {
+            let Arrival { at, site, ref report, ref section } = arrival;
+            if batch.contains_key(&site) {
+                later.push(arrival);
+                continue;
+            }
+            inbox.bytes -= arrival.bytes();
+            let Some(feed) = feeds.get_mut(&site) else { continue };
+            feed.in_inbox -= 1;
+            feed.take(at, report, section.as_ref().filter(|it| it.stream == feed.id()), (site, book), |_| {
+                false
+            });
+            // The start of a stream costs by what the book has of the last, unless it goes on from there.
+            let is_new = feed.lacks_start() && !feed.recorder().is_resumed();
+            work += feed.unread_statements().max(arrival.bytes()) + usize::from(is_new) * book.held_by(site);
+            batch.insert(site, at);
+        }
+        later.into_iter().rev().for_each(|arrival| inbox.arrivals.push_front(arrival));
+        let Some((&first, &last)) = batch.keys().next().zip(batch.keys().next_back()) else { return work };
+        let jobs =
+            feeds.range_mut(first..=last).filter_map(|(site, feed)| Some((*site, *batch.get(site)?, feed)));
+        let mut jobs = Vec::from_iter(jobs);
+        jobs.sort_by_cached_key(|(.., feed)| Reverse(feed.unread_statements()));
+        let read = crew.workers.for_statements(work).map(jobs, |(site, at, feed)| {
+            (site, at, feed.read_frames(at, |bucket| book.only_id(bucket)).ok())
+        });
+        read.into_iter().for_each(|(site, at, brought)| self.take_brought(at, site, brought));
+        work
+    }
+
+    /// Says what it has to work with in this step.
+    pub fn equip(&mut self, crew: Crew) {
+        (self.prover.crew, self.prover.book.workers) = (crew, crew.workers);
     }
 }
 

@@ -97,7 +97,7 @@ impl LedgerProver {
     /// A round has just opened. If the limits have changed, it waits until the sites have restated the keys concerned.
     pub(super) fn switch_limits(&mut self, now: Now) {
         let Some((change, buckets)) = self.limits.advance(self.hashing) else { return };
-        buckets.into_iter().for_each(|bucket| _ = self.book.change(bucket));
+        buckets.into_iter().for_each(|bucket| self.book.change(bucket));
         let mut present = Vec::new();
         for (site, feed) in &mut self.feeds {
             feed.write_limits(&change);
@@ -120,7 +120,7 @@ impl LedgerProver {
         let oldest = self.panel.sites().iter().filter_map(edition).min().unwrap_or(u64::MAX);
         let later = recent.iter().filter(|(edition, _)| *edition > oldest).flat_map(|(_, buckets)| buckets);
         let before = std::mem::replace(doubted, later.copied().collect());
-        before.symmetric_difference(doubted).for_each(|bucket| _ = self.book.change(*bucket));
+        before.symmetric_difference(doubted).for_each(|bucket| self.book.change(*bucket));
     }
 
     /// What the statements about a bucket prove, each key under its own limit.

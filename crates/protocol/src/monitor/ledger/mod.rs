@@ -60,7 +60,8 @@ use crate::cadence::Cadence;
 use crate::message::ledger::{self, Bucket, Hashing};
 use crate::store::Blame;
 use crate::timing::{BEAT_TICKS, MAX_ROUND_TRIP_MS, MAX_SKEW_MS, Schedule};
-use crate::{Bounds, Cut, Decision, Now, SiteId, Tick};
+use crate::workers::Crew;
+use crate::{Bounds, Cut, Decision, Now, SiteId, Tick, Workers};
 
 /// By this long after a tick's end, a site that had news has been heard.
 const NEWS_MS: u64 = MAX_SKEW_MS + MAX_ROUND_TRIP_MS / 2;
@@ -152,6 +153,7 @@ pub(crate) struct LedgerProver {
     unsent: Unsent,
     /// See [`Bounds::changes_per_step`].
     changes_per_step: usize,
+    crew: Crew,
     /// Whether the last step left work on the book to the next.
     is_out_of_time: bool,
     /// When directions or reports last had to wait for the leader, on the steady clock.
@@ -207,6 +209,7 @@ impl LedgerProver {
             busy_ms: 0,
             is_handed_over: subject.watched_since == Tick(0),
             changes_per_step: bounds.changes_per_step.max(1),
+            crew: Crew { workers: Workers::default(), statements: bounds.changes_per_step.max(1) },
             orders: orders::Orders::new(bounds, scope.members.len()),
         }
     }

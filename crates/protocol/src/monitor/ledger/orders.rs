@@ -4,11 +4,11 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use safezone_rules::GroupKey;
 
+use super::feed::Brought;
 use super::unsent::Wish;
 use super::{Allowance, LedgerMonitor, LedgerProver, credit};
 use crate::advice::LedgerAdvice;
-use crate::message::Report;
-use crate::message::ledger::{LedgerOrder, LedgerReport, Request};
+use crate::message::ledger::{LedgerOrder, Request};
 use crate::monitor::prover::{Finding, Slot};
 use crate::{Bounds, Now, SiteId, Tick};
 
@@ -201,28 +201,18 @@ impl LedgerMonitor {
         }
     }
 
-    /// Takes in any report of a site's, with its sections for this rule. `affords` says whether the line can carry so
-    /// many bytes a second time.
-    pub fn take_report<'a>(
-        &mut self,
-        now: Now,
-        site: SiteId,
-        report: &Report,
-        mut sections: impl Iterator<Item = &'a LedgerReport>,
-        affords: impl FnOnce(u64) -> bool,
-    ) {
-        let prover = &mut self.prover;
-        let Some(feed) = prover.feeds.get_mut(&site) else { return };
-        let section = sections.find(|section| section.stream == feed.id());
-        feed.take(now, report, section, (site, &mut prover.book), affords);
-        self.read_frames(now, site);
-    }
-
     /// Takes in the frames that have come from a site, as far as their ids are known.
     pub(super) fn read_frames(&mut self, now: Now, site: SiteId) {
         let prover = &mut self.prover;
         let Some(feed) = prover.feeds.get_mut(&site) else { return };
         let brought = feed.read_frames(now, |bucket| prover.book.only_id(bucket)).ok();
+        self.take_brought(now, site, brought);
+    }
+
+    /// Goes on from what a site's frames have brought, or from their being malformed.
+    pub(super) fn take_brought(&mut self, now: Now, site: SiteId, brought: Option<Brought>) {
+        let prover = &mut self.prover;
+        let Some(feed) = prover.feeds.get_mut(&site) else { return };
         let Some(brought) = brought.filter(|_| prover.book.held_by(site) <= MOST_HELD || feed.lacks_start())
         else {
             if feed.afford_start(now) {

@@ -13,7 +13,7 @@ use safezone_zones::{Condition, Side};
 
 use super::book::Marks;
 use super::findings::{Listed, has_records};
-use super::proof::{KeyTally, Proof};
+use super::proof::{KeyTally, Proof, Tally};
 use super::unsent::{Draft, Unsent, Wish};
 use super::{Attempt, LedgerProver, NEWS_MS, Phase};
 use crate::message::ledger::{Bucket, KeyId, Mode, Statement};
@@ -22,8 +22,8 @@ use crate::monitor::{Keys, Scope};
 use crate::timing::{PATIENCE_MS, PROMISE_MS};
 use crate::{Now, SiteId};
 
-/// One step of the leader judges this many buckets, which takes some 10 ms, and leaves the rest to the next.
-const BUCKETS_PER_STEP: usize = 50_000;
+/// However little else a step of the leader may do, it judges this many buckets.
+const LEAST_JUDGED: usize = 4_096;
 
 /// A step is large if having every site push what is open would take more directives than this.
 const LARGE_STEP: usize = 500_000;
@@ -96,7 +96,7 @@ impl LedgerProver {
         }
         self.seat_panel();
         if !self.take_down_last_words(self.changes_per_step)
-            || !self.book.count_over(&self.panel, self.changes_per_step)
+            || !self.book.count_over(&self.panel, self.crew.statements)
         {
             self.is_out_of_time = true;
             return None;
@@ -138,34 +138,34 @@ impl LedgerProver {
 
     /// False if some are left for the next step.
     fn judge_changes(&mut self) -> bool {
-        for place in self.book.changed(BUCKETS_PER_STEP) {
-            let Some((bucket, tally)) = self.book.tally_at(place) else {
-                self.book.mark(place, Marks::default());
-                continue;
-            };
-            let proof = self.proof_of(bucket, &tally);
-            let is_pushed = tally.has_pushers && tally.keys.iter().any(|it| it.has_rows);
-            let is_notable = match proof {
-                Proof::Exact => tally.keys.iter().any(|key| self.is_notable(key, is_pushed)),
-                Proof::Firing(_) => true,
-                Proof::Calm | Proof::Open => false,
-            };
-            let is_open = proof == Proof::Open;
-            let old = self.book.mark(place, Marks { is_open, is_notable, is_pushed });
+        let verdicts =
+            self.book.judge(self.crew.statements.max(LEAST_JUDGED), |bucket, it| self.marks_of(bucket, it));
+        self.book.mark(verdicts, |bucket, old, new| {
             if old.is_notable && !self.known_across.is_empty() {
                 let known = self.known_across.len();
                 let slots = self.named.slots_in(self.hashing.ids(bucket)).filter(|slot| *slot < known);
                 slots.for_each(|slot| self.known_across.remove(slot));
             }
             for (set, was_in, is_in) in [
-                (&mut self.open, old.is_open, is_open),
-                (&mut self.notable, old.is_notable, is_notable),
-                (&mut self.pushed, old.is_pushed, is_pushed),
+                (&mut self.open, old.is_open, new.is_open),
+                (&mut self.notable, old.is_notable, new.is_notable),
+                (&mut self.pushed, old.is_pushed, new.is_pushed),
             ] {
                 _ = was_in != is_in && if is_in { set.insert(bucket) } else { set.remove(&bucket) };
             }
-        }
+        });
         !self.book.has_changed()
+    }
+
+    fn marks_of(&self, bucket: Bucket, tally: &Tally) -> Marks {
+        let proof = self.proof_of(bucket, tally);
+        let is_pushed = tally.has_pushers && tally.keys.iter().any(|it| it.has_rows);
+        let is_notable = match proof {
+            Proof::Exact => tally.keys.iter().any(|key| self.is_notable(key, is_pushed)),
+            Proof::Firing(_) => true,
+            Proof::Calm | Proof::Open => false,
+        };
+        Marks { is_open: proof == Proof::Open, is_notable, is_pushed }
     }
 
     /// The condition with a key's own limit, if sites are told of one.

@@ -210,8 +210,8 @@ impl LedgerProver {
 
     /// Enters in the book what the sites have stated up to the round's tick. False if some is left for the next step.
     pub(super) fn apply_steps(&mut self) -> bool {
-        let mut changes_left = self.changes_per_step;
-        if !self.take_down_last_words(changes_left) {
+        let mut changes_left = self.crew.statements;
+        if !self.take_down_last_words(self.changes_per_step) {
             return false;
         }
         loop {
@@ -232,7 +232,9 @@ impl LedgerProver {
                     old.filter(|it| LastWord::is_outlived((it.log, &it.window.gaps), new)).map(|_| *site),
                 );
                 if [starting.last(), outlived.last()].contains(&Some(site)) {
-                    changes_left = changes_left.saturating_sub(self.cost_of_last_word(*site));
+                    // One thread takes it down, while the others wait.
+                    let hands = self.crew.statements.div_ceil(self.changes_per_step);
+                    changes_left = changes_left.saturating_sub(hands * self.cost_of_last_word(*site));
                 }
                 if feed.is_present {
                     self.news.has_updates |= step.is_news;
@@ -247,12 +249,12 @@ impl LedgerProver {
             self.leaving.extend(outlived);
             self.take_down_last_words(usize::MAX);
             self.book.strike(&starting);
-            for site in due {
-                let Some(feed) = self.feeds.get_mut(&site) else { continue };
+            let taken = Vec::from_iter(due.into_iter().filter_map(|site| {
+                let feed = self.feeds.get_mut(&site)?;
                 let changes = feed.take_step();
-                let pushes_all = feed.stated.as_ref().is_some_and(|it| it.terms.pushes_all);
-                self.book.state(site, pushes_all, &changes);
-            }
+                Some((site, feed.stated.as_ref().is_some_and(|it| it.terms.pushes_all), changes))
+            }));
+            self.book.state_all(&Vec::from_iter(taken.iter().map(|(site, all, it)| (*site, *all, &it[..]))));
             if let Phase::Directing(attempt, _) = self.phase {
                 self.phase = Phase::Gathering(attempt);
             }

@@ -34,6 +34,11 @@ impl Unread {
         self.frames.is_empty() && self.lacking.is_none()
     }
 
+    /// The bytes of each frame.
+    pub fn lengths(&self) -> impl ExactSizeIterator<Item = usize> {
+        self.frames.iter().map(|(bytes, _)| bytes.len())
+    }
+
     pub fn lacks_ids_since(&self) -> Option<(u64, usize)> {
         self.lacking.map(|(_, since)| since)
     }

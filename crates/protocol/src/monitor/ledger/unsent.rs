@@ -8,7 +8,6 @@ use std::sync::Arc;
 use super::feed::Feed;
 use super::{Book, LedgerMonitor, LedgerProver};
 use crate::message::ledger::{Bucket, Direction, Mode};
-use crate::workers::Crew;
 use crate::{Now, SiteId, Tick};
 
 /// Some sites are to state some buckets in one mode.
@@ -107,11 +106,11 @@ impl LedgerProver {
 
 impl LedgerMonitor {
     /// Writes as many directions as one step has time for.
-    pub fn send_some(&mut self, now: Now, crew: Crew) {
+    pub fn send_some(&mut self, now: Now) {
         let is_urgent = self.is_urgent();
-        let LedgerProver { unsent, feeds, book, orders, tick, changes_per_step, .. } = &mut self.prover;
+        let LedgerProver { unsent, feeds, book, orders, tick, crew, .. } = &mut self.prover;
         let (mut batch, mut work) = (BTreeMap::new(), 0);
-        while work < changes_per_step.saturating_mul(crew.hands)
+        while work < crew.statements
             && let Some((site, draft)) = unsent.directions.pop_first()
         {
             work += draft.len();

@@ -5,105 +5,78 @@
 //! a site that comes or goes costs only its own statements.
 
 mod page;
+mod shard;
 mod site_set;
 #[cfg(test)]
 mod tests;
 mod totals;
 
-use std::hint::black_box;
-
 use fixedbitset::FixedBitSet;
-use foldhash::fast::FixedState;
-use hashbrown::HashMap;
 
-use self::page::Page;
+pub(super) use self::shard::Marks;
+use self::shard::{Account, Entry, Judged, NO_ROWS, Shard, Speaker};
 use self::site_set::SiteSet;
-use self::totals::{Shift, Totals};
+use self::totals::Shift;
 use super::panel::{Panel, Role};
 use super::proof::Tally;
-use crate::SiteId;
-use crate::message::ledger::{Bucket, Hashing, KeyId, Mode, Rows, Statement};
+use crate::message::ledger::{Bucket, Hashing, KeyId, Mode, Statement};
+use crate::{SiteId, Workers};
 
-/// So many changes go through each stage together. Their cache misses then overlap.
-const BATCH: usize = 64;
+/// So many of a bucket's first bits give its shard.
+const SHARD_BITS: u32 = 4;
 
-/// What a site states that is among a bucket's pushers, and not among its holders.
-static NO_ROWS: Statement = Statement::Pushes(Rows::NONE);
+/// A site, whether it pushes every key, and its new statements.
+pub(super) type Restatement<'a> = (SiteId, bool, &'a [(Bucket, Statement)]);
 
-/// Where a bucket's entry is.
-#[derive(Clone, Copy, Debug)]
-pub(super) struct Place(u32);
-
-/// What the prover last found a bucket to be.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub(super) struct Marks {
-    pub is_open: bool,
-    pub is_notable: bool,
-    pub is_pushed: bool,
-}
-
-/// What the sites state about one bucket, other than what they state without a word.
-#[derive(Clone, Debug, Default)]
-#[repr(C)]
-struct Entry {
-    /// With none, its place is free.
-    bucket: Option<Bucket>,
-    totals: Totals,
-    /// The sites that have a floor or a row for it.
-    holders: SiteSet,
-    /// The sites that push it, although they do not push every key. Most have no records for it, and take only this bit.
-    pushers: SiteSet,
-    marks: Marks,
-}
-
-/// All that one site has stated.
-#[derive(Clone, Debug, Default)]
-struct Account {
-    /// The statements that have a floor or a row.
-    cells: Page,
-    /// What it last pushed of the buckets that it states firing floors for. Floors cannot stand in for a failing site.
-    before_firing: Page,
-    /// Whether it may be among some bucket's pushers.
-    has_pushed: bool,
-    /// That of all its statements, by which the site can check a standby's copy.
-    digest: u64,
-}
+/// What has been found of some buckets, by shard.
+pub(super) struct Verdicts(Vec<(usize, Judged)>);
 
 /// The statements of one monitor's sites, whether or not those count for the round.
 #[derive(Clone, Debug)]
 pub(crate) struct Book {
     hashing: Hashing,
     dims: usize,
-    /// By site.
-    accounts: Vec<Account>,
-    places: HashMap<Bucket, Place, FixedState>,
-    entries: Vec<Entry>,
-    free: Vec<Place>,
+    shards: Vec<Shard>,
+    /// By site, how many statements have a floor or a row.
+    held: Vec<usize>,
     /// The sites that the totals are over.
     panel: Panel,
-    /// The places of the buckets that have yet to be judged as they are now, and how many those are.
-    changed: (FixedBitSet, usize),
+    pub(super) workers: Workers,
 }
 
 /// Reading it.
 impl Book {
     pub fn new(hashing: Hashing, dims: usize) -> Self {
-        let (accounts, places, entries, free, panel, changed) = Default::default();
-        Self { hashing, dims, accounts, places, entries, free, panel, changed }
+        let (held, panel, workers) = Default::default();
+        Self { hashing, dims, shards: vec![Shard::new(hashing, dims); 1 << SHARD_BITS], held, panel, workers }
     }
 
+    #[inline]
+    fn shard_of(&self, bucket: Bucket) -> usize {
+        (self.hashing.ids(bucket).start() >> (KeyId::BITS - SHARD_BITS)) as usize
+    }
+
+    #[inline]
     fn entry(&self, bucket: Bucket) -> Option<&Entry> {
-        Some(&self.entries[self.places.get(&bucket)?.0 as usize])
+        self.shards[self.shard_of(bucket)].entry(bucket)
+    }
+
+    fn entries(&self) -> impl Iterator<Item = &Entry> {
+        self.shards.iter().flat_map(Shard::entries)
+    }
+
+    fn accounts(&self, site: SiteId) -> impl Iterator<Item = &Account> {
+        self.shards.iter().filter_map(move |shard| shard.account(site))
     }
 
     /// The buckets that some site has something to say of.
     pub fn buckets(&self) -> impl Iterator<Item = Bucket> {
-        self.entries.iter().filter_map(|entry| entry.bucket)
+        self.entries().filter_map(|entry| entry.bucket)
     }
 
     /// A site's statement, if it has a floor or a row.
     pub fn cell(&self, bucket: Bucket, site: SiteId) -> Option<Statement> {
-        self.accounts.get(site.index())?.cells.get(self.hashing, bucket)
+        self.shards[self.shard_of(bucket)].account(site)?.cells.get(self.hashing, bucket)
     }
 
     /// The sites that have such a statement, in order.
@@ -153,7 +126,7 @@ impl Book {
 
     /// How many buckets some site has something to say of.
     pub fn size(&self) -> usize {
-        self.places.len()
+        self.shards.iter().map(Shard::size).sum()
     }
 
     /// The one id that any site gives for a bucket. A new statement about it is likely to have that too.
@@ -164,28 +137,27 @@ impl Book {
 
     /// A site's statements that have a floor or a row, in no order.
     pub fn cells_of(&self, site: SiteId) -> impl Iterator<Item = (Bucket, Statement)> {
-        self.accounts.get(site.index()).into_iter().flat_map(|it| it.cells.iter(self.hashing))
+        self.accounts(site).flat_map(|it| it.cells.iter(self.hashing))
     }
 
     /// How many those are.
     pub fn held_by(&self, site: SiteId) -> usize {
-        self.accounts.get(site.index()).map_or(0, |it| it.cells.len())
+        self.held.get(site.index()).copied().unwrap_or(0)
     }
 
     /// Those, and the buckets that it pushes with no rows. It looks at every bucket.
     pub(super) fn statements_of(&self, site: SiteId) -> impl Iterator<Item = (Bucket, Statement)> {
-        let bare =
-            self.entries.iter().filter(move |it| it.pushers.contains(site) && !it.holders.contains(site));
+        let bare = self.entries().filter(move |it| it.pushers.contains(site) && !it.holders.contains(site));
         self.cells_of(site).chain(bare.filter_map(|entry| Some((entry.bucket?, NO_ROWS.clone()))))
     }
 
     pub(super) fn digest_of(&self, site: SiteId) -> u64 {
-        self.accounts.get(site.index()).map_or(0, |it| it.digest)
+        self.accounts(site).fold(0, |digest, it| digest.wrapping_add(it.digest))
     }
 
     /// What a site last pushed of a bucket that it states firing floors for.
     pub(super) fn before_firing(&self, bucket: Bucket, site: SiteId) -> Option<Statement> {
-        self.accounts.get(site.index())?.before_firing.get(self.hashing, bucket)
+        self.shards[self.shard_of(bucket)].account(site)?.before_firing.get(self.hashing, bucket)
     }
 
     /// Whether a site's statements are in the totals.
@@ -216,116 +188,72 @@ impl Book {
 impl Book {
     /// Replaces some of a site's statements.
     pub fn state(&mut self, site: SiteId, pushes_all: bool, changes: &[(Bucket, Statement)]) {
-        self.accounts.resize_with(self.accounts.len().max(site.index() + 1), Account::default);
-        let (hashing, role) = (self.hashing, self.panel.role_of(site));
-        let (mut places, mut olds) = (Vec::new(), Vec::new());
-        for batch in changes.chunks(BATCH) {
-            self.change_each(site, batch, &mut places);
-            let Account { cells, before_firing, has_pushed, digest } = &mut self.accounts[site.index()];
-            olds.extend(batch.iter().map(|(bucket, new)| cells.replace(hashing, *bucket, as_cell(new))));
-            for (((bucket, new), old), place) in batch.iter().zip(olds.drain(..)).zip(&places) {
-                let (entry, old) = (&mut self.entries[place.0 as usize], old.map(|old| old.statement()));
-                as_cell(new).inspect(|new| entry.totals.shift(new, Shift::made(role), self.dims));
-                old.as_ref().inspect(|old| entry.totals.shift(old, Shift::withdrawn(role), self.dims));
-                let no_rows = || entry.pushers.contains(site).then_some(&NO_ROWS);
-                let withdrawn =
-                    old.as_ref().or_else(no_rows).map_or(0, |old| old.digest(*bucket, pushes_all));
-                *digest = digest.wrapping_sub(withdrawn).wrapping_add(new.digest(*bucket, pushes_all));
-                if old.is_some() != as_cell(new).is_some() {
-                    entry.holders.set(site, old.is_none());
-                }
-                let is_pusher = !pushes_all && new.mode() == Mode::Push;
-                if !(is_pusher && matches!(old, Some(Statement::Pushes(_)))) {
-                    entry.pushers.set(site, is_pusher);
-                }
-                *has_pushed |= is_pusher;
-                match (old.as_ref().map(Statement::mode), new.mode()) {
-                    (Some(Mode::Push), Mode::Fire) => {
-                        _ = before_firing.replace(hashing, *bucket, old.as_ref())
-                    }
-                    (_, Mode::Fire) => {}
-                    (Some(Mode::Fire) | None, _) => _ = before_firing.replace(hashing, *bucket, None),
-                    _ => {}
-                }
+        self.state_all(&[(site, pushes_all, changes)]);
+    }
+
+    /// The same for many sites at once.
+    pub(super) fn state_all(&mut self, all: &[Restatement<'_>]) {
+        let (mut parts, mut work) = ([const { Vec::new() }; 1 << SHARD_BITS], 0);
+        for &(site, pushes_all, changes) in all {
+            let speaker = Speaker { site, pushes_all, role: self.panel.role_of(site) };
+            for part in changes.chunk_by(|a, b| self.shard_of(a.0) == self.shard_of(b.0)) {
+                parts[self.shard_of(part[0].0)].push((speaker, part));
             }
+            work += changes.len();
         }
+        let jobs = self.shards.iter_mut().zip(parts).filter(|(_, parts)| !parts.is_empty());
+        self.workers.for_statements(work).map(jobs.collect(), |(shard, parts)| {
+            parts.into_iter().for_each(|(speaker, part)| shard.state(speaker, part));
+        });
+        all.iter().filter(|(.., changes)| !changes.is_empty()).for_each(|(site, ..)| self.note_held(*site));
+    }
+
+    fn note_held(&mut self, site: SiteId) {
+        self.held.resize(self.held.len().max(site.index() + 1), 0);
+        self.held[site.index()] = self.accounts(site).map(|it| it.cells.len()).sum();
     }
 
     /// Forgets all that these sites have stated. It looks at every bucket, so give it all of them at once.
     pub fn strike(&mut self, sites: &[SiteId]) {
-        let mut pushers = FixedBitSet::new();
-        for &site in sites {
-            let Some(account) = self.accounts.get_mut(site.index()) else { continue };
-            account.digest = 0;
-            pushers.extend(std::mem::take(&mut account.has_pushed).then_some(site.index()));
-            let (cells, shift) =
-                (std::mem::take(&mut account.cells), Shift::withdrawn(self.panel.role_of(site)));
-            self.shift_all(site, &cells, shift, |entry| entry.holders.set(site, false));
-        }
-        if pushers.is_empty() {
-            return;
-        }
-        for (place, entry) in self.entries.iter_mut().enumerate() {
-            self.changed.1 += usize::from(entry.pushers.remove_all(&pushers) && !self.changed.0.put(place));
-        }
+        let shifts = sites.iter().map(|site| (*site, Shift::withdrawn(self.panel.role_of(*site))));
+        self.shift(&Vec::from_iter(shifts), Shard::strike);
+        sites.iter().for_each(|site| self.note_held(*site));
     }
 
     /// Brings the totals nearer to being over these sites, by about `most` statements. True once they are.
     pub(super) fn count_over(&mut self, panel: &Panel, most: usize) -> bool {
-        let mut work = 0;
-        for site in Vec::from_iter(self.panel.differences(panel)) {
-            if work >= most {
-                return false;
+        let (sites, mut work) = (Vec::from_iter(self.panel.differences(panel)), 0);
+        let mut roles = Vec::new();
+        for &site in &sites {
+            if work < most {
+                work += self.held_by(site);
+                roles.push((site, panel.role_of(site)));
             }
-            work += self.held_by(site);
-            self.count(site, panel.role_of(site));
         }
-        true
+        self.count_all(&roles);
+        roles.len() == sites.len()
     }
 
     /// Has the totals count a site's statements in this role, or not at all.
     pub(crate) fn count(&mut self, site: SiteId, role: Option<Role>) {
-        let old = self.panel.role_of(site);
-        if old == role {
-            return;
-        }
-        if let Some(cells) = self.accounts.get_mut(site.index()).map(|it| std::mem::take(&mut it.cells)) {
-            self.shift_all(site, &cells, Shift::recounted(old, role), |_| {});
-            self.accounts[site.index()].cells = cells;
-        }
-        self.panel.set(site, role);
-        // It has a floor of 0 and a share in every bucket that it says nothing of.
-        self.change_all();
+        self.count_all(&[(site, role)]);
     }
 
-    fn shift_all(&mut self, site: SiteId, cells: &Page, shift: Shift, also: impl Fn(&mut Entry)) {
-        let (mut cells, mut batch, mut places) =
-            (cells.iter(self.hashing).peekable(), Vec::new(), Vec::new());
-        while cells.peek().is_some() {
-            batch.extend(cells.by_ref().take(BATCH));
-            self.change_each(site, &batch, &mut places);
-            for ((_, statement), place) in batch.drain(..).zip(&places) {
-                let entry = &mut self.entries[place.0 as usize];
-                entry.totals.shift(&statement, shift, self.dims);
-                also(entry);
-            }
+    fn count_all(&mut self, roles: &[(SiteId, Option<Role>)]) {
+        let mut shifts = Vec::new();
+        for &(site, role) in roles {
+            let old = self.panel.role_of(site);
+            shifts.extend((old != role).then(|| (site, Shift::recounted(old, role))));
+            self.panel.set(site, role);
         }
+        self.shift(&shifts, Shard::recount);
     }
 
-    /// Has these buckets judged again, and fetches into the cache what a site's statements about them would change.
-    fn change_each(&mut self, site: SiteId, batch: &[(Bucket, Statement)], places: &mut Vec<Place>) {
-        places.clear();
-        places.extend(batch.iter().map(|(bucket, _)| self.change(*bucket)));
-        let entries = || places.iter().map(|place| &self.entries[place.0 as usize]);
-        for entry in entries() {
-            black_box((entry.bucket, entry.totals.unused_share, entry.marks));
-        }
-        for entry in entries() {
-            black_box((
-                entry.holders.contains(site),
-                entry.pushers.contains(site),
-                entry.totals.firing_sites(),
-            ));
+    fn shift(&mut self, sites: &[(SiteId, Shift)], shift: fn(&mut Shard, &[(SiteId, Shift)])) {
+        if !sites.is_empty() {
+            let workers =
+                self.workers.for_statements(sites.iter().map(|(site, _)| self.held_by(*site)).sum());
+            workers.map(self.shards.iter_mut().collect(), |shard| shift(shard, sites));
         }
     }
 }
@@ -334,77 +262,44 @@ impl Book {
 impl Book {
     /// Whether some bucket has changed since it was last judged.
     pub(super) fn has_changed(&self) -> bool {
-        self.changed.1 > 0
+        self.shards.iter().any(|shard| shard.changed() > 0)
     }
 
     /// Has a bucket judged again.
-    #[inline]
-    pub(super) fn change(&mut self, bucket: Bucket) -> Place {
-        let place = *self.places.entry(bucket).or_insert_with(|| {
-            let place = self.free.pop().unwrap_or_else(|| {
-                self.entries.push(Entry::default());
-                self.changed.0.grow(self.entries.capacity());
-                Place(u32::try_from(self.entries.len() - 1).expect("there are no more entries than buckets"))
-            });
-            self.entries[place.0 as usize].bucket = Some(bucket);
-            place
-        });
-        self.changed.1 += usize::from(!self.changed.0.put(place.0 as usize));
-        place
+    pub(super) fn change(&mut self, bucket: Bucket) {
+        let shard = self.shard_of(bucket);
+        self.shards[shard].change(bucket);
     }
 
     /// Has every bucket judged again.
     pub(super) fn change_all(&mut self) {
-        if std::mem::replace(&mut self.changed.1, self.entries.len()) < self.entries.len() {
-            self.changed.0.insert_range(..self.entries.len());
-        }
+        self.shards.iter_mut().for_each(Shard::change_all);
     }
 
     /// For a prover that has judged none of it.
     pub(super) fn forget_marks(&mut self) {
-        self.entries.iter_mut().for_each(|entry| entry.marks = Marks::default());
+        self.shards.iter_mut().for_each(Shard::forget_marks);
     }
 
-    /// Up to so many of the buckets that have changed. Each is to be [marked](Self::mark).
-    #[expect(clippy::cast_possible_truncation, reason = "it was made from a place")]
-    pub(super) fn changed(&self, most: usize) -> Vec<Place> {
-        self.changed.0.ones().take(most.min(self.changed.1)).map(|place| Place(place as u32)).collect()
+    /// Judges about so many of the buckets that have changed. The book must not change until they are [marked](Self::mark).
+    pub(super) fn judge(&self, most: usize, judge: impl Fn(Bucket, &Tally) -> Marks + Sync) -> Verdicts {
+        self.judge_entries(most, |bucket, entry| judge(bucket, &self.tally_of(entry)))
     }
 
-    /// The bucket at a place, unless that is free, and its tally.
-    #[inline]
-    pub(super) fn tally_at(&self, place: Place) -> Option<(Bucket, Tally)> {
-        let entry = &self.entries[place.0 as usize];
-        Some((entry.bucket?, self.tally_of(entry)))
+    fn judge_entries(&self, most: usize, judge: impl Fn(Bucket, &Entry) -> Marks + Sync) -> Verdicts {
+        let shards = Vec::from_iter(self.shards.iter().enumerate().filter(|(_, shard)| shard.changed() > 0));
+        let workers = self.workers.for_statements(shards.iter().map(|(_, shard)| shard.changed()).sum());
+        let each = most.div_ceil(shards.len().max(1));
+        Verdicts(workers.map(shards, |(nth, shard)| (nth, shard.judge(each, &judge))))
     }
 
-    /// A bucket that had changed has been judged. Gives its old marks. It is forgotten if there is nothing to say of it.
-    #[inline]
-    pub(super) fn mark(&mut self, place: Place, marks: Marks) -> Marks {
-        self.changed.0.remove(place.0 as usize);
-        self.changed.1 -= 1;
-        let entry = &mut self.entries[place.0 as usize];
-        let old = std::mem::replace(&mut entry.marks, marks);
-        if marks == Marks::default()
-            && entry.totals.ids().next().is_none()
-            && entry.holders.is_empty()
-            && entry.pushers.is_empty()
-            && let Some(bucket) = std::mem::take(entry).bucket
-        {
-            self.places.remove(&bucket);
-            self.free.push(place);
-        }
-        old
+    /// `note` gets the old marks and the new of each bucket that is notable or gets other marks.
+    pub(super) fn mark(&mut self, verdicts: Verdicts, mut note: impl FnMut(Bucket, Marks, Marks)) {
+        verdicts.0.into_iter().for_each(|(nth, judged)| self.shards[nth].mark(judged, &mut note));
     }
-}
 
-/// A statement, if it has a floor or a row.
-#[inline]
-fn as_cell(statement: &Statement) -> Option<&Statement> {
-    let is_blank = match statement {
-        Statement::Owes { floor, .. } => *floor >= 0,
-        Statement::Pushes(rows) => rows.is_empty(),
-        Statement::Lends { .. } | Statement::Fires { .. } => false,
-    };
-    (!is_blank).then_some(statement)
+    /// For a book that nobody judges. It forgets the buckets that no site speaks of, among so many that have changed.
+    pub(super) fn tidy(&mut self, most: usize) {
+        self.mark(self.judge_entries(most, |_, _| Marks::default()), |_, _, _| {});
+    }
 }

@@ -1,8 +1,10 @@
 use std::collections::BTreeMap;
+use std::sync::Mutex;
 
 use proptest::collection::{btree_map, vec};
 use proptest::prelude::*;
 
+use super::shard::as_cell;
 use super::*;
 use crate::message::Share;
 use crate::message::ledger::KeyId;
@@ -85,7 +87,7 @@ proptest! {
     #[test]
     fn the_last_judgement_of_each_bucket_is_of_what_the_panel_states_now(deeds in vec((0..SITES, deed()), 0..120)) {
         let mut book = Book::new(HASHING, 2);
-        let (mut stated, mut shares, mut judged) = (BTreeMap::new(), BTreeMap::new(), BTreeMap::new());
+        let (mut stated, mut shares, judged) = (BTreeMap::new(), BTreeMap::new(), Mutex::new(BTreeMap::new()));
         for (site, deed) in deeds.into_iter().map(|(site, deed)| (SiteId(site), deed)) {
             match deed {
                 Deed::State(bucket, statement) => {
@@ -101,14 +103,15 @@ proptest! {
                     shares.insert(site, share);
                 }
             }
-            for place in book.changed(usize::MAX) {
-                judged.extend(book.tally_at(place).map(|(bucket, tally)| (bucket, figures_of(&tally))));
-                book.mark(place, Marks::default());
-            }
+            let note = |bucket, tally: &Tally| {
+                judged.lock().unwrap().insert(bucket, figures_of(tally));
+                Marks::default()
+            };
+            book.mark(book.judge(usize::MAX, note), |_, _, _| {});
             prop_assert!(!book.has_changed());
             for bucket in 0..2 {
                 let panel = shares.iter().filter_map(|(site, share)| Some(((*share)?, stated.get(&(bucket, *site)))));
-                let found = if book.entry(bucket).is_some() { judged[&bucket].clone() } else { figures_of(&book.tally(bucket)) };
+                let found = if book.entry(bucket).is_some() { judged.lock().unwrap()[&bucket].clone() } else { figures_of(&book.tally(bucket)) };
                 prop_assert_eq!(found, add_up(panel));
                 let cells = stated.iter().filter(|((other, _), it)| *other == bucket && as_cell(it).is_some());
                 prop_assert!(book.cells(bucket).eq(cells.map(|((_, site), it)| (*site, it.clone()))));
@@ -119,12 +122,12 @@ proptest! {
 
 #[test]
 fn a_bucket_that_nobody_speaks_of_any_more_gives_its_place_to_another() {
-    let mut book = Book::new(HASHING, 2);
+    let mut book = Book::new(Hashing { secret: 0, bits: 26 }, 2);
     for bucket in 0..4 {
         for floor in [-1, 0] {
             book.state(SiteId(0), false, &[(bucket, Statement::Owes { key: None, floor })]);
-            book.changed(usize::MAX).into_iter().for_each(|place| _ = book.mark(place, Marks::default()));
+            book.tidy(usize::MAX);
         }
     }
-    assert_eq!((book.entries.len(), book.buckets().count()), (1, 0));
+    assert_eq!((book.entries().count(), book.buckets().count()), (1, 0));
 }

@@ -1,0 +1,297 @@
+//! The part of a book that is about one range of buckets. Shards share nothing, so each can have a thread.
+
+use std::hint::black_box;
+
+use fixedbitset::FixedBitSet;
+use foldhash::fast::FixedState;
+use hashbrown::HashMap;
+
+use super::super::panel::Role;
+use super::page::Page;
+use super::site_set::SiteSet;
+use super::totals::{Shift, Totals};
+use crate::SiteId;
+use crate::message::ledger::{Bucket, Hashing, Mode, Rows, Statement};
+
+/// So many changes go through each stage together. Their cache misses then overlap.
+const BATCH: usize = 64;
+
+/// What a site states that is among a bucket's pushers, and not among its holders.
+pub(super) static NO_ROWS: Statement = Statement::Pushes(Rows::NONE);
+
+/// What the prover last found a bucket to be.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Marks {
+    pub is_open: bool,
+    pub is_notable: bool,
+    pub is_pushed: bool,
+}
+
+/// What the sites state about one bucket, other than what they state without a word.
+#[derive(Clone, Debug, Default)]
+#[repr(C)]
+pub(super) struct Entry {
+    /// With none, its place is free.
+    pub bucket: Option<Bucket>,
+    pub totals: Totals,
+    /// The sites that have a floor or a row for it.
+    pub holders: SiteSet,
+    /// The sites that push it, although they do not push every key. Most have no records for it, and take only this bit.
+    pub pushers: SiteSet,
+    pub marks: Marks,
+}
+
+impl Entry {
+    fn is_blank(&self) -> bool {
+        self.totals.ids().next().is_none() && self.holders.is_empty() && self.pushers.is_empty()
+    }
+}
+
+/// All that one site has stated.
+#[derive(Clone, Debug, Default)]
+pub(super) struct Account {
+    /// The statements that have a floor or a row.
+    pub cells: Page,
+    /// What it last pushed of the buckets that it states firing floors for. Floors cannot stand in for a failing site.
+    pub before_firing: Page,
+    /// Whether it may be among some bucket's pushers.
+    has_pushed: bool,
+    /// That of all its statements, by which the site can check a standby's copy.
+    pub digest: u64,
+}
+
+/// Whose some statements are.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Speaker {
+    pub site: SiteId,
+    pub pushes_all: bool,
+    pub role: Option<Role>,
+}
+
+/// What has been found of the first buckets that had changed.
+#[derive(Default)]
+pub(super) struct Judged {
+    /// How many those are, and the place after the last.
+    count: usize,
+    end: usize,
+    /// Those that there is something to do about.
+    marks: Vec<(Bucket, usize, Marks)>,
+}
+
+#[derive(Clone, Debug)]
+pub(super) struct Shard {
+    hashing: Hashing,
+    dims: usize,
+    /// By site.
+    accounts: Vec<Account>,
+    /// Where each bucket's entry is.
+    places: HashMap<Bucket, u32, FixedState>,
+    entries: Vec<Entry>,
+    free: Vec<usize>,
+    /// The places of the buckets that have yet to be judged as they are now, and how many those are.
+    changed: (FixedBitSet, usize),
+}
+
+impl Shard {
+    pub fn new(hashing: Hashing, dims: usize) -> Self {
+        let (accounts, places, entries, free, changed) = Default::default();
+        Self { hashing, dims, accounts, places, entries, free, changed }
+    }
+
+    #[inline]
+    pub fn entry(&self, bucket: Bucket) -> Option<&Entry> {
+        Some(&self.entries[*self.places.get(&bucket)? as usize])
+    }
+
+    pub fn entries(&self) -> &[Entry] {
+        &self.entries
+    }
+
+    pub fn account(&self, site: SiteId) -> Option<&Account> {
+        self.accounts.get(site.index())
+    }
+
+    pub fn size(&self) -> usize {
+        self.places.len()
+    }
+
+    /// Replaces some of a site's statements.
+    pub fn state(&mut self, Speaker { site, pushes_all, role }: Speaker, changes: &[(Bucket, Statement)]) {
+        self.accounts.resize_with(self.accounts.len().max(site.index() + 1), Account::default);
+        let (hashing, mut places, mut olds) = (self.hashing, Vec::new(), Vec::new());
+        for batch in changes.chunks(BATCH) {
+            self.change_each(site, batch, &mut places);
+            let Account { cells, before_firing, has_pushed, digest } = &mut self.accounts[site.index()];
+            olds.extend(batch.iter().map(|(bucket, new)| cells.replace(hashing, *bucket, as_cell(new))));
+            for (((bucket, new), old), place) in batch.iter().zip(olds.drain(..)).zip(&places) {
+                let (entry, old) = (&mut self.entries[*place], old.map(|old| old.statement()));
+                as_cell(new).inspect(|new| entry.totals.shift(new, Shift::made(role), self.dims));
+                old.as_ref().inspect(|old| entry.totals.shift(old, Shift::withdrawn(role), self.dims));
+                let no_rows = || entry.pushers.contains(site).then_some(&NO_ROWS);
+                let withdrawn =
+                    old.as_ref().or_else(no_rows).map_or(0, |old| old.digest(*bucket, pushes_all));
+                *digest = digest.wrapping_sub(withdrawn).wrapping_add(new.digest(*bucket, pushes_all));
+                if old.is_some() != as_cell(new).is_some() {
+                    entry.holders.set(site, old.is_none());
+                }
+                let is_pusher = !pushes_all && new.mode() == Mode::Push;
+                if !(is_pusher && matches!(old, Some(Statement::Pushes(_)))) {
+                    entry.pushers.set(site, is_pusher);
+                }
+                *has_pushed |= is_pusher;
+                match (old.as_ref().map(Statement::mode), new.mode()) {
+                    (Some(Mode::Push), Mode::Fire) => {
+                        _ = before_firing.replace(hashing, *bucket, old.as_ref())
+                    }
+                    (_, Mode::Fire) => {}
+                    (Some(Mode::Fire) | None, _) => _ = before_firing.replace(hashing, *bucket, None),
+                    _ => {}
+                }
+            }
+        }
+    }
+
+    /// Forgets all that these sites have stated.
+    pub fn strike(&mut self, sites: &[(SiteId, Shift)]) {
+        let mut pushers = FixedBitSet::new();
+        for &(site, shift) in sites {
+            let Some(account) = self.accounts.get_mut(site.index()) else { continue };
+            account.digest = 0;
+            pushers.extend(std::mem::take(&mut account.has_pushed).then_some(site.index()));
+            let cells = std::mem::take(&mut account.cells);
+            self.shift_all(site, &cells, shift, |entry| entry.holders.set(site, false));
+        }
+        if pushers.is_empty() {
+            return;
+        }
+        for (place, entry) in self.entries.iter_mut().enumerate() {
+            self.changed.1 += usize::from(entry.pushers.remove_all(&pushers) && !self.changed.0.put(place));
+        }
+    }
+
+    /// These sites get other roles.
+    pub fn recount(&mut self, sites: &[(SiteId, Shift)]) {
+        for &(site, shift) in sites {
+            let Some(account) = self.accounts.get_mut(site.index()) else { continue };
+            let cells = std::mem::take(&mut account.cells);
+            self.shift_all(site, &cells, shift, |_| {});
+            self.accounts[site.index()].cells = cells;
+        }
+        // Each has a floor of 0 and a share in every bucket that it says nothing of.
+        self.change_all();
+    }
+
+    fn shift_all(&mut self, site: SiteId, cells: &Page, shift: Shift, also: impl Fn(&mut Entry)) {
+        let (mut cells, mut batch, mut places) =
+            (cells.iter(self.hashing).peekable(), Vec::new(), Vec::new());
+        while cells.peek().is_some() {
+            batch.extend(cells.by_ref().take(BATCH));
+            self.change_each(site, &batch, &mut places);
+            for ((_, statement), place) in batch.drain(..).zip(&places) {
+                let entry = &mut self.entries[*place];
+                entry.totals.shift(&statement, shift, self.dims);
+                also(entry);
+            }
+        }
+    }
+
+    /// Has these buckets judged again, and fetches into the cache what a site's statements about them would change.
+    fn change_each(&mut self, site: SiteId, batch: &[(Bucket, Statement)], places: &mut Vec<usize>) {
+        places.clear();
+        places.extend(batch.iter().map(|(bucket, _)| self.change(*bucket)));
+        self.fetch(places, site);
+    }
+
+    fn fetch(&self, places: &[usize], site: SiteId) {
+        let entries = || places.iter().map(|place| &self.entries[*place]);
+        for entry in entries() {
+            black_box((entry.bucket, entry.totals.unused_share, entry.marks));
+        }
+        for entry in entries() {
+            black_box((
+                entry.holders.contains(site),
+                entry.pushers.contains(site),
+                entry.totals.firing_sites(),
+            ));
+        }
+    }
+}
+
+/// Keeping track of what has to be judged.
+impl Shard {
+    /// How many buckets have changed since they were last judged.
+    pub fn changed(&self) -> usize {
+        self.changed.1
+    }
+
+    /// Has a bucket judged again, and gives its place.
+    #[inline]
+    pub fn change(&mut self, bucket: Bucket) -> usize {
+        let place = *self.places.entry(bucket).or_insert_with(|| {
+            let place = self.free.pop().unwrap_or_else(|| {
+                self.entries.push(Entry::default());
+                self.changed.0.grow(self.entries.capacity());
+                self.entries.len() - 1
+            });
+            self.entries[place].bucket = Some(bucket);
+            u32::try_from(place).expect("there are no more entries than buckets")
+        }) as usize;
+        self.changed.1 += usize::from(!self.changed.0.put(place));
+        place
+    }
+
+    pub fn change_all(&mut self) {
+        if std::mem::replace(&mut self.changed.1, self.entries.len()) < self.entries.len() {
+            self.changed.0.insert_range(..self.entries.len());
+        }
+    }
+
+    pub fn forget_marks(&mut self) {
+        self.entries.iter_mut().for_each(|entry| entry.marks = Marks::default());
+    }
+
+    /// Judges up to so many of the buckets that have changed. Nothing may change until they are [marked](Self::mark).
+    pub fn judge(&self, most: usize, judge: impl Fn(Bucket, &Entry) -> Marks) -> Judged {
+        let mut judged = Judged { count: most.min(self.changed.1), ..Judged::default() };
+        for batch in Vec::from_iter(self.changed.0.ones().take(judged.count)).chunks(BATCH) {
+            self.fetch(batch, SiteId(0));
+            for &place in batch {
+                judged.end = place + 1;
+                let entry = &self.entries[place];
+                let Some(bucket) = entry.bucket else { continue };
+                let marks = judge(bucket, entry);
+                if marks != entry.marks || marks.is_notable || entry.is_blank() {
+                    judged.marks.push((bucket, place, marks));
+                }
+            }
+        }
+        judged.marks.sort_unstable_by_key(|(bucket, ..)| *bucket);
+        judged
+    }
+
+    /// Forgets the buckets that there is nothing to say of. `note` gets the old marks and the new.
+    pub fn mark(&mut self, judged: Judged, note: &mut impl FnMut(Bucket, Marks, Marks)) {
+        self.changed.0.remove_range(..judged.end);
+        self.changed.1 -= judged.count;
+        for (bucket, place, marks) in judged.marks {
+            let entry = &mut self.entries[place];
+            note(bucket, std::mem::replace(&mut entry.marks, marks), marks);
+            if marks == Marks::default() && entry.is_blank() {
+                *entry = Entry::default();
+                self.places.remove(&bucket);
+                self.free.push(place);
+            }
+        }
+    }
+}
+
+/// A statement, if it has a floor or a row.
+#[inline]
+pub(super) fn as_cell(statement: &Statement) -> Option<&Statement> {
+    let is_blank = match statement {
+        Statement::Owes { floor, .. } => *floor >= 0,
+        Statement::Pushes(rows) => rows.is_empty(),
+        Statement::Lends { .. } | Statement::Fires { .. } => false,
+    };
+    (!is_blank).then_some(statement)
+}
