@@ -432,7 +432,7 @@ def resolution_goes_past_a_flood(it: Scene) -> None:
     resolves_in_a_flood(it, lambda: None)
 
 
-@story(known_issue="resolution-waits-behind-a-flood")
+@story()
 def resolution_goes_past_a_flood_that_ends_with_it(it: Scene) -> None:
     def end_in_one_cut() -> None:
         it.more[1] = b""

@@ -35,8 +35,29 @@ It went only past pages of which over 100 had changed in one commit. So it waite
 | If its commit also had recoveries or restatements | Only openings with the same cut are counted with it |
 | For a checkpoint, if a storm followed before it was saved | It stays in the recent note |
 
-A resolution waited behind all else of its rule, by up to 100 s, even if its page had gone past. Now that of a page which the receiver holds takes the urgent turn when no new incident wants it.
-A mass recovery still waits.
+## Taking turns
+
+Strict priorities starved whatever came last: a resolution waited by up to 100 s. Now new incidents, the ends of open pages and the backlog take turns, the first two newest first.
+At Alertmanager, recoveries and what fires share each request. An incident's end there also waited until every earlier incident of its rule had been heard, so the note now lists those that were heard ahead.
+
+A storm was any change among over 100 of its cut, so a flood hid a real customer. Now only groups of at least half its size count: failures for an opening, and else records.
+
+| Not taken | Why |
+|---|---|
+| Worst first, whatever the moment | A small new incident would wait for every larger key of an old storm |
+| Moments take turns | The second of two new incidents would wait for a backlog that came one key at a time |
+
+## Repeats within a thousand ids
+
+A new leader did not know which pages the last had sent past the backlog. So each note of progress now names a window of at most 1,000 pages, of which a backlog gets 500.
+A new leader repeats those, and adds others only while the repeats and all deliveries since fit in 1,000. While few pages wait, the window is the next unused numbers, so a page needs no note of its own.
+
+| Not taken | Why |
+|---|---|
+| Repeat 1,000 pages before any new one | 200 s at a receiver that takes five a second |
+| Allow 500 unrecorded deliveries, and 500 pages past them | The new leader cannot tell which 500: any rule's next, or any that was once among the newest |
+
+The price: a page that is made in a storm can wait for one more note, which is written beside the one that saves it. And after about 470 pages have passed the repeats, the next waits for those.
 
 ## What was not done
 

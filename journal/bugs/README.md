@@ -8,7 +8,6 @@ A name such as `bad_sector_stops_site`, given as a bug's reproduction or with ho
 ## Open
 
 - [At 800 real sites under loss, some keyed rules have no status for minutes](keyed-rules-fall-behind-at-the-target.md)
-- [After a takeover in a storm, a repeat can come after its id has left the last 1,000](repeats-outrun-the-last-thousand-ids.md)
 - [A silent key waits two minutes for a missing site that has many keys](silent-key-waits-for-a-large-site.md)
 - [A partial finding can be 0.1 s late after most sites return](partial-finding-is-late-after-a-return.md)
 - [After every coordinator restarts with a long history, the first answers can be late](cold-start-with-a-long-history-is-late.md)
@@ -18,7 +17,6 @@ A name such as `bad_sector_stops_site`, given as a bug's reproduction or with ho
 - [On saturated cores with a slow disk, alerts and pages are late](late-on-saturated-cores.md)
 - [A rule whose keys change by tens of thousands at once is late, and has no status meanwhile](mass-change-is-slow-to-store.md)
 - [A failure elsewhere can page nobody while an incident waits for its site](failure-elsewhere-is-swallowed.md)
-- [A customer's resolution can wait at a webhook behind a flood of its rule](resolution-waits-behind-a-flood.md)
 - [Rare seeds give a wrong page or status](rare-wrong-pages.md)
 - [Thousands of sites overload the simulated leader](thousands-of-sites-overload-the-leader.md)
 - [On a narrow line, statuses are late after a takeover or a site's return](state-outgrows-the-line.md)
@@ -281,6 +279,8 @@ Each has two worlds that look the same to the product, and need opposite answers
 - [After a takeover, a recovery reached Alertmanager a second later than it could](recovery-waits-for-a-second-listing.md)
 - [A batch that was refused counted after the site's restart](refused-batch-counts-after-restart.md)
 - [One page that a webhook refused held up all others for good](refused-page-blocks-all.md)
+- [After a takeover in a storm, a repeat could come after its id had left the last 1,000](repeats-outrun-the-last-thousand-ids.md)
+- [A customer's resolution waited at a webhook behind a flood of its rule](resolution-waits-behind-a-flood.md)
 - [Short lists of unwatched keys took the room of a long one](regions-lists-crowd-out-a-flood.md)
 - [A site that reported often could reject 0.25% of its records with no ticket](rejected-ticket-needs-more.md)
 - [A site whose disk hangs is not seen to run beside its clone](relay-drops-the-sign-of-life.md)

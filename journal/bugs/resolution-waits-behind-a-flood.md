@@ -1,6 +1,6 @@
 # A customer's resolution can wait at a webhook behind a flood of its rule
 
-**Open.** Found by [the outside check](../outside-check-of-the-mirror.md). The status and the stream are right. The guarantees call it wrong, since the page resolves over a lease late.
+**Fixed.** Found by [the outside check](../outside-check-of-the-mirror.md). The status and the stream are right. The guarantees call it wrong, since the page resolves over a lease late.
 
 **How it shows.** In `checks/every_key.py --down` at `f51799ce`, floods of made-up keys made 23,000 pages, and the receiver took 10 to 1,000 a second.
 One real key's incident ended just after a takeover. Its page was still open when the run ended, 80 s later.
@@ -9,4 +9,7 @@ A real key that begins to fire in the same cut as a flood waits likewise: 19 s w
 **The cause**, from reading. Since `3a095caa` the end of an open page goes past the backlog, unless it is one of a storm of changes. It is one of those if it falls in a cut at which many made-up keys change too.
 They then all leave in order, although the receiver holds few of them open.
 
-**The test.** The story `resolution_goes_past_a_flood_that_ends_with_it` in `checks/stories.py` is expected to fail.
+**The fix.** New incidents, the ends of open pages and the backlog [take turns](../pages-in-a-storm.md#taking-turns), and a group that stands out from a flood is no part of it.
+A customer that is no larger than the flood's keys, and changes in the same cut, still queues with them.
+
+**Tests.** The story `resolution_goes_past_a_flood_that_ends_with_it` in `checks/stories.py`, and `paging/tests/turns.rs`.

@@ -69,7 +69,7 @@ impl<S: Source> Session<'_, S> {
         }
     }
 
-    /// Records how far a receiver has got. Saving a checkpoint after each of a thousand pages would be quadratic.
+    /// Records how far a receiver has got, and which pages may leave next. Saving a checkpoint after each of a thousand pages would be quadratic.
     pub async fn save_progress(&self, receiver: &str) {
         let progress = self.paging.borrow().progress(receiver);
         let deliveries = progress.deliveries;

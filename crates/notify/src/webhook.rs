@@ -78,8 +78,15 @@ impl Webhook {
     pub async fn keep_delivering(&self, session: &Session<'_, impl Source>) {
         let progressed = Notify::new();
         let record = async {
+            let (mut paging, mut saves) = (session.paging.subscribe(), session.saves.subscribe());
             loop {
-                progressed.notified().await;
+                while !session.quietly(|paging| paging.plan(&self.receiver)) {
+                    tokio::select! {
+                        () = progressed.notified() => {}
+                        _ = paging.changed() => {}
+                        _ = saves.changed() => {}
+                    }
+                }
                 session.save_progress(&self.receiver).await;
                 let (waiting, _) = session.paging.borrow().backlog(&self.receiver);
                 if !self.takes_batches && waiting > BATCH_MAX {
@@ -106,9 +113,7 @@ impl Webhook {
                     _ = timeout(RETRY_STEP, saves.changed()) => continue,
                 };
                 session.quietly(|paging| paging.settle(&self.receiver, now().steady_ms, &pages, outcome));
-                if outcome == Outcome::Taken {
-                    progressed.notify_one();
-                }
+                progressed.notify_one();
                 unavailable_for = (outcome == Outcome::Unavailable).then_some(pages);
                 continue;
             };

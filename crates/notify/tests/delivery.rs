@@ -404,9 +404,7 @@ async fn a_storm_runs_ahead_of_the_store_but_no_repeat_undoes_a_later_page_or_ta
         }
         pages
     };
-    let ids = |pages: &[Value]| {
-        std::collections::BTreeSet::from_iter(pages.iter().map(|page| page["id"].to_string()))
-    };
+    let ids = |pages: &[Value]| pages.iter().map(|page| page["id"].clone()).collect::<Vec<_>>();
 
     store.elect(&args);
     let mut first = until_it_waits().await;
@@ -424,9 +422,7 @@ async fn a_storm_runs_ahead_of_the_store_but_no_repeat_undoes_a_later_page_or_ta
     store.elect(&args);
     store.loses_deliveries.store(false, SeqCst);
     let third = until_it_waits().await;
-    // New incidents go past a backlog, so the order among different alerts depends on when each was taken in.
-    assert_eq!([&second, &third].map(|pages| (pages.len(), ids(pages).len())), [(1000, 1000), (1050, 1050)]);
-    assert!(ids(&second).is_subset(&ids(&third)), "a page that was not recorded did not come again");
+    assert_eq!((second.len(), third.len(), ids(&third[..1000])), (1000, 1050, ids(&second)));
     assert!([first, second, third].concat().is_sorted_by_key(|page| page["epoch"].as_u64()));
 }
 

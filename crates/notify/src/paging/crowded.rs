@@ -12,6 +12,9 @@ use super::saved::{Saved, largest};
 use super::{Bounds, Notes, PagingState, Takeover};
 use crate::News;
 
+/// The numbers that the other rules may use meanwhile, so that no two pages share one.
+const NUMBERS_OF_OTHERS: u64 = 1 << 28;
+
 /// What it takes to take over the crowded rules.
 pub(crate) struct Crowded {
     rules: BTreeSet<String>,
@@ -37,7 +40,15 @@ impl Crowded {
         if notes.checkpoint.is_head() {
             notes.checkpoint = checkpoint.filter(|whole| whole.is_whole_of(&notes.checkpoint))?;
         }
-        Some(PagingState::take_over(notes, &takeover, bounds, &news, |rule| rules.contains(rule), explain))
+        Some(PagingState::take_over(
+            notes,
+            &takeover,
+            bounds,
+            &news,
+            NUMBERS_OF_OTHERS,
+            |rule| rules.contains(rule),
+            explain,
+        ))
     }
 }
 
@@ -53,16 +64,26 @@ impl PagingState {
         let mut rules = largest(news.changes.iter().map(|change| (change.rule.as_str(), 1)), bounds.slice);
         rules.extend(notes.checkpoint.left_out().cloned());
         if rules.is_empty() {
-            return (Self::take_over(notes, &takeover, bounds, &news, |_| true, explain), None);
+            return (Self::take_over(notes, &takeover, bounds, &news, 0, |_| true, explain), None);
         }
-        let mut paging =
-            Self::take_over(notes.clone(), &takeover, bounds, &news, |rule| !rules.contains(rule), explain);
+        let mut paging = Self::take_over(
+            notes.clone(),
+            &takeover,
+            bounds,
+            &news,
+            0,
+            |rule| !rules.contains(rule),
+            explain,
+        );
         let Self { book, incidents, .. } = &mut paging;
         incidents.intake.pause(&rules, book.epoch);
         book.log.go_without(&rules, &notes.recent);
+        let recent = notes.recent.pages().filter(|page| rules.contains(page.alert.rule()));
+        let recent = BTreeSet::from_iter(recent.map(|page| page.number));
+        let may_be_theirs = |number: &u64| *number <= notes.checkpoint.last_page() || recent.contains(number);
         for (receiver, outbox) in &mut book.outboxes {
             let progress = notes.receivers.get(receiver);
-            outbox.go_without(&rules, progress.filter(|it| it.lineage == book.log.lineage));
+            outbox.go_without(&rules, progress.filter(|it| it.lineage == book.log.lineage), may_be_theirs);
             // The last leader may have delivered any of their pages without recording it.
             outbox.raise_to(book.epoch);
         }

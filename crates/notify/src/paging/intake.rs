@@ -42,26 +42,41 @@ impl Queued {
         {
             // A commit can have a storm's findings, restatements and recoveries beside a new incident.
             let kind = |it: &Change| (opens(it), it.status.decision().map(|found| found.cut.tick));
-            let (rule, mut alike) = (rule(&round[0].rule), BTreeMap::<_, usize>::new());
-            round.iter().for_each(|change| *alike.entry(kind(change)).or_default() += 1);
+            let (rule, mut alike) = (rule(&round[0].rule), BTreeMap::<_, Vec<u64>>::new());
+            let sizes: HashMap<_, _> =
+                round.iter().map(|it| (it.epoch, rule.map_or(0, |rule| size(rule, it)))).collect();
+            round.iter().for_each(|it| alike.entry(kind(it)).or_default().push(sizes[&it.epoch]));
+            alike.values_mut().for_each(|sizes| sizes.sort_unstable_by_key(|size| Reverse(*size)));
+            // A group that stands out, as a customer does among made-up keys, is no part of their storm.
+            let peers = |change: &Change| {
+                let half = sizes[&change.epoch].div_ceil(2);
+                alike[&kind(change)].partition_point(|size| *size >= half)
+            };
             for run in round.chunk_by_mut(|one, next| opens(one) && opens(next)) {
                 let (after, through) = (Epoch(run[0].epoch.0 - 1), run[run.len() - 1].epoch);
-                if let Some(rule) = rule.filter(|_| run.len() > 1) {
+                if run.len() > 1 {
                     // One incident can replace another of its group in the same commit, and those stay in order.
-                    let damage: HashMap<_, _> =
-                        run.iter().map(|&it| (&it.group, Counts::damage_of(rule, it))).collect();
+                    let damage: HashMap<_, _> = run.iter().map(|&it| (&it.group, sizes[&it.epoch])).collect();
                     run.sort_by_cached_key(|change| Reverse(damage[&change.group]));
                 }
                 ranked.extend(run.iter().map(|&change| Self {
                     change: change.clone(),
                     after,
                     through,
-                    origin: Origin::among(alike[&kind(change)], bounds),
+                    origin: Origin::among(peers(change), bounds),
                 }));
             }
         }
         ranked
     }
+}
+
+/// The damage of an incident that opens, and else the group's records.
+fn size(rule: &Rule, change: &Change) -> u64 {
+    if opens(change) {
+        return Counts::damage_of(rule, change);
+    }
+    change.status.decision().and_then(|found| Counts::of(rule, found)).map_or(0, |counts| counts.records)
 }
 
 fn opens(change: &Change) -> bool {

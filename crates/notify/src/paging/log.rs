@@ -74,6 +74,13 @@ pub(crate) struct Recent {
 }
 
 impl Recent {
+    pub(super) fn pages(&self) -> impl Iterator<Item = &Page> {
+        let entries = self.rules.values().flat_map(|(_, entries)| entries);
+        let pages =
+            entries.filter_map(|(_, entry)| if let Entry::Page(page) = entry { Some(page) } else { None });
+        pages.chain(&self.early)
+    }
+
     /// Differs between two notes if the later has anything to add.
     pub fn outline(&self) -> (Vec<u64>, Vec<u64>) {
         let last_numbers = self.rules.values().filter_map(|(_, entries)| Some(entries.last()?.0));
@@ -182,6 +189,11 @@ impl Log {
     /// would undo any later ones that had left. True unless the rule was held already.
     pub fn hold(&mut self, rule: &str, number: u64) -> bool {
         self.held.insert(rule.to_owned(), number).is_none()
+    }
+
+    /// Whether the stored checkpoint is of this lineage.
+    pub fn has_checkpoint(&self) -> bool {
+        self.checkpoint.is_some()
     }
 
     /// Whether a page is in the store.

@@ -65,6 +65,10 @@ impl Saved {
         self.epoch
     }
 
+    pub(super) fn last_page(&self) -> u64 {
+        self.last_page
+    }
+
     pub fn addresses(&self) -> &[Address] {
         &self.addresses
     }
@@ -187,12 +191,13 @@ pub(crate) struct Takeover {
 }
 
 impl PagingState {
-    /// Carries on from the notes, and from the `news` since their checkpoint, for these `rules`.
+    /// Carries on from the notes, and from the `news` since their checkpoint, for these `rules`. It leaves `skipped` numbers unused.
     pub(super) fn take_over(
         notes: Notes,
         takeover: &Takeover,
         bounds: Bounds,
         news: &News,
+        skipped: u64,
         rules: impl Fn(&str) -> bool,
         explain: impl Fn(&Reason, &[SiteId]) -> String,
     ) -> Self {
@@ -216,6 +221,7 @@ impl PagingState {
         let feed = Feed::new(takeover.alertmanagers, heard.unwrap_or_default(), takeover.now_ms);
         let book = Book { bounds, feed, fleet: takeover.fleet.clone(), ..Book::default() };
         let mut paging = Self::restore(book, checkpoint, recent, &receivers, &rules);
+        paging.book.last_page += skipped;
         paging.book.feed.note_inherited(is_old || is_cold);
         if is_old || !has_same_receivers || paging.book.log.lineage == 0 {
             paging.book.log = Log::starting(takeover.lineage);
@@ -293,12 +299,11 @@ impl PagingState {
             }
         }
         book.last_page = book.last_page.max(recent.last_page);
-        let none = Progress::default();
         for (receiver, progress) in receivers {
             // The saved pages can be older than the saved deliveries, and a new page must not pass for delivered.
             book.last_page = book.last_page.max(progress.last_page());
             if let Some(outbox) = book.outboxes.get_mut(receiver) {
-                outbox.resume(if progress.lineage == lineage { progress } else { &none });
+                outbox.resume(progress, lineage);
             }
         }
         book.log = Log::following(lineage, outline, recent);

@@ -24,15 +24,25 @@ const RELEASED_MAX: usize = 2000;
 /// How often a resolution looks whether the store has recorded that its incident was heard.
 const RECHECK_MS: u64 = 250;
 
+/// The most incidents of a rule that are recorded ahead of an earlier one.
+const AHEAD_MAX: usize = 5000;
+
 /// For each rule, the id up to which Alertmanager has heard of all its incidents. It is saved for the next leader.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Heard {
     /// That of any rule which is not `behind`.
     through: Epoch,
     behind: BTreeMap<String, Epoch>,
+    /// By rule, later ones that it has heard of and that are over, so that their ends wait for no storm.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    ahead: BTreeMap<String, BTreeSet<Epoch>>,
 }
 
 impl Heard {
+    pub fn has(&self, rule: &str, id: Epoch) -> bool {
+        id <= self.of(rule) || self.ahead.get(rule).is_some_and(|ids| ids.contains(&id))
+    }
+
     pub fn of(&self, rule: &str) -> Epoch {
         self.behind.get(rule).copied().unwrap_or(self.through)
     }
@@ -75,7 +85,7 @@ impl Hearing {
         let unheard = self.unheard.entry(alert.rule().to_owned()).or_default();
         if alert.may_have_ended() {
             unheard.incidents.remove(&id);
-        } else if alert.is_firing() && !was_firing && id > self.saved.of(alert.rule()) {
+        } else if alert.is_firing() && !was_firing && !self.saved.has(alert.rule(), id) {
             unheard.incidents.entry(id).or_insert(Showing { firing: alert.clone(), resolved: None });
         }
         let is_unheard = unheard.incidents.contains_key(&id);
@@ -116,7 +126,7 @@ impl Hearing {
     pub fn release(&mut self, now_ms: u64) -> Vec<Arc<Alert>> {
         let due = self.due.extract_if(..=(now_ms, Epoch(u64::MAX)), |_| true).take(RELEASED_MAX);
         let (recorded, unrecorded): (Vec<_>, Vec<_>) = due.map(|(_, id)| id).partition(|id| {
-            self.shown.get(id).is_none_or(|showing| *id <= self.saved.of(showing.firing.rule()))
+            self.shown.get(id).is_none_or(|showing| self.saved.has(showing.firing.rule(), *id))
         });
         self.due.extend(unrecorded.into_iter().map(|id| (now_ms + RECHECK_MS, id)));
         recorded.into_iter().filter_map(|id| self.shown.remove(&id)?.resolved).collect()
@@ -139,7 +149,7 @@ impl Hearing {
 
     /// What has been heard, by a leader that has `read` so far, but has taken in less of the rules that are `behind`.
     pub fn heard<'a>(&self, read: Epoch, behind: impl Iterator<Item = (&'a String, Epoch)>) -> Heard {
-        let mut heard = Heard { through: read.max(self.saved.through), behind: BTreeMap::new() };
+        let mut heard = Heard { through: read.max(self.saved.through), ..Heard::default() };
         let mut hold_back = |rule: &String, epoch: Epoch| {
             let epoch = epoch.max(self.saved.of(rule)).min(heard.of(rule));
             heard.behind.insert(rule.clone(), epoch);
@@ -147,6 +157,14 @@ impl Hearing {
         behind.for_each(|(rule, epoch)| hold_back(rule, epoch));
         for (rule, unheard) in &self.unheard {
             unheard.incidents.keys().take(1).for_each(|first| hold_back(rule, Epoch(first.0 - 1)));
+        }
+        let saved = self.saved.ahead.iter().flat_map(|(rule, ids)| ids.iter().map(|id| (*id, rule.as_str())));
+        let over = self.shown.iter().filter(|(_, it)| !heard.behind.is_empty() && it.resolved.is_some());
+        let over = BTreeMap::from_iter(over.map(|(id, it)| (*id, it.firing.rule())));
+        for (id, rule) in saved.chain(over.into_iter().rev()) {
+            if id > heard.of(rule) && heard.ahead.get(rule).is_none_or(|ids| ids.len() < AHEAD_MAX) {
+                heard.ahead.entry(rule.to_owned()).or_default().insert(id);
+            }
         }
         heard
     }

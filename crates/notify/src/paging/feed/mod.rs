@@ -89,7 +89,7 @@ impl Feed {
 
     /// Whether no later leader can take this incident for one that Alertmanager has yet to hear of.
     pub(super) fn has_recorded(&self, rule: &str, id: Epoch) -> bool {
-        id <= self.hearing.saved.of(rule)
+        self.hearing.saved.has(rule, id)
     }
 
     pub fn note_saved(&mut self, heard: Heard) {

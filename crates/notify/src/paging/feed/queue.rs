@@ -3,12 +3,14 @@
 use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 
+use itertools::interleave;
+
 use super::pace::Pace;
 use crate::labels::FLEET;
 use crate::{Alert, Kind, Labels};
 
-/// Where an alert stands. Those up to `Reworded` are sent in this order, so a replacement goes before the old page's
-/// resolution, and a notification is `resolved` only if nothing in it fires.
+/// Where an alert stands. Those up to `Reworded` are sent in this order, but for the recoveries, which take turns with what
+/// fires. So a replacement goes before the old page's resolution, and a notification is `resolved` only if nothing in it fires.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Stage {
     /// It fires, and has not been taken. The newest go first, so a new incident does not wait for a storm.
@@ -29,7 +31,7 @@ pub(super) enum Stage {
     Withheld,
 }
 
-/// Openings are ranked by this less their start, and by this plus the time once they have gone unanswered.
+/// Openings and recoveries are ranked by this less their moment, and by this plus the time once they have gone unanswered.
 const MIDDLE_RANK: u64 = u64::MAX / 2;
 
 /// A rank, and a number that keeps those of one rank in the order in which they came.
@@ -60,6 +62,16 @@ impl Queue {
     /// Those of a stage in order, with their ranks.
     pub fn at(&self, stage: Stage) -> impl Iterator<Item = (u64, &Arc<Alert>)> {
         self.stages[stage as usize].iter().map(|((rank, _), alert)| (*rank, alert))
+    }
+
+    /// What the replica lacks, in order. It has lost what it took before `lost_ms`.
+    pub fn news(&self, lost_ms: u64) -> impl Iterator<Item = (u64, &Arc<Alert>)> {
+        let lost = self.at(Stage::Open).take_while(move |(at_ms, _)| *at_ms < lost_ms);
+        let firing = self.at(Stage::Opening).chain(self.at(Stage::Changed)).chain(lost);
+        let is_recovery = |(rank, _): &(u64, _)| *rank < MIDDLE_RANK;
+        interleave(firing, self.at(Stage::Closing).take_while(is_recovery))
+            .chain(self.at(Stage::Closing).skip_while(is_recovery))
+            .chain(self.at(Stage::Reworded))
     }
 
     pub fn count(&self, stages: &[Stage]) -> usize {
@@ -111,7 +123,7 @@ impl Queue {
     /// Its request has timed out. The replica may have taken it, so the others of its stage go first.
     pub fn note_unanswered(&mut self, now_ms: u64, sent: &Arc<Alert>) {
         match self.stage_of_this(sent) {
-            Some(Stage::Opening) => self.put(sent, Stage::Opening, MIDDLE_RANK + now_ms),
+            Some(stage @ (Stage::Opening | Stage::Closing)) => self.put(sent, stage, MIDDLE_RANK + now_ms),
             Some(stage) if stage <= Stage::Open => self.put(sent, stage, now_ms),
             Some(_) | None => {}
         }
@@ -179,7 +191,9 @@ impl Queue {
         if alert.is_firing() {
             self.put(alert, Stage::Opening, MIDDLE_RANK.saturating_sub(alert.starts_at_unix_ms));
         } else {
-            self.put(alert, Stage::Closing, 0);
+            // A page that was replaced ends with no status.
+            let recovered_ms = alert.ends_at_unix_ms.filter(|_| alert.evidence.status.is_some());
+            self.put(alert, Stage::Closing, MIDDLE_RANK.saturating_sub(recovered_ms.unwrap_or(0)));
         }
     }
 

@@ -47,14 +47,7 @@ impl Replica {
             !queue.is_empty()
         });
         let (room, lost_ms) = (self.room(), self.restarted_ms.max(now_ms.saturating_sub(OVERDUE_MS)));
-        let mut news = in_turns(
-            room,
-            self.queues.values().map(|queue| {
-                let lost = queue.at(Stage::Open).take_while(move |(at_ms, _)| *at_ms < lost_ms);
-                let firing = queue.at(Stage::Opening).chain(queue.at(Stage::Changed)).chain(lost);
-                firing.chain(queue.at(Stage::Closing)).chain(queue.at(Stage::Reworded))
-            }),
-        );
+        let mut news = in_turns(room, self.queues.values().map(|queue| queue.news(lost_ms)));
         if now_ms < self.repeats_due_ms {
             return (!news.is_empty()).then_some(news);
         }

@@ -1,15 +1,19 @@
 //! One rule's pages for one receiver.
 //!
 //! They leave in order. One that fails is **set aside**, with the later pages of its alert, and is tried again while
-//! those of other alerts go on. An **urgent** page, which is that of a new incident outside any storm, goes past a storm's
-//! or any other backlog. So does the end of one that the receiver holds open, when no new incident waits.
+//! those of other alerts go on. Beside a backlog there are [`Line`]s, which take turns with it: new incidents, the ends of
+//! those that the receiver holds open, and the pages that an earlier leader may have sent past it.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet, VecDeque};
+use std::ops::Range;
 
+use itertools::interleave;
 use serde::{Deserialize, Serialize};
 
+use super::line::Line;
 use super::retry::{Attempt, Retry, Try};
-use super::{Origin, Outcome, Page, URGENT_MAX};
+use super::window::{REMEMBERED, Way, Window};
+use super::{Origin, Outcome, Page};
 use crate::Labels;
 use crate::paging::Bounds;
 
@@ -27,6 +31,12 @@ const BACKLOG: usize = 100;
 const URGENT_PAUSE_MS: u64 = 100;
 const URGENT_HANGING_PAUSE_MS: u64 = 10_000;
 
+/// The lines, in the order of their turns. The backlog's comes after them.
+const OPENINGS: usize = 0;
+const ENDS: usize = 1;
+const REPEATS: usize = 2;
+const LINES: usize = 3;
+
 #[derive(Clone, Debug, Default)]
 pub(super) struct Lane {
     pages: BTreeMap<u64, Page>,
@@ -35,9 +45,10 @@ pub(super) struct Lane {
     bytes: usize,
     /// How many of the pages are a storm's.
     storm_pages: usize,
-    /// The urgent pages that are behind those, each with when it may be tried.
-    urgent: BTreeMap<u64, u64>,
-    was_last_urgent: bool,
+    lines: [Line; LINES],
+    turn: usize,
+    /// The [doubted](super::window) pages, each with the count of deliveries when it may first have left.
+    doubted: BTreeMap<u64, u64>,
     /// The pages after `passed` that have been delivered.
     ahead: BTreeSet<u64>,
     /// The last page that was tried for the first time. Those up to it that are still here have been set aside.
@@ -103,29 +114,29 @@ impl Lane {
     pub fn push(&mut self, page: Page) {
         self.bytes += page.alert.bytes();
         self.storm_pages += usize::from(page.origin == Origin::Storm);
-        let ends_an_open_page = page.origin == Origin::Few
-            && !page.alert.is_firing()
-            && self
-                .alerts
-                .get(page.alert.subject())
-                .is_none_or(|it| it.iter().any(|it| self.urgent.contains_key(it)));
-        if (page.is_urgent() || ends_an_open_page) && (self.storm_pages > 0 || self.pages.len() >= BACKLOG) {
-            self.urgent.insert(page.number, 0);
+        let earlier = self.alerts.get(page.alert.subject()).and_then(VecDeque::back);
+        let is_next =
+            earlier.is_none_or(|it| *it <= self.passed || self.lines[OPENINGS].contains(&self.pages[it]));
+        if page.is_urgent() || (is_next && !page.alert.is_firing()) {
+            self.line_up(&page);
         }
         self.alerts.entry(page.alert.subject().clone()).or_default().push_back(page.number);
         self.pages.insert(page.number, page);
-        if self.urgent.len() > URGENT_MAX
-            && let Some(&least) = self.urgent.keys().min_by_key(|number| self.pages[number].alert.is_firing())
-        {
-            self.urgent.remove(&least);
+    }
+
+    fn line_up(&mut self, page: &Page) {
+        if page.number > self.passed && self.has_backlog() {
+            self.lines[if page.alert.is_firing() { OPENINGS } else { ENDS }].offer(page);
         }
     }
 
     pub fn remove(&mut self, number: u64) {
-        let Some(Page { alert, origin, .. }) = self.pages.remove(&number) else { return };
+        let Some(page) = self.pages.remove(&number) else { return };
+        self.lines.iter_mut().for_each(|line| line.remove(&page));
+        self.doubted.remove(&number);
+        let Page { alert, origin, .. } = page;
         self.bytes -= alert.bytes();
         self.storm_pages -= usize::from(origin == Origin::Storm);
-        self.urgent.remove(&number);
         self.set_aside -= usize::from(number <= self.passed);
         self.shed_to = (self.shed_to.0.min(self.pages.len()), self.shed_to.1.min(self.bytes));
         if let Some(numbers) = self.alerts.get_mut(alert.subject()) {
@@ -136,45 +147,83 @@ impl Lane {
         }
     }
 
-    /// The pages to try now, which `may_leave` and are at `most` so many.
-    pub fn next(&mut self, now_ms: u64, most: usize, may_leave: impl Fn(&Page) -> bool) -> Option<Vec<Page>> {
-        // Urgent pages get every second request, so that the backlog shrinks however many of them come.
-        let in_order = self.was_last_urgent.then(|| self.next_in_order(now_ms, &may_leave)).flatten();
-        let urgent = |is_firing| self.next_urgent(now_ms, is_firing, &may_leave);
-        let first = in_order.or_else(|| [true, false].into_iter().find_map(urgent));
-        let first =
-            first.or_else(|| (!self.was_last_urgent).then(|| self.next_in_order(now_ms, &may_leave))?)?;
-        self.was_last_urgent = first.number > self.passed;
+    pub fn doubted(&self) -> impl Iterator<Item = (u64, u64)> + Clone {
+        self.doubted.iter().map(|(number, deliveries)| (*number, *deliveries))
+    }
+
+    /// The pages that have not been set aside, in about the order in which they will leave.
+    pub fn upcoming(&self) -> impl Iterator<Item = (u64, Way)> {
+        let passing =
+            |nth: usize| self.firsts_of(&self.lines[nth], u64::MAX).map(|it| (it.number, Way::Past));
+        let in_order = self.in_order().map(|page| (page.number, Way::InOrder));
+        interleave(interleave(passing(OPENINGS), passing(ENDS)), interleave(in_order, passing(REPEATS)))
+    }
+
+    /// The pages from the next that is to leave in order.
+    pub fn in_order(&self) -> impl Iterator<Item = &Page> {
+        self.untried().skip_while(|page| !is_first(&self.alerts, page))
+    }
+
+    pub fn numbers_in(&self, numbers: Range<u64>) -> impl Iterator<Item = u64> {
+        self.pages.range(numbers).map(|(number, _)| *number)
+    }
+
+    pub fn has_backlog(&self) -> bool {
+        self.storm_pages > 0 || self.pages.len() >= BACKLOG
+    }
+
+    fn untried(&self) -> impl Iterator<Item = &Page> {
+        self.pages.range(self.passed + 1..).map(|(_, page)| page)
+    }
+
+    /// The pages of a line that are due, or for each the first of its group's that are ahead of it.
+    fn firsts_of<'a>(&'a self, line: &'a Line, now_ms: u64) -> impl Iterator<Item = &'a Page> {
+        let first = |number| &self.pages[&self.alerts[self.pages[&number].alert.subject()][0]];
+        line.due(now_ms).map(first).filter(|page| page.number > self.passed)
+    }
+
+    /// The pages to try now, which are at `most` so many. Each `is_ready`, and either has been set aside or is one that the
+    /// window `lets` leave. `deliveries` counts the pages of any rule that the receiver has taken.
+    pub fn next(
+        &mut self,
+        now_ms: u64,
+        most: usize,
+        deliveries: u64,
+        is_ready: impl Fn(&Page) -> bool,
+        lets: impl Fn(u64, Way) -> bool,
+    ) -> Option<Vec<Page>> {
+        let passed = self.passed;
+        let may_leave = |it: &Page| (it.number <= passed || lets(it.number, Way::InOrder)) && is_ready(it);
+        let may_pass = |it: &Page| lets(it.number, Way::Past) && is_ready(it);
+        let (turn, first) = (self.turn..=LINES).chain(0..self.turn).find_map(|turn| match turn {
+            LINES => Some((turn, self.next_in_order(now_ms, may_leave)?)),
+            line => Some((turn, self.next_in_line(line, now_ms, may_pass)?)),
+        })?;
+        self.turn = turn + 1;
         let mut pages = vec![first];
         // A page that has been tried goes alone from then on, so that one bad page spoils no second batch.
         if matches!(self.open[..], [(_, Attempt { is_again: false, .. })]) && pages[0].number == self.passed {
-            let later = self.pages.range(self.passed + 1..).map(|(_, page)| page).take(most - 1);
+            let later = self.untried().take(most - 1);
             pages.extend(later.take_while(|it| is_first(&self.alerts, it) && may_leave(it)).cloned());
             (self.set_aside, self.passed) = (self.set_aside + pages.len() - 1, pages[pages.len() - 1].number);
         }
         self.before_shedding = None;
         self.ahead = self.ahead.split_off(&(self.passed + 1));
-        self.urgent = self.urgent.split_off(&(self.passed + 1));
-        pages
-            .iter()
-            .for_each(|page| _ = self.pages.entry(page.number).and_modify(|it| it.was_closed = false));
+        for line in &mut self.lines {
+            line.retain(|number| number > self.passed);
+        }
+        for Page { number, .. } in &pages {
+            self.pages.entry(*number).and_modify(|it| it.was_closed = false);
+            if *number > passed {
+                self.doubted.entry(*number).or_insert(deliveries);
+            }
+        }
         Some(pages)
     }
 
-    /// The worst of the newest urgent pages on one side, or the first of its group's that are ahead of it.
-    fn next_urgent(
-        &mut self,
-        now_ms: u64,
-        is_firing: bool,
-        may_leave: impl Fn(&Page) -> bool,
-    ) -> Option<Page> {
-        let due = self.urgent.iter().filter(|(_, due_ms)| self.open.is_empty() && now_ms >= **due_ms);
-        let alerts = due.rev().map(|(number, _)| &self.pages[number].alert);
-        let alerts = alerts.filter(|alert| alert.is_firing() == is_firing);
-        let firsts = alerts.map(|it| (it.starts_at_unix_ms, &self.pages[&self.alerts[it.subject()][0]]));
-        let mut ready = firsts.filter(|(_, page)| page.number > self.passed && may_leave(page)).peekable();
-        let newest_ms = ready.peek()?.0;
-        let page = ready.take_while(|(start_ms, _)| *start_ms == newest_ms).last()?.1.clone();
+    fn next_in_line(&mut self, line: usize, now_ms: u64, may_pass: impl Fn(&Page) -> bool) -> Option<Page> {
+        let firsts = self.firsts_of(&self.lines[line], now_ms);
+        let page = firsts.take_while(|_| self.open.is_empty()).find(|page| may_pass(page))?.clone();
         self.open.push((page.clone(), Attempt::default()));
         Some(page)
     }
@@ -242,13 +291,9 @@ impl Lane {
                 Outcome::Refused(_) | Outcome::Unavailable => URGENT_PAUSE_MS,
             };
             // However many there are, they are tried no more often than one would be.
-            let due_ms = now_ms + pause_ms * self.urgent.len() as u64;
-            let is_its = |number: &u64| self.pages[number].alert.subject() == first.alert.subject();
-            return self
-                .urgent
-                .iter_mut()
-                .filter(|(number, _)| is_its(number))
-                .for_each(|(_, it)| *it = due_ms);
+            let due_ms = now_ms + pause_ms * self.lines.iter().map(Line::len).sum::<usize>() as u64;
+            let is_its = |number| self.pages[&number].alert.subject() == first.alert.subject();
+            return self.lines.iter_mut().for_each(|line| line.put_off(due_ms, is_its));
         }
         self.has_oldest_just_failed = is_oldest && outcome != Outcome::Taken;
         match outcome {
@@ -259,9 +304,16 @@ impl Lane {
     }
 
     fn settle_page(&mut self, page: &Page, outcome: Outcome) {
+        self.doubted.remove(&page.number);
         match outcome {
             Outcome::Taken => {
                 self.remove(page.number);
+                let next = self.alerts.get(page.alert.subject()).map(|numbers| &self.pages[&numbers[0]]);
+                if let Some(end) =
+                    next.filter(|it| it.origin == Origin::Few && !it.alert.is_firing()).cloned()
+                {
+                    self.line_up(&end);
+                }
                 self.ahead.extend((page.number > self.passed).then_some(page.number));
                 if let Some(progress) = &mut self.before_shedding {
                     progress.set_aside.retain(|number| *number != page.number);
@@ -282,8 +334,8 @@ impl Lane {
         })
     }
 
-    /// Drops what was delivered. The pages that were set aside may have been too, and so may the urgent ones and the next `unrecorded`.
-    pub fn resume(&mut self, progress: Option<&LaneProgress>, unrecorded: usize) {
+    /// Drops what was delivered. The pages that were set aside may have been too, and so may the urgent ones and the next in order.
+    pub fn resume(&mut self, progress: Option<&LaneProgress>) {
         if let Some(progress) = progress {
             (self.passed, self.ahead) = (progress.passed, progress.ahead.clone());
             self.retain(|page| !progress.has_passed(page));
@@ -294,10 +346,30 @@ impl Lane {
         }
         let mut doubted = HashSet::<Labels>::new();
         for page in self.pages.values_mut() {
-            if page.number > self.passed && doubted.len() >= self.set_aside + unrecorded {
+            if page.number > self.passed && doubted.len() >= self.set_aside + REMEMBERED {
                 break;
             }
             page.was_closed &= !doubted.insert(page.alert.subject().clone());
+        }
+    }
+
+    /// Doubts the pages that may have left through an earlier leader's window.
+    pub fn doubt(&mut self, window: &Window) {
+        let mut is_reached = true;
+        for page in self.pages.values_mut() {
+            let (is_named, is_untried) = (window.lets(page.number, Way::InOrder), page.number > self.passed);
+            if !(is_named || is_reached) || !is_first(&self.alerts, page) {
+                continue;
+            }
+            is_reached &= is_named || !is_untried;
+            let has_passed = !is_reached && window.lets(page.number, Way::Past);
+            if has_passed {
+                self.lines[REPEATS].insert(page);
+            }
+            if has_passed || (is_named && is_reached) {
+                self.doubted.insert(page.number, 0);
+                page.was_closed = false;
+            }
         }
     }
 
@@ -358,12 +430,15 @@ impl Lane {
     }
 
     fn retain(&mut self, mut keeps: impl FnMut(&Page) -> bool) {
-        (self.alerts, self.bytes, self.storm_pages, self.urgent) = Default::default();
+        (self.alerts, self.bytes, self.storm_pages, self.lines[OPENINGS], self.lines[ENDS]) =
+            Default::default();
         std::mem::take(&mut self.pages)
             .into_values()
             .filter(|page| keeps(page))
             .for_each(|page| self.push(page));
         self.set_aside = self.pages.range(..=self.passed).count();
+        self.lines[REPEATS].retain(|number| self.pages.contains_key(&number));
+        self.doubted.retain(|number, _| self.pages.contains_key(number));
     }
 }
 

@@ -4,11 +4,13 @@
 //! receiver refuses, holds up no other rule's page.
 
 mod lane;
+mod line;
 mod retry;
 mod saved;
+mod window;
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
-use std::ops::Bound::{Excluded, Included, Unbounded};
+use std::ops::Bound::{self, Excluded, Included, Unbounded};
 use std::sync::Arc;
 
 use safezone_protocol::Epoch;
@@ -16,14 +18,9 @@ use serde::{Deserialize, Serialize};
 
 use self::lane::{Lane, LaneProgress};
 pub(super) use self::saved::SavedOutbox;
+use self::window::{REMEMBERED, Way, Window};
 use super::Bounds;
 use crate::{Alert, Labels};
-
-/// The most pages that may have been delivered and not yet recorded. A storm of this many never waits for the store.
-const UNRECORDED_MAX: usize = 1000;
-
-/// The most pages of a rule that may be waiting to go past its storm. They are the newest, and older ones wait their turn.
-pub(super) const URGENT_MAX: usize = 200;
 
 /// The news that an alert has fired or resolved.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -49,7 +46,7 @@ impl Page {
     }
 }
 
-/// How many of a rule's groups changed in the same way at the same moment.
+/// How many of a rule's groups changed in the same way at the same moment, and were at least half as large.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub(super) enum Origin {
@@ -82,7 +79,9 @@ pub(crate) struct Progress {
     pub lineage: u64,
     epoch: Epoch,
     rules: BTreeMap<String, LaneProgress>,
-    /// How many pages this leader had delivered.
+    /// Older notes have none.
+    window: Option<Window>,
+    /// The outbox's count of deliveries.
     #[serde(skip)]
     pub deliveries: u64,
 }
@@ -105,7 +104,13 @@ pub(super) struct Outbox {
     /// arrive, and only a later epoch shows that it is older than its alert's next page. So the open ones must end first.
     given_up: BTreeSet<u64>,
     needs_later_epoch: bool,
+    /// Counted from when the first page that this leader doubted may have left.
     deliveries: u64,
+    /// The stored window, and the one that is on its way to the store. A page must be in both to leave.
+    window: Window,
+    next_window: Option<Window>,
+    /// The numbers in it that may be doubted pages of the crowded rules, while they are being taken over.
+    unloaded: Vec<u64>,
     /// By rule, the last of the deliveries, which a new leader would repeat, each with its count.
     unrecorded: HashMap<String, HashMap<Labels, u64>>,
     /// The stored progress of the [crowded](super::crowded) rules, while they are being taken over.
@@ -125,13 +130,19 @@ impl Outbox {
     }
 
     /// Until it has [absorbed](Self::absorb) their lanes, its progress has of these rules what the `stored` one does.
-    pub fn go_without(&mut self, rules: &BTreeSet<String>, stored: Option<&Progress>) {
+    pub fn go_without(
+        &mut self,
+        rules: &BTreeSet<String>,
+        stored: Option<&Progress>,
+        may_be_theirs: impl Fn(&u64) -> bool,
+    ) {
+        self.unloaded = self.window.numbers().filter(may_be_theirs).collect();
         let lanes = stored.into_iter().flat_map(|it| &it.rules).filter(|(rule, _)| rules.contains(*rule));
         self.of_crowded = Some(lanes.map(|(rule, lane)| (rule.clone(), lane.clone())).collect());
     }
 
     pub fn absorb(&mut self, other: Self) {
-        self.of_crowded = None;
+        (self.of_crowded, self.unloaded) = Default::default();
         self.raise_to(other.epoch);
         self.lanes.extend(other.lanes);
     }
@@ -154,24 +165,37 @@ impl Outbox {
 
     /// The pages to try now, which are in the store and at `most` so many.
     pub fn next(&mut self, now_ms: u64, most: usize, is_saved: impl Fn(&Page) -> bool) -> Option<Vec<Page>> {
-        let room = UNRECORDED_MAX
-            .saturating_sub(self.unrecorded.values().map(HashMap::len).sum::<usize>() + self.open);
+        let room =
+            REMEMBERED.saturating_sub(self.unrecorded.values().map(HashMap::len).sum::<usize>() + self.open);
         if room == 0 || self.needs_later_epoch {
             return None;
         }
         let (turn, unrecorded) = (self.turn.as_str(), &self.unrecorded);
         // A page waits until its alert's last one is recorded, so that a repeat never undoes a later page.
-        let may_leave = |page: &Page| {
+        let is_ready = |page: &Page| {
             is_saved(page)
                 && !unrecorded.get(page.alert.rule()).is_some_and(|it| it.contains_key(page.alert.subject()))
         };
-        let mut pick =
-            |(_, lane): (&String, &mut Lane)| lane.next(now_ms, most.min(room.div_ceil(2)), may_leave);
+        let lets = |number, way| self.next_window.iter().chain([&self.window]).all(|it| it.lets(number, way));
+        let (most, deliveries) = (most.min(room.div_ceil(2)), self.deliveries);
+        // A rule keeps its turn before any backlog while the note that lets its page leave is being stored.
+        let awaits_note = |next: &Window| {
+            let mut heads =
+                self.lanes.values().filter(|it| !it.has_backlog()).filter_map(|it| it.in_order().next());
+            heads.any(|it| {
+                !lets(it.number, Way::InOrder) && next.lets(it.number, Way::InOrder) && is_ready(it)
+            })
+        };
+        let holds_backlogs = self.next_window.as_ref().is_some_and(awaits_note);
+        let mut pick = |(_, lane): (&String, &mut Lane)| {
+            (!holds_backlogs || !lane.has_backlog())
+                .then(|| lane.next(now_ms, most, deliveries, is_ready, lets))?
+        };
         let kept = std::mem::take(&mut self.keeps_turn).then_some((Included(turn), Included(turn)));
         let (pages, is_kept) = kept
             .map(|rules| (rules, true))
             .into_iter()
-            .chain([(Excluded(turn), Unbounded), (Unbounded, Included(turn))].map(|rules| (rules, false)))
+            .chain(after(turn).map(|rules| (rules, false)))
             .find_map(|(rules, is_kept)| {
                 Some((self.lanes.range_mut::<str, _>(rules).find_map(&mut pick)?, is_kept))
             })?;
@@ -214,18 +238,39 @@ impl Outbox {
         self.lanes.values_mut().for_each(|lane| lane.remove(number));
     }
 
+    /// Chooses the window for the next note, once the last is stored. False if no note is called for.
+    pub fn plan(&mut self, last_number: u64) -> bool {
+        let doubted =
+            self.lanes.values().flat_map(Lane::doubted).chain(self.unloaded.iter().map(|it| (*it, 0)));
+        let spent = doubted.clone().map(|(_, since)| self.deliveries - since).max().unwrap_or(0);
+        let lanes = after(&self.turn).into_iter().flat_map(|rules| self.lanes.range::<str, _>(rules));
+        let lanes = Vec::from_iter(lanes.map(|(_, lane)| lane).filter(|lane| lane.len() > 0));
+        let heads = lanes.iter().filter_map(|lane| Some(lane.in_order().next()?.number));
+        // A storm of up to a whole window must not come to wait for this note.
+        let first = heads.chain(lanes.iter().flat_map(|lane| lane.numbers_in(self.window.fresh())));
+        let upcoming = lanes.iter().map(|lane| lane.upcoming()).collect();
+        let next = self.window.next(doubted.map(|(number, _)| number), spent, first, upcoming, last_number);
+        let is_due = !self.unrecorded.is_empty() || self.window.is_outgrown_by(&next);
+        self.next_window = is_due.then_some(next);
+        is_due
+    }
+
     pub fn progress(&self, lineage: u64) -> Progress {
         let rules = self.lanes.iter().map(|(rule, lane)| (rule.clone(), lane.progress()));
         Progress {
             lineage,
             epoch: self.epoch,
             rules: rules.chain(self.of_crowded.clone().into_iter().flatten()).collect(),
+            window: Some(self.next_window.as_ref().unwrap_or(&self.window).clone()),
             deliveries: self.deliveries,
         }
     }
 
-    /// The store has this leader's first `deliveries`.
+    /// The store has the progress as of so many `deliveries`, with its window.
     pub fn recorded(&mut self, deliveries: u64) {
+        if let Some(window) = self.next_window.take() {
+            self.window = window;
+        }
         self.unrecorded.retain(|_, of_rule| {
             of_rule.retain(|_, count| *count > deliveries);
             !of_rule.is_empty()
@@ -233,18 +278,36 @@ impl Outbox {
     }
 
     /// Carries on from an earlier leader's progress. That one may also have delivered pages without recording them.
-    pub fn resume(&mut self, progress: &Progress) {
+    /// Pages keep their numbers in a new `lineage`, so the window holds there too.
+    pub fn resume(&mut self, stored: &Progress, lineage: u64) {
+        let progress = Some(stored).filter(|it| it.lineage == lineage);
         let saved = self.lanes.values().flat_map(Lane::pages).map(|page| page.epoch).max();
-        self.raise_to(progress.epoch.max(saved.unwrap_or_default()));
+        self.raise_to(progress.map(|it| it.epoch).max(saved).unwrap_or_default());
         for (rule, lane) in &mut self.lanes {
-            lane.resume(progress.rules.get(rule), UNRECORDED_MAX);
+            lane.resume(progress.and_then(|it| it.rules.get(rule)));
         }
+        if let Some(window) = stored.window.clone().or_else(|| progress.map(|_| self.first_in_turns())) {
+            (self.deliveries, self.window) = (window.spent, window);
+        }
+        self.lanes.values_mut().for_each(|lane| lane.doubt(&self.window));
+    }
+
+    /// What a leader may have sent whose notes have no window.
+    fn first_in_turns(&self) -> Window {
+        let firsts = self.lanes.values().flat_map(|lane| lane.pages().take(REMEMBERED).enumerate());
+        let firsts = BTreeSet::from_iter(firsts.map(|(turn, page)| (turn, page.number)));
+        Window::of(firsts.into_iter().take(REMEMBERED).map(|(_, number)| number))
     }
 
     /// Keeps only each alert's last page, for a receiver that may have had any of them.
     pub fn keep_last_pages(&mut self) {
         self.lanes.values_mut().for_each(Lane::keep_last_pages);
     }
+}
+
+/// All rules, from the one after this.
+fn after(rule: &str) -> [(Bound<&str>, Bound<&str>); 2] {
+    [(Excluded(rule), Unbounded), (Unbounded, Included(rule))]
 }
 
 impl Progress {

@@ -6,6 +6,8 @@ mod floods;
 mod incidents;
 mod pace;
 mod random;
+mod repeats;
+mod turns;
 mod upgrade;
 mod wording;
 mod world;

@@ -14,10 +14,10 @@ const STEPS: usize = 600;
 const FAILURES: [Outcome; 4] =
     [Outcome::Refused(400), Outcome::Refused(500), Outcome::Unavailable, Outcome::TimedOut];
 
-struct Dice(u64, u64);
+pub struct Dice(pub u64, pub u64);
 
 impl Dice {
-    fn below(&mut self, bound: usize) -> usize {
+    pub fn below(&mut self, bound: usize) -> usize {
         self.1 += 1;
         usize::try_from(xxh3_64_with_seed(&self.1.to_le_bytes(), self.0) % bound as u64).unwrap()
     }
@@ -52,6 +52,7 @@ fn run_with(seed: u64, slice: usize, stops: bool, mut alertmanager: Option<Alert
         few: 3,
     });
     world.batch = if is_stormy && !seed.is_multiple_of(3) { 8 } else { 1 };
+    world.plans_at_once = false;
     let refusal = Answer::Fails(FAILURES[dice.below(FAILURES.len())]);
     let refusing = |alert: &Alert, or| if is_poison(&id_of(alert).group) { refusal } else { or };
     let (mut answer, mut is_stalled, mut backup) = (Answer::Takes, false, world.store.clone());
@@ -92,7 +93,11 @@ fn run_with(seed: u64, slice: usize, stops: bool, mut alertmanager: Option<Alert
                     Some(write) => world.land(write),
                     None if which == 0 && !world.has_every_rule() => {}
                     None if which == 0 => writes[which] = Some(world.checkpoint()),
-                    None => writes[which] = if which == 1 { world.recent() } else { Some(world.progress()) },
+                    None if which == 1 => writes[which] = world.recent(),
+                    None => {
+                        world.paging.plan(RECEIVER);
+                        writes[which] = Some(world.progress());
+                    }
                 }
             }
             60..88 => (0..dice.below(12)).for_each(|_| _ = world.deliver(|alert| refusing(alert, answer))),

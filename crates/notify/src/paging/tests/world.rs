@@ -53,6 +53,10 @@ pub struct World {
     pub incidents: BTreeSet<(AlertId, u64)>,
     /// The most pages in a request.
     pub batch: usize,
+    /// Whether a note that records no delivery, and only lets further pages leave, is stored as soon as it is due.
+    pub plans_at_once: bool,
+    /// How many pages had been heard at the stored progress.
+    recorded: usize,
     /// The requests that have not ended.
     open: Vec<Vec<Page>>,
     /// What the receiver has taken, and for each incident whether the last of that fired.
@@ -82,6 +86,8 @@ impl World {
             bounds,
             takeover: Takeover { alertmanagers: 1, fleet: Some("ours".into()), ..Takeover::default() },
             batch: 1,
+            plans_at_once: true,
+            recorded: 0,
             stored: Stored::new(rules, Arc::default()),
             history: Vec::new(),
             forgotten: Epoch(0),
@@ -117,6 +123,14 @@ impl World {
             self.publish(alert_id(rule, nth), !self.stored.alerts.contains_key(&alert_id(rule, nth)));
         }
         self.publish(AlertId::of_rule(rule), self.stored.alerts.of_rule(rule).count() > 0);
+    }
+
+    /// Gives a key's last change, which the leader has yet to read, so many records.
+    pub fn weigh(&mut self, nth: usize, records: i128) {
+        let change = self.history.iter_mut().rfind(|it| it.group == key(&nth.to_string())).unwrap();
+        if let Status::Firing(found) | Status::Safe(found) = &mut Arc::make_mut(change).status {
+            found.sums = vec![records];
+        }
     }
 
     fn publish(&mut self, id: AlertId, fires: bool) {
@@ -167,12 +181,27 @@ impl World {
     pub fn catch_up(&mut self) {
         let news = self.news(self.paging.epoch());
         self.paging.catch_up(self.now_ms, &news, |_, _| String::new());
+        self.plan();
     }
 
     /// The leader takes in as much as it does between two turns of its other work.
     pub fn step(&mut self) {
         let news = self.news(self.paging.epoch());
         self.paging.step(self.now_ms, &news, |_, _| String::new());
+        self.plan();
+    }
+
+    fn plan(&mut self) {
+        if self.plans_at_once && self.recorded == self.heard.len() {
+            self.save_progress();
+        }
+    }
+
+    /// Stores the progress with a new window, if that is due.
+    pub fn save_progress(&mut self) {
+        if self.paging.plan(RECEIVER) {
+            self.land(self.progress());
+        }
     }
 
     pub fn checkpoint(&self) -> Write {
@@ -189,8 +218,11 @@ impl World {
 
     pub fn progress(&self) -> Write {
         let progress = self.paging.progress(RECEIVER);
-        let deliveries = progress.deliveries;
-        Write::of("progress", &progress, move |world| world.paging.progress_saved(RECEIVER, deliveries))
+        let (deliveries, heard) = (progress.deliveries, self.heard.len());
+        Write::of("progress", &progress, move |world| {
+            world.paging.progress_saved(RECEIVER, deliveries);
+            world.recorded = heard;
+        })
     }
 
     pub fn hearing(&self) -> Write {
@@ -201,6 +233,7 @@ impl World {
     pub fn land(&mut self, Write(name, note, then): Write) {
         self.store.insert(name, note);
         then(self);
+        self.plan();
     }
 
     pub fn save_recent(&mut self) {
@@ -247,6 +280,7 @@ impl World {
         }
         (self.takeover.lineage, self.takeover.now_ms) = (self.takeover.lineage + 1, self.now_ms);
         self.open.clear();
+        self.recorded = self.heard.len();
         let store = &self.store;
         let receivers = [(RECEIVER.into(), read(store, "progress"))].into();
         let mut checkpoint =
@@ -394,6 +428,7 @@ impl World {
         let end_ms = self.now_ms + ms;
         while self.now_ms < end_ms && self.paging.backlog(RECEIVER).0 > 0 {
             self.now_ms += if self.deliver(&answer) { 1 } else { 50 };
+            self.paging.plan(RECEIVER);
             self.land(self.progress());
         }
     }
