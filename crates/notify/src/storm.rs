@@ -59,7 +59,7 @@ impl StormCache {
         latest: impl Fn(&Rule, &Group) -> Option<(Tick, Counts)> + Send + 'static,
     ) -> Option<Storm> {
         let (size, mut rankings) = (paging.open_count(name), self.lock());
-        let Some(rule) = paging.rule(name).filter(|_| size >= GROUPS_MIN) else {
+        let Some(rule) = paging.rule(name).filter(|_| size >= GROUPS_MIN && !paging.is_loading(name)) else {
             rankings.remove(name);
             return None;
         };

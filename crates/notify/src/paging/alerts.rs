@@ -65,8 +65,13 @@ impl Alerts {
         self.0.iter().map(|(name, rule)| (name.as_str(), rule.pages.len() + rule.tickets.len()))
     }
 
-    /// Takes in those of other rules.
+    /// Takes in those of other groups.
     pub fn absorb(&mut self, other: Self) {
-        self.0.extend(other.0);
+        for (rule, mut alerts) in other.0 {
+            let own = self.0.remove(&rule).unwrap_or_default();
+            alerts.pages.extend(own.pages);
+            alerts.tickets.extend(own.tickets);
+            self.0.insert(rule, alerts);
+        }
     }
 }

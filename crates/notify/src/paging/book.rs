@@ -52,7 +52,7 @@ impl Book {
         unshown.into_iter().flatten().chain(alerts).for_each(|alert| _ = self.record(&alert));
     }
 
-    /// Takes in the book of other rules, which was restored from the same notes.
+    /// Takes in the book of the crowded rules, which was restored from the same notes.
     pub fn absorb(&mut self, other: Self) {
         self.alerts.absorb(other.alerts);
         self.feed.absorb(other.feed);

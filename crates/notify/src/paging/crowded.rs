@@ -3,12 +3,14 @@
 //! The rules that have the most alerts, pages or changes are **crowded**. A new leader takes over the others first, from
 //! the head of the checkpoint, and pages for them. Meanwhile it takes over the crowded rules in just the same way on another
 //! thread, and then joins the two. Until then it saves no checkpoint, and its other notes say of those rules what they did.
+//! It only adds their **newcomers**: new incidents of groups of which neither the notes nor the changes since have anything.
 
 use std::collections::BTreeSet;
 
 use safezone_protocol::{Reason, SiteId};
 
 use super::saved::{Saved, largest};
+use super::sieve::Sieve;
 use super::{Bounds, Notes, PagingState, Takeover};
 use crate::News;
 
@@ -77,6 +79,10 @@ impl PagingState {
         );
         let Self { book, incidents, .. } = &mut paging;
         incidents.intake.pause(&rules, book.epoch);
+        let trusts_notes = book.log.has_checkpoint() && !book.adoptions.are_possible();
+        if let Some(saved) = notes.checkpoint.groups().filter(|_| trusts_notes) {
+            incidents.intake.admit_newcomers([saved, Sieve::of(notes.recent.alerts())], &news.changes);
+        }
         book.log.go_without(&rules, &notes.recent);
         let recent = notes.recent.pages().filter(|page| rules.contains(page.alert.rule()));
         let recent = BTreeSet::from_iter(recent.map(|page| page.number));

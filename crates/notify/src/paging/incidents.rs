@@ -222,7 +222,10 @@ impl Incidents {
     /// Resolves the pages that the new rules cannot have, and gives the others their new annotations.
     fn follow_rules(&mut self, book: &mut Book, now_ms: u64, set: &Arc<RuleSet>) {
         let indexes: HashMap<_, _> = set.rules().iter().map(|rule| rule.name.clone()).zip(0..).collect();
-        for name in Vec::from_iter(book.alerts.counts().map(|(name, _)| name.to_owned())) {
+        // Newcomers follow an edit with the rest of their rule's alerts, so all must be from before it.
+        self.intake.admit_no_newcomers();
+        let names = book.alerts.counts().map(|(name, _)| name.to_owned());
+        for name in Vec::from_iter(names.filter(|name| !self.intake.is_paused(name))) {
             let rule: Option<&Rule> = indexes.get(&name).map(|index: &usize| &set.rules()[*index]);
             let both = self.rule(&name).zip(rule);
             if both.is_some_and(|(old, new)| {

@@ -13,10 +13,15 @@ use safezone_rules::Rule;
 
 use super::Bounds;
 use super::outbox::Origin;
+use super::sieve::Sieve;
 use crate::Counts;
+use crate::labels::values_of;
 
 /// The queues together get this part of a slice at each step. A page takes about ten steps to leave.
 const QUEUED_PARTS: usize = 4;
+
+/// The most [newcomers](super::crowded) at one takeover.
+const NEWCOMERS_MAX: usize = 400;
 
 #[derive(Clone, Debug)]
 pub(super) struct Queued {
@@ -107,6 +112,8 @@ pub(super) struct Intake {
     queues: BTreeMap<String, Queue>,
     /// The queues of the rules that are still [being taken over](super::crowded), and the epoch as of which they are.
     paused: BTreeMap<String, (Epoch, Queue)>,
+    /// While newcomers may go past those, the groups that the notes have, and how many more may.
+    newcomers: Option<([Sieve; 2], usize)>,
 }
 
 impl Intake {
@@ -125,7 +132,16 @@ impl Intake {
                 *origin == Origin::Few && opens(change) && queue.is_first_of_its_group(change)
             };
             if let Some((_, queue)) = self.paused.get_mut(&change.rule) {
-                queue.push(queued);
+                let is_noted = |noted: &Sieve| noted.may_have(&change.rule, &values_of(&change.group));
+                if let Some((noted, room @ 1..)) = &mut self.newcomers
+                    && goes_past(queue)
+                    && !noted.iter().any(is_noted)
+                {
+                    *room -= 1;
+                    now.push(queued);
+                } else {
+                    queue.push(queued);
+                }
             } else if *taken < slice && self.queues.get_mut(&change.rule).is_none_or(goes_past) {
                 *taken += 1;
                 now.push(queued);
@@ -140,7 +156,26 @@ impl Intake {
         self.paused = rules.iter().map(|rule| (rule.clone(), (epoch, Queue::default()))).collect();
     }
 
+    /// Lets new incidents go past the paused queues, unless their groups are `noted` or have had one of these `changes`.
+    pub fn admit_newcomers(&mut self, noted: [Sieve; 2], changes: &[Arc<Change>]) {
+        self.newcomers = Some((noted, NEWCOMERS_MAX));
+        for change in changes {
+            if let Some((_, queue)) = self.paused.get_mut(&change.rule) {
+                queue.is_first_of_its_group(change);
+            }
+        }
+    }
+
+    pub fn admit_no_newcomers(&mut self) {
+        self.newcomers = None;
+    }
+
+    pub fn is_paused(&self, rule: &str) -> bool {
+        self.paused.contains_key(rule)
+    }
+
     pub fn resume(&mut self) {
+        self.admit_no_newcomers();
         self.queues
             .extend(std::mem::take(&mut self.paused).into_iter().map(|(rule, (_, queue))| (rule, queue)));
     }

@@ -74,6 +74,11 @@ pub(crate) struct Recent {
 }
 
 impl Recent {
+    pub(super) fn alerts(&self) -> impl Iterator<Item = &Alert> {
+        let entries = self.rules.values().flat_map(|(_, entries)| entries);
+        entries.filter_map(|(_, entry)| entry.alert()).chain(self.early.iter().map(|page| &*page.alert))
+    }
+
     pub(super) fn pages(&self) -> impl Iterator<Item = &Page> {
         let entries = self.rules.values().flat_map(|(_, entries)| entries);
         let pages =
@@ -117,6 +122,8 @@ pub(super) struct Log {
     recent: Recent,
     /// What that note had of the [crowded](super::crowded) rules, while they are being taken over.
     of_crowded: Option<BTreeMap<String, (Epoch, Entries)>>,
+    /// Those rules. The pages of their newcomers stay early until the next checkpoint.
+    crowded: BTreeSet<String>,
 }
 
 impl Log {
@@ -147,11 +154,12 @@ impl Log {
             .iter()
             .filter(|it| stored.lineage == self.lineage && rules.contains(it.alert.rule()));
         self.early.extend(early.cloned());
+        self.crowded.clone_from(rules);
         self.of_crowded = Some(parts.map(|(rule, part)| (rule.clone(), part.clone())).collect());
     }
 
     pub fn absorb(&mut self, other: Self) {
-        self.of_crowded = None;
+        (self.of_crowded, self.crowded) = Default::default();
         self.rules.extend(other.rules);
         self.subjects.extend(other.subjects);
         self.held.extend(other.held);
@@ -163,6 +171,11 @@ impl Log {
     }
 
     pub fn push(&mut self, number: u64, entry: Entry, bounds: &Bounds) {
+        if let Entry::Page(page) = &entry
+            && self.crowded.contains(page.alert.rule())
+        {
+            return self.early.push(page.clone());
+        }
         let Some(alert) = entry.alert() else { return };
         let entries = self.rules.entry(alert.rule().to_owned()).or_default();
         let subjects = self.subjects.entry(alert.rule().to_owned()).or_default();

@@ -47,9 +47,12 @@ impl Resolved {
         self.0.iter().map(|(name, rule)| (name.as_str(), rule.resolved.len()))
     }
 
-    /// Takes in those of other rules.
+    /// Takes in those of rules of which none has resolved here.
     pub fn absorb(&mut self, other: Self) {
-        self.0.extend(other.0);
+        for (rule, mut of_rule) in other.0 {
+            of_rule.firing += self.0.get(&rule).map_or(0, |own| own.firing);
+            self.0.insert(rule, of_rule);
+        }
     }
 
     /// Takes out those that have lapsed in Alertmanager by now, whatever it was told.

@@ -13,6 +13,7 @@ use super::feed::{Feed, Heard};
 use super::log::SavedWait;
 use super::log::{Checkpoint, Entry, Log, Recent};
 use super::outbox::{Outbox, Progress, SavedOutbox};
+use super::sieve::Sieve;
 use super::tickets::Tickets;
 use super::{Bounds, PagingState};
 use crate::addresses::Address;
@@ -32,6 +33,9 @@ pub(crate) struct Saved {
     /// Those rules, if this is the head.
     #[serde(skip_serializing_if = "BTreeSet::is_empty")]
     left_out: BTreeSet<String>,
+    /// The groups of the whole, if this is the head. Older heads lack them.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    groups: Option<Sieve>,
     /// It is 0 if a release that has no other notes wrote this.
     lineage: u64,
     /// The term of the leader that wrote it.
@@ -98,6 +102,13 @@ impl Saved {
         self.left_out.iter()
     }
 
+    /// The groups of which the whole checkpoint has an alert or a page, if they are known.
+    pub(super) fn groups(&self) -> Option<Sieve> {
+        let pages = self.outboxes.values().flat_map(|outbox| &outbox.pages).map(|page| &page.alert);
+        let alerts = self.alerts.iter().chain(self.unshown.iter().flatten()).chain(pages);
+        if self.is_head() { self.groups.clone() } else { Some(Sieve::of(alerts.map(Arc::as_ref))) }
+    }
+
     pub(super) fn is_whole_of(&self, head: &Self) -> bool {
         let name = |it: &Self| (it.lineage, it.term, it.epoch, it.last_page);
         name(self) == name(head) && self.ahead == head.ahead
@@ -111,6 +122,7 @@ impl Saved {
         Self {
             head: None,
             left_out: BTreeSet::new(),
+            groups: None,
             ahead: self.ahead.clone(),
             alerts: self.alerts.iter().filter(|alert| rules(alert.rule())).cloned().collect(),
             outboxes: self.outboxes.iter().map(outbox).collect(),
@@ -152,7 +164,7 @@ impl Snapshot {
         if crowded.is_empty() {
             return saved;
         }
-        let head = saved.of(|rule| !crowded.contains(rule));
+        let head = Saved { groups: saved.groups(), ..saved.of(|rule| !crowded.contains(rule)) };
         if saved.outboxes.values().any(|outbox| !outbox.pages.is_empty()) {
             let places = saved.alerts.iter().map(Arc::as_ptr).zip(0..).collect();
             saved.outboxes.values_mut().for_each(|outbox| outbox.abridge(&places));
@@ -323,6 +335,7 @@ impl PagingState {
         let saved = Saved {
             head: None,
             left_out: BTreeSet::new(),
+            groups: None,
             lineage: self.book.log.lineage,
             term,
             epoch,

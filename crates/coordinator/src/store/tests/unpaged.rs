@@ -86,3 +86,41 @@ async fn a_standby_keeps_them_until_the_leader_says_that_they_are_paged() {
     assert_eq!(standby.store.share_paged(None, Epoch(0)).await, epoch(5, 4));
     assert_eq!(news(&standby), [3, 5, 6, 7, 8]);
 }
+
+#[tokio::test]
+async fn a_storm_of_700_000_keys_and_its_end_are_kept_whole_while_no_page_is_saved() {
+    const KEYS: u64 = 700_000;
+    let directory = tempfile::tempdir().unwrap();
+    let mut author =
+        open(directory.path(), Retention { unpaged: Some(safezone_store::UNPAGED_MAX), ..TIGHT }).await;
+    assert!(author.claims(0, 5).await);
+    for first in (0..2 * KEYS).step_by(50_000) {
+        let cut = cut(800, first);
+        let changes = (first..first + 50_000).map(|nth| {
+            let (key, across) = (nth % KEYS, nth < KEYS);
+            let found = Decision {
+                value: Some(nth as f64),
+                sums: vec![nth.into(), key.into()],
+                across,
+                cut: cut.clone(),
+                ..Decision::default()
+            };
+            let (status, phase) = if across {
+                (Status::Firing(found), Phase::Open)
+            } else {
+                (Status::Safe(found), Phase::Ended)
+            };
+            Change {
+                group: safezone_protocol::Group([("customer".into(), format!("{key:036}"))].into()),
+                incident: Some(Incident {
+                    id: epoch(5, key + 2),
+                    ..Incident::opening_at(Tick(0)).in_phase(phase)
+                }),
+                status,
+                ..change("a", epoch(5, nth + 2), cut.clone())
+            }
+        });
+        assert!(author.commits(Commit { changes: changes.collect(), ..commit(5, &[]) }).await);
+    }
+    assert_eq!(news(&author).len() as u64, 2 * KEYS);
+}

@@ -169,8 +169,13 @@ impl Hearing {
         heard
     }
 
-    /// Takes in that of other rules, of which nothing has been sent yet.
+    /// Takes in that of other groups, of which nothing has been sent yet.
     pub fn absorb(&mut self, other: Self) {
-        self.unheard.extend(other.unheard);
+        for (rule, mut unheard) in other.unheard {
+            let own = self.unheard.remove(&rule).unwrap_or_default();
+            unheard.incidents.extend(own.incidents);
+            unheard.finished += own.finished;
+            self.unheard.insert(rule, unheard);
+        }
     }
 }

@@ -110,7 +110,7 @@ impl Feed {
         (!self.replicas.is_empty()).then(|| self.hearing.heard(read, behind))
     }
 
-    /// Takes in the feed of other rules.
+    /// Takes in the feed of other groups.
     pub(super) fn absorb(&mut self, other: Self) {
         self.hearing.absorb(other.hearing);
         self.replicas.iter_mut().zip(other.replicas).for_each(|(own, other)| own.absorb(other));

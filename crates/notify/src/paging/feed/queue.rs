@@ -204,6 +204,15 @@ impl Queue {
         self.stages[stage as usize].insert(place, alert.clone());
     }
 
+    /// Takes in a few alerts of other groups.
+    pub fn absorb(&mut self, other: Self) {
+        for alert in other.stages.iter().flat_map(BTreeMap::values) {
+            let Entry { stage, place, held_ms, .. } = other.entries[&alert.labels];
+            self.put(alert, stage, place.0);
+            self.entries.entry(alert.labels.clone()).and_modify(|it| it.held_ms = held_ms);
+        }
+    }
+
     fn take_out(&mut self, labels: &Labels) -> Option<Entry> {
         self.entries
             .remove(labels)

@@ -157,9 +157,12 @@ impl Replica {
         self.with_queue(&resolved.labels, |queue| queue.forget(resolved));
     }
 
-    /// Takes in the queues of other rules.
+    /// Takes in the queues of other groups.
     pub(super) fn absorb(&mut self, other: Self) {
-        self.queues.extend(other.queues);
+        for (rule, mut queue) in other.queues {
+            queue.absorb(self.queues.remove(&rule).unwrap_or_default());
+            self.queues.insert(rule, queue);
+        }
     }
 
     fn with_queue<T: Default>(&mut self, labels: &Labels, work: impl FnOnce(&mut Queue) -> T) -> T {

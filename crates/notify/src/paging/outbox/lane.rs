@@ -47,6 +47,8 @@ pub(super) struct Lane {
     storm_pages: usize,
     lines: [Line; LINES],
     turn: usize,
+    /// Whether it lacks its rule's earlier pages, which are still being taken over. Its own can then only go past those.
+    is_loading: bool,
     /// The [doubted](super::window) pages, each with the count of deliveries when it may first have left.
     doubted: BTreeMap<u64, u64>,
     /// The pages after `passed` that have been delivered.
@@ -92,6 +94,32 @@ impl LaneProgress {
 }
 
 impl Lane {
+    /// The lane of a [crowded](crate::paging::crowded) rule, until it has [absorbed](Self::absorb) the pages.
+    pub fn loading() -> Self {
+        Self { is_loading: true, ..Self::default() }
+    }
+
+    pub fn is_loading(&self) -> bool {
+        self.is_loading
+    }
+
+    pub fn absorb(&mut self, loaded: Self) {
+        let newcomers = std::mem::replace(self, loaded);
+        for page in newcomers.pages.into_values() {
+            self.lines[OPENINGS].insert(&page);
+            self.push(page);
+        }
+        self.before_shedding.iter_mut().for_each(|progress| progress.ahead.extend(&newcomers.ahead));
+        self.ahead.extend(newcomers.ahead);
+        self.doubted.extend(newcomers.doubted);
+        self.open = newcomers.open;
+    }
+
+    /// The progress of one that is loading, given the `stored` one of its rule.
+    pub fn progress_after(&self, stored: &LaneProgress) -> LaneProgress {
+        LaneProgress { ahead: &stored.ahead | &self.ahead, ..stored.clone() }
+    }
+
     pub fn pages(&self) -> impl Iterator<Item = &Page> {
         self.pages.values()
     }
@@ -169,7 +197,7 @@ impl Lane {
     }
 
     pub fn has_backlog(&self) -> bool {
-        self.storm_pages > 0 || self.pages.len() >= BACKLOG
+        self.is_loading || self.storm_pages > 0 || self.pages.len() >= BACKLOG
     }
 
     fn untried(&self) -> impl Iterator<Item = &Page> {
@@ -196,6 +224,7 @@ impl Lane {
         let may_leave = |it: &Page| (it.number <= passed || lets(it.number, Way::InOrder)) && is_ready(it);
         let may_pass = |it: &Page| lets(it.number, Way::Past) && is_ready(it);
         let (turn, first) = (self.turn..=LINES).chain(0..self.turn).find_map(|turn| match turn {
+            LINES if self.is_loading => None,
             LINES => Some((turn, self.next_in_order(now_ms, may_leave)?)),
             line => Some((turn, self.next_in_line(line, now_ms, may_pass)?)),
         })?;

@@ -114,7 +114,7 @@ pub(super) struct Outbox {
     /// By rule, the last of the deliveries, which a new leader would repeat, each with its count.
     unrecorded: HashMap<String, HashMap<Labels, u64>>,
     /// The stored progress of the [crowded](super::crowded) rules, while they are being taken over.
-    of_crowded: Option<BTreeMap<String, LaneProgress>>,
+    of_crowded: BTreeMap<String, LaneProgress>,
 }
 
 impl Outbox {
@@ -136,15 +136,18 @@ impl Outbox {
         stored: Option<&Progress>,
         may_be_theirs: impl Fn(&u64) -> bool,
     ) {
+        self.lanes.extend(rules.iter().map(|rule| (rule.clone(), Lane::loading())));
         self.unloaded = self.window.numbers().filter(may_be_theirs).collect();
         let lanes = stored.into_iter().flat_map(|it| &it.rules).filter(|(rule, _)| rules.contains(*rule));
-        self.of_crowded = Some(lanes.map(|(rule, lane)| (rule.clone(), lane.clone())).collect());
+        self.of_crowded = lanes.map(|(rule, lane)| (rule.clone(), lane.clone())).collect();
     }
 
-    pub fn absorb(&mut self, other: Self) {
+    pub fn absorb(&mut self, mut other: Self) {
         (self.of_crowded, self.unloaded) = Default::default();
         self.raise_to(other.epoch);
-        self.lanes.extend(other.lanes);
+        for (rule, lane) in self.lanes.iter_mut().filter(|(_, lane)| lane.is_loading()) {
+            lane.absorb(other.lanes.remove(rule).unwrap_or_default());
+        }
     }
 
     /// How many pages wait, and how many of those have been set aside.
@@ -256,11 +259,14 @@ impl Outbox {
     }
 
     pub fn progress(&self, lineage: u64) -> Progress {
-        let rules = self.lanes.iter().map(|(rule, lane)| (rule.clone(), lane.progress()));
+        let rules = self.lanes.iter().map(|(rule, lane)| {
+            let stored = self.of_crowded.get(rule);
+            (rule.clone(), stored.map_or_else(|| lane.progress(), |stored| lane.progress_after(stored)))
+        });
         Progress {
             lineage,
             epoch: self.epoch,
-            rules: rules.chain(self.of_crowded.clone().into_iter().flatten()).collect(),
+            rules: rules.collect(),
             window: Some(self.next_window.as_ref().unwrap_or(&self.window).clone()),
             deliveries: self.deliveries,
         }

@@ -323,7 +323,6 @@ fn a_new_incident_is_no_part_of_the_mass_recovery_that_it_is_committed_with() {
 }
 
 #[test]
-#[should_panic(expected = "it waits for the storm to be loaded")]
 fn a_new_leader_pages_a_new_incident_before_it_has_taken_over_the_storm_of_its_rule() {
     let mut world = World::new(Bounds::default());
     world.commit_together("keyed", 1..1500);
@@ -332,6 +331,50 @@ fn a_new_leader_pages_a_new_incident_before_it_has_taken_over_the_storm_of_its_r
     world.begin_to_fail_over();
     world.commit("keyed", 0);
     assert!(pages_before_the_first_key(&mut world).is_some(), "it waits for the storm to be loaded");
+}
+
+#[test]
+#[should_panic(expected = "it waits for the storm to be loaded")]
+fn a_new_leader_pages_a_keys_second_incident_before_it_has_taken_over_the_storm_of_its_rule() {
+    let mut world = World::new(Bounds::default());
+    (0..2).for_each(|_| world.turn("keyed", 0..1));
+    world.settle();
+    world.commit_together("keyed", 1..1500);
+    world.catch_up();
+    world.land(world.checkpoint());
+    world.heard.clear();
+    world.begin_to_fail_over();
+    world.commit("keyed", 0);
+    assert!(pages_before_the_first_key(&mut world).is_some(), "it waits for the storm to be loaded");
+}
+
+#[test]
+fn newcomers_page_once_through_further_takeovers_and_no_group_passes_its_own_earlier_pages() {
+    let mut world = in_a_flood();
+    // These groups' earlier pages are in the checkpoint, in the recent note, and among the changes since.
+    world.turn("keyed", 200..201);
+    world.land(world.checkpoint());
+    (0..2).for_each(|_| world.turn("keyed", 600..601));
+    world.save_recent();
+    (0..2).for_each(|_| world.commit("keyed", 601));
+    for (newcomer, known) in [(700, 200), (701, 600), (702, 601)] {
+        world.begin_to_fail_over();
+        [newcomer, known].into_iter().for_each(|key| world.commit("keyed", key));
+        world.step();
+        world.save_recent();
+        while world.deliver(|_| Answer::Takes) {}
+        world.save_progress();
+        assert_eq!(sent(&mut world), 2, "Alertmanager gets the other rule's page and the newcomer's");
+    }
+    assert_eq!(
+        Vec::from_iter(world.heard[100..].iter().map(describe)),
+        ["+keyed 700", "+keyed 701", "+keyed 702"]
+    );
+    (700..703).for_each(|key| world.commit("keyed", key));
+    world.join();
+    world.settle();
+    world.assert_right();
+    assert_eq!(world.heard_of("keyed").len(), 514, "a page was lost or repeated");
 }
 
 #[test]
