@@ -9,6 +9,6 @@ The change of order has been seen, and the rest follows by reading.
 `d9a3f30c` took that for the test's mistake, and checks only that the same ids come again. A review rejected that: the order was what kept this promise, and 1a9b12ab promised it for each rule.
 
 **The fix.** Each note of a webhook's progress names the pages that may leave next, and [no others do](../pages-in-a-storm.md#repeats-within-a-thousand-ids).
-A page whose request has failed is exempt, as at 1a9b12ab: one that the receiver took too slowly can come again after any number of others.
+A page whose request has failed is exempt, as at 1a9b12ab: one that the receiver took too slowly can come again after any number of others. So are those behind requests that keep failing, once they would hold up other rules.
 
 **Tests.** That test is back as it was, with the same order required. `paging/tests/repeats.rs` has a receiver that remembers 1,000 ids, with new incidents, two rules, batches and takeovers in a row.

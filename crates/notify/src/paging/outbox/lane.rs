@@ -179,6 +179,13 @@ impl Lane {
         self.doubted.iter().map(|(number, deliveries)| (*number, *deliveries))
     }
 
+    /// Stops doubting pages that wait behind failures.
+    pub fn give_up_stuck_doubts(&mut self) {
+        if self.retry.is_down && self.retry.keeps_failing() {
+            self.doubted.clear();
+        }
+    }
+
     /// The pages that have not been set aside, in about the order in which they will leave.
     pub fn upcoming(&self) -> impl Iterator<Item = (u64, Way)> {
         let passing =

@@ -243,6 +243,9 @@ impl Outbox {
 
     /// Chooses the window for the next note, once the last is stored. False if no note is called for.
     pub fn plan(&mut self, last_number: u64) -> bool {
+        if self.window.is_full() {
+            self.lanes.values_mut().for_each(Lane::give_up_stuck_doubts);
+        }
         let doubted =
             self.lanes.values().flat_map(Lane::doubted).chain(self.unloaded.iter().map(|it| (*it, 0)));
         let spent = doubted.clone().map(|(_, since)| self.deliveries - since).max().unwrap_or(0);

@@ -74,6 +74,11 @@ impl Retry {
         }
     }
 
+    /// Whether the oldest page has been tried alone for as long as it may be, in vain.
+    pub fn keeps_failing(&self) -> bool {
+        self.due_ms.is_some() && self.patient_until_ms.is_none()
+    }
+
     /// Gives the try to make in place of `which`, if that would pass the oldest page. `follows_oldest` says whether
     /// that page has failed just now.
     pub fn before_overtaking(&mut self, which: Try, follows_oldest: bool) -> Try {

@@ -3,7 +3,8 @@
 //! A receiver remembers only its last [`REMEMBERED`] ids, and a new leader cannot know what the last one delivered after its
 //! last note. So each note names the pages that may leave next, and no others do. A new leader **doubts** those, and names
 //! only so many more that each repeat still finds its id remembered. That holds in any order, and through any number of
-//! takeovers. It ends for a page once its request has failed, or one that is never taken would stop all others.
+//! takeovers. It ends for a page once its request has failed, and for those stuck behind it once the window is full.
+//! Otherwise pages that are never taken would stop all others.
 
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -98,6 +99,10 @@ impl Window {
         let is_used_up = !self.fresh.is_empty() && given.end > self.fresh.start.midpoint(self.fresh.end);
         let makes_room = next.room(REMEMBERED) > 2 * self.room(REMEMBERED);
         is_used_up || makes_room || adds(&next.named, Way::InOrder) || adds(&next.passing, Way::Past)
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.room(REMEMBERED) == 0
     }
 
     fn room(&self, size: usize) -> u64 {

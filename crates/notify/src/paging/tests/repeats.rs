@@ -57,6 +57,20 @@ fn a_page_that_went_past_a_storm_is_repeated_in_time_although_newer_ones_take_it
 }
 
 #[test]
+fn repeats_that_the_receiver_never_takes_hold_up_no_other_rule() {
+    for failure in [Outcome::Unavailable, Outcome::TimedOut, Outcome::Refused(400)] {
+        let mut world = World::new(Bounds::default());
+        world.commit_together("keyed", 0..900);
+        world.catch_up();
+        world.land(world.checkpoint());
+        world.fail_over();
+        world.commit_together("other", 0..1000);
+        world.run(5000, |alert| if alert.rule() == "keyed" { Answer::Fails(failure) } else { Answer::Takes });
+        assert_eq!(taken(&world), 1000, "behind {failure:?}");
+    }
+}
+
+#[test]
 fn no_page_is_taken_twice_whatever_the_storms_takeovers_and_lost_notes() {
     for seed in 0..std::env::var("PAGER_SEEDS").map_or(4, |seeds| seeds.parse().unwrap()) {
         println!("seed {seed}");
