@@ -55,10 +55,10 @@ By reading the runs' stories, those bytes are messages of about 150 bytes each: 
 
 A new leader also waits 0.35 s for sites that were missing, so with no loss at all the steps would add up to about 1 s. Less needs a shorter timeout, which loss would then trip.
 
-## Not landed: a quicker takeover
+## A quicker takeover
 
-[The patch](quicker-takeover.patch) applies to `9b094f97`. The second standby waits out the first one's claim, the last few sites are asked again sooner in a term's first 3 s, and a resumed stream gets its old window.
-The three were measured only together. The saved plans and the first 200 seeds pass with it, but it changes the election and has had no sweep.
+The second standby waits out the first one's claim, the last few sites are asked again sooner in a term's first 3 s, and a resumed stream gets its old window.
+The three were measured only together, at `9b094f97`, and were kept after a sweep.
 
 | | Without | With |
 |---|--:|--:|
@@ -69,6 +69,20 @@ The three were measured only together. The saved plans and the first 200 seeds p
 | … a site's bytes beyond no fault | 2.5 kB | 2.6 kB |
 
 The time with no answer has two clusters, so its median overstates the gain.
+
+## Why streams missed the mirror on 800 real sites
+
+In [three takeovers](run-at-the-target.md#the-last-two) only 6,385, 5,795 and 2,393 of 8,000 streams went on. The logs had no more than that count, so these causes were found in the code, and their shares in that run are not known.
+
+| Cause | Shown by | Now |
+|---|---|---|
+| The window counted delays in the leader's steps. One answer within a long step became the fastest round trip, every later one seemed queued, and the window stayed at one packet for the rest of the term | Eight simulated sites with 750 new errors a second each. With no other fault 8 of 8 streams went on. After three pauses of the leader, of 150 ms each and 35 s earlier, **none** did | The fastest is taken from the clock. 8 of 8 go on |
+| A lane that had unsent bytes took no entries, so a burst that outlasted 16 entries cost a snapshot of each stream | Reading only. It was in the build that mended the first | A lane queues 4 MiB |
+| Under a rule that fires on silence, a small site pushes every key. A new leader offered it other terms, and dropped the copy | A story in `mirrors.rs` | It goes on pushing |
+| A candidate that began again dropped each copy for which it had written a request, as it always has under a table | Reading only | It keeps them |
+| The count was taken after 3 s, when a busy leader had not read every answer | | The log tells copies that were too old, unanswered and absent apart |
+
+Frames of over 131,072 statements are still not mirrored. At 800 sites no frame comes near that, and lifting it takes a decoder that can stop in the middle of a frame.
 
 ## What went wrong
 

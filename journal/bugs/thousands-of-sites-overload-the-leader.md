@@ -2,7 +2,7 @@
 
 **Open.** It has no test, since one run takes four minutes and 4 GB.
 
-**How it shows.** These are three runs each of `safezone-lab bench-failovers --seed 102 --runs 3`, with 1% of the sites unreachable, on a build that had [a patch for quicker takeovers](../mirror.md#not-landed-a-quicker-takeover).
+**How it shows.** These are three runs each of `safezone-lab bench-failovers --seed 102 --runs 3`, with 1% of the sites unreachable, on a build that had [a patch for quicker takeovers](../mirror.md#a-quicker-takeover).
 
 | Fleet | A change, median and worst | No answer, worst | The checker |
 |---|--:|--:|---|

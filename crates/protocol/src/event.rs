@@ -29,12 +29,7 @@ pub enum Event {
     /// A cut has changed an alert's status.
     Decided(AlertId, CutTimes),
     /// A new leader has offered the sites its mirror of the keyed rules' streams.
-    Resumed {
-        /// How many went on from there.
-        resumed: usize,
-        /// How many there are.
-        streams: usize,
-    },
+    Resumed(Resumptions),
     /// A keyed rule has no status to serve.
     Unserved(Box<Progress>),
     /// This coordinator's claim is durable.
@@ -94,6 +89,19 @@ pub enum Departure {
     CannotPage,
 }
 
+/// What has come of a new leader's streams, counted.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Resumptions {
+    /// The site went on from the copy.
+    pub resumed: usize,
+    /// It could not, or restating was shorter.
+    pub declined: usize,
+    /// It has yet to say.
+    pub unanswered: usize,
+    /// There was no copy, or the stream has begun again since.
+    pub unmirrored: usize,
+}
+
 impl fmt::Display for Event {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
@@ -110,9 +118,11 @@ impl fmt::Display for Event {
                  answered at +{half_ms} ms, nine tenths at +{nine_tenths_ms} ms, and all at +{all_ms} ms",
                 tick.0
             ),
-            Self::Resumed { resumed, streams } => write!(
+            Self::Resumed(Resumptions { resumed, declined, unanswered, unmirrored }) => write!(
                 f,
-                "{resumed} of {streams} streams went on from this coordinator's mirror; sites restate any others"
+                "{resumed} of {} streams went on from this coordinator's mirror; sites found {declined} copies too old, \
+                 {unanswered} have yet to be answered, and it had no copy of {unmirrored}",
+                resumed + declined + unanswered + unmirrored
             ),
             Self::Unserved(progress) => write!(f, "a rule has no status: {progress}"),
             Self::Leading { term } => write!(f, "this coordinator now leads term {term}"),

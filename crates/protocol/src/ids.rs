@@ -123,6 +123,12 @@ impl Now {
         Tick::at(self.unix_ms)
     }
 
+    /// What they read so much earlier.
+    #[must_use]
+    pub(crate) fn earlier(self, by_ms: u64) -> Self {
+        Self { unix_ms: self.unix_ms.saturating_sub(by_ms), steady_ms: self.steady_ms.saturating_sub(by_ms) }
+    }
+
     /// How far the first clock is ahead of the steady one.
     pub fn offset_ms(self) -> i64 {
         self.unix_ms.cast_signed() - self.steady_ms.cast_signed()

@@ -17,6 +17,9 @@ pub const MAX_SKEW_MS: u64 = 100;
 /// The longest election timeout that etcd may have. An election takes up to twice that, and a retry.
 pub const MAX_ELECTION_TIMEOUT_MS: u64 = 300;
 
+/// How often a coordinator takes a step.
+pub const STEP_MS: u64 = 10;
+
 /// How long an answer may take before the question is put again on every route.
 pub const PATIENCE_MS: u64 = MAX_ROUND_TRIP_MS + MAX_SKEW_MS + 50;
 

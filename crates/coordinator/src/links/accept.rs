@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use safezone_net::link::{Hello, Incoming, Listener, Role};
-use safezone_protocol::message::mirror::Lane;
+use safezone_protocol::message::Lane;
 use safezone_protocol::store::Fleet;
 use safezone_protocol::{CoordinatorId, SiteId};
 use tokio::runtime::Handle;

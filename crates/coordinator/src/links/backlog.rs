@@ -1,6 +1,7 @@
 //! How much memory one site's messages take while they wait in this coordinator's queues.
 
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use tokio::sync::watch;
 
@@ -15,6 +16,7 @@ pub struct Backlog(watch::Sender<usize>);
 #[derive(Clone)]
 pub struct Waiting {
     share: Arc<Share>,
+    since: Instant,
 }
 
 struct Share {
@@ -33,11 +35,15 @@ impl Backlog {
 
     pub fn add(&self, bytes: usize) -> Waiting {
         self.0.send_modify(|waiting| *waiting += bytes);
-        Waiting { share: Arc::new(Share { backlog: self.clone(), bytes }) }
+        Waiting { share: Arc::new(Share { backlog: self.clone(), bytes }), since: Instant::now() }
     }
 }
 
 impl Waiting {
+    pub fn elapsed(&self) -> Duration {
+        self.since.elapsed()
+    }
+
     /// The memory that the message takes.
     pub fn bytes(&self) -> usize {
         self.share.bytes

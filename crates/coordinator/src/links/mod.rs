@@ -3,8 +3,8 @@
 mod accept;
 mod allowance;
 mod backlog;
-mod mirror_lane;
 mod peers;
+mod side_lane;
 mod site;
 
 pub use accept::Acceptor;

@@ -17,6 +17,7 @@ use safezone_simnet::{Links, Loss};
 use serde::Serialize;
 
 use super::flows::{CUSTOMER, STATUS};
+use super::work::MESSAGE_US;
 use super::{Cue, Disk, Episode, Fault, Flow, Input, Outcome, Plan, Regions, Target, Way, draw, run};
 use crate::promises::{Channel, Record, Severity, Sighting};
 use crate::scenario::Options;
@@ -61,6 +62,9 @@ pub struct Failovers {
     /// The round trip between two coordinators, in milliseconds
     #[arg(long, default_value_t = 70)]
     pub apart_ms: u64,
+    /// How many microseconds a site's message takes the leader
+    #[arg(long, default_value_t = MESSAGE_US, value_parser = clap::value_parser!(u64).range(..1_000_000))]
+    pub message_us: u64,
     /// Also watch this many keys, with a rule that has no `for`
     #[arg(long, default_value_t = 0)]
     pub keys: u32,
@@ -201,6 +205,7 @@ impl Failovers {
         let outage = Episode { at_ms: FILL_MS, cue: None, for_ms: STORY_MS, fault: outage };
         let mut plan = Plan {
             boot_ms: FILL_MS,
+            message_us: Some(self.message_us),
             has_no_mirror: self.no_mirror,
             regions: Regions { round_trip_ms: self.apart_ms, loss_percent: self.loss },
             links: Links { site_loss: Loss::percent(self.loss), ..Links::default() },

@@ -52,6 +52,9 @@ pub struct Plan {
     /// How long the coordinators' work takes.
     #[serde(default, skip_serializing_if = "is_default")]
     pub work_scale: WorkScale,
+    /// The microseconds that a site's message takes a coordinator, if not the usual.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub message_us: Option<u64>,
     /// The most that two sound clocks differ by.
     pub skew_ms: u64,
     /// The leader's bounds on keyed rules.
@@ -98,6 +101,7 @@ impl Plan {
             regions: Regions::default(),
             links: Links::default(),
             work_scale: WorkScale(1),
+            message_us: None,
             skew_ms: 100,
             bounds: Bounds::default(),
             next_configs: Vec::new(),

@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use safezone_coordinator::{CHECK_STORE_EVERY, SWEEP_EVERY};
 use safezone_protocol::coordinator::{Coordinator, Output, STEP_MS, STORE_WAIT_MS};
-use safezone_protocol::message::mirror::{Lane, Mirroring, Word};
-use safezone_protocol::message::{Directive, FromSite, PeerMessage, ToSite};
+use safezone_protocol::message::mirror::{Mirroring, Word};
+use safezone_protocol::message::{Directive, FromSite, Lane, PeerMessage, ToSite};
 use safezone_protocol::store::Request;
 use safezone_protocol::wire::max_report_bytes;
 use safezone_protocol::{CoordinatorId, Now, SiteId, View};
@@ -80,8 +80,8 @@ pub struct Process {
     max_report_bytes: usize,
     dialed: BTreeMap<(usize, Lane), (Link<PeerMessage, PeerMessage>, bool)>,
     accepted: BTreeMap<(usize, Lane), Link<PeerMessage, PeerMessage>>,
-    /// The mirror's lanes that are up or being dialed, each with the last message that waits for it.
-    lanes: BTreeMap<(usize, Lane), Option<PeerMessage>>,
+    /// The other lanes that are up or being dialed, each with the messages that wait for it.
+    lanes: BTreeMap<(usize, Lane), Vec<PeerMessage>>,
 }
 
 impl Replica {
@@ -198,9 +198,10 @@ impl Replica {
         self.carry_out(outside, now);
     }
 
-    pub fn handle_segment(&mut self, outside: &mut Outside, socket: Socket, segment: Segment) {
+    pub fn handle_segment(&mut self, outside: &mut Outside, socket: Socket, segment: Segment, queue_ms: u64) {
         let (now, node) = (self.clock.read(&outside.agenda), self.node());
         let Some(process) = &mut self.process else { return };
+        process.machine.set_queue_delay(queue_ms);
         match outside.network.far_node(socket) {
             Node::Coordinator(peer) => process.handle_peer(outside, now, (node, peer), socket, segment),
             Node::Site(host) => process.handle_site(outside, now, (node, host), socket, segment),
@@ -229,11 +230,12 @@ impl Replica {
                     let (peer, lane) = (peer.0.into(), message.lane());
                     if let Some((link, true)) = process.dialed.get_mut(&(peer, lane)) {
                         link.send(&mut outside.network, &mut outside.agenda, &message);
-                    } else if lane != Lane::MAIN
-                        && process.lanes.insert((peer, lane), Some(message)).is_none()
-                    {
-                        let dial = Input::Replica(ReplicaTimer::Dial(peer, lane));
-                        outside.wake(Node::Coordinator(self.index), 0..=0, dial);
+                    } else if lane != Lane::MAIN {
+                        if !process.lanes.contains_key(&(peer, lane)) {
+                            let dial = Input::Replica(ReplicaTimer::Dial(peer, lane));
+                            outside.wake(Node::Coordinator(self.index), 0..=0, dial);
+                        }
+                        process.lanes.entry((peer, lane)).or_default().push(message);
                     }
                 }
                 Output::Event(event) => {
@@ -331,6 +333,7 @@ impl Process {
                 outside.sweep_store(id.0.into(), &self.copy);
             }
         }
+        self.machine.set_queue_delay(self.intake.delay_ms(outside.agenda.now_ms));
         self.machine.handle_step(now);
         self.view = self.machine.view(now);
         self.writer.continuity.lease = self.view.clone().or(self.writer.continuity.lease.take());
@@ -441,7 +444,7 @@ impl Process {
             }
             (Segment::Welcome, Some((link, is_up)), _) => {
                 *is_up = true;
-                if let Some(message) = self.lanes.get_mut(&(peer, lane)).and_then(Option::take) {
+                for message in self.lanes.get_mut(&(peer, lane)).map(std::mem::take).unwrap_or_default() {
                     link.send(&mut outside.network, &mut outside.agenda, &message);
                 }
             }

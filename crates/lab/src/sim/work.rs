@@ -1,5 +1,7 @@
 //! The time that a coordinator's work takes. It is charged by the amount of work, so that a run can be replayed.
 
+use std::collections::VecDeque;
+
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
@@ -7,8 +9,9 @@ use safezone_protocol::store::Request;
 use safezone_simnet::Segment;
 use serde::{Deserialize, Serialize};
 
-/// To take in a site's message and answer it. A cut of 10,000 sites takes a leader up to 1.2 s of processor time.
-const MESSAGE_NS: u64 = 120_000;
+/// To take in a site's message and answer it, unless a plan says otherwise. That is the most that all of a leader's threads
+/// together have been seen to take. Its busiest takes about a quarter of it: see journal/overload.md.
+pub(super) const MESSAGE_US: u64 = 120;
 /// To decode and apply a byte of it. This one is assumed, at about a microsecond for a key's statement.
 const BYTE_NS: u64 = 100;
 /// To encode and apply a change, or an alert's state. The store takes 2.5 s for 100,000 of each.
@@ -38,14 +41,33 @@ impl WorkScale {
 #[derive(Default)]
 pub struct Intake {
     busy_until_ns: u64,
+    /// When each of those that wait came, and when it is done.
+    waiting_ms: VecDeque<(u64, u64)>,
 }
 
 impl Intake {
     /// Queues what has come from a site, and says how long it is until the work on it is done. `None` if work is free.
-    pub fn wait_ms(&mut self, now_ms: u64, segment: &Segment, scale: WorkScale) -> Option<u64> {
-        let cost_ns =
-            if let Segment::Data(bytes) = segment { MESSAGE_NS + BYTE_NS * bytes.len() as u64 } else { 0 };
+    pub fn wait_ms(
+        &mut self,
+        now_ms: u64,
+        segment: &Segment,
+        message_us: u64,
+        scale: WorkScale,
+    ) -> Option<u64> {
+        let cost_ns = if let Segment::Data(bytes) = segment {
+            1_000 * message_us + BYTE_NS * bytes.len() as u64
+        } else {
+            0
+        };
         self.busy_until_ns = self.busy_until_ns.max(now_ms * 1_000_000) + scale.0 * cost_ns;
-        (scale.0 > 0).then(|| self.busy_until_ns / 1_000_000 - now_ms)
+        let done_ms = self.busy_until_ns / 1_000_000;
+        self.waiting_ms.push_back((now_ms, done_ms));
+        (scale.0 > 0).then_some(done_ms - now_ms)
+    }
+
+    /// How long the oldest has waited.
+    pub fn delay_ms(&mut self, now_ms: u64) -> u64 {
+        while self.waiting_ms.pop_front_if(|(_, done_ms)| *done_ms < now_ms).is_some() {}
+        self.waiting_ms.front().map_or(0, |(came_ms, _)| now_ms - came_ms)
     }
 }

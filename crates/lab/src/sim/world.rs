@@ -58,6 +58,8 @@ pub enum Event {
 #[derive(Debug)]
 pub enum Input {
     Segment(Socket, Segment),
+    /// One that has waited this long in a coordinator's queue.
+    Queued(Socket, Segment, u64),
     Site(SiteTimer),
     Replica(ReplicaTimer),
 }
@@ -78,7 +80,7 @@ pub struct Outside<'a> {
     /// The incarnation in each site's greeting, by the coordinator's end of the link.
     pub greetings: BTreeMap<safezone_simnet::Socket, u64>,
     /// The same for the lane that a coordinator has dialed.
-    pub lanes: BTreeMap<safezone_simnet::Socket, safezone_protocol::message::mirror::Lane>,
+    pub lanes: BTreeMap<safezone_simnet::Socket, safezone_protocol::message::Lane>,
     /// See [`Outcome::mirrored_bytes`](super::Outcome::mirrored_bytes).
     pub mirrored_bytes: u64,
     /// Each time that a coordinator was out of touch with its peers. One that has lost only the store still has a vote.
@@ -252,9 +254,11 @@ impl<'a> World<'a> {
     fn handle(&mut self, event: Event) {
         match event {
             Event::Wake(node, deaths, _) if deaths != self.outside.deaths_of(node) => {}
-            Event::Input(node, input) => match self.work_ms(node, &input) {
-                None => self.deliver(node, input),
-                Some(ms) => self.outside.wake(node, ms..=ms, input),
+            Event::Input(node, input) => match (self.work_ms(node, &input), input) {
+                (Some(ms), Input::Segment(socket, segment)) => {
+                    self.outside.wake(node, ms..=ms, Input::Queued(socket, segment, ms))
+                }
+                (_, input) => self.deliver(node, input),
             },
             Event::Wake(node, _, input) => self.deliver(node, input),
             Event::Network(event) => self.outside.network.handle(&mut self.outside.agenda, event),
@@ -273,12 +277,20 @@ impl<'a> World<'a> {
         }
     }
 
-    /// How long a coordinator takes to get through what a site has sent it.
+    /// How long a coordinator takes to get through what a site has sent it, or a lane has relayed.
     fn work_ms(&mut self, node: Node, input: &Input) -> Option<u64> {
         let (Node::Coordinator(index), Input::Segment(socket, segment)) = (node, input) else { return None };
-        let Node::Site(_) = self.outside.network.far_node(*socket) else { return None };
+        let is_relayed = || self.outside.lanes.get(socket).is_some_and(|lane| lane.only_relays());
+        if !matches!(self.outside.network.far_node(*socket), Node::Site(_)) && !is_relayed() {
+            return None;
+        }
         let intake = &mut self.replicas[index].process.as_mut()?.intake;
-        intake.wait_ms(self.outside.agenda.now_ms, segment, self.outside.plan.work_scale)
+        intake.wait_ms(
+            self.outside.agenda.now_ms,
+            segment,
+            self.outside.plan.message_us.unwrap_or(super::work::MESSAGE_US),
+            self.outside.plan.work_scale,
+        )
     }
 
     fn deliver(&mut self, node: Node, input: Input) {
@@ -293,7 +305,10 @@ impl<'a> World<'a> {
                 self.replicas[index].handle_timer(outside, timer)
             }
             (Node::Coordinator(index), Input::Segment(from, segment), _) => {
-                self.replicas[index].handle_segment(outside, from, segment);
+                self.replicas[index].handle_segment(outside, from, segment, 0);
+            }
+            (Node::Coordinator(index), Input::Queued(from, segment, ms), _) => {
+                self.replicas[index].handle_segment(outside, from, segment, ms);
             }
             (node, input, _) => unreachable!("{node} cannot take {input:?}"),
         }

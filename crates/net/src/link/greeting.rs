@@ -8,7 +8,7 @@
 use std::collections::BTreeMap;
 use std::fmt;
 
-use safezone_protocol::message::mirror::Lane;
+use safezone_protocol::message::Lane;
 use safezone_protocol::wire::{VERSION, WireError};
 
 use super::LinkError;

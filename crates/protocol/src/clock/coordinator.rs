@@ -141,9 +141,15 @@ impl CoordinatorClock {
         self.is_set || machine.steady_ms >= self.wait_until_ms
     }
 
-    /// Takes a site's reading, and gives the one to send back.
-    pub fn handle_site(&mut self, machine: Now, site: SiteId, reading: Reading) -> Option<Reading> {
-        let vote = self.record(machine, Node::Site(site), reading);
+    /// Takes a site's reading, which came `queue_ms` ago, and gives the one to send back.
+    pub fn handle_site(
+        &mut self,
+        machine: Now,
+        queue_ms: u64,
+        site: SiteId,
+        reading: Reading,
+    ) -> Option<Reading> {
+        let vote = self.record(machine.earlier(queue_ms), Node::Site(site), reading);
         // The reading may only have been held up. An echo tells both ends which it is.
         let looks_wrong = !vote.time.agrees_with(self.clock.offset_ms(machine));
         let purpose = match reading.purpose {

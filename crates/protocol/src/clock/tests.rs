@@ -62,7 +62,8 @@ impl Fleet {
             }
             while let Some(FromSite::Clock(reading, _)) = message.take() {
                 ms += delay_ms;
-                let Some(reply) = self.coordinator.handle_site(there.read(ms), SiteId(nth), reading) else {
+                let Some(reply) = self.coordinator.handle_site(there.read(ms), 0, SiteId(nth), reading)
+                else {
                     break;
                 };
                 ms += ONE_WAY_MS;
@@ -133,7 +134,7 @@ fn the_only_site_that_is_heard_corrects_a_coordinator_but_sets_no_clock() {
         assert_eq!(fleet.coordinator.is_known(), site_ms == 0);
         let ask = fleet.sites[0].ask(fleet.machines[1].read(fleet.ms));
         let FromSite::Clock(reading, _) = ask else { unreachable!() };
-        let reply = fleet.coordinator.handle_site(fleet.machines[0].read(fleet.ms), SiteId(1), reading);
+        let reply = fleet.coordinator.handle_site(fleet.machines[0].read(fleet.ms), 0, SiteId(1), reading);
         assert!(!reply.unwrap().is_set);
     }
 }
@@ -192,7 +193,7 @@ fn slow_sites_still_outvote_a_time_that_they_rule_out() {
         let offset_ms = (START_MS + 2_000 - exchange_ms / 2).cast_signed() + error_ms;
         let (echo_ms, purpose) = (Some(now.steady_ms - exchange_ms), Purpose::Answer);
         let reading = Reading { steady_ms: 0, offset_ms, wall_lead_ms: 0, echo_ms, is_set: true, purpose };
-        clock.handle_site(now, site, reading);
+        clock.handle_site(now, 0, site, reading);
     }
     clock.step(now, || Some(known(6, 0)), [].into_iter());
     let error_ms = clock.clock().read(now).unix_ms.abs_diff(START_MS + 2_000);
@@ -256,7 +257,7 @@ fn no_reading_of_one_site_moves_the_coordinator() {
     for (steady_ms, offset_ms) in [(u64::MAX, i64::MAX), (0, i64::MIN), (0, 2 * START_MS.cast_signed())] {
         let (echo_ms, purpose) = (Some(steady_ms), Purpose::Tell);
         let lie = Reading { steady_ms, offset_ms, wall_lead_ms: offset_ms, echo_ms, is_set: true, purpose };
-        fleet.coordinator.handle_site(fleet.machines[0].read(fleet.ms), SiteId(1), lie);
+        fleet.coordinator.handle_site(fleet.machines[0].read(fleet.ms), 0, SiteId(1), lie);
         fleet.ms += 60_000;
         fleet.coordinator.step(fleet.machines[0].read(fleet.ms), || Some(known(2, 0)), [].into_iter());
     }

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use super::Leader;
 use super::rules::{Keyed, Kind, Monitored};
+use crate::event::Resumptions;
 use crate::message::mirror::{LedgerId, Mirroring};
 use crate::mirror::Feeder;
 use crate::monitor::ledger::LedgerCopy;
@@ -39,9 +40,9 @@ impl Leader {
         self.running.into_iter().flat_map(|running| running.monitored).filter_map(copy).collect()
     }
 
-    pub fn handle_mirror(&mut self, standby: CoordinatorId, message: Mirroring) {
+    pub fn handle_mirror(&mut self, now: Now, standby: CoordinatorId, message: Mirroring) {
         if let Some(feeder) = self.feeders.each.get_mut(&standby) {
-            feeder.handle(message);
+            feeder.handle(now, message);
         }
     }
 
@@ -50,12 +51,12 @@ impl Leader {
         let ledgers = Vec::from_iter(keyed.map(|it| (it.monitor.heading(), it.monitor.prover())));
         for standby in outbox.peers().filter(|_| !ledgers.is_empty()) {
             let feeder = self.feeders.each.entry(standby).or_insert_with(|| Feeder::new(standby, self.term));
-            feeder.step(&ledgers, outbox);
+            feeder.step(now, &ledgers, outbox);
         }
         if self.feeders.log_ms.take_if(|ms| *ms <= now.steady_ms).is_some() {
-            let counts = ledgers.iter().map(|(_, prover)| prover.resumed());
-            let (resumed, streams) = counts.fold((0, 0), |all, one| (all.0 + one.0, all.1 + one.1));
-            outbox.event(Event::Resumed { resumed, streams });
+            let mut counts = Resumptions::default();
+            ledgers.iter().for_each(|(_, prover)| prover.count_resumptions(&mut counts));
+            outbox.event(Event::Resumed(counts));
         }
     }
 }

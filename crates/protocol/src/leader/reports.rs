@@ -23,7 +23,8 @@ impl Leader {
         self.sites.hold_back(now, site, owes_updates);
         self.sites.renumber(&mut report);
         let old_via = self.sites.addressee(site).via;
-        let Some(accepted) = self.sites.handle_report(now, site, arrival, &report) else { return };
+        let arrived = self.heard_through(now);
+        let Some(accepted) = self.sites.handle_report(arrived, site, arrival, &report) else { return };
         let is_detour = self.sites.addressee(site).via.is_some_and(|via| Some(via) != old_via);
         let is_urgent_detour = is_detour && self.has_urgent_bytes_with(now, site);
         if let Some(restore) = self.witnesses.handle_named(site, report.witnessed, &self.sites) {

@@ -7,7 +7,7 @@ use crate::monitor::plain::PlainMonitor;
 use crate::{Now, SiteId, Tick};
 
 /// When no more than one site in this many still owes its sums…
-const FEW: usize = 32;
+pub(super) const FEW: usize = 32;
 
 /// …and none has answered for this long, their packets were probably lost. TCP would wait 200 ms more to find out.
 const STALL_MS: u64 = 30;

@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use super::Lane;
 use super::ledger::{Hashing, StreamMark};
 use crate::SiteId;
 
@@ -16,31 +17,6 @@ pub struct Heading {
     pub(crate) dims: usize,
     /// The [`Share`](super::Share) that a new leader would give each site.
     pub(crate) share: u32,
-}
-
-/// One of the connections from a coordinator to another. All but the mirror's messages take [`Lane::MAIN`].
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct Lane(pub u8);
-
-impl Lane {
-    /// It carries the heartbeats.
-    pub const MAIN: Self = Self(0);
-
-    /// The mirror has up to this many others. One TCP connection carries only 250 kB/s over 70 ms with 1% loss.
-    const FOR_MIRROR: usize = 16;
-
-    /// A small fleet needs only one.
-    const SITES_IN_A_ROW: usize = 25;
-
-    /// All but the main one.
-    pub fn for_mirror() -> impl Iterator<Item = Self> {
-        (1..).map(Self).take(Self::FOR_MIRROR)
-    }
-
-    /// The one on which a site's streams are mirrored.
-    pub(crate) fn of(site: SiteId) -> Self {
-        Self(1 + u8::try_from(site.index() / Self::SITES_IN_A_ROW % Self::FOR_MIRROR).expect("they are few"))
-    }
 }
 
 /// A message about the streams of one lane.

@@ -1,18 +1,17 @@
 //! The leader's end: it sends one standby whatever that lacks of each stream.
 //!
-//! Nothing is queued for a standby that lags. The leader only notes how far each copy has come, and sends a snapshot
-//! if the stream's transcript no longer reaches back to there.
+//! The leader notes how far each copy has come, and sends a snapshot if the stream's transcript no longer reaches back to there.
 
 use std::collections::{BTreeMap, VecDeque};
 
 use super::Record;
-use super::pace::Pace;
-use crate::message::PeerMessage;
+use super::pace::{Moment, Pace};
 use crate::message::ledger::StreamMark;
-use crate::message::mirror::{Heading, Lane, LedgerId, Mirroring, Word};
+use crate::message::mirror::{Heading, LedgerId, Mirroring, Word};
+use crate::message::{Lane, PeerMessage};
 use crate::monitor::ledger::{LedgerProver, Piece};
 use crate::outbox::{Outbox, Output};
-use crate::{CoordinatorId, SiteId, Term};
+use crate::{CoordinatorId, Now, SiteId, Term};
 
 /// The streams are gone through once in this many steps.
 const SCAN_STEPS: u64 = 4;
@@ -22,6 +21,10 @@ const QUIET_STEPS: u64 = 100;
 
 /// A session is given up if a message has had no answer for this long.
 const LOST_STEPS: u64 = 1_000;
+
+/// A lane queues up to this much for a standby that lags. A transcript is short, and snapshots of its streams would take
+/// far more bytes than the burst that caused them.
+const QUEUED_BYTES: usize = 4 << 20;
 
 /// Snapshots take the leader's time, so it makes on average no more bytes of them at each scan.
 const SNAPSHOT_BYTES: usize = 512 << 10;
@@ -53,8 +56,8 @@ struct Session {
     /// `acked <= sent`.
     sent: u64,
     acked: u64,
-    /// For each message that has had no answer, the offset of its end and its step.
-    unanswered: VecDeque<(u64, u64)>,
+    /// For each message that has had no answer, the offset of its end and when it was sent.
+    unanswered: VecDeque<(u64, Moment)>,
     /// When it is next to say something, although it has nothing to say.
     due: u64,
 }
@@ -71,7 +74,7 @@ impl Feeder {
         Self { standby, session: (term.0, 0), step, ledgers, lanes, turn, pace, snapshot_debt }
     }
 
-    pub fn handle(&mut self, Mirroring { lane, session: id, word }: Mirroring) {
+    pub fn handle(&mut self, now: Now, Mirroring { lane, session: id, word }: Mirroring) {
         let Some(session) = self.lanes.get_mut(&lane).filter(|session| session.id == id) else { return };
         match word {
             Word::Holds(marks) if session.copies.is_none() => {
@@ -82,12 +85,12 @@ impl Feeder {
             _ => return drop(self.lanes.remove(&lane)),
         }
         while let Some((_, sent)) = session.unanswered.pop_front_if(|(end, _)| *end <= session.acked) {
-            self.pace.note_answer(sent, self.step);
+            self.pace.note_answer(sent, Moment { step: self.step, ms: now.steady_ms });
         }
     }
 
     /// Call it at each of the leader's steps.
-    pub fn step(&mut self, ledgers: &[(Heading, &LedgerProver)], outbox: &mut Outbox) {
+    pub fn step(&mut self, now: Now, ledgers: &[(Heading, &LedgerProver)], outbox: &mut Outbox) {
         self.step += 1;
         if !ledgers.iter().map(|(heading, _)| heading).eq(&self.ledgers) {
             self.ledgers = ledgers.iter().map(|(heading, _)| *heading).collect();
@@ -95,30 +98,27 @@ impl Feeder {
         }
         self.lanes.retain(|_, session| {
             let patience = if session.copies.is_some() { LOST_STEPS } else { QUIET_STEPS };
-            session.unanswered.front().is_none_or(|(_, sent)| self.step < sent + patience)
+            session.unanswered.front().is_none_or(|(_, sent)| self.step < sent.step + patience)
         });
         if self.step.is_multiple_of(SCAN_STEPS) {
             self.scan(ledgers);
         }
-        self.send(outbox);
+        self.send(now, outbox);
     }
 
-    /// Writes what the standby lacks to each lane that has sent all that it had.
+    /// Writes what the standby lacks to each lane that has room.
     fn scan(&mut self, ledgers: &[(Heading, &LedgerProver)]) {
-        let busy = Vec::from_iter(self.lanes.iter().filter(|(_, it)| !it.unsent.is_empty()).map(|it| *it.0));
         self.snapshot_debt = self.snapshot_debt.saturating_sub(SNAPSHOT_BYTES);
         let lane_bytes = self.pace.window() / self.lanes.len().max(1);
         for &(Heading { id: ledger, .. }, prover) in ledgers {
-            for (site, transcript) in
-                prover.transcripts().filter(|(site, _)| !busy.contains(&Lane::of(*site)))
-            {
-                let session = self.lanes.entry(Lane::of(site)).or_insert_with(|| {
+            for (site, transcript) in prover.transcripts() {
+                let session = self.lanes.entry(Lane::mirroring(site)).or_insert_with(|| {
                     self.session.1 += 1;
                     Session { id: self.session, ..Session::default() }
                 });
                 let Some(copies) = &mut session.copies else { continue };
                 let copy = copies.entry((ledger, site)).or_default();
-                if copy.mark == transcript.mark() {
+                if copy.mark == transcript.mark() || session.unsent.len() > QUEUED_BYTES {
                     continue;
                 }
                 let may_snapshot = self.snapshot_debt < SNAPSHOT_BYTES
@@ -141,11 +141,11 @@ impl Feeder {
     }
 
     /// The lanes take turns at the window.
-    fn send(&mut self, outbox: &mut Outbox) {
+    fn send(&mut self, now: Now, outbox: &mut Outbox) {
         let flying = self.lanes.values().map(|session| session.sent - session.acked).sum::<u64>();
         let mut room = self.pace.window().saturating_sub(usize::try_from(flying).unwrap_or(usize::MAX));
         let mut say = |lane: Lane, session: &mut Session, word: Word| {
-            session.unanswered.push_back((session.sent, self.step));
+            session.unanswered.push_back((session.sent, Moment { step: self.step, ms: now.steady_ms }));
             session.due = self.step + QUIET_STEPS;
             let message = PeerMessage::Mirror(Mirroring { lane, session: session.id, word });
             outbox.outputs.push_back(Output::Peer(self.standby, message));

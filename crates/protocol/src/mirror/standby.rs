@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, VecDeque};
 
 use super::Record;
 use crate::message::ledger::StreamMark;
-use crate::message::mirror::{Lane, LedgerId, Mirroring, Word};
-use crate::message::{PeerMessage, Share};
+use crate::message::mirror::{LedgerId, Mirroring, Word};
+use crate::message::{Lane, PeerMessage, Share};
 use crate::monitor::ledger::LedgerCopy;
 use crate::outbox::{Outbox, Output};
 use crate::{CoordinatorId, SiteId, Workers};
@@ -100,9 +100,9 @@ impl Mirror {
     fn start_lane(&mut self, lane: Lane) -> Vec<(LedgerId, SiteId, StreamMark)> {
         let mut marks = Vec::new();
         for (id, ledger) in &mut self.ledgers {
-            ledger.unread.retain(|(site, _)| Lane::of(*site) != lane);
+            ledger.unread.retain(|(site, _)| Lane::mirroring(*site) != lane);
             ledger.unread_bytes = ledger.unread.iter().map(|(_, piece)| piece.len()).sum();
-            let own = ledger.copy.marks().filter(|(site, _)| Lane::of(*site) == lane);
+            let own = ledger.copy.marks().filter(|(site, _)| Lane::mirroring(*site) == lane);
             marks.extend(own.map(|(site, mark)| (*id, site, mark)));
         }
         marks
@@ -135,7 +135,7 @@ impl Mirrored {
                     self.unread_bytes += rest.len();
                     self.unread.push_front((site, rest));
                 }
-                _ => failed.push(Lane::of(site)),
+                _ => failed.push(Lane::mirroring(site)),
             }
         }
         self.copy.tidy(2 * STEP_STATEMENTS);

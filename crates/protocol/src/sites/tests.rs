@@ -118,7 +118,7 @@ impl Coordinator {
     }
 
     fn doubt(&mut self, ms: u64) -> Option<Reason> {
-        self.tracker.expire_leases(at(ms));
+        self.tracker.expire_leases(at(ms), at(ms));
         self.tracker.doubts(at(ms), [SITE]).reason(0, 6000, at(ms).tick())
     }
 

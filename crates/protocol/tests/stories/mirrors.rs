@@ -43,6 +43,16 @@ fn takeovers_in_a_row_cost_a_site_no_restating() {
 }
 
 #[test]
+fn a_small_site_goes_on_pushing_its_keys_under_a_rule_that_fires_on_silence() {
+    let mut stage = Stage::keyed(3, "value = 'sum(status)'\nbelow = 1\n");
+    stage.customers = Default::default();
+    (0..3 * 800).for_each(|nth| stage.set(nth % 3, &junk(nth, 0), [5, 5]));
+    stage.run(10_000);
+    let bytes = take_over(&mut stage);
+    assert!(bytes < 2_000, "{bytes} bytes");
+}
+
+#[test]
 fn a_site_sends_the_updates_that_the_last_leader_did_not_pass_on() {
     let mut stage = indebted();
     stage.loses_mirroring = true;

@@ -3,6 +3,7 @@ mod edges;
 mod excuses;
 mod hand_overs;
 mod incidents;
+mod overload;
 mod planted;
 mod saved;
 mod shrinking;

@@ -163,6 +163,7 @@ impl Feed {
 
     /// Offers the site to go on from a copy of its last stream. Nothing may have been sent yet.
     pub(super) fn offer(&mut self, copy: StreamCopy) {
+        self.line.terms.pushes_all = copy.layout.pushes_all;
         self.grant = Grant::resuming(copy.transcript.large_frame());
         (self.line.recorder, self.line.stream) = (Recorder::offering(copy), Stream::default());
     }

@@ -23,8 +23,8 @@ const NAME_BYTES: usize = 64;
 /// Only one site is asked for a name, so up to this many bytes of them need not fit its part of the line.
 const MOST_NAME_BYTES: usize = 48 << 10;
 
-const RESUMED_FRAMES: usize = 6;
-const MOST_RESUMED_BYTES: usize = 64 << 10;
+/// A larger frame of an earlier leader's stream was a storm, and no usual round.
+const MOST_RESUMED_FRAME_BYTES: usize = 4 << 10;
 
 /// One site's equal part of the line.
 #[derive(Clone, Copy, Debug)]
@@ -55,15 +55,13 @@ pub(super) struct Grant {
     pub busy_ms: u64,
     /// The bytes of the last two rounds, and of this one so far.
     rounds: [u64; 3],
-    /// The first window is no smaller than this.
-    first: u64,
 }
 
 impl Grant {
     /// For a stream that goes on from a copy, whose frames have had up to so many bytes. The last leader's line carried
-    /// those, so there is room at once for the few that the copy may lack.
+    /// those, so the site has about the window that it had. That holds the few frames which the copy may lack.
     pub fn resuming(frame_bytes: usize) -> Self {
-        Self { first: (RESUMED_FRAMES * frame_bytes).min(MOST_RESUMED_BYTES) as u64, ..Self::default() }
+        Self { rounds: [frame_bytes.min(MOST_RESUMED_FRAME_BYTES) as u64; 3], ..Self::default() }
     }
 
     pub fn note_received(&mut self, now: Now, offsets: Range<u64>) {
@@ -110,7 +108,7 @@ impl Grant {
         let room = LEAST_STANDING_BYTES.max(standing) + sums.min(allowance.urgent) + names;
         // A site that has more to send waits for its turn on the line, however many orders it gets.
         if self.limit == 0 || self.waiting(stream) == 0 {
-            self.limit = self.limit.max(stream.received() + room).max(self.first);
+            self.limit = self.limit.max(stream.received() + room);
         }
         self.limit.saturating_sub(stream.received())
     }

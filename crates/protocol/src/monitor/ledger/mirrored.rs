@@ -4,8 +4,9 @@ use super::copy::{LedgerCopy, MOST_MIRRORED, Piece};
 use super::seats::share_among;
 use super::{LedgerMonitor, LedgerProver};
 use crate::SiteId;
+use crate::event::Resumptions;
 use crate::message::Share;
-use crate::message::ledger::Transcript;
+use crate::message::ledger::{Layout, Transcript};
 use crate::message::mirror::Heading;
 
 impl LedgerMonitor {
@@ -22,8 +23,12 @@ impl LedgerMonitor {
         let prover = &mut self.prover;
         prover.book = book;
         prover.book.change_all();
+        // A site that had too few keys for witnesses goes on pushing them all, until it says that it has more.
+        let may_push_all = prover.zones.as_ref().is_some_and(|zones| zones.needs_witness());
         for (site, feed) in &mut prover.feeds {
-            let fits = streams.get(site).is_some_and(|copy| copy.layout == feed.recorder().copy().layout);
+            let own = feed.recorder().copy().layout;
+            let layouts = [own, Layout { pushes_all: own.pushes_all || may_push_all, ..own }];
+            let fits = streams.get(site).is_some_and(|copy| layouts.contains(&copy.layout));
             let Some(copy) = fits.then(|| streams.remove(site)).flatten() else { continue };
             feed.offer(copy);
             feed.open_limits(prover.limits.opening());
@@ -54,9 +59,8 @@ impl LedgerProver {
         shared.map(|(site, feed)| (*site, &feed.recorder().copy().transcript))
     }
 
-    /// How many sites have gone on from the copy that it adopted, and how many it has.
-    pub fn resumed(&self) -> (usize, usize) {
-        (self.feeds.values().filter(|feed| feed.recorder().is_resumed()).count(), self.feeds.len())
+    pub fn count_resumptions(&self, counts: &mut Resumptions) {
+        self.feeds.values().for_each(|feed| feed.recorder().count_in(counts));
     }
 
     /// Whether a site's stream can have a snapshot, as it cannot while a request is on its way.

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use super::book::Book;
 use super::copy::{MOST_MIRRORED, StreamCopy, new_codec};
 use crate::SiteId;
+use crate::event::Resumptions;
 use crate::message::ledger::{
     Bucket, Entry, Frame, KeyId, Layout, MOST_INHERITED, Request, Resumption, StreamMark, Transcript,
 };
@@ -19,6 +20,8 @@ enum Origin {
     Offered(Vec<Request>),
     /// It does, and the digest has shown that the book has its statements.
     Resumed,
+    /// It does not, so the stream began from nothing.
+    Declined,
 }
 
 #[derive(Clone, Debug)]
@@ -65,6 +68,15 @@ impl Recorder {
         matches!(self.origin, Origin::Resumed)
     }
 
+    pub fn count_in(&self, counts: &mut Resumptions) {
+        *match self.origin {
+            Origin::New => &mut counts.unmirrored,
+            Origin::Offered(_) => &mut counts.unanswered,
+            Origin::Resumed => &mut counts.resumed,
+            Origin::Declined => &mut counts.declined,
+        } += 1;
+    }
+
     pub fn copy(&self) -> &StreamCopy {
         &self.copy
     }
@@ -76,7 +88,12 @@ impl Recorder {
 
     pub fn into_copy(mut self) -> StreamCopy {
         self.note_acked(u64::MAX);
-        if self.is_at_rest() { self.copy } else { StreamCopy::new(self.copy.layout) }
+        // Early requests leave the copy as it was.
+        if self.is_at_rest() || self.offer().is_some() {
+            self.copy
+        } else {
+            StreamCopy::new(self.copy.layout)
+        }
     }
 
     pub fn write(&mut self, request: &Request, stream: &mut Stream) {
@@ -109,7 +126,7 @@ impl Recorder {
                 resume(&mut self.copy, resumption, site, book)?;
                 self.origin = Origin::Resumed;
             } else {
-                (self.copy, self.origin) = (StreamCopy::new(self.copy.layout), Origin::New);
+                (self.copy, self.origin) = (StreamCopy::new(self.copy.layout), Origin::Declined);
             }
             early.iter().for_each(|request| self.copy.codec.expect_answer_to(request));
         }

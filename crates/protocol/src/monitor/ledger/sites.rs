@@ -53,7 +53,7 @@ impl LedgerProver {
     fn is_too_small_for_witnesses(&self, site: SiteId) -> bool {
         let has_few = |feed: &Feed| {
             let most = self.orders.few_keys.saturating_mul(1 + usize::from(feed.terms().pushes_all));
-            feed.keys().is_some_and(|keys| keys <= most)
+            feed.keys().map_or(feed.terms().pushes_all, |keys| keys <= most)
         };
         self.zones.as_ref().is_some_and(|zones| zones.needs_witness())
             && self.feeds.get(&site).is_some_and(has_few)
