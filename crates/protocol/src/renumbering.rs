@@ -20,6 +20,11 @@ impl Renumbering {
         *self.0.get(old)?
     }
 
+    /// Those of the newer set's `count` rules that the older set lacks.
+    pub fn added(&self, count: usize) -> impl Iterator<Item = RuleIndex> {
+        (0..count).filter(|index| !self.0.contains(&Some(*index)))
+    }
+
     /// Goes on through a later edit.
     pub fn extend_by(&mut self, next: &Self) {
         self.0.iter_mut().for_each(|place| *place = place.and_then(|index| next.of(index)));

@@ -139,12 +139,12 @@ impl SiteProgress {
             self.route.heard(now, via);
         }
         let (mut is_news, known_through) = (false, self.reported.through);
-        // A new site that runs former rules would seem to have keys for those that it lacks. See the plan `new-site-ends-blindness`.
-        let is_behind = known_through == Tick(0) && report.rules_digest != rules.digest();
-        if same_rules && !is_behind && (timely || report.through >= self.reported.through) {
-            // Nor does a site speak of the keys of a rule that it is filling.
+        if same_rules && (timely || report.through >= self.reported.through) {
+            // A site says nothing of the keys of a rule that it is filling, or has yet to learn. See the plan `new-site-ends-blindness`.
+            let former = expected.former.renumbering_from(report.rules_digest);
+            let unlearnt = former.into_iter().flat_map(|places| places.added(rules.rules().len()));
             let filling = report.gaps.iter().filter(|(_, gaps)| gaps.has(&Caveat::Filling));
-            let uncounted = report.uncounted.and_unknown(filling.map(|(rule, _)| *rule));
+            let uncounted = report.uncounted.and_unknown(filling.map(|(rule, _)| *rule).chain(unlearnt));
             is_news = self.reported.uncounted != uncounted;
             self.reported = Reported { uncounted, through: report.through };
         }

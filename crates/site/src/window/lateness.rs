@@ -11,6 +11,9 @@ use serde::{Deserialize, Serialize};
 /// one half would otherwise change every rule's status at every beat.
 const RECOVERED_PERCENT: u64 = 40;
 
+/// A run of late ticks that is this long stays a gap when it ends. Shorter ones are stray batches.
+const LASTING_TICKS: u64 = 1_000 / TICK_MS;
+
 /// How many records some batches held.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Offered {
@@ -73,10 +76,19 @@ impl Lateness {
         }
         let has_recovered = 100 * late <= u128::from(RECOVERED_PERCENT) * (accepted + late);
         let is_over = |last: Tick| has_recovered || tick.since(last) >= rules.lease_ms() / TICK_MS;
-        if let Some((gap, _)) = self.spell.take_if(|(_, last)| is_over(*last)) {
+        let run = self.spell.is_none().then(|| self.run_before(tick)).flatten();
+        if let Some(gap) = self.spell.take_if(|(_, last)| is_over(*last)).map(|(gap, _)| gap).or(run) {
             self.ended.retain(|gap| tick.since(gap.through) < rules.longest_window_ticks());
             self.ended.add(gap);
         }
+    }
+
+    /// The lasting run of late ticks that the input of this one has ended.
+    fn run_before(&self, tick: Tick) -> Option<Gap> {
+        let newest_first = || self.recent.iter().rev();
+        newest_first().take_while(|(at, _)| *at == tick).find(|it| !is_mostly_late(it))?;
+        let run = gap_over(newest_first().skip_while(|(at, _)| *at == tick).take_while(is_mostly_late));
+        run.filter(|run| run.through.since(run.from) >= LASTING_TICKS)
     }
 
     /// The gaps at the last seal. The latest ticks are one as soon as they are mostly late, since a short window
@@ -121,6 +133,18 @@ mod tests {
     fn a_site_is_late_once_most_of_ten_seconds_are_and_until_two_in_five_are() {
         assert_eq!(changes(|tick| Some(if (200..500).contains(&tick) { 100 } else { 0 })), [250, 559]);
         assert_eq!(changes(|_| Some(50)), [0; 0]);
+    }
+
+    #[test]
+    fn a_few_late_seconds_stay_a_gap_when_records_are_in_time_again_and_a_stray_batch_does_not() {
+        let rules = RuleSet::parse("rule = [{ name = 'r', value = 'count()', above = 1 }]").unwrap();
+        let mut lateness = Lateness::default();
+        for tick in 0..260 {
+            let late = u64::from((200..240).contains(&tick) || tick == 250);
+            lateness.push(Tick(tick), Offered { accepted: 1 - late, late }, &rules);
+            lateness.seal(Tick(tick), &rules);
+        }
+        assert_eq!(Vec::from_iter(lateness.gaps().map(|gap| (gap.from.0, gap.through.0))), [(200, 239)]);
     }
 
     #[test]
