@@ -107,11 +107,25 @@ struct Generator {
     /// Have sites restart from checkpoints, and fill new rules from only ten minutes of their logs where that is enough
     #[arg(long)]
     checkpoints: bool,
+    // Off by default, since it says nothing of how often fresh seeds fail. Give it the plans that failed, after you have
+    // mended them. journal/wrong-seeds.md has its rate of finds.
+    /// Make each seed a variation of one of these saved plans, with its faults moved and perhaps a restart more
+    #[arg(long, value_name = "FILE", num_args = 1..)]
+    #[arg(conflicts_with_all = ["policy", "without", "large", "crowded", "never_whole", "tables", "successions", "checkpoints"])]
+    like: Vec<PathBuf>,
 }
 
 impl Generator {
-    fn draw(&self, seed: u64) -> Plan {
-        Plan { policy: self.policy, ..self.plans().draw(seed) }
+    fn draw(&self, seed: u64) -> anyhow::Result<Plan> {
+        Ok(match self.original(seed) {
+            Some(path) => Saved::load(path)?.plan.varied(seed),
+            None => Plan { policy: self.policy, ..self.plans().draw(seed) },
+        })
+    }
+
+    /// The saved plan that a seed is a variation of.
+    fn original(&self, seed: u64) -> Option<&PathBuf> {
+        self.like.get(usize::try_from(seed).ok()?.checked_rem(self.like.len())?)
     }
 
     fn plans(&self) -> sim::Generator {
@@ -128,6 +142,9 @@ impl Generator {
 
     /// A name for a seed's file, which differs from that of the same seed under other arguments.
     fn name(&self, seed: u64) -> String {
+        if let Some(original) = self.original(seed).and_then(|path| path.file_stem()) {
+            return format!("{seed}-like-{}", original.display());
+        }
         let policy = match self.policy {
             Policy::Shipped => "",
             Policy::None => "-no-advice",
@@ -162,7 +179,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     }
     let (mut saved, name) = match (args.seed, &args.plan) {
         (Some(seed), _) => {
-            (Saved::new(format!("Seed {seed}."), args.generator.draw(seed)), args.generator.name(seed))
+            (Saved::new(format!("Seed {seed}."), args.generator.draw(seed)?), args.generator.name(seed))
         }
         (_, Some(path)) => (Saved::load(path)?, path.file_stem().unwrap_or_default().display().to_string()),
         _ => return sweep::run(args.seeds, &args.generator, args.save.as_deref(), mark),

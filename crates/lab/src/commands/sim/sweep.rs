@@ -25,6 +25,7 @@ pub fn run(
     folder: Option<&Path>,
     mark: Option<&str>,
 ) -> anyhow::Result<()> {
+    generator.like.iter().try_for_each(|path| Saved::load(path).map(drop))?;
     folder.map(fs::create_dir_all).transpose()?;
     let style = ProgressStyle::with_template("{bar:40} {pos}/{len} seeds, {eta} left")?;
     let progress = ProgressBar::new(seeds.end.saturating_sub(seeds.start)).with_style(style);
@@ -46,7 +47,9 @@ pub fn run(
     progress.finish_and_clear();
     let summary = summary.into_inner()?;
     println!("{summary}\n{}", summary.coverage);
-    summary.coverage.check(&generator.plans())?;
+    if generator.like.is_empty() {
+        summary.coverage.check(&generator.plans())?;
+    }
     summary.judge(generator.policy == Policy::Shipped)
 }
 
@@ -65,7 +68,7 @@ fn keep(
         }
         return Ok(());
     }
-    let mut saved = Saved { timings: 1, ..Saved::new(format!("Seed {seed}."), generator.draw(seed)) };
+    let mut saved = Saved { timings: 1, ..Saved::new(format!("Seed {seed}."), generator.draw(seed)?) };
     mark.inspect(|reason| saved.mark(broken, reason));
     saved.save(&path)
 }

@@ -113,7 +113,7 @@ pub fn serve() -> anyhow::Result<()> {
     }));
     for line in io::stdin().lines() {
         let plan = match serde_json::from_str(&line?)? {
-            Job::Seed(seed, generator) => Ok(generator.draw(seed)),
+            Job::Seed(seed, generator) => generator.draw(seed),
             Job::Plan(text) => Saved::parse(&text).map(|saved| saved.plan),
         };
         let invalid = |error| Crash { place: "invalid".into(), message: format!("{error:#}") };

@@ -12,6 +12,7 @@ mod scout;
 mod stories;
 mod tables;
 mod troubles;
+mod variation;
 
 use std::time::Duration;
 
