@@ -155,6 +155,23 @@ impl<'a> Guesses<'a> {
         ranges::holds(&alert.unwatched, tick) || search().unwrap_or(true)
     }
 
+    /// Whether a key may have lacked room at a tick, and leans this way without some sites. Any may have been the full ones.
+    pub fn allow_without_room(&self, alert: &Alert, tick: u64, lean: Lean) -> bool {
+        let search = || {
+            let outsiders = self.outsiders(tick);
+            let none = vec![0; self.history(None, alert)?.at(tick).len()];
+            let choices = (0..self.case.record.sites).filter(|site| !outsiders.contains(site)).map(|site| {
+                let mut all = vec![self.history(Some(site), alert)?.at(tick), none.clone()];
+                all.dedup();
+                Some(Choices { plain: all.clone(), all })
+            });
+            let choices = choices.collect::<Option<Vec<_>>>()?;
+            let mut rules = self.case.oracle.rules_at(alert.key, tick);
+            Some(rules.any(|rule| self.can_lean(rule, none.clone(), &choices, lean)))
+        };
+        ranges::holds(&alert.unwatched, tick) && search() == Some(true)
+    }
+
     /// Gives each site in turn the choice that leans furthest, twice over.
     fn can_lean(&self, rule: &Rule, rest: Sums, choices: &[Choices], lean: Lean) -> bool {
         let sign = if matches!(lean, Lean::Across | Lean::NotBack) { 1.0 } else { -1.0 };

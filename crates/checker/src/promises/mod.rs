@@ -80,6 +80,11 @@ fn judge(record: &Record, evidence: &Evidence, ask: Option<Ask>) -> Verdict {
     let (faults, definitions) = (faults::with_consequences(record), Definition::all(record));
     let parts = definitions.par_iter().map(|definition| rule::judge(definition, &faults, evidence, ask));
     parts.collect::<Vec<_>>().into_iter().for_each(|part| verdict.add(part));
+    if let Some(since_ms) = record.wrong_time_since_ms {
+        let stands = |it: &Broken| it.at_ms < since_ms || !it.promise.needs_the_true_time();
+        verdict.broken.retain(stands);
+        verdict.late_under_loss.retain(stands);
+    }
     verdict.sort();
     verdict
 }

@@ -58,6 +58,9 @@ pub struct Record {
     /// Whether the kernel had other advice than the shipped policy's. Lateness is then never wrong, however long it lasts.
     #[serde(default)]
     pub has_bad_advice: bool,
+    /// When most wall clocks were first wrong, if the fleet has kept a wrong time to the end.
+    #[serde(default)]
+    pub wrong_time_since_ms: Option<u64>,
     /// By rule and then by site, when it said that it could not count records. Only a replay of logs gives these, since
     /// its ledger has no record of late lines or of absent fields.
     #[serde(default)]
@@ -107,6 +110,7 @@ impl Record {
             few_keys: None,
             oversized: Vec::new(),
             has_bad_advice: false,
+            wrong_time_since_ms: None,
             uncounted: BTreeMap::new(),
             lacks_keys_by_site: false,
             samples_keys: false,

@@ -50,6 +50,24 @@ pub enum Promise {
     PageResolves,
 }
 
+impl Promise {
+    /// Whether it is judged by comparing the ticks of the input with the clients' clocks.
+    pub(super) fn needs_the_true_time(self) -> bool {
+        use Promise::*;
+        matches!(
+            self,
+            AlertInTime
+                | RecoveryInTime
+                | PartialInTime
+                | UncertainOnlyWithCause
+                | IncidentLasts
+                | NoFalsePage
+                | PageInTime
+                | PageResolves
+        )
+    }
+}
+
 /// How badly a promise was broken.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]

@@ -177,6 +177,7 @@ impl World<'_> {
             }
             Fault::ClockStep(_, by_ms) => {
                 self.clock_of(node).offset_ms += by_ms;
+                self.count_wrong_clocks();
             }
             _ => unreachable!("{fault:?} has no target"),
         }

@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use safezone_protocol::Tick;
 use safezone_protocol::message::FromSite;
-use safezone_protocol::timing::{CUT_DEADLINE_MS, PROMISE_MS};
+use safezone_protocol::timing::{CUT_DEADLINE_MS, MAX_SKEW_MS, PROMISE_MS};
 use safezone_simnet::Node;
 
 use super::world::World;
@@ -146,6 +146,23 @@ impl World<'_> {
             let spans = spans_where(turns_ms, hears_no_site).into_iter().filter_map(after_start).collect();
             self.excuse_coordinators(spans);
         }
+    }
+
+    /// A wall clock has stepped.
+    pub fn count_wrong_clocks(&mut self) {
+        let clocks = self.sites.iter().map(|it| it.clock).chain(self.replicas.iter().map(|it| it.clock));
+        if 2 * clocks.clone().filter(|it| it.offset_ms.unsigned_abs() > MAX_SKEW_MS).count() > clocks.count()
+        {
+            self.wrong_clocks_ms.get_or_insert(self.outside.agenda.now_ms);
+        }
+    }
+
+    /// A fleet that starts while most clocks are wrong has no other source of the time, and keeps theirs.
+    pub fn note_wrong_time(&mut self) {
+        let (leader, agenda) = (&self.replicas[self.leader()], &self.outside.agenda);
+        let now = leader.process.as_ref().map(|it| it.machine.now(leader.clock.read(agenda)));
+        let is_wrong = now.is_some_and(|now| now.unix_ms.abs_diff(agenda.now_ms) > 2 * MAX_SKEW_MS);
+        self.outside.record.wrong_time_since_ms = self.wrong_clocks_ms.filter(|_| is_wrong);
     }
 
     fn excuse_coordinators(&mut self, spans: Vec<Range<u64>>) {

@@ -136,6 +136,8 @@ pub struct World<'a> {
     /// Each time that a coordinator's packets were slow, as its index among the faults and that coordinator.
     pub slow_coordinators: Vec<(usize, usize)>,
     pub has_rolled_back: bool,
+    /// When most wall clocks were first wrong.
+    pub wrong_clocks_ms: Option<u64>,
     feeds: Vec<SiteTraffic>,
     requests: Requests,
     /// The episodes that wait for a cue, and the coordinator that is to give it.
@@ -208,6 +210,7 @@ impl<'a> World<'a> {
             doubts: Vec::new(),
             slow_coordinators: Vec::new(),
             has_rolled_back: false,
+            wrong_clocks_ms: None,
             feeds: (0..sites).map(|site| traffic.site(site)).collect(),
             requests: Requests::of(&plan.flows),
             cued: None,
@@ -249,6 +252,7 @@ impl<'a> World<'a> {
         self.settle_losses();
         self.drop_slow_standbys();
         self.note_network();
+        self.note_wrong_time();
     }
 
     fn handle(&mut self, event: Event) {

@@ -9,11 +9,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::rc::Rc;
 
-use safezone_coordinator::json::State;
+use safezone_coordinator::json::{IncidentState, State};
 use safezone_protocol::{TICK_MS, Tick};
 
 use self::blame::Blame;
 use super::guesses::{Guesses, Lean, Recall};
+use super::leases::missing_sites;
 use super::sides::Side;
 use super::timeline::Timeline;
 use super::{Alert, Case, FaultKind, Page, Promise, SLACK_MS, Sighting, Verdict, pages, ranges};
@@ -173,7 +174,26 @@ impl Incidents<'_> {
         let is_back = |tick| Lean::Back.fits(self.timeline.whole.at(self.alert.key, tick));
         !may_be_back(first..cuts.end, &[])
             || is_its_own && !wait_starts.clone().rev().any(is_back) && !may_be_back(wait_starts, &[])
-            || is_its_own && has_absence && !may_be_back(first..cuts.end, &Blame::of(self, it).at_fault())
+            || is_its_own && has_absence && !may_be_back(first..cuts.end, &self.unheard_at_fault(it))
+    }
+
+    /// The sites at fault, without any that should have been out of reach and yet is in the cut that ended the incident. That
+    /// cut is judged against the ledger. A site that lies about something else may be heard like any other.
+    fn unheard_at_fault(&self, it: &Paged) -> Vec<usize> {
+        let ends_it = |seen: &&&Sighting| {
+            let ended = seen.status.incident.as_ref().filter(|ended| ended.state == IncidentState::Ended);
+            !seen.is_current() && ended.is_some_and(|ended| ended.id.to_string() == it.id)
+        };
+        let mut sites = Blame::of(self, it).at_fault();
+        if let Some(end) = self.alert.sightings.iter().find(ends_it)
+            && let Some(cut) = end.status.cut_tick
+        {
+            sites.retain(|site| {
+                missing_sites(end).any(|it| it == *site)
+                    || !self.guesses().absences().is_gone(*site, &(cut..cut + 1))
+            });
+        }
+        sites
     }
 
     /// SAFE names a cut of every site, and is judged there.
