@@ -7,6 +7,7 @@ mod limits;
 mod packed;
 mod rows;
 mod statement;
+mod table;
 mod transcript;
 mod window;
 
@@ -16,6 +17,7 @@ pub(crate) use self::limits::LimitsChange;
 pub use self::packed::Packed;
 pub use self::rows::{KeyId, Rows, Sums};
 pub use self::statement::{Bucket, Hashing, Mode, Statement, floor_under, gap_under};
+pub(crate) use self::table::{Places, Table};
 pub use self::transcript::StreamMark;
 pub(crate) use self::transcript::{Entry, Layout, Resumption, Transcript};
 pub use self::window::Window;

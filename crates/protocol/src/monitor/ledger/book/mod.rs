@@ -84,9 +84,12 @@ impl Book {
         self.entry(bucket).into_iter().flat_map(|entry| entry.holders.iter())
     }
 
-    /// Those, with their statements. Each costs a cache miss.
+    /// Those, with their statements.
     pub fn cells(&self, bucket: Bucket) -> impl Iterator<Item = (SiteId, Statement)> {
-        self.holders(bucket).filter_map(move |site| Some((site, self.cell(bucket, site)?)))
+        let shard = &self.shards[self.shard_of(bucket)];
+        let pages = move || self.holders(bucket).filter_map(|site| Some((site, &shard.account(site)?.cells)));
+        pages().for_each(|(_, page)| page.prefetch(bucket));
+        pages().filter_map(move |(site, page)| Some((site, page.get(self.hashing, bucket)?)))
     }
 
     /// The sites that push rows of a bucket, although they do not push every key. They are in order.

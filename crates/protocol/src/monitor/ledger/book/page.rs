@@ -1,17 +1,9 @@
 //! Statements of one site, by bucket.
 
-use hashbrown::HashTable;
-use hashbrown::hash_table::Entry;
-
-use crate::message::ledger::{Bucket, Hashing, Packed, Statement};
+use crate::message::ledger::{Bucket, Hashing, Packed, Statement, Table};
 
 #[derive(Clone, Debug, Default)]
-pub(super) struct Page(HashTable<Packed>);
-
-fn hash(bucket: Bucket) -> u64 {
-    use std::hash::BuildHasher;
-    foldhash::fast::FixedState::default().hash_one(bucket)
-}
+pub(super) struct Page(Table<Packed>);
 
 impl Page {
     pub fn len(&self) -> usize {
@@ -19,8 +11,13 @@ impl Page {
     }
 
     #[inline]
+    pub fn prefetch(&self, bucket: Bucket) {
+        self.0.prefetch(bucket);
+    }
+
+    #[inline]
     pub fn get(&self, hashing: Hashing, bucket: Bucket) -> Option<Statement> {
-        self.0.find(hash(bucket), |it| it.bucket(hashing) == bucket).map(Packed::statement)
+        self.0.get(bucket, |it| it.bucket(hashing)).map(Packed::statement)
     }
 
     pub fn iter(&self, hashing: Hashing) -> impl Iterator<Item = (Bucket, Statement)> {
@@ -30,20 +27,9 @@ impl Page {
     /// Gives the one that was there.
     #[inline]
     pub fn replace(&mut self, hashing: Hashing, bucket: Bucket, new: Option<&Statement>) -> Option<Packed> {
-        let is_it = |it: &Packed| it.bucket(hashing) == bucket;
-        let Some(new) = new.map(|new| Packed::new(bucket, new)) else {
-            let (old, _) = self.0.find_entry(hash(bucket), is_it).ok()?.remove();
-            if self.0.len() < self.0.capacity() / 8 {
-                self.0.shrink_to(2 * self.0.len(), |it| hash(it.bucket(hashing)));
-            }
-            return Some(old);
-        };
-        match self.0.entry(hash(bucket), is_it, |it| hash(it.bucket(hashing))) {
-            Entry::Occupied(mut old) => Some(std::mem::replace(old.get_mut(), new)),
-            Entry::Vacant(room) => {
-                room.insert(new);
-                None
-            }
+        match new {
+            Some(new) => self.0.insert(Packed::new(bucket, new), |it| it.bucket(hashing)),
+            None => self.0.remove(bucket, |it| it.bucket(hashing)),
         }
     }
 }

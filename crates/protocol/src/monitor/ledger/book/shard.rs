@@ -1,20 +1,19 @@
 //! The part of a book that is about one range of buckets. Shards share nothing, so each can have a thread.
 
-use std::hint::black_box;
+use std::slice::from_ref;
 
 use fixedbitset::FixedBitSet;
-use foldhash::fast::FixedState;
-use hashbrown::HashMap;
+use prefetch_index::prefetch_index;
 
 use super::super::panel::Role;
 use super::page::Page;
 use super::site_set::SiteSet;
 use super::totals::{Shift, Totals};
 use crate::SiteId;
-use crate::message::ledger::{Bucket, Hashing, Mode, Rows, Statement};
+use crate::message::ledger::{Bucket, Hashing, Mode, Places, Rows, Statement};
 
 /// So many changes go through each stage together. Their cache misses then overlap.
-const BATCH: usize = 64;
+const BATCH: usize = 32;
 
 /// What a site states that is among a bucket's pushers, and not among its holders.
 pub(super) static NO_ROWS: Statement = Statement::Pushes(Rows::NONE);
@@ -29,7 +28,7 @@ pub(crate) struct Marks {
 
 /// What the sites state about one bucket, other than what they state without a word.
 #[derive(Clone, Debug, Default)]
-#[repr(C)]
+#[repr(C, align(64))]
 pub(super) struct Entry {
     /// With none, its place is free.
     pub bucket: Option<Bucket>,
@@ -42,6 +41,21 @@ pub(super) struct Entry {
 }
 
 impl Entry {
+    #[inline]
+    fn prefetch(&self) {
+        prefetch_index(from_ref(&self.bucket), 0);
+        prefetch_index(from_ref(&self.totals.unused_share), 0);
+        prefetch_index(from_ref(&self.marks), 0);
+    }
+
+    /// Has the processor fetch what it points to, as far as that concerns a site.
+    #[inline]
+    fn prefetch_parts(&self, site: SiteId) {
+        self.holders.prefetch(site);
+        self.pushers.prefetch(site);
+        self.totals.prefetch();
+    }
+
     fn is_blank(&self) -> bool {
         self.totals.ids().next().is_none() && self.holders.is_empty() && self.pushers.is_empty()
     }
@@ -85,7 +99,7 @@ pub(super) struct Shard {
     /// By site.
     accounts: Vec<Account>,
     /// Where each bucket's entry is.
-    places: HashMap<Bucket, u32, FixedState>,
+    places: Places,
     entries: Vec<Entry>,
     free: Vec<usize>,
     /// The places of the buckets that have yet to be judged as they are now, and how many those are.
@@ -100,7 +114,7 @@ impl Shard {
 
     #[inline]
     pub fn entry(&self, bucket: Bucket) -> Option<&Entry> {
-        Some(&self.entries[*self.places.get(&bucket)? as usize])
+        Some(&self.entries[self.places.get(bucket)? as usize])
     }
 
     pub fn entries(&self) -> &[Entry] {
@@ -118,12 +132,13 @@ impl Shard {
     /// Replaces some of a site's statements.
     pub fn state(&mut self, Speaker { site, pushes_all, role }: Speaker, changes: &[(Bucket, Statement)]) {
         self.accounts.resize_with(self.accounts.len().max(site.index() + 1), Account::default);
-        let (hashing, mut places, mut olds) = (self.hashing, Vec::new(), Vec::new());
+        let (hashing, mut places) = (self.hashing, [0; BATCH]);
         for batch in changes.chunks(BATCH) {
+            batch.iter().for_each(|(bucket, _)| self.accounts[site.index()].cells.prefetch(*bucket));
             self.change_each(site, batch, &mut places);
             let Account { cells, before_firing, has_pushed, digest } = &mut self.accounts[site.index()];
-            olds.extend(batch.iter().map(|(bucket, new)| cells.replace(hashing, *bucket, as_cell(new))));
-            for (((bucket, new), old), place) in batch.iter().zip(olds.drain(..)).zip(&places) {
+            for ((bucket, new), place) in batch.iter().zip(&places) {
+                let old = cells.replace(hashing, *bucket, as_cell(new));
                 let (entry, old) = (&mut self.entries[*place], old.map(|old| old.statement()));
                 as_cell(new).inspect(|new| entry.totals.shift(new, Shift::made(role), self.dims));
                 old.as_ref().inspect(|old| entry.totals.shift(old, Shift::withdrawn(role), self.dims));
@@ -183,7 +198,7 @@ impl Shard {
 
     fn shift_all(&mut self, site: SiteId, cells: &Page, shift: Shift, also: impl Fn(&mut Entry)) {
         let (mut cells, mut batch, mut places) =
-            (cells.iter(self.hashing).peekable(), Vec::new(), Vec::new());
+            (cells.iter(self.hashing).peekable(), Vec::new(), [0; BATCH]);
         while cells.peek().is_some() {
             batch.extend(cells.by_ref().take(BATCH));
             self.change_each(site, &batch, &mut places);
@@ -196,24 +211,13 @@ impl Shard {
     }
 
     /// Has these buckets judged again, and fetches into the cache what a site's statements about them would change.
-    fn change_each(&mut self, site: SiteId, batch: &[(Bucket, Statement)], places: &mut Vec<usize>) {
-        places.clear();
-        places.extend(batch.iter().map(|(bucket, _)| self.change(*bucket)));
-        self.fetch(places, site);
-    }
-
-    fn fetch(&self, places: &[usize], site: SiteId) {
-        let entries = || places.iter().map(|place| &self.entries[*place]);
-        for entry in entries() {
-            black_box((entry.bucket, entry.totals.unused_share, entry.marks));
+    fn change_each(&mut self, site: SiteId, batch: &[(Bucket, Statement)], places: &mut [usize; BATCH]) {
+        batch.iter().for_each(|(bucket, _)| self.places.prefetch(*bucket));
+        for ((bucket, _), place) in batch.iter().zip(&mut *places) {
+            *place = self.change(*bucket);
+            self.entries[*place].prefetch();
         }
-        for entry in entries() {
-            black_box((
-                entry.holders.contains(site),
-                entry.pushers.contains(site),
-                entry.totals.firing_sites(),
-            ));
-        }
+        places[..batch.len()].iter().for_each(|place| self.entries[*place].prefetch_parts(site));
     }
 }
 
@@ -227,16 +231,19 @@ impl Shard {
     /// Has a bucket judged again, and gives its place.
     #[inline]
     pub fn change(&mut self, bucket: Bucket) -> usize {
-        let place = *self.places.entry(bucket).or_insert_with(|| {
-            let place = self.free.pop().unwrap_or_else(|| {
-                self.entries.push(Entry::default());
-                self.changed.0.grow(self.entries.capacity());
-                self.entries.len() - 1
-            });
-            self.entries[place].bucket = Some(bucket);
-            u32::try_from(place).expect("there are no more entries than buckets")
-        }) as usize;
+        let place = self.places.get(bucket).map_or_else(|| self.add(bucket), |place| place as usize);
         self.changed.1 += usize::from(!self.changed.0.put(place));
+        place
+    }
+
+    fn add(&mut self, bucket: Bucket) -> usize {
+        let place = self.free.pop().unwrap_or_else(|| {
+            self.entries.push(Entry::default());
+            self.changed.0.grow(self.entries.capacity());
+            self.entries.len() - 1
+        });
+        self.entries[place].bucket = Some(bucket);
+        self.places.insert(bucket, u32::try_from(place).expect("there are no more entries than buckets"));
         place
     }
 
@@ -254,7 +261,8 @@ impl Shard {
     pub fn judge(&self, most: usize, judge: impl Fn(Bucket, &Entry) -> Marks) -> Judged {
         let mut judged = Judged { count: most.min(self.changed.1), ..Judged::default() };
         for batch in Vec::from_iter(self.changed.0.ones().take(judged.count)).chunks(BATCH) {
-            self.fetch(batch, SiteId(0));
+            batch.iter().for_each(|place| self.entries[*place].prefetch());
+            batch.iter().for_each(|place| self.entries[*place].prefetch_parts(SiteId(0)));
             for &place in batch {
                 judged.end = place + 1;
                 let entry = &self.entries[place];
@@ -278,7 +286,7 @@ impl Shard {
             note(bucket, std::mem::replace(&mut entry.marks, marks), marks);
             if marks == Marks::default() && entry.is_blank() {
                 *entry = Entry::default();
-                self.places.remove(&bucket);
+                self.places.remove(bucket);
                 self.free.push(place);
             }
         }

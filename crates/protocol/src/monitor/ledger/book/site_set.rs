@@ -1,7 +1,8 @@
 //! Some of the sites. Most buckets concern only one or two, and those take no allocation.
 
-use fixedbitset::FixedBitSet;
+use fixedbitset::{Block, FixedBitSet};
 use itertools::Either;
+use prefetch_index::prefetch_index;
 
 use crate::SiteId;
 
@@ -21,6 +22,14 @@ impl Default for SiteSet {
 }
 
 impl SiteSet {
+    /// Has the processor fetch a site's bit.
+    #[inline]
+    pub fn prefetch(&self, site: SiteId) {
+        if let Self::Many(bits) = self {
+            prefetch_index(bits.as_slice(), site.index() / Block::BITS as usize);
+        }
+    }
+
     #[inline]
     pub fn contains(&self, site: SiteId) -> bool {
         match self {

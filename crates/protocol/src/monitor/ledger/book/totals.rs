@@ -1,5 +1,8 @@
 //! Running totals of the statements about one bucket. Whole numbers add up exactly, so they never drift.
 
+use std::slice::from_ref;
+
+use prefetch_index::prefetch_index;
 use smallvec::{SmallVec, smallvec};
 
 use super::super::panel::Role;
@@ -126,9 +129,13 @@ impl Totals {
         }
     }
 
-    /// How many sites state that its first key fires.
-    pub fn firing_sites(&self) -> usize {
-        self.keys.first().and_then(|key| key.rare.as_ref()).map_or(0, |rare| rare.firing.sites)
+    /// Has the processor fetch the sums of its first key.
+    #[inline]
+    pub fn prefetch(&self) {
+        if let Some(rare) = self.keys.first().and_then(|key| key.rare.as_ref()) {
+            prefetch_index(from_ref(&rare.sums), 0);
+            prefetch_index(from_ref(&rare.sums), 1);
+        }
     }
 
     pub fn ids(&self) -> impl Iterator<Item = KeyId> {
