@@ -21,6 +21,7 @@ enum Form {
     /// The floor, and the records.
     Fires(Varints<SPARE_BYTES>, KeyId),
     NoRow(Bucket),
+    Pair(u16, i32, KeyId),
     Row(Varints<SPARE_BYTES>, KeyId),
     Other(Bucket, Box<Statement>),
 }
@@ -38,7 +39,10 @@ impl Packed {
                     Form::Fires(Varints::of(&[floor.into(), records.into()])?, key)
                 }
                 Statement::Pushes(ref rows) if rows.is_empty() => Form::NoRow(bucket),
-                Statement::Pushes(ref rows) => rows.narrow().map(|(key, sums)| Form::Row(sums, key))?,
+                Statement::Pushes(ref rows) => match rows.as_pair() {
+                    Some((count, sum, key)) => Form::Pair(count, sum, key),
+                    None => rows.narrow().map(|(key, sums)| Form::Row(sums, key))?,
+                },
             })
         };
         Self(short().unwrap_or_else(|| Form::Other(bucket, Box::new(statement.clone()))))
@@ -48,9 +52,11 @@ impl Packed {
     #[inline]
     pub fn bucket(&self, hashing: Hashing) -> Bucket {
         match self.0 {
-            Form::Debt(_, key) | Form::Lends(_, key) | Form::Fires(_, key) | Form::Row(_, key) => {
-                hashing.bucket(key)
-            }
+            Form::Debt(_, key)
+            | Form::Lends(_, key)
+            | Form::Fires(_, key)
+            | Form::Pair(.., key)
+            | Form::Row(_, key) => hashing.bucket(key),
             Form::UnnamedDebt(bucket, _) | Form::NoRow(bucket) | Form::Other(bucket, _) => bucket,
         }
     }
@@ -68,6 +74,7 @@ impl Packed {
                 Statement::Fires { key, floor, records: records.cast_unsigned() }
             }
             Form::NoRow(_) => Statement::Pushes(Rows::default()),
+            Form::Pair(count, sum, key) => Statement::Pushes(Rows::pair(count, sum, key)),
             Form::Row(sums, key) => Statement::Pushes(Rows::widen(key, sums)),
             Form::Other(_, ref statement) => Statement::clone(statement),
         }
@@ -85,7 +92,8 @@ mod tests {
 
     /// Of every length.
     fn number() -> impl Strategy<Value = i128> {
-        (any::<i128>(), prop_oneof![0..128_u32, 100..128_u32]).prop_map(|(number, shift)| number >> shift)
+        (any::<i128>(), prop_oneof![0..128_u32, 100..128_u32, 112..128_u32])
+            .prop_map(|(number, shift)| number >> shift)
     }
 
     proptest! {

@@ -22,6 +22,8 @@ pub struct Rows(Form);
 enum Form {
     #[default]
     Empty,
+    /// Most rows are of a ratio, and have a small count.
+    Pair(u16, i32, KeyId),
     Short(Varints<SHORT_BYTES>, KeyId),
     /// Each key's id, and then its sums.
     Long(Arc<[i128]>),
@@ -32,7 +34,13 @@ impl Rows {
     pub const NONE: Self = Self(Form::Empty);
 
     /// Those of a bucket with one key.
+    #[inline]
     pub fn one(id: KeyId, sums: &[i128]) -> Self {
+        if let [count, sum] = *sums
+            && let (Ok(count), Ok(sum)) = (count.try_into(), sum.try_into())
+        {
+            return Self::pair(count, sum, id);
+        }
         Self(match Varints::of(sums) {
             Some(short) => Form::Short(short, id),
             None => Form::Long(std::iter::once(id.into()).chain(sums.iter().copied()).collect()),
@@ -67,12 +75,23 @@ impl Rows {
     pub fn first_sum(&self) -> Option<i128> {
         match &self.0 {
             Form::Empty => None,
+            Form::Pair(count, ..) => Some((*count).into()),
             Form::Short(sums, _) => sums.numbers().next().map(i128::from),
             Form::Long(numbers) => numbers.get(1).copied(),
         }
     }
 
-    /// The one key and its sums, if those fit in so many bytes.
+    #[inline]
+    pub(super) fn pair(count: u16, sum: i32, id: KeyId) -> Self {
+        Self(Form::Pair(count, sum, id))
+    }
+
+    #[inline]
+    pub(super) fn as_pair(&self) -> Option<(u16, i32, KeyId)> {
+        if let Form::Pair(count, sum, id) = self.0 { Some((count, sum, id)) } else { None }
+    }
+
+    /// The one key and its sums, if they are no such pair and fit in so many bytes.
     pub(super) fn narrow<const BYTES: usize>(&self) -> Option<(KeyId, Varints<BYTES>)> {
         if let Form::Short(sums, id) = &self.0 { Some((*id, sums.resized()?)) } else { None }
     }
@@ -87,7 +106,7 @@ impl Rows {
     fn len(&self, dims: usize) -> usize {
         match &self.0 {
             Form::Empty => 0,
-            Form::Short(..) => 1,
+            Form::Pair(..) | Form::Short(..) => 1,
             Form::Long(numbers) => numbers.len() / (1 + dims),
         }
     }
@@ -97,20 +116,19 @@ impl Rows {
     fn id(&self, nth: usize, dims: usize) -> KeyId {
         match &self.0 {
             Form::Empty => 0,
-            Form::Short(_, id) => *id,
+            Form::Pair(.., id) | Form::Short(_, id) => *id,
             Form::Long(numbers) => numbers[nth * (1 + dims)] as KeyId,
         }
     }
 
     #[inline]
     fn sums(&self, nth: usize, dims: usize) -> Sums {
-        let mut sums = Sums::new();
         match &self.0 {
-            Form::Empty => {}
-            Form::Short(short, _) => short.numbers().take(dims).for_each(|sum| sums.push(sum.into())),
-            Form::Long(numbers) => sums.extend_from_slice(&numbers[nth * (1 + dims) + 1..][..dims]),
+            Form::Empty => Sums::new(),
+            &Form::Pair(count, sum, _) => Sums::from_buf_and_len([count.into(), sum.into(), 0, 0], 2),
+            Form::Short(short, _) => short.sums(dims),
+            Form::Long(numbers) => Sums::from_slice(&numbers[nth * (1 + dims) + 1..][..dims]),
         }
-        sums
     }
 }
 
@@ -166,6 +184,13 @@ impl<const BYTES: usize> Varints<BYTES> {
             }
             (bits >> 1).cast_signed() ^ -(bits & 1).cast_signed()
         })
+    }
+
+    #[inline(never)]
+    fn sums(&self, dims: usize) -> Sums {
+        let mut sums = Sums::new();
+        self.numbers().take(dims).for_each(|sum| sums.push(sum.into()));
+        sums
     }
 
     #[inline]
