@@ -1,5 +1,7 @@
 //! A binary arithmetic coder with no carry. It uses only integers, so every machine gives the same bytes.
 
+use std::hint::select_unpredictable;
+
 /// A chance is a number of parts in 2 to this power.
 pub const CHANCE_BITS: u32 = 16;
 
@@ -41,7 +43,7 @@ impl<'a> Arithmetic<'a> {
     }
 
     /// A writer writes `yes` and returns it. A reader ignores it, and returns what was written.
-    #[inline]
+    #[inline(always)]
     pub fn decide(&mut self, chance_of_yes: u16, yes: bool) -> bool {
         let chance = chance_of_yes.clamp(LEAST_CHANCE, LEAST_CHANCE.wrapping_neg());
         let middle = self.low + ((self.high - self.low) >> CHANCE_BITS) * u64::from(chance);
@@ -49,7 +51,10 @@ impl<'a> Arithmetic<'a> {
             End::Writer(_) => yes,
             End::Reader { next, .. } => next <= middle,
         };
-        (self.low, self.high) = if yes { (self.low, middle) } else { (middle + 1, self.high) };
+        (self.low, self.high) = (
+            select_unpredictable(yes, self.low, middle.wrapping_add(1)),
+            select_unpredictable(yes, middle, self.high),
+        );
         self.shift();
         yes
     }
@@ -74,8 +79,15 @@ impl<'a> Arithmetic<'a> {
     }
 
     /// Writes or passes the bytes that are settled.
-    #[inline]
+    #[inline(always)]
     fn shift(&mut self) {
+        if (self.low ^ self.high) >> 56 == 0 {
+            self.shift_bytes();
+        }
+    }
+
+    #[inline(never)]
+    fn shift_bytes(&mut self) {
         while (self.low ^ self.high) >> 56 == 0 {
             match &mut self.end {
                 End::Writer(bytes) => bytes.push(self.low.to_be_bytes()[0]),

@@ -3,8 +3,11 @@
 //! Every method takes a value and returns one. A writer returns what it was given, and a reader ignores that and returns
 //! what was written. So one function describes both directions, and they cannot drift apart.
 
+use std::hint::select_unpredictable;
+
 use foldhash::fast::FixedState;
 use hashbrown::HashMap;
+use prefetch_index::prefetch_index;
 
 use super::arithmetic::{Arithmetic, CHANCE_BITS, EVEN};
 use crate::wire::WireError;
@@ -15,6 +18,16 @@ const FRAME_MEMORY: usize = 1 << 30;
 
 /// A chance follows about this many of the latest decisions.
 const HORIZON: u8 = 200;
+
+/// A half, a third and so on of 2^32, rounded up. To multiply by one is as exact for a chance as to divide, and faster.
+static PARTS: [u64; 256] = {
+    let (mut parts, mut nth) = ([0; 256], 0);
+    while nth < parts.len() {
+        parts[nth] = (1_u64 << 32).div_ceil(nth as u64 + 2);
+        nth += 1;
+    }
+    parts
+};
 
 pub const OUT_OF_RANGE: WireError = WireError("a number is out of range");
 
@@ -67,15 +80,14 @@ struct Chance {
 impl Chance {
     const UNKNOWN: Self = Self { of_yes: EVEN, seen: 0 };
 
-    #[inline]
+    #[inline(always)]
+    #[expect(clippy::cast_possible_truncation, reason = "a step is no longer than the way")]
     fn decide(&mut self, arithmetic: &mut Arithmetic<'_>, yes: bool) -> bool {
         let yes = arithmetic.decide(self.of_yes, yes);
-        let weight = u16::from(self.seen) + 2;
-        if yes {
-            self.of_yes += (u16::MAX - self.of_yes).div_ceil(weight);
-        } else {
-            self.of_yes -= self.of_yes.div_ceil(weight);
-        }
+        // It moves toward certainty by one part of the way in two more than it has seen, rounded up.
+        let way = u64::from(select_unpredictable(yes, u16::MAX - self.of_yes, self.of_yes));
+        let step = (((way + u64::from(self.seen) + 1) * PARTS[usize::from(self.seen)]) >> 32) as u16;
+        self.of_yes = self.of_yes.wrapping_add(select_unpredictable(yes, step, step.wrapping_neg()));
         self.seen = HORIZON.min(self.seen + 1);
         yes
     }
@@ -86,6 +98,16 @@ impl Chance {
 pub struct Chances(HashMap<Context, [Chance; 16], FixedState>);
 
 impl Chances {
+    /// Those of a stream have left the cache by its next frame, and a long frame uses most of them.
+    fn prefetch(&self, frame_bytes: usize) {
+        if 2 * frame_bytes > self.0.len() {
+            self.0
+                .values()
+                .for_each(|chances| [0, 15].into_iter().for_each(|at| prefetch_index(chances, at)));
+        }
+    }
+
+    #[inline]
     fn of(&mut self, context: Context) -> &mut [Chance; 16] {
         self.0.entry(context).or_insert([Chance::UNKNOWN; 16])
     }
@@ -120,6 +142,7 @@ impl<'a> Coder<'a> {
         bytes: &'a [u8],
         code: impl FnOnce(&mut Self) -> Result<T, WireError>,
     ) -> Result<T, WireError> {
+        chances.prefetch(bytes.len());
         let mut coder = Self {
             arithmetic: Arithmetic::reader(bytes),
             chances,
@@ -142,6 +165,7 @@ impl<'a> Coder<'a> {
     }
 
     /// Allows for one more item of a list. Every loop calls it, so that a reader stops where the bytes do.
+    #[inline]
     pub fn spend(&mut self, memory: usize) -> Result<(), WireError> {
         self.memory_left = self.memory_left.checked_sub(memory).ok_or(WireError("a frame is too large"))?;
         if self.arithmetic.surplus() < 0 { Err(WireError("a frame is cut short")) } else { Ok(()) }
@@ -152,11 +176,13 @@ impl<'a> Coder<'a> {
         if self.arithmetic.decide(257, false) { Err(OUT_OF_RANGE) } else { Ok(()) }
     }
 
+    #[inline]
     pub fn flag(&mut self, context: Context, yes: bool) -> bool {
         self.chances.of(context)[0].decide(&mut self.arithmetic, yes)
     }
 
     /// A number of up to 4 bits, whose values have no order.
+    #[inline]
     pub fn symbol(&mut self, context: Context, bits: u32, symbol: u8) -> u8 {
         let chances = self.chances.of(context);
         let path = (0..bits).rev().fold(1_u8, |path, bit| {
@@ -168,6 +194,7 @@ impl<'a> Coder<'a> {
 
     /// The lowest bits of a number, which nothing predicts.
     #[expect(clippy::cast_possible_truncation, reason = "only the low bits are wanted")]
+    #[inline]
     pub fn bits(&mut self, mut count: u32, bits: u128) -> u128 {
         let mut read = 0;
         while count > 0 {
