@@ -479,12 +479,13 @@ impl Feed {
         };
         let (is_blank, has_earlier) =
             (update.window.is_blank(), earlier.iter().any(|it| !it.window.is_blank()));
-        let is_followed = |(bucket, mode): &(Bucket, Mode)| match update
-            .changes
-            .binary_search_by_key(bucket, |(bucket, _)| *bucket)
-        {
-            Ok(place) => is_blank || *mode != Mode::Push || update.changes[place].1.mode() == Mode::Push,
-            Err(_) => is_blank && !has_earlier,
+        let mut changes = update.changes.iter().peekable();
+        let is_followed = |(bucket, mode): &(Bucket, Mode)| {
+            while changes.next_if(|(other, _)| other < bucket).is_some() {}
+            match changes.next_if(|(other, _)| other == bucket) {
+                Some((_, statement)) => is_blank || *mode != Mode::Push || statement.mode() == Mode::Push,
+                None => is_blank && !has_earlier,
+            }
         };
         // Each tick's sums must give way to the next one's, and the last to the update.
         let interval = self.line.terms.interval;

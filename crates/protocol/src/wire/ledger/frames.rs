@@ -145,9 +145,10 @@ impl Frames {
             let at = ids.binary_search_by_key(&bucket, |id| hashing.bucket(*id)).ok()?;
             Some((*hashing.ids(bucket).start(), ids[at]))
         };
+        let mut left = ids.iter().peekable();
         for (bucket, statement) in changes {
-            let Some((blank, id)) = find(*bucket) else { continue };
-            fill_id(statement, blank, id, dims);
+            let Some(&id) = left.next_if(|id| hashing.bucket(**id) == *bucket) else { continue };
+            fill_id(statement, *hashing.ids(*bucket).start(), id, dims);
             self.held.place(*bucket).into_iter().for_each(|place| _ = self.held.replace(place, statement));
         }
         for rows in answers.iter_mut().flat_map(|answer| &mut answer.rows) {
@@ -186,13 +187,14 @@ impl Frames {
             coder.spend(buckets.len() * size_of::<Rows>())?;
             return Ok(Answer { tick, window, rows: vec![Rows::NONE; buckets.len()] });
         }
-        let rows = buckets.iter().enumerate().map(|(at, &bucket)| {
-            let given = Statement::Pushes(answer.rows.get(at).cloned().unwrap_or_default());
-            match self.cell(coder, bucket, Occasion::Queried, &given)? {
-                Statement::Pushes(rows) => Ok(rows),
-                _ => Err(WireError("an answer has no sums")),
-            }
-        });
+        let rows =
+            buckets.iter().zip(self.held.all_of(buckets)).enumerate().map(|(at, (&bucket, ref old))| {
+                let given = Statement::Pushes(answer.rows.get(at).cloned().unwrap_or_default());
+                match (Cell { shape: self.shape, bucket, old }).code(coder, Occasion::Queried, &given)? {
+                    Statement::Pushes(rows) => Ok(rows),
+                    _ => Err(WireError("an answer has no sums")),
+                }
+            });
         Ok(Answer { tick, window, rows: rows.collect::<Result<_, _>>()? })
     }
 
@@ -232,16 +234,21 @@ impl Frames {
                 new.push((*bucket, statement));
             }
         }
-        let (mut read, blank) = (Vec::with_capacity(changes.len()), Statement::NO_DEBT);
-        for (at, &(bucket, mode)) in directives.iter().enumerate() {
+        let (mut read, blank) = (Vec::with_capacity(changes.len().max(directives.len())), Statement::NO_DEBT);
+        let buckets = Vec::from_iter(directives.iter().map(|(bucket, _)| *bucket));
+        for (at, (&(bucket, mode), ref old)) in directives.iter().zip(self.held.all_of(&buckets)).enumerate()
+        {
             let given = directed.get(at).copied().unwrap_or(&blank);
-            read.push((bucket, self.cell(coder, bucket, Occasion::Directed(mode), given)?));
+            let cell = Cell { shape: self.shape, bucket, old };
+            read.push((bucket, cell.code(coder, Occasion::Directed(mode), given)?));
         }
         // Places must stay as they are until all have been named.
         let mut moving = Vec::from_iter(0..read.len());
         for (class, given) in (0..).zip(&mut held) {
             given.sort_unstable_by_key(|(slot, _)| *slot);
-            for (slot, given) in self.some_of(coder, class, self.held.len_of(class) as u64, given, &blank)? {
+            let changed = self.some_of(coder, class, self.held.len_of(class) as u64, given, &blank)?;
+            changed.iter().for_each(|&(slot, _)| self.held.prefetch(Place { class, slot }));
+            for (slot, given) in changed {
                 let (bucket, ref old) = self.held.at(Place { class, slot });
                 let new = Cell { shape: self.shape, bucket, old }.code(coder, Occasion::Unasked, given)?;
                 if !self.held.replace(Place { class, slot }, &new) {
@@ -255,7 +262,7 @@ impl Frames {
             moving.push(read.len());
             read.push((bucket, cell.code(coder, Occasion::Unasked, given)?));
         }
-        moving.into_iter().try_for_each(|at| self.held.set(read[at].0, &read[at].1))?;
+        self.held.set_some(&read, &moving)?;
         read.sort_unstable_by_key(|(bucket, _)| *bucket);
         let is_each_once = read.is_sorted_by(|(before, _), (after, _)| before < after);
         is_each_once.then_some(read).ok_or(WireError("a bucket is listed twice"))
@@ -269,23 +276,12 @@ impl Frames {
         range: u64,
         given: &'a [(u32, &'a Statement)],
         blank: &'a Statement,
-    ) -> Result<impl Iterator<Item = (u32, &'a Statement)> + use<'a>, WireError> {
+    ) -> Result<Vec<(u32, &'a Statement)>, WireError> {
         let context = Topic::Count.given([1 + u32::from(self.kind), class.into()]);
         let numbers =
             coder.subset(context, range, &Vec::from_iter(given.iter().map(|(number, _)| *number)))?;
         let statements = given.iter().map(|(_, statement)| *statement).chain(std::iter::repeat(blank));
-        Ok(numbers.into_iter().zip(statements))
-    }
-
-    fn cell(
-        &self,
-        coder: &mut Coder<'_>,
-        bucket: Bucket,
-        occasion: Occasion,
-        given: &Statement,
-    ) -> Result<Statement, WireError> {
-        let old = &self.held.get(bucket).unwrap_or(Statement::NO_DEBT);
-        Cell { shape: self.shape, bucket, old }.code(coder, occasion, given)
+        Ok(numbers.into_iter().zip(statements).collect())
     }
 
     fn tick(&mut self, coder: &mut Coder<'_>, tick: Tick) -> Result<Tick, WireError> {

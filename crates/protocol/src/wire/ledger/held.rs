@@ -1,10 +1,9 @@
 //! The statements that a stream has carried and not withdrawn. A bucket with one is named by its short place here.
 
-use foldhash::fast::FixedState;
-use hashbrown::HashMap;
+use prefetch_index::prefetch_index;
 
 use super::Shape;
-use crate::message::ledger::{Bucket, Packed, Statement};
+use crate::message::ledger::{Bucket, Packed, Places, Statement};
 use crate::wire::WireError;
 use crate::wire::bits::digits;
 
@@ -13,6 +12,9 @@ pub const CLASSES: usize = 14;
 
 /// No honest site has more statements, or more numbers in them.
 const MAX_NUMBERS: usize = 1 << 28;
+
+/// So many buckets are looked for together. Their cache misses then overlap.
+const BATCH: usize = 64;
 
 /// Where a statement is. Both ends make the same changes in the same order, so they agree on it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -29,14 +31,14 @@ pub struct Held {
     shape: Shape,
     classes: [Vec<Packed>; CLASSES],
     /// Each is a class above a slot.
-    places: HashMap<Bucket, u32, FixedState>,
+    places: Places,
     /// A measure of the memory that they take.
     numbers: usize,
 }
 
 impl Held {
     pub fn new(shape: Shape) -> Self {
-        Self { shape, classes: Default::default(), places: HashMap::default(), numbers: 0 }
+        Self { shape, classes: Default::default(), places: Places::default(), numbers: 0 }
     }
 
     /// How many statements a class has.
@@ -44,6 +46,7 @@ impl Held {
         self.classes[usize::from(class)].len()
     }
 
+    #[inline]
     pub fn at(&self, place: Place) -> (Bucket, Statement) {
         let packed = &self.classes[usize::from(place.class)][place.slot as usize];
         (packed.bucket(self.shape.hashing), packed.statement())
@@ -53,16 +56,30 @@ impl Held {
         self.places.len()
     }
 
+    #[inline]
     pub fn place(&self, bucket: Bucket) -> Option<Place> {
-        let bits = *self.places.get(&bucket)?;
+        let bits = self.places.get(bucket)?;
         Some(Place { class: (bits >> SLOT_BITS).to_le_bytes()[0], slot: bits % (1 << SLOT_BITS) })
     }
 
-    pub fn get(&self, bucket: Bucket) -> Option<Statement> {
-        self.place(bucket).map(|place| self.at(place).1)
+    /// Has the processor fetch the statement at a place.
+    #[inline]
+    pub fn prefetch(&self, place: Place) {
+        prefetch_index(&self.classes[usize::from(place.class)], place.slot as usize);
+    }
+
+    /// What is stated of each of some buckets.
+    pub fn all_of(&self, buckets: &[Bucket]) -> impl Iterator<Item = Statement> {
+        let mut places = Vec::with_capacity(buckets.len());
+        for batch in buckets.chunks(BATCH) {
+            batch.iter().for_each(|bucket| self.places.prefetch(*bucket));
+            places.extend(batch.iter().map(|bucket| self.place(*bucket).inspect(|it| self.prefetch(*it))));
+        }
+        places.into_iter().map(|place| place.map_or(Statement::NO_DEBT, |place| self.at(place).1))
     }
 
     /// Replaces the statement at a place if it stays there, which is found with no search. False if it would not.
+    #[inline]
     pub fn replace(&mut self, place: Place, statement: &Statement) -> bool {
         let ((bucket, old), dims) = (self.at(place), self.shape.dims);
         let stays =
@@ -73,8 +90,16 @@ impl Held {
         stays
     }
 
+    /// Makes some of these changes, in turn.
+    pub fn set_some(&mut self, changes: &[(Bucket, Statement)], some: &[usize]) -> Result<(), WireError> {
+        some.chunks(BATCH).try_for_each(|batch| {
+            batch.iter().for_each(|at| self.places.prefetch(changes[*at].0));
+            batch.iter().try_for_each(|at| self.set(changes[*at].0, &changes[*at].1))
+        })
+    }
+
     /// Replaces a bucket's statement. One that says nothing of any key is not kept.
-    pub fn set(&mut self, bucket: Bucket, statement: &Statement) -> Result<(), WireError> {
+    fn set(&mut self, bucket: Bucket, statement: &Statement) -> Result<(), WireError> {
         const TOO_MANY: WireError = WireError("a stream has too many statements");
         let (class, Shape { hashing, dims }) = (class_of(statement), self.shape);
         let bits = |place: Place| u32::from(place.class) << SLOT_BITS | place.slot;
@@ -82,8 +107,12 @@ impl Held {
         if let Some(place) = self.place(bucket) {
             let (cells, slot) = (&mut self.classes[usize::from(place.class)], place.slot as usize);
             self.numbers -= numbers_in(&cells.swap_remove(slot).statement(), dims);
-            self.places.extend(cells.get(slot).map(|moved| (moved.bucket(hashing), bits(place))));
-            self.places.remove(&bucket);
+            cells.get(slot).inspect(|moved| self.places.insert(moved.bucket(hashing), bits(place)));
+            // That one will soon be moved too.
+            cells.iter().nth_back(4).inspect(|next| self.places.prefetch(next.bucket(hashing)));
+            if class.is_none() {
+                self.places.remove(bucket);
+            }
             if cells.len() < cells.capacity() / 4 {
                 cells.shrink_to(2 * cells.len());
             }
@@ -98,6 +127,7 @@ impl Held {
     }
 }
 
+#[inline]
 fn class_of(statement: &Statement) -> Option<u8> {
     Some(match statement {
         Statement::Owes { key: None, floor: 0 } => return None,
@@ -113,6 +143,7 @@ fn class_of(statement: &Statement) -> Option<u8> {
     })
 }
 
+#[inline]
 fn numbers_in(statement: &Statement, dims: usize) -> usize {
     4 + if let Statement::Pushes(rows) = statement { rows.ids(dims).len() * (1 + dims) } else { 0 }
 }
