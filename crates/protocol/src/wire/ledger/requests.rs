@@ -84,9 +84,9 @@ impl Requests {
         coder: &mut Coder<'_>,
         directives: &[(Bucket, Mode)],
     ) -> Result<Vec<(Bucket, Mode)>, WireError> {
-        let (mut again, mut new) = (Vec::new(), Vec::new());
+        let (mut again, mut new, mut at) = (Vec::new(), Vec::new(), 0);
         for &(bucket, mode) in directives {
-            match self.directed.binary_search(&bucket).ok().and_then(|place| u32::try_from(place).ok()) {
+            match seek(&self.directed, &mut at, bucket).then_some(at).and_then(|at| u32::try_from(at).ok()) {
                 Some(place) => again.push((place, mode)),
                 None => new.push((bucket, mode)),
             }
@@ -94,20 +94,34 @@ impl Requests {
         let mut read = with_modes(coder, 0, self.directed.len() as u64, &again)?;
         read.iter_mut().for_each(|(place, _)| *place = self.directed[*place as usize]);
         let new = with_modes(coder, 1, self.shape.buckets(), &new)?;
-        if new.iter().any(|(bucket, _)| self.directed.binary_search(bucket).is_ok()) {
-            return Err(WireError("a bucket is named in two ways"));
-        }
-        if self.directed.len() + new.len() > MAX_DIRECTED {
-            self.directed = Vec::new();
-        }
-        if !new.is_empty() {
-            self.directed.extend(new.iter().take(MAX_DIRECTED).map(|(bucket, _)| *bucket));
-            self.directed.sort();
+        at = 0;
+        let places = new.iter().map(|(bucket, _)| (!seek(&self.directed, &mut at, *bucket)).then_some(at));
+        let places = places.collect::<Option<Vec<_>>>().ok_or(WireError("a bucket is named in two ways"))?;
+        let mut end = self.directed.len();
+        if end + new.len() > MAX_DIRECTED {
+            self.directed = new.iter().take(MAX_DIRECTED).map(|(bucket, _)| *bucket).collect();
+        } else {
+            self.directed.resize(end + new.len(), 0);
+            for (nth, ((bucket, _), place)) in new.iter().zip(places).enumerate().rev() {
+                self.directed.copy_within(place..end, place + nth + 1);
+                (self.directed[place + nth], end) = (*bucket, place);
+            }
         }
         read.extend(new);
-        read.sort();
+        read.sort_by_key(|(bucket, _)| *bucket);
         Ok(read)
     }
+}
+
+/// Moves `at` on to where a bucket is in a sorted list, or would be. True if it is there.
+#[inline]
+fn seek(sorted: &[Bucket], at: &mut usize, bucket: Bucket) -> bool {
+    const STRIDE: usize = 16;
+    while sorted.get(*at + STRIDE).is_some_and(|other| *other < bucket) {
+        *at += STRIDE;
+    }
+    *at += sorted[*at..].iter().take(STRIDE).filter(|other| **other < bucket).count();
+    sorted.get(*at) == Some(&bucket)
 }
 
 /// Some of the numbers below `range`, each with a mode.
