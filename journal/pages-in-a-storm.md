@@ -59,6 +59,13 @@ A new leader repeats those, and adds others only while the repeats and all deliv
 
 The price: a page that is made in a storm can wait for one more note, which is written beside the one that saves it. And after about 470 pages have passed the repeats, the next waits for those.
 
+With the turns, the window and [the filter of groups](bugs/storm-across-a-failover-is-late.md) together, in one run each of the benchmark's test build. Its store answers at once, so the wait for a far one's notes is not measured.
+
+| 100,000 keys: the last after | Alertmanager | Batches | Plain webhook |
+|---|--:|--:|--:|
+| The pager of `e552eec8` | 3.2 s | 3.1 s | 18.7 s |
+| `f03fa23c` | 3.4 s | 3.7 s | 18.7 s |
+
 ## What was not done
 
 - **Several requests at once to a plain webhook.** Receivers were promised one at a time, and batches exist for those that can take more.
