@@ -11,6 +11,7 @@ use safezone_protocol::timing::BEAT_STEP_TICKS;
 
 use super::super::guesses::added;
 use super::{Incidents, Paged};
+use crate::oracle::Truth;
 
 /// Each site's part of one failure.
 pub struct Blame {
@@ -62,9 +63,11 @@ impl Blame {
     }
 
     /// Each site's part of how far the value is across without it: at the opening, and at every beat after that for the sites
-    /// that were then across by themselves, or had most of it.
+    /// that were then across by themselves, or had most of it. One that has most of the failing records has that part, although a
+    /// smaller site that is worse would leave the value further across.
     pub fn while_open(incidents: &Incidents, paged: &Paged) -> Self {
         let (Incidents { case, alert, .. }, guesses) = (incidents, incidents.guesses());
+        let condition = &case.oracle.rule.condition;
         let parts = |now: u64| {
             let is_gone = |site: &usize| guesses.absences().is_gone(*site, &(now..now + 1));
             let away =
@@ -72,19 +75,26 @@ impl Blame {
             let sums = guesses.sums_without(&away, alert, now)?;
             let excess = guesses.excess(alert, now, &sums).filter(|it| *it > 0.0)?;
             let (mut parts, mut failing, mut whole) = (BTreeMap::new(), BTreeSet::new(), 0.0);
+            let mut weights = BTreeMap::new();
             for site in (0..case.record.sites).filter(|site| !away.contains(site)) {
                 let own = guesses.history(Some(site), alert)?.at(now);
                 let part =
                     (excess - guesses.excess(alert, now, &added(&sums, &own, -1.0)).unwrap_or(0.0)).max(0.0);
                 whole += part;
                 parts.insert(site, part);
-                if now == paged.cut || guesses.excess(alert, now, &own).is_some_and(|it| it > 0.0) {
+                let own_excess = guesses.excess(alert, now, &own).filter(|it| *it > 0.0);
+                if now == paged.cut || own_excess.is_some() {
                     failing.insert(site);
                 }
+                let weight = own_excess.map(|it| (site, it * Truth::size(condition, &own) as f64));
+                weights.extend(weight.filter(|_| condition.statistic.is_per_record()));
             }
-            parts.values_mut().for_each(|part| *part /= whole);
+            let weight: f64 = weights.values().sum();
+            for (site, part) in &mut parts {
+                *part = (*part / whole).max(weights.get(site).map_or(0.0, |own| own / weight));
+            }
             parts.retain(|site, part| failing.contains(site) || *part >= 0.5);
-            (whole > 0.0).then_some(parts)
+            Some(parts)
         };
         let end = Tick::at(paged.open_ms.end.min(case.record.until_ms)).0;
         let beats =

@@ -4,10 +4,11 @@ use std::cell::LazyCell;
 use std::ops::Range;
 
 use safezone_coordinator::json::Phase;
+use safezone_protocol::timing::BEAT_STEP_TICKS;
 use safezone_protocol::{TICK_MS, Tick};
 
 use super::super::absences::Lack;
-use super::super::guesses::{Lean, Recall};
+use super::super::guesses::{Lean, Recall, added};
 use super::super::ranges::{self, Ranges};
 use super::super::sides::Side;
 use super::super::timing::Due;
@@ -145,6 +146,7 @@ impl Incidents<'_> {
                         && !sites.iter().any(|site| {
                             is_forgotten(site)
                                 && (self.left_failing(it, *site, tick)
+                                    || self.kept_a_total_across(&chain[0], *site, tick)
                                     || self.may_have_the_key(it, *site, tick))
                         })
                         && case.judged_ticks().start <= it.opening.start
@@ -171,6 +173,33 @@ impl Incidents<'_> {
             let silence = Side::of_key(self.case.oracle, self.alert.key, tick, &vec![0; own.at(left).len()]);
             silence.across == Some(false) && (left.saturating_sub(self.case.news_ticks())..=left).any(fails)
         })
+    }
+
+    /// Whether a site that is absent at a tick left during an incident with over a tenth of a total's limit, and the total was
+    /// afterward across only with those last sums.
+    fn kept_a_total_across(&self, it: &Paged, site: usize, tick: u64) -> bool {
+        let guesses = self.guesses();
+        let silence = guesses.absences().at(site, tick).find(|it| it.lack == Lack::Silent);
+        let Some(left) = silence.map(|it| it.began) else { return false };
+        let tips = |now: u64, last: &[i128]| {
+            let is_gone = |other: &usize| guesses.absences().is_gone(*other, &(now..now + 1));
+            let away =
+                (0..self.case.record.sites).filter(is_gone).chain(guesses.outsiders(now)).chain([site]);
+            let rest = guesses.sums_without(&away.collect(), self.alert, now)?;
+            let (with, rule) = (added(&rest, last, 1.0), self.case.oracle.rule_at(self.alert.key, now)?);
+            let moved = guesses.excess(self.alert, now, &with)? - guesses.excess(self.alert, now, &rest)?;
+            let sides = [rest, with].map(|sums| Side::of(rule, &sums).keeps_firing);
+            Some(sides == [Some(false), Some(true)] && moved > rule.condition.limit.threshold().abs() / 10.0)
+        };
+        let is_total = !self.case.oracle.rule.condition.statistic.is_per_record();
+        guesses.history(Some(site), self.alert).filter(|_| is_total && left >= it.opening.start).is_some_and(
+            |own| {
+                let beats = |ticks: Range<u64>| ticks.filter(|tick| tick.is_multiple_of(BEAT_STEP_TICKS));
+                let mut lasts =
+                    beats(left.saturating_sub(self.case.news_ticks())..left + 1).map(|then| own.at(then));
+                lasts.any(|last| beats(left..tick).any(|now| tips(now, &last) == Some(true)))
+            },
+        )
     }
 
     /// Whether a key has too few records at hand to go by, and a site has left during its incident. Its failing records may
