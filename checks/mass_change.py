@@ -228,7 +228,7 @@ def run(cluster: Cluster, receivers: dict[str, Receiver], keys: int, wait_s: int
         if events:
             cut = min(status["cut_tick"] + 1 for _, status in events if status.get("cut_tick")) / 10
             decided = [status["changed_at_unix_ms"] / 1000 - cut for _, status in events]
-            print(f"    after the first cut's tick: decided from {min(decided):.2f} to {max(decided):.2f} s, all out by {began + last - cut:.2f} s")
+            print(f"    after the first cut, at {cut:.1f}: decided from {min(decided):.2f} to {max(decided):.2f} s, all out by {began + last - cut:.2f} s")
         print(f"    {watcher.answers('keyed', began, ended)}; {watcher.answers('plain', began, ended)}")
     return count_wrong_keys(watcher.events(0, phases[-1][2]), values)
 
