@@ -33,6 +33,7 @@ mod silent_keys;
 mod sources;
 mod state;
 pub mod tail;
+mod threads;
 mod uplink;
 mod varint;
 pub mod window;

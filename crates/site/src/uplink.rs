@@ -9,7 +9,7 @@ use safezone_net::link::Dialer;
 use safezone_protocol::message::lookup::Question;
 use safezone_protocol::message::{FromSite, ToSite};
 use safezone_protocol::site::{Output, Site};
-use safezone_protocol::{Caveat, CoordinatorId, Now, SealedTick};
+use safezone_protocol::{Caveat, CoordinatorId, Now, SealedTick, Workers};
 use safezone_rules::RuleSet;
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
@@ -20,10 +20,19 @@ use crate::log::reread;
 use crate::metrics::gauge_value;
 use crate::sequencer::seal_aside;
 use crate::shared::Shared;
+use crate::threads::share_out;
 
 /// A link that falls this many messages behind is dropped. The protocol restates what matters on the next one.
 const QUEUE_MESSAGES: usize = 256;
 const FILL_RETRY: Duration = Duration::from_secs(5);
+
+/// So many threads check keyed rules, if there are as many cores.
+const CHECKING_THREADS: usize = 8;
+
+const WORKERS: Workers = Workers(|jobs| {
+    let cores = thread::available_parallelism().map_or(1, usize::from);
+    share_out(cores.min(CHECKING_THREADS), jobs.into_iter(), |job| job());
+});
 
 enum Event {
     Up(mpsc::Sender<FromSite>),
@@ -52,7 +61,7 @@ pub async fn run(shared: Arc<Shared>, dialers: impl Fn(u64) -> Vec<Dialer>) {
         let mut uplink = Uplink {
             shared: Arc::clone(&shared),
             rules: Arc::clone(&boot.rules),
-            site: Site::new(boot),
+            site: Site::new(boot).with_workers(WORKERS),
             outboxes: vec![None; links.len()],
             filler: None,
             explainer: Explainer::new(Arc::clone(&shared)),

@@ -178,6 +178,13 @@ impl Site {
         self.ledgers.bounds = bounds;
     }
 
+    /// Has these check keyed rules side by side.
+    #[must_use]
+    pub fn with_workers(mut self, workers: crate::Workers) -> Self {
+        self.ledgers.workers = workers;
+        self
+    }
+
     /// Whether a tick that is about to be sealed must hold the groups of a keyed rule. A table of groups is costly, so
     /// it must only where the rule is judged, or where a query is waiting for it.
     ///

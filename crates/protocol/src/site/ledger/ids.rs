@@ -1,5 +1,7 @@
 //! The ids of a site's keys, and the keys of each bucket.
 
+use std::sync::Arc;
+
 use hashbrown::HashTable;
 use smallvec::SmallVec;
 
@@ -7,14 +9,15 @@ use crate::message::ledger::{Bucket, Hashing, KeyId};
 use crate::{Dictionary, GroupSums, Row};
 
 /// The ids of the keys in one dictionary. Rules that share a dictionary share this, so a key is hashed once.
+/// A clone shares its memory until it is given another dictionary.
 #[derive(Clone, Debug)]
 pub(super) struct KeyIds {
     hashing: Hashing,
     dictionary: Dictionary,
     /// By a key's number in the dictionary. That of a number with no key means nothing.
-    ids: Vec<KeyId>,
+    ids: Arc<Vec<KeyId>>,
     /// The numbers, by bucket. An entry has its bucket, so that growing the index looks nothing up.
-    index: HashTable<(Bucket, u32)>,
+    index: Arc<HashTable<(Bucket, u32)>>,
 }
 
 /// A table whose keys can be found by their buckets.
@@ -33,7 +36,7 @@ pub(super) struct Member {
 
 impl KeyIds {
     pub fn new(hashing: Hashing) -> Self {
-        Self { hashing, dictionary: Dictionary::default(), ids: Vec::new(), index: HashTable::new() }
+        Self { hashing, dictionary: Dictionary::default(), ids: Arc::default(), index: Arc::default() }
     }
 
     /// Hashes the keys in which a table's dictionary differs from the last, whether that was earlier or later.
@@ -41,7 +44,8 @@ impl KeyIds {
         let dictionary = table.keys().dictionary();
         if !dictionary.is_clone_of(&self.dictionary) && !table.is_empty() {
             let earlier = std::mem::replace(&mut self.dictionary, dictionary.clone());
-            let Self { hashing, ids, index, .. } = self;
+            let (hashing, ids, index) =
+                (self.hashing, Arc::make_mut(&mut self.ids), Arc::make_mut(&mut self.index));
             let place = |(bucket, _): &(Bucket, u32)| spread(*bucket);
             ids.resize(ids.len().max(dictionary.end()), 0);
             index.reserve(dictionary.keys().saturating_sub(index.len()), place);

@@ -22,13 +22,16 @@ use self::sender::{Sender, Source};
 use super::history::{self, History};
 use crate::message::ledger::{Hashing, LedgerReport};
 use crate::message::{Order, RuleIndex};
-use crate::{Bounds, CoordinatorId, SealedTick, Tick};
+use crate::{Bounds, CoordinatorId, SealedTick, Tick, Workers};
 
 /// All keyed rules together take no more of one report than this. A coordinator closes the link at a message of over 16 MiB.
 const REPORT_BYTES: usize = 4 << 20;
 
 /// A candidate that has been silent for this long has lost.
 const ABANDONED_TICKS: u64 = 30;
+
+/// Rules are checked side by side if they have this many keys besides those of the largest. That takes some 5 ms.
+const SHARED_OUT_KEYS: usize = 40_000;
 
 /// Who a stream is for: a candidate, or with `None` the leader.
 type Asker = Option<CoordinatorId>;
@@ -49,6 +52,7 @@ pub(super) enum Urgency {
 #[derive(Clone, Debug, Default)]
 pub(super) struct Ledgers {
     pub bounds: Bounds,
+    pub workers: Workers,
     /// The last tick that was sealed.
     sealed: Option<Tick>,
     /// How many streams this process has started.
@@ -73,6 +77,18 @@ struct Running {
 impl Running {
     fn rule(&self) -> &Rule {
         &self.rules.rules()[self.index]
+    }
+
+    fn advance(&mut self, history: &History, sealed: Tick, ids: &mut KeyIds) {
+        let (index, limits) = (self.index, self.sender.book.chooser.limits.clone());
+        self.sender.advance(&mut Source {
+            index,
+            rule: &self.rules.rules()[index],
+            history,
+            sealed,
+            ids,
+            limits,
+        });
     }
 }
 
@@ -171,21 +187,26 @@ impl Ledgers {
     /// Has each stream state and answer all that the history allows.
     pub fn advance(&mut self, history: &History) {
         let Some(sealed) = self.sealed else { return };
-        for stream in self.streams.values_mut().filter(|stream| !stream.is_paused) {
+        let mut due = Vec::new();
+        for stream in self.streams.values_mut().filter(|it| !it.is_paused && it.sender.may_advance(sealed)) {
             let place = self.ids.iter().position(|(keying, _)| keying.serves(stream)).unwrap_or_else(|| {
                 self.ids.push((Keying::of(stream), KeyIds::new(stream.sender.terms.hashing)));
                 self.ids.len() - 1
             });
-            let (index, ids) = (stream.index, &mut self.ids[place].1);
-            stream.sender.advance(&mut Source {
-                index,
-                rule: &stream.rules.rules()[index],
-                history,
-                sealed,
-                ids,
-                limits: stream.sender.book.chooser.limits.clone(),
-            });
+            due.push((stream, place));
         }
+        let keys = due.iter().map(|(stream, _)| stream.sender.book.keys());
+        if keys.clone().sum::<usize>() < keys.max().unwrap_or(0) + SHARED_OUT_KEYS {
+            return due
+                .into_iter()
+                .for_each(|(it, place)| it.advance(history, sealed, &mut self.ids[place].1));
+        }
+        for (place, (_, ids)) in self.ids.iter_mut().enumerate() {
+            if let Some((stream, _)) = due.iter().find(|(_, own)| *own == place) {
+                ids.index(&history.groups_at(sealed, stream.index, stream.rule()).table);
+            }
+        }
+        self.workers.map(due, |(it, place)| it.advance(history, sealed, &mut self.ids[place].1.clone()));
     }
 
     /// Whether the leader or a candidate is waiting for a rule's groups at this tick.

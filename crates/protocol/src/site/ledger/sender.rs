@@ -194,6 +194,11 @@ impl Sender {
         self.requests.iter().any(|request| matches!(request, Request::Query { tick, .. } if *tick == wanted))
     }
 
+    /// False if [`Self::advance`] would have nothing to do.
+    pub fn may_advance(&self, sealed: Tick) -> bool {
+        !self.requests.is_empty() || self.next_tick(sealed).is_some()
+    }
+
     /// Deals with every request and judged tick that the history allows.
     pub fn advance(&mut self, source: &mut Source) {
         while self.line.is_some() {

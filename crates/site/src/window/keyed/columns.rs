@@ -3,7 +3,7 @@
 use fixedbitset::FixedBitSet;
 use safezone_protocol::Dictionary;
 
-use super::threads::share_out;
+use crate::threads::share_out;
 use crate::window::cells;
 use crate::window::rows::Block;
 
