@@ -213,9 +213,10 @@ def run(cluster: Cluster, receivers: dict[str, Receiver], keys: int, wait_s: int
         print(f"{name}: " + ", ".join(f"{where} had {it.pages} pages after {it.last - began:.2f} s" for where, it in receivers.items()))
     time_cold_start(cluster)
     if restarts_in_storm:
+        before = watcher.turns
         send(cluster.sites, values)
-        path = "/v1/rules/keyed"
-        web.wait_for(lambda: (web.get(watched.url, path)[1] or {}).get("status") == "FIRING", PATIENCE_S)
+        web.wait_for(lambda: watcher.turns >= before + keys, PATIENCE_S)
+        time.sleep(3)
         print("with every key firing again:")
         time_cold_start(cluster)
     for name, began, ended in phases:
