@@ -22,6 +22,11 @@ impl Group {
         self.0.is_empty()
     }
 
+    /// Whether the other goes by the same names.
+    pub fn has_names_of(&self, other: &Self) -> bool {
+        self.0.iter().map(|(name, _)| name).eq(other.0.iter().map(|(name, _)| name))
+    }
+
     /// For a group of `rule`: its key if the rule is keyed, and the labels that its sites have in common.
     pub fn split(&self, rule: &Rule) -> (Option<GroupKey>, Self) {
         let (fields, labels): (Vec<_>, Vec<_>) =

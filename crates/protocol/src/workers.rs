@@ -29,7 +29,7 @@ const LEAST_STATEMENTS: usize = 2_000;
 impl Workers {
     /// These, unless so many statements are not worth waking them for.
     #[must_use]
-    pub(crate) fn for_statements(self, statements: usize) -> Self {
+    pub fn for_statements(self, statements: usize) -> Self {
         if statements < LEAST_STATEMENTS { Self::default() } else { self }
     }
 

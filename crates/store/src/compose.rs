@@ -1,7 +1,7 @@
 //! What goes into the record of a claim, and into those of a commit.
 
 use foldhash::{HashMap, HashSet};
-use safezone_protocol::store::{AlertState, Commit, Member, Stored};
+use safezone_protocol::store::{AlertState, Commit, Member, StateRow, Stored};
 use safezone_protocol::{AlertId, Epoch, Phase, SiteId, Term};
 use safezone_rules::RuleSet;
 
@@ -92,15 +92,17 @@ impl Base {
         self.add_settings(&mut draft, commit, edit);
 
         let stored = commit.changes.partition_point(|change| change.epoch <= self.stored.epoch);
-        let news = |index: &usize| {
-            let update = &commit.alerts[*index];
-            let old = self.stored.alerts.get(&update.0);
-            (old != update.1).then_some((update, old))
-        };
-        let states = plan.with_changes[stored..].iter().map(|index| index.as_ref().and_then(news));
-        let changes = commit.changes[stored..].iter().map(Some).zip(states);
-        let alone = plan.alone.iter().filter_map(news).map(|update| (None, Some(update)));
-        for (taken, (change, update)) in changes.chain(alone).enumerate() {
+        let changes = commit.changes.iter().map(Some).zip(plan.with_changes.iter().copied()).skip(stored);
+        let entries = changes.chain(plan.alone.iter().map(|index| (None, Some(*index))));
+        let entries = entries.map(|(change, index)| (change, index.map(|index| &commit.alerts[index])));
+        let mut olds =
+            self.stored.alerts.rows_for(entries.clone().filter_map(|(_, update)| Some(&update?.0)));
+        let news = entries.filter_map(|(change, update)| {
+            let update = update.map(|update| (update, olds.next().flatten().and_then(StateRow::state)));
+            let update = update.filter(|((_, state), old)| old != state);
+            (change.is_some() || update.is_some()).then_some((change, update))
+        });
+        for (taken, (change, update)) in news.enumerate() {
             if taken > 0 && draft.bytes() >= FULL_BYTES {
                 return Ok((draft.pack()?, false));
             }

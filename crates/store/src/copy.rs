@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use anyhow::Context;
 use safezone_protocol::store::{Inheritance, Rules, Stored};
-use safezone_protocol::{Epoch, Status, Term};
+use safezone_protocol::{Epoch, Status, Term, Workers};
 use safezone_rules::RuleSet;
 
 use crate::Published;
@@ -89,6 +89,7 @@ pub struct LocalCopy {
     last_sums_record: Stamp,
     /// How much history it keeps.
     pub retention: Retention,
+    workers: Workers,
 }
 
 impl LocalCopy {
@@ -113,7 +114,14 @@ impl LocalCopy {
             marks_record: Stamp::default(),
             last_sums_record: Stamp::default(),
             retention,
+            workers: Workers::default(),
         }
+    }
+
+    /// Has these take in the states and the changes of a storm side by side.
+    #[must_use]
+    pub fn with_workers(self, workers: Workers) -> Self {
+        Self { workers, ..self }
     }
 
     /// Takes in all of the store's records from the copy's last up to the store's head. Says whether any was new.
@@ -123,6 +131,7 @@ impl LocalCopy {
             self.stored.rules = rules;
         }
         let is_news = !records.is_empty();
+        let workers = self.workers.for_statements(records.iter().map(|record| record.alerts.len()).sum());
         if let Some((whole, in_force)) = Checkpoints::last_among(&records) {
             // A start must not build up the tables of storms that are long over.
             for record in &mut records[..whole.start] {
@@ -132,8 +141,10 @@ impl LocalCopy {
         }
         records.into_iter().for_each(|record| self.apply(record, None));
         if is_news {
-            self.checkpoints.settle(&mut self.stored.alerts);
-            self.statuses.settle();
+            workers.0(vec![
+                Box::new(|| self.checkpoints.settle(&mut self.stored.alerts)),
+                Box::new(|| self.statuses.settle()),
+            ]);
             self.succession.end_loading();
         }
         is_news

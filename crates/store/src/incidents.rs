@@ -93,7 +93,7 @@ impl Row<'_> {
         match self {
             Self::Ended(ended) => Some(ended.incident),
             Self::EndedBy(change) => change.incident(),
-            Self::Live(row) => row.state()?.incident,
+            Self::Live(row) => row.incident(),
         }
     }
 

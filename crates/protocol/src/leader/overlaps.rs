@@ -49,10 +49,8 @@ impl Overlaps {
     }
 
     /// Takes what the incoming versions' monitors have found.
-    pub fn note(&mut self, changes: Changes) {
-        for (id, state) in changes.states {
-            self.states.update(&id, state.as_ref());
-        }
+    pub fn note(&mut self, mut changes: Changes) {
+        self.states.update(&mut changes.states);
     }
 
     /// The rules that are to replace these, if a switch is due. An outgoing version that can see nothing is not waited for.

@@ -118,17 +118,21 @@ impl Backlog {
     /// change, and the states of alerts that have no change come last.
     fn keep(&mut self, commit: &mut Commit, rules: &BTreeSet<&str>) {
         let mut by_rule = BTreeMap::from_iter(rules.iter().map(|rule| (*rule, (Vec::new(), Vec::new()))));
-        for change in std::mem::take(&mut commit.changes) {
-            match by_rule.get_mut(change.rule.as_str()) {
-                Some((entries, _)) => entries.push(Entry::of(change)),
-                None => commit.changes.push(change),
+        for changes in commit.changes.chunk_by(|a, b| a.rule == b.rule) {
+            if let Some((entries, _)) = by_rule.get_mut(changes[0].rule.as_str()) {
+                *entries = Vec::with_capacity(entries.capacity() + changes.len());
             }
         }
-        for state in std::mem::take(&mut commit.alerts) {
-            match by_rule.get_mut(state.0.rule.as_str()) {
-                Some((_, states)) => states.push(state),
-                None => commit.alerts.push(state),
-            }
+        by_rule.values_mut().for_each(|(entries, states)| states.reserve(entries.capacity()));
+        for change in commit.changes.extract_if(.., |it| rules.contains(it.rule.as_str())) {
+            by_rule
+                .get_mut(change.rule.as_str())
+                .expect("it has each of the rules")
+                .0
+                .push(Entry::of(change));
+        }
+        for state in commit.alerts.extract_if(.., |(id, _)| rules.contains(id.rule.as_str())) {
+            by_rule.get_mut(state.0.rule.as_str()).expect("it has each of the rules").1.push(state);
         }
         for (rule, (mut entries, states)) in by_rule {
             let changes = entries.len();
@@ -197,15 +201,22 @@ impl Queue {
                 && !change.group.is_empty()
                 && !change.is_calm()
         };
-        self.entries.reserve(entries.len());
-        for entry in entries {
-            let waiting = self.waiting.entry(entry.hash).or_default();
-            (*waiting, self.bytes) = (*waiting + 1, self.bytes + entry.bytes());
-            if *waiting == 1 && entry.change.as_ref().is_some_and(is_urgent) {
-                self.entries.insert(ahead, entry);
-                ahead += 1;
-            } else {
-                self.entries.push_back(entry);
+        self.bytes += entries.iter().map(Entry::bytes).sum::<usize>();
+        self.waiting.reserve(entries.len());
+        let is_only_one =
+            |entry: &Entry| *self.waiting.entry(entry.hash).and_modify(|it| *it += 1).or_insert(1) == 1;
+        let are_first = Vec::from_iter(entries.iter().map(is_only_one));
+        if self.entries.is_empty() {
+            self.entries = entries.into();
+        } else {
+            self.entries.reserve(entries.len());
+            for (entry, is_first) in entries.into_iter().zip(are_first) {
+                if is_first && entry.change.as_ref().is_some_and(is_urgent) {
+                    self.entries.insert(ahead, entry);
+                    ahead += 1;
+                } else {
+                    self.entries.push_back(entry);
+                }
             }
         }
         if changes > 0 {

@@ -1,6 +1,7 @@
 //! Gives incidents their ids. The kernel cannot, since a change gets its epoch only as it is sent to the store.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use foldhash::fast::FixedState;
 use hashbrown::HashMap;
@@ -18,10 +19,13 @@ impl Numbering {
     pub fn number(&mut self, commit: &mut Commit) {
         for changes in commit.changes.chunk_by_mut(|a, b| a.rule == b.rule) {
             let known = self.0.entry(changes[0].rule.clone()).or_default();
-            for change in changes {
-                let Some(incident) = change.incident.filter(|it| !it.is_numbered()) else { continue };
-                let (group, value) =
-                    (change.group.digest(), change.status.decision().and_then(|it| it.value));
+            let lacking = changes.iter_mut().filter(|it| it.incident.is_some_and(|it| !it.is_numbered()));
+            // With the digests at hand, the processor looks several up at once.
+            let lacking = Vec::from_iter(lacking.map(|change| (change.group.digest(), change)));
+            std::hint::black_box(lacking.iter().filter(|(group, _)| known.contains_key(group)).count());
+            for (group, change) in lacking {
+                let Some(incident) = change.incident else { continue };
+                let value = change.status.decision().and_then(|it| it.value);
                 let incident = recall(known.get(&group), incident).unwrap_or(Incident {
                     id: change.epoch,
                     value,
@@ -31,11 +35,16 @@ impl Numbering {
                 _ = if incident.is_live() { known.insert(group, incident) } else { known.remove(&group) };
             }
         }
+        let mut changes =
+            commit.changes.iter().filter(|it| it.incident.is_some_and(Incident::is_live)).peekable();
         for (alert, state) in &mut commit.alerts {
+            // In a storm, the states are in the order of the changes.
+            let own = changes.next_if(|it| Arc::ptr_eq(&it.group.0, &alert.group.0) && it.rule == alert.rule);
             let incident = state.as_mut().and_then(|state| state.incident.as_mut());
             if let Some(incident) = incident.filter(|it| !it.is_numbered()) {
-                let known = self.0.get(&alert.rule).and_then(|known| known.get(&alert.group.digest()));
-                *incident = recall(known, *incident).unwrap_or(*incident);
+                let known = || self.0.get(&alert.rule)?.get(&alert.group.digest());
+                let own = recall(own.and_then(|it| it.incident.as_ref()), *incident);
+                *incident = own.or_else(|| recall(known(), *incident)).unwrap_or(*incident);
             }
         }
     }

@@ -3,11 +3,16 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use foldhash::fast::FixedState;
+use hashbrown::HashSet;
 use rpds::RedBlackTreeMapSync;
 use safezone_rules::Rule;
 
-use super::{AlertState, GroupMap, OfGroup, StateRow, Wait};
+use super::{AlertState, GroupMap, OfGroup, Row, StateRow, Wait};
 use crate::{AlertId, Group, Tick};
+
+/// Rows lie in the order of their changes, so whoever goes through many has this many fetched at once.
+const FETCHED_AHEAD: usize = 64;
 
 /// Each alert's state: by the names of the rules, and within a rule in the order of a [`GroupMap`].
 ///
@@ -38,6 +43,27 @@ impl Alerts {
         self.rules.get(rule)?.states.get(group)?.state()
     }
 
+    /// The rows of a rule's groups that have these digests. See [`GroupMap::get_all`].
+    pub fn rows_of(&self, rule: &str, digests: &[u128]) -> Vec<Option<&StateRow>> {
+        self.rules.get(rule).map_or_else(|| vec![None; digests.len()], |it| it.states.get_all(digests))
+    }
+
+    /// Those of any alerts, in turn. They are looked up some at a time, ahead of their use.
+    pub fn rows_for<'a>(
+        &self,
+        ids: impl Iterator<Item = &'a AlertId>,
+    ) -> impl Iterator<Item = Option<&StateRow>> {
+        let mut ids = ids.peekable();
+        let some = move || {
+            let rule = &ids.peek().copied()?.rule;
+            let of_rule = std::iter::from_fn(|| ids.next_if(|id| id.rule == *rule)).take(FETCHED_AHEAD);
+            let rows = self.rows_of(rule, &Vec::from_iter(of_rule.map(|id| id.group.digest())));
+            fetch(rows.iter().flatten().copied());
+            Some(rows)
+        };
+        std::iter::from_fn(some).flatten()
+    }
+
     /// Whether an alert has a state.
     pub fn contains_key(&self, id: &AlertId) -> bool {
         self.get(id).is_some()
@@ -45,13 +71,7 @@ impl Alerts {
 
     /// Sets an alert's state, or removes it.
     pub fn set(&mut self, id: AlertId, state: Option<AlertState>) {
-        if state.is_none() {
-            self.remove(&id.rule, &id.group);
-        } else if let Some(rule) = self.rules.get_mut(&id.rule) {
-            Arc::make_mut(rule).insert(StateRow::new(id, state));
-        } else {
-            self.set_rows(&[StateRow::new(id, state)]);
-        }
+        self.set_rows(&[StateRow::new(id, state)]);
     }
 
     /// The same for any number of rows in turn, which it keeps as they are.
@@ -82,16 +102,25 @@ impl Alerts {
         }
     }
 
-    /// Sets an alert's state or removes it, unless that would change nothing. Says whether it does.
-    pub fn update(&mut self, id: &AlertId, state: Option<&AlertState>) -> bool {
-        if state.is_none() {
-            return self.remove(&id.rule, &id.group);
+    /// Sets or removes states in turn, and drops the updates that change nothing.
+    pub fn update(&mut self, updates: &mut Vec<(AlertId, Option<AlertState>)>) {
+        let mut are_news = Vec::with_capacity(updates.len());
+        for updates in updates.chunk_by(|(a, _), (b, _)| a.rule == b.rule) {
+            let digests = Vec::from_iter(updates.iter().map(|(id, _)| id.group.digest()));
+            let mut changed = HashSet::with_capacity_and_hasher(digests.len(), FixedState::default());
+            let (olds, mut news) = (self.rows_of(&updates[0].0.rule, &digests), Vec::new());
+            for (((id, state), digest), old) in updates.iter().zip(digests).zip(olds) {
+                let is_news = old.and_then(StateRow::state) != *state || changed.contains(&digest);
+                if is_news {
+                    changed.insert(digest);
+                    news.push((id, digest, state.as_ref()));
+                }
+                are_news.push(is_news);
+            }
+            self.set_rows(&StateRow::in_runs(&news));
         }
-        let is_news = self.get(id).as_ref() != state;
-        if is_news {
-            self.set(id.clone(), state.cloned());
-        }
-        is_news
+        let mut are_news = are_news.into_iter();
+        updates.retain(|_| are_news.next() == Some(true));
     }
 
     /// Removes an alert's state. Says whether it had one.
@@ -137,9 +166,12 @@ impl Alerts {
     /// Those from the place of `first` on, whether or not that has a state.
     pub fn from(&self, first: AlertId) -> impl Iterator<Item = &StateRow> {
         let (rules, start) = (self.rules.range(first.rule.clone()..), Group::default());
-        rules.flat_map(move |(name, it)| {
+        let mut rows = rules.flat_map(move |(name, it)| {
             it.states.from(if *name == first.rule { &first.group } else { &start })
-        })
+        });
+        let some =
+            move || Some(Vec::from_iter(rows.by_ref().take(FETCHED_AHEAD))).filter(|it| !it.is_empty());
+        std::iter::from_fn(some).inspect(|rows| fetch(rows.iter().copied())).flatten()
     }
 
     /// Those of a rule and of its groups.
@@ -168,13 +200,8 @@ impl Alerts {
     }
 }
 
-impl OfRule {
-    fn insert(&mut self, row: StateRow) {
-        count_wait(&mut self.waits, &row, 1);
-        if let Some(old) = self.states.insert(row) {
-            count_wait(&mut self.waits, &old, -1);
-        }
-    }
+fn fetch<'a>(rows: impl Iterator<Item = &'a StateRow> + Clone) {
+    Row::fetch(rows.map(|row| &row.0), |own| own.changed.0 ^ u64::from(own.incident.is_some()));
 }
 
 fn count_wait(waits: &mut Waits, row: &StateRow, step: isize) {

@@ -15,7 +15,10 @@ const CHILDREN: usize = 1 << BITS;
 const LEVELS: u32 = u128::BITS / BITS;
 
 /// A write copies its leaf if a reader still holds that, so leaves are short.
-const LEAF_MAX: usize = 16;
+const LEAF_MAX: usize = 32;
+
+/// So many searches go down the trie together, which lets the processor wait for all of their cache misses at once.
+const SEARCHES_ABREAST: usize = 64;
 
 /// One value for each group. A clone shares all of it, and a write copies only its own path.
 ///
@@ -66,11 +69,9 @@ impl<V: OfGroup + Clone> GroupMap<V> {
         }
     }
 
-    /// Sets the value of its group, and gives the one that it replaces.
-    pub fn insert(&mut self, value: V) -> Option<V> {
-        let old = self.root.insert(value.digest(), 0, value);
-        self.len += usize::from(old.is_none());
-        old
+    /// The value for each of these digests. For many, that takes a fraction of the time of one search after another.
+    pub fn get_all(&self, digests: &[u128]) -> Vec<Option<&V>> {
+        self.root.get_all(digests)
     }
 
     /// Takes a group's value out.
@@ -90,23 +91,30 @@ impl<V: OfGroup + Clone> GroupMap<V> {
         is_removal: impl Fn(&V) -> bool,
         mut count: impl FnMut(&V, isize),
     ) {
-        let mut entries = Vec::from_iter(values.into_iter().map(|value| (value.digest(), value)));
-        entries.sort_by_key(|(hash, _)| *hash);
-        let mut entries = entries.into_iter().peekable();
-        while let Some((hash, value)) = entries.next() {
-            let old = if entries.peek().is_some_and(|(next, _)| *next == hash) {
-                continue;
-            } else if is_removal(&value) {
-                self.root.remove(hash, 0)
-            } else {
-                count(&value, 1);
-                self.len += 1;
-                self.root.insert(hash, 0, value)
-            };
-            if let Some(old) = old {
-                count(&old, -1);
-                self.len -= 1;
+        let before = self.len;
+        let mut count = |value: &V, step| {
+            self.len = self.len.strict_add_signed(step);
+            count(value, step);
+        };
+        let edit =
+            |value: V| (value.digest(), Some(value).filter(|it| !is_removal(it)).inspect(|it| count(it, 1)));
+        let mut edits = Vec::from_iter(values.into_iter().map(edit));
+        let mut note_gone = |value: &V| count(value, -1);
+        edits.sort_by_key(|(hash, _)| *hash);
+        edits.dedup_by(|later, kept| {
+            if later.0 == kept.0 {
+                std::mem::swap(later, kept);
+                later.1.iter().for_each(&mut note_gone);
             }
+            later.0 == kept.0
+        });
+        // Few edits of a large map would each miss the cache all the way down.
+        let is_sparse = edits.len() < before;
+        for edits in edits.chunks_mut(if is_sparse { SEARCHES_ABREAST } else { usize::MAX }) {
+            if is_sparse {
+                std::hint::black_box(self.root.get_all(&Vec::from_iter(edits.iter().map(|(hash, _)| *hash))));
+            }
+            self.root.merge(0, edits, &mut note_gone);
         }
     }
 
@@ -168,31 +176,75 @@ impl<V: OfGroup + Clone> GroupMap<V> {
 }
 
 impl<V: OfGroup + Clone> Node<V> {
-    fn insert(&mut self, hash: u128, level: u32, value: V) -> Option<V> {
-        let leaf = match self {
-            Self::Empty => {
-                *self = Self::Leaf(Arc::new(vec![(hash, value)]));
-                return None;
-            }
-            Self::Leaf(leaf) => Arc::make_mut(leaf),
-            Self::Branch(children) => {
-                return Arc::make_mut(children)[child_at(hash, level)].insert(hash, level + 1, value);
-            }
-        };
-        match search(leaf, hash) {
-            Ok(place) => return Some(std::mem::replace(&mut leaf[place].1, value)),
-            Err(place) => leaf.insert(place, (hash, value)),
-        }
-        if leaf.len() > LEAF_MAX {
-            let children = std::array::from_fn(|child| {
-                match leaf.partition_point(|(hash, _)| child_at(*hash, level) == child) {
-                    0 => Self::Empty,
-                    count => Self::Leaf(Arc::new(leaf.drain(..count).collect())),
+    fn get_all(&self, digests: &[u128]) -> Vec<Option<&V>> {
+        let (mut found, mut nodes, mut leaves) = (Vec::with_capacity(digests.len()), Vec::new(), Vec::new());
+        for digests in digests.chunks(SEARCHES_ABREAST) {
+            nodes.extend(digests.iter().map(|_| self));
+            for level in 0..LEVELS {
+                let mut is_deeper = false;
+                for (node, hash) in nodes.iter_mut().zip(digests) {
+                    if let Node::Branch(children) = node {
+                        (*node, is_deeper) = (&children[child_at(*hash, level)], true);
+                    }
                 }
-            });
-            *self = Self::Branch(Arc::new(children));
+                if !is_deeper {
+                    break;
+                }
+            }
+            leaves.extend(nodes.drain(..).map(Node::entries));
+            let ends = leaves.iter().filter_map(|leaf| Some(leaf.first()?.0 ^ leaf.last()?.0));
+            std::hint::black_box(ends.fold(0, |all, ends| all ^ ends));
+            let pairs = leaves.drain(..).zip(digests);
+            found.extend(pairs.map(|(leaf, hash)| search(leaf, *hash).ok().map(|place| &leaf[place].1)));
         }
-        None
+        found
+    }
+
+    /// Those of a leaf.
+    fn entries(&self) -> &[Entry<V>] {
+        if let Self::Leaf(leaf) = self { leaf } else { &[] }
+    }
+
+    /// Sets or removes values, which it takes out of `edits`. Those are in order, and each group is there once.
+    fn merge(&mut self, level: u32, edits: &mut [Entry<Option<V>>], note_gone: &mut impl FnMut(&V)) {
+        if let Self::Branch(children) = self {
+            let children = Arc::make_mut(children);
+            for edits in edits.chunk_by_mut(|a, b| child_at(a.0, level) == child_at(b.0, level)) {
+                children[child_at(edits[0].0, level)].merge(level + 1, edits, note_gone);
+            }
+            if children.iter().all(Self::is_empty) {
+                *self = Self::Empty;
+            }
+            return;
+        }
+        let mut entries = match std::mem::replace(self, Self::Empty) {
+            Self::Leaf(leaf) => Arc::unwrap_or_clone(leaf),
+            _ => Vec::new(),
+        };
+        let is_edited = |(hash, _): &mut Entry<V>| edits.binary_search_by_key(hash, |(it, _)| *it).is_ok();
+        entries.extract_if(.., is_edited).for_each(|(_, old)| note_gone(&old));
+        entries.reserve_exact(edits.iter().filter(|(_, value)| value.is_some()).count());
+        entries.extend(edits.iter_mut().filter_map(|(hash, value)| Some((*hash, value.take()?))));
+        entries.sort_by_key(|(hash, _)| *hash);
+        *self = match entries.len() {
+            1..=LEAF_MAX => Self::Leaf(Arc::new(entries)),
+            count => Self::of(&mut entries.into_iter(), count, level),
+        };
+    }
+
+    /// One of the next `count` entries, which are in order.
+    fn of(entries: &mut std::vec::IntoIter<Entry<V>>, count: usize, level: u32) -> Self {
+        let mut left = count;
+        match count {
+            0 => Self::Empty,
+            1..=LEAF_MAX => Self::Leaf(Arc::new(entries.take(count).collect())),
+            _ => Self::Branch(Arc::new(std::array::from_fn(|child| {
+                let own =
+                    entries.as_slice()[..left].partition_point(|(hash, _)| child_at(*hash, level) == child);
+                left -= own;
+                Self::of(entries, own, level + 1)
+            }))),
+        }
     }
 
     fn remove(&mut self, hash: u128, level: u32) -> Option<V> {
@@ -306,12 +358,16 @@ mod tests {
             let place = |nth| (group(nth).digest(), group(nth));
             let mut at_once = GroupMap::default();
             let values = edits.iter().enumerate().map(|(step, (nth, _))| (group(*nth), step));
-            at_once.apply(values.collect(), |(_, step)| !edits[*step].1, |_, _| {});
+            for values in Vec::from_iter(values).chunks(1 + 5 * usize::from(first)) {
+                at_once.apply(values.to_vec(), |(_, step)| !edits[*step].1, |_, _| {});
+            }
             for (step, (nth, inserts)) in edits.into_iter().enumerate() {
                 pairs.extend((step % 100 == 0).then(|| (map.clone(), model.clone())));
                 let value = (group(nth), step);
                 if inserts {
-                    prop_assert_eq!(map.insert(value.clone()), model.insert(place(nth), value));
+                    let mut gone = None;
+                    map.apply(vec![value.clone()], |_| false, |it, step| gone = (step < 0).then(|| it.clone()));
+                    prop_assert_eq!(gone, model.insert(place(nth), value));
                 } else {
                     prop_assert_eq!(map.remove(&group(nth)), model.remove(&place(nth)));
                 }
@@ -326,6 +382,8 @@ mod tests {
                 prop_assert!(map.len() == model.len() && map.iter().eq(model.values()));
                 prop_assert!(map.from(&group(first)).eq(model.range(place(first)..).map(|(_, value)| value)));
                 prop_assert!((0..300).all(|nth| map.get(&group(nth)) == model.get(&place(nth))));
+                let digests = Vec::from_iter((0..300).map(|nth| group(nth).digest()));
+                prop_assert!(map.get_all(&digests).into_iter().eq((0..300).map(|nth| model.get(&place(nth)))));
                 (0..300).for_each(|nth| _ = map.remove(&group(nth)));
                 prop_assert!(matches!(map.root, Node::Empty));
             }

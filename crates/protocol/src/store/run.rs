@@ -12,7 +12,7 @@ use siphasher::sip128::{Hasher128, SipHasher13};
 use crate::Group;
 
 /// One row that is still in force keeps its whole run in memory, so runs are no longer than this.
-const RUN_ROWS_MAX: usize = 256;
+pub(super) const RUN_ROWS_MAX: usize = 256;
 
 /// Whatever is of one group.
 pub trait OfGroup {
@@ -21,20 +21,24 @@ pub trait OfGroup {
 
     /// Stands for the group. It has twice the bits of the id by which sites tell keys apart. That of the empty group is 0.
     fn digest(&self) -> u128 {
-        let mut hasher = None;
-        for text in self.labels().flat_map(|(name, value)| [name, value]) {
-            let hasher = hasher.get_or_insert_with(SipHasher13::new);
-            hasher.write(text.as_bytes());
-            // No text has this byte.
-            hasher.write_u8(0xff);
-        }
-        hasher.map_or(0, |hasher| hasher.finish128().into())
+        digest_of(self.labels())
     }
 
     /// The group.
     fn to_group(&self) -> Group {
         Group(self.labels().map(|(name, value)| (name.to_owned(), value.to_owned())).collect())
     }
+}
+
+fn digest_of<'a>(labels: impl Iterator<Item = (&'a str, &'a str)>) -> u128 {
+    let mut hasher = None;
+    for text in labels.flat_map(|(name, value)| [name, value]) {
+        let hasher = hasher.get_or_insert_with(SipHasher13::new);
+        hasher.write(text.as_bytes());
+        // No text has this byte.
+        hasher.write_u8(0xff);
+    }
+    hasher.map_or(0, |hasher| hasher.finish128().into())
 }
 
 impl OfGroup for Group {
@@ -52,6 +56,8 @@ pub struct Run<First, Own> {
     text: String,
     ends: Vec<usize>,
     rest: Vec<Own>,
+    /// Those of all rows. Records are read side by side, and taken in one after another.
+    digests: Vec<u128>,
 }
 
 impl<First, Own> Run<First, Own> {
@@ -59,7 +65,9 @@ impl<First, Own> Run<First, Own> {
     pub fn new(first: First, group: Group, more: usize) -> Self {
         let more = more.min(RUN_ROWS_MAX - 1);
         let (ends, rest) = (Vec::with_capacity(more * group.0.len()), Vec::with_capacity(more));
-        Self { first, group, text: String::new(), ends, rest }
+        let mut digests = Vec::with_capacity(1 + more);
+        digests.push(group.digest());
+        Self { first, group, text: String::new(), ends, rest, digests }
     }
 
     /// Whether the next row should begin another.
@@ -67,9 +75,11 @@ impl<First, Own> Run<First, Own> {
         self.rest.len() + 1 >= RUN_ROWS_MAX
     }
 
-    /// Adds a row, with a value for each label of the first.
-    pub fn push(&mut self, values: &[&str], own: Own) {
+    /// Adds a row, with a value for each label of the first, and with its digest if that is at hand.
+    pub fn push(&mut self, values: &[&str], digest: Option<u128>, own: Own) {
         debug_assert_eq!(values.len(), self.group.0.len());
+        let labels = self.group.labels().zip(values).map(|((name, _), value)| (name, *value));
+        self.digests.push(digest.unwrap_or_else(|| digest_of(labels)));
         for value in values {
             self.text += value;
             self.ends.push(self.text.len());
@@ -117,6 +127,17 @@ impl<First, Own> Row<First, Own> {
         self.nth
     }
 
+    /// Has the processor fetch rows that lie all over memory, all at once.
+    pub fn fetch<'a>(rows: impl Iterator<Item = &'a Self> + Clone, touch: impl Fn(&Own) -> u64)
+    where
+        Self: 'a,
+    {
+        let end = |row: &Self| row.run.ends.get((row.nth * row.run.group.0.len()).checked_sub(1)?).copied();
+        let first = rows.clone().filter_map(|row| Some(touch(row.own()?) ^ end(row)? as u64));
+        let then = rows.filter_map(|row| row.run.text.as_bytes().get(end(row)?.checked_sub(1)?));
+        std::hint::black_box(first.chain(then.map(|byte| u64::from(*byte))).fold(0, |all, one| all ^ one));
+    }
+
     /// Whether the other is a clone of it.
     pub fn is(&self, other: &Self) -> bool {
         Arc::ptr_eq(&self.run, &other.run) && self.nth == other.nth
@@ -124,6 +145,10 @@ impl<First, Own> Row<First, Own> {
 }
 
 impl<First, Own> OfGroup for Row<First, Own> {
+    fn digest(&self) -> u128 {
+        self.run.digests[self.nth]
+    }
+
     fn labels(&self) -> impl Iterator<Item = (&str, &str)> {
         let Run { group, text, ends, .. } = &*self.run;
         group.labels().enumerate().map(move |(label, (name, value))| {

@@ -2,7 +2,8 @@
 
 use std::fmt;
 
-use super::{AlertState, Blame, OfGroup, Row};
+use super::run::RUN_ROWS_MAX;
+use super::{AlertState, Blame, OfGroup, Row, Run};
 use crate::{AlertId, Incident, Tick};
 
 /// An alert with its state, or with none.
@@ -21,6 +22,10 @@ pub struct OwnState {
 }
 
 impl OwnState {
+    fn of(state: &AlertState) -> Self {
+        Self { incident: state.incident, changed: state.changed, movers: state.movers[..].into() }
+    }
+
     /// The state that is otherwise like `first`.
     pub fn beside(&self, first: &AlertState) -> AlertState {
         AlertState {
@@ -37,6 +42,34 @@ impl StateRow {
     pub fn new(id: AlertId, state: Option<AlertState>) -> Self {
         let group = id.group.clone();
         Self(Row::alone((id, state), group))
+    }
+
+    /// Rows for alerts with their groups' digests and their states. Those that follow one another and are alike share a run.
+    pub(super) fn in_runs(updates: &[(&AlertId, u128, Option<&AlertState>)]) -> Vec<Self> {
+        let (mut rows, mut rest, mut values) = (Vec::with_capacity(updates.len()), updates, Vec::new());
+        while let Some(&(first, _, like)) = rest.split_off_first() {
+            let is_alike = |(id, _, state): &&(&AlertId, _, _)| Self::are_alike((first, like), (id, *state));
+            let more = rest.iter().take(RUN_ROWS_MAX - 1).take_while(is_alike).count();
+            let mut run = Run::new((first.clone(), like.cloned()), first.group.clone(), more);
+            for (id, digest, state) in rest.split_off(..more).unwrap_or_default() {
+                values.splice(.., id.group.labels().map(|(_, value)| value));
+                run.push(&values, Some(*digest), state.map(OwnState::of).unwrap_or_default());
+            }
+            rows.extend(run.into_rows().map(Self));
+        }
+        rows
+    }
+
+    /// Whether two alerts and their states differ only in the values of their labels, and in their [`OwnState`].
+    pub fn are_alike(a: (&AlertId, Option<&AlertState>), b: (&AlertId, Option<&AlertState>)) -> bool {
+        let blank = |it: &AlertState| AlertState {
+            incident: None,
+            changed: Tick::default(),
+            movers: Vec::new(),
+            holders: it.holders.clone(),
+            ..*it
+        };
+        a.0.rule == b.0.rule && a.0.group.has_names_of(&b.0.group) && a.1.map(blank) == b.1.map(blank)
     }
 
     /// The name of its rule.
@@ -60,13 +93,22 @@ impl StateRow {
         Some(self.0.own().map_or_else(|| first.clone(), |own| own.beside(first)))
     }
 
-    /// A state that differs from that at most in its [`OwnState`].
+    /// The incident in that.
+    pub fn incident(&self) -> Option<Incident> {
+        self.0.own().map_or(self.like()?.incident, |own| own.incident)
+    }
+
+    /// A state that differs from its own at most in its [`OwnState`].
     pub(super) fn like(&self) -> Option<&AlertState> {
         self.0.first().1.as_ref()
     }
 }
 
 impl OfGroup for StateRow {
+    fn digest(&self) -> u128 {
+        self.0.digest()
+    }
+
     fn labels(&self) -> impl Iterator<Item = (&str, &str)> {
         self.0.labels()
     }

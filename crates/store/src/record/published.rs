@@ -126,6 +126,10 @@ impl Published {
 }
 
 impl OfGroup for Published {
+    fn digest(&self) -> u128 {
+        self.0.digest()
+    }
+
     fn labels(&self) -> impl Iterator<Item = (&str, &str)> {
         self.0.labels()
     }

@@ -88,7 +88,7 @@ pub fn read_changes(
             let next = Run::new(FirstChange { change, previous, ..first.clone() }, group, rows - row);
             changes.extend(std::mem::replace(&mut run, next).into_rows().map(Published));
         } else {
-            run.push(&labels, own);
+            run.push(&labels, None, own);
         }
     }
     changes.extend(run.into_rows().map(Published));
@@ -131,7 +131,7 @@ pub fn read_states<'a>(
             let next = Run::new((id, state.as_ref().map(|like| own.beside(like))), group, rows - row);
             states.extend(std::mem::replace(&mut run, next).into_rows().map(StateRow));
         } else {
-            run.push(&labels, own);
+            run.push(&labels, change.map(Published::digest), own);
         }
     }
     states.extend(run.into_rows().map(StateRow));

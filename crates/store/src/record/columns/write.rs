@@ -2,7 +2,7 @@
 
 use prost::Message;
 use prost::encoding::encoded_len_varint;
-use safezone_protocol::store::AlertState;
+use safezone_protocol::store::{AlertState, StateRow};
 use safezone_protocol::{AlertId, Change, Decision, Group, Incident, Status};
 
 use super::{bits_of, value_in};
@@ -103,9 +103,8 @@ impl<'a> AlertRuns<'a> {
     /// Adds a state, or its removal. `change` is the record's last, with the number that it then has.
     pub fn push(&mut self, id: &'a AlertId, state: Option<&'a AlertState>, change: Option<(usize, &Change)>) {
         let is_alike = |(last_id, last): &(&AlertId, Option<&AlertState>)| {
-            last_id.rule == id.rule
-                && have_same_names(&last_id.group, &id.group)
-                && are_states_alike(*last, state)
+            StateRow::are_alike((last_id, *last), (id, state))
+                && are_incidents_alike(last.and_then(|it| it.incident), state.and_then(|it| it.incident))
         };
         let Some((_, last)) = self.last.replace((id, state)).filter(is_alike) else {
             self.end_run();
@@ -144,10 +143,6 @@ impl<'a> AlertRuns<'a> {
     }
 }
 
-fn have_same_names(a: &Group, b: &Group) -> bool {
-    a.0.iter().map(|(name, _)| name).eq(b.0.iter().map(|(name, _)| name))
-}
-
 fn are_incidents_alike(a: Option<Incident>, b: Option<Incident>) -> bool {
     let blank = |it| Incident { id: Default::default(), started_at_unix_ms: 0, value: None, ..it };
     a.map(blank) == b.map(blank)
@@ -160,7 +155,7 @@ fn are_changes_alike(last: &Change, next: &Change) -> bool {
         && (rule, holders) == (&next.rule, &next.holders)
         && scopes.is_empty()
         && next.scopes.is_empty()
-        && have_same_names(group, &next.group)
+        && group.has_names_of(&next.group)
         && are_incidents_alike(*incident, next.incident)
         && are_statuses_alike(status, &next.status)
 }
@@ -196,16 +191,4 @@ fn are_decisions_alike(a: &Decision, b: &Decision) -> bool {
         limit: _,
     } = a;
     (cut, across, unseen) == (&b.cut, &b.across, &b.unseen)
-}
-
-fn are_states_alike(a: Option<&AlertState>, b: Option<&AlertState>) -> bool {
-    let blank = |it: &AlertState| AlertState {
-        incident: None,
-        changed: Default::default(),
-        movers: Vec::new(),
-        holders: it.holders.clone(),
-        ..*it
-    };
-    a.map(blank) == b.map(blank)
-        && are_incidents_alike(a.and_then(|it| it.incident), b.and_then(|it| it.incident))
 }
