@@ -36,6 +36,9 @@ use crate::{
     Bounds, Caveat, CoordinatorId, Edition, Epoch, Gaps, LogId, Now, SealedTick, Term, Tick, Uncounted,
 };
 
+/// Within this time a report has left, so that the site can turn to long work.
+const HEAD_START_MS: u64 = 5;
+
 /// Asks for ticks further ahead than this are from a coordinator whose clock is wrong, and are dropped.
 const MAX_ASK_AHEAD_TICKS: u64 = 50;
 
@@ -108,6 +111,8 @@ pub struct Site {
     sources: Sources,
     history: History,
     ledgers: Ledgers,
+    /// When to go on with the streams, if that has been put off.
+    streams_due_ms: Option<u64>,
     links: Links,
     /// Sums to send once their tick is sealed, and to whom if not to the leader.
     asks: BTreeMap<(Tick, RuleIndex, Option<CoordinatorId>), Option<Aim>>,
@@ -160,6 +165,7 @@ impl Site {
             sources: Sources::default(),
             history: History::default(),
             ledgers: Ledgers::default(),
+            streams_due_ms: None,
             links: Links::new(boot.incarnation),
             asks: BTreeMap::new(),
             checked: Tick(0),
@@ -257,7 +263,7 @@ impl Site {
                 // A candidate's order can come late, by another link, after it has begun to lead.
                 if order.term > self.term {
                     self.ledgers.handle_candidate(from, &self.plan.rules, &order, now.tick());
-                    self.ledgers.advance(&self.history);
+                    self.advance_streams(now);
                 }
                 self.answer(now, None);
             }
@@ -266,6 +272,10 @@ impl Site {
 
     /// The instant from [`Self::poll_timeout`] has come. An early call is harmless.
     pub fn handle_timeout(&mut self, now: Now) {
+        if self.streams_due_ms.take_if(|due_ms| *due_ms <= now.steady_ms).is_some() {
+            self.ledgers.advance(&self.history);
+            self.answer(now, (self.ledgers.urgency() > Urgency::Silent).then_some(Occasion::Due));
+        }
         if self.links.take_retry(now) {
             self.send(Occasion::Doubt, &self.links.all_links());
         }
@@ -273,7 +283,7 @@ impl Site {
 
     /// When to call [`Self::handle_timeout`], on the steady clock.
     pub fn poll_timeout(&self) -> Option<u64> {
-        self.links.retry_ms()
+        self.links.retry_ms().into_iter().chain(self.streams_due_ms).min()
     }
 
     /// The next thing to do.
@@ -358,7 +368,7 @@ impl Site {
             } else {
                 self.ledgers.handle_overtaken(&self.plan.rules, order);
             }
-            self.ledgers.advance(&self.history);
+            self.advance_streams(now);
             self.plan.adopt(order, self.history.latest().map_or(Tick(0), |sealed| sealed.tick));
             self.note_asks(now, order, None);
         }
@@ -377,6 +387,15 @@ impl Site {
             now,
             (confirms_edit || self.ledgers.urgency() > Urgency::Silent).then_some(Occasion::Due),
         );
+    }
+
+    /// A leader that has no mirror needs every statement again. If those are many, the rest of its order is answered first.
+    fn advance_streams(&mut self, now: Now) {
+        if self.ledgers.has_much_to_restate() {
+            self.streams_due_ms.get_or_insert(now.steady_ms + HEAD_START_MS);
+        } else {
+            self.ledgers.advance(&self.history);
+        }
     }
 
     fn witness(&mut self, epoch: Epoch) {

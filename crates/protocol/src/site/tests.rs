@@ -59,6 +59,8 @@ struct Rig {
     caveat: Option<Caveat>,
     /// Whether the window is empty instead, and the customer only remembered.
     is_silent: bool,
+    /// So many other customers have one request, which has failed.
+    failing: usize,
 }
 
 impl Rig {
@@ -84,6 +86,7 @@ impl Rig {
             tables_sealed: Vec::new(),
             caveat: None,
             is_silent: false,
+            failing: 0,
         };
         rig.site.handle_link(rig.now(), CoordinatorId(1), true);
         rig
@@ -101,10 +104,13 @@ impl Rig {
             sums.truncate(rule.windows.len());
             let mut groups = Vec::new();
             if rule.is_keyed() && self.site.wants_groups(rule, tick) {
-                groups.push((
-                    0,
-                    Arc::new(GroupSums::from_rows(sums.len(), [(GroupKey::new(["acme"]), &sums)])),
+                let failure = vec![1, 1];
+                let others = (0..self.failing).map(|nth| (GroupKey::new([nth.to_string()]), &failure));
+                let table = Arc::new(GroupSums::from_rows(
+                    sums.len(),
+                    others.chain([(GroupKey::new(["acme"]), &sums)]),
                 ));
+                groups.extend((0..self.rules.rules().len()).map(|index| (index, table.clone())));
                 self.tables_sealed.push(tick);
             }
             let sealed = SealedTick {
@@ -138,7 +144,7 @@ impl Rig {
                 window: 1 << 20,
                 chunk: query(tick, rules.rules()[0].condition.dims()).0.chunk(1_000, 1_000, false),
             };
-            order.ledgers.push((0, section));
+            order.ledgers.extend((0..rules.rules().len()).map(|index| (index, section.clone())));
         } else {
             order.asks.push(Ask { tick, rule: 0, aim: None });
         }
@@ -150,13 +156,18 @@ impl Rig {
     fn answer(&self, tick: Tick) -> Option<Result<i128, Caveat>> {
         let dims = self.site.plan.rules.rules()[0].condition.dims();
         let (mut stream, mut codec) = query(tick, dims);
+        let ids = (0..self.failing).map(|nth| HASHING.id(nth.to_string().as_bytes()));
+        let ids = BTreeMap::from_iter(ids.map(|id| (HASHING.bucket(id), id)));
         self.site.outputs.iter().find_map(|output| {
             let Output::Send(_, report) = output else { return None };
             if let Some(sample) = report.samples.iter().find(|sample| sample.tick == tick) {
                 return Some(sample.gaps.flaw().cloned().map_or_else(|| Ok(sample.sums[0]), Err));
             }
             stream.take(&report.ledgers.first()?.1.chunk).unwrap();
-            let mut frames = std::iter::from_fn(|| codec.decode(&stream.read().unwrap()?).unwrap());
+            let mut frames = std::iter::from_fn(|| {
+                let frame = codec.decode(&stream.read().unwrap()?).unwrap();
+                frame.or_else(|| codec.fill(|bucket| ids.get(&bucket).copied()).unwrap())
+            });
             let answer =
                 frames.find_map(|frame| if let Frame::Answer(it) = frame { Some(it) } else { None })?;
             let requests = answer.rows[0].iter(dims).map(|(_, sums)| sums[0]).sum();
@@ -258,4 +269,38 @@ fn tables_of_groups_are_kept_as_far_back_as_a_wait_can_be_dated_and_no_further()
     let rule = &rig.rules.rules()[0];
     let has_table = |tick: &&Tick| rig.site.history.groups_at(**tick, 0, rule).window.gaps.is_empty();
     assert_eq!(rig.tables_sealed.iter().find(has_table), Some(&(last - 8 * HEARTBEAT_TICKS)));
+}
+
+#[test]
+fn large_rules_are_checked_side_by_side_and_find_a_key_that_has_moved_since() {
+    use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+    static JOBS: AtomicUsize = AtomicUsize::new(0);
+    let both = format!("{KEYED}[[rule]]\nname = 'more'\n{}", KEYED.replace("0.1", "0.2"));
+    let mut rig = Rig { failing: 40_000, ..Rig::new(&both) };
+    rig.site = rig.site.with_workers(crate::Workers(|jobs| {
+        JOBS.fetch_max(jobs.len(), Relaxed);
+        jobs.into_iter().rev().for_each(|job| job());
+    }));
+    rig.seal_through(START);
+    rig.ask(&both, START - 1);
+    rig.failing += 1;
+    rig.seal_through(START + HEARTBEAT_TICKS);
+    assert_eq!(JOBS.load(Relaxed), 2);
+    for tick in [START, START + HEARTBEAT_TICKS] {
+        rig.ask(&both, tick);
+        assert_eq!(rig.answer(tick), Some(Ok(tick.0.into())));
+    }
+}
+
+#[test]
+fn an_order_is_answered_before_many_keys_are_restated() {
+    let mut rig = Rig { failing: 50_000, ..Rig::new(KEYED) };
+    rig.seal_through(START);
+    rig.ask(KEYED, START - 1);
+    rig.ask(KEYED, START);
+    assert_eq!(rig.answer(START), None);
+    let steady_ms = rig.site.poll_timeout().unwrap();
+    assert!(steady_ms <= rig.now().steady_ms + 10);
+    rig.site.handle_timeout(Now { steady_ms, ..rig.now() });
+    assert_eq!(rig.answer(START), Some(Ok(START.0.into())));
 }

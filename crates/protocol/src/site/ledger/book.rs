@@ -112,6 +112,11 @@ impl Book {
             self.held.iter().filter(|(_, it)| it.said != default).map(|(bucket, _)| *bucket).collect();
     }
 
+    /// About how many statements it has yet to send.
+    pub fn unsent(&self) -> usize {
+        self.changed.len()
+    }
+
     /// About how many statements it has made.
     pub fn statements(&self) -> usize {
         self.held.len()

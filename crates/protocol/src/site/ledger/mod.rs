@@ -33,6 +33,9 @@ const ABANDONED_TICKS: u64 = 30;
 /// Rules are checked side by side if they have this many keys besides those of the largest. That takes some 5 ms.
 const SHARED_OUT_KEYS: usize = 40_000;
 
+/// To restate this many statements takes some 30 ms.
+const MANY_RESTATED: usize = 50_000;
+
 /// Who a stream is for: a candidate, or with `None` the leader.
 type Asker = Option<CoordinatorId>;
 
@@ -182,6 +185,12 @@ impl Ledgers {
                 stream.sender.take(&order.chunk);
             }
         }
+    }
+
+    /// Whether its new streams have so much to restate that a plain rule's answer should not wait for them.
+    pub fn has_much_to_restate(&self) -> bool {
+        let streams = self.streams.values().filter(|it| !it.is_paused);
+        streams.map(|it| it.sender.book.unsent()).sum::<usize>() >= MANY_RESTATED
     }
 
     /// Has each stream state and answer all that the history allows.
