@@ -86,7 +86,8 @@ struct Entry {
 
 #[derive(Clone, Debug, Default)]
 struct Index {
-    marked: [BTreeSet<Slot>; MARKS],
+    /// For each mark, the slots that have it, and how many those are.
+    marked: [(FixedBitSet, usize); MARKS],
     next_cuts: BTreeSet<(Tick, Slot)>,
     wait_ends: BTreeSet<(Tick, Slot)>,
     /// Those that may have news for clients or the store.
@@ -103,10 +104,12 @@ impl Index {
         if old == new {
             return;
         }
-        for (bit, slots) in
+        for (_, (slots, count)) in
             self.marked.iter_mut().enumerate().filter(|(bit, _)| (old.marks ^ new.marks) >> bit & 1 == 1)
         {
-            _ = if new.marks >> bit & 1 == 1 { slots.insert(slot) } else { slots.remove(&slot) };
+            slots.grow(slot + 1);
+            slots.toggle(slot);
+            *count = if slots.contains(slot) { *count + 1 } else { *count - 1 };
         }
         let by_tick = [
             (&mut self.next_cuts, old.next_cut, new.next_cut),
@@ -228,8 +231,12 @@ impl Watches {
 
     /// Drops the idle ones that pass a test.
     pub fn drop_idle(&mut self, test: impl Fn(&Watch) -> bool) {
-        self.index.marked[Mark::Idle as usize]
-            .retain(|slot| self.entries[*slot].take_if(|entry| test(&entry.watch)).is_none());
+        let (idle, count) = &mut self.index.marked[Mark::Idle as usize];
+        let is_dropped = |slot: &Slot| self.entries[*slot].take_if(|entry| test(&entry.watch)).is_some();
+        for slot in Vec::from_iter(idle.ones().take(*count).filter(is_dropped)) {
+            idle.remove(slot);
+            *count -= 1;
+        }
         while self.entries.pop_if(|last| last.is_none()).is_some() {}
     }
 
@@ -250,11 +257,12 @@ impl Watches {
     }
 
     pub fn any(&self, mark: Mark) -> bool {
-        !self.index.marked[mark as usize].is_empty()
+        self.index.marked[mark as usize].1 > 0
     }
 
     pub fn marked(&self, mark: Mark) -> impl Iterator<Item = (Slot, &Watch)> {
-        self.index.marked[mark as usize].iter().filter_map(|slot| Some((*slot, self.get(*slot)?)))
+        let (slots, count) = &self.index.marked[mark as usize];
+        slots.ones().take(*count).filter_map(|slot| Some((slot, self.get(slot)?)))
     }
 
     /// Those that have a cut and whose [waits can end](Watch::wait_ends), the earliest first.
