@@ -6,7 +6,7 @@
 
 use std::ops::Range;
 
-use safezone_protocol::store::{Alerts, OfGroup, StateRow, Stored};
+use safezone_protocol::store::{Alerts, OfGroup, StateRow};
 use safezone_protocol::{AlertId, Term};
 
 use crate::Statuses;
@@ -41,6 +41,15 @@ struct Unfinished {
     /// The states from before it began that no part or difference has mentioned since. Those that are still here at its
     /// end are left over from records that have been deleted or lost.
     unmentioned: Alerts,
+}
+
+/// What one record does to the states.
+pub struct StatesOf {
+    stamp: Stamp,
+    part: Option<CheckpointPart>,
+    rows: Vec<StateRow>,
+    differences: usize,
+    is_needed: bool,
 }
 
 impl Checkpoints {
@@ -89,43 +98,55 @@ impl Checkpoints {
         Some((first..last, in_force))
     }
 
-    /// Takes a record's states, to be [settled](Self::settle). If it ends a checkpoint, gives the epochs that were in force before it.
-    pub fn apply(&mut self, record: &mut Record, stored: &mut Stored) -> Option<Epochs> {
-        let part = record.checkpoint.take();
-        let of_groups = record.changes.iter().filter(|change| change.is_of_a_group()).count();
-        let differences = record.alerts.len() + record.ended_rules.len() + of_groups;
-        if differences > 0 || part.is_some() {
-            self.needed.push(record.stamp);
-        }
-        let in_force = part.and_then(|part| self.apply_part(record.stamp, part, stored));
-        self.differences += differences;
-        self.unsettled.append(&mut record.alerts);
-        in_force
+    /// Takes the states and the parts of checkpoints out of the next records, to be [applied](Self::apply). For each record that
+    /// ends a checkpoint, it also gives the epochs that were in force before it.
+    pub fn take_out(&self, records: &mut [Record]) -> (Vec<StatesOf>, Vec<Option<Epochs>>) {
+        let mut has_begun = self.unfinished.is_some();
+        let take_out = |record: &mut Record| {
+            let of_groups = record.changes.iter().filter(|change| change.is_of_a_group()).count();
+            let differences = record.alerts.len() + record.ended_rules.len() + of_groups;
+            let is_needed = differences > 0 || record.checkpoint.is_some();
+            // A later part whose first has been deleted belongs to a checkpoint that a newer one has replaced.
+            let part = record.checkpoint.take().filter(|part| part.is_first || has_begun);
+            let in_force = part.as_ref().and_then(|part| part.in_force.clone());
+            has_begun = (has_begun || part.is_some()) && in_force.is_none();
+            let (stamp, rows) = (record.stamp, std::mem::take(&mut record.alerts));
+            (StatesOf { stamp, part, rows, differences, is_needed }, in_force)
+        };
+        records.iter_mut().map(take_out).unzip()
     }
 
-    /// Brings the states up to the last record that has been applied.
-    pub fn settle(&mut self, states: &mut Alerts) {
+    /// Brings the states up to the last of those records.
+    pub fn apply(&mut self, records: Vec<StatesOf>, states: &mut Alerts) {
+        for StatesOf { stamp, part, mut rows, differences, is_needed } in records {
+            self.needed.extend(is_needed.then_some(stamp));
+            part.into_iter().for_each(|part| self.apply_part(stamp, part, states));
+            self.differences += differences;
+            self.unsettled.append(&mut rows);
+        }
+        self.settle(states);
+    }
+
+    fn settle(&mut self, states: &mut Alerts) {
         let rows = std::mem::take(&mut self.unsettled);
         states.set_rows(&rows);
         self.unfinished.iter_mut().for_each(|it| it.unmentioned.remove_rows(&rows));
     }
 
-    fn apply_part(&mut self, stamp: Stamp, part: CheckpointPart, stored: &mut Stored) -> Option<Epochs> {
+    fn apply_part(&mut self, stamp: Stamp, part: CheckpointPart, states: &mut Alerts) {
         if part.is_first {
-            self.settle(&mut stored.alerts);
+            self.settle(states);
             (self.term, self.differences) = (stamp.term, 0);
-            self.unfinished =
-                Some(Unfinished { began: stamp, reached: None, unmentioned: stored.alerts.clone() });
+            self.unfinished = Some(Unfinished { began: stamp, reached: None, unmentioned: states.clone() });
         }
-        // A later part whose first has been deleted belongs to a checkpoint that a newer one has replaced.
-        let unfinished = self.unfinished.as_mut()?;
-        unfinished.reached = part.states.last().map(StateRow::id);
+        self.unfinished.iter_mut().for_each(|it| it.reached = part.states.last().map(StateRow::id));
         self.unsettled.extend(part.states);
-        let in_force = part.in_force?;
-        self.settle(&mut stored.alerts);
-        let finished = self.unfinished.take()?;
-        stored.alerts.remove_rows(&Vec::from_iter(finished.unmentioned.rows().cloned()));
+        if part.in_force.is_none() {
+            return;
+        }
+        self.settle(states);
+        let Some(finished) = self.unfinished.take() else { return };
+        states.remove_rows(&Vec::from_iter(finished.unmentioned.rows().cloned()));
         self.needed.retain(|stamp| *stamp >= finished.began);
-        Some(in_force)
     }
 }

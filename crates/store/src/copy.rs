@@ -1,9 +1,11 @@
 //! A replica's copy of the store. It only ever moves forward, whatever the store does.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::mem::take;
 use std::sync::Arc;
 
 use anyhow::Context;
+use foldhash::HashSet;
 use safezone_protocol::store::{Inheritance, Rules, Stored};
 use safezone_protocol::{Epoch, Status, Term, Workers};
 use safezone_rules::RuleSet;
@@ -130,24 +132,29 @@ impl LocalCopy {
         if let Some(rules) = rules.filter(|_| records.iter().any(|record| record.config.is_some())) {
             self.stored.rules = rules;
         }
-        let is_news = !records.is_empty();
+        if records.is_empty() {
+            return false;
+        }
         let workers = self.workers.for_statements(records.iter().map(|record| record.alerts.len()).sum());
-        if let Some((whole, in_force)) = Checkpoints::last_among(&records) {
-            // A start must not build up the tables of storms that are long over.
-            for record in &mut records[..whole.start] {
-                (record.alerts, record.checkpoint) = Default::default();
+        let (whole, lasting) = Checkpoints::last_among(&records).unzip();
+        let whole = whole.unwrap_or_default();
+        // A start must not build up the tables of storms that are long over.
+        for record in &mut records[..whole.start] {
+            (record.alerts, record.checkpoint) = Default::default();
+        }
+        let (states, in_force) = self.checkpoints.take_out(&mut records);
+        let (mut checkpoints, mut alerts) = (take(&mut self.checkpoints), take(&mut self.stored.alerts));
+        let apply_the_rest = || {
+            for (place, (record, in_force)) in records.into_iter().zip(in_force).enumerate() {
+                in_force.iter().for_each(|in_force| self.statuses.keep_only(in_force));
+                self.apply(record, lasting.as_ref().filter(|_| place < whole.end));
             }
-            records.drain(..whole.end).for_each(|record| self.apply(record, Some(&in_force)));
-        }
-        records.into_iter().for_each(|record| self.apply(record, None));
-        if is_news {
-            workers.0(vec![
-                Box::new(|| self.checkpoints.settle(&mut self.stored.alerts)),
-                Box::new(|| self.statuses.settle()),
-            ]);
-            self.succession.end_loading();
-        }
-        is_news
+            self.statuses.settle();
+        };
+        workers.0(vec![Box::new(|| checkpoints.apply(states, &mut alerts)), Box::new(apply_the_rest)]);
+        (self.checkpoints, self.stored.alerts) = (checkpoints, alerts);
+        self.succession.end_loading();
+        true
     }
 
     /// Whether it may hold other statuses than the leader's. It serves nothing until it has been [realigned](Self::realign).
@@ -255,8 +262,8 @@ impl LocalCopy {
     }
 
     /// The records from which a replica that starts would get this same copy.
-    fn needed_records(&self) -> BTreeSet<Stamp> {
-        let mut needed = BTreeSet::from([
+    fn needed_records(&self) -> HashSet<Stamp> {
+        let mut needed = HashSet::from_iter([
             self.stamp,
             self.fleet_record,
             self.lineage_record,
@@ -286,13 +293,10 @@ impl LocalCopy {
         self.history.newest_first().chain(self.history.unpaged.all()).chain(self.statuses.all())
     }
 
-    /// If it is known which changes will `last`, the others go only into the history.
+    /// Takes in all of a record but its states. If it is known which changes will `last`, the others go only into the history.
     fn apply(&mut self, mut record: Record, last: Option<&Epochs>) {
         let stamp = record.stamp;
         self.succession.apply(self.stamp, &record);
-        if let Some(in_force) = self.checkpoints.apply(&mut record, &mut self.stored) {
-            self.statuses.keep_only(&in_force);
-        }
         self.shards.apply(&mut record, &mut self.stored.tables);
         if let Some(config) = &record.config {
             self.statuses.end(config.version, std::mem::take(&mut record.ended_rules));

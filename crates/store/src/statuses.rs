@@ -127,7 +127,7 @@ impl Statuses {
 
     /// Brings the groups up to the last change that has been taken in.
     pub(crate) fn settle(&mut self) {
-        self.rules.values_mut().for_each(OfRule::settle);
+        self.rules.values_mut().for_each(|it| it.settle(only_ends_an_alert));
     }
 
     /// A status says nothing about a rule that has since been removed, or given another meaning.
@@ -139,7 +139,7 @@ impl Statuses {
     /// Drops the changes that a checkpoint does not list: whatever replaced them may have been deleted.
     pub(crate) fn keep_only(&mut self, in_force: &Epochs) {
         for statuses in self.rules.values_mut() {
-            statuses.settle();
+            statuses.unsettled.retain(|last| in_force.contains(last.epoch()));
             statuses.own.take_if(|own| !in_force.contains(own.epoch()));
             statuses.retain_groups(|last| in_force.contains(last.epoch()));
         }
@@ -148,7 +148,7 @@ impl Statuses {
 
 impl OfRule {
     fn set_own(&mut self, published: &Published, restated_in: Term) {
-        self.settle();
+        self.settle(|last| only_ends_an_alert(last) || is_of_calm_key(last));
         if std::mem::take(&mut self.has_calm_keys) {
             self.retain_groups(|last| !is_of_calm_key(last));
         }
@@ -161,8 +161,8 @@ impl OfRule {
         }
     }
 
-    fn settle(&mut self) {
-        self.groups.apply(std::mem::take(&mut self.unsettled), only_ends_an_alert, |last, step| {
+    fn settle(&mut self, is_removal: fn(&Published) -> bool) {
+        self.groups.apply(std::mem::take(&mut self.unsettled), is_removal, |last, step| {
             count(&mut self.counts, last.like(), step);
             self.has_calm_keys |= is_of_calm_key(last);
         });

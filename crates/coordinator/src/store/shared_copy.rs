@@ -1,5 +1,6 @@
 //! The copy of the store, shared between the tasks that feed it and those that read it.
 
+use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, PoisonError};
 use std::thread;
 
@@ -12,7 +13,7 @@ use safezone_store::{LocalCopy, Retention, Unpacked};
 use tokio::sync::watch;
 
 /// More than this, as at a start after a storm, is unpacked on all cores.
-const ONE_CORE_BYTES: usize = 4 << 20;
+const ONE_CORE_BYTES: usize = 1 << 20;
 
 /// A shorter record is unpacked sooner than a thread wakes.
 const UNPACKED_AHEAD_BYTES: usize = 4 << 10;
@@ -27,8 +28,8 @@ pub struct SharedCopy {
     /// Apart from the whole, so that the protocol never waits for its lock.
     pub stored: watch::Sender<Stored>,
     /// Held while records are taken in. Each comes from every member of etcd, and unpacking it once is enough.
-    /// It has the last that was [expected](Self::expect).
-    taking_in: Arc<Mutex<Option<Record>>>,
+    /// It has those that are [expected](Self::expect).
+    taking_in: Arc<Mutex<BTreeMap<Stamp, Record>>>,
     /// Held while the whole of a long log is fetched from one member, which is enough too.
     pub fetching_all: Arc<tokio::sync::Mutex<()>>,
 }
@@ -52,10 +53,13 @@ impl SharedCopy {
     pub fn take_in(&self, records: &[(Stamp, Packed)]) -> anyhow::Result<()> {
         let mut ahead = self.taking_in.lock().unwrap_or_else(PoisonError::into_inner);
         let (known, running) = (self.stamp(), self.stored.borrow().rules.set.clone());
-        let mut fresh = records.iter().filter(|(stamp, _)| *stamp > known).peekable();
-        let first = ahead.take_if(|ahead| fresh.next_if(|(stamp, _)| *stamp == ahead.stamp).is_some());
-        let rest = unpack(&Vec::from_iter(fresh.map(|(_, record)| record)))?;
-        let records = Unpacked::of(first.into_iter().chain(rest).collect(), &running)?;
+        let fresh = records.iter().filter(|(stamp, _)| *stamp > known);
+        let lacking = fresh.clone().filter(|(stamp, _)| !ahead.contains_key(stamp));
+        let unpacked = unpack(&Vec::from_iter(lacking.cloned()))?;
+        ahead.extend(unpacked);
+        let records = fresh.filter_map(|(stamp, _)| ahead.remove(stamp)).collect();
+        ahead.retain(|stamp, _| *stamp > known);
+        let records = Unpacked::of(records, &running)?;
         self.whole.send_if_modified(|copy| {
             let is_news = copy.take_in(records);
             if is_news {
@@ -66,15 +70,17 @@ impl SharedCopy {
         Ok(())
     }
 
-    /// Begins to unpack a record that is on its way to the store. It is taken in only if the store turns out to have it.
-    pub fn expect(&self, record: Packed) {
-        if record.0.len() < UNPACKED_AHEAD_BYTES {
+    /// Begins to unpack records that are on their way to the store, or are the first of many that come from it. That only spares
+    /// [`Self::take_in`] the work, should it be given them.
+    pub fn expect(&self, records: &[(Stamp, Packed)]) {
+        if bytes_of(records) < UNPACKED_AHEAD_BYTES {
             return;
         }
-        let taking_in = self.taking_in.clone();
+        let (copy, mut records) = (self.clone(), records.to_vec());
         tokio::task::spawn_blocking(move || {
-            let mut ahead = taking_in.lock().unwrap_or_else(PoisonError::into_inner);
-            *ahead = record.unpack().ok();
+            let mut ahead = copy.taking_in.lock().unwrap_or_else(PoisonError::into_inner);
+            records.retain(|(stamp, _)| *stamp > copy.stamp() && !ahead.contains_key(stamp));
+            ahead.extend(unpack(&records).unwrap_or_default());
         });
     }
 
@@ -92,9 +98,14 @@ impl SharedCopy {
     }
 }
 
-fn unpack(records: &[&Packed]) -> anyhow::Result<Vec<Record>> {
-    if records.iter().map(|record| record.0.len()).sum::<usize>() <= ONE_CORE_BYTES {
-        return records.iter().map(|record| record.unpack()).collect();
+pub fn bytes_of(records: &[(Stamp, Packed)]) -> usize {
+    records.iter().map(|(_, record)| record.0.len()).sum()
+}
+
+fn unpack(records: &[(Stamp, Packed)]) -> anyhow::Result<Vec<(Stamp, Record)>> {
+    let unpack = |(stamp, record): &(Stamp, Packed)| Ok((*stamp, record.unpack()?));
+    if bytes_of(records) <= ONE_CORE_BYTES {
+        return records.iter().map(unpack).collect();
     }
-    ThreadPoolBuilder::new().build()?.install(|| records.par_iter().map(|record| record.unpack()).collect())
+    ThreadPoolBuilder::new().build()?.install(|| records.par_iter().map(unpack).collect())
 }

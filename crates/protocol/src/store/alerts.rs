@@ -245,4 +245,35 @@ mod tests {
         assert_eq!(Vec::from_iter(alerts.waits_under(&rule)), [(Tick(5), 2)]);
         assert_eq!(alerts.waits_under(&edited).count(), 0);
     }
+
+    #[test]
+    fn a_batch_of_updates_does_what_they_would_in_turn_and_keeps_those_that_are_news() {
+        let id = |nth: u64| AlertId {
+            rule: if nth < 400 { "a" } else { "b" }.into(),
+            group: Group([("k".into(), (nth % 400).to_string())].into()),
+        };
+        let state = |nth: u64| {
+            (!nth.is_multiple_of(7)).then(|| AlertState {
+                changed: Tick(nth),
+                gap: nth / 3,
+                ..AlertState::default()
+            })
+        };
+        let alike = |nth| Some(AlertState { changed: Tick(nth), ..AlertState::default() });
+        let (mut alerts, mut model) = (Alerts::default(), BTreeMap::new());
+        for (mut updates, news) in [
+            (Vec::from_iter((0..700).map(|nth| (id(nth), state(nth)))), 600),
+            (Vec::from_iter((0..700).map(|nth| (id(nth), alike(nth)))), 698),
+            (
+                vec![(id(1), None), (id(2), alike(2)), (id(1), alike(1)), (id(3), None), (id(999), state(0))],
+                4,
+            ),
+        ] {
+            model.extend(updates.clone());
+            model.retain(|_, state| state.is_some());
+            alerts.update(&mut updates);
+            assert_eq!(BTreeMap::from_iter(alerts.iter().map(|(id, state)| (id, Some(state)))), model);
+            assert_eq!((updates.len(), alerts.len()), (news, model.len()));
+        }
+    }
 }

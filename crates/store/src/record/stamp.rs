@@ -7,7 +7,7 @@ use anyhow::bail;
 use safezone_protocol::{CoordinatorId, Term};
 
 /// Names a record, and orders it. No two records get the same stamp. The default stands for an empty store.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Stamp {
     /// The author's term.
     pub term: Term,

@@ -13,7 +13,7 @@ use tokio::time::{Instant, sleep, timeout};
 use super::Keys;
 use super::grpc::Member;
 use super::messages::RangeRequest;
-use crate::store::shared_copy::SharedCopy;
+use crate::store::shared_copy::{SharedCopy, bytes_of};
 
 /// How long to trust a silent watch before looking anyway.
 const LOOK_EVERY: Duration = Duration::from_secs(1);
@@ -68,8 +68,7 @@ async fn look(member: &Member, keys: &Keys, copy: &SharedCopy) -> anyhow::Result
     let (mut records, mut turn) = (Vec::<(Stamp, Packed)>::new(), None);
     let is_start = copy.stamp() == Stamp::default();
     loop {
-        let is_long = || records.iter().map(|(_, record)| record.0.len()).sum::<usize>() > LONG_LOG_BYTES;
-        if is_start && turn.is_none() && is_long() {
+        if is_start && turn.is_none() && bytes_of(&records) > LONG_LOG_BYTES {
             turn = Some(timeout(FETCH_PATIENCE, copy.fetching_all.lock()).await);
             if copy.stamp() != Stamp::default() {
                 (after, records) = (keys.record(copy.stamp()).into(), Vec::new());
@@ -85,6 +84,7 @@ async fn look(member: &Member, keys: &Keys, copy: &SharedCopy) -> anyhow::Result
         let began = Instant::now();
         let page = member.range(&request).await?;
         member.note_round_trip(Some(began.elapsed()));
+        let earlier = records.len();
         for pair in page.pairs {
             let stamp = keys.stamp_in(&pair.key).context("a key among the records names none")?;
             records.push((stamp, Packed(pair.value)));
@@ -93,5 +93,6 @@ async fn look(member: &Member, keys: &Keys, copy: &SharedCopy) -> anyhow::Result
         if !page.more {
             return copy.take_in_aside(records).await;
         }
+        copy.expect(&records[earlier..]);
     }
 }
