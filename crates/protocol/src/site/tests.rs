@@ -119,7 +119,7 @@ impl Rig {
                 rules: self.rules.clone(),
                 sums: sums[..rule.range.len()].to_vec(),
                 groups,
-                spans: vec![None],
+                spans: vec![None; self.rules.rules().len()],
                 gaps: Vec::from_iter(self.caveat.clone().map(|cause| (0, crate::Gaps::up_to(cause, tick)))),
                 log: LogId(7),
                 position: 0,
@@ -140,7 +140,7 @@ impl Rig {
                 terms: Terms { hashing: HASHING, share, interval, from: START, pushes_all: false },
                 mirrored: None,
                 every_round: false,
-                credit: 10,
+                credit: 10 + self.failing as u64,
                 window: 1 << 20,
                 chunk: query(tick, rules.rules()[0].condition.dims()).0.chunk(1_000, 1_000, false),
             };
@@ -288,13 +288,14 @@ fn large_rules_are_checked_side_by_side_and_find_a_key_that_has_moved_since() {
     assert_eq!(JOBS.load(Relaxed), 2);
     for tick in [START, START + HEARTBEAT_TICKS] {
         rig.ask(&both, tick);
+        rig.site.handle_timeout(Now { steady_ms: rig.now().steady_ms + 10, ..rig.now() });
         assert_eq!(rig.answer(tick), Some(Ok(tick.0.into())));
     }
 }
 
 #[test]
 fn an_order_is_answered_before_many_keys_are_restated() {
-    let mut rig = Rig { failing: 50_000, ..Rig::new(KEYED) };
+    let mut rig = Rig { failing: 51_000, ..Rig::new(KEYED) };
     rig.seal_through(START);
     rig.ask(KEYED, START - 1);
     rig.ask(KEYED, START);
