@@ -7,7 +7,8 @@ use prefetch_index::prefetch_index;
 
 use crate::Tick;
 
-const PAGE_LEN: usize = 512;
+/// With its counts of references, a page is just under a power of two. The allocator would round one just over up by a quarter.
+const PAGE_LEN: usize = 960;
 const BLOCK_LEN: usize = Block::BITS as usize;
 
 /// Like [`Integers`](super::Integers), but each page is only as wide as its own values need.
@@ -70,7 +71,7 @@ impl Page {
     #[cold]
     fn grow(&mut self, place: usize) {
         if place >= self.len() {
-            let len = (place + 1).next_power_of_two().max(16);
+            let len = (place + 1).next_power_of_two().clamp(16, PAGE_LEN);
             return with_values!(self, values => *values = lengthened(values, len), *self = Self::I8(lengthened(&[], len)));
         }
         *self = match self {
