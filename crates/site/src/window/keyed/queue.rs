@@ -3,13 +3,16 @@
 use std::collections::VecDeque;
 use std::ops::RangeInclusive;
 
-use bytes::Bytes;
+use bytes::{Bytes, BytesMut};
 use safezone_protocol::{Integers, PagedIntegers, Tick};
 use serde::{Deserialize, Serialize};
 
 use super::open_sums::OpenSums;
 use crate::window::lookback::{Edges, round_up};
 use crate::window::{Lookback, cells};
+
+/// A queue's panes lie in about this many slabs.
+const SLABS: usize = 128;
 
 #[derive(Clone, Debug)]
 pub(super) struct Queue {
@@ -22,6 +25,8 @@ pub(super) struct Queue {
     open_batch: u64,
     /// Oldest first.
     panes: VecDeque<KeyedPane>,
+    /// The room after the newest pane. With a buffer for each, the allocator's rounding would add a tenth to the window.
+    slab: BytesMut,
     /// How many of the oldest panes are in the totals. The others wait for the offset to pass.
     entered: usize,
     /// The ticks whose records came from an old table with longer panes, and so count as older than they are.
@@ -69,6 +74,7 @@ impl Queue {
             open_until: None,
             open_batch: 0,
             panes: VecDeque::new(),
+            slab: BytesMut::new(),
             entered: 0,
             blurred: None,
         }
@@ -247,7 +253,7 @@ impl Queue {
             }
         }
         let columns = sums.iter().map(|(queue, place)| queue.columns[*place].clone()).collect();
-        Self { columns, panes, blurred: first.blurred.clone(), ..*first }
+        Self { columns, panes, slab: BytesMut::new(), blurred: first.blurred.clone(), ..*first }
     }
 
     /// Every pane, the growing one included, oldest first.
@@ -305,13 +311,27 @@ impl Queue {
             column.counted_early.extend((!counted.is_empty()).then_some(counted));
             column.uncounted.take()
         };
-        if let Some(until) = self.open_until.take() {
-            self.panes.push_back(KeyedPane::of(until, self.open_batch, self.columns.iter_mut().map(whole)));
+        let Some(until) = self.open_until.take() else { return };
+        let mut pane = KeyedPane::of(until, self.open_batch, self.columns.iter_mut().map(whole));
+        // One burst must not set the size of a slab.
+        let usual = pane.bytes().min(self.panes.front().map_or(0, KeyedPane::bytes));
+        let slab_bytes = (usual * self.panes.len() / SLABS).next_power_of_two();
+        for (_, cells) in pane.sums.iter_mut().filter(|(_, cells)| cells.len() <= slab_bytes / 4) {
+            if self.slab.capacity() < cells.len() {
+                self.slab = BytesMut::with_capacity(slab_bytes);
+            }
+            self.slab.extend_from_slice(cells);
+            *cells = self.slab.split().freeze();
         }
+        self.panes.push_back(pane);
     }
 }
 
 impl KeyedPane {
+    fn bytes(&self) -> usize {
+        self.sums.iter().map(|(_, cells)| cells.len()).sum()
+    }
+
     /// A pane with these cells for each sum.
     pub fn of(until: Tick, first_batch: u64, sums: impl Iterator<Item = Bytes>) -> Self {
         Self { until, first_batch, sums: sums.enumerate().filter(|(_, cells)| !cells.is_empty()).collect() }
