@@ -10,7 +10,8 @@ use crate::monitor::ledger::LedgerCopy;
 use crate::outbox::{Outbox, Output};
 use crate::{CoordinatorId, SiteId, Workers};
 
-/// One step reads no more of a ledger once it has had this many bytes or statements. The leader needs this standby's pings.
+/// One step reads about this many bytes for each ledger or worker, and this many statements of one stream. The leader needs
+/// this standby's pings.
 const STEP_BYTES: usize = 32 << 10;
 const STEP_STATEMENTS: usize = 25_000;
 
@@ -74,9 +75,14 @@ impl Mirror {
         }
     }
 
-    pub fn step(&mut self, workers: Workers, outbox: &mut Outbox) {
+    /// There are `count` workers.
+    pub fn step(&mut self, workers: Workers, count: usize, outbox: &mut Outbox) {
         let workers = workers.for_statements(self.ledgers.values().map(|ledger| ledger.unread_bytes).sum());
-        for lane in workers.map(self.ledgers.values_mut().collect(), Mirrored::read_some).concat() {
+        let busy = self.ledgers.values().filter(|ledger| !ledger.unread.is_empty()).count();
+        let bytes = STEP_BYTES * count.max(busy) / busy.max(1);
+        for lane in
+            workers.map(self.ledgers.values_mut().collect(), |it| it.read_some(bytes, workers)).concat()
+        {
             self.lanes.remove(&lane).into_iter().for_each(|session| session.say(lane, Word::Lost, outbox));
         }
         self.answer(outbox);
@@ -123,19 +129,25 @@ impl Mirrored {
     }
 
     /// Gives the lanes of the pieces that were of no use.
-    fn read_some(&mut self) -> Vec<Lane> {
-        let (left, mut failed) = (self.unread_bytes.saturating_sub(STEP_BYTES), Vec::new());
-        let mut work = STEP_STATEMENTS;
-        while let Some((site, bytes)) = self.unread.pop_front_if(|_| work > 0 && self.unread_bytes > left) {
-            self.unread_bytes -= bytes.len();
-            match postcard::from_bytes(&bytes).map(|piece| self.copy.take(site, piece, &mut work)) {
-                Ok(Ok(None)) => {}
-                Ok(Ok(Some(rest))) => {
-                    let rest = postcard::to_allocvec(&rest).expect("a Vec takes any piece");
-                    self.unread_bytes += rest.len();
-                    self.unread.push_front((site, rest));
-                }
-                _ => failed.push(Lane::mirroring(site)),
+    fn read_some(&mut self, bytes: usize, workers: Workers) -> Vec<Lane> {
+        let (left, mut failed) = (self.unread_bytes.saturating_sub(bytes), Vec::new());
+        let mut is_cut_short = false;
+        while !self.unread.is_empty() && self.unread_bytes >= left && !is_cut_short {
+            let mut pieces = BTreeMap::new();
+            while let Some((site, bytes)) =
+                self.unread.pop_front_if(|(site, _)| self.unread_bytes >= left && !pieces.contains_key(site))
+            {
+                self.unread_bytes -= bytes.len();
+                pieces.insert(site, bytes);
+            }
+            for (site, rest) in self.copy.take(pieces, STEP_STATEMENTS, workers) {
+                let Ok(rest) = rest else {
+                    failed.push(Lane::mirroring(site));
+                    continue;
+                };
+                let rest = postcard::to_allocvec(&rest).expect("a Vec takes any piece");
+                (self.unread_bytes, is_cut_short) = (self.unread_bytes + rest.len(), true);
+                self.unread.push_front((site, rest));
             }
         }
         self.copy.tidy(2 * STEP_STATEMENTS);

@@ -1,12 +1,12 @@
 //! A ledger as a standby has it: the book, and the leader's end of each stream. It judges nothing.
 
 use std::collections::BTreeMap;
+use std::vec::IntoIter;
 
 use serde::{Deserialize, Serialize};
 
 use super::book::Book;
 use super::panel::Role;
-use crate::SiteId;
 use crate::message::Share;
 use crate::message::ledger::{
     Bucket, Entry, Frame, Layout, Reply, Request, Statement, StreamMark, Transcript,
@@ -14,6 +14,7 @@ use crate::message::ledger::{
 use crate::message::mirror::Heading;
 use crate::stream::Malformed;
 use crate::wire::ledger::LeaderCodec;
+use crate::{SiteId, Workers};
 
 /// A frame or a snapshot with more statements is not mirrored. A standby would read it in one go, and miss its pings.
 pub(super) const MOST_MIRRORED: usize = 1 << 17;
@@ -53,8 +54,13 @@ impl StreamCopy {
         Piece::Snapshot(Box::new(Snapshot { layout, mark, codec, statements }))
     }
 
-    /// Reads what another end of the stream has. Gives the number of buckets that it speaks of.
-    pub fn follow(&mut self, entry: Entry, site: SiteId, book: &mut Book) -> Result<usize, Malformed> {
+    /// Reads what another end of the stream has, and adds to `changes` what it states. Gives the number of buckets that it
+    /// speaks of.
+    pub fn follow(
+        &mut self,
+        entry: Entry,
+        changes: &mut Vec<(Bucket, Statement)>,
+    ) -> Result<usize, Malformed> {
         let (mut request, mut size) = (None, 0);
         match &entry {
             Entry::Start(_) => return Err(Malformed),
@@ -72,7 +78,7 @@ impl StreamCopy {
                         if self.layout.pushes_all && update.changes.iter().any(is_floor) {
                             return Err(Malformed);
                         }
-                        book.state(site, self.layout.pushes_all, &update.changes);
+                        changes.extend(update.changes);
                     }
                     Frame::Answer(_) | Frame::Limits(_) => {}
                 }
@@ -84,6 +90,23 @@ impl StreamCopy {
             Some(Request::Query { buckets, .. }) => buckets.len(),
             _ => size,
         })
+    }
+
+    /// The same for several, until they have spoken of `most` buckets. Gives the rest.
+    fn follow_some(
+        &mut self,
+        mut entries: IntoIter<Entry>,
+        mut most: usize,
+        changes: &mut Vec<(Bucket, Statement)>,
+    ) -> Result<Option<Piece>, Malformed> {
+        // The leader has held the site to its credit.
+        self.codec.begin_report(usize::MAX);
+        while most > 0
+            && let Some(entry) = entries.next()
+        {
+            most = most.saturating_sub(self.follow(entry, changes)?);
+        }
+        Ok((entries.len() > 0).then(|| Piece::Entries(self.transcript.mark(), entries.collect())))
     }
 
     fn decode(&mut self, bytes: &[u8], spelling: Option<&[u8]>) -> Result<Frame, Malformed> {
@@ -119,15 +142,38 @@ impl LedgerCopy {
         self.streams.keys().map(|site| self.book.held_by(*site)).sum()
     }
 
-    /// Takes in a piece until the `work`, in statements, is used up, and gives the rest. After an error it has nothing
-    /// of that site.
-    pub fn take(&mut self, site: SiteId, piece: Piece, work: &mut usize) -> Result<Option<Piece>, Malformed> {
-        let outcome = self.apply(site, piece, work);
-        if outcome.is_err() {
-            self.streams.remove(&site);
-            self.book.strike(&[site]);
+    /// Takes in a piece of each of some sites' streams, each until it has had `most` statements. Gives the rest of those
+    /// that have one, and the errors. After an error it has nothing of that site.
+    pub fn take(
+        &mut self,
+        pieces: BTreeMap<SiteId, Vec<u8>>,
+        most: usize,
+        workers: Workers,
+    ) -> Vec<(SiteId, Result<Piece, Malformed>)> {
+        self.book.workers = workers;
+        let workers = workers.for_statements(pieces.values().map(Vec::len).sum());
+        let pieces =
+            workers.map(pieces.into_iter().collect(), |(site, bytes)| (site, postcard::from_bytes(&bytes)));
+        let (mut opened, mut left) = (BTreeMap::new(), Vec::new());
+        for (site, piece) in pieces {
+            match piece.map_err(|_| Malformed).and_then(|piece| self.open(site, piece)) {
+                Ok(entries) => _ = opened.insert(site, entries),
+                Err(error) => left.push((site, Err(error))),
+            }
         }
-        outcome
+        let jobs =
+            self.streams.iter_mut().filter_map(|(site, stream)| Some((*site, stream, opened.remove(site)?)));
+        let read = workers.map(jobs.collect(), |(site, stream, entries)| {
+            let mut changes = Vec::new();
+            let rest = stream.follow_some(entries, most, &mut changes);
+            (site, stream.layout.pushes_all, changes, rest)
+        });
+        self.book.state_all(&Vec::from_iter(read.iter().map(|(site, all, it, _)| (*site, *all, &it[..]))));
+        left.extend(read.into_iter().filter_map(|(site, .., rest)| Some((site, rest.transpose()?))));
+        let failed = Vec::from_iter(left.iter().filter(|(_, rest)| rest.is_err()).map(|(site, _)| *site));
+        failed.iter().for_each(|site| _ = self.streams.remove(site));
+        self.book.strike(&failed);
+        left
     }
 
     /// Forgets the buckets that nobody speaks of any more, among so many that have changed.
@@ -142,7 +188,8 @@ impl LedgerCopy {
         self.streams.insert(site, stream);
     }
 
-    fn apply(&mut self, site: SiteId, piece: Piece, work: &mut usize) -> Result<Option<Piece>, Malformed> {
+    /// Gives the entries that the site's stream is to follow.
+    fn open(&mut self, site: SiteId, piece: Piece) -> Result<IntoIter<Entry>, Malformed> {
         let (mark, mut entries) = match piece {
             Piece::Entries(mark, entries) => (mark, entries.into_iter()),
             Piece::Snapshot(snapshot) => {
@@ -150,24 +197,15 @@ impl LedgerCopy {
                 let stream = StreamCopy { layout, codec, transcript: Transcript::at(mark) };
                 self.begin(site, stream);
                 self.book.state(site, layout.pushes_all, &statements);
-                *work = work.saturating_sub(statements.len());
-                return Ok(None);
+                return Ok(IntoIter::default());
             }
         };
         if mark == StreamMark::default() {
             let Some(Entry::Start(layout)) = entries.next() else { return Err(Malformed) };
             self.begin(site, StreamCopy::new(layout));
-        } else if self.streams.get(&site).is_some_and(|stream| stream.transcript.mark() != mark) {
+        } else if self.streams.get(&site).is_none_or(|stream| stream.transcript.mark() != mark) {
             return Err(Malformed);
         }
-        let stream = self.streams.get_mut(&site).ok_or(Malformed)?;
-        // The leader has held the site to its credit.
-        stream.codec.begin_report(usize::MAX);
-        while *work > 0
-            && let Some(entry) = entries.next()
-        {
-            *work = work.saturating_sub(stream.follow(entry, site, &mut self.book)?);
-        }
-        Ok((entries.len() > 0).then(|| Piece::Entries(stream.transcript.mark(), entries.collect())))
+        Ok(entries)
     }
 }

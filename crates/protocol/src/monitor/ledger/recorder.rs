@@ -183,7 +183,9 @@ fn resume(
 ) -> Result<(), Malformed> {
     let mut asked = 0;
     for entry in resumption.entries.into_iter().chain([Entry::Takeover]) {
-        asked += copy.follow(entry, site, book)?;
+        let mut changes = Vec::new();
+        asked += copy.follow(entry, &mut changes)?;
+        book.state(site, copy.layout.pushes_all, &changes);
         if asked > MOST_INHERITED {
             return Err(Malformed);
         }
