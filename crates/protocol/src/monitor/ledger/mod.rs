@@ -440,6 +440,10 @@ impl LedgerProver {
         &self.book
     }
 
+    pub fn crew(&self) -> Crew {
+        self.crew
+    }
+
     pub fn panel(&self) -> &Panel {
         &self.panel
     }

@@ -210,7 +210,11 @@ impl LedgerProver {
         let named = self.named.after(last.map(|bucket| *self.hashing.ids(bucket).end()));
         let named =
             named.map(|(id, slot)| (self.hashing.bucket(id), keys.has_alert(slot).then_some((id, slot))));
-        let all = notable.map(|bucket| (*bucket, None)).merge_by(named, |a, b| a.0 <= b.0);
+        let all = self
+            .book
+            .fetching(notable, |bucket| **bucket)
+            .map(|bucket| (*bucket, None))
+            .merge_by(named, |a, b| a.0 <= b.0);
         // Fewer keys are cheap to judge at every round, which keeps their sums fresh.
         let is_storm = is_whole && self.notable.len() > self.slice.min(STORM_KEYS);
         let (steady, mut work) = (if is_storm { keys.steady() } else { FixedBitSet::new() }, 0);

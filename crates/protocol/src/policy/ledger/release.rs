@@ -71,26 +71,46 @@ impl Releases {
             return false;
         }
         let (prover, mut work) = (monitor.prover(), 0);
-        for &bucket in prover.pushed().range(self.next..) {
-            if self.cells_left == 0 || work >= CELLS_PER_STEP {
-                self.next = bucket;
-                return self.cells_left == 0;
-            }
-            let prospect = Prospect::of(monitor, bucket).filter(|&Prospect { mode, records, .. }| {
-                self.records[0].extend((mode == Mode::Fire).then_some((bucket, records)));
-                mode != Mode::Fire || self.records[1].get(&bucket).is_some_and(|last| *last != records)
-            });
-            let mode = prospect.and_then(|it| Some((it.mode, it.bearable_loss(monitor, bucket)?)));
-            self.losses.extend(mode.map(|mode| (bucket, mode)));
-            let cost = CELLS_PER_BUCKET + prover.book().holders(bucket).count();
+        let (book, crew) = (prover.book(), prover.crew());
+        let mut rest =
+            book.fetching(prover.pushed().range(self.next..).copied(), |bucket| *bucket).peekable();
+        let (most, mut slice) =
+            (self.cells_left.clamp(CELLS_PER_STEP / 4, crew.statements.max(CELLS_PER_STEP)), Vec::new());
+        while let Some(bucket) = rest.next_if(|_| work < most) {
+            let cost = CELLS_PER_BUCKET + book.holder_count(bucket);
             work += cost;
-            self.cells_left = self.cells_left.saturating_sub(if mode.is_none() { cost } else { 0 });
-            for site in prover.book().row_pushers(bucket) {
-                match mode {
-                    Some((mode, _)) => self.found.entry(site).or_default().push((bucket, mode)),
-                    None => self.pushing.grow_and_insert(site.index()),
-                }
+            slice.push((bucket, cost));
+        }
+        let weighed = book.map_buckets(
+            &slice,
+            |(bucket, _)| *bucket,
+            |&(bucket, _)| {
+                let prospect = Prospect::of(monitor, bucket);
+                let firing = prospect.as_ref().filter(|it| it.mode == Mode::Fire).map(|it| it.records);
+                let has_moved = |records| self.records[1].get(&bucket).is_some_and(|last| *last != records);
+                let prospect = prospect.filter(|_| firing.is_none_or(has_moved));
+                let mode = prospect.and_then(|it| Some((it.mode, it.bearable_loss(monitor, bucket)?)));
+                (firing, mode)
+            },
+        );
+        for ((bucket, cost), (firing, mode)) in slice.into_iter().zip(weighed) {
+            if self.cells_left == 0 {
+                self.next = bucket;
+                return true;
             }
+            self.records[0].extend(firing.map(|records| (bucket, records)));
+            self.losses.extend(mode.map(|mode| (bucket, mode)));
+            self.cells_left = self.cells_left.saturating_sub(if mode.is_none() { cost } else { 0 });
+            match mode {
+                Some((mode, _)) => book
+                    .row_pushers(bucket)
+                    .for_each(|site| self.found.entry(site).or_default().push((bucket, mode))),
+                None => book.add_row_pushers(bucket, &mut self.pushing),
+            }
+        }
+        if let Some(bucket) = rest.next() {
+            self.next = bucket;
+            return self.cells_left == 0;
         }
         (self.next, self.cells_left) = (0, 0);
         self.records[1] = std::mem::take(&mut self.records[0]);

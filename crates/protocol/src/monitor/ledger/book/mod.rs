@@ -14,7 +14,7 @@ mod totals;
 use fixedbitset::FixedBitSet;
 
 pub(super) use self::shard::Marks;
-use self::shard::{Account, Entry, Judged, NO_ROWS, Shard, Speaker};
+use self::shard::{Account, BATCH, Entry, Judged, NO_ROWS, Shard, Speaker};
 use self::site_set::SiteSet;
 use self::totals::Shift;
 use super::panel::{Panel, Role};
@@ -24,6 +24,9 @@ use crate::{SiteId, Workers};
 
 /// So many of a bucket's first bits give its shard.
 const SHARD_BITS: u32 = 4;
+
+/// To look at so many buckets is worth waking a worker for.
+const JOB_BUCKETS: usize = 256;
 
 /// A site, whether it pushes every key, and its new statements.
 pub(super) type Restatement<'a> = (SiteId, bool, &'a [(Bucket, Statement)]);
@@ -69,6 +72,35 @@ impl Book {
         self.shards.iter().filter_map(move |shard| shard.account(site))
     }
 
+    /// The same items. The entries of their buckets are fetched into the cache a batch ahead.
+    pub fn fetching<T>(
+        &self,
+        mut items: impl Iterator<Item = T>,
+        bucket: impl Fn(&T) -> Bucket,
+    ) -> impl Iterator<Item = T> {
+        let batches = std::iter::from_fn(move || {
+            let batch = Vec::from_iter(items.by_ref().take(BATCH));
+            for some in Vec::from_iter(batch.iter().map(&bucket))
+                .chunk_by(|a, b| self.shard_of(*a) == self.shard_of(*b))
+            {
+                self.shards[self.shard_of(some[0])].prefetch(some);
+            }
+            (!batch.is_empty()).then_some(batch)
+        });
+        batches.flatten()
+    }
+
+    /// What `look` finds for each item, from the entry of its bucket. Many are shared among the workers.
+    pub fn map_buckets<T: Sync, U: Send>(
+        &self,
+        items: &[T],
+        bucket: impl Fn(&T) -> Bucket + Sync,
+        look: impl Fn(&T) -> U + Sync,
+    ) -> Vec<U> {
+        let each = |some: &[T]| Vec::from_iter(self.fetching(some.iter(), |item| bucket(item)).map(&look));
+        self.workers.map(items.chunks(JOB_BUCKETS).collect(), each).into_iter().flatten().collect()
+    }
+
     /// The buckets that some site has something to say of.
     pub fn buckets(&self) -> impl Iterator<Item = Bucket> {
         self.entries().filter_map(|entry| entry.bucket)
@@ -84,6 +116,11 @@ impl Book {
         self.entry(bucket).into_iter().flat_map(|entry| entry.holders.iter())
     }
 
+    /// How many those are.
+    pub fn holder_count(&self, bucket: Bucket) -> usize {
+        self.entry(bucket).map_or(0, |entry| entry.holders.len())
+    }
+
     /// Those, with their statements.
     pub fn cells(&self, bucket: Bucket) -> impl Iterator<Item = (SiteId, Statement)> {
         let shard = &self.shards[self.shard_of(bucket)];
@@ -96,6 +133,11 @@ impl Book {
     pub fn row_pushers(&self, bucket: Bucket) -> impl Iterator<Item = SiteId> {
         let entry = self.entry(bucket).into_iter();
         entry.flat_map(|entry| entry.holders.iter().filter(|site| entry.pushers.contains(*site)))
+    }
+
+    /// Adds those to a set.
+    pub fn add_row_pushers(&self, bucket: Bucket, all: &mut FixedBitSet) {
+        self.entry(bucket).inspect(|entry| entry.holders.add_shared(&entry.pushers, all));
     }
 
     /// Says of any site whether it pushes a bucket, although it does not push every key.

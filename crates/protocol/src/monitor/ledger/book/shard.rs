@@ -13,7 +13,7 @@ use crate::SiteId;
 use crate::message::ledger::{Bucket, Hashing, Mode, Places, Rows, Statement};
 
 /// So many changes go through each stage together. Their cache misses then overlap.
-const BATCH: usize = 32;
+pub(super) const BATCH: usize = 32;
 
 /// What a site states that is among a bucket's pushers, and not among its holders.
 pub(super) static NO_ROWS: Statement = Statement::Pushes(Rows::NONE);
@@ -115,6 +115,14 @@ impl Shard {
     #[inline]
     pub fn entry(&self, bucket: Bucket) -> Option<&Entry> {
         Some(&self.entries[self.places.get(bucket)? as usize])
+    }
+
+    /// Has the processor fetch what the tallies of some buckets will read.
+    pub fn prefetch(&self, buckets: &[Bucket]) {
+        let entries = || buckets.iter().filter_map(|bucket| self.entry(*bucket));
+        buckets.iter().for_each(|bucket| self.places.prefetch(*bucket));
+        entries().for_each(Entry::prefetch);
+        entries().for_each(|entry| entry.prefetch_parts(SiteId(0)));
     }
 
     pub fn entries(&self) -> &[Entry] {

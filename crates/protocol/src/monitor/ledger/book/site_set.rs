@@ -61,6 +61,27 @@ impl SiteSet {
         }
     }
 
+    pub fn len(&self) -> usize {
+        match self {
+            Self::Few(len, _) => usize::from(*len),
+            Self::Many(bits) => bits.count_ones(..),
+        }
+    }
+
+    /// Adds to `all` those that another has too.
+    pub fn add_shared(&self, other: &Self, all: &mut FixedBitSet) {
+        match (self, other) {
+            (Self::Many(own), Self::Many(other)) => {
+                all.grow(own.len());
+                let shared = own.as_slice().iter().zip(other.as_slice());
+                all.as_mut_slice().iter_mut().zip(shared).for_each(|(all, (own, other))| *all |= own & other);
+            }
+            (few @ Self::Few(..), other) | (other, few) => {
+                all.extend(few.iter().filter(|site| other.contains(*site)).map(SiteId::index))
+            }
+        }
+    }
+
     pub fn is_empty(&self) -> bool {
         match self {
             Self::Few(len, _) => *len == 0,

@@ -113,6 +113,10 @@ proptest! {
                 let panel = shares.iter().filter_map(|(site, share)| Some(((*share)?, stated.get(&(bucket, *site)))));
                 let found = if book.entry(bucket).is_some() { judged.lock().unwrap()[&bucket].clone() } else { figures_of(&book.tally(bucket)) };
                 prop_assert_eq!(found, add_up(panel));
+                let mut pushers = FixedBitSet::new();
+                book.add_row_pushers(bucket, &mut pushers);
+                prop_assert!(pushers.ones().eq(book.row_pushers(bucket).map(SiteId::index)));
+                prop_assert_eq!(book.holder_count(bucket), book.cells(bucket).count());
                 let cells = stated.iter().filter(|((other, _), it)| *other == bucket && as_cell(it).is_some());
                 prop_assert!(book.cells(bucket).eq(cells.map(|((_, site), it)| (*site, it.clone()))));
             }
