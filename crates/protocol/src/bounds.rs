@@ -29,7 +29,7 @@ pub struct Bounds {
 impl Default for Bounds {
     fn default() -> Self {
         Self {
-            statements: 16_000_000,
+            statements: 32_000_000,
             few_keys: 1_000,
             report_bytes: 4 << 20,
             commit_bytes: 3 << 20,

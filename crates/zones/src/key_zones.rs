@@ -21,6 +21,8 @@ const LEAST_SLACK: f64 = 2.0;
 const MOST_UNITS: f64 = 65_536.0;
 /// A unit is off by this part, so that rounding does not take a margin of whole records to the next floor.
 const NUDGE: f64 = 1e-9;
+/// A share is worth this much more than its whole units, for the same reason.
+const SPARE_UNITS: f64 = 1e-4;
 
 /// Lower bounds on concave, homogeneous functions of a share and one key's sums, in units of about one bad record.
 ///
@@ -77,7 +79,7 @@ impl KeyZones {
     /// [needs a witness](Self::needs_witness) and the share is above 0.
     #[inline]
     pub fn calm(&self, share: f64, sums: &[i128]) -> f64 {
-        let margin = self.in_units(&self.calm, share, sums);
+        let margin = in_units(&self.calm, self.unit, share, sums);
         let is_empty = || sums.len() == self.calm.dims && sums.iter().all(|sum| *sum == 0);
         // The function is 0 or more there. Rounding must not hide that.
         if margin < 0.0 && (share == 0.0 || !self.needs_witness) && is_empty() { 0.0 } else { margin }
@@ -116,7 +118,15 @@ impl KeyZones {
     /// How far the sums are from recovering. It is −∞ unless the rule [can fire](Self::can_fire) on floors.
     #[inline]
     pub fn firing(&self, share: f64, sums: &[i128]) -> f64 {
-        self.firing.as_ref().map_or(f64::NEG_INFINITY, |zone| self.in_units(zone, share, sums))
+        // Bad records add to this margin, so its unit is nudged the other way.
+        let unit = self.unit * (1.0 - 2.0 * NUDGE);
+        self.firing.as_ref().map_or(f64::NEG_INFINITY, |zone| in_units(zone, unit, share, sums))
+    }
+
+    /// The part of a share that is worth whole units. Floors would round the rest away, so the leader had better keep it.
+    pub fn useful_share(&self, share: f64) -> f64 {
+        let units = self.calm(share, &vec![0; self.calm.dims]);
+        if units > SPARE_UNITS { share * ((units.floor() + SPARE_UNITS) / units).min(1.0) } else { share }
     }
 
     /// About how far the margins move by chance as the window slides: the root of the bad records. It proves nothing.
@@ -155,12 +165,12 @@ impl KeyZones {
     fn records(&self, sums: &[i128]) -> i128 {
         sums.iter().take(self.counted_dims).fold(0, |all, sum| all.saturating_add(*sum))
     }
+}
 
-    #[inline]
-    fn in_units(&self, zone: &Zone, share: f64, sums: &[i128]) -> f64 {
-        let margin = zone.margin(share, sums);
-        if margin == 0.0 { 0.0 } else { (margin / self.unit).next_down() }
-    }
+#[inline]
+fn in_units(zone: &Zone, unit: f64, share: f64, sums: &[i128]) -> f64 {
+    let margin = zone.margin(share, sums);
+    if margin == 0.0 { 0.0 } else { (margin / unit).next_down() }
 }
 
 /// About what a bad record takes from the margin, and what a harmless one adds. They only tune the zones.

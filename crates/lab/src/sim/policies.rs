@@ -68,8 +68,7 @@ fn advise_ledger(rng: &mut SmallRng, situation: LedgerSituation<'_>) -> Option<L
             let part = *[0.5, 1.0].choose(rng)?;
             let mut sites = Vec::from_iter(sites.iter().copied().filter(|_| rng.random_bool(part)));
             sites.push(SiteId(rng.random_range(0..2000)));
-            let modes = [ledger::Mode::Owe, ledger::Mode::Lend, ledger::Mode::Fire, ledger::Mode::Push];
-            LedgerAdvice::Direct { sites, buckets: all, mode: *modes.choose(rng)? }
+            LedgerAdvice::Direct { sites, buckets: all, mode: *ledger::Mode::ALL.choose(rng)? }
         }
     })
 }

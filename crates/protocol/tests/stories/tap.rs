@@ -143,7 +143,14 @@ impl Tapped {
         match request {
             Request::Direct(direction) => {
                 let directive = |(bucket, mode): &(Bucket, Mode)| {
-                    let verb = ["owe for", "lend for", "keep firing floors for", "push"][*mode as usize];
+                    let verb = [
+                        "owe for",
+                        "lend for",
+                        "keep firing floors for",
+                        "lend closely for",
+                        "keep close firing floors for",
+                        "push",
+                    ][*mode as usize];
                     format!("{verb} {}", self.key(*bucket, keys))
                 };
                 let directives = list(&direction.directives, directive).unwrap_or("speak".to_owned());

@@ -115,6 +115,16 @@ fn one_record_over_a_count_is_a_debt_of_one_unit() {
 }
 
 #[test]
+fn floors_lose_nothing_of_a_count() {
+    let zones = zones(&count(), Limit::Above(1000.0), 0);
+    assert_eq!([1, 2, 7].map(|records| zones.firing(0.0, &[records]).floor()), [1.0, 2.0, 7.0]);
+    for (share, records) in [(0.000_625, 0), (0.0019, 1), (0.2505, 250)] {
+        let left = zones.calm(zones.useful_share(share), &[records]);
+        assert!((0.0..0.001).contains(&left), "{share} leaves {left}");
+    }
+}
+
+#[test]
 fn one_record_is_a_witness_against_silence() {
     let zones = zones(&count(), Limit::Below(1.0), 0);
     assert!(zones.needs_witness() && zones.calm(1.0, &[0]) < 0.0 && zones.calm(0.0, &[0]) == 0.0);

@@ -16,7 +16,7 @@ use safezone_rules::GroupKey;
 pub(crate) use self::limits::LimitsChange;
 pub use self::packed::Packed;
 pub use self::rows::{KeyId, Rows, Sums};
-pub use self::statement::{Bucket, Hashing, Mode, Statement, floor_under, gap_under};
+pub use self::statement::{Bucket, Hashing, Mode, Statement};
 pub(crate) use self::table::{Places, Table};
 pub use self::transcript::StreamMark;
 pub(crate) use self::transcript::{Entry, Layout, Resumption, Transcript};

@@ -53,8 +53,46 @@ pub enum Mode {
     Lend,
     /// [`Statement::Fires`].
     Fire,
+    /// The same as `Lend`, with no gap.
+    LendClosely,
+    /// The same as `Fire`, with no gap.
+    FireClosely,
     /// [`Statement::Pushes`].
     Push,
+}
+
+impl Mode {
+    /// Every one, in order.
+    pub const ALL: [Self; 6] =
+        [Self::Owe, Self::Lend, Self::Fire, Self::LendClosely, Self::FireClosely, Self::Push];
+
+    /// The mode that asks for the same kind of statement, with the usual gap.
+    #[must_use]
+    pub fn widened(self) -> Self {
+        match self {
+            Self::LendClosely => Self::Lend,
+            Self::FireClosely => Self::Fire,
+            other => other,
+        }
+    }
+
+    /// How far under a margin a new floor is put, before it is rounded.
+    pub fn gap_under(self, margin: f64) -> f64 {
+        if self == self.widened() { (margin.abs() / 4.0).floor() } else { 0.0 }
+    }
+
+    /// The floor that a site states for a margin: whole units, with four significant bits. `None` if the margin is too low
+    /// to have one, and the site must push.
+    #[expect(clippy::cast_possible_truncation, reason = "it is whole, and within 2^62 of zero")]
+    pub fn floor_under(self, margin: f64) -> Option<i64> {
+        const LARGEST: f64 = (1u64 << 61) as f64;
+        (margin >= -LARGEST).then(|| {
+            let margin = margin.min(LARGEST);
+            let units = (margin - self.gap_under(margin)).floor() as i64;
+            let spare = (i64::BITS - units.unsigned_abs().leading_zeros()).saturating_sub(4);
+            units >> spare << spare
+        })
+    }
 }
 
 /// A promise about every key of a bucket, known or not. It means the same whatever the leader has asked for.
@@ -106,24 +144,6 @@ impl Statement {
     }
 }
 
-/// How far under a margin a new floor is put, before it is rounded.
-pub fn gap_under(margin: f64) -> f64 {
-    (margin.abs() - 1.0).max(0.0) / 4.0
-}
-
-/// The floor that a site states for a margin: whole units, with four significant bits. `None` if the margin is too low
-/// to have one, and the site must push.
-#[expect(clippy::cast_possible_truncation, reason = "it is whole, and within 2^62 of zero")]
-pub fn floor_under(margin: f64) -> Option<i64> {
-    const LARGEST: f64 = (1u64 << 61) as f64;
-    (margin >= -LARGEST).then(|| {
-        let margin = margin.min(LARGEST);
-        let units = (margin - gap_under(margin)).floor() as i64;
-        let spare = (i64::BITS - units.unsigned_abs().leading_zeros()).saturating_sub(4);
-        units >> spare << spare
-    })
-}
-
 #[cfg(test)]
 mod tests {
     use proptest::prelude::*;
@@ -133,7 +153,7 @@ mod tests {
     proptest! {
         #[test]
         fn a_floor_is_never_above_its_margin(margin in prop_oneof![any::<f64>(), -100.0..100.0]) {
-            prop_assert!(floor_under(margin).is_none_or(|floor| floor as f64 <= margin));
+            for mode in Mode::ALL { prop_assert!(mode.floor_under(margin).is_none_or(|floor| floor as f64 <= margin)); }
         }
 
         #[test]

@@ -14,7 +14,8 @@ impl LedgerMonitor {
         let parts = (self.rule().fingerprint, self.prover.hashing, &self.names().labels().0);
         let id = xxhash_rust::xxh3::xxh3_64(&postcard::to_allocvec(&parts).expect("a Vec takes it"));
         let prover = &self.prover;
-        Heading { id, hashing: prover.hashing, dims: prover.dims(), share: share_among(prover.feeds.len()) }
+        let Share(share) = prover.useful_share(share_among(prover.feeds.len()));
+        Heading { id, hashing: prover.hashing, dims: prover.dims(), share }
     }
 
     /// Call it before the first order. Each site is offered its stream, and none of its statements counts until it has

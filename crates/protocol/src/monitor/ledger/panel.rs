@@ -16,6 +16,8 @@ pub(crate) struct Panel {
     selective: (FixedBitSet, usize),
     /// Their shares, added up.
     selective_share: u64,
+    /// No site has had a larger one.
+    largest_share: u64,
 }
 
 /// How one site's statements count.
@@ -46,6 +48,12 @@ impl Panel {
         self.selective.0.set(site.index(), is_selective);
         self.selective_share += role.map_or(0, Role::share_for_floors);
         self.selective_share -= old.map_or(0, Role::share_for_floors);
+        self.largest_share = self.largest_share.max(role.map_or(0, Role::share_for_floors));
+    }
+
+    /// The most that the floors of so many sites may use up.
+    pub(super) fn most_share_of(&self, sites: usize) -> u64 {
+        self.largest_share * sites as u64
     }
 
     pub fn sites(&self) -> &[SiteId] {

@@ -18,8 +18,8 @@ pub(crate) struct Tally {
     pub has_pushers: bool,
     /// How many sites do not push the bucket.
     pub(super) with_floors: usize,
-    /// The shares that the leader cannot count on. A site that pushes no rows keeps its share, which is safe, since a
-    /// margin with no records is never negative.
+    /// No less than the shares of those sites, which the leader cannot count on. More is safe, since a margin with no
+    /// records is never negative.
     pub(super) given_away: u64,
     pub(super) dims: usize,
 }
@@ -114,7 +114,7 @@ mod tests {
     use super::super::panel::Role;
     use super::*;
     use crate::SiteId;
-    use crate::message::ledger::{Hashing, Statement, floor_under};
+    use crate::message::ledger::{Hashing, Mode, Statement};
 
     const RULES: &str = "fields = { key.type = 'string', x.type = 'number' }
         rule = [
@@ -126,20 +126,38 @@ mod tests {
     /// What an honest site may state of a bucket with two keys. `choice` picks among those.
     fn statement(zones: &KeyZones, sums: [Vec<i128>; 2], choice: u8) -> Statement {
         let share = SHARE.fraction();
-        let debts = sums.each_ref().map(|sums| floor_under(zones.tilted(share, sums)).unwrap().min(0));
+        let debts =
+            sums.each_ref().map(|sums| Mode::Owe.floor_under(zones.tilted(share, sums)).unwrap().min(0));
         let is_alone = sums[1].iter().all(|sum| *sum == 0);
         match choice {
             0 if debts[1] == 0 => Statement::Owes { key: Some(0), floor: debts[0] },
-            1 if debts[1] == 0 => {
-                Statement::Lends { key: 0, floor: floor_under(zones.calm(share, &sums[0])).unwrap() }
-            }
+            1 if debts[1] == 0 => Statement::Lends {
+                key: 0,
+                floor: Mode::LendClosely.floor_under(zones.calm(share, &sums[0])).unwrap(),
+            },
             2 if is_alone => {
-                let floor = floor_under(zones.firing(0.0, &sums[0])).unwrap();
+                let floor = Mode::FireClosely.floor_under(zones.firing(0.0, &sums[0])).unwrap();
                 Statement::Fires { key: 0, floor, records: u64::try_from(sums[0][0]).unwrap() }
             }
             3 => Statement::Pushes((0..).zip(sums).filter(|(_, sums)| sums[0] > 0).collect()),
             _ => Statement::Owes { key: None, floor: debts[0].min(debts[1]) },
         }
+    }
+
+    #[test]
+    fn a_site_that_pushes_no_rows_gives_its_share_back() {
+        let rules = RuleSet::parse(RULES).unwrap();
+        let condition = &rules.rules()[1].condition;
+        let mut book = Book::new(Hashing { secret: 0, bits: 26 }, condition.dims());
+        let bare = std::iter::repeat_n(Statement::Pushes(Default::default()), 3);
+        for (site, statement) in (0..).map(SiteId).zip(bare.chain([Statement::Lends { key: 0, floor: -10 }]))
+        {
+            book.count(site, Some(Role { share: SHARE, pushes_all: false }));
+            book.state(site, false, &[(0, statement)]);
+        }
+        let proof =
+            book.tally(0).proof(condition, condition.key_zones().as_ref(), &OwnLimits::new(condition));
+        assert_eq!(proof, Proof::Calm);
     }
 
     proptest! {

@@ -40,13 +40,21 @@ impl LedgerProver {
         let is_judged = matches!(self.phase, Phase::Closed) && self.panel.has(site);
         Terms {
             hashing: self.hashing,
-            share: Share(seat.share),
+            share: self.useful_share(seat.share),
             interval,
             from: seat.from.max(self.tick + if is_judged { interval } else { 0 }),
             pushes_all: self.zones.is_none()
                 || self.orders.wants_every_key_of(site)
                 || self.is_too_small_for_witnesses(site),
         }
+    }
+
+    /// See [`KeyZones::useful_share`](safezone_zones::KeyZones::useful_share). Under other limits, a share is worth other units.
+    #[expect(clippy::cast_possible_truncation, clippy::cast_sign_loss, reason = "it is at most the share")]
+    pub(super) fn useful_share(&self, share: u32) -> Share {
+        let zones = self.zones.as_ref().filter(|_| !self.rule.has_own_limits());
+        let useful = zones.map(|zones| (zones.useful_share(Share(share).fraction()) * Share::WHOLE).ceil());
+        Share(useful.map_or(share, |useful| share.min(useful as u32)))
     }
 
     /// See [`Bounds::few_keys`](crate::Bounds::few_keys).

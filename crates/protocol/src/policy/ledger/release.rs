@@ -9,7 +9,7 @@ use safezone_zones::KeyZones;
 
 use crate::SiteId;
 use crate::advice::LedgerAdvice;
-use crate::message::ledger::{Bucket, KeyId, Mode, Statement, floor_under};
+use crate::message::ledger::{Bucket, KeyId, Mode, Statement};
 use crate::monitor::ledger::LedgerMonitor;
 
 /// A review goes through about this many statements in one step of the leader. It ends once so many for each tick of its
@@ -89,7 +89,7 @@ impl Releases {
                 let firing = prospect.as_ref().filter(|it| it.mode == Mode::Fire).map(|it| it.records);
                 let has_moved = |records| self.records[1].get(&bucket).is_some_and(|last| *last != records);
                 let prospect = prospect.filter(|_| firing.is_none_or(has_moved));
-                let mode = prospect.and_then(|it| Some((it.mode, it.bearable_loss(monitor, bucket)?)));
+                let mode = prospect.and_then(|it| it.bearable_loss(monitor, bucket));
                 (firing, mode)
             },
         );
@@ -124,8 +124,9 @@ impl Releases {
         open.iter().for_each(|bucket| _ = self.losses.remove(bucket));
         if is_first_step {
             self.losses.retain(|bucket, (mode, loss)| {
-                Prospect::of(monitor, *bucket)
-                    .is_some_and(|it| it.mode == *mode && it.cover - *loss >= LEAST_ROOM * it.room(*loss))
+                Prospect::of(monitor, *bucket).is_some_and(|it| {
+                    it.mode == mode.widened() && it.cover - *loss >= LEAST_ROOM * it.room(*loss)
+                })
             });
         }
         if self.losses.len() < before {
@@ -152,7 +153,7 @@ impl Releases {
 }
 
 fn advice((site, all): (SiteId, Vec<(Bucket, Mode)>)) -> impl Iterator<Item = LedgerAdvice> {
-    [Mode::Lend, Mode::Fire].into_iter().filter_map(move |mode| {
+    Mode::ALL.into_iter().filter_map(move |mode| {
         let buckets = Vec::from_iter(all.iter().filter(|(_, its)| *its == mode).map(|(bucket, _)| *bucket));
         (!buckets.is_empty()).then(|| LedgerAdvice::Direct { sites: vec![site], buckets, mode })
     })
@@ -195,21 +196,26 @@ impl Prospect {
         Some(Self { key: key.id, mode, records, floors, cover, share, noise: zones.noise(&key.sums) })
     }
 
-    /// How much of the cover the floors would lose, if that leaves the room.
-    fn bearable_loss(&self, monitor: &LedgerMonitor, bucket: Bucket) -> Option<f64> {
+    /// The widest floors that leave the room, and how much of the cover they would lose.
+    fn bearable_loss(&self, monitor: &LedgerMonitor, bucket: Bucket) -> Option<(Mode, f64)> {
         let (prover, dims) = (monitor.prover(), monitor.rule().condition.dims());
         let zones = prover.zones_of(self.key).filter(|_| self.cover >= self.noise)?;
-        let (mut cover, mut share) = (self.floors, self.share);
+        let close = if self.mode == Mode::Fire { Mode::FireClosely } else { Mode::LendClosely };
+        let (mut floors, mut share) = ([self.mode, close].map(|mode| (mode, self.floors)), self.share);
         for (site, statement) in prover.book().cells(bucket) {
             if let (Statement::Pushes(rows), true) = (statement, prover.panel().is_selective(site)) {
                 let own =
                     if self.mode == Mode::Fire { 0.0 } else { prover.panel().share_of(site)?.fraction() };
-                cover += floor_under(margin(zones, self.mode, own, &rows.get(self.key, dims)?))? as f64;
+                let margin = margin(zones, self.mode, own, &rows.get(self.key, dims)?);
+                for (mode, total) in &mut floors {
+                    *total += mode.floor_under(margin)? as f64;
+                }
                 share -= own;
             }
         }
-        cover += margin(zones, self.mode, share, &vec![0; dims]);
-        Some(self.cover - cover).filter(|loss| cover >= self.room(*loss))
+        let kept = margin(zones, self.mode, share, &vec![0; dims]);
+        let losses = floors.map(|(mode, total)| (mode, self.cover - total - kept));
+        losses.into_iter().find(|(_, loss)| self.cover - loss >= self.room(*loss))
     }
 
     /// What floors that lose so much must leave of the cover.

@@ -28,6 +28,9 @@ const DIRECTED_TICKS: u64 = 36_000;
 /// The same for a row of zeros that nobody has asked for.
 const UNASKED_TICKS: u64 = 1_200;
 
+/// Floors have no gap for once or twice this long. By then, most keys that were near their limit no longer are.
+const CLOSE_TICKS: u64 = 9_000;
+
 /// Nothing that is sent depends on its order.
 type ByBucket<T> = hashbrown::HashMap<Bucket, T, FixedState>;
 
@@ -61,12 +64,20 @@ pub(super) struct Book {
 #[derive(Clone, Debug)]
 struct Held {
     mode: Mode,
+    /// When its floors get the usual gap.
+    widens: Tick,
     said: Statement,
     rank: Rank,
     pushes_records: bool,
     /// If it has no key, when it returns to the default.
     retires: Option<Tick>,
     has_review: bool,
+}
+
+impl Held {
+    fn mode_at(&self, tick: Tick) -> Mode {
+        if tick < self.widens { self.mode } else { self.mode.widened() }
+    }
 }
 
 impl Book {
@@ -178,7 +189,7 @@ impl Book {
         let is_storm = fallen.len() >= STORM_KEYS.max(table.len() / STORM_ONE_IN)
             && self.held.len() + fallen.len() <= self.credit;
         for bucket in fallen.into_iter().filter(|_| is_storm) {
-            self.set_mode(bucket, Mode::Push);
+            self.set_mode(bucket, Mode::Push, tick);
         }
         suspects.into_iter().for_each(|bucket| self.restate(bucket, indexed, tick, false));
         self.retire(tick);
@@ -201,7 +212,7 @@ impl Book {
         }
         let indexed = ids.index(&table);
         for &(bucket, mode) in directives {
-            self.set_mode(bucket, mode);
+            self.set_mode(bucket, mode, tick);
             self.restate(bucket, indexed, tick, true);
             self.changed.push(bucket);
         }
@@ -257,10 +268,10 @@ impl Book {
         self.held.contains_key(&bucket) || self.left_out.contains_key(&bucket)
     }
 
-    fn set_mode(&mut self, bucket: Bucket, mode: Mode) {
+    fn set_mode(&mut self, bucket: Bucket, mode: Mode, tick: Tick) {
         let held = self.hold(bucket);
         let earlier = std::mem::replace(&mut held.mode, mode);
-        held.retires = None;
+        (held.retires, held.widens) = (None, spread_after(bucket, tick, CLOSE_TICKS));
         self.unasked = self.unasked + usize::from(mode == Mode::Owe) - usize::from(earlier == Mode::Owe);
     }
 
@@ -268,7 +279,15 @@ impl Book {
         self.held.entry(bucket).or_insert_with(|| {
             self.unasked += 1;
             let (mode, said, rank) = (Mode::Owe, self.chooser.default(), Rank::default());
-            Held { mode, said, rank, pushes_records: false, retires: None, has_review: false }
+            Held {
+                mode,
+                widens: Tick(0),
+                said,
+                rank,
+                pushes_records: false,
+                retires: None,
+                has_review: false,
+            }
         })
     }
 
@@ -285,7 +304,8 @@ impl Book {
     fn restate(&mut self, bucket: Bucket, indexed: Indexed, tick: Tick, has_credit: bool) {
         let (slots, default) = (indexed.slots(bucket), self.chooser.default());
         let keys = self.spared.join(indexed.members(&slots), bucket, self.hashing);
-        let (mode, said) = self.held.get(&bucket).map_or((Mode::Owe, &default), |it| (it.mode, &it.said));
+        let (mode, said) =
+            self.held.get(&bucket).map_or((Mode::Owe, &default), |it| (it.mode_at(tick), &it.said));
         let said = if self.spared.is_crowded && said.mode() == Mode::Push && keys.is_empty() {
             &default
         } else {
@@ -356,9 +376,13 @@ impl Book {
     }
 }
 
-/// When a bucket that has no key from `now` on returns to the default. Buckets are spread out in time, and all sites
-/// pick the same ticks for one, so that the leader asks them again together.
+/// When a bucket that has no key from `now` on returns to the default.
 fn retirement(bucket: Bucket, mode: Mode, now: Tick) -> Tick {
-    let ticks = if mode == Mode::Owe { UNASKED_TICKS } else { DIRECTED_TICKS };
+    spread_after(bucket, now, if mode == Mode::Owe { UNASKED_TICKS } else { DIRECTED_TICKS })
+}
+
+/// Once or twice so many ticks from now. Buckets are spread out in time, and all sites pick the same ticks for one, so
+/// that the leader asks them again together.
+fn spread_after(bucket: Bucket, now: Tick, ticks: u64) -> Tick {
     now + ticks + (u64::from(bucket) % ticks + ticks - now.0 % ticks) % ticks
 }

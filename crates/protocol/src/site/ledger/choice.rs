@@ -9,10 +9,10 @@ use safezone_zones::{Condition, KeyZones, LANES, Lanes};
 use super::ids::Member;
 use super::limits::KnownLimits;
 use crate::Row;
-use crate::message::ledger::{KeyId, Mode, Rows, Statement, Terms, floor_under, gap_under};
+use crate::message::ledger::{KeyId, Mode, Rows, Statement, Terms};
 
-/// A floor is raised once it could rise by its gap and this many units.
-const LOOSE_UNITS: f64 = 0.9;
+/// A floor is raised once it could rise by more than its gap. It gets a unit more if it has a gap, and its margin is this far from 0.
+const STEADY_UNITS: f64 = 1.4;
 
 /// All that a statement depends on, besides its bucket.
 #[derive(Clone, Debug)]
@@ -104,8 +104,8 @@ impl Chooser {
         let floors = match mode {
             _ if self.zones.is_none() => None,
             Mode::Owe => self.owe(said, keys),
-            Mode::Lend => self.lend(said, keys),
-            Mode::Fire => self.fire(said, keys),
+            Mode::Lend | Mode::LendClosely => self.lend(mode, said, keys),
+            Mode::Fire | Mode::FireClosely => self.fire(mode, said, keys),
             Mode::Push => None,
         };
         floors.unwrap_or_else(|| Statement::Pushes(self.push(said, keys)))
@@ -119,7 +119,7 @@ impl Chooser {
         let mut debtors = self.debtors(keys);
         let Some(first) = debtors.next() else { return Some(Statement::NO_DEBT) };
         if self.zones_of(first.id)?.needs_witness() {
-            return self.lend(said, keys);
+            return self.lend(Mode::Lend, said, keys);
         }
         let tilted = |key: &Member| Some(self.zones_of(key.id)?.tilted(self.share, &key.sums));
         let (mut margin, mut only) = (tilted(first)?, Some(first.id));
@@ -134,10 +134,10 @@ impl Chooser {
         if only.is_none() && self.debtors(keys).any(|key| self.limits.own.get(key.id).is_some()) {
             return None;
         }
-        Some(Statement::Owes { key: only, floor: next_floor(stated, margin)? })
+        Some(Statement::Owes { key: only, floor: next_floor(Mode::Owe, stated, margin)? })
     }
 
-    fn lend(&self, said: &Statement, keys: &[Member]) -> Option<Statement> {
+    fn lend(&self, mode: Mode, said: &Statement, keys: &[Member]) -> Option<Statement> {
         let mut debtors = self.debtors(keys);
         let (debtor, None) = (debtors.next(), debtors.next()) else { return None };
         let largest = keys.iter().max_by_key(|key| self.records(&key.sums));
@@ -155,10 +155,10 @@ impl Chooser {
             Statement::Lends { key: lent, floor } if lent == key => Some(floor),
             _ => None,
         };
-        Some(Statement::Lends { key, floor: next_floor(stated, margin)? })
+        Some(Statement::Lends { key, floor: next_floor(mode, stated, margin)? })
     }
 
-    fn fire(&self, said: &Statement, keys: &[Member]) -> Option<Statement> {
+    fn fire(&self, mode: Mode, said: &Statement, keys: &[Member]) -> Option<Statement> {
         let key = match keys {
             [] => self.named(said, keys)?,
             [only] => only.id,
@@ -173,7 +173,11 @@ impl Chooser {
         let fresh = count - count.div_ceil(3);
         let records =
             least.filter(|&least| least <= count && fresh <= least.saturating_mul(2).saturating_add(4));
-        Some(Statement::Fires { key, floor: next_floor(stated, margin)?, records: records.unwrap_or(fresh) })
+        Some(Statement::Fires {
+            key,
+            floor: next_floor(mode, stated, margin)?,
+            records: records.unwrap_or(fresh),
+        })
     }
 
     /// A key that has left keeps a row of zeros while it is alone in its bucket, since it is likely to come back.
@@ -206,10 +210,13 @@ impl Chooser {
 
 /// The floor that was stated, unless it is broken or loose.
 #[expect(clippy::cast_possible_truncation, reason = "it is whole, and saturates")]
-fn next_floor(stated: Option<i64>, margin: f64) -> Option<i64> {
-    let fresh = floor_under(margin)?;
+fn next_floor(mode: Mode, stated: Option<i64>, margin: f64) -> Option<i64> {
+    let fresh = mode.floor_under(margin)?;
+    let gap = mode.gap_under(margin);
     let serves = |&floor: &i64| {
-        floor <= margin.floor() as i64 && (fresh as f64 - floor as f64) <= gap_under(margin) + LOOSE_UNITS
+        floor <= margin.floor() as i64
+            && (fresh as f64 - floor as f64)
+                <= gap + if mode == mode.widened() && margin.abs() > STEADY_UNITS { 1.0 } else { 0.0 }
     };
     Some(stated.filter(serves).unwrap_or(fresh))
 }

@@ -308,12 +308,27 @@ fn a_site_is_silent_while_its_floors_hold() {
     rig.seal(table([("acme", [10_000, 10]), ("bolt", [100, 40]), ("cork", [3, 1])]));
     rig.exchange();
     assert_eq!(rig.said("acme"), Statement::NO_DEBT);
-    assert_eq!(rig.said("bolt"), Statement::Owes { key: Some(rig.id("bolt")), floor: -48 });
+    assert_eq!(rig.said("bolt"), Statement::Owes { key: Some(rig.id("bolt")), floor: -44 });
     assert_eq!(rig.said("cork"), Statement::Owes { key: Some(rig.id("cork")), floor: -1 });
     rig.seal(table([("acme", [11_000, 90]), ("bolt", [110, 44]), ("cork", [4, 1]), ("dune", [1, 0])]));
     assert_eq!(rig.ledgers.urgency(), Urgency::Silent);
     rig.seal(table([("acme", [11_000, 90]), ("bolt", [110, 60])]));
     assert_eq!(rig.ledgers.urgency(), Urgency::News);
+}
+
+#[test]
+fn a_close_floor_follows_its_margin_and_not_the_records() {
+    let mut rig = Rig::new(ERRORS, 26);
+    rig.seal(table([("acme", [270, 1])]));
+    rig.exchange();
+    rig.direct("acme", Mode::LendClosely);
+    rig.exchange();
+    assert_eq!(rig.said("acme"), Statement::Lends { key: rig.id("acme"), floor: 12 });
+    rig.seal(table([("acme", [275, 1])]));
+    assert_eq!(rig.ledgers.urgency(), Urgency::Silent);
+    rig.seal(table([("acme", [275, 0])]));
+    rig.exchange();
+    assert_eq!(rig.said("acme"), Statement::Lends { key: rig.id("acme"), floor: 13 });
 }
 
 #[test]

@@ -9,8 +9,6 @@ use crate::Tick;
 use crate::message::ledger::{Bucket, Direction, Mode, Request, Spelling};
 use crate::wire::WireError;
 
-const MODES: [Mode; 4] = [Mode::Owe, Mode::Lend, Mode::Fire, Mode::Push];
-
 /// Beyond this many directed buckets, both ends forget them and begin again.
 const MAX_DIRECTED: usize = 1 << 18;
 
@@ -136,8 +134,8 @@ fn with_modes(
     let (mut modes, mut last) = (given.iter().map(|(_, mode)| *mode), 0);
     let with_mode = |number| {
         last =
-            coder.symbol(Topic::Mode.given([list, last.into()]), 2, modes.next().unwrap_or_default() as u8);
-        (number, MODES[usize::from(last)])
+            coder.symbol(Topic::Mode.given([list, last.into()]), 3, modes.next().unwrap_or_default() as u8);
+        (number, Mode::ALL.get(usize::from(last)).copied().unwrap_or(Mode::Push))
     };
     Ok(numbers.into_iter().map(with_mode).collect())
 }

@@ -48,8 +48,8 @@ impl Cell<'_> {
         let is_queried = matches!(occasion, Occasion::Queried);
         let occasion = match occasion {
             Occasion::Directed(mode) => mode as u32,
-            Occasion::Unasked => 4,
-            Occasion::Queried => 5,
+            Occasion::Unasked => 6,
+            Occasion::Queried => 7,
         };
         let size = self.old_count().map_or(u32::from(self.old_floor() < -1), |count| digits(count).min(2));
         let context = Topic::Statement.given([self.kind(self.old).into(), occasion, size]);

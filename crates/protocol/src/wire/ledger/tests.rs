@@ -98,7 +98,7 @@ fn answer(hashing: Hashing, buckets: &[Bucket]) -> impl Strategy<Value = Answer>
 }
 
 fn exchange(hashing: Hashing) -> impl Strategy<Value = Exchange> {
-    let mode = prop::sample::select(&[Mode::Owe, Mode::Lend, Mode::Fire, Mode::Push][..]);
+    let mode = prop::sample::select(&Mode::ALL[..]);
     let buckets = move || btree_set(bucket(hashing), 0..5).prop_map(Vec::from_iter);
     let direct = (btree_map(bucket(hashing), mode, 0..5), buckets(), any::<u64>()).prop_flat_map(
         move |(directives, names, tick): (BTreeMap<_, _>, _, _)| {

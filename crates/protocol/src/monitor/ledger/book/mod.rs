@@ -218,12 +218,13 @@ impl Book {
     #[inline]
     fn tally_of(&self, entry: &Entry) -> Tally {
         let (selective, count, share) = self.panel.selective();
+        let with_floors = count - entry.pushers.count_among(selective);
         Tally {
             keys: entry.totals.keys(self.dims),
             unnamed_debt: entry.totals.unnamed_debt,
             has_pushers: !entry.pushers.is_empty(),
-            with_floors: count - entry.pushers.count_among(selective),
-            given_away: share - entry.totals.unused_share,
+            with_floors,
+            given_away: (share - entry.totals.unused_share).min(self.panel.most_share_of(with_floors)),
             dims: self.dims,
         }
     }

@@ -55,7 +55,7 @@ fn figures_of(tally: &Tally) -> Figures {
     ([tally.with_floors as i128, tally.given_away.into(), tally.unnamed_debt], keys.collect())
 }
 
-fn add_up<'a>(statements: impl Iterator<Item = (u32, Option<&'a Statement>)>) -> Figures {
+fn add_up<'a>(statements: impl Iterator<Item = (u32, Option<&'a Statement>)>, largest_share: u32) -> Figures {
     let (mut whole, mut keys) = Figures::default();
     for (share, statement) in statements {
         whole[0] += i128::from(!matches!(statement, Some(Statement::Pushes(_))));
@@ -80,13 +80,14 @@ fn add_up<'a>(statements: impl Iterator<Item = (u32, Option<&'a Statement>)>) ->
         }
     }
     keys.values_mut().flat_map(|key| &mut key[6..]).for_each(|count| *count = count.signum());
+    whole[1] = whole[1].min(whole[0] * i128::from(largest_share));
     (whole, keys)
 }
 
 proptest! {
     #[test]
     fn the_last_judgement_of_each_bucket_is_of_what_the_panel_states_now(deeds in vec((0..SITES, deed()), 0..120)) {
-        let mut book = Book::new(HASHING, 2);
+        let (mut book, mut largest_share) = (Book::new(HASHING, 2), 0);
         let (mut stated, mut shares, judged) = (BTreeMap::new(), BTreeMap::new(), Mutex::new(BTreeMap::new()));
         for (site, deed) in deeds.into_iter().map(|(site, deed)| (SiteId(site), deed)) {
             match deed {
@@ -100,7 +101,7 @@ proptest! {
                 }
                 Deed::Count(share) => {
                     book.count(site, share.map(|share| Role { share: Share(share), pushes_all: false }));
-                    shares.insert(site, share);
+                    shares.insert(site, share);largest_share = largest_share.max(share.unwrap_or(0));
                 }
             }
             let note = |bucket, tally: &Tally| {
@@ -112,7 +113,7 @@ proptest! {
             for bucket in 0..2 {
                 let panel = shares.iter().filter_map(|(site, share)| Some(((*share)?, stated.get(&(bucket, *site)))));
                 let found = if book.entry(bucket).is_some() { judged.lock().unwrap()[&bucket].clone() } else { figures_of(&book.tally(bucket)) };
-                prop_assert_eq!(found, add_up(panel));
+                prop_assert_eq!(found, add_up(panel, largest_share));
                 let mut pushers = FixedBitSet::new();
                 book.add_row_pushers(bucket, &mut pushers);
                 prop_assert!(pushers.ones().eq(book.row_pushers(bucket).map(SiteId::index)));
