@@ -81,7 +81,11 @@ impl<P: Prover + ?Sized> Monitor<P> {
                 // See the plan `keyed-rule-is-late-after-edits-beside-a-hostile-site`.
                 let takes_turns = self.doubt.is_some() && self.keys.any(Mark::Unjudged);
                 let lacks_cut = |watch: &Watch| {
-                    ((watch.flaw.is_some() && !takes_turns) || watch.last_cut().is_none())
+                    let can_wait = takes_turns
+                        || (!scope.missing.is_empty()
+                            && watch.may_fire_on_floors()
+                            && self.rule().is_keyed());
+                    ((watch.flaw.is_some() && !can_wait) || watch.last_cut().is_none())
                         && watch.crowded_site().is_none()
                 };
                 let alerts = self

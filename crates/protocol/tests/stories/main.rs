@@ -16,6 +16,7 @@ mod incident_properties;
 mod incidents;
 mod keyed_waits;
 mod lanes;
+mod late_rounds;
 mod listed_values;
 mod lookups;
 mod lost_memory;

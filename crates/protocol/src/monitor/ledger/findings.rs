@@ -1,21 +1,26 @@
 //! What the kernel is told once a round has closed.
 
+use std::collections::BTreeMap;
+
 use fixedbitset::FixedBitSet;
 use safezone_rules::{GroupKey, Rule};
 
 use super::LedgerProver;
+use super::feed::Feed;
 use crate::message::ledger::Window;
 use crate::message::ledger::{KeyId, Statement, Sums};
 use crate::monitor::cut::source_of;
 use crate::monitor::prover::{Finding, Round, Slot, Source};
 use crate::monitor::{Keys, Scope};
-use crate::{Caveat, Inputs, KeySet, Now, SiteId};
+use crate::{Caveat, Inputs, KeySet, Now, Reason, SiteId, Tick};
+
+/// A key, and what is pushed of it unless that is nothing.
+pub(super) type Pushed = (Slot, Option<Vec<i128>>);
 
 /// The keys that the kernel is to be told of.
 #[derive(Clone, Debug, Default)]
 pub(super) struct Listed {
-    /// With what is pushed of each, unless that is nothing.
-    pub exact: Vec<(Slot, Option<Vec<i128>>)>,
+    pub exact: Vec<Pushed>,
     pub firing: Vec<Slot>,
     /// See [`Round::still_across`].
     pub still_across: FixedBitSet,
@@ -26,6 +31,10 @@ const NAME_ROUNDS: u64 = 20;
 
 pub(super) fn has_records(sums: &[i128]) -> bool {
     sums.iter().any(|sum| *sum != 0)
+}
+
+fn windows_at(feeds: &BTreeMap<SiteId, Feed>, tick: Tick) -> Vec<(SiteId, &Window)> {
+    feeds.iter().filter_map(|(site, feed)| Some((*site, &feed.stated_at(tick)?.window))).collect()
 }
 
 /// How to read the sums of one tick, given the sites' windows.
@@ -79,29 +88,26 @@ impl LedgerProver {
         scope: &Scope,
         keys: &Keys,
     ) -> Option<Round> {
+        self.deserted.clear();
+        if self.news.has_other_sites {
+            self.veterans = self.panel.sites().iter().map(|site| (*site, self.feeds[site].id())).collect();
+        }
         let has_other_sites = std::mem::take(&mut self.news).has_other_sites;
         if !is_fresh && !has_other_sites && listed.exact.is_empty() && nameless.is_empty() {
             return None;
         }
-        let stated =
-            || self.feeds.iter().filter_map(|(site, feed)| Some((*site, feed.stated_at(self.tick)?)));
-        let parts = stated()
-            .map(|(site, it)| (Inputs { site, log: it.log, span: it.window.span }, it.window.gaps.flaw()));
         // A site with a new stream may be unable to speak of a tick that is judged again, and nothing stands in for it.
         // See the plan `revised-round-lacks-a-present-site`.
         let is_worse = keys.round() == self.tick
             && self.feeds.values().any(|it| it.is_present && it.stated_at(self.tick).is_none());
-        let (source, flaw) = match source_of(self.tick, parts, scope) {
+        let (source, flaw) = match self.source(scope) {
             (_, flaw) if is_worse => (Source::Void, flaw),
             (Source::Cut(_), flaw) if self.silent_sites().next().is_some() => (Source::Floors, flaw),
             other => other,
         };
-        let windows = Vec::from_iter(stated().map(|(site, it)| (site, &it.window)));
+        let windows = windows_at(&self.feeds, self.tick);
         let reading = Reading::new(&self.rule, &windows, scope);
-        let exact = |(slot, sums): (Slot, Option<Vec<i128>>)| {
-            let is_at = |site| self.row_at(site, self.named.id(slot)).is_some();
-            (slot, reading.finding(self.named.key(slot), sums, keys.has_alert(slot), is_at))
-        };
+        let exact = |exact| self.exact_finding(&reading, exact, keys);
         let firing = listed.firing.into_iter().map(|slot| (slot, Finding::Proved { across: true }));
         let mut findings = Vec::from_iter(listed.exact.into_iter().map(exact).chain(firing));
         findings.sort_unstable_by_key(|(slot, _)| *slot);
@@ -148,13 +154,23 @@ impl LedgerProver {
         })
     }
 
-    /// Whether the round has every site, and every record of each.
-    pub(super) fn is_whole(&self, scope: &Scope) -> bool {
-        let has_all = |site: &SiteId| {
-            let stated = self.feeds.get(site).and_then(|feed| feed.stated_at(self.tick));
-            stated.is_some_and(|it| it.window.gaps.flaw().is_none() && !it.window.crowded)
-        };
-        scope.missing.is_empty() && scope.present.iter().all(has_all)
+    /// What is pushed of some keys at a tick that is being passed.
+    pub(super) fn past_round(&self, exact: Vec<Pushed>, scope: &Scope, keys: &Keys) -> Round {
+        let reading = Reading::new(&self.rule, &windows_at(&self.feeds, self.tick), scope);
+        let findings = exact.into_iter().map(|it| self.exact_finding(&reading, it, keys)).collect();
+        Round { flaw: self.source(scope).1, ..Round::new(self.tick, Source::Past, findings) }
+    }
+
+    fn source(&self, scope: &Scope) -> (Source, Option<Reason>) {
+        let stated = self.feeds.iter().filter_map(|(site, feed)| Some((*site, feed.stated_at(self.tick)?)));
+        let parts = stated
+            .map(|(site, it)| (Inputs { site, log: it.log, span: it.window.span }, it.window.gaps.flaw()));
+        source_of(self.tick, parts, scope)
+    }
+
+    fn exact_finding(&self, reading: &Reading<'_>, (slot, sums): Pushed, keys: &Keys) -> (Slot, Finding) {
+        let is_at = |site| self.row_at(site, self.named.id(slot)).is_some();
+        (slot, reading.finding(self.named.key(slot), sums, keys.has_alert(slot), is_at))
     }
 
     /// The sums that a site pushes of a key.

@@ -19,6 +19,7 @@ mod lockstep;
 mod mirrored;
 mod named;
 mod orders;
+mod pace;
 mod panel;
 mod progress;
 mod proof;
@@ -28,6 +29,7 @@ mod seats;
 mod settle;
 mod sites;
 mod spelling;
+mod steps;
 mod unread;
 mod unsent;
 
@@ -59,15 +61,12 @@ use super::{Keys, Monitor, Regrouping, Scope, Subject};
 use crate::cadence::Cadence;
 use crate::message::ledger::{self, Bucket, Hashing};
 use crate::store::Blame;
-use crate::timing::{BEAT_TICKS, MAX_ROUND_TRIP_MS, MAX_SKEW_MS, Schedule};
+use crate::timing::{MAX_ROUND_TRIP_MS, MAX_SKEW_MS, Schedule};
 use crate::workers::Crew;
 use crate::{Bounds, Cut, Decision, Now, SiteId, Tick, Workers};
 
 /// By this long after a tick's end, a site that had news has been heard.
 const NEWS_MS: u64 = MAX_SKEW_MS + MAX_ROUND_TRIP_MS / 2;
-
-/// A leader that has fallen further behind than this goes on from the latest judged tick.
-const MAX_ROUNDS_BEHIND: u64 = 2;
 
 pub(crate) type LedgerMonitor = Monitor<LedgerProver>;
 
@@ -77,7 +76,7 @@ enum Phase {
     /// It waits for updates and replies, and then judges what has changed.
     Gathering(Attempt),
     /// These buckets are open, or some names or cuts are lacking. The next orders ask for them, with the policy's advice.
-    Directing(Attempt, settle::Lacks),
+    Directing(Attempt, steps::Lacks),
     /// The kernel has had it.
     Closed,
 }
@@ -95,11 +94,26 @@ struct Attempt {
     passed: u32,
     /// While only some sites have been asked: when to stop waiting for them, and ask the others too.
     patient_until_ms: Option<u64>,
+    /// Whether it has been judged with every site's update.
+    is_judged: bool,
+    /// Whether it needs every reply that is awaited. Otherwise it closes as soon as nothing is open.
+    needs_every_reply: bool,
+    /// If this is later than the round's tick, that is only passed on the way here.
+    bound_for: Tick,
 }
 
 impl Attempt {
     fn new(since_ms: u64, is_fresh: bool) -> Self {
-        Self { since_ms, is_fresh, steps: 0, passed: 0, patient_until_ms: None }
+        Self {
+            since_ms,
+            is_fresh,
+            steps: 0,
+            passed: 0,
+            patient_until_ms: None,
+            is_judged: false,
+            needs_every_reply: true,
+            bound_for: Tick(0),
+        }
     }
 }
 
@@ -134,6 +148,10 @@ pub(crate) struct LedgerProver {
     known_across: FixedBitSet,
     /// The buckets that some site pushes rows of, although it does not push every key.
     pushed: BTreeSet<Bucket>,
+    /// The buckets that fire on floors, and are to be cut since a site with a large part in that has left.
+    deserted: BTreeSet<Bucket>,
+    /// The streams that had been asked for all that they had to be when the last round closed.
+    veterans: BTreeMap<SiteId, ledger::StreamId>,
     news: sites::News,
     /// Whether the store has lost what became of the alerts, so that any key which is pushed may have had one.
     has_lost_past: bool,
@@ -194,6 +212,8 @@ impl LedgerProver {
             notable,
             known_across: FixedBitSet::new(),
             pushed,
+            deserted: BTreeSet::new(),
+            veterans: BTreeMap::new(),
             news,
             has_lost_past: false,
             query: None,
@@ -236,26 +256,6 @@ impl LedgerProver {
             feed.excuse = excuse::Excuse::default();
         }
         self.switch_limits(now);
-    }
-
-    /// The tick of the next round, given the latest that has ended.
-    ///
-    /// A leader that took each round in turn after a slow one would have no time left for a failover. So it goes on from
-    /// the latest that it need not wait for, within one usual beat, unless the rule's state can hang on the ticks between.
-    fn next_round(&self, now: Now, latest: Tick) -> Tick {
-        let (rule, interval) = (&self.rule, self.cadence.interval);
-        let next = self.tick + interval;
-        if latest.since(next) > MAX_ROUNDS_BEHIND * interval {
-            return latest;
-        }
-        let may_skip = rule.for_ms == 0 && rule.keep_firing_for_ms == 0 && !rule.may_recover_elsewhere();
-        let is_at_hand = |tick: &Tick| {
-            may_skip
-                && tick.since(self.tick) <= BEAT_TICKS
-                && now.unix_ms >= tick.end_ms() + NEWS_MS
-                && !self.feeds.values().any(|feed| feed.is_present && feed.owes_update(*tick))
-        };
-        (1..=latest.since(next) / interval).map(|nth| next + nth * interval).rfind(is_at_hand).unwrap_or(next)
     }
 
     /// The sites that the round waits for, and since when.
@@ -304,14 +304,26 @@ impl Prover for LedgerProver {
             if self.news.revises_round() {
                 self.phase = Phase::Gathering(Attempt::new(now.steady_ms, false));
             } else if next <= latest && !is_held_up {
-                self.open_round(now, self.next_round(now, latest));
-                if !self.apply_steps() {
-                    return None;
-                }
+                self.open_next_round(now, latest, keys);
             }
         }
-        self.pass_skipped_tick(now);
-        self.try_to_close(now, scope, keys)
+        // Each turn but the last goes on to a later tick, or sets out for one.
+        while self.apply_steps()
+            && let Phase::Gathering(attempt) = self.phase
+        {
+            let before = (self.tick, self.counts.passed);
+            let round = if self.pass_skipped_tick(now, attempt, keys) {
+                None
+            } else if self.tick < attempt.bound_for {
+                self.pass_through(now, attempt, scope, keys)
+            } else {
+                self.try_to_close(now, attempt, scope, keys)
+            };
+            if round.is_some() || (self.tick, self.counts.passed) == before {
+                return round;
+            }
+        }
+        None
     }
 
     fn restart(&mut self, now: Now, scope: &Scope, _: &Keys) {

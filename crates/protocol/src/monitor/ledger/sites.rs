@@ -4,17 +4,13 @@ use super::feed::Feed;
 use super::panel::Role;
 use super::{Attempt, LedgerProver, Panel, Phase};
 use crate::message::Share;
-use crate::message::ledger::Terms;
+use crate::message::ledger::{Bucket, Statement, Terms};
 use crate::monitor::stand_ins::LastWord;
 use crate::monitor::{Regrouping, Scope};
-use crate::timing::PROMISE_MS;
-use crate::{Now, SiteId, TICK_MS, Tick};
+use crate::{Now, SiteId, Tick};
 
-/// A site that keeps skipping ticks cannot keep more rounds than this in a row from closing.
-const MAX_PASSED: u32 = 2;
-
-/// To take more statements than this out of the totals, and put them back, takes most of a beat.
-const MANY_STATEMENTS: usize = 1_000_000;
+/// An incident waits for a site that left with twice this part in it, and only a cut can tell that.
+const LARGE_PART: f64 = 0.05;
 
 /// What has happened since the kernel last had a round.
 #[derive(Clone, Copy, Debug, Default)]
@@ -97,7 +93,13 @@ impl LedgerProver {
         };
         if !returned.is_empty() {
             // A site that returns speaks of the round's tick, so that the statuses need not wait for the next.
-            attempt = Attempt::new(attempt.since_ms.max(now.steady_ms), true);
+            // But sites that keep returning must not have each round given up.
+            attempt = Attempt {
+                passed: attempt.passed,
+                bound_for: attempt.bound_for,
+                is_judged: attempt.is_judged && (attempt.passed > 0 || self.has_lapsed(now)),
+                ..Attempt::new(attempt.since_ms.max(now.steady_ms), true)
+            };
         }
         self.phase = Phase::Gathering(attempt);
         for site in returned {
@@ -107,48 +109,6 @@ impl LedgerProver {
             if self.query.as_ref().is_some_and(|query| !query.cut().expects(site)) {
                 self.put_query_to(now, site);
             }
-        }
-    }
-
-    /// A site that was out of window may have skipped the round's tick. The round then moves on to one that it has spoken
-    /// of, and does not go without it. The kernel asks for the ticks between if a wait hangs on them.
-    pub(super) fn pass_skipped_tick(&mut self, now: Now) {
-        let Phase::Gathering(Attempt { is_fresh: true, steps: 0, passed, .. }) = self.phase else { return };
-        let has_skipped = |feed: &&Feed| feed.is_present && feed.stated_at(self.tick).is_none();
-        let later = self.feeds.values().filter(has_skipped).filter_map(|feed| feed.next_step(now.tick() - 1));
-        // It takes no time to go on to a tick that every site has spoken of. See the plan `7300047-tables`.
-        let is_at_hand = |tick| !self.feeds.values().any(|feed| feed.is_present && feed.owes_update(tick));
-        let may_pass = |tick: &Tick| *tick > self.tick && (passed < MAX_PASSED || is_at_hand(*tick));
-        let Some(tick) = later.map(|step| step.tick).max().filter(may_pass) else {
-            return;
-        };
-        self.pass_on_to(now, tick, passed);
-        self.apply_steps();
-    }
-
-    /// A site that is ahead of the round answers each directive for every tick between. A round that is overdue and has
-    /// very many would thus fall further behind, so it moves on to the latest tick. True if it does.
-    pub(super) fn pass_overdue_tick(&mut self, now: Now, attempt: Attempt, is_large: bool) -> bool {
-        let latest = self.cadence.judged_at(now.tick() - 1);
-        let (behind, overdue) = (latest.since(self.tick), PROMISE_MS / TICK_MS);
-        // Each site that is asked for a tick which it no longer has leaves the round, and opens all that it lent for.
-        let is_forgotten = behind >= self.cadence.backlog_ticks().max(overdue + self.cadence.interval);
-        let holds_many =
-            || self.feeds.keys().map(|site| self.book.held_by(*site)).sum::<usize>() > MANY_STATEMENTS;
-        let passes = (is_forgotten && (is_large || holds_many()))
-            || (is_large && attempt.is_fresh && attempt.passed < MAX_PASSED && behind >= overdue);
-        if passes {
-            self.pass_on_to(now, latest, attempt.passed);
-        }
-        passes
-    }
-
-    /// Gives up a round for that of a later tick, after so many others.
-    fn pass_on_to(&mut self, now: Now, tick: Tick, passed: u32) {
-        self.counts.passed += 1;
-        self.open_round(now, tick);
-        if let Phase::Gathering(attempt) = &mut self.phase {
-            attempt.passed = passed + 1;
         }
     }
 
@@ -269,9 +229,35 @@ impl LedgerProver {
         }
     }
 
+    /// Has the book's totals be over the sites of the round. False if some work is left for the next step.
+    pub(super) fn count_over_panel(&mut self) -> bool {
+        self.seat_panel();
+        let is_done = self.take_down_last_words(self.changes_per_step)
+            && self.book.count_over(&self.panel, self.crew.statements);
+        self.is_out_of_time |= !is_done;
+        is_done
+    }
+
+    /// The buckets that fire on floors, and in whose margin a site has a large part.
+    fn kept_firing_by(&self, site: SiteId) -> impl Iterator<Item = Bucket> {
+        let is_large = |bucket: Bucket, statement: Statement| {
+            let tally = self.tally(bucket);
+            let key = tally.keys.iter().find(|key| key.firing.sites > 0)?;
+            let zones = self.zones_of(key.id)?;
+            let own = match statement {
+                Statement::Fires { floor, .. } => floor as f64 + 1.0,
+                Statement::Pushes(rows) => zones.firing(0.0, &rows.get(key.id, self.dims())?),
+                _ => return None,
+            };
+            Some(own >= LARGE_PART * (key.firing.floors as f64 + zones.firing(0.0, &key.sums)))
+        };
+        let across = self.book.cells_of(site).filter(|(bucket, _)| self.notable.contains(bucket));
+        across.filter_map(move |(bucket, statement)| is_large(bucket, statement)?.then_some(bucket))
+    }
+
     /// Makes the panel the sites that have statements for the round's tick. One that had to speak of it, and has skipped
     /// it, is left out.
-    pub(super) fn seat_panel(&mut self) {
+    fn seat_panel(&mut self) {
         let mut panel = Panel::default();
         for (site, feed) in &self.feeds {
             if let Some(stated) = feed.stated_at(self.tick).filter(|it| !it.window.is_blank()) {
@@ -286,6 +272,9 @@ impl LedgerProver {
                     .is_some_and(|feed| feed.is_present && feed.stated_at(self.tick).is_none())
             };
             self.leaving.extend(Vec::from_iter(self.panel.sites().iter().copied().filter(has_skipped)));
+            let left =
+                self.panel.sites().iter().filter(|site| !panel.has(**site) && !self.notable.is_empty());
+            self.deserted.extend(Vec::from_iter(left.flat_map(|site| self.kept_firing_by(*site))));
             (self.panel, self.news.has_other_sites) = (panel, true);
         }
     }

@@ -1,0 +1,165 @@
+//! Which tick the next round is of, when the leader is behind.
+//!
+//! To pass a tick must cost less than to settle it. The sites' updates have to be entered in any case, and they have the
+//! sums of the keys that are waiting to fire. So those waits are carried through each tick that is passed, with no query.
+
+use std::ops::Range;
+
+use super::feed::Feed;
+use super::steps::Lacks;
+use super::{Attempt, LedgerProver, NEWS_MS, Phase};
+use crate::monitor::prover::{Round, Slot};
+use crate::monitor::{Keys, Scope};
+use crate::timing::{BEAT_TICKS, PROMISE_MS};
+use crate::{Now, SiteId, TICK_MS, Tick};
+
+/// A leader that has fallen further behind than this goes on from the latest judged tick.
+const MAX_ROUNDS_BEHIND: u64 = 2;
+
+/// No more rounds than this in a row are given up while they could still be closed.
+const MAX_PASSED: u32 = 2;
+
+impl LedgerProver {
+    /// Opens the round after one that has closed. `latest` is the last judged tick that has ended.
+    ///
+    /// A leader that took each round in turn after a slow one would have no time left for a failover. So it goes on from
+    /// the latest that it need not wait for, within one usual beat.
+    pub(super) fn open_next_round(&mut self, now: Now, latest: Tick, keys: &Keys) {
+        let next = self.tick + self.cadence.interval;
+        let tick = if latest.since(next) > MAX_ROUNDS_BEHIND * self.cadence.interval {
+            latest
+        } else {
+            self.tick_to_skip_to(now, latest.min(self.tick + BEAT_TICKS)).unwrap_or(next)
+        };
+        self.head_for(now, next..tick, 0, keys);
+    }
+
+    /// The last later tick up to `latest` that every site has spoken of, unless the rule's state can hang on those between.
+    fn tick_to_skip_to(&self, now: Now, latest: Tick) -> Option<Tick> {
+        let (rule, interval) = (&self.rule, self.cadence.interval);
+        let may_skip = rule.for_ms == 0 && rule.keep_firing_for_ms == 0 && !rule.may_recover_elsewhere();
+        let mut later = (1..=latest.since(self.tick) / interval).map(|nth| self.tick + nth * interval);
+        later.rfind(|tick| may_skip && now.unix_ms >= tick.end_ms() + NEWS_MS && self.has_updates_of(*tick))
+    }
+
+    pub(super) fn has_updates_of(&self, tick: Tick) -> bool {
+        !self.feeds.values().any(|feed| feed.is_present && feed.owes_update(tick))
+    }
+
+    /// A site that was out of window may have skipped the round's tick. The round then moves on to one that it has spoken
+    /// of, and does not go without it. True if it does.
+    pub(super) fn pass_skipped_tick(&mut self, now: Now, attempt: Attempt, keys: &Keys) -> bool {
+        let Attempt { is_fresh: true, is_judged: false, passed, bound_for, .. } = attempt else {
+            return false;
+        };
+        let has_skipped = |feed: &&Feed| feed.is_present && feed.stated_at(self.tick).is_none();
+        let later = self.feeds.values().filter(has_skipped).filter_map(|feed| feed.next_step(now.tick() - 1));
+        // It takes no time to go on to a tick that every site has spoken of. See the plan `7300047-tables`.
+        let may_pass = |tick: &Tick| {
+            *tick > self.tick.max(bound_for) && (passed < MAX_PASSED || self.has_updates_of(*tick))
+        };
+        let tick = later.map(|step| step.tick).max().filter(may_pass);
+        tick.map(|tick| self.pass_on_to(now, tick, passed, keys)).is_some()
+    }
+
+    /// Gives up a round that is about to direct sites, if a later one would give a status sooner. True if it does.
+    ///
+    /// A site that is ahead of the round answers each directive for every tick between, so a late round costs more than
+    /// the next would.
+    pub(super) fn pass_late_round(&mut self, now: Now, attempt: Attempt, lacks: &Lacks, keys: &Keys) -> bool {
+        let (cadence, latest) = (self.cadence, self.cadence.judged_at(now.tick() - 1));
+        let (behind, overdue) = (latest.since(self.tick), PROMISE_MS / TICK_MS);
+        // Each site that is asked for a tick which it no longer has leaves the round, and opens all that it lent for.
+        let is_forgotten = behind >= cadence.backlog_ticks().max(overdue + cadence.interval);
+        if is_forgotten && (lacks.open.is_empty() || attempt.passed >= MAX_PASSED) {
+            // The next may be as late, so what this one lacks is asked for at once, or it would never be.
+            self.counts.passed += 1;
+            self.open_round(now, latest);
+            let attempt =
+                Attempt { is_judged: true, passed: attempt.passed + 1, ..Attempt::new(now.steady_ms, true) };
+            self.phase = Phase::Directing(attempt, lacks.clone());
+            self.take_step(now, Vec::new());
+            return true;
+        }
+        let may_pass = attempt.is_fresh && attempt.passed < MAX_PASSED && behind > 0;
+        let has_lapsed = !attempt.is_judged && self.has_lapsed(now);
+        let tick = if is_forgotten || (may_pass && (has_lapsed || (lacks.is_large() && behind >= overdue))) {
+            Some(latest)
+        } else {
+            self.tick_to_skip_to(now, latest).filter(|_| may_pass && !attempt.is_judged)
+        };
+        tick.map(|tick| self.pass_on_to(now, tick, attempt.passed, keys)).is_some()
+    }
+
+    /// Whether the round is so late that the one before can no longer be served.
+    pub(super) fn has_lapsed(&self, now: Now) -> bool {
+        let spare_ms = self.cadence.deadline_ms.saturating_sub(self.cadence.interval * TICK_MS);
+        now.unix_ms >= self.tick.end_ms() + spare_ms.max(PROMISE_MS)
+    }
+
+    /// Gives up a round for that of a later tick, after so many others.
+    fn pass_on_to(&mut self, now: Now, tick: Tick, passed: u32, keys: &Keys) {
+        self.counts.passed += 1;
+        self.head_for(now, self.tick..tick, passed + 1, keys);
+    }
+
+    /// Opens the round at the end of some ticks, or at their start if waits are to be carried through them.
+    fn head_for(&mut self, now: Now, ticks: Range<Tick>, passed: u32, keys: &Keys) {
+        let has_waits = !ticks.is_empty() && self.waiting_at(ticks.start, keys).next().is_some();
+        self.open_on_the_way(now, if has_waits { ticks } else { ticks.end..ticks.end }, passed);
+    }
+
+    /// Opens the round at the start of some ticks. It is settled only if that is their end too.
+    fn open_on_the_way(&mut self, now: Now, ticks: Range<Tick>, passed: u32) {
+        self.open_round(now, ticks.start);
+        if let Phase::Gathering(attempt) = &mut self.phase {
+            (attempt.passed, attempt.bound_for) = (passed, ticks.end);
+        }
+    }
+
+    /// The keys that are waiting to fire, and have been seen at the judged tick before this one, or since.
+    fn waiting_at(&self, tick: Tick, keys: &Keys) -> impl Iterator<Item = Slot> {
+        let is_waiting = move |slot: &Slot| {
+            !keys.must_recover(*slot)
+                && keys.waits_seen(*slot).any(|seen| seen + self.cadence.interval >= tick)
+        };
+        self.named.after(None).map(|(_, slot)| slot).filter(is_waiting)
+    }
+
+    /// Gives what the book has of the waiting keys that are still across at a tick which is being passed, and goes on.
+    /// The kernel asks for that tick only if a wait hangs on some other key.
+    pub(super) fn pass_through(
+        &mut self,
+        now: Now,
+        attempt: Attempt,
+        scope: &Scope,
+        keys: &Keys,
+    ) -> Option<Round> {
+        if self.query.is_some() || !self.has_updates_of(self.tick) {
+            return None;
+        }
+        let returning = scope.returning(now, self.tick);
+        let has_spoken_or_was_away = |(site, feed): (&SiteId, &Feed)| match feed.stated_at(self.tick) {
+            Some(stated) => !stated.window.is_blank(),
+            None => !feed.is_present || returning.iter().any(|it| it.site == *site),
+        };
+        if !self.feeds.iter().all(has_spoken_or_was_away) || self.waiting_at(self.tick, keys).next().is_none()
+        {
+            self.open_on_the_way(now, attempt.bound_for..attempt.bound_for, attempt.passed);
+            return None;
+        }
+        if !self.count_over_panel() {
+            return None;
+        }
+        let if_across = |slot: Slot| {
+            let id = self.named.id(slot);
+            let tally = Some(self.tally(self.hashing.bucket(id))).filter(|tally| tally.is_exact())?;
+            let key = tally.keys.iter().find(|key| key.id == id && self.is_across(key))?;
+            keys.waits_seen(slot).all(|seen| seen < self.tick).then(|| (slot, Some(key.sums.to_vec())))
+        };
+        let round =
+            self.past_round(self.waiting_at(self.tick, keys).filter_map(if_across).collect(), scope, keys);
+        self.open_on_the_way(now, self.tick + self.cadence.interval..attempt.bound_for, attempt.passed);
+        Some(round).filter(|round| !round.findings.is_empty())
+    }
+}

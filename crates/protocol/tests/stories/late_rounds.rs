@@ -1,0 +1,140 @@
+//! A keyed rule's rounds when a site is slow or missing, or the leader is behind. None of that may add to the work.
+//!
+//! Beats end at 0.1 s and every 1.5 s after that. A rule with a long `for` is judged at 3.1 s and every 9 s after that.
+
+use safezone_protocol::Progress;
+
+use crate::floods::ERRORS;
+use crate::stage::Stage;
+use crate::tell::assert_first;
+
+fn progress(stage: &mut Stage) -> Progress {
+    let (leader, now) = stage.first();
+    leader.progress(now).remove(0)
+}
+
+/// The leader takes one step that lasts until then.
+fn work_until(stage: &mut Stage, seconds: f64) {
+    stage.are_busy = true;
+    stage.run_to(seconds);
+    stage.are_busy = false;
+    let (leader, now) = stage.first();
+    leader.handle_long_work(now);
+}
+
+/// Gives the bytes to and from the first site in so many beats of a storm whose sums keep changing. The last site has no part in it.
+fn storm(stage: &mut Stage, beats: i128) -> usize {
+    let before = stage.site_bytes[0];
+    for beat in 0..beats {
+        for (site, nth) in (0..2).flat_map(|site| (0..3_000).map(move |nth| (site, nth))) {
+            let wobble = (beat * 37 + nth * nth * (beat + 1)) % 101;
+            stage.set(site, &format!("c{nth}"), [100_000 + 3 * wobble, 90_000 + wobble]);
+        }
+        stage.run(1_500);
+    }
+    stage.site_bytes[0] - before
+}
+
+#[test]
+fn a_storm_costs_no_more_while_a_site_is_missing() {
+    let mut stage = Stage::keyed(1, ERRORS);
+    storm(&mut stage, 8);
+    let whole = storm(&mut stage, 6);
+    stage.stop(2);
+    let partial = storm(&mut stage, 6);
+    assert!(partial < whole + whole / 5, "{partial} bytes, against {whole}");
+    assert!(stage.look_up(&["c7"]).unwrap().partial.unwrap().across);
+
+    (0..2).for_each(|site| stage.set(site, "c7", [100_000, 0]));
+    stage.run(2_000);
+    assert!(!stage.look_up(&["c7"]).unwrap().partial.unwrap().across);
+}
+
+#[test]
+fn a_site_that_returns_in_a_storm_is_the_only_one_to_be_asked_for_its_keys() {
+    let mut stage = Stage::keyed(1, ERRORS);
+    stage.run(3_000);
+    (1..3).for_each(|site| stage.stop(site));
+    storm(&mut stage, 10);
+    let usual = storm(&mut stage, 4);
+    stage.restart(2);
+    let with_return = storm(&mut stage, 4);
+    assert!(with_return < usual + 1_000, "{with_return} bytes, against {usual}");
+    assert_eq!(stage.look_up(&["c7"]).unwrap().missing_sites, ["site-1"]);
+}
+
+#[test]
+fn a_round_does_not_wait_for_a_reply_that_the_others_have_made_needless() {
+    let mut stage = Stage::keyed(1, ERRORS);
+    stage.run_to(5.0);
+    stage.set(0, "acme", [1_000, 150]);
+    stage.held_up = Some(2);
+    stage.run_to(6.6);
+    assert_eq!(progress(&mut stage).closed_age_ms, 500);
+    assert_eq!(stage.answer_for("acme"), Some("SAFE"));
+}
+
+#[test]
+fn a_wait_is_carried_through_the_ticks_that_a_late_leader_passes_with_no_query() {
+    let mut stage = Stage::keyed(1, &format!("{ERRORS}for = '9s'"));
+    stage.run_to(5.0);
+    stage.set(0, "acme", [1_000, 900]);
+    stage.run_to(7.0);
+    let queries = progress(&mut stage).queries;
+    work_until(&mut stage, 14.0);
+    assert_first(&stage.run_to(16.0), "FIRING", 15.1..=15.5);
+    assert_eq!(progress(&mut stage).queries, queries);
+}
+
+#[test]
+fn a_dip_at_a_tick_that_is_passed_ends_a_wait() {
+    let mut stage = Stage::keyed(1, &format!("{ERRORS}for = '9s'"));
+    stage.run_to(5.0);
+    stage.set(0, "acme", [1_000, 900]);
+    stage.run_to(7.0);
+    for (seconds, errors) in [(10.0, 0), (11.0, 900), (14.0, 900)] {
+        work_until(&mut stage, seconds);
+        stage.set(0, "acme", [1_000, errors]);
+    }
+    assert_first(&stage.run_to(24.0), "FIRING", 21.1..=21.5);
+}
+
+#[test]
+fn a_late_leader_does_not_ask_for_a_tick_that_the_sites_no_longer_have() {
+    let mut stage = Stage::keyed(1, &format!("{ERRORS}keep_firing_for = '5s'"));
+    stage.run_to(5.0);
+    stage.set(0, "acme", [1_000, 900]);
+    stage.run_to(6.12);
+    work_until(&mut stage, 14.0);
+    assert_first(&stage.run_to(15.0), "FIRING", 14.0..=14.15);
+    assert!(!stage.was_uncertain_since(5.0));
+}
+
+#[test]
+fn a_late_round_is_not_settled_if_the_next_is_at_hand() {
+    let mut stage = Stage::keyed(1, ERRORS);
+    stage.run_to(5.0);
+    stage.set(0, "acme", [1_000, 150]);
+    work_until(&mut stage, 7.0);
+    stage.set(1, "bolt", [1_000, 900]);
+    work_until(&mut stage, 8.1);
+    assert_first(&stage.run_to(9.0), "FIRING", 8.1..=8.3);
+}
+
+#[test]
+fn a_leader_does_not_ask_more_sites_while_the_reply_of_the_largest_waits_to_be_read() {
+    let mut stage = Stage::keyed(1, &format!("{ERRORS}for = '1m'"));
+    stage.set_bounds(safezone_protocol::Bounds { changes_per_step: 1, ..Default::default() });
+    stage.set(0, "acme", [100_000, 0]);
+    stage.run_to(10.0);
+    stage.set(1, "acme", [1_000, 900]);
+    stage.run_to(12.22);
+    assert_eq!(progress(&mut stage).awaited_sites, 1);
+    // The other sites' next updates get ahead of it.
+    stage.held_up = Some(0);
+    work_until(&mut stage, 21.2);
+    stage.held_up = None;
+    let said = stage.run_to(25.0);
+    assert!(!said.contains("c0 → site-2"), "{said}");
+    assert_eq!(stage.answer_for("acme"), Some("SAFE"));
+}
