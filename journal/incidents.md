@@ -71,6 +71,24 @@ where a guess hovered at the limit. It could gain a page only in the two minutes
 - **That any last sums make a stand-in.** Those of a window that had just begun let a total page as soon as its site had restarted.
 - **That a stand-in which has run out can be forgotten.** Another's total still included that site, so the rest seemed to have fallen, and a page came a second early.
 
+## Two rules in place of the patches
+
+After about twenty patches, one seed in 4,000 still resolved early, and a real week [swallowed a page](bugs/failure-elsewhere-is-swallowed.md). Printing each site's sums at each round showed two common causes.
+
+**Blame was measured by leaving a site out, and that does not add up.** Sites that fail alike got none (seed 2003002418). A site with 99% of a key's failing records got none, since a tiny one was worse (2000018430).
+A key with a limit of its own was measured against its rule's (2001003993). Now a site also has its part of the excess, which does add up. A site's floor under a firing key is that very number, so the keys that floors prove are reviewed like all others, with no cut.
+
+**A return was taken for evidence.** Three tests resumed a held incident because a holder had come back, whatever its data said. Now only a holder that fails by itself does, and only if the sites of the last cut are not across without it.
+If a well holder tips a total, the finding is across and the incident stays held. It is also held while only the absent sites' last sums wait out `keep_firing_for`, which restored a promise.
+
+| Not taken | Why |
+|---|---|
+| Every site that left during an incident holds it | No early resolution is then possible. But any takeover keeps a page open for as long as a bystander is down, which breaks promise 7 |
+| The same, only for a key with too few records | Most small keys' incidents end just so |
+| Each unnamed site counts as much as the least named one | Two bystanders then hold a failure of fifteen sites |
+
+So holding still rests on a measure. A leader that has lost a site's sums cannot tell a bystander from a culprit in any other way.
+
 ## The unknown past
 
 Nine calls guessed which ticks nobody had judged, from process starts, marks, heartbeats and terms. Now each monitor compares its next round with its last,

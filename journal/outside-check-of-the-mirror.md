@@ -14,7 +14,7 @@ No run lost an acknowledged record, or had a SAFE or FIRING that its judge found
 | While a site is down, a typo in a rule's table and its correction page an incident again | the story `table_is_missing` | [Fixed](bugs/missing-table-is-safe.md) in `2cf4fa6c` |
 | Sites return, and restart 4 s later together with the leader. A total that fires `below` then pages, since their empty windows were stored | `second_absence_has_its_own_two_minutes` | [Fixed](bugs/outage-around-a-takeover-is-not-paged.md) in `bdcaadf5` |
 | A real key's resolution waits at a webhook behind a flood of its rule | `every_key.py` | [Fixed](bugs/resolution-waits-behind-a-flood.md) |
-| While a failing site is dark, a failure elsewhere gets no page | one week of ten | [Open](bugs/failure-elsewhere-is-swallowed.md), and not traced |
+| While a failing site is dark, a failure elsewhere gets no page | one week of ten | [Fixed](bugs/failure-elsewhere-is-swallowed.md) since |
 | Sites that return after more than a window have empty sums until their shippers catch up. A total with no `for` fired for that 1.3 s | the first form of that second story | The value was truly across, so the guarantees allow it. Such a restart does page |
 
 ## The runs of record

@@ -16,7 +16,6 @@ A name such as `bad_sector_stops_site`, given as a bug's reproduction or with ho
 - [Single keys are late after a failover under packet loss](keys-are-late-after-a-failover-under-loss.md)
 - [On saturated cores with a slow disk, alerts and pages are late](late-on-saturated-cores.md)
 - [A rule whose keys change by tens of thousands at once is late, and has no status meanwhile](mass-change-is-slow-to-store.md)
-- [A failure elsewhere can page nobody while an incident waits for its site](failure-elsewhere-is-swallowed.md)
 - [Rare seeds give a wrong page or status](rare-wrong-pages.md)
 - [Thousands of sites overload the simulated leader](thousands-of-sites-overload-the-leader.md)
 - [On a narrow line, statuses are late after a takeover or a site's return](state-outgrows-the-line.md)
@@ -42,6 +41,7 @@ Each has two worlds that look the same to the product, and need opposite answers
 - [After a cold start in a flood, a watched key that crosses is UNCERTAIN until it fires](cold-start-in-a-flood-doubts-watched-keys.md)
 - [A takeover soon after a flood puts old keys in doubt](takeover-after-a-flood-doubts-old-keys.md)
 - [An outage that began around a takeover or an edit was not paged while a site was missing](outage-around-a-takeover-is-not-paged.md)
+- [A failure elsewhere can page nobody while an incident waits for its site](failure-elsewhere-is-swallowed.md)
 - [One frame of a site's stream could take a gigabyte at the leader](frame-can-claim-much-memory.md)
 - [An incident pages Alertmanager again if etcd is lost a second time](adopted-id-is-lost-with-etcd.md)
 - [An edit and then a takeover can page a webhook again](edit-and-takeover-repeat-a-page.md)

@@ -148,7 +148,7 @@ impl Incidents {
         let (holders, ended_at_unix_ms) = match row {
             Row::Ended(ended) => (Vec::new(), Some(ended.at_unix_ms)),
             Row::EndedBy(change) => (Vec::new(), Some(change.like().at_unix_ms)),
-            Row::Live(row) => (row.state()?.holders, None),
+            Row::Live(row) => (row.state()?.waiting_for().to_vec(), None),
         };
         Some(json::ListedIncident {
             rule: row.rule().to_owned(),

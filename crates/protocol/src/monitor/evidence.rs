@@ -1,8 +1,9 @@
 //! The sites and regions that moved a value, which are published with its status.
 
-use std::collections::BTreeMap;
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
 
-use safezone_zones::Condition;
+use safezone_zones::{Condition, Limit};
 
 use super::Scope;
 use super::cut::{add_up, difference};
@@ -29,8 +30,45 @@ pub(super) struct Comparison<'a> {
 pub(super) struct Explanation {
     pub movers: Vec<Mover>,
     pub regions: Vec<RegionMover>,
-    /// The same sites as `movers`.
+    /// Each site has its part of the move, or of the [excess](failing) if that is more.
     pub blames: Vec<Blame>,
+}
+
+#[expect(clippy::cast_possible_truncation, clippy::cast_sign_loss, reason = "a part lies from 0 to 1")]
+fn blame(site: SiteId, part: f64) -> Blame {
+    Blame { site, part: (part * f64::from(Blame::WHOLE)).ceil() as u32 }
+}
+
+/// The greatest parts, with one for a site at most.
+fn worst(mut blames: Vec<Blame>) -> Vec<Blame> {
+    blames.sort_by_key(|it| Reverse(it.part));
+    let mut named = BTreeSet::new();
+    blames.iter().copied().filter(|it| named.insert(it.site)).take(Blame::NAMED).collect()
+}
+
+/// The sites with the greatest parts of those excesses that are above 0.
+pub(super) fn parts_of(mut excesses: Vec<(SiteId, f64)>) -> Vec<Blame> {
+    excesses.retain(|(_, excess)| *excess > 0.0);
+    let whole: f64 = excesses.iter().map(|(_, excess)| excess).sum();
+    worst(excesses.into_iter().map(|(site, excess)| blame(site, excess / whole)).collect())
+}
+
+/// How far the value of some sums lies beyond the limit, however few their records are.
+pub(super) fn excess_under(condition: &Condition) -> impl Fn(&[i128]) -> Option<f64> {
+    let condition = Condition { min_records: 0, ..condition.clone() };
+    let sign = if matches!(condition.limit, Limit::Above(_)) { 1.0 } else { -1.0 };
+    move |sums| Some(sign * (condition.estimate(sums)? - condition.limit.threshold()))
+}
+
+/// The sites that are across by themselves, each with its part of the excess. A large one may have most of that, although
+/// the value would be still worse without it.
+pub(super) fn failing(condition: &Condition, parts: &SumsBySite<'_>) -> Vec<Blame> {
+    let excess = excess_under(condition);
+    // Every site is across by itself under a total that fires on silence.
+    let is_silent = excess(&vec![0; condition.dims()]).is_some_and(|it| it > 0.0);
+    let weight = |sums| if condition.statistic.is_per_record() { condition.count(sums) as f64 } else { 1.0 };
+    let parts = parts.iter().filter(|_| !is_silent);
+    parts_of(parts.filter_map(|(site, sums)| Some((*site, excess(sums)? * weight(sums)))).collect())
 }
 
 impl Comparison<'_> {
@@ -46,14 +84,10 @@ impl Comparison<'_> {
         let region = |(region, Mover { moved_by, own_value, rest_value, records, .. }): (&String, _)| {
             RegionMover { region: region.clone(), moved_by, own_value, rest_value, records }
         };
-        #[expect(
-            clippy::cast_possible_truncation,
-            clippy::cast_sign_loss,
-            reason = "a part lies from 0 to 1"
-        )]
-        let part = |mover: &Mover| (mover.moved_by / whole * f64::from(Blame::WHOLE)).ceil() as u32;
+        let mut blames = failing(self.condition, parts);
+        blames.extend(sites.iter().map(|(site, mover)| blame(*site, mover.moved_by / whole)));
         Explanation {
-            blames: sites.iter().map(|(site, mover)| Blame { site: *site, part: part(mover) }).collect(),
+            blames: worst(blames),
             movers: sites.into_iter().map(|(site, mover)| Mover { site, ..mover }).collect(),
             regions: self.strongest(parts, earlier, regions).0.into_iter().map(region).collect(),
         }

@@ -1,9 +1,12 @@
 //! From one key's sums and the gaps of their cut to what the incident machine is told.
 
-use safezone_rules::Rule;
-use safezone_zones::{Condition, Finding, Limit, Undefined};
+use std::collections::BTreeSet;
 
-use super::alert::{CHIEF_PART, HOLDING_PART, Hold, Level, Sides};
+use safezone_rules::Rule;
+use safezone_zones::{Finding, Undefined};
+
+use super::alert::{CHIEF_PART, HOLDING_PART, Hold, Level, Role, Sides};
+use super::evidence::excess_under;
 use super::presumed::{Absences, Absent, Filling, Lack};
 use super::stand_ins::KeyId;
 use crate::message::Goal;
@@ -46,13 +49,6 @@ fn level(rule: &Rule, sums: &[i128], finding: Finding, has_incident: bool) -> Op
         Finding::Undefined(why) if has_incident && why != Undefined::TooFewRecords => Some(Level::Between),
         Finding::Undefined(_) => Some(Level::Back),
     }
-}
-
-/// How far the value of some sums lies beyond the limit, however few their records are.
-fn excess_under(rule: &Rule) -> impl Fn(&[i128]) -> Option<f64> {
-    let condition = Condition { min_records: 0, ..rule.condition.clone() };
-    let sign = if matches!(condition.limit, Limit::Above(_)) { 1.0 } else { -1.0 };
-    move |sums| Some(sign * (condition.estimate(sums)? - condition.limit.threshold()))
 }
 
 impl Reading<'_> {
@@ -103,8 +99,7 @@ impl Reading<'_> {
         if self.unheard_in_it().next().is_some() {
             hold.holders = Some(self.unheard_in_it().collect());
         } else if phase == Phase::Held {
-            hold.has_returned = !is_back && self.has_returned();
-            hold.is_resumed = !is_back && self.is_resumed();
+            hold.role = if is_back { Role::None } else { self.role_of_holders() };
             // Another site that has a part in the same failure may have left since.
             let rest = Vec::from_iter(state.holders.iter().copied().filter(|site| !self.is_complete(*site)));
             let lacks_holders =
@@ -177,10 +172,14 @@ impl Reading<'_> {
         let holders = &self.state.holders[..];
         // A key that only its holders knew of is silent everywhere else, and that is no new failure.
         let is_held = self.phase() == Some(Phase::Held) && !holders.is_empty();
-        // With no site at hand nobody knows of a key, and yet their last sums keep its wait going.
-        let is_presumed = self.has_no_site()
-            && !is_held
-            && self.absences.sites.iter().all(|it| self.has_stand_in(it))
+        // The last sums of the only sites that know of a key keep its wait going.
+        let knows = |it: &Absent<'_>| {
+            let sums = self.absences.stand_in(it, self.key, self.as_at_start(GapKind::Unseen));
+            self.is_forgotten() && sums.is_some_and(|sums| sums.iter().any(|sum| *sum != 0))
+        };
+        let is_presumed = !is_held
+            && (self.absences.sites.iter().any(knows)
+                || (self.has_no_site() && self.absences.sites.iter().all(|it| self.has_stand_in(it))))
             && self.elsewhere(&[]).is_some_and(|sums| self.level(&sums) == Some(Level::Across));
         if !is_presumed
             && ((self.absences.fires_on_silence && (!self.is_known || is_held))
@@ -214,8 +213,12 @@ impl Reading<'_> {
 
     /// The presumed sums without some sites, as a calm alert would have them.
     fn elsewhere(&self, except: &[SiteId]) -> Option<Vec<i128>> {
-        let filling = Filling { aged_at: self.absences.tick, up_to: GapKind::Unseen, holds: false, except };
+        let filling = Filling { except, ..self.as_if_calm() };
         Some(self.absences.presume(self.key, &self.absences.without(self.key, self.sums, except)?, filling))
+    }
+
+    fn as_if_calm(&self) -> Filling<'static> {
+        Filling { aged_at: self.absences.tick, up_to: GapKind::Unseen, holds: false, except: &[] }
     }
 
     fn as_at_start(&self, up_to: GapKind) -> Filling<'static> {
@@ -262,16 +265,16 @@ impl Reading<'_> {
                 let word = it.stand_in.map(|stand_in| &stand_in.word);
                 word.is_some_and(|word| word.sums.get(self.key).is_some())
                     || self.blame_of(it.site) > 0
-                    || (word.is_none_or(|word| word.may_lack_keys) && was_in_it(it))
+                    || (word.is_none_or(|word| word.may_lack_keys || word.tick < start) && was_in_it(it))
             };
             return hiding.filter(|_| !self.is_known).filter(may_know).map(|it| it.site).collect();
         }
         let crowded = || self.crowded.iter().copied().filter(|_| state.incident.is_some());
-        let unheard = hiding.clone().filter(|it| !self.has_stand_in(it) && was_in_it(it));
-        let unheard = Vec::from_iter(unheard.map(|it| it.site).chain(crowded()));
         // What a site last counted says little of the records that it still refuses.
-        let refusing = hiding.clone().filter(|it| matches!(&it.lack, Lack::Gaps(gaps) if gaps.is_growing()));
-        let refusing = Vec::from_iter(refusing.map(|it| it.site));
+        let is_refusing = |it: &Absent<'_>| matches!(&it.lack, Lack::Gaps(gaps) if gaps.is_growing());
+        let unheard =
+            hiding.clone().filter(|it| was_in_it(it) && (is_refusing(it) || !self.has_stand_in(it)));
+        let unheard = Vec::from_iter(unheard.map(|it| it.site).chain(crowded()));
         let movers = Vec::from_iter(hiding.map(|it| it.site).filter(|site| self.blame_of(*site) > 0));
         // A key's few records may have moved to any site since the movers were found.
         let sees_nothing = self.finding == Finding::Undefined(Undefined::TooFewRecords)
@@ -281,7 +284,7 @@ impl Reading<'_> {
             state.movers.is_empty() || sees_nothing || self.part_of(&unheard) >= HOLDING_PART;
         if may_be_failing && !unheard.is_empty() {
             unheard
-        } else if self.part_of(&movers) >= CHIEF_PART || self.part_of(&refusing) >= HOLDING_PART {
+        } else if self.part_of(&movers) >= CHIEF_PART {
             movers
         } else {
             // A site turns a key away only if it has records of it.
@@ -338,7 +341,7 @@ impl Reading<'_> {
         if self.absences.sites.is_empty() {
             return Vec::new();
         }
-        let excess = excess_under(self.rule());
+        let excess = excess_under(&self.rule().condition);
         // A group with too few records is back, whatever their value.
         let seen = excess(self.sums).map_or(0.0, |excess| excess.min(0.0));
         let moved = |absent: &Absent<'_>| {
@@ -356,7 +359,7 @@ impl Reading<'_> {
         let has_left = |it: &&Absent<'_>| matches!(it.lack, Lack::Missing(left) if left >= self.start());
         let if_failing = |absent: &Absent<'_>| {
             let own = self.absences.stand_in(absent, self.key, self.as_at_start(GapKind::Unseen))?;
-            let excess = excess_under(self.rule());
+            let excess = excess_under(&self.rule().condition);
             let with = excess(&super::add_up(own.len(), [self.sums, &own]))?;
             let part = (1.0 - excess(self.sums)? / with) * f64::from(Blame::WHOLE);
             (excess(&own)? > 0.0 && with > 0.0 && part >= f64::from(HOLDING_PART)).then_some(absent.site)
@@ -365,42 +368,58 @@ impl Reading<'_> {
         sites.filter(has_left).filter_map(if_failing).collect()
     }
 
-    fn has_returned(&self) -> bool {
-        let last = self.last;
-        let AlertState { holders, opening, .. } = self.state;
-        let is_new = |site: &SiteId| last.map_or(self.is_complete(*site), |cut| !cut.covers(*site));
-        let was_pending = opening.is_some_and(|wait| {
-            wait.since <= last.map_or(self.absences.tick - PROMISE_MS / TICK_MS, |cut| cut.tick)
-        });
-        let mut awaited = self
-            .absences
-            .at_hand()
-            .filter(|site| holders.binary_search(site).is_ok() || (holders.is_empty() && last.is_some()));
-        // One that no longer counts will never return, so a site that has taken its place answers for it.
-        let has_gone = |site: &SiteId| {
-            self.is_complete(*site)
-                && !self.absences.is_at_hand(*site)
-                && self.absences.at_hand().any(|it| is_new(&it))
+    fn role_of_holders(&self) -> Role {
+        let holders = &self.state.holders[..];
+        let filling = Filling { except: holders, ..self.as_if_calm() };
+        let with_theirs = self.absences.presume(self.key, self.sums, filling);
+        let is_theirs = self.level(&with_theirs) > Some(Level::Back)
+            && (self.absences.fires_on_silence || self.is_over_without(holders));
+        let awaits_any = holders.is_empty() && !(self.absences.sites.is_empty() && self.crowded.is_empty());
+        // An incident that names no holders may have waited for any site that returns.
+        let returned = self.returned();
+        let awaited = if holders.is_empty() && self.last.is_some() { &returned[..] } else { holders };
+        let fails_elsewhere = || {
+            let except = Vec::from_iter(BTreeSet::from_iter(returned.iter().chain(holders).copied()));
+            !self.absences.fires_on_silence
+                && self.elsewhere(&except).is_some_and(|sums| self.level(&sums) == Some(Level::Across))
         };
-        !was_pending
-            && (awaited.any(|site| is_new(&site) && !self.crowded.contains(&site))
-                || holders.iter().any(has_gone))
+        if awaited.iter().any(|site| self.is_seen_failing(*site)) && !fails_elsewhere() {
+            Role::Fails
+        } else if (!awaits_any && holders.iter().all(|site| self.is_complete(*site)))
+            || (is_theirs && self.absences.fires_on_silence)
+        {
+            Role::Over
+        } else if is_theirs {
+            Role::Tips
+        } else {
+            Role::None
+        }
     }
 
-    /// Whether the seen value, which is not back, is the held incident going on.
-    fn is_resumed(&self) -> bool {
-        let holders = &self.state.holders;
-        let has_no_gaps = self.absences.sites.is_empty() && self.crowded.is_empty();
-        let is_theirs = || {
-            let filling = Filling {
-                aged_at: self.absences.tick,
-                up_to: GapKind::Unseen,
-                holds: false,
-                except: holders,
-            };
-            self.level(&self.absences.presume(self.key, self.sums, filling)) > Some(Level::Back)
-                && (self.absences.fires_on_silence || self.is_over_without(holders))
+    /// The sites at hand that its last cut lacked. A new leader has no such cut, but a stored wait shows a failure from before.
+    fn returned(&self) -> Vec<SiteId> {
+        let was_pending = self
+            .state
+            .pending_since()
+            .is_some_and(|since| since <= self.absences.tick - PROMISE_MS / TICK_MS);
+        self.absences
+            .at_hand()
+            .filter(|site| self.last.map_or(!was_pending, |cut| !cut.covers(*site)))
+            .collect()
+    }
+
+    /// Whether the value would not be back if every site were like this one.
+    fn is_seen_failing(&self, site: SiteId) -> bool {
+        if !self.absences.is_at_hand(site) {
+            // One that no longer counts will never return, so a site that has taken its place answers for it.
+            return self.is_complete(site) && self.returned().into_iter().any(|it| self.is_seen_failing(it));
+        }
+        let missing = self.absences.sites.iter().filter(|it| it.is_missing());
+        let sites = (self.absences.at_hand().count() + missing.count()) as i128;
+        let fails = |part: &[i128]| {
+            self.level(&Vec::from_iter(part.iter().map(|sum| sum.saturating_mul(sites)))) > Some(Level::Back)
         };
-        has_no_gaps || holders.iter().any(|site| self.is_complete(*site)) || is_theirs()
+        !self.crowded.contains(&site)
+            && (self.absences.fires_on_silence || self.absences.part(site, self.key).is_some_and(fails))
     }
 }

@@ -1,16 +1,16 @@
 //! Keeping open incidents true: which sites are failing now, and the value that clients were last told.
 //!
-//! A review goes by each site's newest sums, which cost no message and are of different ticks. So it decides no status.
+//! A review goes by each site's newest sums or floors, which cost no message and are of different ticks. So it decides no status.
 
 use std::collections::BTreeMap;
 
 use safezone_rules::Rule;
 
-use super::evidence::Comparison;
+use super::evidence::{failing, parts_of};
 use super::prover::Parts;
 use super::{Monitor, Prover, Scope, Slot, add_up, stand_ins};
 use crate::store::Blame;
-use crate::{Mover, SiteId, TICK_MS, Tick};
+use crate::{SiteId, TICK_MS, Tick};
 
 /// A round compares about so many sites' sums, if every key has records at every site.
 const COMPARED_SITES: usize = 100_000;
@@ -53,44 +53,34 @@ impl<P: Prover + ?Sized> Monitor<P> {
         let gaps = scope.gaps(self.subject.index, &rule, round);
         let is_seen = |site: SiteId| scope.missing_since(site).is_none() && !gaps.contains_key(&site);
         let mut newest = BTreeMap::from_iter(self.prover.newest_parts(&slots));
-        let mut restated = 0;
+        let (mut restated, is_silent) = (0, stand_ins::fires_on_silence(&rule));
         for slot in slots {
             if restated == RESTATED_MAX {
                 self.reviews.next = Some(slot);
                 break;
             }
-            let found =
-                newest.remove(&slot).and_then(|parts| compare(self.keys.rules.of(slot), &parts, scope));
+            let parts = newest.remove(&slot);
+            let (value, failing) =
+                parts.as_ref().and_then(|it| compare(self.keys.rules.of(slot), it)).unzip();
+            let by_floors = || Some(parts_of(self.prover.excesses(slot))).filter(|it| !it.is_empty());
+            // No site can hide the failure of such a rule by going dark.
+            let failing = if is_silent { None } else { failing.unwrap_or_else(by_floors) };
             let mut watch = self.keys.watch(slot, None);
-            if let Some((_, Some(failing))) = &found {
-                watch.note_failing(failing, is_seen);
+            // A key that floors prove, or that fails everywhere, is restated only for its value.
+            if let Some(failing) = failing
+                && watch.alert.note_failing(&failing, is_seen)
+                && parts.is_some_and(|parts| failing.len() < parts.len())
+            {
+                watch.note_new_blame();
             }
-            restated += usize::from(watch.refresh_if_stale(round, found.map(|(value, _)| value)));
+            restated += usize::from(watch.refresh_if_stale(round, value));
         }
     }
 }
 
 /// The value of some sites' sums. If that is across, also the sites that are so by themselves, each with its part.
-fn compare(rule: &Rule, parts: &Parts, scope: &Scope) -> Option<(f64, Option<Vec<Blame>>)> {
-    let (condition, limit) = (&rule.condition, rule.condition.limit);
-    let total = add_up(condition.dims(), parts.iter().map(|(_, sums)| &sums[..]));
-    let value = condition.estimate(&total)?;
-    // No site can hide the failure of such a rule by going dark.
-    if !limit.is_across(value) || stand_ins::fires_on_silence(rule) {
-        return Some((value, None));
-    }
-    let by_site = parts.iter().map(|(site, sums)| (*site, &sums[..])).collect();
-    let comparison = Comparison { condition, total: &total, value, rose: limit.is_across(f64::INFINITY) };
-    let found = comparison.movers(&by_site, &BTreeMap::new(), scope);
-    Some((value, Some(failing(rule, &found.movers, &found.blames))))
-}
-
-/// The blames of those movers that are across by themselves.
-pub(super) fn failing(rule: &Rule, movers: &[Mover], blames: &[Blame]) -> Vec<Blame> {
-    let fails = |site| {
-        movers
-            .iter()
-            .any(|it| it.site == site && it.own_value.is_some_and(|own| rule.condition.limit.is_across(own)))
-    };
-    blames.iter().filter(|blame| fails(blame.site)).copied().collect()
+fn compare(rule: &Rule, parts: &Parts) -> Option<(f64, Option<Vec<Blame>>)> {
+    let (condition, by_site) = (&rule.condition, parts.iter().map(|(site, sums)| (*site, &sums[..])));
+    let value = condition.estimate(&add_up(condition.dims(), by_site.clone().map(|(_, sums)| sums)))?;
+    Some((value, condition.limit.is_across(value).then(|| failing(condition, &by_site.collect()))))
 }

@@ -7,7 +7,7 @@ use super::Validity;
 use super::keys::EXPLAINED_LATE;
 use super::watch::Watch;
 use super::watches::Mark;
-use super::{Changes, Monitor, Prover, Scope, Slot, lacks_sums, review, stand_ins};
+use super::{Changes, Monitor, Prover, Scope, Slot, lacks_sums, stand_ins};
 use crate::timing::{BEAT_TICKS, PATIENCE_MS};
 use crate::{Now, Reason, Status, TICK_MS};
 
@@ -56,15 +56,15 @@ impl<P: Prover + ?Sized> Monitor<P> {
     /// Finds the movers of some keys that opened in a storm, when there was no time for that.
     fn catch_up_on_movers(&mut self, scope: &Scope) {
         let Some(cut) = self.latest.as_ref().and_then(|it| it.cut.as_ref()) else { return };
-        // A site that has left with no last word may be the one at fault.
-        let unheard = scope.missing.iter().filter(|site| self.stand_ins.of(**site).is_none());
-        let last_left = unheard.filter_map(|site| scope.missing_since(*site)).max();
-        let unexplained = |(slot, watch): (Slot, &Watch)| Some((slot, watch.unexplained(cut, last_left)?));
+        let unexplained = |(slot, watch): (Slot, &Watch)| Some((slot, watch.unexplained(cut)?));
         let mut due =
             Vec::from_iter(self.keys.marked(Mark::Unexplained).filter_map(unexplained).take(EXPLAINED_LATE));
         let decisions = due.iter_mut().map(|(slot, decision)| (*slot, decision)).collect();
         for (slot, blames) in self.prover.explain(decisions, scope) {
-            self.keys.watch(slot, None).alert.blame(blames);
+            let sums = |site| self.stand_ins.of(site)?.word.sums.get(self.prover.id_of(slot));
+            let unheard = scope.missing.iter().copied().filter(|site| sums(*site).is_none());
+            let last_heard = unheard.filter_map(|site| Some((site, scope.departure(site)?.heard)));
+            self.keys.watch(slot, None).alert.blame_late(blames, last_heard);
         }
     }
 
@@ -122,16 +122,6 @@ impl<P: Prover + ?Sized> Monitor<P> {
             let Some(mut watch) = watches.publishing(slot) else { continue };
             if opened.binary_search(&slot).is_ok() {
                 watch.alert.blame(blames);
-            } else if watch.alert.is_open()
-                && names.rule().is_keyed()
-                && !stand_ins::fires_on_silence(names.rule())
-            {
-                // Floors may prove such a key, and then no review has its sums.
-                let status = statuses
-                    .binary_search_by_key(&slot, |(slot, _)| *slot)
-                    .map(|nth| &statuses[nth].1.status);
-                let movers = status.ok().and_then(Status::decision).map_or(&[][..], |it| &it.movers);
-                watch.alert.note_failing(&review::failing(names.rule(), movers, &blames), |_| false);
             }
         }
         let mut statuses = statuses.into_iter().peekable();

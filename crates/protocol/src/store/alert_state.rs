@@ -3,7 +3,7 @@
 use safezone_rules::Rule;
 use serde::{Deserialize, Serialize};
 
-use crate::{BlindSpot, Incident, SiteId, Tick};
+use crate::{BlindSpot, Incident, Phase, SiteId, Tick};
 
 /// What a new leader must know about an alert to carry on where the last one stopped. A calm alert has the default.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -18,7 +18,7 @@ pub struct AlertState {
     pub seen: Recovery,
     /// The same for the value with what the absent sites last said.
     pub presumed: Recovery,
-    /// The sites that a held incident waits for, in order.
+    /// The absent sites that have kept its incident from recovering with the data at hand, in order.
     pub holders: Vec<SiteId>,
     /// Whether a held incident's finding is across, as after a cut of every site while a new incident is pending.
     #[serde(default)]
@@ -140,6 +140,11 @@ impl AlertState {
     pub(crate) fn end_waits_if(&mut self, test: impl Fn(Wait) -> bool) {
         self.opening.take_if(|wait| test(*wait));
         self.end_recoveries_if(test);
+    }
+
+    /// The sites that its incident waits for. One that is going on has yet to wait for any.
+    pub fn waiting_for(&self) -> &[SiteId] {
+        if self.incident.is_some_and(|it| it.phase == Phase::Open) { &[] } else { &self.holders }
     }
 
     /// Since when the value has been across the limit, if the alert is waiting out its `for`.

@@ -25,11 +25,11 @@ pub fn told(stage: &Stage) -> Vec<&'static str> {
     pages(stage).into_iter().map(|(state, _)| state).collect()
 }
 
-fn last_of_incident(stage: &Stage) -> &Change {
+pub fn last_of_incident(stage: &Stage) -> &Change {
     stage.changes.iter().rfind(|change| change.incident.is_some()).unwrap()
 }
 
-fn assert_held_by(stage: &Stage, site: u32, config: &str) {
+pub fn assert_held_by(stage: &Stage, site: u32, config: &str) {
     let last = last_of_incident(stage);
     assert_eq!(
         (last.incident.unwrap().phase, &last.holders[..]),
@@ -38,12 +38,12 @@ fn assert_held_by(stage: &Stage, site: u32, config: &str) {
     );
 }
 
-fn set_failing(stage: &mut Stage, site: usize, is_failing: bool) {
+pub fn set_failing(stage: &mut Stage, site: usize, is_failing: bool) {
     stage.windows[site] = if is_failing { SKEWED } else { CALM };
     stage.set(site, "acme", if is_failing { FAILING } else { HEALTHY });
 }
 
-fn bring_back(stage: &mut Stage, site: usize) {
+pub fn bring_back(stage: &mut Stage, site: usize) {
     stage.cut_off.remove(&(site, 0));
     stage.redial(site);
 }
@@ -150,7 +150,7 @@ fn moved(config: &str) -> Stage {
     stage
 }
 
-fn lose_with_the_leader(stage: &mut Stage, site: usize) {
+pub fn lose_with_the_leader(stage: &mut Stage, site: usize) {
     stage.cut_off.insert((site, 0));
     stage.restore(stage.back_up());
     stage.run(30_000);

@@ -11,6 +11,7 @@ mod floors;
 mod gone_fields;
 mod groups;
 mod hand_overs;
+mod holders;
 mod hostile;
 mod incident_properties;
 mod incidents;

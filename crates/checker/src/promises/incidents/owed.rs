@@ -3,12 +3,12 @@
 use std::cell::LazyCell;
 use std::ops::Range;
 
-use safezone_coordinator::json::Phase;
 use safezone_protocol::timing::BEAT_STEP_TICKS;
 use safezone_protocol::{TICK_MS, Tick};
 
 use super::super::absences::Lack;
 use super::super::guesses::{Lean, Recall, added};
+use super::super::leases::site_numbers;
 use super::super::ranges::{self, Ranges};
 use super::super::sides::Side;
 use super::super::timing::Due;
@@ -90,20 +90,23 @@ impl Incidents<'_> {
             absent.len() <= HOLDERS_MAX && self.is_remembered(tick) && !subsets(&absent).any(may_not_be)
         };
         let overdue = self.overdue(firing, ticks, is_across)?;
-        // The value with the absent sites' last sums may be found back a lease later than the data at hand. An incident that
-        // is in that `keep_firing_for` does not wait for its sites.
         let before = self.alert.sightings.iter().take_while(|seen| seen.at_ms < overdue.began * TICK_MS);
         let shown =
             before.max_by_key(|seen| seen.status.epoch).and_then(|seen| seen.status.incident.as_ref());
-        if keep_ticks > 0
-            && overdue.began < calm.ticks.start + case.oracle.lease_ms / TICK_MS
-            && shown.is_some_and(|it| it.phase == Phase::Open)
-        {
-            return None;
-        }
-        // A site that returns just as the value rises may be taken to have brought the first failure back.
+        // A site that returns just as the value rises may be taken to have brought the first failure back, unless it is well
+        // and the incident still waits for another.
         let rising = eased - case.grace_ticks()..overdue.began + case.grace_ticks();
-        absent.iter().all(|site| absences.is_gone(*site, &rising)).then_some(overdue)
+        let is_gone = |site: &usize| absences.is_gone(*site, &rising);
+        let still_waits = shown.is_some_and(|it| site_numbers(&it.waiting_for).any(|site| is_gone(&site)));
+        let is_well = |site: &usize| {
+            self.guesses().history(Some(*site), self.alert).is_some_and(|own| {
+                (recent.min(rising.start)..overdue.ticks.start).all(|tick| {
+                    let everywhere = added(&own.at(tick), &own.at(tick), case.record.sites as f64);
+                    Side::of_key(case.oracle, self.alert.key, tick, &everywhere).keeps_firing == Some(false)
+                })
+            })
+        };
+        absent.iter().all(|site| is_gone(site) || (still_waits && is_well(site))).then_some(overdue)
     }
 
     /// When the last of some incidents was owed its resolution.

@@ -3,10 +3,12 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use safezone_zones::Condition;
+
 use super::LedgerProver;
 use super::findings::has_records;
 use super::query::Answers;
-use crate::message::ledger::{KeyId, Sums};
+use crate::message::ledger::{KeyId, Statement, Sums};
 use crate::monitor::Scope;
 use crate::monitor::evidence::{Comparison, SumsBySite};
 use crate::monitor::prover::{Slot, Source};
@@ -67,12 +69,23 @@ impl LedgerProver {
         self.tally(bucket).is_exact().then(|| rows.collect())
     }
 
+    /// A key's firing margin at each site of the round that has stated it, or the floor that follows it.
+    pub(super) fn firing_margins(&self, id: KeyId) -> Vec<(SiteId, f64)> {
+        let (bucket, zones) = (self.hashing.bucket(id), self.zones_of(id));
+        let margin = |site| match self.book.cell(bucket, site)? {
+            Statement::Fires { key, floor, .. } if key == id => Some((site, floor as f64)),
+            Statement::Pushes(rows) => Some((site, zones?.firing(0.0, &rows.get(id, self.dims())?))),
+            _ => None,
+        };
+        self.book.holders(bucket).filter(|site| self.book.counts(*site)).filter_map(margin).collect()
+    }
+
     pub(super) fn add_movers(
         &self,
         decisions: Vec<(Slot, &mut Decision)>,
         scope: &Scope,
     ) -> Vec<(Slot, Vec<Blame>)> {
-        let (condition, mut compared, mut blames) = (&self.rule.condition, 0, Vec::new());
+        let (mut compared, mut blames) = (0, Vec::new());
         for (slot, decision) in decisions.into_iter().filter(|(_, decision)| decision.across) {
             let id = self.named.id(slot);
             let pushed = self.at_hand.listed_on(&decision.cut).and_then(|_| self.pushed_parts(id));
@@ -80,6 +93,8 @@ impl LedgerProver {
             let Some((parts, value)) = parts.zip(decision.value) else { continue };
             let parts = parts.iter().map(|(site, sums)| (*site, &sums[..]));
             let parts = SumsBySite::from_iter(parts.filter(|(_, sums)| has_records(sums)));
+            let limit = decision.limit.map_or(self.rule.condition.limit, |own| own.limit);
+            let condition = &Condition { limit, ..self.rule.condition.clone() };
             let rose = condition.limit.is_across(f64::INFINITY);
             let comparison = Comparison { condition, total: &decision.sums, value, rose };
             let found = comparison.movers(&parts, &BTreeMap::new(), scope);

@@ -55,9 +55,17 @@ impl LedgerProver {
                             draft.totals.extend(keys.iter().map(|key| (key.id, key.sums.to_vec())));
                         }
                     }
-                    Statement::Fires { .. } => {
+                    Statement::Fires { key, floor, .. } => {
                         if let Some(Statement::Pushes(rows)) = self.book.before_firing(bucket, *site) {
-                            draft.sums.extend(rows.iter(dims));
+                            // Sums from when it was well say nothing of a site that has begun to fail.
+                            let was_well = |sums: &Sums| {
+                                self.zones_of(key).is_some_and(|it| it.firing(0.0, sums) <= 0.0)
+                            };
+                            draft
+                                .sums
+                                .extend(rows.iter(dims).filter(|(_, sums)| floor <= 0 || !was_well(sums)));
+                        } else if floor <= 0 {
+                            draft.sums.push((key, no_sums.clone()));
                         }
                     }
                     Statement::Lends { key, floor } if floor > 0 => {

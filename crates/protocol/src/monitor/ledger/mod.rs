@@ -410,6 +410,10 @@ impl Prover for LedgerProver {
         slots.iter().filter_map(pushed).collect()
     }
 
+    fn excesses(&self, slot: Slot) -> Vec<(SiteId, f64)> {
+        self.firing_margins(self.named.id(slot))
+    }
+
     fn take_last_words(&mut self) -> Vec<(SiteId, LastWord)> {
         std::mem::take(&mut self.last_words)
     }

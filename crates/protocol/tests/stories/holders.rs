@@ -1,0 +1,113 @@
+//! Only a site that is seen to fail resumes a held incident, and every site that fails holds one.
+
+use safezone_protocol::Phase;
+
+use crate::groups::{FAILING, HEALTHY};
+use crate::incidents::{
+    assert_held_by, bring_back, last_of_incident, lose_with_the_leader, set_failing, told,
+};
+use crate::pages::configs;
+use crate::stage::Stage;
+
+fn calm(config: &str) -> Stage {
+    let mut stage = Stage::with_config(1, config);
+    stage.keeps_marks = true;
+    stage.run_to(10.0);
+    stage
+}
+
+#[test]
+fn a_holder_that_returns_well_just_as_another_site_fails_swallows_no_page() {
+    for config in ["", "for = '2s'", "for = '12s'"].into_iter().flat_map(configs) {
+        for (returning, delay_ms) in [1, 2].into_iter().flat_map(|it| [0, 700, 4_000].map(|ms| (it, ms))) {
+            let mut stage = calm(&config);
+            set_failing(&mut stage, 1, true);
+            stage.run_to(45.0);
+            stage.cut_off.insert((2, 0));
+            lose_with_the_leader(&mut stage, 1);
+            set_failing(&mut stage, 0, true);
+            set_failing(&mut stage, 1, false);
+            stage.run(delay_ms);
+            bring_back(&mut stage, returning);
+            stage.run(32_000);
+            assert_eq!(told(&stage), ["firing", "firing", "resolved"], "{returning} {delay_ms} {config}");
+        }
+    }
+}
+
+#[test]
+fn a_holder_that_is_well_and_tips_a_total_swallows_no_page() {
+    let rule = "fields.x.type = 'number'\n[[rule]]\nname = 'r'\nvalue = 'sum(x)'\nabove = 100";
+    let mut stage = Stage::with_config(1, rule);
+    stage.keeps_marks = true;
+    for (seconds, failures) in [(10.0, 20), (30.0, 500)] {
+        stage.changes.clear();
+        stage.windows = [[1_000, 20], [1_000, failures], [1_000, 20]];
+        stage.run_to(seconds);
+    }
+    stage.cut_off.insert((2, 0));
+    lose_with_the_leader(&mut stage, 1);
+    stage.windows[0] = [1_000, 90];
+    bring_back(&mut stage, 2);
+    stage.run(5_000);
+    let last = last_of_incident(&stage);
+    assert_eq!((last.incident.unwrap().phase, last.status.decision().unwrap().across), (Phase::Held, true));
+    stage.windows[0] = [1_000, 500];
+    stage.run(3_000);
+    assert_eq!(told(&stage), ["firing", "firing", "resolved"]);
+}
+
+#[test]
+fn a_site_with_most_of_the_failures_holds_an_incident_although_a_small_one_is_worse() {
+    let [.., config] = configs("");
+    let mut stage = calm(&config);
+    for (site, sums) in [[100, 100], [100_000, 20_000], [0, 0]].into_iter().enumerate() {
+        stage.set(site, "acme", sums);
+    }
+    stage.run_to(30.0);
+    lose_with_the_leader(&mut stage, 1);
+    stage.set(0, "acme", HEALTHY);
+    stage.run(15_000);
+    assert_held_by(&stage, 1, &config);
+}
+
+#[test]
+fn a_failure_that_moves_while_floors_prove_its_key_is_held_by_its_new_site() {
+    for takes_over in [false, true] {
+        let [.., config] = configs("");
+        let mut stage = calm(&config);
+        for (site, sums, beats) in [(1, FAILING, 60), (0, FAILING, 2), (1, HEALTHY, 6)] {
+            // Sums that keep changing are cheaper to state by floors.
+            for beat in 0..beats {
+                stage.set(site, "acme", [sums[0] + beat, sums[1]]);
+                stage.run(1_500);
+            }
+        }
+        stage.cut_off.insert((0, 0));
+        if takes_over {
+            stage.restore(stage.back_up());
+        }
+        stage.run(30_000);
+        assert_held_by(&stage, 0, &config);
+    }
+}
+
+#[test]
+fn a_failure_elsewhere_pages_while_only_a_dark_sites_last_sums_wait_out_keep_firing_for() {
+    let rule = "fields.x.type = 'number'\n[[rule]]\nname = 'r'\nvalue = 'sum(x)'\nabove = 100\nkeep_firing_for = '30s'";
+    let mut stage = Stage::with_config(1, rule);
+    for (seconds, failures) in [(60.0, 0), (70.0, 500)] {
+        stage.changes.clear();
+        stage.windows = [[1_000, 0], [1_000, failures], [1_000, 40]];
+        stage.run_to(seconds);
+    }
+    stage.cut_off.insert((2, 0));
+    for (seconds, failures) in [(90.0, 500), (110.0, 80), (125.0, 0)] {
+        stage.windows[1] = [1_000, failures];
+        stage.run_to(seconds);
+    }
+    assert_held_by(&stage, 2, rule);
+    stage.windows[0] = [1_000, 500];
+    stage.run(3_000);
+    assert_eq!(told(&stage), ["firing", "firing", "resolved"]);
+}
