@@ -36,15 +36,15 @@ On four real sites, `safezone-lab bench many-keys --rate 20000 --duration 30s --
 ## What it costs
 
 - **Traffic.** In the runs with no fault, the leader sent each standby 28 kB for each site, which is half of the bytes on that site's links. A site's traffic grows by one bit in each order of a rule.
-- **Memory and processor time.** A standby holds a book and the codecs, as the leader does, and decodes every frame. Every node keeps up to 64 entries of each stream. **Neither was measured apart.**
+- **Memory and processor time.** A standby holds a book and the codecs, as the leader does, and decodes every frame. Every node keeps up to 64 entries of each stream. On 800 real sites with a million customers under ten rules, a standby held 4.5 GiB beside the leader's 6.5. A standby that lags can cost the leader 64 MiB more.
 - The leader hashes each change twice, for the digests.
 
 ## The misses
 
-**A takeover costs 2.5 kB, where the target is 2.** A plain rule's takeover alone takes 1 kB, and one with sparse keys over 2 kB, with nothing to restate.
-By reading the runs' stories, those bytes are messages of about 150 bytes each: both standbys stand, each asks every site, and the winner asks again once it leads.
+**A takeover costs up to 2.7 kB, where the target is 2.** A plain rule's takeover alone takes 1.2 kB, and one with sparse keys over 2 kB, with nothing to restate.
+By reading the runs' stories, those bytes are messages of about 150 bytes each: a candidate asks every site, asks again once it leads, and sends a new reference, and each site tests its link to the lost leader.
 
-**No rule answers for up to 1.4 s, where the target is 1.** From seeds 3 and 4 of `bench-failovers --story`, in which etcd elects too:
+**No rule answers for up to 1.5 s, where the target is 1.** From seeds 3 and 4 of `bench-failovers --story`, in which etcd elects too:
 
 | Step | Takes |
 |---|--:|
@@ -58,7 +58,7 @@ A new leader also waits 0.35 s for sites that were missing, so with no loss at a
 ## A quicker takeover
 
 The second standby waits out the first one's claim, the last few sites are asked again sooner in a term's first 3 s, and a resumed stream gets its old window.
-The three were measured only together, at `9b094f97`, and were kept after a sweep.
+The three were measured only together, at `9b094f97`, and were kept after 19,000 seeds, 4,000 of them with `--successions`. Two were wrong, as they had been without them.
 
 | | Without | With |
 |---|--:|--:|
@@ -68,7 +68,7 @@ The three were measured only together, at `9b094f97`, and were kept after a swee
 | Busy keys as above: no answer, mean | 0.90 s | 0.94 s |
 | … a site's bytes beyond no fault | 2.5 kB | 2.6 kB |
 
-The time with no answer has two clusters, so its median overstates the gain.
+The time with no answer has two clusters, so its median overstates the gain. In a slow run that was read, the first claim took so long that the second standby won, 0.24 s behind.
 
 ## Why streams missed the mirror on 800 real sites
 

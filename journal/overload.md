@@ -27,3 +27,28 @@ Each carries an empty message every 250 ms, so that a dead one is found before i
 | Send large routine reports directly, and test the standby's link with another message | It doubles a calm site's messages |
 | Stop all probes while the queue is long | A lost packet would wait for the queue to drain, and one that never drains would hide a dead site |
 
+## What a message costs
+
+The simulator charges 120 µs, which was the worst second of all of a leader's threads, divided by its sites. These are from the kernel's count of each thread's time, and the leader's count of messages,
+over 25 s of `bench-leader` on three busy cores, without TLS. They include its steps, and what it sends.
+
+| For each message received | The protocol's thread | The two threads for links, together | Sum |
+|---|--:|--:|--:|
+| `hover --sites 3000`, at `4510a915` | 29 µs | 15 µs | 44 µs |
+| `--sites 10000`, at `e552eec8`. The cores were saturated, and as many were sent as received | 26 µs | 26 µs | 52 µs |
+
+Those threads run side by side, so 50 µs is still cautious for plain rules. Keyed reports were not measured. Tests and sweeps keep the 120, and `bench-failovers --message-us` sets another.
+
+## What it gains
+
+| | Before | After |
+|---|---|---|
+| The queue's delay alone: 20 sites at 40 ms a message, and no fault | All are missing after 3.5 s, for good | None is ever missing |
+| 4,000 sites with keys, at 120 µs | Wrong in three runs, and most keys over 15 s late | One run: not wrong. **The keys took 5.0 s** |
+| … at 50 µs | Not run | Three runs: at most 2.8 s |
+| 10,000 sites, at 120 µs | All are missing, and no change comes | One run: the change took **6.2 s**, two healthy sites went missing, and **the checker still calls it wrong** |
+| … at 50 µs | Not run | Three runs: at most 2.6 s |
+
+The new connections were not measured alone. At 120 µs, 10,000 sites that push once a second need 1.2 s of each second, so that queue grows with no probe at all. Only [relays](relays.md) or a longer beat would cure that.
+
+**Test.** `answers_that_wait_in_the_leaders_own_queue_make_no_site_missing`.

@@ -19,6 +19,8 @@ Under 1% loss, every cut of 800 sites loses some 16 packets, and waits for the u
 
 A takeover gains nothing for 1.1 kB. A cut gains 87 ms for twice its messages, in a case that has 2 s to spare.
 
+It keeps no state, so it costs no memory. Since these runs a large fleet is relayed on [16 connections](overload.md), which weakens the first reason below. They have not been repeated.
+
 ## Why the model was wrong
 
 These are from reading the runs' stories, and were not measured apart.

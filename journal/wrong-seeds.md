@@ -21,6 +21,8 @@ Each ran once at `1fc27e84`, as `safezone-lab sim --seeds A..B`, on seeds that n
 | `--successions` | 2004000000 | 10,000 | 2 | 2 | 0 |
 
 In the first, 2.8% of the changes under packet loss were late, counted key by key, where the guarantees allow 1%. All 2,063 were in eight runs. With at most ten for a run it was 0.2%.
+The first 15,000 were run again with the changes of `4510a915`, but for that to the clocks. Four had 2,021 such changes, of 56,789, and loss is the cause of few. In 2000004974, 2,004 [waited for a narrow line](bugs/state-outgrows-the-line.md) at a cold start.
+In 2000007353, with 14, a lone coordinator and its only site both restart on wrong clocks, so [the fleet's time](../docs/internals/time.md#when-most-clocks-are-wrong) stays 10.5 s behind. The other three were at most 0.2 s late, and were not traced.
 
 The fall from about one seed in 900 to one in 4,000 comes from changes to the judge as well as to the product. Each row below mends one to five seeds.
 

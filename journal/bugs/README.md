@@ -13,11 +13,9 @@ A name such as `bad_sector_stops_site`, given as a bug's reproduction or with ho
 - [After every coordinator restarts with a long history, the first answers can be late](cold-start-with-a-long-history-is-late.md)
 - [A large flood puts every calm customer in doubt while it lasts](flood-at-several-sites-doubts-all.md)
 - [A key can be late just after another rule is edited](key-is-late-after-an-edit.md)
-- [Single keys are late after a failover under packet loss](keys-are-late-after-a-failover-under-loss.md)
 - [On saturated cores with a slow disk, alerts and pages are late](late-on-saturated-cores.md)
 - [A rule whose keys change by tens of thousands at once is late, and has no status meanwhile](mass-change-is-slow-to-store.md)
 - [Rare seeds give a wrong page or status](rare-wrong-pages.md)
-- [Thousands of sites overload the simulated leader](thousands-of-sites-overload-the-leader.md)
 - [On a narrow line, statuses are late after a takeover or a site's return](state-outgrows-the-line.md)
 - [A storm that meets a failover is late](storm-across-a-failover-is-late.md)
 
@@ -38,6 +36,8 @@ Each has two worlds that look the same to the product, and need opposite answers
 
 ## Fixed
 
+- [Single keys are late after a failover under packet loss](keys-are-late-after-a-failover-under-loss.md)
+- [Thousands of sites overload the simulated leader](thousands-of-sites-overload-the-leader.md)
 - [After a cold start in a flood, a watched key that crosses is UNCERTAIN until it fires](cold-start-in-a-flood-doubts-watched-keys.md)
 - [A takeover soon after a flood puts old keys in doubt](takeover-after-a-flood-doubts-old-keys.md)
 - [An outage that began around a takeover or an edit was not paged while a site was missing](outage-around-a-takeover-is-not-paged.md)

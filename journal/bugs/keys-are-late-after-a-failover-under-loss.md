@@ -1,6 +1,7 @@
 # Single keys are late after a failover under packet loss
 
-**Open.** No answer was wrong. Its story passes since [the ledger](../ledger.md), whose first updates are shorter than random names. The run on real processes has not been repeated.
+**Fixed** in the simulator, by [the ledger](../ledger.md) and [the mirror](../mirror.md). At `4510a915`, `bench-failovers --seed 102 --runs 6 --sites 200 --missing 0 --keys 10000 --busy 1000 --crossing 10`
+had no late change in 66, and the slowest took 2.7 s. The run on real processes needs a quiet machine, and has not been repeated.
 
 Found by the outside review of `010f926`.
 
@@ -52,8 +53,7 @@ Both are new mechanisms. Until then, coordinators that are close to each other, 
 
 **Cost.** While the leader is behind, a crossing that lasts under 1.5 s can go unseen, as it always could under the usual beat. No message is added.
 
-**Tests.** `a_leader_that_is_behind_asks_once_for_the_rounds_that_it_has_missed` fails without the fix. `one_key_of_many_fires_in_time_across_a_takeover_under_loss` shows what is left, and is expected to fail.
-Its control, with no loss after the takeover, passes.
+**Tests.** `a_leader_that_is_behind_asks_once_for_the_rounds_that_it_has_missed` fails without the fix. `one_key_of_many_fires_in_time_across_a_takeover_under_loss` showed what was left, and now passes.
 
 **Since then.** With the ledger, `safezone-lab bench-failovers --keys 100000 --crossing 100 --runs 12` is late in one run, seed 11, by 0.25 s. [Two routes](../two-routes.md) gained nothing.
 

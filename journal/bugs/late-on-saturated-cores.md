@@ -1,6 +1,6 @@
 # On saturated cores with a slow disk, alerts and pages are late
 
-**Open.** They are late, and not wrong. The causes have not been traced, and no fix has been tried.
+**Open.** They are late, and not wrong. These runs have not been traced. Two likely causes have been mended since.
 
 Found by the outside check in `checks/`.
 
@@ -25,3 +25,5 @@ The webhook's backlog in `groups.py --seed 9040` is a queue: its receiver takes 
 [New incidents now go past any backlog](../pages-in-a-storm.md). In one run just before `ef490e0d`, both judges of pages held, and no replica answered for 3.6 s once.
 Of the real keys' 1,291 new incidents that reached the webhook, 18 came over 3 s after the stream, the worst after 10.7 s. Their resolutions came up to 36 s late.
 `--seed 7311` shared its three cores with builds. There the stream was late, and 73,365 of 88,831 checks of Alertmanager failed, with resolutions up to 100 s late among those listed.
+
+A second cause is mended, though these trials were not run again: answers that waited in a starved leader's queue [counted against their sites](../overload.md).

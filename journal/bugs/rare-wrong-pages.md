@@ -16,7 +16,7 @@
 | 2000016651 | The simulator's own assertion finds a stored watermark ahead of its leader's clock | That clock had been set back by 12 years |
 | 2004001561 and 2004006623, with `--successions` | A key fires early. A key's SAFE undoes a finding on a later cut | |
 
-The most frequent late answer is a key that is UNCERTAIN with `unknown_past` for longer than the guarantees allow, as in the plans `2000013979` and `105126`. In 2000007353 and seven other seeds, keys are up to 7 s late under packet loss.
+The most frequent late answer is a key that is UNCERTAIN with `unknown_past` for longer than the guarantees allow, as in the plans `2000013979` and `105126`.
 
 What earlier sweeps left had these causes, and [those](../wrong-seeds.md#causes-in-the-product). Printing both values, the movers and the stand-ins at each round showed each in minutes.
 

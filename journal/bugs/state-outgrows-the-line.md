@@ -1,7 +1,12 @@
 # On a narrow line, statuses are late after a takeover or a site's return
 
 **Open** for a rule's start, and for a standby that has no mirror yet. With [the mirror](../mirror.md), the last three plans below passed under 300 timings each, and have lost their marks.
-`30019470` and six other plans that name this page pass under their own timings at `9b094f97`. They keep their marks until they have been run under 300.
+`30019470` and six other plans that name this page pass under their own timings at `4510a915`. They keep their marks until they have been run under 300. These still fail there:
+
+| | What happens | Not tried |
+|---|---|---|
+| `7300047-tables`, under 5 of 12 timings, and 9 at `e552eec8` | A standby with no copies takes over, although the other has some. Under a rule that fires on silence, each small site then states everything twice: as witnesses, and again once the leader knows that its keys are few. A recovery is up to 1.1 s late, which the checker calls wrong | The standby with a mirror could stand first. A site could choose those terms itself |
+| Seed 2000004974 | At a cold start, 290 kB must cross a line of 149 kB/s, and the leader is cut off before they have. 2,000 keys fire up to 1.6 s late. That is nearly all the lateness under loss in [a sweep](../wrong-seeds.md#the-sweeps-of-record) | Two rules could share their keys' ids |
 
 [The ledger](../ledger.md) sent 7 bytes for a key whatever its name. Regular names had compressed better than that, so four plans failed from then until the mirror:
 

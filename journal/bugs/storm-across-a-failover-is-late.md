@@ -67,3 +67,4 @@ In one run of `checks/mass_change.py --kill-in-storm --keys 50000`, with a test 
 
 **With [the mirror](../mirror.md)** sites restate no sums, but `a_storm_of_long_names_fires_in_time_across_a_takeover` still fails. Its leader dies while it fetches the names, and the next one fetches them all again.
 A standby reads the names that have come, and drops them. Keeping them has not been tried.
+In that story the new leader also widens a site's window slowly: 139 kB of names take four round trips. Growing it faster has not been tried either.

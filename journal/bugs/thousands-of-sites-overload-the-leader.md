@@ -1,6 +1,7 @@
 # Thousands of sites overload the simulated leader
 
-**Open.** It has no test, since one run takes four minutes and 4 GB.
+**Fixed**, in that overload no longer feeds itself. [The journal](../overload.md) has the causes, the figures and the test. Both fleets hold at the 50 µs a message that the real leader takes.
+At the simulator's 120 µs the first is still 2 s late, and the second has more to say than the leader can ever read, which the checker calls wrong.
 
 **How it shows.** These are three runs each of `safezone-lab bench-failovers --seed 102 --runs 3`, with 1% of the sites unreachable, on a build that had [a patch for quicker takeovers](../mirror.md#a-quicker-takeover).
 
@@ -13,7 +14,5 @@
 Only seed 102 at 4,000 sites was traced, at `9b094f97`. The plain rule's finding took 2.8 s and the keys' 5.9 s. What the checker calls wrong there is a rule that stays UNCERTAIN for a lease beyond any fault.
 `3df884b9`, from before the mirror, fails in the same way, and never finds the keys. What is wrong at 10,000 sites was not read.
 
-**Likely cause.** The simulator charges the leader 120 µs for each message, so one question to 4,000 sites takes 0.5 s, and one to 10,000 takes 1.2 s. A keyed round with no `for` asks several times a second.
+**Cause.** The simulator charges the leader 120 µs for each message, so one question to 4,000 sites takes 0.5 s, and one to 10,000 takes 1.2 s. A keyed round with no `for` asks several times a second.
 A site whose answer waits in that queue for 350 ms is probed on every route, which lengthens the queue, and at 1.4 s it is missing. The mirror saves bytes and no message.
-
-**Not tried.** The time that answers wait in the leader's own queue should not count toward a probe or a deadline.
