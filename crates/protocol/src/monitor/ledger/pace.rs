@@ -91,6 +91,11 @@ impl LedgerProver {
         tick.map(|tick| self.pass_on_to(now, tick, attempt.passed, keys)).is_some()
     }
 
+    /// Whether the next judged tick has ended, or is about to.
+    pub fn holds_up_next_round(&self, now: Now) -> bool {
+        self.cadence.coming(now) > self.tick
+    }
+
     /// Whether the round is so late that the one before can no longer be served.
     pub(super) fn has_lapsed(&self, now: Now) -> bool {
         let spare_ms = self.cadence.deadline_ms.saturating_sub(self.cadence.interval * TICK_MS);
