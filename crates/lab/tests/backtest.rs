@@ -37,6 +37,19 @@ fn an_array_is_replayed_from_a_pipe_against_a_negative_limit() {
     assert!(report["changes"][0]["cut_tick"].as_u64() >= Some(5_999));
 }
 
+/// Nearly every round waits for some site's lost update. A round that then asks all sites takes three messages a second.
+#[test]
+fn under_loss_open_keys_are_still_put_to_the_largest_sites_first() {
+    let mut backtest = lab(
+        "backtest --scenario customers --sites 96 --customers 1000 --for 0s --window 30s --duration 60s \
+         --loss 5% --coordinators-apart 70ms --json",
+    );
+    let report: Value = serde_json::from_str(&printed(backtest.output().unwrap())).unwrap();
+    let messages = report["messages"].as_f64().unwrap() / 96.0 / 60.0;
+    assert!(messages < 2.15, "{messages} messages for each site and second");
+    assert_eq!(report["broken_promises"], Value::Array(Vec::new()));
+}
+
 #[test]
 fn a_comparison_draws_every_protocol() {
     let picture = tempfile::NamedTempFile::new().unwrap();

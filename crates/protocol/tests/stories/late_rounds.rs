@@ -111,6 +111,22 @@ fn a_late_leader_does_not_ask_for_a_tick_that_the_sites_no_longer_have() {
 }
 
 #[test]
+fn a_step_that_outlasts_its_round_asks_the_other_sites_for_the_latest_tick() {
+    let mut stage = Stage::keyed(1, ERRORS);
+    stage.set_bounds(safezone_protocol::Bounds { changes_per_step: 1, ..Default::default() });
+    stage.run_to(5.0);
+    stage.set(0, "acme", [1_000, 900]);
+    while progress(&mut stage).unwritten_orders == 0 {
+        stage.run(10);
+    }
+    work_until(&mut stage, 14.0);
+    let said = stage.run_to(15.0);
+    assert_first(&said, "FIRING", 14.0..=14.3);
+    assert!(!said.lines().any(|line| line.contains("c0 → site") && line.contains("6.1")), "{said}");
+    assert!(!stage.was_uncertain_since(5.0));
+}
+
+#[test]
 fn a_late_round_is_not_settled_if_the_next_is_at_hand() {
     let mut stage = Stage::keyed(1, ERRORS);
     stage.run_to(5.0);

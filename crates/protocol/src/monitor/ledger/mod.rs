@@ -308,8 +308,8 @@ impl Prover for LedgerProver {
             }
         }
         // Each turn but the last goes on to a later tick, or sets out for one.
-        while self.apply_steps()
-            && let Phase::Gathering(attempt) = self.phase
+        while let Phase::Gathering(attempt) = self.phase
+            && self.apply_steps()
         {
             let before = (self.tick, self.counts.passed);
             let round = if self.pass_skipped_tick(now, attempt, keys) {

@@ -67,10 +67,9 @@ impl LedgerProver {
     /// A site that is ahead of the round answers each directive for every tick between, so a late round costs more than
     /// the next would.
     pub(super) fn pass_late_round(&mut self, now: Now, attempt: Attempt, lacks: &Lacks, keys: &Keys) -> bool {
-        let (cadence, latest) = (self.cadence, self.cadence.judged_at(now.tick() - 1));
+        let latest = self.cadence.judged_at(now.tick() - 1);
         let (behind, overdue) = (latest.since(self.tick), PROMISE_MS / TICK_MS);
-        // Each site that is asked for a tick which it no longer has leaves the round, and opens all that it lent for.
-        let is_forgotten = behind >= cadence.backlog_ticks().max(overdue + cadence.interval);
+        let is_forgotten = self.is_forgotten(now);
         if is_forgotten && (lacks.open.is_empty() || attempt.passed >= MAX_PASSED) {
             // The next may be as late, so what this one lacks is asked for at once, or it would never be.
             self.counts.passed += 1;
@@ -78,7 +77,6 @@ impl LedgerProver {
             let attempt =
                 Attempt { is_judged: true, passed: attempt.passed + 1, ..Attempt::new(now.steady_ms, true) };
             self.phase = Phase::Directing(attempt, lacks.clone());
-            self.take_step(now, Vec::new());
             return true;
         }
         let may_pass = attempt.is_fresh && attempt.passed < MAX_PASSED && behind > 0;
@@ -89,6 +87,39 @@ impl LedgerProver {
             self.tick_to_skip_to(now, latest).filter(|_| may_pass && !attempt.is_judged)
         };
         tick.map(|tick| self.pass_on_to(now, tick, attempt.passed, keys)).is_some()
+    }
+
+    /// A step has taken the leader more than one of its own. If the round has lapsed meanwhile, it is given up, and the
+    /// other sites are asked only for the latest tick.
+    pub(super) fn tick_for_rest_of_step(&mut self, now: Now) -> Tick {
+        let is_lost = !self.cadence.is_slow && self.has_lapsed(now);
+        let (true, Phase::Gathering(attempt)) = (is_lost, &mut self.phase) else { return self.tick };
+        self.counts.passed += u64::from(attempt.bound_for <= self.tick);
+        attempt.bound_for = self.cadence.judged_at(now.tick() - 1);
+        attempt.bound_for
+    }
+
+    /// Gives up a round for which a site was asked too late. To go on without that site would open all that it lent for, and
+    /// decide nothing. True if it does.
+    pub(super) fn pass_forgotten_tick(&mut self, now: Now, attempt: Attempt, keys: &Keys) -> bool {
+        let has_forgotten = |site: &SiteId| {
+            self.feeds
+                .get(site)
+                .and_then(|feed| feed.stated_at(self.tick))
+                .is_some_and(|it| it.window.is_blank())
+        };
+        let passes =
+            attempt.is_judged && self.is_forgotten(now) && self.panel.sites().iter().any(has_forgotten);
+        if passes {
+            self.pass_on_to(now, self.cadence.judged_at(now.tick() - 1), attempt.passed, keys);
+        }
+        passes
+    }
+
+    /// Whether sites may no longer have the round's tick by the time that they are asked for it.
+    fn is_forgotten(&self, now: Now) -> bool {
+        let kept = self.cadence.backlog_ticks().max(PROMISE_MS / TICK_MS + self.cadence.interval);
+        self.cadence.judged_at(now.tick() - 1).since(self.tick) >= kept
     }
 
     /// Whether the next judged tick has ended, or is about to.
@@ -140,7 +171,7 @@ impl LedgerProver {
         scope: &Scope,
         keys: &Keys,
     ) -> Option<Round> {
-        if self.query.is_some() || !self.has_updates_of(self.tick) {
+        if self.query.is_some() || self.unsent.holds_up_round() || self.owing().next().is_some() {
             return None;
         }
         let returning = scope.returning(now, self.tick);

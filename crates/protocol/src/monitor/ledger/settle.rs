@@ -82,8 +82,10 @@ impl LedgerProver {
             .is_some_and(|until_ms| now.steady_ms >= until_ms.max(self.busy_ms + PATIENCE_MS));
         // What a site has stated holds without its reply, so the others' may be enough.
         let awaits_replies = !is_impatient && self.owing().next().is_some();
-        if (awaits_replies && (attempt.needs_every_reply || self.inbox.has_any())) || !self.count_over_panel()
-        {
+        if awaits_replies && (attempt.needs_every_reply || self.inbox.has_any() || self.has_lapsed(now)) {
+            return None;
+        }
+        if self.pass_forgotten_tick(now, attempt, keys) || !self.count_over_panel() {
             return None;
         }
         self.doubt_old_floors();

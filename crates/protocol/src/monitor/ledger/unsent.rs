@@ -32,6 +32,8 @@ pub(super) struct Unsent {
     pub directions: BTreeMap<SiteId, Draft>,
     /// Whether the round waits for them, and for their replies.
     pub is_awaited: bool,
+    /// Whether some of the same step have been written.
+    pub has_begun: bool,
 }
 
 impl Unsent {
@@ -108,7 +110,10 @@ impl LedgerMonitor {
     /// Writes as many directions as one step has time for.
     pub fn send_some(&mut self, now: Now) {
         let is_urgent = self.is_urgent();
-        let LedgerProver { unsent, feeds, book, orders, tick, crew, .. } = &mut self.prover;
+        let goes_on =
+            self.prover.unsent.holds_up_round() && std::mem::replace(&mut self.prover.unsent.has_begun, true);
+        let tick = &if goes_on { self.prover.tick_for_rest_of_step(now) } else { self.prover.tick };
+        let LedgerProver { unsent, feeds, book, orders, crew, .. } = &mut self.prover;
         let (mut batch, mut work) = (BTreeMap::new(), 0);
         while work < crew.statements
             && let Some((site, draft)) = unsent.directions.pop_first()
