@@ -102,7 +102,8 @@ impl Mode {
 pub enum Statement {
     /// A floor under the tilted margin.
     Owes {
-        /// The key that it is for. Any other then has a floor of 0. With none, it is for each key, as when two have debts.
+        /// The key that it is for. Any other then has a floor of 0. With none, it is for each key, as when two have debts
+        /// or the debt is small.
         key: Option<KeyId>,
         /// It is not above 0.
         floor: i64,

@@ -14,6 +14,11 @@ use crate::message::ledger::{KeyId, Mode, Rows, Statement, Terms};
 /// A floor is raised once it could rise by more than its gap. It gets a unit more if it has a gap, and its margin is this far from 0.
 const STEADY_UNITS: f64 = 1.4;
 
+/// Under a limit on a total, the leader's share covers small debts whichever keys they are of. So a debt needs no id unless
+/// it is over this part of the limit, or over so many units. A key that nears the limit has such debts, and so is known.
+const PETTY_PART: f64 = 0.02;
+const PETTY_UNITS: f64 = 5.0;
+
 /// All that a statement depends on, besides its bucket.
 #[derive(Clone, Debug)]
 pub(super) struct Chooser {
@@ -22,6 +27,8 @@ pub(super) struct Chooser {
     zones: Option<KeyZones>,
     pub limits: KnownLimits,
     share: f64,
+    /// A debt of no more than this has no id.
+    petty_debt: f64,
     /// Whether a key with no records is across the limit until it is forgotten.
     remembers: bool,
     zeros: Row,
@@ -32,13 +39,19 @@ impl Chooser {
         let zones = rule.condition.key_zones().filter(|_| !terms.pushes_all);
         let reads_share =
             !rule.condition.statistic.is_per_record() && zones.as_ref().is_some_and(|it| !it.needs_witness());
+        let zeros = Row::from_elem(0, rule.condition.dims());
+        let whole = zones
+            .as_ref()
+            .filter(|_| reads_share && !rule.has_own_limits())
+            .map_or(0.0, |zones| zones.calm(1.0, &zeros));
         Self {
             condition: rule.condition.clone(),
             zones,
             limits: KnownLimits::new(rule),
             share: if reads_share { terms.share.fraction() } else { 0.0 },
             remembers: rule.key_limits.forget_after_ticks > 0,
-            zeros: Row::from_elem(0, rule.condition.dims()),
+            petty_debt: (PETTY_PART * whole).floor().min(PETTY_UNITS),
+            zeros,
         }
     }
 
@@ -126,12 +139,17 @@ impl Chooser {
         for other in debtors {
             (margin, only) = (margin.min(tilted(other)?), None);
         }
+        let has_own_limit = keys
+            .iter()
+            .any(|key| self.limits.own.get(key.id).is_some() && !self.needs_no_word(key.id, &key.sums));
+        let was_named = matches!(said, Statement::Owes { key: Some(_), .. });
+        let only = only.filter(|_| was_named || margin < -self.petty_debt);
         let stated = match *said {
             Statement::Owes { key, floor } if floor < 0 && key == only => Some(floor),
             _ => None,
         };
         // A debt with no id is read by the rule's limit.
-        if only.is_none() && self.debtors(keys).any(|key| self.limits.own.get(key.id).is_some()) {
+        if only.is_none() && has_own_limit {
             return None;
         }
         Some(Statement::Owes { key: only, floor: next_floor(Mode::Owe, stated, margin)? })

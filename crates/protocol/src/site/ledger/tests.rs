@@ -332,6 +332,17 @@ fn a_close_floor_follows_its_margin_and_not_the_records() {
 }
 
 #[test]
+fn a_debt_under_a_total_has_an_id_only_once_it_has_been_large() {
+    let mut rig = Rig::new(BUSY, 26);
+    let id = Some(rig.id("acme"));
+    for (records, key, floor) in [(3, None, -2), (11, id, -12), (3, id, -2)] {
+        rig.seal(table([("acme", [records])]));
+        rig.exchange();
+        assert_eq!(rig.said("acme"), Statement::Owes { key, floor });
+    }
+}
+
+#[test]
 fn a_key_with_records_is_its_own_witness_and_a_silent_one_is_named() {
     let mut rig = Rig::new(SILENT, 26);
     rig.seal(table([("acme", [1]), ("bolt", [0])]));

@@ -1,4 +1,6 @@
 //! The statements that a stream has carried and not withdrawn. A bucket with one is named by its short place here.
+//!
+//! So is one whose debt has lately been withdrawn, since debts come and go at the same keys.
 
 use prefetch_index::prefetch_index;
 
@@ -8,7 +10,11 @@ use crate::wire::WireError;
 use crate::wire::bits::digits;
 
 /// Statements of one class change about equally often, so listing those that did takes no more bits than it must.
-pub const CLASSES: usize = 14;
+pub const CLASSES: usize = 15;
+
+/// The class of the withdrawn debts, which are held as debts of 0. They are no more than the other statements, and than this.
+const WITHDRAWN: u8 = 14;
+const MOST_WITHDRAWN: usize = 1 << 15;
 
 /// No honest site has more statements, or more numbers in them.
 const MAX_NUMBERS: usize = 1 << 28;
@@ -34,11 +40,13 @@ pub struct Held {
     places: Places,
     /// A measure of the memory that they take.
     numbers: usize,
+    /// The slot of the withdrawn debt that was last forgotten. They go in turn.
+    forgotten: usize,
 }
 
 impl Held {
     pub fn new(shape: Shape) -> Self {
-        Self { shape, classes: Default::default(), places: Places::default(), numbers: 0 }
+        Self { shape, classes: Default::default(), places: Places::default(), numbers: 0, forgotten: 0 }
     }
 
     /// How many statements a class has.
@@ -95,16 +103,40 @@ impl Held {
         some.chunks(BATCH).try_for_each(|batch| {
             batch.iter().for_each(|at| self.places.prefetch(changes[*at].0));
             batch.iter().try_for_each(|at| self.set(changes[*at].0, &changes[*at].1))
-        })
+        })?;
+        while self.len_of(WITHDRAWN) > MOST_WITHDRAWN.min(self.count() - self.len_of(WITHDRAWN)) {
+            self.forgotten = (self.forgotten + 1) % self.len_of(WITHDRAWN);
+            let bucket = self.classes[usize::from(WITHDRAWN)][self.forgotten].bucket(self.shape.hashing);
+            self.put(bucket, self.place(bucket), None, &Statement::NO_DEBT)?;
+        }
+        Ok(())
     }
 
-    /// Replaces a bucket's statement. One that says nothing of any key is not kept.
+    /// Replaces a bucket's statement.
     fn set(&mut self, bucket: Bucket, statement: &Statement) -> Result<(), WireError> {
+        let place = self.place(bucket);
+        let key = match place.filter(|_| *statement == Statement::NO_DEBT).map(|place| self.at(place).1) {
+            Some(Statement::Owes { key, .. }) => key,
+            Some(Statement::Lends { key, .. }) => Some(key),
+            _ => return self.put(bucket, place, class_of(statement), statement),
+        };
+        self.put(bucket, place, Some(WITHDRAWN), &Statement::Owes { key, floor: 0 })
+    }
+
+    /// Takes a bucket from its `old` place, and keeps a statement for it if that has a class.
+    #[inline]
+    fn put(
+        &mut self,
+        bucket: Bucket,
+        old: Option<Place>,
+        class: Option<u8>,
+        statement: &Statement,
+    ) -> Result<(), WireError> {
         const TOO_MANY: WireError = WireError("a stream has too many statements");
-        let (class, Shape { hashing, dims }) = (class_of(statement), self.shape);
+        let Shape { hashing, dims } = self.shape;
         let bits = |place: Place| u32::from(place.class) << SLOT_BITS | place.slot;
         self.numbers += class.map_or(0, |_| numbers_in(statement, dims));
-        if let Some(place) = self.place(bucket) {
+        if let Some(place) = old {
             let (cells, slot) = (&mut self.classes[usize::from(place.class)], place.slot as usize);
             self.numbers -= numbers_in(&cells.swap_remove(slot).statement(), dims);
             cells.get(slot).inspect(|moved| self.places.insert(moved.bucket(hashing), bits(place)));

@@ -51,7 +51,11 @@ impl Cell<'_> {
             Occasion::Unasked => 6,
             Occasion::Queried => 7,
         };
-        let size = self.old_count().map_or(u32::from(self.old_floor() < -1), |count| digits(count).min(2));
+        let size = self
+            .old_count()
+            .map_or(u32::from(self.old_floor() < -1) + 2 * u32::from(self.old_floor() == 0), |count| {
+                digits(count).min(2)
+            });
         let context = Topic::Statement.given([self.kind(self.old).into(), occasion, size]);
         let kind = coder.symbol(context, 3, self.kind(new));
         let (key, floor) = (key_of(new).unwrap_or(0), floor_of(new));

@@ -195,6 +195,8 @@ fn a_bucket_takes_little_more_than_its_entropy_and_much_less_once_it_is_held() {
     assert!(first < 4_096 * 156 / 10, "{first}");
     let second = site.encode(&debts(buckets.iter().copied().step_by(8), 0)).len() * 8;
     assert!(second < 512 * 48 / 10, "{second}");
+    let third = site.encode(&debts(buckets.iter().copied().step_by(16), -1)).len() * 8;
+    assert!(third < 256 * 3, "withdrawn debts come back in {third} bits");
 }
 
 #[test]
