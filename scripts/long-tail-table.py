@@ -14,6 +14,7 @@ import subprocess
 import sys
 from dataclasses import dataclass
 from pathlib import Path
+from typing import Any
 
 CASES = {
     "day": [],
@@ -37,6 +38,14 @@ class Result:
     timing: str
 
 
+def scaled_up(report: dict[str, Any], sample: int) -> tuple[float, float]:
+    """The messages and the bytes for each site and second, had there been `sample` times as many keys."""
+    each = report["sites"] * report["seconds"]
+    messages, wire_bytes = report["messages"] / each, report["wire_bytes"] / each
+    carried = max(0, wire_bytes - messages * EMPTY_BYTES[report["protocol"]])
+    return messages, wire_bytes + carried * (sample - 1) * PACKETS
+
+
 def replay(args: argparse.Namespace, case: str, protocol: str) -> Result:
     fleet = ["--sites", str(args.sites), "--seed", str(args.seed)]
     size = ["--keys", str(args.keys), "--seconds", str(WINDOW_S + args.seconds), "--sample", str(args.sample)]
@@ -47,10 +56,7 @@ def replay(args: argparse.Namespace, case: str, protocol: str) -> Result:
     if done.returncode != 0:
         sys.exit(done.stderr)
     report = json.loads(done.stdout)
-    each = report["sites"] * report["seconds"]
-    messages, wire_bytes = report["messages"] / each, report["wire_bytes"] / each
-    carried = max(0, wire_bytes - messages * EMPTY_BYTES[protocol])
-    wire_bytes += carried * (args.sample - 1) * PACKETS
+    messages, wire_bytes = scaled_up(report, args.sample)
     return Result(messages, wire_bytes, len(report["changes"]), report["broken_promises"], done.stderr.strip())
 
 
