@@ -133,7 +133,7 @@ impl<P: Prover + ?Sized> Monitor<P> {
     }
 
     fn interrupt(&mut self, work: Work, scope: &Scope) {
-        // The lease of a site that has just been lost no longer bounds the read lease. See the plan `2001002705-tables`.
+        // The lease of a site that has just been lost no longer bounds the read lease.
         if !scope.missing.is_empty() && self.summary.as_ref().is_some_and(|it| it.is_whole) {
             self.validity = None;
         }

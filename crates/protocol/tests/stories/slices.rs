@@ -60,6 +60,24 @@ fn a_rule_is_not_served_as_certain_once_a_site_goes_missing_in_its_storm() {
 }
 
 #[test]
+fn a_rule_is_not_served_as_firing_past_a_lease_while_its_many_keys_turn_uncertain() {
+    let mut stage = Stage::with_config(1, &config_with(&format!("{ERRORS}\nfor = '10s'")));
+    stage.set_bounds(Bounds { slice: 20, ..Bounds::default() });
+    set_errors(&mut stage, CUSTOMERS, 100);
+    stage.run(40_000);
+    assert!(served_through(&mut stage, "by-customer").is_some());
+    stage.stop(2);
+    for _ in 0..2_000 {
+        stage.run(10);
+        let (leader, now) = stage.first();
+        let is_missing = leader.view(now).is_some_and(|view| !view.missing.is_empty());
+        let is_certain = !matches!(own_status(&stage), Status::Uncertain { .. });
+        assert!(!(is_missing && is_certain && served_through(&mut stage, "by-customer").is_some()));
+    }
+    assert!(matches!(own_status(&stage), Status::Uncertain { .. }));
+}
+
+#[test]
 fn an_edit_in_a_storm_loses_no_change_and_repeats_none() {
     let mut stage = in_a_storm();
     stage.apply_rules(&config_with(ERRORS));
