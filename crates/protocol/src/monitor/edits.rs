@@ -50,6 +50,8 @@ impl<P: Prover + ?Sized> Monitor<P> {
         if limits.has_table_of(&self.subject.limits) {
             return;
         }
+        // A restart or an heir looks back, and would judge those ticks by the new limits.
+        self.start_no_wait_before(self.watermark().unwrap_or_default().min(now.tick() - 1));
         self.prover.follow_limits(&limits);
         self.keys.rules.limits = limits.clone();
         self.subject.limits = limits;

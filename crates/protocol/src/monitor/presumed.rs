@@ -35,6 +35,7 @@ pub(super) struct Absent<'a> {
     pub stand_in: Option<&'a StandIn>,
     /// For each sum.
     uncovered: Vec<Uncovered>,
+    reach_ticks: u64,
 }
 
 impl<'a> Absent<'a> {
@@ -59,6 +60,7 @@ impl<'a> Absent<'a> {
             departure,
             stand_in,
             uncovered,
+            reach_ticks: rule.reach_ticks(),
         })
     }
 
@@ -75,7 +77,14 @@ impl<'a> Absent<'a> {
     pub fn may_hide(&self, start: Tick) -> bool {
         let Lack::Gaps(gaps) = &self.lack else { return true };
         let is_wide = self.uncovered.iter().any(|it| it.unseen + it.refused >= 0.5);
-        gaps.iter().any(|gap| gap.is_growing || (start <= gap.through && (gap.from <= start || is_wide)))
+        // What is left of a wide refusal may hide a key's few records, although their stand-in rounds to none.
+        let was_wide = |gap: &Gap| {
+            is_wide
+                || (gap.cause.kind() == GapKind::Refused
+                    && 2 * gap.through.since(gap.from) >= self.reach_ticks)
+        };
+        gaps.iter()
+            .any(|gap| gap.is_growing || (start <= gap.through && (gap.from <= start || was_wide(gap))))
     }
 }
 

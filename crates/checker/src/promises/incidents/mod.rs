@@ -14,7 +14,6 @@ use safezone_protocol::{TICK_MS, Tick};
 
 use self::blame::Blame;
 use super::guesses::{Guesses, Lean, Recall};
-use super::leases::missing_sites;
 use super::sides::Side;
 use super::timeline::Timeline;
 use super::{Alert, Case, FaultKind, Page, Promise, SLACK_MS, Sighting, Verdict, pages, ranges};
@@ -186,12 +185,11 @@ impl Incidents<'_> {
         };
         let mut sites = Blame::of(self, it).at_fault();
         if let Some(end) = self.alert.sightings.iter().find(ends_it)
-            && let Some(cut) = end.status.cut_tick
+            && let Some(cut) = self.case.record.cuts.iter().find(|cut| cut.epoch == end.status.epoch)
         {
-            sites.retain(|site| {
-                missing_sites(end).any(|it| it == *site)
-                    || !self.guesses().absences().is_gone(*site, &(cut..cut + 1))
-            });
+            let is_in_cut = |site: usize| cut.sites.iter().any(|it| it.site == format!("site-{site}"));
+            let is_gone = |site| self.guesses().absences().is_gone(site, &(cut.tick..cut.tick + 1));
+            sites.retain(|site| !(is_in_cut(*site) && is_gone(*site)));
         }
         sites
     }
