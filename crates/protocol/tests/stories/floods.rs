@@ -291,6 +291,27 @@ fn a_site_that_never_sends_its_large_updates_holds_up_the_rule_only_once() {
 }
 
 #[test]
+fn a_site_on_probation_comes_back_although_a_full_line_never_lets_all_its_rules_catch_up() {
+    let rule = |nth| format!("\n[[rule]]\nname = 'copy-{nth}'\nby = ['customer']\n{ERRORS}");
+    let mut stage = settled(&String::from_iter((0..3).map(rule)), Bounds::default());
+    stage.forgery = Some(only_announce);
+    flood_site_2(&mut stage);
+    assert!(changes(&stage.run(14_000)).iter().any(|change| change.contains("MissingSites")));
+    (stage.forgery, stage.bulk_delay_ms) = (None, 800);
+    let is_back = (0..10).any(|wave| {
+        for (site, nth) in (0..3).flat_map(|site| (0..1_500).map(move |nth| (site, nth))) {
+            stage.set(site, &format!("{site}-{wave}-{nth}"), [1, 1]);
+        }
+        (0..15).any(|_| {
+            stage.run(100);
+            let (leader, now) = stage.first();
+            leader.sites(now).unwrap()[2].present
+        })
+    });
+    assert!(is_back);
+}
+
+#[test]
 fn a_site_that_sends_each_large_update_only_just_in_time_cannot_hold_up_the_rule_for_good() {
     let mut stage = settled("", Bounds::default());
     stage.bulk_delay_ms = 500;

@@ -13,6 +13,10 @@ fn progress(stage: &mut Stage) -> Progress {
     leader.progress(now).remove(0)
 }
 
+fn asks_for(said: &str, tick: &str) -> bool {
+    said.lines().filter_map(|line| line.split_once("c0 → site")).any(|(_, order)| order.contains(tick))
+}
+
 /// The leader takes one step that lasts until then.
 fn work_until(stage: &mut Stage, seconds: f64) {
     stage.are_busy = true;
@@ -106,7 +110,9 @@ fn a_late_leader_does_not_ask_for_a_tick_that_the_sites_no_longer_have() {
     stage.set(0, "acme", [1_000, 900]);
     stage.run_to(6.12);
     work_until(&mut stage, 14.0);
-    assert_first(&stage.run_to(15.0), "FIRING", 14.0..=14.15);
+    let said = stage.run_to(15.0);
+    assert_first(&said, "FIRING", 14.0..=14.15);
+    assert!(!asks_for(&said, "6.1"), "{said}");
     assert!(!stage.was_uncertain_since(5.0));
 }
 
@@ -122,7 +128,7 @@ fn a_step_that_outlasts_its_round_asks_the_other_sites_for_the_latest_tick() {
     work_until(&mut stage, 14.0);
     let said = stage.run_to(15.0);
     assert_first(&said, "FIRING", 14.0..=14.3);
-    assert!(!said.lines().any(|line| line.contains("c0 → site") && line.contains("6.1")), "{said}");
+    assert!(!asks_for(&said, "6.1"), "{said}");
     assert!(!stage.was_uncertain_since(5.0));
 }
 
