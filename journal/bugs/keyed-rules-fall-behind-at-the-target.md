@@ -7,12 +7,6 @@
 | 100,000 | `customer-outage`, which has no `for`, and the total `error-count` | the total `error-rate` |
 | 1,000,000 | Those three, and `customer-errors` | `customer-degraded` and `slow-burn` |
 
-**The cause is not traced.** Sites had time to spare, and the leader had idle cores. These are guesses.
+**[The causes](../late-rounds.md#the-causes) were traced in simulated time, and mended there.** The chief one was that lost updates left no time to ask the largest sites first.
 
-- A round waits for the unluckiest of 800 sites at each of its steps. Under 1% loss, that can outlast a 3 s rule's status.
-- A total's limit, shared among 800 sites, leaves each about one error. So most keys are debts, and very many are open.
-- A rule's decoding and its book have one thread, and every step waits for the slowest rule.
-- While a site is missing, floors prove no firing key, and the ends of waits take queries.
-
-**The test** is `safezone-lab testbed` with the scenario `target`, which takes many machines. CI has none: a backtest of the same rules at 60 sites, where the leader's work is free, broke no promise.
-The next step is a story that shows it, and a metric that says what a round is waiting for.
+**The tests** are the stories in `late_rounds.rs`, and `under_loss_open_keys_are_still_put_to_the_largest_sites_first`. At full size it takes `safezone-lab testbed` with the scenario `target`, on many machines.
