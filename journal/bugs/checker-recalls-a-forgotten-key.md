@@ -7,7 +7,7 @@ Found by a sweep of the simulator.
 **How it showed.** In seed 900008768 the window of a `count()` with `below` was doubled while a site was down. A key that this site had forgotten a minute before had a record in the longer window at the edit,
 but none any more when the site returned. The checker wanted a partial finding for it as a silent key.
 
-**The cause.** [A key that was already forgotten stays so](../../docs/reference/site.md#silent-keys), and a site that is away at an edit counts from the window in which it returns. The checker knew each of these, but not both together.
+**The cause.** [A key that was already forgotten stays so](../../docs/reference/editing.md#silent-keys), and a site that is away at an edit counts from the window in which it returns. The checker knew each of these, but not both together.
 
 **The fix.** A silent key is not owed if its site was away at an edit that lengthened the rule's reach, and by its return the old rule had forgotten the key and its last record had left the new window.
 

@@ -6,7 +6,7 @@ Found by a sweep of the simulator.
 
 **How it showed.** A rule that fires on a silent key was added while a site was retired. A key's last record left the window 17 s later, and the site was added again 10 s after that. The checker expected the key to fire.
 
-**The cause.** [A new rule knows only the keys in its first window](../../docs/reference/site.md#silent-keys), which at a site is the one in which it learns of the rule. The checker knew that of a site that is down or cut off, but not of one that is out of the fleet.
+**The cause.** [A new rule knows only the keys in its first window](../../docs/reference/editing.md#silent-keys), which at a site is the one in which it learns of the rule. The checker knew that of a site that is down or cut off, but not of one that is out of the fleet.
 
 **The fix.** It treats those alike. The product is unchanged.
 

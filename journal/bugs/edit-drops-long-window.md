@@ -12,7 +12,7 @@ for the rest of that day, and its crossing paged nobody (`edit_drops_long_window
 **Fix.** Keys are stored, in checkpoints and in the fingerprints of alerts, so they stay as they are. Beside its key each sum now has a meaning (`rules/src/sums/meaning.rs`), which says how
 to get it from older sums. A rule without keys begins new totals over the panes of older generations (`window/sources.rs`). A keyed rule keeps its table if it would have built the same one, and otherwise
 converts the old one (`window/keyed/handover.rs`). Where the old sums are not the whole answer, the site also reads its log, and takes whichever reaches back further.
-[site.md](../../docs/reference/site.md#what-an-edit-keeps) lists the cases.
+[site.md](../../docs/reference/editing.md#what-an-edit-keeps) lists the cases.
 
 **Two siblings.** An edit of a category's list also restarted the wait of every rule that reads the field, since a wait's fingerprint covered the keys. For such rules it now covers the meanings, and a stored
 fingerprint of the old kind is still recognised (`a_wait_survives_an_edit_of_a_categorys_other_values_and_an_upgrade`). And a keyed rule that the log had filled only in part named all the batches of another rule's longer window
