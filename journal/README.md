@@ -50,7 +50,7 @@ Older entries use the names that the code had then:
 | The site | |
 |---|---|
 | [lines](one-reading-of-a-line.md), [times](times-of-real-logs.md), [envelopes](values-and-envelopes.md), [absent fields](absent-fields.md) | Real logs are read rightly, or refused |
-| [fast parsers](parsers-near-the-limit.md), [a shared table](shared-table.md), [a site beside its last release](site-beside-1a9b12ab.md) | What each way in costs |
+| [fast parsers](parsers-near-the-limit.md), [a site beside its last release](site-beside-1a9b12ab.md) | What each way in costs |
 | [parsing](parsing.md), [accumulation](accumulation.md) | From bytes to exact sums |
 | [log](site-log.md), [window](site-window.md), [clock](site-clock.md) | What survives a crash, a change of rules, and a step in time |
 | [groups](site-groups.md), [their shared table](shared-table.md), [checkpoints](site-checkpoints.md) | Sums for keys that nobody declared, long windows, and a quick start |
@@ -82,13 +82,13 @@ Older entries use the names that the code had then:
 |---|---|
 | [backtest](backtest.md), [simulator](simulator.md), [real processes](real-process-harness.md), [fuzzing](fuzzing.md) | The test beds, and the bugs that they found |
 | [checker](checker.md) | Telling a wrong answer from a late one, and what is still excused |
-| [wrong seeds](wrong-seeds.md) | The latest sweeps, and the cause of each wrong seed before them |
+| [wrong seeds](wrong-seeds.md) | Sweeps, and the cause of each wrong seed |
 | [judging pages](judging-pages-by-incident.md), [an ordinary week](ordinary-week.md), [the redesigns from outside](outside-check-of-the-redesigns.md), [the ledger from outside](outside-check-of-the-ledger.md) | Incident by incident, in fleets that are never whole |
 | [saved plans](saved-plans.md) | Failures that outlive their seeds, the shrinker, and where a sweep's time goes |
 | [the late seeds](late-seeds.md) | The seeds that are late with no loss, by cause |
 | [missing sites](missing-sites.md) | One rule, in place of six, for how long a new leader waits for a site |
 | [every failing seed](triage.md) | The wrong answers of 50,000 seeds by cause, and the rule that each lacked |
-| [the last wrong answers](last-wrong-answers.md) | The rare causes that were left, the latest sweeps, and what still fails |
+| [the last wrong answers](last-wrong-answers.md) | The rare causes that were left after that |
 | [the edges](edges.md) | Seeds with string keys, tiny bounds and edits, and how many it takes to find each known fault |
 | [network model](network-model.md) | TCP packet by packet, and how close it comes to real machines |
 | [blind rules](blind-rules.md) | Learning that no site has a key, without a message from the quiet ones |
@@ -96,6 +96,9 @@ Older entries use the names that the code had then:
 | [planted bugs](planted-bugs.md) | Showing that the tests can fail, and the bug that only a lucky seed had caught |
 | [one checker](one-checker.md) | Judging waits and 10,000 groups, and push with groups |
 | [the mirror, from outside](outside-check-of-the-mirror.md) | The latest runs on real processes, and the review of the changed tests |
+| [every promise](outside-check-of-every-promise.md), [testers](testers.md), [attacks on the edge](attacks-on-the-edge.md), [variants](variants-of-the-fixed-bugs.md) | Earlier checks from outside, and attacks on the fixes that came of them |
+| [sweeps after the fixes](sweeps-after-the-fixes.md), [their cost](cost-of-the-fixes.md) | What those fixes mended, and the traffic before and after |
+| [the stricter checker](review-of-the-stricter-checker.md), [three changes to tests](review-of-three-changes-to-tests.md), [chance failures](tests-that-failed-by-chance.md) | Reviews of tests that were changed |
 | [independent check](independent-check.md), [first use](first-use.md) | From outside, with fresh eyes |
 | [packaging](packaging.md) | A static binary and a Debian package, the upgrade, and what CI tests of them |
 | [earlier figures](earlier-figures.md), [relays](relays.md) | What the page of performance no longer holds, and 100,000 sites on paper |

@@ -4,7 +4,7 @@
 that misbehave, which `checks/` barely tried. So someone who wrote none of the product listed [every promise](../checks/promises.md), added
 [`operations.py`](../checks/README.md#edits-restarts-and-the-runbooks-procedures), and ran the old and the new checks before and after the fixes.
 
-The list has the 83 promises that were gathered at 010f926, word for word, and 13 more (N1 to N13) from a second reading of the brief and the documents.
+The list has the 83 promises that were gathered at 010f926, word for word, and 13 more (N1 to N13) from a second reading of the requirements and the documents.
 Most runs had four or six cores of a busy machine. All are listed here, and none was repeated to make it pass. Someone else, who also wrote none of the product, made the runs from 74d5caf on and reviewed the new judges.
 
 ## At b7264784, after the last fixes
