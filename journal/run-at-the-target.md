@@ -66,3 +66,8 @@ The whole story was then played only for 100,000 (seed 6105), of which 500 are j
 
 One host was lost with its record just as the run ended. So the report needed a change, which was not kept, that takes those five sites to have acknowledged every batch in its own tick.
 Fetch the records during a run, and not only after it.
+
+## After the collapse was traced
+
+**The question.** The backtest now shows the collapse, and its cure, for a few rules at a time. Do all ten rules over a million customers keep their statuses
+on a real leader of eight cores, through the storm and the takeovers? No replay of that size fits one machine, so the same 164 hosts are needed.
