@@ -106,3 +106,11 @@ It is reverted. Fewer packets would count for more than smaller ones.
 
 Their windows were still filling. Sites are scraped at different moments, and a slow rule's sums are up to 9 s old, so sites then weigh differently than they do at any one tick.
 At 60 sites Prometheus was off by 2.8% with `--fill 20s`, by 1.3% with `90s`, and not at all with `320s`. The check was not changed. That age of the sums also adds to Prometheus's delay.
+
+## Valid runs, with full windows
+
+With `--fill 310s` all twelve runs were valid: [three seeds of two sizes, for 1a9b12ab and for `e552eec8` in turn](../docs/performance.md#against-prometheus).
+The two sizes ran side by side and kept 21 of 32 cores busy. An earlier run of 60 sites on three busy cores had given only 1/37 of the processor time.
+Our figure is mostly the cost of serving the benchmark's polls, so the part falls as the fleet grows. Three coordinators with etcd took 0.26 cores above, which would be 1/19 to 1/48 here.
+
+Prometheus's alerts were past their 80 s at 7 of 21 crossings with 10,000 customers. With 100,000, 13 of 27 were, and 7 never came. Up to 9 s of that is the age of the sums that our sites serve it.
