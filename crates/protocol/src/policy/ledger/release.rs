@@ -30,6 +30,9 @@ const LAST_RELEASE_ROUNDS: u64 = 3;
 /// While no more keys than this are across, they are cheap to push. That keeps their values and their worst sites fresh.
 const FEW_ACROSS: usize = 200;
 
+/// Keys on close floors open more often. With no more pushed keys than this, the orders would cost more than the floors save.
+const FEW_PUSHED: usize = 2_000;
+
 /// A key that fires is given floors only if it has this many times the records that it needs.
 const SPARE_RECORDS: i128 = 2;
 
@@ -215,7 +218,8 @@ impl Prospect {
         }
         let kept = margin(zones, self.mode, share, &vec![0; dims]);
         let losses = floors.map(|(mode, total)| (mode, self.cover - total - kept));
-        losses.into_iter().find(|(_, loss)| self.cover - loss >= self.room(*loss))
+        let choices = if prover.pushed().len() > FEW_PUSHED { 2 } else { 1 };
+        losses.into_iter().take(choices).find(|(_, loss)| self.cover - loss >= self.room(*loss))
     }
 
     /// What floors that lose so much must leave of the cover.
