@@ -14,7 +14,7 @@ const COMMON_TILT: f64 = 0.1;
 /// The tilt also makes debts, so it is as little as half of that while it still gives this much slack.
 const AMPLE_SLACK: f64 = 10.0;
 /// Bad records are rare if one of them outweighs this many harmless ones.
-const RARE_ONE_IN: f64 = 4.0;
+const RARE_ONE_IN: f64 = 2.2;
 /// Floors are whole units, so less slack than this would not pay for the debts that a tilt makes.
 const LEAST_SLACK: f64 = 2.0;
 /// A limit on a total is at most this many units.

@@ -206,6 +206,10 @@ mod tests {
     use crate::{Options, Outcome, Protocol, RuleSettings, State};
 
     fn replay(rows: &[[i32; 5]], cut_bytes: usize) -> Result<Outcome> {
+        replay_on(3, rows, cut_bytes)
+    }
+
+    fn replay_on(sites: u16, rows: &[[i32; 5]], cut_bytes: usize) -> Result<Outcome> {
         let settings = RuleSettings { window: Some(Duration::from_secs(10)), ..RuleSettings::default() };
         let (statistic, limit, lease) = (Statistic::Mean, Limit::Above(0.05), Duration::from_secs(10));
         let rule =
@@ -213,7 +217,7 @@ mod tests {
         let mut bytes = Vec::from_iter(rows.as_flattened().iter().flat_map(|it| it.to_le_bytes()));
         bytes.truncate(bytes.len() - cut_bytes);
         let options = Options { protocols: vec![Protocol::Floors, Protocol::Push], ..Options::default() };
-        crate::replay(&mut Cells::open(Cursor::new(bytes), 3, &rule)?, &options, |_| {})
+        crate::replay(&mut Cells::open(Cursor::new(bytes), sites, &rule)?, &options, |_| {})
     }
 
     #[test]
@@ -229,6 +233,13 @@ mod tests {
             assert_eq!(Vec::from_iter(groups), [("2000000000", State::Firing), ("2000000000", State::Safe)]);
             assert_eq!((report.sites, report.seconds, report.broken_promises), (3, 40.0, Vec::new()));
         }
+    }
+
+    #[test]
+    fn a_healthy_key_that_was_put_to_every_site_keeps_only_a_few_lenders() {
+        let step = |step| (0..20).map(move |site| [step, site, 7, 1000, if site == 0 { 60 } else { 0 }]);
+        let outcome = replay_on(20, &Vec::from_iter((0..40).flat_map(step)), 0).unwrap();
+        assert_eq!(outcome.reports[0].rounds.rules["mean"].last.statements, 8 + 1);
     }
 
     #[test]

@@ -99,6 +99,7 @@ fn min_records_gives_slack_however_errors_are_counted() {
         [100, 500, 10_000].map(|least| zones(&PROPORTION, Limit::Above(0.05), least).slack()),
         [2, 10, 100]
     );
+    assert_eq!(zones(&PROPORTION, Limit::Above(0.3), 100).slack(), 10);
 }
 
 #[test]

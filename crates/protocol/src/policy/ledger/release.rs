@@ -36,6 +36,10 @@ const FEW_PUSHED: usize = 2_000;
 /// A key that fires is given floors only if it has this many times the records that it needs.
 const SPARE_RECORDS: i128 = 2;
 
+/// A key keeps its largest lenders: at least so many, and enough to cover its debts and their noise so many times more.
+const LEAST_LENDERS: usize = 8;
+const AMPLE_COVER: f64 = 3.0;
+
 /// What floors lose moves by about this part too, as they are rounded anew.
 const LOSS_NOISE: f64 = 0.15;
 
@@ -92,11 +96,13 @@ impl Releases {
                 let firing = prospect.as_ref().filter(|it| it.mode == Mode::Fire).map(|it| it.records);
                 let has_moved = |records| self.records[1].get(&bucket).is_some_and(|last| *last != records);
                 let prospect = prospect.filter(|_| firing.is_none_or(has_moved));
-                let mode = prospect.and_then(|it| it.bearable_loss(monitor, bucket));
-                (firing, mode)
+                let mode = prospect.as_ref().and_then(|it| it.bearable_loss(monitor, bucket));
+                let spare = prospect.zip(mode).filter(|(_, (mode, _))| *mode == Mode::Lend);
+                let spare = spare.and_then(|(it, (_, loss))| it.spare_lenders(monitor, bucket, loss));
+                (firing, mode, spare.unwrap_or_default())
             },
         );
-        for ((bucket, cost), (firing, mode)) in slice.into_iter().zip(weighed) {
+        for ((bucket, cost), (firing, mode, spare)) in slice.into_iter().zip(weighed) {
             if self.cells_left == 0 {
                 self.next = bucket;
                 return true;
@@ -105,9 +111,10 @@ impl Releases {
             self.losses.extend(mode.map(|mode| (bucket, mode)));
             self.cells_left = self.cells_left.saturating_sub(if mode.is_none() { cost } else { 0 });
             match mode {
-                Some((mode, _)) => book
-                    .row_pushers(bucket)
-                    .for_each(|site| self.found.entry(site).or_default().push((bucket, mode))),
+                Some((mode, _)) => book.row_pushers(bucket).for_each(|site| {
+                    let mode = if spare.contains(site.index()) { Mode::Owe } else { mode };
+                    self.found.entry(site).or_default().push((bucket, mode));
+                }),
                 None => book.add_row_pushers(bucket, &mut self.pushing),
             }
         }
@@ -220,6 +227,30 @@ impl Prospect {
         let losses = floors.map(|(mode, total)| (mode, self.cover - total - kept));
         let choices = if prover.pushed().len() > FEW_PUSHED { 2 } else { 1 };
         losses.into_iter().take(choices).find(|(_, loss)| self.cover - loss >= self.room(*loss))
+    }
+
+    /// The sites that need not lend, if floors at all of them would have this `loss`. Most then have nothing to state.
+    fn spare_lenders(&self, monitor: &LedgerMonitor, bucket: Bucket, loss: f64) -> Option<FixedBitSet> {
+        let (prover, dims) = (monitor.prover(), monitor.rule().condition.dims());
+        let zones = prover.zones_of(self.key).filter(|zones| !zones.needs_witness())?;
+        let (mut loans, mut debts) = (Vec::new(), -self.floors.min(0.0));
+        for (site, statement) in prover.book().cells(bucket) {
+            if let (Statement::Pushes(rows), true) = (statement, prover.panel().is_selective(site)) {
+                let (share, sums) = (prover.panel().share_of(site)?.fraction(), rows.get(self.key, dims)?);
+                let lent = Mode::Lend.floor_under(zones.calm(share, &sums))?;
+                let owed = Mode::Owe.floor_under(zones.tilted(share, &sums))?.min(0);
+                loans.push((lent - owed, site));
+                debts -= owed as f64;
+            }
+        }
+        loans.sort_unstable();
+        loans.truncate(loans.len().saturating_sub(LEAST_LENDERS));
+        let mut surplus = self.cover - loss - AMPLE_COVER * (debts + self.noise + zones.slack() as f64);
+        let is_spare = |(loan, _): &(i64, SiteId)| {
+            surplus -= *loan as f64;
+            surplus >= 0.0
+        };
+        Some(loans.into_iter().take_while(is_spare).map(|(_, site)| site.index()).collect())
     }
 
     /// What floors that lose so much must leave of the cover.
