@@ -18,7 +18,7 @@ pub struct Requests {
     shape: Shape,
     tick: u64,
     name: Vec<u8>,
-    /// The buckets that have had a directive, in order.
+    /// The buckets that have had a directive or a query, in order.
     directed: Vec<Bucket>,
     /// What the last request told the site, for its updates and for its other frames.
     pub needs: [Need; 2],
@@ -53,10 +53,7 @@ impl Requests {
                 directives: self.directives(coder, &direction.directives)?,
                 names: coder.subset(Topic::Count.given([0]), self.shape.buckets(), &direction.names)?,
             })),
-            1 => Ok(Request::Query {
-                tick: self.tick(coder, tick)?,
-                buckets: coder.subset(Topic::Count.given([1]), self.shape.buckets(), buckets)?,
-            }),
+            1 => Ok(Request::Query { tick: self.tick(coder, tick)?, buckets: self.queried(coder, buckets)? }),
             2 => names(coder, &mut self.name, keys).map(Request::Reserve),
             3 => Ok(Request::Limits),
             _ => {
@@ -74,6 +71,12 @@ impl Requests {
 
     fn tick(&mut self, coder: &mut Coder<'_>, tick: Tick) -> Result<Tick, WireError> {
         coder.after(Topic::Tick.given([]), &mut self.tick, tick.0).map(Tick)
+    }
+
+    /// A query's buckets are named as if they were to be pushed.
+    fn queried(&mut self, coder: &mut Coder<'_>, buckets: &[Bucket]) -> Result<Vec<Bucket>, WireError> {
+        let pushed = Vec::from_iter(buckets.iter().map(|bucket| (*bucket, Mode::Push)));
+        Ok(self.directives(coder, &pushed)?.into_iter().map(|(bucket, _)| bucket).collect())
     }
 
     /// Most directives are about buckets that have had one before. Those are named by their places among such buckets.

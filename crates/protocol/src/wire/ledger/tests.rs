@@ -210,6 +210,15 @@ fn a_reply_does_not_name_the_buckets_that_were_asked_for() {
 }
 
 #[test]
+fn a_query_names_pushed_buckets_by_their_places() {
+    let ((mut leader, _), buckets) = (ends(HASHING, 2), spread_buckets(4_096));
+    let directives = buckets.iter().map(|&bucket| (bucket, Mode::Push)).collect();
+    leader.encode(&Request::Direct(Direction { directives, ..Direction::default() }));
+    let query = Request::Query { tick: Tick(0), buckets: buckets.into_iter().step_by(8).collect() };
+    assert!(leader.encode(&query).len() * 8 < 512 * 5);
+}
+
+#[test]
 fn a_frame_that_is_empty_or_longer_than_it_was_written_is_refused() {
     let (leader, mut site) = ends(HASHING, 2);
     let bytes = site.encode(&debts([5], -1));
