@@ -37,6 +37,9 @@ pub struct Args {
     /// How many customers there are, if the scenario has any [default: the scenario's]
     #[arg(long, value_name = "N")]
     customers: Option<usize>,
+    /// How many of them fail at once, if the scenario has a storm [default: the scenario's]
+    #[arg(long, value_name = "N")]
+    storm: Option<usize>,
     /// Run this many copies of each rule that is grouped by customer, each with sums of its own
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..))]
     copies: Option<u16>,
@@ -103,6 +106,7 @@ impl Args {
             duration: self.duration,
             fill: Some(self.fill),
             customers: self.customers,
+            storm: self.storm,
             copies: self.copies,
             settings: self.settings,
             busiest: self.busiest,

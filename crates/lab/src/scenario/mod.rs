@@ -65,6 +65,8 @@ pub struct Options {
     pub lease: Option<Duration>,
     /// How many customers there are, in a scenario that has them.
     pub customers: Option<usize>,
+    /// How many of them fail in its storm.
+    pub storm: Option<usize>,
     /// Puts this many rules in the place of each one that is grouped by customer. Each has sums of its own.
     pub copies: Option<u16>,
     /// The busiest site's rate, over the mean.
@@ -139,7 +141,14 @@ impl Scenario {
         let rules = Arc::new(RuleSet::parse(&options.settings.apply(&toml::to_string(&config)?)?)?);
         let customers = self.script.customers.clone().map(|settings| {
             let count = options.customers.unwrap_or(settings.count);
-            Customers::new(customers::Settings { count, ..settings }, Cast::Judged, &stage, &rules)
+            let storm_share = options.storm.map_or(settings.storm_share, |keys| keys as f64 / count as f64);
+            ensure!(options.storm <= Some(count), "--storm may be at most the {count} customers");
+            Customers::new(
+                customers::Settings { count, storm_share, ..settings },
+                Cast::Judged,
+                &stage,
+                &rules,
+            )
         });
         let customers = customers.transpose()?;
         let judged_share = customers.as_ref().map_or(1.0, |it| it.settings.judged_share());
