@@ -216,15 +216,22 @@ impl LocalCopy {
     }
 
     /// The retained changes after `cursor`, oldest first. If the history has lost some, those that are still in force or
-    /// wait for the pager are here.
-    pub fn retained_after(&self, cursor: Epoch) -> Vec<&Published> {
-        if self.history.after(cursor, 1).is_ok() {
-            return self.history.held_after(cursor).collect();
-        }
-        let mut changes: Vec<_> = self.retained().filter(|past| past.epoch() > cursor).collect();
-        changes.sort_by_cached_key(|past| past.epoch());
-        changes.dedup_by_key(|past| past.epoch());
-        changes
+    /// wait for the pager are here. After a storm it takes long to gather those, which needs no lock on the copy.
+    pub fn retained_after(&self, cursor: Epoch) -> impl Iterator<Item = Published> + use<> {
+        let has_gap = self.history.after(cursor, 1).is_err();
+        let is_later = move |past: &&Published| past.epoch() > cursor;
+        let unpaged = self.history.unpaged.all().take_while(|_| has_gap).filter(is_later);
+        let mut changes = Vec::from_iter(unpaged.chain(self.history.held_after(cursor)).cloned());
+        let statuses = has_gap.then(|| self.statuses.clone());
+        let gather = move || {
+            if let Some(statuses) = statuses {
+                changes.extend(statuses.all().filter(is_later).cloned());
+                changes.sort_by_cached_key(Published::epoch);
+                changes.dedup_by_key(|past| past.epoch());
+            }
+            changes
+        };
+        std::iter::once_with(gather).flatten()
     }
 
     /// Its incidents. Taking them is cheap however many they are.

@@ -83,7 +83,7 @@ impl<'a> Leased<'a> {
             history.newest_first().next().map(|last| last.stamp()).filter(|it| it.term == self.view.term);
         // Every commit has some changes of each rule that has any waiting.
         let last_record = history.newest_first().take_while(|past| Some(past.stamp()) == newest);
-        let of_groups = last_record.filter(|past| past.is_of_a_group());
+        let of_groups = last_record.filter(|past| past.0.nth() == 0 && past.is_of_a_group());
         let mut changing = BTreeSet::from_iter(of_groups.map(Published::rule));
         self.view.rules.iter().for_each(|live| _ = changing.remove(live.name.as_str()));
         changing.iter().any(|rule| self.is_judged(rule))

@@ -234,7 +234,7 @@ async fn pages_hear_of_every_firing_group_even_if_more_fire_than_the_history_hol
     let mut author = open(directory.path(), Retention { changes: 10, ..AMPLE }).await;
     assert!(author.claims(0, 5).await && author.commits(turn(5, 0, 0..20, true)).await);
     assert!(author.commits(turn(5, 20, 20..25, true)).await);
-    let heard: Vec<_> = author.store.copy().retained_after(epoch(5, 2)).iter().map(|it| it.epoch()).collect();
+    let heard: Vec<_> = author.store.copy().retained_after(epoch(5, 2)).map(|it| it.epoch()).collect();
     assert_eq!(heard, (3..=25).map(|count| epoch(5, count)).collect::<Vec<_>>());
 }
 

@@ -29,7 +29,7 @@ async fn incident_and_flood(author: &mut Author, flood: u64) {
 
 /// What a pager gets that has taken in the first change.
 fn news(author: &Author) -> Vec<u64> {
-    author.store.copy().retained_after(epoch(5, 1)).iter().map(|it| it.epoch().0 - epoch(5, 0).0).collect()
+    author.store.copy().retained_after(epoch(5, 1)).map(|it| it.epoch().0 - epoch(5, 0).0).collect()
 }
 
 #[tokio::test]
