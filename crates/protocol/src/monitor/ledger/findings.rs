@@ -133,11 +133,13 @@ impl LedgerProver {
         self.at_hand.note_round(&source, findings.iter().map(|(slot, _)| *slot).collect());
         if is_fresh {
             self.rounds += 1;
-            let is_listed = |slot: Slot| findings.binary_search_by_key(&slot, |(slot, _)| *slot).is_ok();
+            let slots = FixedBitSet::from_iter(findings.iter().rev().map(|(slot, _)| *slot));
+            let is_listed = |slot: Slot| slots.contains(slot);
             let before = self.tick - NAME_ROUNDS * self.cadence.interval;
             self.named.sweep(before, self.tick, |_, slot| keys.holds(slot) || is_listed(slot));
             // A slot that is given to another key must not take this along.
-            self.known_across = self.known_across.ones().filter(|slot| keys.has_alert(*slot)).collect();
+            self.known_across =
+                self.known_across.ones().filter(|slot| keys.has_alert(*slot) || is_listed(*slot)).collect();
         }
         let tick = self.tick;
         Some(Round {

@@ -246,10 +246,11 @@ impl LedgerProver {
             }
             let tally = self.tally(bucket);
             let proof = self.proof_of(bucket, &tally);
-            if let (Some((id, slot)), [key], true) = (only, &tally.keys[..], is_storm)
-                && key.id == id
+            if let ([key], true) = (&tally.keys[..], is_storm)
+                && alerts.iter().all(|(id, _)| *id == key.id)
                 && attendance != Attendance::Void
-                && (proof == Proof::Firing(id) || (proof == Proof::Exact && self.is_across(key)))
+                && let Some(slot) = only.map(|(_, slot)| slot).or_else(|| self.named.slot(key.id))
+                && (proof == Proof::Firing(key.id) || (proof == Proof::Exact && self.is_across(key)))
             {
                 self.known_across.grow_and_insert(slot);
             }
