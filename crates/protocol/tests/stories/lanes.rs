@@ -38,3 +38,19 @@ fn nothing_depends_on_the_order_in_which_workers_do_their_jobs() {
         [Workers::default(), backward, at_once].map(|it| after_a_storm(it, 2 * RULES));
     assert!(others.iter().all(|other| *other == expected));
 }
+
+#[test]
+fn directions_that_each_outgrow_a_step_are_written_side_by_side() {
+    let mut stage = Stage::keyed(1, ERRORS);
+    stage.set_bounds(Bounds { changes_per_step: 100, ..Bounds::default() });
+    stage.first().0.set_workers(Workers::default(), 3);
+    for errors in [0, 90] {
+        stage.run(6_000);
+        for (site, nth) in (0..3).flat_map(|site| (0..KEYS).map(move |nth| (site, nth))) {
+            stage.set(site, &junk(nth, 0), [200, errors]);
+        }
+    }
+    let asked_for_names =
+        |said: String| said.lines().filter(|it| it.contains("→ site") && it.contains("name ")).count();
+    assert_eq!((0..300).map(|_| asked_for_names(stage.run(10))).find(|sites| *sites > 0), Some(3));
+}

@@ -87,9 +87,11 @@ impl LedgerMonitor {
 
     /// Reads the oldest report of each of some sites, until that has been about `most` statements of work. Gives how many.
     fn read_batch(&mut self, most: usize) -> usize {
-        let LedgerProver { inbox, feeds, book, crew, .. } = &mut self.prover;
+        let LedgerProver { inbox, feeds, book, crew, changes_per_step, .. } = &mut self.prover;
         let (mut batch, mut later, mut work) = (BTreeMap::new(), Vec::new(), 0);
-        while work < most
+        // A frame is read whole, and the other workers may as well read as many meanwhile.
+        let mut excess = 0;
+        while work - excess < most
             && later.len() <= batch.len()
             && let Some(arrival) = inbox.arrivals.pop_front()
         {
@@ -106,7 +108,9 @@ impl LedgerMonitor {
             });
             // The start of a stream costs by what the book has of the last, unless it goes on from there.
             let is_new = feed.lacks_start() && !feed.recorder().is_resumed();
-            work += feed.unread_statements().max(arrival.bytes()) + usize::from(is_new) * book.held_by(site);
+            let statements = feed.unread_statements().max(arrival.bytes());
+            work += statements + usize::from(is_new) * book.held_by(site);
+            excess += statements.saturating_sub(*changes_per_step);
             batch.insert(site, at);
         }
         later.into_iter().rev().for_each(|arrival| inbox.arrivals.push_front(arrival));

@@ -59,7 +59,9 @@ impl Draft {
             let is_needed = |bucket: &&Bucket| {
                 !book.follows(**bucket, site, *mode) && except.binary_search(bucket).is_err()
             };
-            directives.extend(buckets.iter().filter(is_needed).map(|bucket| (*bucket, *mode)));
+            directives.extend(
+                book.fetching(buckets.iter(), |it| **it).filter(is_needed).map(|bucket| (*bucket, *mode)),
+            );
         }
         // Of two directives for one bucket, the one that asks for more counts.
         directives.sort_by_key(|(bucket, mode)| (*bucket, Reverse(*mode)));
@@ -113,12 +115,13 @@ impl LedgerMonitor {
         let goes_on =
             self.prover.unsent.holds_up_round() && std::mem::replace(&mut self.prover.unsent.has_begun, true);
         let tick = &if goes_on { self.prover.tick_for_rest_of_step(now) } else { self.prover.tick };
-        let LedgerProver { unsent, feeds, book, orders, crew, .. } = &mut self.prover;
+        let LedgerProver { unsent, feeds, book, orders, crew, changes_per_step, .. } = &mut self.prover;
         let (mut batch, mut work) = (BTreeMap::new(), 0);
+        // A direction is written whole, and the other workers may as well write as many meanwhile.
         while work < crew.statements
             && let Some((site, draft)) = unsent.directions.pop_first()
         {
-            work += draft.len();
+            work += draft.len().min(*changes_per_step);
             batch.insert(site, draft);
         }
         let Some((&first, &last)) = batch.keys().next().zip(batch.keys().next_back()) else { return };
