@@ -236,6 +236,7 @@ def main() -> int:
             run = Run(cluster, args)
             run.run()
             run.record.pages = [(page.alert, page.opened, page.resolved) for page in pages["webhook"].all]
+            run.record.deliveries = pages["webhook"].deliveries
             (args.out / "record.pickle").write_bytes(pickle.dumps(run.record))
     return judge(pickle.loads((args.out / "record.pickle").read_bytes()))
 

@@ -11,6 +11,7 @@ from fractions import Fraction
 import options
 import workload
 from alerts import group_of, open_incident, owed_pages, partial_is_across
+from judge_order import Delivery, webhook_epochs_rise
 from lost_edits import is_behind
 from record import PROMISE_MS, TICK_MS
 from truth import SKEW_MS
@@ -142,8 +143,7 @@ def epochs_rise(record, _):
         rises = restarted or epoch > last.get(client, (0, 0))[0]
         yield verdict(event["at"], rises and event["id"] == str(epoch) and epoch < 2**53, f"{client} went back to {epoch}")
         last[client] = (epoch, event["at"])
-    for before, page in zip(record["page"], record["page"][1:]):
-        yield verdict(page["at"], page["page"]["epoch"] >= before["page"]["epoch"], "the webhook's epoch went back")
+    yield from webhook_epochs_rise(Delivery.of(it["at"], it["page"]) for it in record["page"])
 
 
 def no_answer_is_older_than_one_already_given(record, _):

@@ -8,6 +8,8 @@ from typing import Any
 
 import numpy as np
 
+from judge_order import Delivery, repeats_can_be_dropped, stream_epochs_rise, webhook_epochs_rise
+
 SITES, KEYS, WINDOW_S, LEASE_S, FORGET_S, MIN_RECORDS = 6, 1500, 6, 3, 10, 40
 WINDOW, LEASE, BEAT, DEADLINE = WINDOW_S * 10, LEASE_S * 10, 15, 30
 # Records, failures and slow records, by tick and key, over a window of so many ticks.
@@ -77,6 +79,7 @@ class Record:
     explanations: list[tuple[float, Json, int, Any]] = field(default_factory=list)
     faults: list[tuple[float, float, str, int]] = field(default_factory=list)
     pages: list[tuple[tuple[str, str | None], float, float]] = field(default_factory=list)
+    deliveries: list[Delivery] = field(default_factory=list)
 
 
 def key_of(group: Json) -> int | None:
@@ -168,10 +171,17 @@ class Judge:
                 self.check("every key that is across is listed", not lacking, asked, (name, where, sorted(lacking)[:9], before["status"]))
                 self.check("no other key is", not false, asked, (name, where, false[:9], before["status"]))
 
+    def order(self) -> None:
+        for promise, verdicts in (
+            ("epochs rise", stream_epochs_rise((at, event["epoch"]) for at, event in self.record.events)),
+            ("also at the webhook", webhook_epochs_rise(self.record.deliveries)),
+            ("a repeat can be dropped", repeats_can_be_dropped(self.record.deliveries)),
+        ):
+            for at, complaint in verdicts:
+                self.check(promise, not complaint, at, complaint)
+
     def events(self) -> None:
-        epoch = 0
         for at, event in self.record.events:
-            self.check("epochs rise", event["epoch"] > epoch, at, event)
             epoch, key, rule = event["epoch"], key_of(event.get("group") or {}), RULES.get(event["rule"])
             if key is None or rule is None or event["cut_tick"] is None:
                 continue
@@ -231,7 +241,7 @@ class Judge:
 
 def judge(record: Record) -> int:
     it = Judge(record)
-    for step in (it.statuses, it.lists, it.events, it.pages, it.explanations):
+    for step in (it.statuses, it.lists, it.order, it.events, it.pages, it.explanations):
         step()
     print(f"{len(record.faults)} faults, {len(record.events)} changes, {len(record.pages)} pages")
     for promise, count in it.checks.items():

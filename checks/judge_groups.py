@@ -6,8 +6,11 @@ import itertools
 import json
 import re
 from collections import defaultdict
+from collections.abc import Iterator
+from typing import Any
 
 from alerts import open_incident, owed_pages
+from judge_order import Delivery, Verdicts, repeats_can_be_dropped, stream_epochs_rise, webhook_epochs_rise
 from oracle import Oracle
 
 TICK_MS, DEADLINE, BEAT, MAX_KEY_BYTES = 100, 30, 15, 256
@@ -308,6 +311,13 @@ def alertmanager_is_told_within_3_s(truth, groups, turns):
                 yield max(due, truth.begin * TICK_MS), set(held) != {fires} and f"{short(which)}: {spell(truth, wanted)} was called for, and {spell(truth, got)} came"
 
 
+def order(record: dict[str, list[Any]]) -> Iterator[tuple[str, Verdicts]]:
+    deliveries = [Delivery(*map(page.get, Delivery._fields)) for page in record["page"]]
+    yield "the stream's epochs rise", stream_epochs_rise((it["at"], it["status"]["epoch"]) for it in record["event"])
+    yield "the webhook's epochs rise", webhook_epochs_rise(deliveries)
+    yield "a repeat can be dropped", repeats_can_be_dropped(deliveries)
+
+
 def verdicts(record, truth):
     groups, covered = {}, {cut["epoch"]: cut["sites"] for cut in record["cut"]}
     for event in record["event"]:
@@ -329,8 +339,7 @@ def verdicts(record, truth):
     yield "no wait is cut short", no_wait_is_cut_short(truth, groups)
     yield "no incident ends on a missing site", no_incident_ends_on_a_missing_site(truth, groups)
     yield "the stream keeps each group's deadline", the_stream_keeps_each_deadline(truth, groups)
-    for name, epochs in ("stream", [(it["at"], it["status"]["epoch"]) for it in record["event"]]), ("webhook", [(it["at"], it["epoch"]) for it in record["page"]]):
-        yield f"the {name}'s epochs rise", ((b[0], b[1] < a[1] + (name == "stream") and f"{b[1]} after {a[1]}") for a, b in itertools.pairwise(epochs))
+    yield from order(record)
 
     answers = [poll for poll in record["poll"] if poll["code"] == 200 and truth.begin < tick_at(poll["sent"]) and tick_at(poll["at"]) < truth.end]
     polls = [(truth.alert_of(poll["rule"], poll["group"]), poll, range(tick_at(poll["sent"]), tick_at(poll["at"]) + 2)) for poll in answers if poll["group"]]

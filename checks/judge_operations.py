@@ -7,6 +7,7 @@ from collections import Counter, defaultdict
 from clients import alerts, is_made_up
 from customers import RULES
 from judge_groups import DEADLINE, tick_at, ticks_in
+from judge_order import Delivery, repeats_can_be_dropped, webhook_epochs_rise
 from owed import History, span
 from record import PROMISE_MS, TICK_MS
 
@@ -104,8 +105,7 @@ def epochs_rise(record, _):
     for before, event in itertools.pairwise(sorted(record["event"], key=lambda event: event["client"])):
         is_fresh = event["client"] != before["client"] or event["after"] is None and before["after"] is not None
         yield event["at"], int(event["id"]) <= int(before["id"]) and not is_fresh and f"the stream gave {event['id']} after {before['id']}"
-    for before, page in itertools.pairwise(record["page"]):
-        yield page["at"], page["page"]["epoch"] < before["page"]["epoch"] and f"the webhook got {page['page']['epoch']} after {before['page']['epoch']}"
+    yield from webhook_epochs_rise(Delivery.of(it["at"], it["page"]) for it in record["page"])
 
 
 def told(record, whom):
@@ -249,12 +249,7 @@ def one_incident_is_one_page(record, history):
 
 
 def no_repeat_follows_a_later_page(record, _):
-    ids = defaultdict(list)
-    for entry in record["page"]:
-        page, labels = entry["page"], entry["page"]["alert"]["labels"]
-        earlier = ids[frozenset(labels.items())]
-        yield entry["at"], page["id"] in earlier and page["id"] != earlier[-1] and f"an old page came again as {page['state']}: {labels}"
-        earlier.append(page["id"])
+    return repeats_can_be_dropped(Delivery.of(it["at"], it["page"]) for it in record["page"])
 
 
 def no_page_of_a_flood_stays_open(record, _):

@@ -4,6 +4,8 @@ import math
 from collections.abc import Iterator
 from dataclasses import dataclass, field
 
+from judge_order import Delivery, complaints_of_order
+
 WINDOW_S, LEASE_S, DEADLINE_S = 6, 3, 3
 
 # A rule's name, and a customer's if it is grouped.
@@ -46,6 +48,7 @@ class Pages:
     all: list[Page] = field(default_factory=list)
     unheard: list[Page] = field(default_factory=list)
     latest: dict[frozenset[tuple[str, str]], Page] = field(default_factory=dict)
+    deliveries: list[Delivery] = field(default_factory=list)
 
     def hear(self, labels: dict[str, str], fires: bool, at: float) -> None:
         alert, key = (labels["rule"], labels.get("customer")), frozenset(labels.items())
@@ -93,3 +96,4 @@ def complaints(incidents: list[Incident], outages: list[Outage], pages: Pages) -
             yield f"stuck: {name} was due to resolve by {due:.1f} s, and did at {page.resolved:.1f} s"
     yield from (f"false: {page.alert} paged at {page.opened:.1f} s" for page in unexplained)
     yield from (f"unheard: {page.alert} resolved at {page.resolved:.1f} s, and had not fired" for page in pages.unheard)
+    yield from complaints_of_order(pages.deliveries)

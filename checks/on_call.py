@@ -11,6 +11,7 @@ from collections.abc import Callable, Iterator
 from pathlib import Path
 
 import web
+from judge_order import Delivery
 from judge_week import Pages
 
 EXAMPLE = Path(__file__).parent.parent / "deploy/alertmanager/alertmanager.yml"
@@ -28,6 +29,8 @@ def on_call(folder: Path, now: Callable[[], float]) -> Iterator[tuple[list[str],
                 return
             body = json.loads(text)
             with lock:
+                if self.path == "/webhook":
+                    pages["webhook"].deliveries.append(Delivery.of(now(), body))
                 if self.path == "/on-call":
                     for alert in body["alerts"]:
                         pages["Alertmanager"].hear(alert["labels"], alert["status"] == "firing", now())

@@ -11,6 +11,7 @@ from typing import Any
 
 import web
 from cluster import Cluster, Node
+from judge_order import complaints_of_order
 from judge_week import DEADLINE_S, LEASE_S, WINDOW_S, Pages
 from on_call import on_call
 
@@ -96,6 +97,12 @@ class Scene:
         if not web.wait_for(lambda: all(node.answers() for node in nodes), 30):
             raise RuntimeError("a node did not come back")
 
+    def pause(self, node: Node, seconds: float) -> None:
+        self.note(f"{node.name} is paused for {seconds} s")
+        node.signal(signal.SIGSTOP)
+        time.sleep(seconds)
+        node.signal(signal.SIGCONT)
+
     def lose_leader(self) -> None:
         leader = self.cluster.leader()
         self.kill(leader)
@@ -160,3 +167,5 @@ def scene(binary: Path, folder: Path, coordinators: int) -> Iterator[Scene]:
             for name, heard in pages.items():
                 it.note(f"{name} had {heard.all}")
                 it.expect(not heard.unheard, f"{name} heard only the end of {heard.unheard}")
+                wrong = complaints_of_order(heard.deliveries)
+                it.expect(not wrong, f"{name} had {len(wrong)} pages out of order: {wrong[:3]}")

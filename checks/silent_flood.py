@@ -1,9 +1,10 @@
 #!/usr/bin/env python3
-"""26,000 made-up hosts fall silent, fire two rules, and are forgotten, with no fault. Another rule must have a status in any 3 s."""
+"""26,000 made-up hosts fall silent, fire two rules, and are forgotten. Then every coordinator restarts. Another rule must have a status in any 3 s."""
 
 import argparse
 import itertools
 import random
+import signal
 import sys
 import time
 from pathlib import Path
@@ -41,7 +42,17 @@ def longest_gap_ms(binary, out, rule):
             if next(clients).call(f"/v1/rules/{rule}")[0] == 200:
                 answered.append(now_ms())
             time.sleep(0.02)
-        return max(after - before for before, after in itertools.pairwise([*answered, now_ms()]))
+        answered.append(now_ms())
+        for node in cluster.coordinators:
+            node.signal(signal.SIGKILL)
+        for node in cluster.coordinators:
+            node.await_death()
+        for node in cluster.coordinators:
+            node.start()
+        began = now_ms()
+        web.wait_for(lambda: any(web.get(node.url, "/v1/rules/errors")[0] == 200 for node in cluster.coordinators), 30)
+        print(f"the cold start took {(cold_ms := now_ms() - began):.0f} ms")
+        return max(cold_ms, *(after - before for before, after in itertools.pairwise(answered)))
 
 
 if __name__ == "__main__":

@@ -3,19 +3,19 @@
 import argparse
 import multiprocessing
 import shutil
-import signal
 import sys
 import time
 from collections.abc import Callable
 from pathlib import Path
 
-from scene import BATCH_S, FIELDS, RECORDS, SETTLES_S, SITES, Scene, scene
+from scene import BATCH_S, CUSTOMERS, FIELDS, RECORDS, SETTLES_S, SITES, Scene, scene
 
 Story = Callable[[Scene], None]
 # Each has its number of coordinators, and the file in journal/bugs/ for which it is expected to fail.
 STORIES: dict[str, tuple[Story, int, str]] = {}
 ERRORS, SALES = "errors customer-errors", "sales customer-sales"
 STORM = 1200
+STORM_RULE = '[[rule]]\nname = "storm"\nvalue = "mean(failed)"\nby = ["customer"]\nabove = 0.02\n'
 WITH_STATUS = FIELDS + 'status = { type = "number" }\n'
 
 
@@ -328,12 +328,75 @@ def holder_returns_failing_on_an_empty_disk(it: Scene) -> None:
     it.expect_pages(ERRORS, 1, 1)
 
 
+def pages_anew(it: Scene, meanwhile: Callable[[], None], away: list[int], longer_s: int = 0) -> None:
+    """Site 1 fails while an incident waits for site 0. In the end those that are `away` come back well."""
+    it.fail(1)
+    meanwhile()
+    it.expect_pages(ERRORS, 2, 1, SETTLES_S + longer_s)
+    it.mend(0)
+    it.mend(1)
+    it.start(*(it.sites[site] for site in away))
+    it.expect_pages(ERRORS, 2, 0, SETTLES_S + longer_s)
+
+
+@story()
+def bystander_returns_as_another_site_fails(it: Scene) -> None:
+    begin_held(it)
+    pages_anew(it, lambda: it.start(it.sites[SITES - 1]), [0])
+
+
+@story(coordinators=3)
+def bystander_and_leader_restart_as_another_site_fails(it: Scene) -> None:
+    begin_held(it)
+    pages_anew(it, lambda: it.cluster.restart([it.sites[2], it.cluster.leader()]), [0])
+
+
+def one_of_two_holders_returns(it: Scene, meanwhile: Callable[[], None]) -> None:
+    it.fail(2)
+    begin_failing(it, errors())
+    it.kill(it.sites[0], it.sites[2])
+    it.mend(2)
+    it.expect_pages(ERRORS, 1, 1, 10)
+    it.sites[2].start()
+    pages_anew(it, meanwhile, [0])
+
+
+@story()
+def one_holder_returns_well_as_another_site_fails(it: Scene) -> None:
+    one_of_two_holders_returns(it, lambda: None)
+
+
+@story(coordinators=3)
+def one_holder_returns_well_to_a_new_leader(it: Scene) -> None:
+    one_of_two_holders_returns(it, it.lose_leader)
+
+
+@story(coordinators=3)
+def another_site_fails_under_both_waits(it: Scene) -> None:
+    begin(it, errors('for = "4s"\nkeep_firing_for = "4s"\nrecover_at = 0.01'))
+    it.fail(0)
+    it.expect_pages(ERRORS, 1, 1, SETTLES_S + 4)
+    it.kill(it.sites[0])
+    it.expect_pages(ERRORS, 1, 1, 14)
+    pages_anew(it, it.lose_leader, [0], 7)
+
+
+@story(coordinators=3)
+def failing_site_keeps_crashing(it: Scene) -> None:
+    begin_failing(it, errors())
+    for down_s, up_s in ((8, 0.5), (4, 2), (8, 1), (1, 4), (8, 0)):
+        it.kill(it.sites[0])
+        time.sleep(down_s)
+        it.start(it.sites[0])
+        time.sleep(up_s)
+    it.lose_leader()
+    it.expect_pages(ERRORS, 1, 1)
+
+
 @story()
 def failing_site_is_paused(it: Scene) -> None:
     begin_failing(it, errors())
-    it.sites[0].signal(signal.SIGSTOP)
-    time.sleep(10)
-    it.sites[0].signal(signal.SIGCONT)
+    it.pause(it.sites[0], 10)
     it.expect_pages(ERRORS, 1, 1)
 
 
@@ -383,22 +446,22 @@ def bystander_dies_as_the_failure_ends(it: Scene) -> None:
     it.expect_pages(ERRORS, 1, 0)
 
 
+def serve(it: Scene, site: int, failed: int, customers: int = STORM) -> None:
+    it.more[site] = b"".join(b'{"customer":"%d","failed":%d}\n' % (nth, failed) for nth in range(customers))
+
+
 def storm_resolves(it: Scene, sites: int, meanwhile: Callable[[], None]) -> None:
     """The first so many sites serve the storm's customers, and only the first of all fails."""
-    begin(it, '[[rule]]\nname = "storm"\nvalue = "mean(failed)"\nby = ["customer"]\nabove = 0.02\n')
-
-    def serve(site: int, failed: int) -> None:
-        it.more[site] = b"".join(b'{"customer":"%d","failed":%d}\n' % (nth, failed) for nth in range(STORM))
-
+    begin(it, STORM_RULE)
     for site in range(sites):
-        serve(site, 0)
+        serve(it, site, 0)
     time.sleep(7)
-    serve(0, 1)
+    serve(it, 0, 1)
     it.expect_pages("storm", STORM, STORM)
     it.kill(it.sites[3])
     time.sleep(6)
     meanwhile()
-    serve(0, 0)
+    serve(it, 0, 0)
     it.expect_pages("storm", STORM, 0, SETTLES_S + 5)
 
 
@@ -412,12 +475,13 @@ def bystander_and_leader_die_in_a_storm(it: Scene) -> None:
     storm_resolves(it, 4, it.lose_leader)
 
 
-def resolves_in_a_flood(it: Scene, meanwhile: Callable[[], None]) -> None:
+def resolves_in_a_flood(it: Scene, meanwhile: Callable[[], None], before: Callable[[], None] = lambda: None) -> None:
     begin(it, errors())
     it.pages["webhook"].answers_after_s = 0.2
-    it.more[1] = b"".join(b'{"customer":"%d","failed":1}\n' % nth for nth in range(10_000))
+    serve(it, 1, 1, 10_000)
     time.sleep(5)
     it.fail(0)
+    before()
     time.sleep(SETTLES_S)
     own = [page for page in it.pages["webhook"].all if page.alert == ("customer-errors", "acme")]
     it.expect(len(own) == 1, f"acme should have had one page: {own}")
@@ -436,11 +500,56 @@ def resolution_goes_past_a_flood(it: Scene) -> None:
 def resolution_goes_past_a_flood_that_ends_with_it(it: Scene) -> None:
     def end_in_one_cut() -> None:
         it.more[1] = b""
-        it.cluster.coordinators[0].signal(signal.SIGSTOP)
-        time.sleep(7)
-        it.cluster.coordinators[0].signal(signal.SIGCONT)
+        it.pause(it.cluster.coordinators[0], 7)
 
     resolves_in_a_flood(it, end_in_one_cut)
+
+
+def storm_pages_once(it: Scene, fault: Callable[[], None]) -> None:
+    """The faults come while the webhook has a backlog, first of pages and then of resolutions."""
+    begin(it, STORM_RULE)
+    it.pages["webhook"].answers_after_s = 0.004
+    for failed in (1, 0):
+        serve(it, 0, failed, 3 * STORM)
+        for _ in range(4):
+            time.sleep(4)
+            fault()
+        # The receiver sets the pace, so the backlog may last for as long as pages keep coming.
+        taken = 0
+        while taken < (taken := len(it.pages["webhook"].deliveries)) < 12 * STORM:
+            time.sleep(3)
+        it.expect_pages("storm", 3 * STORM, 3 * STORM * failed, 0)
+
+
+@story(coordinators=3)
+def storm_through_takeovers(it: Scene) -> None:
+    storm_pages_once(it, it.lose_leader)
+
+
+@story(coordinators=3)
+def storm_through_pauses(it: Scene) -> None:
+    storm_pages_once(it, lambda: it.pause(it.cluster.leader(), 1.5))
+
+
+@story(coordinators=3)
+def incident_goes_past_a_flood_through_takeovers(it: Scene) -> None:
+    resolves_in_a_flood(it, it.lose_leader, it.lose_leader)
+
+
+@story(coordinators=3)
+def outage_after_a_takeover_beside_many_alerts(it: Scene) -> None:
+    """Only site 1 has the customers that sell nothing, so the site that is down is a small one."""
+    it.pages["webhook"].answers_after_s = 0.2
+    it.more[1] = b"".join(b'{"customer":"%d","sold":0}\n' % nth for nth in range(11_000))
+    it.apply('[[rule]]\nname = "sales"\nvalue = "rate(sold)"\nby = ["customer"]\nbelow = 500\n')
+    time.sleep(20)
+    it.kill(it.sites[SITES - 1])
+    time.sleep(15)
+    it.lose_leader()
+    it.acme = [{"sold": 0} for _ in it.sites]
+    time.sleep(SETTLES_S)
+    listed = it.get("/v1/incidents?rule=sales&group.customer=acme")
+    it.expect(listed and len(listed["incidents"]) == 1, f"acme should have one incident: {listed}")
 
 
 @story()
@@ -572,6 +681,26 @@ def table_is_missing(it: Scene) -> None:
     set_limit(0.1)
     it.lose_leader()
     it.expect_pages("tiers", 2, 1, 7)
+
+
+@story(coordinators=3)
+def customers_have_their_own_limits_and_owners(it: Scene) -> None:
+    """A quarter of every customer's records fail. The last one has no row."""
+    begin(it, limited_by("limits") + 'labels = { team = "{{ $row.owner }}" }\n')
+    it.more[0] = b"".join(b'{"customer":"%s","failed":1}\n' % name.encode() for name in CUSTOMERS) * (RECORDS // 3)
+    path, ever = it.cluster.directory / "limits.csv", 0
+    firing: set[str] = set()
+    for limits in ((0.1, 0.4, 0.6), (0.15, 0.05, 0.4), (0.5, 0.15, 0.1), (0.1, 0.4, 0.6), (0.4, 0.5, 0.6)):
+        path.write_text("customer,limit,owner\n" + "".join(f"{name},{limit},team-{name}\n" for name, limit in zip(CUSTOMERS, limits)))
+        it.administer("tables", "apply", "limits", str(path))
+        it.lose_leader()
+        across = {name for name, limit in zip(CUSTOMERS, limits) if limit < 0.25}
+        ever, firing = ever + len(across - firing), across
+        it.expect_pages("tiers", ever, len(firing), 7)
+        for receiver, pages in it.pages.items():
+            held = [dict(labels) for labels, page in pages.latest.items() if page.resolved > it.now()]
+            owners = {labels["customer"]: labels.get("team") for labels in held}
+            it.expect(owners == {name: f"team-{name}" for name in firing}, f"{receiver} should page the owners of {firing}: {owners}")
 
 
 @story()

@@ -20,6 +20,7 @@ from pathlib import Path
 
 import web
 from cluster import Cluster
+from judge_groups import order
 from network import Network
 from oracle import Oracle
 from receiver import Receiver
@@ -298,8 +299,7 @@ def verdicts(record, truth):
 
     certain = [event for event in events if event[0] != "errors" and event[2]["status"] != "UNCERTAIN"]
     yield "a change is true at its cut", ((at, is_untrue(alert, status) and str(status)) for alert, at, status in certain)
-    for name, epochs in ("stream", [(at, status["epoch"]) for _, at, status in events]), ("webhook", [(page["at"], page["epoch"]) for page in record["page"]]):
-        yield f"the {name}'s epochs rise", ((b[0], b[1] < a[1] + (name == "stream") and f"{b[1]} after {a[1]}") for a, b in itertools.pairwise(epochs))
+    yield from order(record)
 
     answers = [poll for poll in record["poll"] if poll["code"] == 200 and truth.begin < poll["sent"] and poll["at"] < truth.end]
     owed = [(poll, fires) for poll in answers for fires, _, due, until in truth.owed(poll["alert"]) if due <= poll["sent"] and poll["at"] < until]

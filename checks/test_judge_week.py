@@ -2,6 +2,7 @@
 
 import unittest
 
+from judge_order import Delivery, complaints_of_order
 from judge_week import Incident, Outage, Pages, complaints
 
 
@@ -33,6 +34,13 @@ class Verdicts(unittest.TestCase):
         turns = [(104, True), (165, False)]
         self.assertEqual(verdict(turns, [Outage(4, 131, 160)]), [])
         self.assertEqual(verdict(turns, [Outage(5, 131, 160)]), ["stuck"])
+
+    def test_a_repeat_must_be_its_alerts_last_page_and_among_the_last_thousand(self):
+        first, *others = (Delivery(0, str(nth), 7, {"incident": str(nth)}) for nth in range(1001))
+        self.assertEqual(complaints_of_order([first, *others[1:], *others[1:], first]), [])
+        self.assertIn("after 1000 other pages", *complaints_of_order([first, *others, first]))
+        self.assertIn("a later page of its own", *complaints_of_order([first, first._replace(id="end"), first]))
+        self.assertIn("got 6 after 7", *complaints_of_order([first, others[0]._replace(epoch=6)]))
 
 
 if __name__ == "__main__":

@@ -3,7 +3,7 @@
 **Open**, for a history of over about a million changes. After 200,000, the first answer takes 1.2 to 1.5 s, of which a second is the wait for a leader.
 A start still reads the whole log before it serves any rule. [The journal](../storms.md) has what made that quicker, and why keyed rules are not loaded later.
 
-`checks/mass_change.py --keys 1000000` exits with 2 for it. `checks/cold_start.py` held on one core at `5edf1cb2`, in one run, with no status for 2.0 s.
+`checks/mass_change.py --keys 1000000` exits with 2 for it. The cold start that now ends `checks/silent_flood.py` held on one core at `5edf1cb2`, in one run, with no status for 2.0 s.
 
 ## As it was found
 
@@ -25,5 +25,5 @@ The cores were 94% busy. Seed 5405 had a gap of 3.5 s at 7b2f9016, which was the
 
 **What is left to try.** Let the second's wait run while the store is read, if that keeps terms rising. Or read the current state first, and the history afterwards.
 
-**The test.** `taskset -c 0 python3 checks/cold_start.py NEW_FOLDER` is expected to fail, and runs only on request. CI has no test of it, since the time goes into the daemon's reading of the store, which no story or plan runs. With the whole cluster on one core, the gap was 7.6 s at 76a9b6d7 and 2.98 s at 010f926, in one run each.
+**The test.** `taskset -c 0 python3 checks/silent_flood.py NEW_FOLDER` is expected to fail, and runs only on request. CI has no test of it, since the time goes into the daemon's reading of the store, which no story or plan runs. With the whole cluster on one core, the gap was 7.6 s at 76a9b6d7 and 2.98 s at 010f926, in one run each.
 The older build makes fewer changes in that flood, and the difference was not traced further. With cores to spare it passes: 1.7 s at 76a9b6d7, 2.2 s at c576ea75 and 2.3 s at 010f926.
