@@ -54,3 +54,26 @@ fn directions_that_each_outgrow_a_step_are_written_side_by_side() {
         |said: String| said.lines().filter(|it| it.contains("→ site") && it.contains("name ")).count();
     assert_eq!((0..300).map(|_| asked_for_names(stage.run(10))).find(|sites| *sites > 0), Some(3));
 }
+
+/// How long the first rule takes to fire in a storm that begins after `calm_ms`, beside some with a long `for`.
+fn ms_to_fire(lanes: usize, slow_rules: usize, calm_ms: u64) -> u64 {
+    let rule = |nth| format!("\n[[rule]]\nname = 'slow-{nth}'\nby = ['customer']\nfor = '1m'\n{ERRORS}");
+    let mut stage = Stage::keyed(1, &format!("{ERRORS}{}", String::from_iter((0..slow_rules).map(rule))));
+    stage.set_bounds(Bounds { changes_per_step: KEYS, ..Bounds::default() });
+    stage.first().0.set_workers(Workers::default(), lanes);
+    stage.run(calm_ms);
+    for (site, nth) in (0..3).flat_map(|site| (0..KEYS).map(move |nth| (site, nth))) {
+        stage.set(site, &junk(nth, 0), [100, 90]);
+    }
+    let has_fired = |_: &u64| {
+        stage.run(10);
+        stage.changes.iter().any(|it| matches!(it.status, Status::Firing(_)))
+    };
+    (0..3_000).step_by(10).find(has_fired).unwrap()
+}
+
+#[test]
+fn a_rule_that_is_busy_alone_gets_the_time_of_every_lane() {
+    let [one, many] = [1, 16].map(|lanes| ms_to_fire(lanes, 0, 6_000));
+    assert!(many + 40 <= one, "{one} and {many} ms");
+}

@@ -85,11 +85,14 @@ impl Query {
         self.layers.last().expect("a query has its own tick").tick
     }
 
-    /// Puts it to a site. Whatever that has answered so far is dropped.
-    pub fn put_to(&mut self, now: Now, site: SiteId, feed: &mut Feed) {
+    /// It is being [written](Self::write_to) to a site. Whatever that has answered so far is dropped.
+    pub fn wait_for(&mut self, now: Now, site: SiteId) {
         self.cut.wait_again(now, self.tick(), &[site]);
         self.begun.insert(site, Vec::new());
         self.unasked.remove(&site);
+    }
+
+    pub fn write_to(&self, feed: &mut Feed) {
         self.layers.iter().for_each(|layer| feed.query(self.serial, layer.tick, layer.buckets.clone()));
     }
 

@@ -107,7 +107,7 @@ impl LedgerProver {
                 self.hear_from(now, site);
             }
             if self.query.as_ref().is_some_and(|query| !query.cut().expects(site)) {
-                self.put_query_to(now, site);
+                self.put_query_to(now, &[site]);
             }
         }
     }
@@ -123,17 +123,26 @@ impl LedgerProver {
     /// Puts the query to as many more sites as one step has time for.
     pub(super) fn go_on_with_query(&mut self, now: Now) {
         let Some(query) = &mut self.query else { return };
-        let sites = query.take_unasked(self.changes_per_step);
+        let sites = query.take_unasked(self.crew.statements);
         self.is_out_of_time |= query.has_unasked();
-        sites.into_iter().for_each(|site| self.put_query_to(now, site));
+        self.put_query_to(now, &sites);
     }
 
-    pub(super) fn put_query_to(&mut self, now: Now, site: SiteId) {
-        if let Some((query, feed)) = self.query.as_mut().zip(self.feeds.get_mut(&site)) {
-            query.put_to(now, site, feed);
+    /// The sites are in order.
+    fn put_query_to(&mut self, now: Now, sites: &[SiteId]) {
+        let (Some(query), Some(first), Some(last)) = (&mut self.query, sites.first(), sites.last()) else {
+            return;
+        };
+        let mut feeds = Vec::new();
+        for (site, feed) in
+            self.feeds.range_mut(*first..=*last).filter(|it| sites.binary_search(it.0).is_ok())
+        {
+            query.wait_for(now, *site);
             feed.grant.expect(if self.cadence.is_slow { 0 } else { query.keys() }, 0);
-            self.orders.post_request(site, query.tick());
+            self.orders.post_request(*site, query.tick());
+            feeds.push(feed);
         }
+        self.crew.workers.for_statements(feeds.len() * query.keys()).map(feeds, |feed| query.write_to(feed));
     }
 
     /// Gives up a site's stream, and begins another.
@@ -148,7 +157,7 @@ impl LedgerProver {
             self.phase = Phase::Gathering(attempt);
         }
         if self.query.as_ref().is_some_and(|query| query.cut().awaits(site)) {
-            self.put_query_to(now, site);
+            self.put_query_to(now, &[site]);
         }
     }
 

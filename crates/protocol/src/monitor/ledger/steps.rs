@@ -67,7 +67,8 @@ impl LedgerProver {
     pub(super) fn with_open_buckets(&self, mut lacks: Lacks) -> Lacks {
         lacks.open.extend(&self.open);
         lacks.open.sort_unstable();
-        lacks.directives = lacks.open.iter().map(|bucket| self.tally(*bucket).with_floors).sum();
+        lacks.directives =
+            self.book.map_buckets(&lacks.open, |it| *it, |it| self.tally(*it).with_floors).into_iter().sum();
         let is_new =
             |site: &SiteId| self.veterans.get(site) != self.feeds.get(site).map(|it| it.id()).as_ref();
         if self.open.len() > MANY_OPEN {
@@ -220,7 +221,8 @@ impl LedgerProver {
         // A row of zeros may outlast its key's name.
         let has_name = |site: &SiteId, id| self.row_at(*site, id).is_some_and(|sums| has_records(&sums));
         let is_in_haste = !self.cadence.is_slow && (self.rounds > 0 || !is_cheap);
-        for &bucket in lacks.open.iter().filter(|_| is_in_haste || lacks.open.len() <= MOST_NAMED_AHEAD) {
+        let open = lacks.open.iter().filter(|_| is_in_haste || lacks.open.len() <= MOST_NAMED_AHEAD);
+        for &bucket in self.book.fetching(open, |bucket| **bucket) {
             if self.named.has_any(self.hashing.ids(bucket)) {
                 continue;
             }
@@ -238,7 +240,7 @@ impl LedgerProver {
                 directions.entry(site).or_default().names.push(bucket);
             }
         }
-        for (nth, &id) in lacks.names.iter().enumerate() {
+        for (nth, &id) in self.book.fetching(lacks.names.iter(), |id| self.hashing.bucket(**id)).enumerate() {
             let holders = || holders(self.hashing.bucket(id));
             let is_named = holders().any(|site| has_name(&site, id));
             let will_do =

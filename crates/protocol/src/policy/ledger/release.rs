@@ -133,11 +133,20 @@ impl Releases {
         let before = self.losses.len();
         open.iter().for_each(|bucket| _ = self.losses.remove(bucket));
         if is_first_step {
-            self.losses.retain(|bucket, (mode, loss)| {
-                Prospect::of(monitor, *bucket).is_some_and(|it| {
-                    it.mode == mode.widened() && it.cover - *loss >= LEAST_ROOM * it.room(*loss)
-                })
-            });
+            let mut all = Vec::from_iter(self.losses.iter().map(|(bucket, loss)| (*bucket, *loss)));
+            all.sort_unstable_by_key(|(bucket, _)| *bucket);
+            let are_borne = monitor.prover().book().map_buckets(
+                &all,
+                |(bucket, _)| *bucket,
+                |&(bucket, (mode, loss))| {
+                    Prospect::of(monitor, bucket).is_some_and(|it| {
+                        it.mode == mode.widened() && it.cover - loss >= LEAST_ROOM * it.room(loss)
+                    })
+                },
+            );
+            for ((bucket, _), _) in all.iter().zip(are_borne).filter(|(_, is_borne)| !is_borne) {
+                self.losses.remove(bucket);
+            }
         }
         if self.losses.len() < before {
             self.found
