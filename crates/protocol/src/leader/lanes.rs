@@ -14,7 +14,10 @@ use crate::status::Verdict;
 use crate::workers::Crew;
 use crate::{AlertId, Event, Now};
 
-/// A rule with the 3 s deadline gets this many times the time of one with a long `for`.
+/// While a rule with the 3 s deadline has work, those with a long `for` do only what is little, for up to this long…
+const YIELD_MS: u64 = 200;
+
+/// …and then they share one step, in which it gets this many times the time of each.
 const URGENT_WEIGHT: usize = 4;
 
 /// However many rules are busy, each may deal with this many statements in a step.
@@ -36,7 +39,13 @@ impl Leader {
         let monitored = self.running.iter_mut().flat_map(|running| &mut running.monitored);
         let mut monitors =
             Vec::from_iter(monitored.filter_map(Monitored::keyed_mut).map(|it| &mut it.monitor));
-        let weight = |monitor: &LedgerMonitor| if monitor.cadence().is_slow { 1 } else { URGENT_WEIGHT };
+        let is_pressed = monitors.iter().any(|it| !it.cadence().is_slow && it.has_work_left());
+        let since_ms = self.yielding_since_ms.unwrap_or(now.steady_ms);
+        let slow_yield = is_pressed && now.steady_ms < since_ms + YIELD_MS;
+        self.yielding_since_ms = slow_yield.then_some(since_ms);
+        let weight = |monitor: &LedgerMonitor| {
+            if monitor.cadence().is_slow { usize::from(!slow_yield) } else { URGENT_WEIGHT }
+        };
         let busy: usize = monitors.iter().filter(|it| it.has_work_left()).map(|it| weight(it)).sum();
         let (one, lanes) = (self.bounds.changes_per_step.max(1), self.bounds.lanes.max(1));
         for monitor in &mut monitors {
@@ -49,7 +58,9 @@ impl Leader {
         monitors.retain(|it| it.has_work_left());
         // A byte holds about one statement, or many that say nothing.
         let workers = self.workers.for_statements(monitors.iter().map(|it| it.unread_bytes()).sum());
-        workers.map(monitors, |monitor| monitor.read_some(now));
+        workers.map(monitors, |it| {
+            it.read_some(now, slow_yield && it.cadence().is_slow && it.unread_bytes() > LEAST_PART)
+        });
     }
 
     /// Steps every monitor, and queues what has changed for the store. Keyed rules also follow the policy here.

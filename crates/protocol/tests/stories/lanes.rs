@@ -77,3 +77,9 @@ fn a_rule_that_is_busy_alone_gets_the_time_of_every_lane() {
     let [one, many] = [1, 16].map(|lanes| ms_to_fire(lanes, 0, 6_000));
     assert!(many + 40 <= one, "{one} and {many} ms");
 }
+
+#[test]
+fn a_rule_with_the_deadline_goes_first_at_a_beat_that_it_shares_with_slow_rules() {
+    let [alone, among_slow] = [0, 12].map(|slow_rules| ms_to_fire(4, slow_rules, 11_000));
+    assert!(among_slow <= alone + 10, "{alone} and {among_slow} ms");
+}

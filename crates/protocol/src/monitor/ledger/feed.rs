@@ -1,6 +1,6 @@
 //! One site's stream, as the leader sees it: what it has been asked, what it has said, and how far that is in the book.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 use super::book::Book;
 use super::copy::StreamCopy;
@@ -120,6 +120,16 @@ pub(crate) struct Feed {
     keys: Option<u8>,
     /// The most credit that it has been told of.
     credit: usize,
+}
+
+/// Those of some sites, which are in order, for workers to take one each.
+pub(super) fn feeds_of<'a>(
+    feeds: &'a mut BTreeMap<SiteId, Feed>,
+    sites: &[SiteId],
+) -> Vec<(SiteId, &'a mut Feed)> {
+    let Some((first, last)) = sites.first().zip(sites.last()) else { return Vec::new() };
+    let between = feeds.range_mut(first..=last).map(|(site, feed)| (*site, feed));
+    between.filter(|(site, _)| sites.binary_search(site).is_ok()).collect()
 }
 
 impl Line {

@@ -4,6 +4,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
+use super::feed::feeds_of;
 use super::{LedgerMonitor, LedgerProver};
 use crate::message::Report;
 use crate::message::ledger::LedgerReport;
@@ -12,6 +13,10 @@ use crate::{Now, SiteId};
 
 /// Beyond this many bytes, each new report has old ones read at once. The links then stop reading.
 const MOST_BYTES: usize = 64 << 20;
+
+/// In looking for other sites' reports, a batch passes over this many for each site at most. So many take as long as a statement.
+const PASSED_PER_SITE: usize = 2;
+const PASSED_FOR_A_STATEMENT: usize = 16;
 
 #[derive(Clone, Debug)]
 struct Arrival {
@@ -71,14 +76,14 @@ impl LedgerMonitor {
     }
 
     /// Reads as many reports as one step has time for. Statements take far more room than their bytes, so it reads
-    /// none while the book is behind.
-    pub fn read_some(&mut self, now: Now) {
+    /// none while the book is behind, nor while it `yields` to other rules.
+    pub fn read_some(&mut self, now: Now, yields: bool) {
         if let Some(left_ms) = self.prover.inbox.left_ms {
             for feed in self.prover.feeds.values_mut().filter(|feed| feed.in_inbox > 0) {
                 feed.excuse.extend(left_ms..now.steady_ms);
             }
         }
-        let mut left = self.prover.crew.statements;
+        let mut left = if yields { 0 } else { self.prover.crew.statements };
         while left > 0 && !self.prover.is_out_of_time && self.prover.inbox.has_any() {
             left = left.saturating_sub(self.read_batch(left));
         }
@@ -92,12 +97,14 @@ impl LedgerMonitor {
         // A frame is read whole, and the other workers may as well read as many meanwhile.
         let mut excess = 0;
         while work - excess < most
-            && later.len() <= batch.len()
             && let Some(arrival) = inbox.arrivals.pop_front()
         {
             let Arrival { at, site, ref report, ref section } = arrival;
             if batch.contains_key(&site) {
                 later.push(arrival);
+                if later.len() > PASSED_PER_SITE * feeds.len() {
+                    break;
+                }
                 continue;
             }
             inbox.bytes -= arrival.bytes();
@@ -113,13 +120,12 @@ impl LedgerMonitor {
             excess += statements.saturating_sub(*changes_per_step);
             batch.insert(site, at);
         }
+        work += later.len() / PASSED_FOR_A_STATEMENT;
         later.into_iter().rev().for_each(|arrival| inbox.arrivals.push_front(arrival));
-        let Some((&first, &last)) = batch.keys().next().zip(batch.keys().next_back()) else { return work };
-        let jobs =
-            feeds.range_mut(first..=last).filter_map(|(site, feed)| Some((*site, *batch.get(site)?, feed)));
-        let mut jobs = Vec::from_iter(jobs);
+        let mut jobs = feeds_of(feeds, &Vec::from_iter(batch.keys().copied()));
         jobs.sort_by_cached_key(|(.., feed)| Reverse(feed.unread_statements()));
-        let read = crew.workers.for_statements(work).map(jobs, |(site, at, feed)| {
+        let read = crew.workers.for_statements(work).map(jobs, |(site, feed)| {
+            let at = batch[&site];
             (site, at, feed.read_frames(at, |bucket| book.only_id(bucket)).ok())
         });
         read.into_iter().for_each(|(site, at, brought)| self.take_brought(at, site, brought));

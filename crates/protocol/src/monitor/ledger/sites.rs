@@ -1,6 +1,6 @@
 //! Following the sites as they come and go, and entering what they have stated in the book.
 
-use super::feed::Feed;
+use super::feed::{Feed, feeds_of};
 use super::panel::Role;
 use super::{Attempt, LedgerProver, Panel, Phase};
 use crate::message::Share;
@@ -130,19 +130,17 @@ impl LedgerProver {
 
     /// The sites are in order.
     fn put_query_to(&mut self, now: Now, sites: &[SiteId]) {
-        let (Some(query), Some(first), Some(last)) = (&mut self.query, sites.first(), sites.last()) else {
-            return;
-        };
-        let mut feeds = Vec::new();
-        for (site, feed) in
-            self.feeds.range_mut(*first..=*last).filter(|it| sites.binary_search(it.0).is_ok())
-        {
+        let Some(query) = &mut self.query else { return };
+        let mut feeds = feeds_of(&mut self.feeds, sites);
+        for (site, feed) in &mut feeds {
             query.wait_for(now, *site);
             feed.grant.expect(if self.cadence.is_slow { 0 } else { query.keys() }, 0);
             self.orders.post_request(*site, query.tick());
-            feeds.push(feed);
         }
-        self.crew.workers.for_statements(feeds.len() * query.keys()).map(feeds, |feed| query.write_to(feed));
+        self.crew
+            .workers
+            .for_statements(feeds.len() * query.keys())
+            .map(feeds, |(_, feed)| query.write_to(feed));
     }
 
     /// Gives up a site's stream, and begins another.

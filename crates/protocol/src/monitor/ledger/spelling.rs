@@ -3,6 +3,7 @@
 //! When a rule starts the book is empty, and each id is in the first updates of many sites. So sites are asked in turn, and
 //! what the first have spelt spares the others.
 
+use super::feed::feeds_of;
 use super::{LedgerMonitor, LedgerProver};
 use crate::timing::PATIENCE_MS;
 use crate::{Now, SiteId};
@@ -39,23 +40,43 @@ impl LedgerMonitor {
         let present = self.prover.feeds.values().filter(|feed| feed.is_present);
         let mut asked = Vec::from_iter(present.filter_map(|feed| feed.asked_ids()));
         let most = IDS_PER_SITE * self.prover.feeds.len();
-        let mut work = 0;
+        let (mut work, mut overdue) = (0, Vec::new());
         for (site, (since_ms, bytes)) in waiting {
             self.prover.feeds.entry(site).and_modify(|feed| feed.excuse.extend(since_ms..now.steady_ms));
             let is_full = asked.len() >= LEAST_SITES && asked.iter().sum::<usize>() >= most;
             let may_wait = self.prover.cadence.is_slow && now.steady_ms < since_ms + TURN_MS;
-            if (is_full && may_wait) || work >= self.prover.changes_per_step {
+            if !may_wait && work < self.prover.crew.statements {
+                overdue.push(site);
+            } else if may_wait
+                && !is_full
+                && work < self.prover.crew.statements.min(self.prover.changes_per_step)
+            {
+                asked.extend(self.try_again(now, vec![site], 0));
+            } else {
                 continue;
             }
             work += bytes / BYTES_PER_ID;
-            self.read_frames(now, site);
-            let prover = &mut self.prover;
-            let Some(feed) = prover.feeds.get_mut(&site) else { continue };
-            feed.ask_for_ids(|bucket| prover.book.only_id(bucket));
-            if let Some(ids) = feed.asked_ids() {
+        }
+        self.try_again(now, overdue, work);
+    }
+
+    /// Does that for some sites at once, whose frames have about so many ids. Gives how many each is then asked for.
+    fn try_again(&mut self, now: Now, mut sites: Vec<SiteId>, ids: usize) -> Vec<usize> {
+        let LedgerProver { feeds, book, crew, .. } = &mut self.prover;
+        sites.sort_unstable();
+        let tried = crew.workers.for_statements(ids).map(feeds_of(feeds, &sites), |(site, feed)| {
+            let brought = feed.read_frames(now, |bucket| book.only_id(bucket)).ok();
+            feed.ask_for_ids(|bucket| book.only_id(bucket));
+            (site, brought)
+        });
+        let mut asked = Vec::new();
+        for (site, brought) in tried {
+            self.take_brought(now, site, brought);
+            if let Some(ids) = self.prover.feeds[&site].asked_ids() {
                 asked.push(ids);
-                prover.orders.post_request(site, prover.tick);
+                self.prover.orders.post_request(site, self.prover.tick);
             }
         }
+        asked
     }
 }
