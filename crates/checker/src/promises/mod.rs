@@ -12,6 +12,7 @@ mod definition;
 mod epochs;
 mod faults;
 mod findings;
+mod group_names;
 mod groups;
 mod guesses;
 mod incidents;
