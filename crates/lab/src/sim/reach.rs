@@ -148,6 +148,14 @@ impl World<'_> {
         }
     }
 
+    /// A site that gets no records turns none away, so a refusal that is under way does not cover all of its ticks.
+    pub fn note_drought(&mut self, site: usize) {
+        let (refusals, now_ms) = (self.outside.record.refusals.iter_mut(), self.outside.agenda.now_ms);
+        refusals
+            .filter(|it| it.site == site && it.when_ms.contains(&now_ms))
+            .for_each(|it| it.is_total = false);
+    }
+
     /// A wall clock has stepped.
     pub fn count_wrong_clocks(&mut self) {
         let clocks = self.sites.iter().map(|it| it.clock).chain(self.replicas.iter().map(|it| it.clock));

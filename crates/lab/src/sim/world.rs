@@ -331,6 +331,9 @@ impl<'a> World<'a> {
             story,
             plan.traffic.rules().fields(),
         );
+        if self.droughts[site] > 0 {
+            self.note_drought(site);
+        }
         if batch.records > 0 && self.droughts[site] == 0 && !self.stopped.contains(&Node::Site(site)) {
             self.sites[site].ingest(&mut self.outside, batch);
         }
