@@ -230,7 +230,8 @@ impl<'a> Absences<'a> {
     /// A key's presumed sums. Where there is no stand-in, the covered part of a window is stretched over an unseen gap.
     pub fn presume(&self, key: KeyId, seen: &[i128], filling: Filling<'_>) -> Vec<i128> {
         let (rule, mut sums) = (self.rule, seen.to_vec());
-        if let Some(typical) = self.young {
+        // Records that are only imagined at the other sites are no failure elsewhere.
+        if let Some(typical) = self.young.filter(|_| filling.except.is_empty() || self.fires_on_silence) {
             self.stretch_young(&mut sums, &self.sites[typical]);
         }
         let mut filled = vec![0; sums.len()];

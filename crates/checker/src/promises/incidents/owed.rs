@@ -82,7 +82,18 @@ impl Incidents<'_> {
         // A site that has returned within `keep_firing_for` has yet to be seen well for that long.
         let keep_ticks = case.oracle.rule.keep_firing_for_ms / TICK_MS;
         let recent = if keep_ticks > 0 { eased - keep_ticks - case.grace_ticks() } else { eased };
-        let absent: Vec<usize> = absences.sites(recent..eased + 1).collect();
+        let awaited_at = |tick: u64| {
+            let before = self.alert.sightings.iter().take_while(move |seen| seen.at_ms < tick * TICK_MS);
+            let shown =
+                before.max_by_key(|seen| seen.status.epoch).and_then(|seen| seen.status.incident.as_ref());
+            shown.into_iter().flat_map(|it| site_numbers(&it.waiting_for))
+        };
+        // One that the incident waits for may do so for a lease longer. Its own failure is then not elsewhere.
+        let lately = absences.sites(recent.saturating_sub(case.oracle.lease_ms / TICK_MS)..eased + 1);
+        let absent =
+            Vec::from_iter(lately.filter(|site| {
+                absences.sites(recent..eased + 1).chain(awaited_at(eased)).any(|it| it == *site)
+            }));
         let is_across = |tick| {
             let may_not_be = |holders| {
                 self.guesses().allow_without(&holders, self.alert, tick, Recall::LOOSE, Lean::NotAcross)
@@ -90,14 +101,11 @@ impl Incidents<'_> {
             absent.len() <= HOLDERS_MAX && self.is_remembered(tick) && !subsets(&absent).any(may_not_be)
         };
         let overdue = self.overdue(firing, ticks, is_across)?;
-        let before = self.alert.sightings.iter().take_while(|seen| seen.at_ms < overdue.began * TICK_MS);
-        let shown =
-            before.max_by_key(|seen| seen.status.epoch).and_then(|seen| seen.status.incident.as_ref());
         // A site that returns just as the value rises may be taken to have brought the first failure back, unless it is well
         // and the incident still waits for another.
         let rising = eased - case.grace_ticks()..overdue.began + case.grace_ticks();
         let is_gone = |site: &usize| absences.is_gone(*site, &rising);
-        let still_waits = shown.is_some_and(|it| site_numbers(&it.waiting_for).any(|site| is_gone(&site)));
+        let still_waits = awaited_at(overdue.began).any(|site| is_gone(&site));
         let is_well = |site: &usize| {
             self.guesses().history(Some(*site), self.alert).is_some_and(|own| {
                 (recent.min(rising.start)..overdue.ticks.start).all(|tick| {
