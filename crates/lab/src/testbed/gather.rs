@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, Mutex};
+use std::sync::Arc;
 
 use anyhow::{Context, ensure};
 use flate2::read::DeflateDecoder;
@@ -14,10 +14,10 @@ use super::{Plan, faults, outages};
 use crate::bench::clients::Seen;
 use crate::bench::meter::Reading;
 use crate::bench::{Evidence, Intake};
-use crate::oracle::Ledger;
+use crate::clock;
+use crate::oracle::{Ack, Ledger, Rows};
 use crate::promises::{Applied, Record};
 use crate::scenario::Traffic;
-use crate::{clock, lock};
 
 /// How deep below a directory tapes are looked for.
 const DEPTH: usize = 4;
@@ -145,13 +145,12 @@ fn regenerate(
     let bar = clock::progress("replaying the load", ticks);
     let mut sites: Vec<_> = sent.iter().map(|(&site, batches)| (traffic.site(site), &batches[..])).collect();
     let (mut intake, summarizer) = (Intake::default(), ledger.summarizer().clone());
-    let totals = Mutex::new((&mut ledger, &mut intake));
     for end in (1..=ticks.div_ceil(REPLAY_TICKS)).map(|block| block * REPLAY_TICKS) {
-        sites.par_iter_mut().try_for_each(|(source, batches)| {
+        let drawn = sites.par_iter_mut().flat_map_iter(|(source, batches)| {
             let due;
             (due, *batches) = batches.split_at(batches.partition_point(|batch| batch.tick < end));
-            let mut pane = vec![0; traffic.rules().pane_keys().len()];
-            for &Sent { tick, ack, digest } in due {
+            due.iter().map(|&Sent { tick, ack, digest }| {
+                let mut pane = vec![0; traffic.rules().pane_keys().len()];
                 source.pane(tick, &mut pane);
                 ensure!(
                     digest
@@ -160,14 +159,47 @@ fn regenerate(
                     "site-{} was sent other records at tick {tick}; report with the hosts' own binary",
                     ack.site
                 );
-                let rows = source.rows(tick);
-                let (ledger, intake) = &mut *lock(&totals);
-                ledger.add_sums(ack, &pane, &rows);
-                *intake.records.entry(ack.tick.0).or_default() += source.records() as u64;
-            }
-            Ok(())
-        })?;
+                Ok(Drawn { ack, pane, groups: source.rows(tick), records: source.records() as u64 })
+            })
+        });
+        let mut drawn = drawn.collect::<anyhow::Result<Vec<_>>>()?;
+        drawn.sort_by_key(|batch| batch.ack.tick);
+        for batch in &drawn {
+            ledger.add_to_total(batch.ack.tick, &batch.pane, &[]);
+            ledger.add_to_site(batch.ack, &batch.pane, &batch.groups);
+            *intake.records.entry(batch.ack.tick.0).or_default() += batch.records;
+        }
+        let by_tick = drawn.par_chunk_by_mut(|a, b| a.ack.tick == b.ack.tick);
+        let totals: Vec<_> = by_tick.map(|batches| (batches[0].ack.tick, take_total(batches))).collect();
+        totals.iter().for_each(|(tick, groups)| ledger.add_to_total(*tick, &[], groups));
         bar.set_position(end);
     }
     Ok((ledger, intake))
+}
+
+/// What one acknowledged batch held.
+struct Drawn {
+    ack: Ack,
+    pane: Vec<i128>,
+    /// Its rows under each keyed rule.
+    groups: Vec<Rows>,
+    records: u64,
+}
+
+/// Takes the rows out of some batches, and adds them up for each keyed rule.
+fn take_total(batches: &mut [Drawn]) -> Vec<Rows> {
+    let rules = 0..batches[0].groups.len();
+    let total_of = |rule: usize| {
+        let (mut table, mut dims) = (Vec::new(), 0);
+        for batch in &mut *batches {
+            for (key, sums) in std::mem::take(&mut batch.groups[rule]).iter() {
+                dims = sums.len();
+                let start = key as usize * dims;
+                table.resize(table.len().max(start + dims), 0);
+                table[start..].iter_mut().zip(sums).for_each(|(total, sum)| *total += sum);
+            }
+        }
+        Rows::of_table(&table, dims)
+    };
+    rules.map(total_of).collect()
 }
