@@ -14,7 +14,7 @@ With a third of the keys, a factor of 6 stands for all of them on one core at ha
 | Rule, sample and factor | Code | First status | None after that | Median round | Messages | Bytes |
 |---|---|--:|--:|--:|--:|--:|
 | `customer-outage`, 1/10, free; traffic with two more rules | `87260837` | 1.8 s | 2.0 of 100 s | 1.2 s | 3.37 | 685 |
-| | the changes below alone, but the last two | 1.8 s | 0.4 s | 0.5 s | 1.70 | 414 |
+| | the first six changes below, alone | 1.8 s | 0.4 s | 0.5 s | 1.70 | 414 |
 | `customer-outage`, 1/3, 6 | `66844e2d` | 4.6 s | **48 of 70 s** | 2.7 s | 3.51 | 713 |
 | | `c285cb40` | 2.1 s | 0 | 0.5 s | 1.82 | 296 |
 | `error-rate`, 1/3, 6, with `--step 3s` | `66844e2d` | **48 s** | 4.9 of 130 s | 9.7 s | 1.29 | 665 |
@@ -35,6 +35,8 @@ Each is one run. `c285cb40` also has a leader that takes about half the processo
 | By reading, and then in a story: a site that restarted made a round void, and the kernel then asked for every firing key | While sites are missing, those keep their last cuts |
 | By reading, and then in a story: a long step asked for a tick that the sites had dropped. Each then left the round, which cost its last word. That is the likely source of the fifth of the leader in `last_words.rs` | The rest of such a step asks for the latest tick, and the round is given up before any site leaves it |
 | The last few sites were probed after 350 ms | After 200 ms, if the round holds up the next |
+| On many machines, a round waited over 2 s for one site, whose order of 700 bytes no probe would repeat | A probe of one of the last few repeats up to 4 KiB each way, on every route |
+| There too, rules with `for = "30s"` lapsed when a round was 5 s old. Such a wait ends 6 s before its heartbeat, and may have begun 9 s before it was seen | Those keys are cut as soon as the updates are in, and do not wait for the open ones |
 
 ## Options that were not built
 

@@ -122,6 +122,15 @@ impl Stream {
         self.owes_resend = true;
     }
 
+    /// Has the next chunk repeat the bytes that are not acknowledged, and ask for those that have not come. Each is only if
+    /// they are not known to be more than `most`.
+    pub fn repeat_both_ways(&mut self, most: u64) {
+        if self.unacked() <= most {
+            self.sent = self.acked;
+        }
+        self.owes_resend |= self.announced - self.received <= most;
+    }
+
     /// How many bytes have arrived.
     pub fn received(&self) -> u64 {
         self.received

@@ -2,7 +2,7 @@
 //!
 //! Beats end at 0.1 s and every 1.5 s after that. A rule with a long `for` is judged at 3.1 s and every 9 s after that.
 
-use safezone_protocol::Progress;
+use safezone_protocol::{Bounds, Progress};
 
 use crate::floods::ERRORS;
 use crate::stage::Stage;
@@ -79,6 +79,28 @@ fn a_round_does_not_wait_for_a_reply_that_the_others_have_made_needless() {
 }
 
 #[test]
+fn a_key_whose_wait_is_over_fires_while_another_is_still_open() {
+    let mut stage = Stage::keyed(1, &format!("{ERRORS}for = '12s'"));
+    stage.run_to(10.0);
+    stage.set(0, "acme", [1_000, 900]);
+    stage.run_to(29.0);
+    stage.set(0, "bolt", [1_000, 900]);
+    assert_first(&stage.run_to(31.0), "FIRING", 30.1..=30.2);
+    let fired = stage.changes.iter().find(|change| !change.group.is_empty()).unwrap();
+    assert!(stage.is_pending("bolt") && !fired.status.decision().unwrap().movers.is_empty());
+}
+
+#[test]
+fn a_probe_of_the_last_site_repeats_an_order_of_many_keys() {
+    let mut stage = Stage::keyed(2, ERRORS);
+    stage.run_to(5.0);
+    (0..190).for_each(|nth| stage.set(0, &format!("c{nth}"), [1_000, 900]));
+    stage.cut_off.insert((2, 0));
+    let said = stage.run_to(8.0);
+    assert_first(&said, "FIRING", 6.1..=6.82);
+}
+
+#[test]
 fn a_wait_is_carried_through_the_ticks_that_a_late_leader_passes_with_no_query() {
     let mut stage = Stage::keyed(1, &format!("{ERRORS}for = '9s'"));
     stage.run_to(5.0);
@@ -119,7 +141,7 @@ fn a_late_leader_does_not_ask_for_a_tick_that_the_sites_no_longer_have() {
 #[test]
 fn a_step_that_outlasts_its_round_asks_the_other_sites_for_the_latest_tick() {
     let mut stage = Stage::keyed(1, ERRORS);
-    stage.set_bounds(safezone_protocol::Bounds { changes_per_step: 1, ..Default::default() });
+    stage.set_bounds(Bounds { changes_per_step: 1, ..Default::default() });
     stage.run_to(5.0);
     stage.set(0, "acme", [1_000, 900]);
     while progress(&mut stage).unwritten_orders == 0 {
@@ -143,20 +165,37 @@ fn a_late_round_is_not_settled_if_the_next_is_at_hand() {
     assert_first(&stage.run_to(9.0), "FIRING", 8.1..=8.3);
 }
 
-#[test]
-fn a_leader_does_not_ask_more_sites_while_the_reply_of_the_largest_waits_to_be_read() {
+/// The largest site has been asked for a key, and the other sites' next updates have got ahead of its reply. The leader
+/// reads one report in a step.
+fn with_a_reply_behind_updates(report_bytes: usize) -> Stage {
     let mut stage = Stage::keyed(1, &format!("{ERRORS}for = '1m'"));
-    stage.set_bounds(safezone_protocol::Bounds { changes_per_step: 1, ..Default::default() });
+    stage.set_bounds(Bounds { changes_per_step: 1, report_bytes, ..Default::default() });
     stage.set(0, "acme", [100_000, 0]);
     stage.run_to(10.0);
     stage.set(1, "acme", [1_000, 900]);
-    stage.run_to(12.22);
-    assert_eq!(progress(&mut stage).awaited_sites, 1);
-    // The other sites' next updates get ahead of it.
+    while progress(&mut stage).steps == 0 {
+        stage.run(10);
+    }
     stage.held_up = Some(0);
     work_until(&mut stage, 21.2);
     stage.held_up = None;
+    stage
+}
+
+#[test]
+fn a_leader_does_not_ask_more_sites_while_the_reply_of_the_largest_waits_to_be_read() {
+    let mut stage = with_a_reply_behind_updates(5);
     let said = stage.run_to(25.0);
-    assert!(!said.contains("c0 → site-2"), "{said}");
+    assert!(!said.lines().any(|line| line.contains("c0 → site-2") && line.contains("acme")), "{said}");
     assert_eq!(stage.answer_for("acme"), Some("SAFE"));
+}
+
+#[test]
+fn a_late_round_closes_before_the_next_ones_updates_are_read() {
+    let mut stage = with_a_reply_behind_updates(1_000);
+    let rounds = progress(&mut stage).rounds;
+    while progress(&mut stage).rounds == rounds {
+        stage.run(10);
+    }
+    assert!(progress(&mut stage).undecoded_bytes > 0);
 }

@@ -332,6 +332,10 @@ impl Feed {
         self.line.stream.chunk(window, most, repeats)
     }
 
+    pub(super) fn repeat_both_ways(&mut self, most: u64) {
+        self.line.stream.repeat_both_ways(most);
+    }
+
     /// The site's window, for an order that is about to be sent.
     pub(super) fn window(&mut self, allowance: Allowance) -> u64 {
         self.grant.window(&self.line.stream, allowance)

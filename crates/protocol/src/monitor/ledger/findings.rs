@@ -33,7 +33,7 @@ pub(super) fn has_records(sums: &[i128]) -> bool {
     sums.iter().any(|sum| *sum != 0)
 }
 
-fn windows_at(feeds: &BTreeMap<SiteId, Feed>, tick: Tick) -> Vec<(SiteId, &Window)> {
+pub(super) fn windows_at(feeds: &BTreeMap<SiteId, Feed>, tick: Tick) -> Vec<(SiteId, &Window)> {
     feeds.iter().filter_map(|(site, feed)| Some((*site, &feed.stated_at(tick)?.window))).collect()
 }
 
@@ -156,21 +156,19 @@ impl LedgerProver {
         })
     }
 
-    /// What is pushed of some keys at a tick that is being passed.
-    pub(super) fn past_round(&self, exact: Vec<Pushed>, scope: &Scope, keys: &Keys) -> Round {
-        let reading = Reading::new(&self.rule, &windows_at(&self.feeds, self.tick), scope);
-        let findings = exact.into_iter().map(|it| self.exact_finding(&reading, it, keys)).collect();
-        Round { flaw: self.source(scope).1, ..Round::new(self.tick, Source::Past, findings) }
-    }
-
-    fn source(&self, scope: &Scope) -> (Source, Option<Reason>) {
+    pub(super) fn source(&self, scope: &Scope) -> (Source, Option<Reason>) {
         let stated = self.feeds.iter().filter_map(|(site, feed)| Some((*site, feed.stated_at(self.tick)?)));
         let parts = stated
             .map(|(site, it)| (Inputs { site, log: it.log, span: it.window.span }, it.window.gaps.flaw()));
         source_of(self.tick, parts, scope)
     }
 
-    fn exact_finding(&self, reading: &Reading<'_>, (slot, sums): Pushed, keys: &Keys) -> (Slot, Finding) {
+    pub(super) fn exact_finding(
+        &self,
+        reading: &Reading<'_>,
+        (slot, sums): Pushed,
+        keys: &Keys,
+    ) -> (Slot, Finding) {
         let is_at = |site| self.row_at(site, self.named.id(slot)).is_some();
         (slot, reading.finding(self.named.key(slot), sums, keys.has_alert(slot), is_at))
     }

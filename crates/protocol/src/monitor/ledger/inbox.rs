@@ -1,13 +1,14 @@
 //! Reports that wait to be decoded. That is most of a rule's work, so it is done a slice at a time, for many sites at once.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use super::feed::feeds_of;
 use super::{LedgerMonitor, LedgerProver};
 use crate::message::Report;
 use crate::message::ledger::LedgerReport;
+use crate::monitor::Prover;
 use crate::workers::Crew;
 use crate::{Now, SiteId};
 
@@ -84,6 +85,11 @@ impl LedgerMonitor {
             }
         }
         let mut left = if yields { 0 } else { self.prover.crew.statements };
+        if !yields && self.unread_bytes() > left {
+            // Each step of a late round would otherwise wait until all the next tick's updates have been read.
+            let awaited = BTreeSet::from_iter(self.prover.awaited().map(|(site, _)| site));
+            self.prover.inbox.arrivals.make_contiguous().sort_by_cached_key(|it| !awaited.contains(&it.site));
+        }
         while left > 0 && !self.prover.is_out_of_time && self.prover.inbox.has_any() {
             left = left.saturating_sub(self.read_batch(left));
         }

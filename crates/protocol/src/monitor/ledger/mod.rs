@@ -32,6 +32,7 @@ mod spelling;
 mod steps;
 mod unread;
 mod unsent;
+mod waits;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;

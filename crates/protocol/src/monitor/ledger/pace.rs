@@ -8,7 +8,7 @@ use std::ops::Range;
 use super::feed::Feed;
 use super::steps::Lacks;
 use super::{Attempt, LedgerProver, NEWS_MS, Phase};
-use crate::monitor::prover::{Round, Slot};
+use crate::monitor::prover::{Round, Source};
 use crate::monitor::{Keys, Scope};
 use crate::timing::{BEAT_TICKS, PROMISE_MS};
 use crate::{Now, SiteId, TICK_MS, Tick};
@@ -153,15 +153,6 @@ impl LedgerProver {
         }
     }
 
-    /// The keys that are waiting to fire, and have been seen at the judged tick before this one, or since.
-    fn waiting_at(&self, tick: Tick, keys: &Keys) -> impl Iterator<Item = Slot> {
-        let is_waiting = move |slot: &Slot| {
-            !keys.must_recover(*slot)
-                && keys.waits_seen(*slot).any(|seen| seen + self.cadence.interval >= tick)
-        };
-        self.named.after(None).map(|(_, slot)| slot).filter(is_waiting)
-    }
-
     /// Gives what the book has of the waiting keys that are still across at a tick which is being passed, and goes on.
     /// The kernel asks for that tick only if a wait hangs on some other key.
     pub(super) fn pass_through(
@@ -187,14 +178,10 @@ impl LedgerProver {
         if !self.count_over_panel() {
             return None;
         }
-        let if_across = |slot: Slot| {
-            let id = self.named.id(slot);
-            let tally = Some(self.tally(self.hashing.bucket(id))).filter(|tally| tally.is_exact())?;
-            let key = tally.keys.iter().find(|key| key.id == id && self.is_across(key))?;
-            keys.waits_seen(slot).all(|seen| seen < self.tick).then(|| (slot, Some(key.sums.to_vec())))
+        let round = Round {
+            source: Source::Past,
+            ..self.round_of_waits(self.waiting_at(self.tick, keys), scope, keys)
         };
-        let round =
-            self.past_round(self.waiting_at(self.tick, keys).filter_map(if_across).collect(), scope, keys);
         self.open_on_the_way(now, self.tick + self.cadence.interval..attempt.bound_for, attempt.passed);
         Some(round).filter(|round| !round.findings.is_empty())
     }

@@ -112,6 +112,7 @@ impl LedgerProver {
                 self.phase = Phase::Gathering(Attempt { needs_every_reply: true, ..attempt });
             } else if !self.pass_late_round(now, attempt, &lacks, keys) {
                 self.phase = Phase::Directing(Attempt { is_judged: true, ..attempt }, lacks);
+                return self.end_waits(scope, keys);
             }
             return None;
         }

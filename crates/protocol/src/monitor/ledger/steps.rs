@@ -86,6 +86,15 @@ impl LedgerProver {
             || (!lacks.names.is_empty() && attempt.steps < self.cheap_steps() + FULL_STEPS)
     }
 
+    /// Whether a round with the 3 s deadline waits for this site, and for hardly any other.
+    pub(super) fn waits_only_for_few_with(&self, site: SiteId) -> bool {
+        let few = self.feeds.len().div_ceil(STRAGGLERS);
+        !self.cadence.is_slow
+            && self.rounds > 0
+            && self.owing().nth(few).is_none()
+            && self.owing().any(|(it, _)| it == site)
+    }
+
     /// Whether the step that asks only some sites can be taken while the last few updates are awaited. On a lossy network
     /// some always are, until there is no time left for it.
     pub(super) fn may_step_ahead(&self, now: Now, attempt: Attempt) -> bool {

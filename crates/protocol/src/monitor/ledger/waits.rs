@@ -1,0 +1,58 @@
+//! The keys that are waiting to fire. Every site pushes them, so they need not wait until a round has settled the others.
+
+use std::collections::BTreeSet;
+
+use super::LedgerProver;
+use super::findings::{Reading, windows_at};
+use crate::Tick;
+use crate::monitor::prover::{Round, Slot, Source};
+use crate::monitor::{Keys, Scope};
+
+impl LedgerProver {
+    /// Those that have been seen at the judged tick before this one, or since.
+    pub(super) fn waiting_at(&self, tick: Tick, keys: &Keys) -> impl Iterator<Item = Slot> {
+        self.named.after(None).map(|(_, slot)| slot).filter(move |slot| self.is_waiting_at(tick, *slot, keys))
+    }
+
+    fn is_waiting_at(&self, tick: Tick, slot: Slot, keys: &Keys) -> bool {
+        !keys.must_recover(slot) && keys.waits_seen(slot).any(|seen| seen + self.cadence.interval >= tick)
+    }
+
+    /// The sums of those among some that are across at the round's tick, and have yet to be seen there.
+    pub(super) fn round_of_waits(
+        &self,
+        slots: impl Iterator<Item = Slot>,
+        scope: &Scope,
+        keys: &Keys,
+    ) -> Round {
+        let reading = Reading::new(&self.rule, &windows_at(&self.feeds, self.tick), scope);
+        let if_across = |slot: Slot| {
+            let id = self.named.id(slot);
+            let tally = Some(self.tally(self.hashing.bucket(id))).filter(|tally| tally.is_exact())?;
+            let key = tally.keys.iter().find(|key| key.id == id && self.is_across(key))?;
+            Some(self.exact_finding(&reading, (slot, Some(key.sums.to_vec())), keys))
+        };
+        let unseen = slots.filter(|slot| keys.waits_seen(*slot).all(|seen| seen < self.tick));
+        let (source, flaw) = self.source(scope);
+        Round { flaw, ..Round::new(self.tick, source, unseen.filter_map(if_across).collect()) }
+    }
+
+    /// A cut of the keys whose waits are over, ahead of a round that has steps to take. Their deadline can be much nearer
+    /// than that of any other key.
+    pub(super) fn end_waits(&mut self, scope: &Scope, keys: &Keys) -> Option<Round> {
+        if self.rounds == 0
+            || keys.round() + self.cadence.interval != self.tick
+            || self.silent_sites().next().is_some()
+        {
+            return None;
+        }
+        let ended = keys.wait_ends(self.tick).map(|(slot, _)| slot);
+        let ended = BTreeSet::from_iter(ended.filter(|slot| self.is_waiting_at(self.tick, *slot, keys)));
+        let round = self.round_of_waits(ended.into_iter(), scope, keys);
+        if round.findings.is_empty() || round.flaw.is_some() || !matches!(round.source, Source::Cut(_)) {
+            return None;
+        }
+        self.at_hand.note_round(&round.source, round.findings.iter().map(|(slot, _)| *slot).collect());
+        Some(round)
+    }
+}
