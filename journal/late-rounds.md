@@ -35,8 +35,10 @@ Each is one run. `c285cb40` also has a leader that takes about half the processo
 | By reading, and then in a story: a site that restarted made a round void, and the kernel then asked for every firing key | While sites are missing, those keep their last cuts |
 | By reading, and then in a story: a long step asked for a tick that the sites had dropped. Each then left the round, which cost its last word. That is the likely source of the fifth of the leader in `last_words.rs` | The rest of such a step asks for the latest tick, and the round is given up before any site leaves it |
 | The last few sites were probed after 350 ms | After 200 ms, if the round holds up the next |
-| On many machines, a round waited over 2 s for one site, whose order of 700 bytes no probe would repeat | A probe of one of the last few repeats up to 4 KiB each way, on every route |
+| On many machines, a round waited over 2 s for one site, whose order of 700 bytes no probe would repeat | A probe of one of the last few repeats up to 4 KiB each way, on the other routes. On the same link too, that made sites miss their deadline at 312 kbit/s |
 | There too, rules with `for = "30s"` lapsed when a round was 5 s old. Such a wait ends 6 s before its heartbeat, and may have begun 9 s before it was seen | Those keys are cut as soon as the updates are in, and do not wait for the open ones |
+| With firing floors mended, the 3 s rule still lacked a status a tenth of the time at a million keys, mostly with no key open. Restating the values of its 1,470 firing keys, 128 at a time, was a step of all sites | With the 3 s deadline, the round asks for those sums and does not wait |
+| That rule had 85,000 keys pushed. By reading, a loaded leader judged its rounds after 400 ms, and so put all open keys to all sites | The first step is taken at any age, in place of 50,000 to a million directives |
 
 ## Options that were not built
 

@@ -68,6 +68,19 @@ fn a_site_that_returns_in_a_storm_is_the_only_one_to_be_asked_for_its_keys() {
 }
 
 #[test]
+fn a_round_does_not_wait_for_the_sums_that_restate_a_firing_key() {
+    let mut stage = Stage::keyed(1, ERRORS);
+    storm(&mut stage, 8);
+    (0..2).for_each(|site| stage.set(site, "c7", [100_000, 75_000]));
+    stage.run_to(30.0);
+    for beat in 20..50 {
+        stage.run_to(1.5 * f64::from(beat) + 0.32);
+        assert_eq!(progress(&mut stage).closed_age_ms, 220, "at beat {beat}");
+    }
+    assert_eq!(stage.look_up(&["c7"]).unwrap().value, Some(0.75));
+}
+
+#[test]
 fn a_round_does_not_wait_for_a_reply_that_the_others_have_made_needless() {
     let mut stage = Stage::keyed(1, ERRORS);
     stage.run_to(5.0);

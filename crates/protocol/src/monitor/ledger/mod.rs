@@ -151,6 +151,8 @@ pub(crate) struct LedgerProver {
     pushed: BTreeSet<Bucket>,
     /// The buckets that fire on floors, and are to be cut since a site with a large part in that has left.
     deserted: BTreeSet<Bucket>,
+    /// The last round that asked for keys in order to restate them.
+    refreshed: Tick,
     /// The streams that had been asked for all that they had to be when the last round closed.
     veterans: BTreeMap<SiteId, ledger::StreamId>,
     news: sites::News,
@@ -214,6 +216,7 @@ impl LedgerProver {
             known_across: FixedBitSet::new(),
             pushed,
             deserted: BTreeSet::new(),
+            refreshed: Tick(0),
             veterans: BTreeMap::new(),
             news,
             has_lost_past: false,

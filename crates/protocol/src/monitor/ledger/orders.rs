@@ -18,7 +18,7 @@ const DIRECT_BYTES: usize = 128 << 10;
 /// …or this many if it goes through a standby, ahead of the leader's heartbeats.
 const RELAYED_BYTES: usize = 16 << 10;
 
-/// With the 3 s deadline, a probe of one of the last few sites repeats up to so many bytes each way, on every route.
+/// With the 3 s deadline, a probe of one of the last few sites repeats up to so many bytes each way, on the other routes.
 const REPEATED_BYTES: u64 = 4 << 10;
 
 /// Sites speak at every round for this many after the last that needed a cut.
@@ -291,7 +291,7 @@ impl LedgerMonitor {
         allowance: Allowance,
     ) -> Option<LedgerOrder> {
         let prover = &mut self.prover;
-        let is_straggler = repeats && prover.waits_only_for_few_with(site);
+        let is_straggler = repeats && route == Route::Doubtful && prover.waits_only_for_few_with(site);
         let feed = prover.feeds.get_mut(&site)?;
         if !prover.cadence.is_slow && feed.stream().received() == 0 {
             // It goes on pushing the keys that have an alert.

@@ -72,7 +72,10 @@ impl LedgerProver {
         if !self.has_updates_of(self.tick) {
             if self.may_step_ahead(now, attempt) && self.judge_changes() && !self.open.is_empty() {
                 let lacks = self.with_open_buckets(Lacks::default());
-                self.phase = Phase::Directing(attempt, Lacks { newcomers: Vec::new(), ..lacks });
+                let lacks = Lacks { newcomers: Vec::new(), ..lacks };
+                if self.cheap_step_end_ms(now, attempt, &lacks).is_some() && !self.has_lapsed(now) {
+                    self.phase = Phase::Directing(attempt, lacks);
+                }
             }
             return None;
         }
@@ -117,6 +120,8 @@ impl LedgerProver {
             return None;
         }
         self.phase = Phase::Closed;
+        self.unsent.is_awaited = false;
+        self.ask_for_stale_keys(lacks.stale);
         self.close(now, attempt.is_fresh, (listed, &lacks.names), scope, keys)
     }
 
@@ -215,6 +220,8 @@ impl LedgerProver {
             attendance != Attendance::Flawed
                 && keys.is_whole(slot) != lacks_sites
                 && keys.may_fire_on_floors(slot)
+                // Within a slow round, that cut takes no message of its own.
+                && !(self.cadence.is_slow && keys.is_to_be_restated(slot))
         };
         let notable = self.notable.range((last.map_or(Unbounded, Excluded), Unbounded));
         let named = self.named.after(last.map(|bucket| *self.hashing.ids(bucket).end()));
@@ -281,6 +288,7 @@ impl LedgerProver {
                         && !self.deserted.contains(&bucket) =>
                 {
                     listed.firing.push(alerts[0].1);
+                    lacks.stale.extend(keys.is_to_be_restated(alerts[0].1).then_some(bucket));
                 }
                 Proof::Open => {}
                 Proof::Calm | Proof::Firing(_) => lacks.open.push(bucket),

@@ -32,6 +32,10 @@ const SLOW_CHEAP_STEPS: u32 = 5;
 /// With the 3 s deadline, there is time for a cheaper step only this long after the end of the round's tick.
 const CHEAP_STEP_MS: u64 = 2 * NEWS_MS;
 
+/// It is taken later too if the full one would need so many directives. All that every site pushes makes the next rounds
+/// later still. More are a storm, which that step would not prove.
+const WORTH_A_LATE_STEP: std::ops::Range<usize> = 50_000..1_000_000;
+
 /// After this many more, a site that has yet to do as it was asked is left out of the round.
 const FULL_STEPS: u32 = 5;
 
@@ -50,6 +54,8 @@ pub(super) struct Lacks {
     pub names: Vec<KeyId>,
     /// Whether some keys need a cut, which takes every site's word on the round's tick.
     pub needs_cut: bool,
+    /// The buckets that fire on floors, and whose values are to be restated. The round does not wait for those.
+    pub stale: Vec<Bucket>,
     /// How many directives it would take to have every site push what is open.
     pub directives: usize,
     /// The sites that are to be asked first, since they have missed what the others were asked.
@@ -101,7 +107,7 @@ impl LedgerProver {
         let age_ms = now.unix_ms.saturating_sub(self.tick.end_ms());
         !self.cadence.is_slow
             && (self.rounds > 0 && attempt.steps == 0 && !attempt.is_judged)
-            && (NEWS_MS..=CHEAP_STEP_MS).contains(&age_ms)
+            && age_ms >= NEWS_MS
             && self.owing().count() * STRAGGLERS <= self.feeds.len()
             && self.owing().all(|(site, _)| self.feeds[&site].owes_reply().is_none())
             && self.panel.sites().iter().all(|site| self.feeds.get(site).is_some_and(|it| it.is_present))
@@ -181,6 +187,17 @@ impl LedgerProver {
             self.leave_out_of_round(site);
         }
         self.unsent = unsent;
+        if !is_cheap && !needs_every_reply {
+            self.ask_for_stale_keys(lacks.stale);
+        }
+    }
+
+    /// Has them pushed, unless that has been asked for in this round already.
+    pub(super) fn ask_for_stale_keys(&mut self, buckets: Vec<Bucket>) {
+        if !buckets.is_empty() && std::mem::replace(&mut self.refreshed, self.tick) != self.tick {
+            let sites = self.sites_to_direct(self.panel.sites().to_vec(), &buckets, Mode::Push);
+            self.unsent.add(sites, Wish { buckets, mode: Mode::Push, except: [].into() });
+        }
     }
 
     /// A site that joins opens every key that the others push, or state firing floors for. Its own sums close those again.
@@ -193,15 +210,18 @@ impl LedgerProver {
     }
 
     /// Until when the round would wait for a step that asks only some sites, if it has the time for one.
-    fn cheap_step_end_ms(&self, now: Now, attempt: Attempt, lacks: &Lacks) -> Option<u64> {
+    pub(super) fn cheap_step_end_ms(&self, now: Now, attempt: Attempt, lacks: &Lacks) -> Option<u64> {
         // Asking every site for all that is open would then cost more time than it spares, in this round and the next.
         let is_too_large = lacks.is_large()
             && (self.cadence.is_slow
                 || self.rounds == 0
                 || attempt.passed > 0
                 || lacks.directives > HOPELESS_STEP);
-        let has_time =
-            self.cadence.is_slow || is_too_large || now.unix_ms <= self.tick.end_ms() + CHEAP_STEP_MS;
+        let is_worth_the_time = self.rounds > 0 && WORTH_A_LATE_STEP.contains(&lacks.directives);
+        let has_time = self.cadence.is_slow
+            || is_too_large
+            || is_worth_the_time
+            || now.unix_ms <= self.tick.end_ms() + CHEAP_STEP_MS;
         let end_ms = match self.rounds {
             _ if is_too_large => now.steady_ms + PROMISE_MS,
             // Clients get no status meanwhile, so all such steps together get the time of one.

@@ -203,7 +203,7 @@ impl Prospect {
         let may_fire = |slot| {
             let is_worth = prover.keys_across() > FEW_ACROSS
                 && records >= SPARE_RECORDS * i128::from(zones.least_records());
-            is_worth && keys.may_fire_on_floors(slot)
+            is_worth && keys.may_fire_on_floors(slot) && !keys.is_to_be_restated(slot)
         };
         // The leader keeps the whole of a limit on a total in a proof that a key fires. Otherwise each site takes its share.
         let (mode, floors, share) = match prover.slot_of(key.id).filter(|slot| keys.has_alert(*slot)) {
