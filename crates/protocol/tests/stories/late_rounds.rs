@@ -5,7 +5,7 @@
 use safezone_protocol::{Bounds, Progress};
 
 use crate::floods::ERRORS;
-use crate::stage::Stage;
+use crate::stage::{START_MS, Stage};
 use crate::tell::assert_first;
 
 fn progress(stage: &mut Stage) -> Progress {
@@ -165,6 +165,25 @@ fn a_step_that_outlasts_its_round_asks_the_other_sites_for_the_latest_tick() {
     assert_first(&said, "FIRING", 14.0..=14.3);
     assert!(!asks_for(&said, "6.1"), "{said}");
     assert!(!stage.was_uncertain_since(5.0));
+}
+
+#[test]
+fn a_leader_whose_every_round_lapses_in_its_step_still_pages() {
+    let mut stage = Stage::keyed(1, ERRORS);
+    stage.set_bounds(Bounds { changes_per_step: 1, ..Default::default() });
+    stage.run_to(5.0);
+    stage.set(0, "acme", [1_000, 900]);
+    for nth in 0..4 {
+        while progress(&mut stage).unwritten_orders < 2 {
+            stage.run(10);
+        }
+        stage.set(0, &format!("c{nth}"), [90, 90]);
+        let lapse_ms =
+            stage.first().1.unix_ms - START_MS + 3_100_u64.saturating_sub(progress(&mut stage).age_ms);
+        work_until(&mut stage, lapse_ms as f64 / 1e3);
+        stage.run(80);
+    }
+    assert!(stage.has_paged());
 }
 
 #[test]

@@ -92,9 +92,16 @@ impl LedgerProver {
     /// A step has taken the leader more than one of its own. If the round has lapsed meanwhile, it is given up, and the
     /// other sites are asked only for the latest tick.
     pub(super) fn tick_for_rest_of_step(&mut self, now: Now) -> Tick {
-        let is_lost = !self.cadence.is_slow && self.has_lapsed(now);
-        let (true, Phase::Gathering(attempt)) = (is_lost, &mut self.phase) else { return self.tick };
-        self.counts.passed += u64::from(attempt.bound_for <= self.tick);
+        let (has_lapsed, is_forgotten) =
+            (!self.cadence.is_slow && self.has_lapsed(now), self.is_forgotten(now));
+        let (true, Phase::Gathering(attempt)) = (has_lapsed, &mut self.phase) else { return self.tick };
+        if attempt.bound_for <= self.tick {
+            // A round that closes too late to be served still pages.
+            if attempt.passed >= MAX_PASSED && !is_forgotten {
+                return self.tick;
+            }
+            (attempt.passed, self.counts.passed) = (attempt.passed + 1, self.counts.passed + 1);
+        }
         attempt.bound_for = self.cadence.judged_at(now.tick() - 1);
         attempt.bound_for
     }
