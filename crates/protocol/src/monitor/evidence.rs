@@ -16,6 +16,9 @@ const REGION: &str = "region";
 /// A value that differs by less than this part of itself may differ only by rounding.
 const ROUNDING: f64 = 1e-12;
 
+/// With this part, a site holds an incident unless its last sums clear it.
+const NEWCOMERS_PART: f64 = 0.2;
+
 pub(super) type SumsBySite<'a> = BTreeMap<SiteId, &'a [i128]>;
 
 /// A value, and the way that it went, for the sites to be compared with.
@@ -85,7 +88,14 @@ impl Comparison<'_> {
             RegionMover { region: region.clone(), moved_by, own_value, rest_value, records }
         };
         let mut blames = failing(self.condition, parts);
-        blames.extend(sites.iter().map(|(site, mover)| blame(*site, mover.moved_by / whole)));
+        blames.extend(sites.iter().map(|(site, mover)| {
+            // A site that has returned since moves a total by all that it has, however well it is.
+            let is_new = !(earlier.is_empty()
+                || earlier.contains_key(site)
+                || self.condition.statistic.is_per_record());
+            let most = if is_new { (mover.moved_by / self.value).abs().max(NEWCOMERS_PART) } else { 1.0 };
+            blame(*site, most.min(mover.moved_by / whole))
+        }));
         Explanation {
             blames: worst(blames),
             movers: sites.into_iter().map(|(site, mover)| Mover { site, ..mover }).collect(),

@@ -35,6 +35,8 @@ pub(super) struct Reading<'a> {
     pub last: Option<&'a Cut>,
     /// Whether the seen value was back there.
     pub was_back: bool,
+    /// The most that a total has been while it was enough without the sites whose shares are unknown.
+    pub sufficed: Option<f64>,
 }
 
 /// Where sums lie. A rule without groups has no level while it has no value.
@@ -188,7 +190,7 @@ impl Reading<'_> {
             return (!self.has_lost_sight()).then_some(false).filter(|_| !self.has_no_site());
         }
         // An unknown share of a total may be all that it lacks. A wait that has begun was not put off by it.
-        if self.state.opening.is_none() && self.lacks_a_share() {
+        if self.state.opening.is_none() && self.lacks_a_share() && !self.has_halved() {
             return Some(false);
         }
         let holders = if is_held { holders } else { &[] };
@@ -200,6 +202,19 @@ impl Reading<'_> {
 
     fn lacks_a_share(&self) -> bool {
         self.absences.fires_on_silence && self.absences.has_unknown_share(self.key)
+    }
+
+    /// What [`Self::sufficed`] is after this round. A key is looked at only near its limit, where chance may halve it.
+    pub fn sufficient(&self) -> Option<f64> {
+        (!self.rule().is_keyed() && self.lacks_a_share()).then_some(())?;
+        let now = self.finding.value().filter(|_| self.seen() == Some(Level::Back)).map(f64::abs);
+        now.into_iter().chain(self.sufficed).reduce(f64::max)
+    }
+
+    /// No absence explains such a fall.
+    fn has_halved(&self) -> bool {
+        let presumed = || self.rule().condition.estimate(&self.elsewhere(&[])?);
+        self.sufficed.is_some_and(|most| presumed().is_some_and(|now| now.abs() <= most / 2.0))
     }
 
     /// Whether a site has gone missing during the wait of `for`, and left nothing to go by.

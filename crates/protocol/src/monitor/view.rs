@@ -9,8 +9,7 @@ use super::{Keys, Monitor, Names, Prover, Scope, Summary, Validity};
 use crate::cadence::Cadence;
 use crate::message::RuleIndex;
 use crate::status::Gist;
-use crate::timing::CUT_DEADLINE_MS;
-use crate::{AlertId, Caveat, Cut, Reason, SiteId, TICK_MS, Tick};
+use crate::{AlertId, Caveat, Cut, Reason, SiteId, Tick};
 
 impl<P: Prover + ?Sized> Monitor<P> {
     pub fn rule(&self) -> &Arc<Rule> {
@@ -87,10 +86,10 @@ impl<P: Prover + ?Sized> Monitor<P> {
     /// Sites do not mention a key that only `recover_at` would keep firing. So after a restore they are told to state every
     /// key, and only a round from after that order has reached them shows all that may have fired.
     pub(super) fn awaits_every_key(&self) -> bool {
-        let is_early = |noticed: Tick| self.keys.round() <= noticed + CUT_DEADLINE_MS / TICK_MS;
         self.rule().is_keyed()
             && self.rule().may_recover_elsewhere()
-            && matches!(self.past.cause(), Some(Unjudged::Lost(noticed)) if is_early(noticed))
+            && matches!(self.past.cause(), Some(Unjudged::Lost(_)))
+            && !self.prover.has_seen_every_key()
     }
 
     /// The site that is named for keys which are not watched.

@@ -77,9 +77,10 @@ fn a_failure_that_moves_while_floors_prove_its_key_is_held_by_its_new_site() {
         let [.., config] = configs("");
         let mut stage = calm(&config);
         for (site, sums, beats) in [(1, FAILING, 60), (0, FAILING, 2), (1, HEALTHY, 6)] {
+            stage.set(site, "acme", sums);
             // Sums that keep changing are cheaper to state by floors.
-            for beat in 0..beats {
-                stage.set(site, "acme", [sums[0] + beat, sums[1]]);
+            for _ in 0..beats {
+                stage.customers.iter_mut().for_each(|it| it.get_mut("acme").unwrap()[0] += 1);
                 stage.run(1_500);
             }
         }

@@ -93,3 +93,21 @@ fn a_site_that_is_lost_again_just_after_its_window_has_filled_pages_nobody() {
         });
     }
 }
+
+#[test]
+fn a_rule_that_is_newer_than_an_absence_pages_once_a_total_that_was_enough_has_halved() {
+    let mut stage =
+        Stage::with_config(1, &PLAIN.replace("'r'", "'old'").replace("below = 250", "above = 1e9"));
+    set_sales(&mut stage, 200);
+    stage.run_to(30.0);
+    stage.cut_off.insert((2, 0));
+    stage.run_to(45.0);
+    stage.apply_rules(PLAIN);
+    stage.run_to(50.0);
+    set_sales(&mut stage, 120);
+    stage.run_to(60.0);
+    assert_eq!(told(&stage), [""; 0]);
+    set_sales(&mut stage, 90);
+    stage.run(3_000);
+    assert_eq!(told(&stage), ["firing"]);
+}

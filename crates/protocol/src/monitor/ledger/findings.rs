@@ -123,6 +123,11 @@ impl LedgerProver {
             nth.map_or(scope.missing_since(site).is_none(), |nth| windows[nth].1.gaps.flaw().is_none())
         };
         let sites = reading.crowded.iter().map(|(site, _)| *site).chain(crowded);
+        let has_every_key = |(site, feed): (&SiteId, &Feed)| {
+            !self.orders.wants_every_key_of(*site)
+                || feed.stated_at(self.tick).is_none_or(|it| it.terms.pushes_all)
+        };
+        self.has_seen_every_key = self.has_lost_past && self.feeds.iter().all(has_every_key);
         let is_settled = self.left_out.settle(sites, has_all_at_hand && !windows.is_empty(), is_whole);
         self.plan_orders(now, &findings);
         // Such a key is among those that are left out, so it is not taken to be calm.

@@ -158,6 +158,8 @@ pub(crate) struct LedgerProver {
     news: sites::News,
     /// Whether the store has lost what became of the alerts, so that any key which is pushed may have had one.
     has_lost_past: bool,
+    /// Whether a round has closed since then, and the last had every key of each site that had yet to be heard.
+    has_seen_every_key: bool,
 
     query: Option<Query>,
     /// How many queries there have been, and the tick of the last that was answered.
@@ -220,6 +222,7 @@ impl LedgerProver {
             veterans: BTreeMap::new(),
             news,
             has_lost_past: false,
+            has_seen_every_key: false,
             query: None,
             queries: (0, Tick(0)),
             answered,
@@ -412,6 +415,10 @@ impl Prover for LedgerProver {
             Some((*slot, self.pushed_parts(self.named.id(*slot))?.into_iter().map(owned).collect()))
         };
         slots.iter().filter_map(pushed).collect()
+    }
+
+    fn has_seen_every_key(&self) -> bool {
+        self.has_seen_every_key
     }
 
     fn excesses(&self, slot: Slot) -> Vec<(SiteId, f64)> {
