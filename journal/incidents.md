@@ -99,6 +99,14 @@ the last leader's view stands in. Writing one at every beat would do too, at sev
 
 The old doubt lasted until a whole cut, which a large fleet never has. It now lasts until each site has been in some cut.
 
+Two more causes kept keys in doubt for too long. Sums that lacked a returning site made a key unknown, which then waited out `keep_firing_for` (seed 2000013979).
+And after a restore the leader waited 1.4 s for sites to state every key, which often cost a beat (105126). It now looks at whether they have.
+
+## A rule that is gone for a moment
+
+The pager compared the rules at each read with those at the last. If a rule was removed and added again in between, its incidents ended and their pages stayed open (plan `rule-is-removed-and-back-between-two-reads`).
+It now checks its pages against the store whenever it has skipped a version.
+
 ## What it costs
 
 A calm key costs nothing more. A key with an incident stores at most 14 movers when it opens, any site that later leaves failing, and its holders. Stand-ins take no more memory than the missing sites' statements did.

@@ -16,7 +16,7 @@ Some site has always left within the last two minutes, so every takeover was fol
 
 | Option | Verdict |
 |---|---|
-| Page once a total that was enough without the site has halved (`21335d69`) | Removed. A leader whose first cut is in the outage never saw it be enough, a fall of less than half stayed unseen, and keys had nothing |
+| Page once a total that was enough without the site has halved (`21335d69`) | Kept only for unknown parts. A leader whose first cut is in the outage never saw it be enough, a fall of less than half stayed unseen, and keys had nothing |
 | Store the rule's last value | It cannot tell a fall from the loss of a large site together with the leader |
 | Store the ten largest shares, and a bound on the rest | 50 bytes a rule, but a region of small sites would be taken for far more than it is |
 | Store only the stand-ins of missing sites | It misses a site that dies within a lease before the leader, as every rolling restart has one do |
@@ -29,7 +29,7 @@ Other rules were left out: a ratio's stored sums may be from before its site beg
 Such a site is now stored as it was before, and the sums are written again as soon as an alert comes back.
 
 **What is left.** A site with over 1,000 keys states only those that it is a witness for, so no leader knows its part of the others. They wait out its two minutes, which no takeover prolongs.
-So does a rule that is newer than a site's absence. There the removed rule paged sooner, if the total halved. It now costs two minutes once in a rule's life.
+So does a rule that is newer than a site's absence, unless its total halves.
 
 `checks/week.py` with the seeds 7302 and 7305 now has no complaint in 127 incidents, nor with the fresh seeds 9101 to 9105 in 323. `checks/every_key.py --seed 4 --down` has none either.
 

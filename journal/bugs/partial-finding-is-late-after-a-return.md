@@ -14,4 +14,6 @@ A shorter wait would let the first sites page by themselves again. So the cut is
 and the finding is 70 ms late. By reading, that is because it dates the site's absence from its own start, and no wait may begin before that: the last leader may have had that site, and a whole value that was not across.
 The plan is `new-leader-starts-a-partial-wait-a-beat-late`. A site's mark now stores since when it has been missing.
 
-The second plan now passes under 300 timings. The first is still 0.1 s late under a few: the first of those came after 60 that passed.
+In 923000096 the two sites had different faults. The leader now waits only for a site that may share the fault of the one that has returned.
+
+That seed and the second plan now pass under 300 timings. The first plan is still late under about one in 40. Sites that share a fault do return a second apart, so only faster dialling would shorten the wait safely.

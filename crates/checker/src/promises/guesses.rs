@@ -300,7 +300,7 @@ impl<'a> Guesses<'a> {
         told.fold(silent + self.case.definition.longest_lease_ms() / TICK_MS, u64::min).max(silent)
     }
 
-    /// Each thing that a finding may have of an absent site, and the least part of the window that this leaves uncovered.
+    /// Each thing that a finding may have of an absent site, and the least part of any window that this leaves uncovered.
     fn remains(&self, own: &History, site: usize, tick: u64) -> Vec<(Sums, f64)> {
         let (lacks, truth) = (self.absences().at(site, tick).map(|it| &it.lack), own.at(tick));
         let mut remains = Vec::new();
@@ -323,9 +323,15 @@ impl<'a> Guesses<'a> {
                 _ => None,
             });
             let lost = ranges::merged(lost.into_iter().chain(refused));
-            let window = (tick + 1).saturating_sub(self.case.oracle.rule.span_ticks())..tick + 1;
-            let covered_ticks = ranges::without(vec![window], &lost).iter().map(|it| it.end - it.start).sum();
-            remains.push((kept, self.part_left_after(covered_ticks)));
+            let uncovered = |length: u64| {
+                let window = (tick + 1).saturating_sub(length)..tick + 1;
+                let covered: u64 =
+                    ranges::without(vec![window], &lost).iter().map(|it| it.end - it.start).sum();
+                1.0 - covered as f64 / length as f64
+            };
+            let rule = self.case.oracle.rule;
+            let lengths = rule.windows.iter().map(|window| window.ticks).chain([rule.span_ticks()]);
+            remains.push((kept, lengths.map(uncovered).fold(1.0, f64::min)));
         }
         remains
     }

@@ -118,8 +118,9 @@ fn may_resolve(case: &Case, timeline: &Timeline, alert: &Alert, changes: &[&Sigh
         && Past::new(case, timeline).may_have_recovered(alert, Tick::at(last.changed_at_unix_ms).0);
     // A removed rule resolves, and so does an alert that a new `by` cannot have. With no coordinator to page, that may wait
     // until the edit has been undone. See the plan `checker-new-by-resolves-after-it-is-undone`.
+    let of_incident = changes.iter().map(|seen| &seen.status).rfind(|status| status.incident.is_some());
     last.status == State::Safe
-        || case.definition.lost_its_alerts_since(last)
+        || case.definition.lost_its_alerts_since(of_incident.unwrap_or(last))
         || last.partial.is_some_and(|partial| !partial.across)
         || is_blind_recovery
 }

@@ -31,6 +31,10 @@ pub(super) struct Incidents {
     pub doubted_before: Epoch,
     /// The history lost some changes after this one before they were read.
     pub gap_after: Epoch,
+    /// The version of the rules that was last read.
+    version: Option<u64>,
+    /// Some version before this epoch was never read. It may have removed a rule that the next brought back, with no incidents.
+    missed_edit_before: Epoch,
     /// The rules whose saved alerts are ahead of the rest, and the last change that each takes in.
     pub taken_through: HashMap<String, Epoch>,
     pub intake: Intake,
@@ -60,7 +64,7 @@ impl Incidents {
         self.taken_through.extend(other.taken_through);
         self.orphans.append(&mut other.orphans);
         // Their alerts have yet to follow any edit since.
-        self.rules = other.rules;
+        (self.rules, self.version) = (other.rules, other.version);
         self.intake.resume();
     }
 
@@ -84,7 +88,12 @@ impl Incidents {
             self.gap_after = inherited.fold(before.max(self.gap_after), Epoch::max);
         }
         let has_new_term = fresh.last().is_some_and(|last| last.epoch.term() > before.term());
-        if has_gap || has_new_term || self.rules.is_none() {
+        let version = news.stored.rules.version;
+        let has_missed_edit = self.version.replace(version).is_some_and(|last| version > last + 1);
+        if has_missed_edit {
+            self.missed_edit_before = Epoch(fresh.last().map_or(before, |last| last.epoch).0 + 1);
+        }
+        if has_gap || has_missed_edit || has_new_term || self.rules.is_none() {
             self.unchecked.extend(set.rules().iter().map(|it| it.name.clone()).filter(|it| rules(it)));
         }
         self.tables.clone_from(&news.stored.tables);
@@ -184,7 +193,7 @@ impl Incidents {
         }
     }
 
-    /// Resolves the open pages whose incidents the store does not have, if their end was lost in a gap of the history. Any
+    /// Resolves the open pages whose incidents the store does not have, if their end was lost in a gap of the history or of the edits. Any
     /// other such page may have lost its incident with part of the store, and stays open until it is SAFE or replaced.
     fn resolve_orphans(&mut self, book: &mut Book, now_ms: u64, stored: &Stored, has_news: bool) {
         // The stored states are ahead of a rule that has queued changes.
@@ -211,6 +220,13 @@ impl Incidents {
                         let words = Evidence::in_words(format!("The incident of {id} is over"));
                         let status = is_safe.then(|| "SAFE".into());
                         book.resolve(&page, now_ms, Evidence { epoch: book.epoch, status, ..words });
+                    } else if (self.doubted_before..self.missed_edit_before).contains(&page.evidence.epoch) {
+                        resolve_for_edit(
+                            book,
+                            &page,
+                            now_ms,
+                            format!("{name} was removed or regrouped for a moment"),
+                        );
                     }
                 }
                 !book.alerts.open_for(&name, group).is_empty()
@@ -245,16 +261,16 @@ impl Incidents {
                         continue;
                     }
                 };
-                book.resolve(
-                    &page,
-                    now_ms,
-                    Evidence { summary: format!("{name} {why}"), waiting: None, ..page.evidence.clone() },
-                );
+                resolve_for_edit(book, &page, now_ms, format!("{name} {why}"));
             }
         }
         self.calm.keep_only(|name| indexes.contains_key(name));
         self.rules = Some((set.clone(), indexes));
     }
+}
+
+fn resolve_for_edit(book: &mut Book, page: &Arc<Alert>, now_ms: u64, summary: String) {
+    book.resolve(page, now_ms, Evidence { summary, waiting: None, ..page.evidence.clone() });
 }
 
 /// Whether an open page stays so after a change of its group.

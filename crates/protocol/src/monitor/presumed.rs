@@ -35,7 +35,8 @@ pub(super) struct Absent<'a> {
     pub stand_in: Option<&'a StandIn>,
     /// For each sum.
     uncovered: Vec<Uncovered>,
-    reach_ticks: u64,
+    /// The length of the shortest window that lacks something.
+    shortest_ticks: u64,
 }
 
 impl<'a> Absent<'a> {
@@ -54,14 +55,9 @@ impl<'a> Absent<'a> {
         };
         let alike = rule.windows.chunk_by(PartialEq::eq);
         let uncovered = Vec::from_iter(alike.flat_map(|it| std::iter::repeat_n(of(it[0]), it.len())));
-        uncovered.iter().any(|it| *it != Uncovered::default()).then_some(Self {
-            site,
-            lack,
-            departure,
-            stand_in,
-            uncovered,
-            reach_ticks: rule.reach_ticks(),
-        })
+        let lacking = rule.windows.iter().zip(&uncovered).filter(|(_, it)| **it != Uncovered::default());
+        let shortest_ticks = lacking.map(|(window, _)| window.ticks).min()?;
+        Some(Self { site, lack, departure, stand_in, uncovered, shortest_ticks })
     }
 
     pub fn is_missing(&self) -> bool {
@@ -81,7 +77,7 @@ impl<'a> Absent<'a> {
         let was_wide = |gap: &Gap| {
             is_wide
                 || (gap.cause.kind() == GapKind::Refused
-                    && 2 * gap.through.since(gap.from) >= self.reach_ticks)
+                    && 2 * gap.through.since(gap.from) >= self.shortest_ticks)
         };
         gaps.iter()
             .any(|gap| gap.is_growing || (start <= gap.through && (gap.from <= start || was_wide(gap))))

@@ -8,7 +8,7 @@ use safezone_zones::{Finding, Undefined};
 use super::alert::{CHIEF_PART, HOLDING_PART, Hold, Level, Role, Sides};
 use super::evidence::excess_under;
 use super::presumed::{Absences, Absent, Filling, Lack};
-use super::stand_ins::KeyId;
+use super::stand_ins::{KeyId, StandIn};
 use crate::message::Goal;
 use crate::store::{AlertState, Blame, Recovery};
 use crate::timing::PROMISE_MS;
@@ -241,7 +241,9 @@ impl Reading<'_> {
     }
 
     fn has_stand_in(&self, absent: &Absent<'_>) -> bool {
-        self.absences.stand_in(absent, self.key, self.as_at_start(GapKind::Refused)).is_some()
+        let has_all_keys = |it: &StandIn| !it.word.may_lack_keys && it.counts_at(self.rule(), self.start());
+        (self.absences.fires_on_silence && absent.stand_in.is_some_and(has_all_keys))
+            || self.absences.stand_in(absent, self.key, self.as_at_start(GapKind::Refused)).is_some()
     }
 
     /// Whether the value is back with these gaps filled, and no site at fault is hidden in one.

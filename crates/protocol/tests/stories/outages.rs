@@ -111,3 +111,21 @@ fn a_rule_that_is_newer_than_an_absence_pages_once_a_total_that_was_enough_has_h
     stage.run(3_000);
     assert_eq!(told(&stage), ["firing"]);
 }
+
+#[test]
+fn a_small_sites_last_sums_outlast_a_takeover_however_many_keys_fire_elsewhere() {
+    let mut stage = Stage::keyed(1, "value = 'sum(status < 500)'\nwindow = '10s'\nbelow = 250");
+    stage.keeps_marks = true;
+    stage.customers.iter_mut().for_each(|customers| customers.clear());
+    set_sales(&mut stage, 200);
+    (0..11_000).for_each(|key| stage.set(0, &format!("idle-{key}"), [1, 1]));
+    stage.run_to(30.0);
+    stage.cut_off.insert((2, 0));
+    stage.run_to(45.0);
+    stage.restore(stage.back_up());
+    stage.run_to(55.0);
+    stage.changes.clear();
+    set_sales(&mut stage, 1);
+    stage.run(3_000);
+    assert_eq!(told(&stage), ["firing"]);
+}

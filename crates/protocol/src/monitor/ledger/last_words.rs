@@ -84,6 +84,8 @@ impl LedgerProver {
             let without = self
                 .named
                 .after(None)
+                // Where silence matters, a word that has all of a site's keys says so.
+                .take_while(|_| !(with_totals && stated.terms.pushes_all))
                 .map(|(id, _)| id)
                 .filter(|id| pushes(id) && self.row_at(site, *id).is_none());
             let without = Vec::from_iter(without.map(|id| (id, no_sums.clone())));
