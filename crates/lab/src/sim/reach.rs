@@ -9,7 +9,7 @@ use safezone_protocol::timing::{CUT_DEADLINE_MS, MAX_SKEW_MS, PROMISE_MS};
 use safezone_simnet::Node;
 
 use super::world::World;
-use crate::promises::{FaultKind, FaultSpan};
+use crate::promises::{FaultKind, FaultSpan, Refusal};
 
 /// A position that a leader has heard is in the store after this long.
 const MARKED_MS: u64 = 11_000;
@@ -148,12 +148,15 @@ impl World<'_> {
         }
     }
 
-    /// A site that gets no records turns none away, so a refusal that is under way does not cover all of its ticks.
+    /// A site that gets no records turns none away, so a refusal that is under way is total only until now.
     pub fn note_drought(&mut self, site: usize) {
-        let (refusals, now_ms) = (self.outside.record.refusals.iter_mut(), self.outside.agenda.now_ms);
-        refusals
-            .filter(|it| it.site == site && it.when_ms.contains(&now_ms))
-            .for_each(|it| it.is_total = false);
+        let (refusals, now_ms) = (&mut self.outside.record.refusals, self.outside.agenda.now_ms);
+        let is_under_way = |it: &&mut Refusal| it.site == site && it.is_total && it.when_ms.contains(&now_ms);
+        if let Some(whole) = refusals.iter_mut().find(is_under_way) {
+            whole.is_total = false;
+            let when_ms = whole.when_ms.start..now_ms;
+            refusals.push(Refusal { site, when_ms, is_total: true });
+        }
     }
 
     /// A wall clock has stepped.
