@@ -100,7 +100,16 @@ impl LedgerProver {
         // See the plan `revised-round-lacks-a-present-site`.
         let is_worse = keys.round() == self.tick
             && self.feeds.values().any(|it| it.is_present && it.stated_at(self.tick).is_none());
+        let holder =
+            |id: &KeyId| self.panel.sites().iter().copied().find(|site| self.row_at(*site, *id).is_some());
+        // After quick edits a site may have dropped the table that it stated a first round from, and has the names only
+        // at the next. That is no lack of room. See the plan `first-round-outlives-its-names`.
+        let refilling = nameless.first().filter(|_| self.rounds == 0).and_then(holder);
+        let nameless = if refilling.is_some() { &[] } else { nameless };
         let (source, flaw) = match self.source(scope) {
+            _ if let Some(site) = refilling => {
+                (Source::Void, Some(Reason::Incomplete(site, Caveat::Filling)))
+            }
             (_, flaw) if is_worse => (Source::Void, flaw),
             (Source::Cut(_), flaw) if self.silent_sites().next().is_some() => (Source::Floors, flaw),
             other => other,
@@ -112,8 +121,6 @@ impl LedgerProver {
         let mut findings = Vec::from_iter(listed.exact.into_iter().map(exact).chain(firing));
         findings.sort_unstable_by_key(|(slot, _)| *slot);
 
-        let holder =
-            |id: &KeyId| self.panel.sites().iter().copied().find(|site| self.row_at(*site, *id).is_some());
         let crowded = reading.crowded.first().map(|(site, _)| *site).or_else(|| holder(nameless.first()?));
         let all = nameless.first().map(|_| &KeySet::ALL);
         let left_out = KeySet::union(reading.crowded.iter().map(|(_, it)| &it.unwatched).chain(all));
@@ -128,7 +135,11 @@ impl LedgerProver {
                 || feed.stated_at(self.tick).is_none_or(|it| it.terms.pushes_all)
         };
         self.has_seen_every_key = self.has_lost_past && self.feeds.iter().all(has_every_key);
-        let is_settled = self.left_out.settle(sites, has_all_at_hand && !windows.is_empty(), is_whole);
+        let is_settled = self.left_out.settle(
+            sites,
+            has_all_at_hand && !windows.is_empty() && refilling.is_none(),
+            is_whole,
+        );
         self.plan_orders(now, &findings);
         // Such a key is among those that are left out, so it is not taken to be calm.
         findings.retain(|(slot, finding)| keys.has_alert(*slot) || !self.awaits_room(*slot, finding));
