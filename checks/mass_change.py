@@ -215,6 +215,8 @@ def run(cluster: Cluster, receivers: dict[str, Receiver], keys: int, wait_s: int
     if restarts_in_storm:
         before = watcher.turns
         send(cluster.sites, values)
+        print("just as every key crosses again:")
+        time_cold_start(cluster)
         web.wait_for(lambda: watcher.turns >= before + keys, PATIENCE_S)
         time.sleep(3)
         print("with every key firing again:")
@@ -243,7 +245,7 @@ if __name__ == "__main__":
     parser.add_argument("--sites", type=int, default=4)
     parser.add_argument("--kill-in-storm", action="store_true", help="kill the leader once the first key has fired, and not after the last")
     # Off by default, since it takes a second storm. It times the slowest start, that with the most state: see journal/storms.md.
-    parser.add_argument("--restart-in-storm", action="store_true", help="end with a second storm, and another restart of all coordinators")
+    parser.add_argument("--restart-in-storm", action="store_true", help="end with a second storm, and restart all coordinators as it begins and after it")
     # Off by default, since a real storm pages. On four cores it takes the last change from 7.9 to 3.5 s in the build that
     # journal/storms.md starts from. Turn it on to profile the leader and the store on a small machine.
     parser.add_argument("--no-pages", action="store_true", help="page nobody, which leaves more of a few cores to the statuses")
