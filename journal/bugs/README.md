@@ -10,7 +10,6 @@ A name such as `bad_sector_stops_site`, given as a bug's reproduction or with ho
 - [At 800 real sites under loss, some keyed rules have no status for minutes](keyed-rules-fall-behind-at-the-target.md)
 - [A silent key waits two minutes for a missing site that has many keys](silent-key-waits-for-a-large-site.md)
 - [A partial finding can be 0.1 s late after most sites return](partial-finding-is-late-after-a-return.md)
-- [After every coordinator restarts with a long history, the first answers can be late](cold-start-with-a-long-history-is-late.md)
 - [A large flood puts every calm customer in doubt while it lasts](flood-at-several-sites-doubts-all.md)
 - [A key can be late just after another rule is edited](key-is-late-after-an-edit.md)
 - [On saturated cores with a slow disk, alerts and pages are late](late-on-saturated-cores.md)
@@ -39,6 +38,7 @@ Each has two worlds that look the same to the product, and need opposite answers
 - [Single keys are late after a failover under packet loss](keys-are-late-after-a-failover-under-loss.md)
 - [Thousands of sites overload the simulated leader](thousands-of-sites-overload-the-leader.md)
 - [After a cold start in a flood, a watched key that crosses is UNCERTAIN until it fires](cold-start-in-a-flood-doubts-watched-keys.md)
+- [After every coordinator restarts with a long history, the first answers can be late](cold-start-with-a-long-history-is-late.md)
 - [A takeover soon after a flood puts old keys in doubt](takeover-after-a-flood-doubts-old-keys.md)
 - [An outage that began around a takeover or an edit was not paged while a site was missing](outage-around-a-takeover-is-not-paged.md)
 - [A failure elsewhere can page nobody while an incident waits for its site](failure-elsewhere-is-swallowed.md)

@@ -1,9 +1,7 @@
 # After every coordinator restarts with a long history, the first answers can be late
 
-**Open**, for a history of over about a million changes. After 200,000, the first answer takes 1.2 to 1.5 s, of which a second is the wait for a leader.
-A start still reads the whole log before it serves any rule. [The journal](../storms.md) has what made that quicker, and why keyed rules are not loaded later.
-
-`checks/mass_change.py --keys 1000000` exits with 2 for it. The cold start that now ends `checks/silent_flood.py` held on one core at `5edf1cb2`, in one run, with no status for 2.0 s.
+**Fixed.** After a million keys have fired and recovered, a plain rule answers within 3 s and the keyed one within 15, given cores to spare. [The journal](../storm-timeline.md) has what did that.
+A start still reads the whole log, so its time grows with that. `checks/mass_change.py --keys 1000000 --restart-in-storm` times it, and `an_order_is_answered_before_many_keys_are_restated` holds the sites' part.
 
 ## As it was found
 

@@ -1,7 +1,10 @@
 # A rule whose keys change by tens of thousands at once is late, and has no status meanwhile
 
-**Open**, for storms of about 100,000 keys or more. Those are now out 1.7 to 2.8 s after their beat, mostly with no 503, and a crossing can wait 1.4 s for that beat. [The journal](../storms.md) has the figures.
-A new incident of the same rule goes past the changes that wait for the store, but waits for the storm's round to be judged.
+**Open**, for storms of well over 100,000 keys. [The performance page](../../docs/performance.md#failovers-and-storms) has the figures, and [the journal](../storm-timeline.md) what was done. Two things are left at 700,000:
+
+- **One direction has all open keys, and one frame answers it.** Each site's uplink spends over a second on that, and the leader 0.4 s on each reply, in one step. No lease is renewed meanwhile, so other rules get 503.
+  On saturated cores a site was also missing for a second. The cure is to direct a site in pieces of some 100,000 keys, each after the last one's reply. That has not been tried.
+- **A new incident of the same rule** goes past the changes that wait for the store, but its round waits until the storm's is published, at 4 to 7 µs a key. The kernel would have to take a round while the last is half published.
 
 `checks/mass_change.py --keys 700000` exits with 2, and `a_rule_whose_changes_take_many_commits_fires_in_time` is expected to fail.
 `checks/silent_flood.py --rule silent` held at `5edf1cb2`, in one run on three cores, with no status for 2.5 s.

@@ -66,5 +66,5 @@ In one run of `checks/mass_change.py --kill-in-storm --keys 50000`, with a test 
 `a_new_leader_pages_a_keys_second_incident_before_it_has_taken_over_the_storm_of_its_rule` is expected to fail.
 
 **With [the mirror](../mirror.md)** sites restate no sums, but `a_storm_of_long_names_fires_in_time_across_a_takeover` still fails. Its leader dies while it fetches the names, and the next one fetches them all again.
-A standby reads the names that have come, and drops them. Keeping them has not been tried.
+Keeping the names at a standby would not help there, since the last bytes come just as the leader dies. The new leader then takes seven round trips for 170 kB from one site, as its window hardly grows.
 In that story the new leader also widens a site's window slowly: 139 kB of names take four round trips. Growing it faster has not been tried either.
