@@ -19,6 +19,10 @@ With a third of the keys, a factor of 6 stands for all of them on one core at ha
 | | `c285cb40` | 2.1 s | 0 | 0.5 s | 1.82 | 296 |
 | `error-rate`, 1/3, 6, with `--step 3s` | `66844e2d` | **48 s** | 4.9 of 130 s | 9.7 s | 1.29 | 665 |
 | | `c285cb40` | 17 s | 0 | 3.8 s | 0.91 | 363 |
+| `customer-outage`, 1/10 of a million with `broken = 0.006`, 9 | without the last two changes below | 8.4 s | **51 of 70 s** | 2.4 s | 3.08 | 877 |
+| | with those | 12 s | 0.7 s | 0.8 s | | |
+| | `61db3692` | 5.5 s | 0.8 s | 0.7 s | 2.94 | 529 |
+| The same, 20: the leader needs two cores and has one | `61db3692` | **never** | | | 2.40 | 636 |
 
 Each is one run. `c285cb40` also has a leader that takes about half the processor time, and closer floors for totals.
 
@@ -37,6 +41,7 @@ Each is one run. `c285cb40` also has a leader that takes about half the processo
 | The last few sites were probed after 350 ms | After 200 ms, if the round holds up the next |
 | On many machines, a round waited over 2 s for one site, whose order of 700 bytes no probe would repeat | A probe of one of the last few repeats up to 4 KiB each way, on the other routes. On the same link too, that made sites miss their deadline at 312 kbit/s |
 | There too, rules with `for = "30s"` lapsed when a round was 5 s old. Such a wait ends 6 s before its heartbeat, and may have begun 9 s before it was seen | Those keys are cut as soon as the updates are in, and do not wait for the open ones |
+| A late round's replies waited in the inbox behind all the next tick's updates, for 2 s a step | The sites that it awaits are read first |
 | With firing floors mended, the 3 s rule still lacked a status a tenth of the time at a million keys, mostly with no key open. Restating the values of its 1,470 firing keys, 128 at a time, was a step of all sites | With the 3 s deadline, the round asks for those sums and does not wait |
 | That rule had 85,000 keys pushed. By reading, a loaded leader judged its rounds after 400 ms, and so put all open keys to all sites | The first step is taken at any age, in place of 50,000 to a million directives |
 
@@ -52,9 +57,10 @@ Each is one run. `c285cb40` also has a leader that takes about half the processo
 ## Wrong guesses
 
 - **Always giving up a tick that the sites have dropped** starved a leader whose survey alone took that long: it never asked for the names. After two such rounds it asks for what is lacking as it moves on.
+- **Giving up every round that lapses in its step** starved one too: no round closed for 20 s. Those now count among the two.
 - **The simulator's late keys under loss have another cause.** Of 2,063 late changes, 2,004 were in seed 2000004974: a cold start with 1,000 keys at each of 24 sites, on a line that is full for 5 s. They are still late.
   In seed 2000007353, whose rules have no keys, the fleet's time is 10.5 s behind.
 
 ## What is left
 
-A leader that cannot enter the sites' updates as fast as they come has no status, and nothing sheds that load. A total's first round has all sites push a tenth of its keys, which is most of the 17 s above.
+[The bug's page](bugs/keyed-rules-fall-behind-at-the-target.md) lists it. The late first step and the earlier probes need hundreds of sites, and have no test in CI.

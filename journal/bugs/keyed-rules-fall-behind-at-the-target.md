@@ -1,12 +1,9 @@
-# At 800 real sites under loss, some keyed rules have no status for minutes
+# A keyed rule has no status while its leader cannot keep up
 
-**Open.** Found by [the run at the target](../run-at-the-target.md). Such a rule answers 503, so its alerts are late or never come. Other rules go on.
+**Open.** Found by [the run at the target](../run-at-the-target.md), where six rules of ten mostly answered 503. [The causes](../late-rounds.md#the-causes) that made a leader with time to spare fall behind are mended. These are left:
 
-| Customers | Rules with next to no status | With one now and then |
-|--:|---|---|
-| 100,000 | `customer-outage`, which has no `for`, and the total `error-count` | the total `error-rate` |
-| 1,000,000 | Those three, and `customer-errors` | `customer-degraded` and `slow-burn` |
+- **Nothing sheds the sites' updates.** A leader that had half the processor time which a 3 s rule needed closed no round in 70 s, so none of that rule's keys paged.
+- **A cold start** of ten rules over a million keys left five without a status for 12 to 64 s. A total's first round has every site push a tenth of its keys, and then asks for their past.
+- **A site that dies** holds up a round with the 3 s deadline for 1.4 s. If a step follows, the rule has no status for a moment.
 
-**[The causes](../late-rounds.md#the-causes) were traced in simulated time, and mended there.** The chief one was that lost updates left no time to ask the largest sites first.
-
-**The tests** are the stories in `late_rounds.rs`, and `under_loss_open_keys_are_still_put_to_the_largest_sites_first`. At full size it takes `safezone-lab testbed` with the scenario `target`, on many machines.
+**The test** is `a_key_pages_although_each_round_outlasts_the_sites_memory`, which is expected to fail. The other stories in `late_rounds.rs` are of the mended causes.

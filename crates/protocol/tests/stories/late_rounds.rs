@@ -2,7 +2,7 @@
 //!
 //! Beats end at 0.1 s and every 1.5 s after that. A rule with a long `for` is judged at 3.1 s and every 9 s after that.
 
-use safezone_protocol::{Bounds, Progress};
+use safezone_protocol::{Bounds, Progress, Wait};
 
 use crate::floods::ERRORS;
 use crate::stage::{START_MS, Stage};
@@ -73,9 +73,9 @@ fn a_round_does_not_wait_for_the_sums_that_restate_a_firing_key() {
     storm(&mut stage, 8);
     (0..2).for_each(|site| stage.set(site, "c7", [100_000, 75_000]));
     stage.run_to(30.0);
-    for beat in 20..50 {
-        stage.run_to(1.5 * f64::from(beat) + 0.32);
-        assert_eq!(progress(&mut stage).closed_age_ms, 220, "at beat {beat}");
+    for _ in 0..900 {
+        stage.run(50);
+        assert_ne!(progress(&mut stage).wait, Wait::Replies);
     }
     assert_eq!(stage.look_up(&["c7"]).unwrap().value, Some(0.75));
 }
@@ -186,6 +186,25 @@ fn a_leader_whose_every_round_lapses_in_its_step_still_pages() {
     assert!(stage.has_paged());
 }
 
+/// See journal/bugs/keyed-rules-fall-behind-at-the-target.md.
+#[test]
+#[should_panic(expected = "no page")]
+fn a_key_pages_although_each_round_outlasts_the_sites_memory() {
+    let mut stage = Stage::keyed(1, ERRORS);
+    stage.set_bounds(Bounds { changes_per_step: 1, ..Default::default() });
+    stage.run_to(5.0);
+    stage.set(0, "acme", [1_000, 900]);
+    stage.run_to(6.12);
+    for nth in 1..8 {
+        (0..3).for_each(|site| stage.set(site, &format!("c{nth}"), [30, 30]));
+        work_until(&mut stage, 6.5 + 6.0 * f64::from(nth));
+        while progress(&mut stage).age_ms > 1_500 {
+            stage.run(10);
+        }
+    }
+    assert!(stage.has_paged(), "no page");
+}
+
 #[test]
 fn a_late_round_is_not_settled_if_the_next_is_at_hand() {
     let mut stage = Stage::keyed(1, ERRORS);
@@ -229,5 +248,5 @@ fn a_late_round_closes_before_the_next_ones_updates_are_read() {
     while progress(&mut stage).rounds == rounds {
         stage.run(10);
     }
-    assert!(progress(&mut stage).undecoded_bytes > 0);
+    assert_eq!(progress(&mut stage).closed_age_ms, 9_150, "it has not closed in the first step");
 }
