@@ -26,6 +26,9 @@ With a third of the keys, a factor of 6 stands for all of them on one core at ha
 
 Each is one run. `c285cb40` also has a leader that takes about half the processor time, and closer floors for totals.
 
+All eleven rules were replayed at `2da8082a` with `--scenario target --duration 200s --seed 88211`, which has 5,000 of the million keys, and a leader whose work is free.
+No promise broke. After their first statuses, nine keyed rules always had one, and `customer-outage` lacked one for 0.5 s. Sites sent 2.06 messages a second.
+
 ## The causes
 
 | What the trace showed | Now |
