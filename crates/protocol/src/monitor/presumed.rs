@@ -272,6 +272,9 @@ impl<'a> Absences<'a> {
     /// stand-ins fall as much, or else a site that is restarting would hide an outage everywhere.
     fn falls(&self, key: KeyId, at_hand: &[i128], aged_at: Tick) -> Option<Vec<f64>> {
         self.sites.iter().find(|absent| absent.stand_in.is_some_and(|it| !it.word.totals.is_empty()))?;
+        // A site that has lost most of its window has few records for that reason alone.
+        let is_blank = |absent: &Absent<'_>| absent.uncovered.iter().any(|it| it.unseen > 0.5);
+        self.at_hand().find(|site| self.young.is_some() || !self.get(*site).is_some_and(is_blank))?;
         let unseen = self.sites.iter().filter(|absent| absent.kind() == GapKind::Unseen);
         let stand_ins = unseen
             .filter_map(|absent| Some((absent, absent.stand_in?, absent.stand_in?.word.sums.get(key)?)));

@@ -73,10 +73,13 @@ fn a_site_with_most_of_the_failures_holds_an_incident_although_a_small_one_is_wo
 
 #[test]
 fn a_failure_that_moves_while_floors_prove_its_key_is_held_by_its_new_site() {
-    for takes_over in [false, true] {
+    // A cut that restates the key may come at any time, and would show the move.
+    for (takes_over, first_beats) in [(false, 36), (true, 36), (false, 60), (true, 60)] {
         let [.., config] = configs("");
         let mut stage = calm(&config);
-        for (site, sums, beats) in [(1, FAILING, 60), (0, FAILING, 2), (1, HEALTHY, 6)] {
+        // Keys fire on floors only while many do.
+        (0..300).for_each(|key| stage.set(2, &format!("other-{key}"), FAILING));
+        for (site, sums, beats) in [(1, FAILING, first_beats), (0, FAILING, 2), (1, HEALTHY, 6)] {
             stage.set(site, "acme", sums);
             // Sums that keep changing are cheaper to state by floors.
             for _ in 0..beats {
@@ -89,6 +92,7 @@ fn a_failure_that_moves_while_floors_prove_its_key_is_held_by_its_new_site() {
             stage.restore(stage.back_up());
         }
         stage.run(30_000);
+        stage.changes.retain(|change| change.group.0.iter().any(|(_, value)| value == "acme"));
         assert_held_by(&stage, 0, &config);
     }
 }
