@@ -337,3 +337,24 @@ fn no_rival_forgets_in_a_lull_that_a_rule_fires() {
         assert_eq!(report.broken_promises, [""; 0], "{:?}", report.changes);
     }
 }
+
+#[test]
+fn a_tape_plays_only_while_the_leader_gives_the_taped_orders() {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    let bytes = Cursor::new(array("<i8", "(6400, 2, 2)", 6_400));
+    let mut trace = Npy::open(bytes, &rule(Statistic::Entropy, Limit::Below(0.9))).unwrap();
+    replay(&mut trace, &Options { tape: Some(file.path().into()), ..Options::default() }, |_| {}).unwrap();
+    let periods = |tape: &[u8]| {
+        let mut periods = 0;
+        let count = |_| {
+            periods += 1;
+            Ok(())
+        };
+        tape::play(tape, safezone_coordinator::WORKERS, 9_000, count).map(|()| periods)
+    };
+    let mut tape = std::fs::read(file.path()).unwrap();
+    assert_eq!(periods(&tape).unwrap(), 4);
+    let limit = tape.windows(3).position(|text| text == b"0.9").unwrap();
+    tape[limit + 2] = b'5';
+    assert!(periods(&tape).unwrap_err().to_string().contains("other orders"));
+}
