@@ -1,7 +1,7 @@
 # What a million keys cost the leader
 
 **The aim** was one core, 4 GiB and no step over 50 ms for one rule over a million keys at 800 sites, and ten such rules on eight cores.
-A rule with a long `for` now meets the first two. The step is missed, and so are the cores with the 3 s deadline. [The performance page](../docs/performance.md#many-keys) has the figures.
+Once started, a rule with a long `for` meets all three, and one with the 3 s deadline just misses the step. A cold start misses the core and the step. [The performance page](../docs/performance.md#many-keys) has the figures.
 
 ## The roofline
 
@@ -53,8 +53,50 @@ With `for`, calls of 8 ms or more took 19 s to decode, 13 s to enter statements,
 The longest to decode took 139 ms, and the longest to enter 121 ms. A slice ends only between frames, and the largest sites' are long.
 So 50 ms needs a decoder that can stop within a frame. A rule with the 3 s deadline also needs its sites decoded side by side, since a lane has one core.
 
+## One rule on all cores
+
+On real machines, ten rules used 2.5 of eight cores while six had no status. A rule had one thread, and each step waited for the slowest.
+
+| Option | Outcome |
+|---|---|
+| A free thread for each rule | Not built. The rule that needs three cores would still have one, and the simulator would need a scheduler |
+| **Keep the join, and cut each rule's slice into jobs that any thread may take** | Chosen (`b79a9576`). Decoding and requests go by site, and the book and its proofs by 16 shards. The mirror, the review of pushed keys and queries followed |
+| A decoder that can stop within a frame | Not built. One function describes both directions, so it would be a coroutine, which the model check cannot clone. Only a start has long frames: the 50 largest sites' first replies, of 30 ms each at a quarter of the keys |
+| Cut those replies by cutting their directions | Not built. By estimate it adds 1 to 3% to ten minutes' bytes, and writing the directions would still take over 50 ms |
+
+To measure, `backtest --tape` writes down what the leader is told, and `bench-tape` plays it with no sites. It checks every order against the tape, so it also shows that a faster leader says the same.
+
+At full size, on eight cores, the work of 0.86 to 0.94 cores keeps the driver busy for 0.25 to 0.27 of the time. So a round takes **3.3 times less time than its work**, and a start 2.9 times.
+The rest of the factor of eight goes to frames of uneven length, and to sets that one thread updates.
+
+The next run at the target had a status for all ten rules, on 2.5 to 3 cores. It still had idle cores while slow rules waited for the leader at their start, and the rule with the deadline waited behind them at each slow beat.
+By reading, a batch of reports ended at the first site that came twice, and frames that lacked ids were tried again on one thread. `522aaf24` mends both, and lets the rule with the deadline go first. It was not timed alone.
+
+## Cheaper statements
+
+One tape has the first 37 s of a rule with the 3 s deadline, for one key in four. Each build played it three times, in turn, on one core of a busy machine, and gave the same orders. Each row adds one change.
+
+| Change | Commit | Processor seconds: median | Range |
+|---|---|--:|--:|
+| None | `b79a9576` | 19.0 | 18.2–20.3 |
+| The book's tables miss the cache once, and are fetched ahead | `86ba55e1` | 16.6 | 16.1–16.8 |
+| The usual row is two plain numbers, and not varints | `fe71c2ac` | 14.7 | 14.1–15.7 |
+| The coder's decision is inlined, with no division | `55eec2cc` | 13.5 | 12.4–13.8 |
+| The codec's statements are fetched ahead, and sorted lists merged | `883828d5` | 13.2 | 11.4–14.2 |
+| Directives are merged into the earlier ones, and not sorted in | `7f09f5cf` | 12.2 | 11.2–12.9 |
+
+Each of the last two is within the noise.
+
+A wrong guess: the decoder and the book were taken to be all that mattered. With one key in eight, a fifth of the time went to the policy's review, which read each site's row of a key with two cache misses, one after the other.
+
+**The distance from the roofline.** The slow rule takes 0.3 cores, where the estimate above is 0.04. No function has over 6% of the profile.
+The estimate left out that each decision of the coder is a branch that cannot be predicted, and that a directive and its empty reply cost nearly as much as a changed row.
+Not tried: huge pages, which the allocator is built without, and one copy of each statement.
+
 ## A hundred rules
 
 With 100 rules over 10,000 keys at four sites, a thousand customers fail at once. Those 100,000 alerts were up to 16 s late.
 In three runs on 20 to 32 quiet cores, the first now came 0.6 to 0.7 s after the beat, and the last 1.6 to 2.2 s after. A crossing may wait 1.5 s for its beat, so **the 3 s hold only if it comes late in one**.
 The runs ended after 1.9, 2.9 and 3.5 s. The first two had a shorter window. The tail is about nine commits in a row, which take a second in all.
+
+A later profile, on four saturated cores, put the keyed rules' work at 0.55 s of processor time for the storm's updates, and 2.4 s for the next five seconds. The pager took as much.

@@ -33,7 +33,7 @@ Each row adds one change to the row before. The five programs ran in turn, three
 
 ## Memory has grown with mimalloc
 
-Full windows took 438, 269 and 795 MiB, and now take 505, 306 and 906. **That is not fixed.** Each row is one run of
+Full windows took 438, 269 and 795 MiB, and then 505, 306 and 906. Each row is one run of
 `safezone-lab bench-site customers --customers 100000 --rules 20 --duration 80s` on a busy machine. The last three ran side by side, with their logs in memory.
 
 | Program | Peak MiB | Cores |
@@ -48,7 +48,13 @@ Purging sooner is no cure: an earlier build took 168 and 152 MiB as it was, 151 
 Suspecting the ledger's past tables was a wrong guess.
 
 Coordinators are the same program, and glibc's allocator took a quarter of their processor time in a storm, so going back has a price.
-One guess is untested: a table's page is a power of two and 16 bytes, which mimalloc's size classes round up by nearly a quarter. Pages of 960 values would fit them.
+
+Two changes fit the site to the allocator's size classes. With both, full windows take 493, 287 and **854** MiB, in one run each, so the last still misses its 800.
+
+- A table's page was a power of two and 16 bytes, which is rounded up by nearly a quarter. Pages of 960 values (`28721383`) took the short run from 156 to 147 MiB, and to 141 with no delay in purging, for a sixth more processor time.
+- Each sum of each pane had a buffer of its own, of any size. They now lie in slabs (`f6971f72`). That was not measured alone.
+
+What remains has not been traced. Another allocator for sites than for coordinators would take `unsafe` code, and was not tried.
 
 ## The distance from the roofline
 
