@@ -14,6 +14,7 @@ import subprocess
 import sys
 import tempfile
 import tomllib
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 ROOT = Path(__file__).parent.parent
@@ -28,7 +29,9 @@ def print_row(args: argparse.Namespace, name: str, config: str) -> bool:
         print(config, file=file, flush=True)
         command = [args.lab, "backtest", "--scenario", SCENARIO, "--config", file.name, "--seed", str(args.seed)]
         command += ["--loss", args.loss, "--json", "--protocol"]
-        reports = [json.loads(subprocess.check_output([*command, protocol])) for protocol in ("floors", "push")]
+        with ThreadPoolExecutor() as pool:
+            outputs = pool.map(lambda protocol: subprocess.check_output([*command, protocol]), ("floors", "push"))
+        reports = [json.loads(output) for output in outputs]
     (messages, ours), (_, push) = (samples.scaled_up(report, sample) for report in reports)
     broken = [promise for report in reports for promise in report["broken_promises"]]
     print(f"| `{name}` | {messages:.2f} | {ours:,.0f} | {push:,.0f} | {ours / push:.3f} |", *broken[:3], flush=True)
