@@ -33,6 +33,7 @@ Older entries use the names that the code had then:
 | [a ledger](ledger.md) | Statements by id in one resumable stream, what that replaced, and the wrong guesses |
 | [what a ledger sends](ledger-traffic.md) | Its code, where its bytes first went, and the tuning that gained nothing |
 | [a third fewer bytes](ledger-bytes.md) | Five steps, withheld ids and rules in step; what each mechanism gains alone, and what is still missed |
+| [every kind of keyed rule](kinds-of-rules.md) | Why totals were pushed for good; whole shares, close floors, spare lenders, and what each gains alone |
 | [the leader's cost](leaders-cost.md) | A million keys at 800 sites: the roofline, a book with running totals, rules side by side, and what is still missed |
 | [a site's statements](statements-at-a-site.md) | The margins of a key, what a site says of them and leaves out, and witnesses against silence |
 | [exact values](exact-values.md) | Judging quickly, and never guessing |
