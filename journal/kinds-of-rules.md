@@ -33,7 +33,7 @@ At `87260837`, one in 128 of 100,000 customers, with eight sites away and 1% los
 | `count()` below 1 | 10 | 0.01 | 0 | 0.3 | 1,200 | 0 | 908 |
 
 **The guess was that shares are too small. They were too large.** Half of 1,000 errors among 800 sites is 0.625 each. A site with one error still owed a whole one, and the leader had lost half of the limit.
-A firing floor lost a whole error at each site too, since its unit was nudged the wrong way. So every key over 0.4 of the limit was pushed for good. A seventh of all keys do fire under that rule.
+A firing floor lost a whole error at each site too, since its unit was nudged the wrong way. So every key over 0.4 of the limit was pushed for good. About an eighth of all keys do fire under that rule.
 
 ## Totals, in the model
 
@@ -87,6 +87,22 @@ The model gives `error-count` 14 million debts over a million customers, where t
 | With the 3 s deadline, asking a sixth of the sites first halves the messages | They fell from 1.18 to 1.12 on a sample, and would rise by 0.14 wherever each round has a crossing. It stays a sixteenth |
 | Floors in quarters of an error release small keys | In the model they halve the pushed rows of `customer-errors`, and save only 4 to 9% |
 | More slack suits the 5% rule too | A slack of 20 opens up to 30% fewer keys at first, and changes the bytes by −3 to +23% |
+
+## What is still missed
+
+The page's command, in turn with `11938525`, on seeds 58301 to 58303. That commit also lacks firing floors beside a missing site and the early first step, so those count in the gain.
+
+| Rule | Part of push's before | After | Messages before | After |
+|---|--:|--:|--:|--:|
+| `customer-errors` | 0.098–0.105 | 0.090–0.095 | 0.16–0.18 | 0.16–0.18 |
+| `customer-outage` | 0.105–0.111 | 0.040–0.041 | 1.55–1.61 | 0.71–0.72 |
+| `error-count` | 0.64–0.66 | 0.47–0.48 | 0.25–0.27 | **0.34–0.35** |
+| `error-rate` | 0.59–0.61 | 0.38–0.39 | 0.31–0.32 | **0.36–0.37** |
+| `low-rate` | 0.20–0.22 | 0.20–0.21 | 0.15–0.20 | 0.14–0.15 |
+
+The totals send more messages, most likely because a key that fires on floors must be opened to refresh its value. That sample has 16 times its part of those refreshes, and too few pushed keys for close floors.
+The counting build scales both. It gives the two totals 0.24 and 0.22 of push's payload over ten minutes, and 0.10 and 0.13 after the first 100 s. So the start is most of the miss: every firing key is named to every site, and pushed through its `for`.
+No run had all the keys.
 
 ## Not built
 
