@@ -312,12 +312,19 @@ impl<'a> Guesses<'a> {
                 remains.push((added(&truth, &own.part_at(tick, ticks), -1.0), 0.0));
             }
         }
-        if lacks.clone().any(|lack| !matches!(lack, Lack::Silent | Lack::Unsteady)) {
-            let lost =
-                ranges::merged(lacks.filter_map(|lack| {
-                    if let Lack::Lost(ticks) = lack { Some(ticks.clone()) } else { None }
-                }));
-            let kept = lost.iter().fold(truth, |kept, ticks| added(&kept, &own.part_at(tick, ticks), -1.0));
+        let lost_by = |last: u64| {
+            ranges::merged(self.absences().at(site, tick).filter_map(|it| match &it.lack {
+                Lack::Lost(ticks) if it.began <= last => Some(ticks.clone()),
+                _ => None,
+            }))
+        };
+        // A tick may be cut before or after a second loss that soon follows it.
+        let all = lost_by(u64::MAX);
+        let earlier = Some(lost_by(tick)).filter(|it| !it.is_empty() && *it != all);
+        let has_gaps = lacks.clone().any(|lack| !matches!(lack, Lack::Silent | Lack::Unsteady));
+        for lost in has_gaps.then_some(all).into_iter().chain(earlier) {
+            let kept =
+                lost.iter().fold(truth.clone(), |kept, ticks| added(&kept, &own.part_at(tick, ticks), -1.0));
             let refused = self.absences().at(site, tick).filter_map(|it| match &it.lack {
                 Lack::Refused(ticks) => Some(ticks.clone()),
                 _ => None,
