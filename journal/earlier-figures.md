@@ -8,11 +8,50 @@ The targets here are those that stood when each figure was measured. The suite n
 [its list](../crates/lab/src/suite/rows.rs) is the one that counts. Figures that miss their target are in **bold**. Each names its commit, and **those for traffic are from before the kernels were merged** and keys got their present bounds.
 On one seed and a clean network, [the merge itself](one-kernel.md#what-it-costs) made no case more than 0.6% dearer. The suite has not been run on the bounds.
 
+## Rules for the whole fleet
+
+    safezone-lab backtest --suite --seeds 201..205
+
+800 sites and three coordinators for 20 minutes, round trips of 20 to 200 ms, on entropy and on correlation. Each figure is the
+worst of five seeds that were not used for tuning, at `b2d8ae4`. No run broke a promise. [The suite's own targets](../crates/lab/src/suite/rows.rs) are tighter for some rows.
+
+| Case | Messages | Target |
+|---|--:|--:|
+| calm, or sites drained to nothing | 0.116 | 0.16 |
+| the same with a 30 s lease | 0.040 | 0.06 |
+| calm, with 8 sites down, or with one that keeps dropping out | 0.119 | 0.17 |
+| a crossing and its recovery | 0.133 | 0.22 |
+| `waves`, which cross once a minute | 0.261 | 0.30 |
+| a shallow crossing every two minutes, while regions fail over | 0.255 | 0.30 |
+| calm, with the limit at the value's median | **0.415** on correlation, 0.323 on entropy | 0.38 |
+| any trace, hovers and adversaries included | 0.684, and **1.10 ×** push's bytes in a hover (one seed, at `c42a63b`) | 0.69, and 1.05 × |
+| … in the worst 10 s | 1.66 | 2.0 |
+| any trace, with `for = "1m"` | 0.115 | 0.15 |
+| a hover, with `recover_at` 5% from the limit | 0.138 | 0.16 |
+| 64 calm rules | 0.122, and 42 bytes | 0.17, and 50 |
+| … with a window of 5 minutes, and of 1 | **0.132**, **0.231** | 0.13, 0.22 |
+| 64 rules, of which 3 cross and 1 hovers | **0.691**, and **276** bytes (four seeds, at `728ce6e`) | 0.69, and 250 |
+| … all with `for = "1m"` | 0.126, and 54 bytes | 0.16, and 60 |
+
+| Median alert | Correlation | Entropy | Target |
+|---|--:|--:|--:|
+| `waves` | 0.22 s | 0.22 s | |
+| a step with no warning, at one site | 0.12 s | 0.22 s | 0.35 s |
+| … at all sites | 0.22 s | **0.39 s**, at `728ce6e` | 0.35 s |
+| a hover | 0.82 s | 0.82 s | |
+
+`scripts/rough-traffic.py` is a second generator, with heavy-tailed bursts and regions that fail over. On the same seeds it gives 0.685 for
+a hover, 0.223 for waves and 0.240 for shallow crossings. With the limit at the median it gives 0.364 on correlation and **0.461** on entropy.
+[The journal](near-the-limit.md) says what each mechanism earns.
+
+With a window of one minute, 64 calm rules sent 166 bytes.
+
+Seed 201 was played again at `e6dd074e`, for the page of performance. Three of those runs, repeated at `2da8082a`, gave the same figures. `many-calm` was stopped after 33 minutes on one core, with no result.
+
 ## Traffic, simulated
 
 The plots are of one seed at `b2d8ae4`, by `scripts/plot-costs.py`; both are in 51e06dae. They show push in its earlier code of whole bytes, so its two lines for groups are about 2.5 times too high. A site's cost does not grow with the fleet. It grows slowly with the number of
 groups, and reaches push's only when the value stays very near its limit.
-
 
 ## The full load on 204 machines
 
@@ -55,6 +94,22 @@ On stories of four minutes, real processes send what the backtest says within 3%
 On a story of 85 s that correction is wrong, and made real processes look 27 to 45% dearer. A backtest that
 [runs while the window fills](network-model.md#the-short-story), as they do, is within 9% of them.
 
+## A site
+
+    safezone-lab bench-site kestrel --duration 610s       # or many-rules
+
+150,000 records a second of NDJSON, with fsync, until the window is full. One run each. The fast machine had 32 cores and other
+work (`5dc21c9`); the slow one was a virtual machine with 8 (`097f4e5`).
+
+| | 2 rules, fast | slow | 64 rules, fast | slow | Target |
+|---|--:|--:|--:|--:|---|
+| bytes a line | 253 | 253 | 381 | 381 | |
+| cores | 0.095 | **0.239** | 0.163 | **0.391** | 0.2 |
+| MiB | 20 | 18 | 34 | 28 | 32, and 128 |
+| acknowledgement p99, ms | 8.3 | 10.7 | 9.4 | 12.5 | twice the next row, plus 5 |
+| a bare write and fsync, p99, ms | 5.3 | 7.2 | 6.0 | 7.8 | |
+| log bytes a record | 2.9 | 2.9 | 9.2 | 9.2 | 12 |
+| restart after `kill -9`, s | 0.19 | 1.19 | 0.52 | **2.23** | 2 |
 
 Short runs with 64 rules on the fast machine have taken from 0.14 to 0.21 core, so that target is met only on a good processor.
 
@@ -62,9 +117,19 @@ Those figures are from before [checkpoints](../docs/reference/site.md#checkpoint
 55 MiB. With reads slowed to 21 MB/s, as from a cold and shared disk, they restart in 0.85 and 1.47 s, where two rules took 13.2 s.
 That is a model of a slow disk; the full run above has real power losses.
 
+## The leader
+
+On a quiet machine with 32 cores, with rules for the whole fleet, at `504b3b2`. The last row includes two runs at `26adc98`, on a slower host.
+
+| | Cores | MiB | Worst alert | Target |
+|---|--:|--:|--:|---|
+| 800 real sites, `many-rules` | 0.056 | 164 | 1.48 s | 0.25 core, 256 MiB |
+| `bench-leader --sites 10000`, two runs | 0.19 to 0.20 | 191 | 1.52 s | 2 cores |
+| `bench-leader --sites 6000 --coordinators 3`, with both leaders killed at each of 36 crossings | 0.38 to 0.55, all three | 125 | 0.87 s | 3 s |
 
 Since then it has taken 0.15 core and 487 MiB with 10,000 customers, and 0.4 core and 552 MiB with 10,000 sites, in the runs above.
 
+## Against Prometheus
 
 With 64 rules for the whole fleet, the comparison is from an earlier version:
 
