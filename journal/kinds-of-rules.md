@@ -104,6 +104,8 @@ The totals send more messages, most likely because a key that fires on floors mu
 The counting build scales both. It gives the two totals 0.24 and 0.22 of push's payload over ten minutes, and 0.10 and 0.13 after the first 100 s. So the start is most of the miss: every firing key is named to every site, and pushed through its `for`.
 No run had all the keys.
 
+On `long-tail` with the 5% rule, the four ordinary rows went from 0.101, 0.111, 0.132 and 0.132 of push to the page's figures, which are 3 to 11% lower. The seed differs, so part of that may be chance.
+
 ## Not built
 
 - **Sharing statements among rules.** The two totals were 122 of the ten rules' 169 kB in a first round, and each other rule's debts are few and its own. Naming a key once for all rules would need one stream for them all.
