@@ -43,7 +43,7 @@ The last four rows are from one rule's storm, scaled to 100,000 changes. The roo
   Only the leader's unpacking of its own record now overlaps with the write. Overlapping the writes would matter where etcd's members are far apart.
 - **Restating no key after a cold start.** Restating took 1.3 s of 7.7 with 400,000 keys, and confirming an inherited status costs about as much. It is also what keeps a key's epoch rising if the store is an unwitnessed backup.
 - **The state before the history.** Quicker reading met the 3 s, and needs no case for a half-read store.
-- **That a cold start with every key firing took 45 s.** The check took one old key's FIRING for the storm's, and so restarted the coordinators just as the storm began. It now times both cases.
+- **That a cold start with every key firing took 45 s.** The check took one old key's FIRING for the storm's, and so restarted the coordinators just as the storm began. It now times both cases. The first has not been run again, and must take longer than the 15 s, as such a storm alone does.
 - **That reading large frames side by side would end other rules' 503s** with 700,000 keys. It did not, since the frames come one by one. [The bug](bugs/mass-change-is-slow-to-store.md) has what is left.
 - **Page faults** are a fifth to a half of each stage's first storm. Nothing was tried against them.
 
@@ -51,3 +51,18 @@ The last four rows are from one rule's storm, scaled to 100,000 changes. The roo
 
 On 16 quiet cores, just before `99ede331` and with a window of 15 s, the hundred rules' alerts were decided from 0.3 to 0.7 s after their beat, and **all out after 0.91 and 1.09 s**.
 A third run took **2.26 s**. Each had one rule's storm on the machine's other cores, and that one's had 700,000 keys. It was not traced.
+At `2da8082a`, with a window of a minute, all were out after **1.14 s** in one run, and the slowest alert took 2.24 s.
+
+The project's own benchmark of that storm is harsher, since etcd's leader goes too, and the storm can meet a failover. [It was late](bugs/storm-across-a-failover-is-late.md) in its one run.
+
+One rule's 700,000 keys were out after 12.3, 13.9 and 8.9 s in three runs of successive builds, and a new key of that rule took 4.6, 5.8 and 3.0 s.
+
+On four cores of a busy machine, with three runs of one build and then three of the other, and the check's field without its `default`:
+
+| 100,000 keys | `1a9b12ab` | `2da8082a` |
+|---|--:|--:|
+| All out, after the beat | 6.23, 6.98, 6.67 s | 2.01, 2.39, 2.40 s |
+| The first is decided, after the beat | 0.74, 0.75, 0.68 s | 1.24, 1.46, 1.33 s |
+| The rule's 503s | 17, 19, 18 | 0, 1, 1 |
+| A new key of that rule is in the stream | 4.5, 5.1, 4.8 s | 0.7, 1.6, 1.1 s |
+| Cold start | 3.0, 3.3, 7.3 s | 1.4, 1.2, 1.5 s |

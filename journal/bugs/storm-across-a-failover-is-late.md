@@ -68,3 +68,7 @@ In one run of `checks/mass_change.py --kill-in-storm --keys 50000`, with a test 
 **With [the mirror](../mirror.md)** sites restate no sums, but `a_storm_of_long_names_fires_in_time_across_a_takeover` still fails. Its leader dies while it fetches the names, and the next one fetches them all again.
 Keeping the names at a standby would not help there, since the last bytes come just as the leader dies. The new leader then takes seven round trips for 170 kB from one site, as its window hardly grows.
 In that story the new leader also widens a site's window slowly: 139 kB of names take four round trips. Growing it faster has not been tried either.
+
+**With a hundred rules**, this broke 290 promises at `2da8082a`, in one run on 16 cores, beside a storm of a million keys on the others. Only five were read: alerts that were 0.1 to 0.5 s late. It was not traced, so a failover is only the likely cause.
+
+    safezone-lab bench many-keys --sites 4 --rate 150000 --format arrow --window 30s --fill 25s --duration 30s --customers 10000 --copies 100 --storm 1000 --faults failovers
