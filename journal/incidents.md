@@ -70,6 +70,7 @@ where a guess hovered at the limit. It could gain a page only in the two minutes
 - **That an unknown incident keeps its id when it fires.** A receiver may have had that id's resolution, so it gets a new one.
 - **That any last sums make a stand-in.** Those of a window that had just begun let a total page as soon as its site had restarted.
 - **That any site at hand shows how a total has fallen.** The only one had just lost its disk, so every stand-in fell to nothing (seed 3110000549).
+- **That some leader sees each return.** A holder that started during a takeover ended its incident with an empty window, on real processes. A site's start now counts as a return.
 - **That a stand-in which has run out can be forgotten.** Another's total still included that site, so the rest seemed to have fallen, and a page came a second early.
 
 ## Two rules in place of the patches

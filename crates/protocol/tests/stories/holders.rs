@@ -116,3 +116,24 @@ fn a_failure_elsewhere_pages_while_only_a_dark_sites_last_sums_wait_out_keep_fir
     stage.run(3_000);
     assert_eq!(told(&stage), ["firing", "firing", "resolved"]);
 }
+
+#[test]
+fn a_holder_that_starts_as_the_leader_is_lost_ends_no_incident_with_its_empty_window() {
+    for (config, seconds) in configs("").iter().flat_map(|it| [60.3, 60.7, 61.3].map(|seconds| (it, seconds)))
+    {
+        let mut stage = calm(config);
+        set_failing(&mut stage, 1, true);
+        stage.run_to(20.0);
+        stage.cut_off.insert((1, 0));
+        stage.windows[1] = [0, 0];
+        stage.set(1, "acme", [0, 0]);
+        stage.run_to(seconds);
+        stage.cut_off.clear();
+        stage.restart_with(1, true);
+        stage.restore(stage.back_up());
+        stage.run(700);
+        set_failing(&mut stage, 1, true);
+        stage.run(10_000);
+        assert_eq!(told(&stage), ["firing"], "{seconds} {config}");
+    }
+}
