@@ -148,3 +148,10 @@ neither side uses TLS. Three runs of 20 minutes at `05c358f`, as safezone / Prom
 
 The margin on bytes is thin, and quicker traffic loses it. An earlier commit gave 1/23 with the story squeezed into 160 s, and 1/5.8 with
 a window of one minute. [The journal](prometheus-rival.md) has those runs.
+
+## A million on real processes
+
+    safezone-lab bench many-keys --sites 4 --rate 150000 --fill 1m --duration 90s --faults kills --seed 5
+
+This is from before standbys had a mirror. Through 11 kills of leaders and sites no promise broke, and the slowest of 97 alerts took 1.8 s. A site took 0.09 cores and 138 MiB, and the leader 0.03 cores and 45 MiB.
+With a new stream after every kill, that was 3.8 messages and 5,300 bytes.
