@@ -14,11 +14,14 @@ use crate::status::Verdict;
 use crate::workers::Crew;
 use crate::{AlertId, Event, Now};
 
-/// While a rule with the 3 s deadline has work, those with a long `for` do only what is little, for up to this long…
+/// While a rule with the 3 s deadline has a backlog, those with a long `for` do only what is little, for up to this long…
 const YIELD_MS: u64 = 200;
 
 /// …and then they share one step, in which it gets this many times the time of each.
 const URGENT_WEIGHT: usize = 4;
+
+/// None yields while one of their rounds has been open for this long, since a round that is late only grows.
+const PATIENCE_MS: u64 = 2_000;
 
 /// However many rules are busy, each may deal with this many statements in a step.
 const LEAST_PART: usize = 4_096;
@@ -39,7 +42,8 @@ impl Leader {
         let monitored = self.running.iter_mut().flat_map(|running| &mut running.monitored);
         let mut monitors =
             Vec::from_iter(monitored.filter_map(Monitored::keyed_mut).map(|it| &mut it.monitor));
-        let is_pressed = monitors.iter().any(|it| !it.cadence().is_slow && it.has_work_left());
+        let is_pressed = monitors.iter().any(|it| !it.cadence().is_slow && it.has_backlog(LEAST_PART))
+            && !monitors.iter().any(|it| it.cadence().is_slow && it.prover().is_open_after(now, PATIENCE_MS));
         let since_ms = self.yielding_since_ms.unwrap_or(now.steady_ms);
         let slow_yield = is_pressed && now.steady_ms < since_ms + YIELD_MS;
         self.yielding_since_ms = slow_yield.then_some(since_ms);

@@ -76,6 +76,11 @@ impl LedgerMonitor {
         self.prover.inbox.bytes
     }
 
+    /// Whether an earlier step has left work on the round undone, or over `bytes` are unread.
+    pub fn has_backlog(&self, bytes: usize) -> bool {
+        self.prover.is_out_of_time || self.prover.unsent.holds_up_round() || self.unread_bytes() > bytes
+    }
+
     /// Reads as many reports as one step has time for. Statements take far more room than their bytes, so it reads
     /// none while the book is behind, nor while it `yields` to other rules.
     pub fn read_some(&mut self, now: Now, yields: bool) {

@@ -25,6 +25,11 @@ impl LedgerProver {
         .filter(|_| self.cadence.is_slow && self.rounds > 0)
     }
 
+    /// Whether its round is still open this long after its tick.
+    pub fn is_open_after(&self, now: Now, ms: u64) -> bool {
+        !matches!(self.phase, Phase::Closed) && now.unix_ms >= self.tick.end_ms() + ms
+    }
+
     /// Whether its next step waits for a rule that is at this stage.
     pub fn waits_for(&self, now: Now, other: Stage) -> bool {
         self.stage().is_some_and(|own| {
