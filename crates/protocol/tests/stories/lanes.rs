@@ -83,3 +83,23 @@ fn a_rule_with_the_deadline_goes_first_at_a_beat_that_it_shares_with_slow_rules(
     let [alone, among_slow] = [0, 12].map(|slow_rules| ms_to_fire(4, slow_rules, 11_000));
     assert!(among_slow <= alone + 10, "{alone} and {among_slow} ms");
 }
+
+#[test]
+fn a_slow_rule_does_not_yield_to_one_that_always_has_a_little_to_do() {
+    let slow = format!("\n[[rule]]\nname = 'slow'\nby = ['customer']\nfor = '1m'\n{ERRORS}");
+    let mut stage = Stage::keyed(1, &format!("{ERRORS}{slow}"));
+    // The first rule is still going through its storm at the slow rule's beat.
+    stage.set_bounds(Bounds { slice: 4, ..Bounds::default() });
+    stage.first().0.set_workers(Workers::default(), 2);
+    stage.run(9_500);
+    for (site, nth) in (0..3).flat_map(|site| (0..KEYS).map(move |nth| (site, nth))) {
+        stage.set(site, &junk(nth, 0), [100, 90]);
+    }
+    let leaves_reports_unread = |_: &u32| {
+        stage.run(10);
+        let (leader, now) = stage.first();
+        leader.progress(now).iter().any(|rule| rule.undecoded_bytes > 0)
+    };
+    let steps = (0..400).filter(leaves_reports_unread).count();
+    assert!(steps < 10, "{steps} steps");
+}
