@@ -72,6 +72,9 @@ The rest of the factor of eight goes to frames of uneven length, and to sets tha
 The next run at the target had a status for all ten rules, on 2.5 to 3 cores. It still had idle cores while slow rules waited for the leader at their start, and the rule with the deadline waited behind them at each slow beat.
 By reading, a batch of reports ended at the first site that came twice, and frames that lacked ids were tried again on one thread. `522aaf24` mends both, and lets the rule with the deadline go first. It was not timed alone.
 
+**That priority starved the slow rules.** They yielded whenever the other had any work, and at 800 sites some report is nearly always waiting. In the next run, on slower processors, one had no status for 280 s.
+It directed 30 sites a second while cores were idle. Now they yield only to a backlog, and never once one of their rounds is 2 s old. A story shows the first of those conditions.
+
 ## Cheaper statements
 
 One tape has the first 37 s of a rule with the 3 s deadline, for one key in four. Each build played it three times, in turn, on one core of a busy machine, and gave the same orders. Each row adds one change.
