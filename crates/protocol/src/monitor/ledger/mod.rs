@@ -64,7 +64,7 @@ use crate::message::ledger::{self, Bucket, Hashing};
 use crate::store::Blame;
 use crate::timing::{MAX_ROUND_TRIP_MS, MAX_SKEW_MS, Schedule};
 use crate::workers::Crew;
-use crate::{Bounds, Cut, Decision, Now, SiteId, Tick, Workers};
+use crate::{Bounds, Cut, Decision, Now, Reason, SiteId, Tick, Workers};
 
 /// By this long after a tick's end, a site that had news has been heard.
 const NEWS_MS: u64 = MAX_SKEW_MS + MAX_ROUND_TRIP_MS / 2;
@@ -166,6 +166,8 @@ pub(crate) struct LedgerProver {
     queries: (u64, Tick),
     /// The findings of that query which the kernel has yet to take, the oldest tick first.
     answered: VecDeque<Round>,
+    /// The sites that were present when those were made.
+    answered_with: Vec<SiteId>,
     at_hand: AtHand,
     last_words: Vec<(SiteId, LastWord)>,
     /// The sites whose last words have yet to be taken down.
@@ -226,6 +228,7 @@ impl LedgerProver {
             query: None,
             queries: (0, Tick(0)),
             answered,
+            answered_with: Vec::new(),
             at_hand,
             last_words,
             leaving: VecDeque::new(),
@@ -280,6 +283,7 @@ impl LedgerProver {
         self.queries.1 = query.tick();
         let answers = query.into_answers(&scope.present, self.hashing, self.dims());
         self.answered = answers.rounds(&self.rule, &self.named, scope, keys);
+        self.answered_with.clone_from(&scope.present);
         self.at_hand.note_answers(answers, self.answered.back().map(|round| &round.source));
     }
 }
@@ -296,7 +300,11 @@ impl Prover for LedgerProver {
             self.go_on_with_query(now);
             self.finish_query(now, scope, keys);
         }
-        if let Some(round) = self.answered.pop_front() {
+        if let Some(mut round) = self.answered.pop_front() {
+            // Judging them can take many steps. See the plan `site-returns-between-a-querys-rounds`.
+            if scope.present.iter().any(|site| self.answered_with.binary_search(site).is_err()) {
+                round.flaw.get_or_insert(Reason::MissingSites);
+            }
             self.survey = None;
             return Some(round);
         }
