@@ -6,11 +6,59 @@ At `3df884b9`, 10 of about 8,400 fresh seeds were wrong, and 4 of about 3,300 wi
 **The method.** Sweeps ran all the time on the newest build. Each wrong seed was traced, by printing the kernel's sums, sides and stand-ins at each round beside the checker's guesses, and saved as a plan.
 Nearly every one had a cause of its own, so the count falls slowly. Only two causes had over two seeds each.
 
-**A faster simulator** would have helped most, but its profile is flat. A seed takes about 0.35 s of a core. The allocator has 12% of that, the oracle 10% and the wire 6%, and no other function over 4%. Nothing was changed.
+**A faster simulator** would have helped most, but its profile is flat. A seed takes about 0.35 s of a core. The allocator has 12% of that, the oracle 10% and the wire 6%, and no other function over 4%. A second profile, at 0.43 s a seed, was as flat. Nothing was changed.
 
 ## The sweeps of record
 
-Each ran once at `1fc27e84`, as `safezone-lab sim --seeds A..B`, on seeds that nobody had run. **The goal is missed in all.** [The bug's page](bugs/rare-wrong-pages.md) lists the seeds.
+Each ran once at `2da8082a`, as `safezone-lab sim --seeds A..B`, on seeds that nobody had run. **The goal is missed in all.** [The bug's page](bugs/rare-wrong-pages.md) lists the seeds.
+
+| Arguments | First seed | Seeds | Wrong | Only late | Crashed | Changes late under loss |
+|---|--:|--:|--:|--:|--:|--:|
+| none | 4000000000 | 20,000 | 2 | 2 | 0 | 73 of 69,500 |
+| `--tables` | 4001000000 | 10,000 | 4 | 2 | 0 | 3 of 38,797 |
+| `--policy none` | 4002000000 | 5,000 | 1 | not judged | 0 | 12 of 18,579 |
+| `--policy random` | 4003000000 | 5,000 | 2 | not judged | 0 | 2 of 14,412 |
+| `--successions` | 4004000000 | 20,000 | 3 | 6 | 0 | 9 of 95,358 |
+
+Three of those were mended afterward: 4000012611 and 4004010330, each a false SAFE, by `31a54783`, and 4002002084 in the judge. Part of the fall from the earlier sweeps comes from corrections of the judge.
+
+## Causes that were found between the two records
+
+| Plan | The cause | The rule now |
+|---|---|---|
+| `site-returns-between-a-querys-rounds` | A query's rounds were made while a site was missing, and judged over several steps. Once it was back, the last passed for whole, and a firing key was SAFE | A round is flawed if a site has returned since it was made |
+| `2001002705-tables` | A lost site no longer bounded the read lease, while its rule's keys took several steps to turn UNCERTAIN | The rule is not served meanwhile |
+| `2003001245-random-advice` | A new leader ignored a site's word that its records lack keys, since the site was an edit behind | Only the rules that it has yet to learn are unknown |
+| `2004006623-successions` | That no incident ends before an edit was only in the leader's memory | It is stored |
+| `2002001530-no-advice` | A site forgot four seconds of late records at its first good batch | A run of a second stays a gap |
+| `refusal-drains-to-a-stand-in-of-nothing` | A site at fault stopped holding once its refusal was under half of the window | A refusal that was ever so wide holds until it has left |
+| `edit-dates-a-wait-before-its-row` | After an edit of the lease, the new monitor judged 12 s of the past by a new row's limit | An edit of a table bounds every later look back |
+| `new-disk-is-stretched-into-a-failure-elsewhere` | Without its only site a total was 0, which was stretched into a crossing | No young window is stretched to find a failure elsewhere |
+| `first-round-outlives-its-names` | After quick edits a site gave no names for a first round. Its keys then counted as having had no room, for all of `for` | Such a round counts as filling. Why the site had no table was not traced |
+| `2000016651` | A clock was set back between the taking of watermarks and their commit | They are bounded as they are sent |
+
+[Blame and holders](incidents.md#two-rules-in-place-of-the-patches) account for most of the rest. These were the judge's:
+
+| Plan | Its mistake |
+|---|---|
+| `2000001888`, `2001007703-tables`, `2004001561-successions` | It let a wait begin without a missing site, but not without one that had no room for the key |
+| `2000017789` | It presumed the sums of a site that lied about its term, although the cut had that site |
+| `2003002565-random-advice` | It compared ticks with the true time after most clocks had been wrong |
+| `2003001191-random-advice` | It took a silence of under a second never to make a site missing |
+| `2000016657` | A site whose last sums alone kept a total across was not at fault |
+| `checker-drought-refuses-nothing` | It counted records as turned away while none came |
+| `checker-holder-fails-again-before-it-is-cleared` | It took a holder's own relapse for a failure elsewhere |
+| `checker-disk-is-lost-twice` | It took a second loss out of a cut that came before it |
+
+Three first tries were too wide. Excusing any page whose cut lay ahead of it let a falsified page through, which a test caught. A second reader narrowed those for the liar and the drought.
+
+**Variations.** `sim --like` moves a saved plan's faults and adds a restart. Of about 640 variations of 77 recent plans, 31 were wrong, against one fresh seed in 4,000.
+But 29 of those repeated a failure that was still open. So it tells a fix from a lucky throw within a minute, and finds few new causes.
+Eight of the plans above lost their marks by hand once their causes were mended, without the 300 timings of `--unmark`.
+
+## The earlier sweeps
+
+Each ran once at `1fc27e84`.
 
 | Arguments | First seed | Seeds | Wrong | Only late | Crashed |
 |---|--:|--:|--:|--:|--:|

@@ -1,22 +1,19 @@
 # Rare seeds give a wrong page or status
 
-**Open.** [The latest sweeps](../wrong-seeds.md#the-sweeps-of-record) found these. Each is saved under its number as a known failure, but for those of the last two rows. None is shrunk or fully traced, so some may be the judge's mistakes.
+**Open.** [The latest sweeps](../wrong-seeds.md#the-sweeps-of-record) found these. Most are saved under their numbers as known failures. None is shrunk or fully traced, so some may be the judge's mistakes.
 
 | Seed | What happens | What is known |
 |---|---|---|
-| 2001002368, 2003001191 | A key is SAFE for 5 or 2 s after it had to fire | A site restarts during its wait and is missing for a second. The wait seems to start again |
-| 2003001245 | A rule whose records lack their key is SAFE for 0.2 s | It follows a takeover, among quick edits |
-| 2001002705 | A rule is FIRING for 84 ms after a site's lease has ended | Its keys were turning UNCERTAIN over several commits, under 2% loss |
-| 2000017789, 2000018430, 2001005773, 2003002418 | A page resolves while a site is missing | Each is under a later leader than the page |
-| 2001003993, 2002001530 | A page resolves as a site stops turning its records away | |
-| 2000001888, 2001007703 | A flood's key fires before its `for` is over | In the first, its wait seems to have begun without a site that had no room for it |
-| 2000016657 | A page stays open 10 s too long | |
-| 2003002565 | A plain rule pages falsely for 5 s | |
-| 2000007976, 2001004103 | A status is 0.5 s or 9 ms late, a lease after its fault | In the first, the line is full |
-| 2000016651 | The simulator's own assertion finds a stored watermark ahead of its leader's clock | That clock had been set back by 12 years |
-| 2004001561 and 2004006623, with `--successions` | A key fires early. A key's SAFE undoes a finding on a later cut | |
+| 4001002661 | A key's page resolves while a site still turns its records away | The rules were edited twice during the refusal |
+| 4003003457 | A silent key's page resolves while one of its two sites is missing | Both sites come and go |
+| 4003003672 | A plain rule's page resolves while a site is missing | That site had left before the incident, and the rest are only just back |
+| 4000017662 | A key's page stays open for 0.2 s after it is served as SAFE | It follows a rollback, and a time with no majority |
+| 4004002861 | A page stays open 13 s too long | |
+| 4001006609 | A rule is UNCERTAIN with `unknown_past` for 8 s too long | Rows were edited just as a lone coordinator restarted |
+| 4001004377, 4001005362, and earlier 2000007976 and 2001004103 | A status is up to 0.5 s late, a lease after its fault | In the second and third, the line is full |
+| 4004018281 | A key pages again for a failure that had paged | |
 
-The most frequent late answer is a key that is UNCERTAIN with `unknown_past` for longer than the guarantees allow, as in the plans `2000013979` and `105126`.
+Two pages resolved some seconds late with `--never-whole`. In 3104101108 a site at fault had been seen well, and left a second before its incident could end. In 3110000653 a site that held one incident also held the next, which may be right.
 
 What earlier sweeps left had these causes, and [those](../wrong-seeds.md#causes-in-the-product). Printing both values, the movers and the stand-ins at each round showed each in minutes.
 
