@@ -20,7 +20,7 @@ Each ran once at `2da8082a`, as `safezone-lab sim --seeds A..B`, on seeds that n
 | `--policy random` | 4003000000 | 5,000 | 2 | not judged | 0 | 2 of 14,412 |
 | `--successions` | 4004000000 | 20,000 | 3 | 6 | 0 | 9 of 95,358 |
 
-Three of those were mended afterward: 4000012611 and 4004010330, each a false SAFE, by `31a54783`, and 4002002084 in the judge. Part of the fall from the earlier sweeps comes from corrections of the judge.
+Three of those were mended afterward: 4000012611 and 4004010330, each a false SAFE, by `31a54783`, and 4002002084 in the judge. Another 20,000 at `31a54783`, from 4010000000, had 2 wrong and 5 only late. Part of the fall from the earlier sweeps comes from corrections of the judge.
 
 ## Causes that were found between the two records
 
