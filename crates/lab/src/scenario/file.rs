@@ -20,12 +20,12 @@ pub struct Script {
     /// How far a calm rule's limit lies beyond its worst value, relatively.
     pub gap: f64,
     // Off by default, since the value is then no longer far from its limit. It gains nothing but a costly case to
-    // measure: 0.415 messages per site per second on correlation, against 0.116 in a calm (docs/performance.md). Turn
+    // measure: 0.415 messages per site per second on correlation, against 0.116 in a calm (journal/earlier-figures.md). Turn
     // it on to test the policy near the limit. See journal/near-the-limit.md.
     /// Put a calm rule's limit at its median value instead.
     pub limit_at_median: bool,
     // Off by default, as `recover_at` is in a rule. At 5% a hover cost 0.138 messages per site per second, where the
-    // worst trace without it cost 0.684 (docs/performance.md). Set it to measure that setting. See
+    // worst trace without it cost 0.684 (journal/earlier-figures.md). Set it to measure that setting. See
     // journal/near-the-limit.md.
     /// Give each rule a `recover_at` this far from its limit, relatively.
     pub recovery_gap: Option<f64>,

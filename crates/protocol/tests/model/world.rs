@@ -24,7 +24,7 @@ const CLOCK_STEP_MS: u64 = 60_000;
 const REDIAL_MS: u64 = 300;
 pub const SITES: usize = 2;
 
-/// A store that goes backward is down for a little over the 1.5 s that docs/guides/replicas.md assumes. It
+/// A store that goes backward is down for a little over 1.5 s. It
 /// returns in the first step of a slot, so that a coordinator can return together with it.
 const RESTORE_MS: u64 = 4 * crate::SLOT_MS + STEP_MS;
 

@@ -39,7 +39,7 @@ pub(super) struct RuleEntry {
     above: limits::Number,
     below: limits::Number,
     // Off by default. With it 5% from the limit, a hover cost 0.138 messages per site per second, where the worst
-    // trace without it cost 0.684 (docs/performance.md). The pages that it saves were not measured. It is off because
+    // trace without it cost 0.684 (journal/earlier-figures.md). The pages that it saves were not measured. It is off because
     // the alert then goes on firing while the value is back inside its limit. Set it for a value that hovers at its
     // limit. See journal/near-the-limit.md.
     recover_at: limits::Number,
@@ -66,7 +66,7 @@ pub(super) struct RuleEntry {
     #[serde(default)]
     annotations: BTreeMap<Text, Text>,
     // Off by default. In 20 minutes of a hover on entropy, 10 s cut 182 pages to 46, and 1 min to none. With 1 min
-    // the worst trace cost 0.115 messages per site per second, against 0.684 (docs/performance.md). It is off because
+    // the worst trace cost 0.115 messages per site per second, against 0.684 (journal/earlier-figures.md). It is off because
     // it delays every page, and a shorter crossing never pages. Set it where such a crossing does not matter. To
     // quiet a hover, try `keep_firing_for` first. See "Which damping to recommend" in journal/pages.md.
     r#for: Option<Text>,

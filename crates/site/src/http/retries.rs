@@ -1,4 +1,4 @@
-//! What a request says so that a retry of it counts once. docs/guides/ingest.md describes the headers.
+//! What a request says so that a retry of it counts once. docs/reference/records.md has the headers.
 
 use std::borrow::Cow;
 use std::ops::Range;
