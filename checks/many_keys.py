@@ -117,8 +117,9 @@ def main() -> int:
             print(f"{len(keys)} keys moved and {fault} failed: {found or 'right'} after {time.monotonic() - began:.0f} s, with {firing} open", flush=True)
             broken += len(found)
             if args.down and turn == 0:
+                # Were it lost with the leader, or before its sums are stored, a total could wait two minutes for it.
+                time.sleep(12)
                 cluster.sites[SITES].signal(signal.SIGKILL)
-                # Were it lost together with the leader, a total of so many keys could wait two minutes for it.
                 time.sleep(15)
     return int(bool(broken))
 

@@ -142,7 +142,9 @@ def a_new_rule_stays_uncertain(record, truth):
 
 def one_page_is_lost(record, truth):
     middle([] if truth.lost_store(0, truth.ended) else [True])
-    lost = middle(judge.pages_of(record, workload.STEERED))["page"]["id"]
+    # A new leader may page an open incident again, and nobody is owed that page.
+    pages = [page["page"] for page in judge.pages_of(record, workload.STEERED)]
+    lost = middle([it for it in pages if it["state"] == "resolved" or str(it["alert"]["evidence"]["epoch"]) == it["alert"]["labels"]["incident"]])["id"]
     record["page"][:] = [page for page in record["page"] if page["page"]["id"] != lost]
 
 

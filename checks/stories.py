@@ -194,6 +194,16 @@ def second_absence_has_its_own_two_minutes(it: Scene) -> None:
 
 
 @story(coordinators=3)
+def outage_under_a_rule_that_is_newer_than_an_absence(it: Scene) -> None:
+    it.kill(it.sites[SITES - 1])
+    time.sleep(5)
+    it.apply(sales())
+    it.expect_pages(SALES, 0, 0)
+    sell(it, 0)
+    it.expect_pages("sales", 1, 1)
+
+
+@story(coordinators=3)
 def outage_after_a_cold_start(it: Scene) -> None:
     outage_pages(it, lambda: stop_all_coordinators(it))
 
