@@ -403,6 +403,19 @@ def failing_site_keeps_crashing(it: Scene) -> None:
     it.expect_pages(ERRORS, 1, 1)
 
 
+@story(coordinators=3)
+def holder_returns_failing_as_the_leader_dies(it: Scene) -> None:
+    begin_failing(it, errors())
+    for after_s in (0, 0.05, 0.1, 0.2, 0, 0.4):
+        it.kill(it.sites[0])
+        time.sleep(8)
+        it.start(it.sites[0])
+        time.sleep(after_s)
+        it.lose_leader()
+        time.sleep(3)
+    it.expect_pages(ERRORS, 1, 1, 3)
+
+
 @story()
 def failing_site_is_paused(it: Scene) -> None:
     begin_failing(it, errors())
