@@ -2,7 +2,7 @@
 
 **Open.** They are late, and not wrong. These runs have not been traced. Two likely causes have been mended since.
 
-Found by the outside check in `checks/`.
+Found by the outside check in `checks/`. [Its latest runs](../outside-check-of-the-pager-and-the-rounds.md) had late pages in storms and floods too.
 
 **How it showed.** At da4692e5, some 30 clusters shared one machine whose cores were mostly over 90% busy for two minutes, and whose syncs took up to 0.56 s. The guarantees do not excuse that.
 
