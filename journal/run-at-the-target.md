@@ -71,3 +71,5 @@ Fetch the records during a run, and not only after it.
 
 **The question.** The backtest now shows the collapse, and its cure, for a few rules at a time. Do all ten rules over a million customers keep their statuses
 on a real leader of eight cores, through the storm and the takeovers? No replay of that size fits one machine, so the same 164 hosts are needed.
+
+A last question: does a leader that has fallen behind catch up, once it no longer sorts its whole inbox at each step?

@@ -15,6 +15,9 @@ use crate::{Now, SiteId};
 /// Beyond this many bytes, each new report has old ones read at once. The links then stop reading.
 const MOST_BYTES: usize = 64 << 20;
 
+/// More reports than this are read in the order that they have, since sorting them at each step would slow the reading.
+const MOST_SORTED: usize = 8_192;
+
 /// In looking for other sites' reports, a batch passes over this many for each site at most. So many take as long as a statement.
 const PASSED_PER_SITE: usize = 2;
 const PASSED_FOR_A_STATEMENT: usize = 16;
@@ -90,7 +93,7 @@ impl LedgerMonitor {
             }
         }
         let mut left = if yields { 0 } else { self.prover.crew.statements };
-        if !yields && self.unread_bytes() > left {
+        if !yields && self.unread_bytes() > left && self.prover.inbox.arrivals.len() <= MOST_SORTED {
             // Each step of a late round would otherwise wait until all the next tick's updates have been read.
             let awaited = BTreeSet::from_iter(self.prover.awaited().map(|(site, _)| site));
             self.prover.inbox.arrivals.make_contiguous().sort_by_cached_key(|it| !awaited.contains(&it.site));
