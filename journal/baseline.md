@@ -107,6 +107,43 @@ Both versions ran at the same time, beside the fleets of 25d0f9c. No promise was
 | median alert, ms | 717, 798, 720 | 742, 786, 557 |
 | worst alert, ms | 1,574, 987, 1,239 | **1,920**, 1,116, 1,137 |
 
+## With the logs on disk
+
+    cargo build --release --workspace      # in each checkout
+    scripts/bench-stories.sh CHECKOUT --sites 800 --rate 200 --fill 30s --duration 85s --seed N
+
+The tag and 60a7b07d ran in turn, with the script and scenarios of 60a7b07d, on 32 AMD EPYC cores with nothing else on them.
+Each cell has seeds 7411, 7412 and 7413, in that order. These are all the runs. None failed, broke a promise or was UNCERTAIN.
+
+| For each site and second | baseline | 60a7b07d |
+|---|--:|--:|
+| `kestrel`: messages | 0.974, 1.235, 1.221 | 0.223, 0.286, 0.280 |
+| in the worst 10 s | 3.266, 3.663, 3.843 | 0.585, 0.960, 1.043 |
+| wire bytes | 195, 248, 245 | 42, 51, 54 |
+| the alert, ms | 869, 978, 591 | 887, 798, 799 |
+| the leader's cores | 0.045, 0.051, 0.050 | 0.064, 0.062, 0.066 |
+| `waves`: messages | 5.092, 5.922, 5.238 | 0.576, 0.616, 0.612 |
+| in the worst 10 s | 6.685, 8.073, 7.048 | 0.848, 1.376, 1.370 |
+| wire bytes | 954, 1,099, 969 | 95, 98, 101 |
+| the quicker of two alerts, ms | 634, 792, 643 | 814, 762, 666 |
+| the slower, ms | 1,004, 916, 919 | **1,875**, 897, **2,040** |
+| the leader's cores | 0.146, 0.159, 0.146 | 0.068, 0.071, 0.067 |
+| `hover`: messages | 6.748, 8.361, 8.515 | 0.667, 0.668, 0.664 |
+| in the worst 10 s | 7.642, 10.441, 10.491 | 0.707, 0.705, 0.715 |
+| wire bytes | 1,244, 1,533, 1,560 | 101, 101, 100 |
+| alerts | 6, 13, 6 | 7, 6, 6 |
+| the quickest, ms | 605, 620, 603 | 559, 606, 886 |
+| the worst, ms | 1,118, 1,136, 946 | **2,074, 2,112, 1,871** |
+| the leader's cores | 0.164, 0.195, 0.194 | 0.071, 0.071, 0.068 |
+
+Seed for seed, the baseline sends over 4 times the messages in `kestrel`, about 9 times in `waves`, and 10 to 13 times in `hover`.
+**The worst alert of 60a7b07d takes about twice as long** in `hover` and in two runs of `waves`, within the 3 s promised.
+
+These runs do not compare with those of [three versions](#three-versions), which kept their data in memory and gave `kestrel` a window of 30 s.
+Here 2,400 sites shared one disk and kept about 20 cores busy, and the 99th percentile of an acknowledgement was 322 to 407 ms over both versions.
+The baseline's hover cost 7 to 9 messages where it had cost 34, and no alert of either version took under 0.55 s.
+A guess, not tested: the load lengthens the round trip, which is all that holds the baseline back.
+
 ## Real processes against the backtest
 
 The backtest played `kestrel` from a copy of its file with the same `rate` and `window`, and `--rtt 1ms..2ms`. It counts a cold
