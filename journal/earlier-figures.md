@@ -78,7 +78,7 @@ on the same lossy network. With coordinators 70 ms apart as well, alerts in a fa
 
 ## Against earlier versions
 
-    scripts/bench-stories.sh CHECKOUT --sites 800 --rate 200 --fill 30s --duration 85s --seed N
+    scripts/bench-stories.sh CHECKOUT --sites 800 --rate 200 --fill 30s --duration 85s --seed N   # with the window and TMPDIR that baseline.md gives
 
 800 real site processes on one quiet machine, three runs each. The stories are short and their windows are not full, which makes them dear.
 The classic protocol and `1f00938` ran in turn, and `25d0f9c` afterwards. [The journal](baseline.md) has every run.

@@ -32,7 +32,10 @@ impl Display for Report {
             "memory          {:.1} MiB at a site, {:.1} MiB at the leader",
             self.site_rss_mib_max, self.leader_rss_mib
         )?;
-        writeln!(f, "longest step    under {} ms", self.steps_within_ms)?;
+        match self.steps_within_ms {
+            u64::MAX => writeln!(f, "longest step    beyond the highest bucket")?,
+            ms => writeln!(f, "longest step    under {ms} ms")?,
+        }
         if let (Some(p50), Some(p99)) = (self.ack_p50_ms, self.ack_p99_ms) {
             writeln!(f, "acknowledged    in {p50:.1} ms, p99 {p99:.1} ms; {} retries", self.retries)?;
         }
