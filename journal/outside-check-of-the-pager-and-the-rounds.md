@@ -92,3 +92,7 @@ A second model read these three corrections, and accepted them:
 | Two plans of known failures have new seeds | That keeps them failing |
 
 Two open bugs have no test that CI expects to fail: [a late key after an edit](bugs/key-is-late-after-an-edit.md) and [lateness on saturated cores](bugs/late-on-saturated-cores.md).
+
+## The weeks again
+
+At `6d7ef379`, `checks/week.py` with the fresh seeds 9711 to 9715 had 322 incidents and no complaint.

@@ -72,4 +72,25 @@ Fetch the records during a run, and not only after it.
 **The question.** The backtest now shows the collapse, and its cure, for a few rules at a time. Do all ten rules over a million customers keep their statuses
 on a real leader of eight cores, through the storm and the takeovers? No replay of that size fits one machine, so the same 164 hosts are needed.
 
-A last question: does a leader that has fallen behind catch up, once it no longer sorts its whole inbox at each step?
+Each figure below is the longest time, in seconds, for which no replica answered for some keyed rule. The last four runs shared their hosts, whose coordinators had older processors than the first's.
+
+| Code | Customers, seed | Cold start | Calm, crossings | Storm | Failovers | The checker |
+|---|---|--:|--:|--:|--:|---|
+| `e6dd074e` | A million, 6211 | 64 | 5 | 7 | 10, in one kill before the storm | 76 late, by up to 2.7 s. 831 of 832 cuts checked. Stopped at 691 s |
+| `2da8082a` | A million, 6212 | over 280 | over 250 | | | Stopped at 550 s, and not judged |
+| `0b618f49` with `6871f9a5` | A million, 6212 | 10 | 2 | 57 | to the end | 215 late, by up to 29 s. 997 of 1,033 cuts checked |
+| The same | 100,000, 6213 | 0 | 0 | 1 | 17 | Nothing broke. All 892 cuts checked |
+| `6d7ef379` | A million, 6212 | 13 | 6 | 99 | to the end | 161 late, by up to 37 s. 753 of 756 cuts checked |
+
+**The second run found a regression.** Slow rules yielded whenever the 3 s rule had any report unread, which at 800 sites is nearly always. That change had been made from reading, and no story of three sites could show it.
+A step of some 12 s then cost that leader the lead. With yielding only to a backlog, and never for a late round, the same hosts and seed started in 10 s.
+
+**A wrong guess.** While the third run was behind, its leader used half of its cores, and about an eighth of its samples were in sorting the inbox. The last run asked whether it would catch up without that.
+It did not, and the storm was worse. One run of each cannot tell that change from the hosts' noise or from two other fixes between them, so **`6d7ef379` has no shown gain, and may do harm**.
+There the second takeover fell to a coordinator that had restarted 80 s before and had no mirror, although another standby had one.
+
+Nor is it known whether the first run survived its storm by its faster processors or by its earlier code. Run both commits on the same hosts before changing anything else.
+
+Before their storms, the first and third runs sent 3,700 and 3,100 bytes in 6.5 and 7.2 messages, and their leaders took 2.7 and 2.3 cores. At their peaks those held 10.7 and 12.1 GiB.
+Adding up the ticks side by side took the report from 25 minutes to under 7, on a busy machine.
+The checker's figures are much smaller than the minutes without an answer that the polls show. That was not looked into, so read them as lower bounds.
