@@ -94,3 +94,9 @@ Nor is it known whether the first run survived its storm by its faster processor
 Before their storms, the first and third runs sent 3,700 and 3,100 bytes in 6.5 and 7.2 messages, and their leaders took 2.7 and 2.3 cores. At their peaks those held 10.7 and 12.1 GiB.
 Adding up the ticks side by side took the report from 25 minutes to under 7, on a busy machine.
 The checker's figures are much smaller than the minutes without an answer that the polls show. That was not looked into, so read them as lower bounds.
+
+## The storm at a million
+
+**The question.** What does each rule's round wait for, second by second, when the storm puts a real leader behind, and what runs while its other cores idle?
+The earlier runs kept neither. Ten rules over a million keys at 800 sites fit no replay on one machine, so it takes the same 164 hosts.
+The story is cut to five minutes after the windows have filled: the storm is from 330 to 372 s, and the leader is killed at 510 s.
