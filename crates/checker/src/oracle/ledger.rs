@@ -94,7 +94,7 @@ impl Ledger {
     }
 
     /// The configurations, in order.
-    pub(crate) fn configs(&self) -> &[Arc<RuleSet>] {
+    pub fn configs(&self) -> &[Arc<RuleSet>] {
         &self.summarizer.configs
     }
 

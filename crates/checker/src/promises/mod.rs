@@ -26,6 +26,7 @@ mod rule;
 mod scope;
 mod served;
 mod sides;
+mod streamed;
 mod timeline;
 mod timing;
 mod unknown_past;

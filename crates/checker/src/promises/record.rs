@@ -46,6 +46,9 @@ pub struct Record {
     /// What on-call was told of rules and groups, in order. `None` if nobody listened.
     #[serde(default)]
     pub pages: Option<Vec<Page>>,
+    /// Whether those are [the changes that clients got](Self::take_changes_for_pages), which waited for no pager.
+    #[serde(default)]
+    pub pages_are_changes: bool,
     /// How many keys of one rule the leader has room for, if that may be fewer than the rule's `max_groups`.
     #[serde(default)]
     pub room: Option<usize>,
@@ -106,6 +109,7 @@ impl Record {
             relabels: Vec::new(),
             maintenance: Vec::new(),
             pages: None,
+            pages_are_changes: false,
             room: None,
             few_keys: None,
             oversized: Vec::new(),

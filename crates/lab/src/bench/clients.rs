@@ -20,6 +20,7 @@ use crate::scenario::Traffic;
 use crate::{clock, lock};
 
 const POLL_PAUSE: Duration = Duration::from_millis(50);
+const EACH_POLL_PAUSE: Duration = Duration::from_millis(500);
 const POLL_PATIENCE: Duration = Duration::from_secs(1);
 const REDIAL_PAUSE: Duration = Duration::from_millis(50);
 const ROAMING_STAY: Duration = Duration::from_secs(2);
@@ -94,7 +95,7 @@ impl Clients {
         let loyal =
             (self.first_id + 2..).zip(all.chunks(1)).map(|(id, own)| self.stream(id, own, LOYAL_STAY));
         let watch = futures::future::join3(
-            self.poll(self.first_id),
+            self.poll(self.first_id, &self.rules, all, POLL_PAUSE),
             self.stream(self.first_id + 1, all, ROAMING_STAY),
             futures::future::join_all(loyal),
         );
@@ -103,14 +104,29 @@ impl Clients {
         self.fetches.wait().await;
     }
 
-    async fn poll(self: &Arc<Self>, client: usize) {
-        for rule in self.rules.iter().cycle() {
-            for coordinator in &self.coordinators {
+    /// Also polls each rule at each replica until `stop`, so that a gap between two answers is no gap between two questions.
+    pub async fn poll_each(self: Arc<Self>, stop: CancellationToken) {
+        let (all, this) = (&self.coordinators, &self);
+        let polls = (self.first_id + 2 + all.len()..).zip(all.chunks(1)).flat_map(|(id, own)| {
+            this.rules.chunks(1).map(move |rule| this.poll(id, rule, own, EACH_POLL_PAUSE))
+        });
+        stop.run_until_cancelled(futures::future::join_all(polls)).await;
+    }
+
+    async fn poll(
+        self: &Arc<Self>,
+        client: usize,
+        rules: &[String],
+        coordinators: &[Client],
+        pause: Duration,
+    ) {
+        for rule in rules.iter().cycle() {
+            for coordinator in coordinators {
                 let (path, asked_ms) = (format!("/v1/rules/{rule}"), clock::unix_ms());
                 if let Ok(Ok(status)) = timeout(POLL_PATIENCE, coordinator.get_json(&path)).await {
                     self.sight(client, Channel::Poll { asked_ms }, status);
                 }
-                sleep(POLL_PAUSE).await;
+                sleep(pause).await;
             }
         }
     }

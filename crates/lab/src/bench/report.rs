@@ -13,6 +13,7 @@ use serde::Serialize;
 use super::cost::{Cost, Costs, seconds};
 use super::meter::Reading;
 use super::prometheus::{Comparison, Observed};
+use super::silences::Silences;
 use super::timeline::{self, Change, Spell};
 use crate::cluster::Node;
 use crate::load::Delivery;
@@ -55,6 +56,8 @@ pub struct Evidence {
     pub injected: Vec<(u64, String)>,
     /// Named stretches to give figures for, besides the whole and the steadiest.
     pub stretches: Vec<(String, Range<u64>)>,
+    /// When rules had no answer, if they were polled closely enough to tell.
+    pub silences: Option<Silences>,
     /// What Prometheus did, if it ran.
     pub prometheus: Option<Observed>,
 }
@@ -94,6 +97,9 @@ pub struct Report {
     pub faults: Vec<(u64, String)>,
     /// The times when a rule was UNCERTAIN.
     pub uncertain: Vec<Spell>,
+    /// The times when no replica answered for one. Only the test bed measures those.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub unanswered: Option<Vec<Spell>>,
     /// Every change of status, when a client first saw it.
     pub changes: Vec<Change>,
     /// The product beside Prometheus, if that ran.
@@ -108,6 +114,9 @@ pub struct Stretch {
     pub from_unix_ms: u64,
     /// Over the whole fleet.
     pub acked_records_per_s: f64,
+    /// By rule, the longest time in which no replica answered.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub longest_unanswered_ms: BTreeMap<String, u64>,
     /// What the nodes spent.
     #[serde(flatten)]
     pub cost: Cost,
@@ -116,8 +125,10 @@ pub struct Stretch {
 impl Evidence {
     /// Checks the promises, and works out the figures.
     pub fn judge(self) -> Report {
-        let Self { record, mut intake, readings, injected, mut stretches, prometheus } = self;
-        let verdict = promises::check(&record);
+        let Self { record, mut intake, readings, injected, mut stretches, silences, prometheus } = self;
+        let mut verdict = promises::check(&record);
+        verdict.broken.extend(silences.iter().flat_map(|silences| silences.broken(&record)));
+        verdict.broken.sort_by_key(|broken| broken.at_ms);
         let mut delays_ms = verdict.alert_delays_ms.clone();
         delays_ms.sort_unstable();
         intake.ack_us.sort_unstable();
@@ -130,6 +141,7 @@ impl Evidence {
         let figures = |ms: &Range<u64>| Stretch {
             from_unix_ms: ms.start,
             acked_records_per_s: intake.records_per_s(ms),
+            longest_unanswered_ms: silences.as_ref().map(|it| it.longest_ms(ms)).unwrap_or_default(),
             cost: costs.over(ms),
         };
         Report {
@@ -148,6 +160,7 @@ impl Evidence {
             retries: intake.retries,
             faults: injected,
             uncertain: timeline::uncertain_spells(&record, &changes),
+            unanswered: silences.as_ref().map(Silences::spells),
             comparison: prometheus.map(|rival| Comparison::new(&record, &changes, &costs, rival)),
             changes,
         }

@@ -3,6 +3,7 @@
 use std::fmt::{self, Display, Formatter};
 
 use super::report::{Report, Stretch, percentile};
+use crate::promises::Severity;
 
 /// The rest are in the JSON.
 const LINES_PER_LIST: usize = 12;
@@ -64,8 +65,16 @@ impl Display for Report {
         }
         let (checked, unjudged) = (self.verdict.cuts_checked, self.verdict.cuts_unjudged);
         write!(f, "\ncuts            {checked} checked, {unjudged} not")?;
+        if self.verdict.counts.incidents_checked > 0 {
+            write!(f, "\nincidents       {} checked", self.verdict.counts.incidents_checked)?;
+        }
+        let (wrong, late): (Vec<_>, Vec<_>) =
+            self.verdict.broken.iter().partition(|it| it.severity == Severity::Wrong);
         write!(f, "\nbroken promises {}", self.broken_promises)?;
-        self.verdict.broken.iter().take(LINES_PER_LIST).try_for_each(|broken| write!(f, "\n  {broken}"))?;
+        if self.broken_promises > 0 {
+            write!(f, ": {} wrong, {} late", wrong.len(), late.len())?;
+        }
+        wrong.iter().chain(&late).take(LINES_PER_LIST).try_for_each(|broken| write!(f, "\n  {broken}"))?;
         self.comparison.iter().try_for_each(|comparison| write!(f, "\n\n{comparison}"))
     }
 }
@@ -86,6 +95,15 @@ impl Report {
                     "{:>12}",
                     figure(stretch).map_or("-".into(), |figure| format!("{figure:.decimals$}"))
                 )?;
+            }
+        }
+        if self.unanswered.is_some() {
+            write!(f, "\nlongest with no answer, s")?;
+        }
+        for rule in self.whole.longest_unanswered_ms.keys() {
+            write!(f, "\n  {rule:<24}")?;
+            for (_, stretch) in &columns {
+                write!(f, "{:>12.1}", stretch.longest_unanswered_ms[rule] as f64 / 1000.0)?;
             }
         }
         writeln!(f)

@@ -233,7 +233,10 @@ impl Trial {
         let readings = std::mem::take(&mut *lock(&shared.readings));
         let injected =
             self.injected.into_iter().map(|(at_ms, fault)| (at_ms, format!("{fault:?}"))).collect();
-        Ok((Evidence { record, intake, readings, injected, stretches, prometheus: None }, self.cluster))
+        Ok((
+            Evidence { record, intake, readings, injected, stretches, silences: None, prometheus: None },
+            self.cluster,
+        ))
     }
 }
 

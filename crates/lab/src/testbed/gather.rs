@@ -13,7 +13,7 @@ use super::tape::{self, Entry, Playback, Sent};
 use super::{Plan, faults, outages};
 use crate::bench::clients::Seen;
 use crate::bench::meter::Reading;
-use crate::bench::{Evidence, Intake};
+use crate::bench::{Evidence, Intake, Silences};
 use crate::clock;
 use crate::oracle::{Ack, Ledger, Rows};
 use crate::promises::{Applied, Record};
@@ -74,7 +74,7 @@ pub fn gather(dirs: &[PathBuf], faults_file: Option<&Path>) -> anyhow::Result<Ev
     let (ledger, intake) = regenerate(&traffic, &sent, ledger)?;
     let (sites, coordinators, configs) = (plan.sites.len(), plan.coordinators.len(), vec![Applied::FIRST]);
     let from_ms = time_of(traffic.fill_ticks());
-    let record = Record {
+    let mut record = Record {
         configs,
         from_ms,
         until_ms,
@@ -85,9 +85,19 @@ pub fn gather(dirs: &[PathBuf], faults_file: Option<&Path>) -> anyhow::Result<Ev
         samples_keys: traffic.has_bystanders(),
         ..Record::new(sites, coordinators, ledger)
     };
+    record.take_changes_for_pages();
+    let silences = Some(Silences::of(&record));
     let stretches =
         traffic.stretches().map(|(name, ticks)| (name.into(), time_of(ticks.start)..time_of(ticks.end)));
-    Ok(Evidence { record, intake, readings, injected, stretches: stretches.collect(), prometheus: None })
+    Ok(Evidence {
+        record,
+        intake,
+        readings,
+        injected,
+        stretches: stretches.collect(),
+        silences,
+        prometheus: None,
+    })
 }
 
 fn merge(dirs: &[PathBuf]) -> anyhow::Result<(u64, Merged)> {

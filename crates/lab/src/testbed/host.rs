@@ -167,7 +167,10 @@ impl Host {
             (self.assignment.start_unix_ms + self.traffic.fill_ticks() * TICK_MS).saturating_sub(OVERTIME_MS),
         )
         .await;
-        let watching = tokio::spawn(clients.run(stop.clone()));
+        let watching = tokio::spawn(futures::future::join(
+            Arc::clone(&clients).poll_each(stop.clone()),
+            clients.run(stop.clone()),
+        ));
 
         let (mut meter, readers, mut seconds) = (Meter::default(), self.nodes.readers()?, every_second());
         while !watching.is_finished() {

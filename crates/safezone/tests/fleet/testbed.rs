@@ -47,5 +47,6 @@ async fn the_hosts_records_merge_into_one_verdict_though_one_host_is_killed() {
     let output = lab(&["testbed", "report", &path("out"), "--faults", &path("faults.toml"), "--json"]);
     let report: Value = serde_json::from_str(output.lines().last().unwrap()).unwrap();
     assert_eq!(report["alert_delays_ms"].as_array().unwrap().len(), 2, "{output}");
+    assert!(report["longest_unanswered_ms"]["origin-concentration"].is_u64(), "{output}");
     assert!(report["acked_records_per_s"].as_f64() > Some(15_000.0), "{output}");
 }

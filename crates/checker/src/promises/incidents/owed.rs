@@ -36,8 +36,9 @@ impl Incidents<'_> {
     pub(super) fn check_owed(&self, paged: &[Paged], verdict: &mut Verdict) {
         let rule = self.case.oracle.rule;
         let firing = self.wait(Due::Firing, rule.for_ms, |_| true);
+        let told_ms = |ms| if self.case.record.pages_are_changes { ms } else { self.soonest_ms(ms) };
         let served = |it: &Paged| {
-            Tick::at(self.soonest_ms(it.open_ms.start)).0..Tick::at(it.open_ms.end.saturating_add(SLACK_MS)).0
+            Tick::at(told_ms(it.open_ms.start)).0..Tick::at(it.open_ms.end.saturating_add(SLACK_MS)).0
         };
         let lacking = |paged: &[Paged]| {
             ranges::without(firing.shown.clone(), &ranges::merged(paged.iter().map(served)))
@@ -55,7 +56,7 @@ impl Incidents<'_> {
             }
         }
         for (index, it) in paged.iter().enumerate() {
-            let open = it.opening.end..Tick::at(self.soonest_ms(it.open_ms.end)).0;
+            let open = it.opening.end..Tick::at(told_ms(it.open_ms.end)).0;
             let alone = ranges::within(&lacking(&paged[index + 1..]), &open);
             if let Some(overdue) = alone.into_iter().find_map(|ticks| self.swallowed(it, &firing, ticks)) {
                 let why = format!("it has failed anew, and only incident {} was paged", it.id);

@@ -8,6 +8,7 @@ use safezone_rules::RuleSet;
 
 use super::wrong_or_late::{find, sound};
 use super::*;
+use crate::bench::Silences;
 use crate::promises::Severity::{Late, Wrong};
 use crate::promises::{Page, Promise};
 
@@ -101,6 +102,28 @@ fn a_wait_goes_on_while_sites_come_and_go() {
         let record = story(&format!("{ERRORS}, for = '25s'"), by, &[(0, 50..120)], &absences);
         assert_pages(&record, &[(true, 78..91), (false, 124..136)]);
         find(&falsified(&record, |pages| pages[0].at_ms += 30_000), Promise::PageInTime, Wrong);
+    }
+}
+
+/// No time between two outages is as long as the wait, so no status is ever owed.
+#[test]
+fn a_rule_that_stops_answering_is_caught_though_nobody_listened_to_the_pager() {
+    for by in BY {
+        let absences = [away(2, 35..65), away(3, 60..90), away(4, 85..115), away(2, 110..150)];
+        let mut record = story(&format!("{ERRORS}, for = '25s'"), by, &[(0, 50..120)], &absences);
+        record.take_changes_for_pages();
+        assert_pages(&record, &[(true, 78..91), (false, 124..136)]);
+        assert_eq!(promises::check(&record).broken, []);
+        assert_eq!(Silences::of(&record).broken(&record), []);
+
+        for (silent_from, promise) in [(100, Promise::PageResolves), (70, Promise::PageInTime)] {
+            let silent_ms = record.from_ms + 1000 * (silent_from - 33);
+            record.sightings.retain(|seen| seen.at_ms < silent_ms);
+            record.take_changes_for_pages();
+            find(&promises::check(&record), promise, Wrong);
+            let longest_ms = Silences::of(&record).longest_ms(&(silent_ms..u64::MAX));
+            assert_eq!(longest_ms["errors"], record.until_ms - silent_ms);
+        }
     }
 }
 
