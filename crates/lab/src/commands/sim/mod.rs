@@ -101,6 +101,11 @@ struct Generator {
     /// Give every seed customers, and standbys that lag, restart empty and take over in a row
     #[arg(long, conflicts_with = "never_whole")]
     successions: bool,
+    // Off by default, since it takes the place of most other faults. Turn it on after a change to incidents or stand-ins.
+    // journal/wrong-seeds.md has its rate of finds.
+    /// Give every seed few sites, which are often absent or lack records during incidents
+    #[arg(long, conflicts_with_all = ["large", "never_whole"])]
+    dense: bool,
     // Off by default; why was not recorded. It brings a site's checkpoints into the simulation. What it finds was not
     // measured. Turn it on after a change to checkpoints, or to how an edit keeps old sums. No journal entry covers
     // it.
@@ -111,7 +116,7 @@ struct Generator {
     // mended them. journal/wrong-seeds.md has its rate of finds.
     /// Make each seed a variation of one of these saved plans, with its faults moved and perhaps a restart more
     #[arg(long, value_name = "FILE", num_args = 1..)]
-    #[arg(conflicts_with_all = ["policy", "without", "large", "crowded", "never_whole", "tables", "successions", "checkpoints"])]
+    #[arg(conflicts_with_all = ["policy", "without", "large", "crowded", "never_whole", "tables", "successions", "dense", "checkpoints"])]
     like: Vec<PathBuf>,
 }
 
@@ -135,6 +140,7 @@ impl Generator {
             is_never_whole: self.never_whole,
             has_tables: self.tables,
             has_successions: self.successions,
+            is_dense: self.dense,
             has_checkpoints: self.checkpoints,
             without: self.without.clone(),
         }
@@ -166,7 +172,8 @@ impl Generator {
         };
         let checkpoints = if self.checkpoints { "-checkpoints" } else { "" };
         let successions = if self.successions { "-successions" } else { "" };
-        format!("{seed}{size}{successions}{checkpoints}{policy}{without}{features}")
+        let dense = if self.dense { "-dense" } else { "" };
+        format!("{seed}{size}{successions}{dense}{checkpoints}{policy}{without}{features}")
     }
 }
 

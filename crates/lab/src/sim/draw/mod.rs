@@ -65,6 +65,8 @@ pub struct Generator {
     pub has_tables: bool,
     /// Whether every seed has customers, and standbys that lag, restart empty and take over in a row.
     pub has_successions: bool,
+    /// Whether every seed has few sites, which are often absent or lack records during incidents.
+    pub is_dense: bool,
     /// See [`Plan::has_checkpoints`].
     pub has_checkpoints: bool,
     /// What is never drawn.
@@ -89,16 +91,19 @@ impl Generator {
             (Feature::Edits, 3),
             (Feature::Clones, 2),
         ]
-        .map(|(feature, times)| dice.one_in(times) && !self.without.contains(&feature));
+        .map(|(feature, times)| {
+            let has_second_throw = self.is_dense && !matches!(feature, Feature::Bounds | Feature::Clones);
+            (dice.one_in(times) || has_second_throw && dice.one_in(times)) && !self.without.contains(&feature)
+        });
         let allows = |feature| !self.without.contains(&feature);
         let is_crowded = self.is_crowded
             || Dice::new(!seed).one_in(CROWDS_ONE_IN)
-                && !self.is_large
+                && !(self.is_large || self.is_dense)
                 && [Feature::Crowds, Feature::Customers, Feature::Options].into_iter().all(allows);
         let may_churn = !self.has_tables
             && !self.has_successions
             && !is_crowded
-            && !self.is_large
+            && !(self.is_large || self.is_dense)
             && allows(Feature::Churn)
             && allows(Feature::Customers);
         if self.is_never_whole || may_churn && Dice::new(seed.rotate_left(32)).one_in(CHURN_ONE_IN) {
@@ -135,8 +140,11 @@ impl Generator {
             troubles.add_successions();
         }
         // Most other faults would excuse a wait that starts again.
-        if !(is_crowded || self.has_successions) || rolls.one_in(4) {
+        if !(is_crowded || self.has_successions || self.is_dense) || rolls.one_in(4) {
             troubles.add_faults(has_clones);
+        }
+        if self.is_dense {
+            troubles.add_absences();
         }
         troubles.add_membership();
         if has_options {
@@ -202,6 +210,7 @@ impl Generator {
         let seconds = |choices: &[u64], dice: &mut Dice| Some(Duration::from_secs(dice.pick(choices)));
         let sites =
             if self.is_large { 800 } else { dice.pick(&[1, 2, 2, 3, 3, 3, 3, 4, 4, 5, 5, 5, 8, 8, 12, 24]) };
+        let sites = if self.is_dense { sites.clamp(2, 4) } else { sites };
         // Beside customers, the story is there to show that no key can harm another rule. It needs few records for that.
         let rate = if has_customers { 300.0 } else { dice.pick(&[600.0, 600.0, 3000.0]) };
         let mut options = Options {

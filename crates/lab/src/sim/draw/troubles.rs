@@ -169,6 +169,30 @@ impl<'a> Troubles<'a> {
         }
     }
 
+    /// Sites are away for over a lease or lack records, from or until about when a value changes sides. Leaders change meanwhile.
+    pub fn add_absences(&mut self) {
+        let others = [Kind::KillCoordinator, Kind::KillCoordinator, Kind::KillSite, Kind::StoreRollback];
+        let others = [&others[..], &[self.dice.pick(&Kind::LOSSES), self.dice.pick(&Kind::OTHERS)]].concat();
+        for _ in 0..self.dice.pick(&[2, 4, 6]) {
+            let (site, lease_ms, turn_ms) = (self.site(), self.lease_ms(), self.instant());
+            let (target, dice) = (Target::Site(site), &mut self.dice);
+            let fault = dice.pick(&[
+                Fault::Kill(target, Disk::Intact),
+                Fault::Pause(target),
+                Fault::Isolate(target, Way::Both),
+                Fault::LateInput(site, 100),
+            ]);
+            let for_ms = lease_ms + dice.span(300, 2 * lease_ms);
+            let at_ms = turn_ms.saturating_sub(dice.pick(&[0, lease_ms, for_ms])).max(self.story_ms.start);
+            self.episodes.push(Episode { at_ms, cue: None, for_ms, fault });
+            let (kind, at_ms) = (dice.pick(&others), at_ms + dice.within(0..for_ms + lease_ms));
+            if kind != Kind::Clone && dice.one_in(2) {
+                let episodes = self.trouble(kind, Target::Leader, at_ms);
+                self.episodes.extend(episodes);
+            }
+        }
+    }
+
     /// The sites that are not yet members join, and one may retire.
     pub fn add_membership(&mut self) {
         let members = self.plan.members;
