@@ -5,14 +5,10 @@
 | Seed | What happens | What is known |
 |---|---|---|
 | 4001002661 | A key's page resolves while a site still turns its records away | The rules were edited twice during the refusal |
-| 4003003457 | A silent key's page resolves while one of its two sites is missing | Both sites come and go |
-| 4003003672 | A plain rule's page resolves while a site is missing | That site had left before the incident, and the rest are only just back |
 | 4000017662 | A key's page stays open for 0.2 s after it is served as SAFE | It follows a rollback, and a time with no majority |
 | 4004002861 | A page stays open 13 s too long | |
-| 4001006609 | A rule is UNCERTAIN with `unknown_past` for 8 s too long | Rows were edited just as a lone coordinator restarted |
 | 4001004377, 4001005362, and earlier 2000007976 and 2001004103 | A status is up to 0.5 s late, a lease after its fault | In the second and third, the line is full |
 | 4010007704, 4010015514 | A page stays open for 0.5 s after SAFE, and another 6 s too long | Neither is saved |
-| 4004018281 | A key pages again for a failure that had paged | |
 
 Two pages resolved some seconds late with `--never-whole`. In 3104101108 a site at fault had been seen well, and left a second before its incident could end. In 3110000653 a site that held one incident also held the next, which may be right.
 

@@ -6,7 +6,7 @@ use std::ops::Range;
 use safezone_protocol::{TICK_MS, Tick};
 
 use super::leases::missing_sites;
-use super::{Case, DEADLINE_MS, DEADLINE_TICKS, FaultKind, SLACK_MS, ranges};
+use super::{Case, DEADLINE_MS, DEADLINE_TICKS, FaultKind, FaultSpan, SLACK_MS, ranges};
 
 /// A site knows of a refusal only from the records that come, and those may be this far apart.
 const NOTICE_MS: u64 = 1000;
@@ -64,7 +64,12 @@ impl Absences {
                 _ => continue,
             };
             let Some(site) = fault.kind.site() else { continue };
-            add(site, lack, fault.from_ms..fault.until_ms, DEADLINE_TICKS);
+            let from_ms =
+                if lack == Lack::Silent { unheard_from_ms(case, site, fault) } else { fault.from_ms };
+            if fault.from_ms < from_ms {
+                add(site, Lack::Unsteady, fault.from_ms..from_ms, 0);
+            }
+            add(site, lack, from_ms..fault.until_ms, DEADLINE_TICKS);
             if let FaultKind::Duplicate { lacks_from, .. } = fault.kind {
                 let lack = Lack::Copied(lacks_from.0..Tick::at(fault.until_ms).0 + DEADLINE_TICKS);
                 add(site, lack, fault.from_ms..fault.until_ms, DEADLINE_TICKS);
@@ -130,6 +135,22 @@ impl Absences {
             false => (first, began),
         };
         earlier.fold((tick, tick), reach).1
+    }
+}
+
+/// A site that lies about something else counts as out of reach, and yet its sums may be heard until its lease ends. A cut
+/// that has it shows that they were, and is judged against the ledger.
+fn unheard_from_ms(case: &Case, site: usize, fault: &FaultSpan) -> u64 {
+    let name = format!("site-{site}");
+    let ticks = Tick::at(fault.from_ms + SLACK_MS).0 + 1..Tick::at(fault.until_ms).0;
+    let is_told_meanwhile =
+        |epoch| case.record.sightings.iter().any(|it| it.status.epoch == epoch && it.at_ms < fault.until_ms);
+    let mut cuts = case.record.cuts.iter().filter(|cut| ticks.contains(&cut.tick));
+    match cuts.find(|cut| cut.sites.iter().any(|it| it.site == name)) {
+        Some(cut) if is_told_meanwhile(cut.epoch) => {
+            fault.until_ms.min(fault.from_ms + case.definition.longest_lease_ms())
+        }
+        _ => fault.from_ms,
     }
 }
 

@@ -260,8 +260,7 @@ impl<'a> Guesses<'a> {
         let newest = silent_since.unwrap_or(if must_guess { began.min(tick) } else { tick });
         let fires_on_silence =
             Side::of_key(self.case.oracle, alert.key, tick, &vec![0; dims]).across == Some(true);
-        let stored_ticks =
-            if fires_on_silence && self.may_have_forgotten(began, tick) { STORED_TICKS } else { 0 };
+        let stored_ticks = if fires_on_silence { self.age_in_store(began, tick) } else { 0 };
         let heard = self.oldest_heard(alert, site, began, recall).saturating_sub(stored_ticks)
             ..newest + SLACK_MS / TICK_MS + 1;
         let mut pasts: Vec<Sums> = heard.clone().rev().map(|tick| own.at(tick)).collect();
@@ -380,6 +379,11 @@ impl<'a> Guesses<'a> {
         *between.start() < case.judged_ticks().start
             || takeovers.iter().any(|tick| between.contains(tick))
             || case.has_fault(between.start() * TICK_MS, between.end() * TICK_MS, FaultKind::is_outside_model)
+    }
+
+    /// How much older than its last report a site's part of a total that fires on silence may be, if that is from the store.
+    pub fn age_in_store(&self, began: u64, tick: u64) -> u64 {
+        if self.may_have_forgotten(began, tick) { STORED_TICKS } else { 0 }
     }
 
     /// Whether a leader may not know an absent site's part of a total that fires on silence, although the store keeps those.

@@ -5,6 +5,7 @@ use std::ops::Range;
 use safezone_coordinator::json::ReasonCode;
 use safezone_protocol::{TICK_MS, Tick};
 
+use super::guesses::{Lean, Recall};
 use super::ranges::{self, Ranges};
 use super::served::wait_goes_on;
 use super::timeline::Timeline;
@@ -40,7 +41,11 @@ pub fn after_finding_room(case: &Case, timeline: &Timeline, alert: &Alert) -> Ra
 fn after_an_outage(case: &Case, timeline: &Timeline, alert: &Alert, outage: &FaultSpan) -> Range<u64> {
     let first = Tick::at(outage.from_ms).0;
     let wait = last_wait(case, timeline, alert, first.saturating_sub(1));
-    let was_across = case.oracle.rule.for_ms > 0 && wait.end > first;
+    // Sites return one by one, so the first finding may be a partial one.
+    let end = Tick::at(outage.until_ms).0.min(case.judged_ticks().end);
+    let may_be_found_across = |tick| timeline.guesses.allow(alert, tick, Recall::LOOSE, Lean::Across);
+    let was_across = case.oracle.rule.for_ms > 0
+        && (wait.end > first || (end..end + DEADLINE_TICKS).any(may_be_found_across));
     if was_across { first..settled(case, timeline, alert, first).max(wait.end) } else { 0..0 }
 }
 

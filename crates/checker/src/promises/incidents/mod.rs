@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::rc::Rc;
 
-use safezone_coordinator::json::{IncidentState, State};
+use safezone_coordinator::json::State;
 use safezone_protocol::{TICK_MS, Tick};
 
 use self::blame::Blame;
@@ -173,25 +173,7 @@ impl Incidents<'_> {
         let is_back = |tick| Lean::Back.fits(self.timeline.whole.at(self.alert.key, tick));
         !may_be_back(first..cuts.end, &[])
             || is_its_own && !wait_starts.clone().rev().any(is_back) && !may_be_back(wait_starts, &[])
-            || is_its_own && has_absence && !may_be_back(first..cuts.end, &self.unheard_at_fault(it))
-    }
-
-    /// The sites at fault, without any that should have been out of reach and yet is in the cut that ended the incident. That
-    /// cut is judged against the ledger. A site that lies about something else may be heard like any other.
-    fn unheard_at_fault(&self, it: &Paged) -> Vec<usize> {
-        let ends_it = |seen: &&&Sighting| {
-            let ended = seen.status.incident.as_ref().filter(|ended| ended.state == IncidentState::Ended);
-            !seen.is_current() && ended.is_some_and(|ended| ended.id.to_string() == it.id)
-        };
-        let mut sites = Blame::of(self, it).at_fault();
-        if let Some(end) = self.alert.sightings.iter().find(ends_it)
-            && let Some(cut) = self.case.record.cuts.iter().find(|cut| cut.epoch == end.status.epoch)
-        {
-            let is_in_cut = |site: usize| cut.sites.iter().any(|it| it.site == format!("site-{site}"));
-            let is_gone = |site| self.guesses().absences().is_gone(site, &(cut.tick..cut.tick + 1));
-            sites.retain(|site| !(is_in_cut(*site) && is_gone(*site)));
-        }
-        sites
+            || is_its_own && has_absence && !may_be_back(first..cuts.end, &Blame::of(self, it).at_fault())
     }
 
     /// SAFE names a cut of every site, and is judged there.
@@ -207,22 +189,20 @@ impl Incidents<'_> {
         let recall = Recall::loose(last.opening.end);
         let follows_from = |tick: u64| {
             let absent: Vec<usize> = self.guesses().absences().sites(tick..tick + 1).collect();
+            let with_all = Recall::Full { alarmed_since: last.opening.end, at_fault: &absent };
             // With no site to wait for it must have resolved, which the pager may have read together with the next page.
             let may_have_resolved = it.opening.start <= tick;
             absent.len() > HOLDERS_MAX
-                || may_have_resolved && absent.is_empty() && self.may_be(Lean::Back, tick, recall)
-                || subsets(&absent).filter(|holders| !holders.is_empty() || may_have_resolved).any(
-                    |holders| {
-                        let may_be = |lean, tick| {
-                            self.guesses().allow_without(&holders, self.alert, tick, recall, lean)
-                        };
-                        let is_counted = |site: &usize| !holders.contains(site);
-                        let counted: Vec<usize> = absent.iter().copied().filter(is_counted).collect();
-                        let eased = Recall::Full { alarmed_since: last.opening.end, at_fault: &counted };
-                        self.guesses().allow_without(&holders, self.alert, tick, eased, Lean::Back)
-                            && it.opening.clone().rev().any(|cut| tick < cut && may_be(Lean::Across, cut))
-                    },
-                )
+                || may_have_resolved && self.may_be(Lean::Back, tick, with_all)
+                || subsets(&absent).filter(|holders| !holders.is_empty()).any(|holders| {
+                    let may_be =
+                        |lean, tick| self.guesses().allow_without(&holders, self.alert, tick, recall, lean);
+                    let is_counted = |site: &usize| !holders.contains(site);
+                    let counted: Vec<usize> = absent.iter().copied().filter(is_counted).collect();
+                    let eased = Recall::Full { alarmed_since: last.opening.end, at_fault: &counted };
+                    self.guesses().allow_without(&holders, self.alert, tick, eased, Lean::Back)
+                        && it.opening.clone().rev().any(|cut| tick < cut && may_be(Lean::Across, cut))
+                })
         };
         let between = last.cut.min(it.opening.start)..it.opening.end;
         // Under an earlier rule it may have eased at any time that a site was absent.
@@ -265,8 +245,11 @@ impl Incidents<'_> {
         let has_forgotten = |site: usize| {
             let left = guesses.absences().at(site, tick).next().map(|_| guesses.absences().since(site, tick));
             let last = left.map_or(tick, |left| left.saturating_sub(case.grace_ticks()).min(tick));
-            let is_silent =
-                |own: Rc<History>| (first.min(last)..=last).all(|it| own.at(it).iter().all(|sum| *sum == 0));
+            let stored = last.saturating_sub(left.map_or(0, |left| guesses.age_in_store(left, tick)));
+            let is_silent = |own: Rc<History>| {
+                let is_empty = |it| own.at(it).iter().all(|sum| *sum == 0);
+                [stored, last].into_iter().any(|last| (first.min(last)..=last).all(is_empty))
+            };
             guesses.history(Some(site), self.alert).is_some_and(is_silent)
                 || left.is_some_and(|left| left < opened && guesses.may_lack_its_part(site, left, tick))
         };

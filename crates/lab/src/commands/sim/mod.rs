@@ -103,7 +103,7 @@ struct Generator {
     successions: bool,
     // Off by default, since it takes the place of most other faults. Turn it on after a change to incidents or stand-ins.
     // journal/wrong-seeds.md has its rate of finds.
-    /// Give every seed few sites, which are often absent or lack records during incidents
+    /// Give every seed keys that turn often, and few sites that are often absent or lack records
     #[arg(long, conflicts_with_all = ["large", "never_whole"])]
     dense: bool,
     // Off by default; why was not recorded. It brings a site's checkpoints into the simulation. What it finds was not
@@ -114,7 +114,7 @@ struct Generator {
     checkpoints: bool,
     // Off by default, since it says nothing of how often fresh seeds fail. Give it the plans that failed, after you have
     // mended them. journal/wrong-seeds.md has its rate of finds.
-    /// Make each seed a variation of one of these saved plans, with its faults moved and perhaps a restart more
+    /// Make each seed a variation of one of these saved plans, with its faults moved and up to three more
     #[arg(long, value_name = "FILE", num_args = 1..)]
     #[arg(conflicts_with_all = ["policy", "without", "large", "crowded", "never_whole", "tables", "successions", "dense", "checkpoints"])]
     like: Vec<PathBuf>,

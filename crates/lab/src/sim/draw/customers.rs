@@ -23,7 +23,14 @@ pub const OK: i64 = 200;
 pub const FAILED: i64 = 502;
 
 /// Adds rules about customers to `config`, and their requests to the plan.
-pub fn add(dice: &mut Dice, plan: &mut Plan, config: &mut Config, has_bounds: bool, is_crowded: bool) {
+pub fn add(
+    dice: &mut Dice,
+    plan: &mut Plan,
+    config: &mut Config,
+    has_bounds: bool,
+    is_crowded: bool,
+    is_dense: bool,
+) {
     // A crowd makes a run slow, and is worth that only where it can fill a line.
     let has_crowd =
         !has_bounds && !is_crowded && (5..=24).contains(&plan.members) && plan.links.intake_kbit_s.is_some();
@@ -31,6 +38,8 @@ pub fn add(dice: &mut Dice, plan: &mut Plan, config: &mut Config, has_bounds: bo
         &[600]
     } else if is_crowded {
         &[60, 60, 120, 900, 3600]
+    } else if is_dense {
+        &[5, 10, 10, 20, 20, 30, 60]
     } else {
         &[1, 3, 5, 10, 10, 20, 20, 30, 60, 600, 900, 3600]
     };
@@ -45,6 +54,9 @@ pub fn add(dice: &mut Dice, plan: &mut Plan, config: &mut Config, has_bounds: bo
         flows: Vec::new(),
         dice,
     };
+    if is_dense {
+        (market.regulars, market.quiet) = (market.regulars.min(6), 24);
+    }
     market.add_regulars();
     market.add_quiet_customers();
     for _ in 0..market.dice.pick(&[1, 2, 4]) {
@@ -65,7 +77,7 @@ pub fn add(dice: &mut Dice, plan: &mut Plan, config: &mut Config, has_bounds: bo
     if market.dice.one_in(10) {
         market.lose_names();
     }
-    for nth in 0..market.dice.pick(&[1, 1, 2]) {
+    for nth in 0..market.dice.pick(if is_dense { &[3] } else { &[1, 1, 2] }) {
         let mut rule = market.rule(max_groups, is_crowded && nth == 0);
         rule.insert("name".into(), format!("{RULE_PREFIX}{nth}").into());
         options::vary(market.dice, &mut rule, plan.rules.lease_ms());

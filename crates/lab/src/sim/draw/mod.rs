@@ -65,7 +65,7 @@ pub struct Generator {
     pub has_tables: bool,
     /// Whether every seed has customers, and standbys that lag, restart empty and take over in a row.
     pub has_successions: bool,
-    /// Whether every seed has few sites, which are often absent or lack records during incidents.
+    /// Whether every seed has keys that turn often, and few sites that are often absent or lack records.
     pub is_dense: bool,
     /// See [`Plan::has_checkpoints`].
     pub has_checkpoints: bool,
@@ -98,20 +98,22 @@ impl Generator {
         let allows = |feature| !self.without.contains(&feature);
         let is_crowded = self.is_crowded
             || Dice::new(!seed).one_in(CROWDS_ONE_IN)
-                && !(self.is_large || self.is_dense)
+                && !self.is_large
+                && !self.is_dense
                 && [Feature::Crowds, Feature::Customers, Feature::Options].into_iter().all(allows);
         let may_churn = !self.has_tables
             && !self.has_successions
             && !is_crowded
-            && !(self.is_large || self.is_dense)
+            && !self.is_large
+            && !self.is_dense
             && allows(Feature::Churn)
             && allows(Feature::Customers);
         if self.is_never_whole || may_churn && Dice::new(seed.rotate_left(32)).one_in(CHURN_ONE_IN) {
             return self.never_whole(dice, seed, has_options, has_edits);
         }
         let (has_customers, has_bounds) = (
-            has_customers || is_crowded || self.has_tables || self.has_successions,
-            has_bounds && !is_crowded,
+            has_customers || is_crowded || self.has_tables || self.has_successions || self.is_dense,
+            has_bounds && !is_crowded && (!self.is_dense || dice.one_in(2)),
         );
         let has_edits = has_edits || is_crowded && allows(Feature::Edits);
         let mut plan = self.fleet(&mut dice.fork(), seed, has_customers, is_crowded);
@@ -125,7 +127,7 @@ impl Generator {
             options::vary_story_rules(&mut rolls, &plan, &mut config);
         }
         if has_customers {
-            customers::add(&mut rolls, &mut plan, &mut config, has_bounds, is_crowded);
+            customers::add(&mut rolls, &mut plan, &mut config, has_bounds, is_crowded, self.is_dense);
         }
         plan.rules = config.parse().expect("the drawn rules are valid");
         if has_customers && has_bounds && rolls.one_in(2) {
@@ -140,7 +142,9 @@ impl Generator {
             troubles.add_successions();
         }
         // Most other faults would excuse a wait that starts again.
-        if !(is_crowded || self.has_successions || self.is_dense) || rolls.one_in(4) {
+        if !(is_crowded || self.has_successions || self.is_dense)
+            || rolls.one_in(if self.is_dense { 2 } else { 4 })
+        {
             troubles.add_faults(has_clones);
         }
         if self.is_dense {

@@ -193,6 +193,19 @@ impl<'a> Troubles<'a> {
         }
     }
 
+    /// One more fault, around the start or the end of another. Half are restarts.
+    pub fn add_near_a_fault(&mut self) {
+        let (lease_ms, dice) = (self.lease_ms(), &mut self.dice);
+        let Some(near) = dice.any(&self.episodes) else { return };
+        let turn_ms = near.at_ms + dice.pick(&[0, lease_ms, near.for_ms % Episode::FOR_GOOD_MS]);
+        let off_ms = dice.span(50, 8000);
+        let at_ms = dice.pick(&[turn_ms + off_ms, turn_ms.saturating_sub(off_ms)]).max(self.story_ms.start);
+        let any = [dice.pick(&Kind::LOSSES), dice.pick(&Kind::OTHERS), dice.pick(&Kind::OTHERS)];
+        let kind = dice.pick(&[any, [Kind::KillCoordinator, Kind::KillSite, Kind::KillSite]].concat());
+        let episodes = self.trouble(kind, Target::Leader, at_ms);
+        self.add(episodes);
+    }
+
     /// The sites that are not yet members join, and one may retire.
     pub fn add_membership(&mut self) {
         let members = self.plan.members;

@@ -1,8 +1,8 @@
 //! Plans that are like a given one. A rare failure has relatives, which fresh seeds would take hours to find.
 
-use super::{Dice, Plan};
+use super::{Dice, Plan, Troubles};
 use crate::sim::world::BOOT_MS;
-use crate::sim::{Disk, Episode, Fault, Target};
+use crate::sim::{Episode, Fault};
 
 impl Plan {
     /// This plan with its faults moved a little, in the same order. Some last for another time, and there may be more.
@@ -25,16 +25,12 @@ impl Plan {
                 episode.for_ms = dice.span(episode.for_ms / 2, episode.for_ms * 2);
             }
         }
-        for _ in 0..dice.pick(&[0, 1, 1, 2]) {
-            let Some(near) = dice.any(&episodes) else { break };
-            let site = Target::Site(dice.within(0..self.members));
-            let fault = Fault::Kill(dice.pick(&[site, Target::Leader]), Disk::Intact);
-            let (at_ms, for_ms) =
-                (near.at_ms + dice.span(10, 6000), dice.span(200, 2 * self.rules.lease_ms()));
-            episodes.push(Episode { at_ms, cue: None, for_ms, fault });
+        let mut troubles = Troubles::new(dice.fork(), self, &[], dice.within(0..self.members));
+        troubles.add(episodes);
+        for _ in 0..dice.pick(&[0, 1, 1, 2, 2, 3]) {
+            troubles.add_near_a_fault();
         }
-        episodes.sort_by_key(|episode| episode.at_ms);
-        Self { seed, episodes, ..self.clone() }
+        Self { seed, episodes: troubles.into_episodes(), ..self.clone() }
     }
 }
 
