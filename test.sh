@@ -11,6 +11,7 @@ cargo fmt --all --check
 scripts/lint.sh
 scripts/check-links.py
 scripts/plant-bugs.py --check
+python3 checks/test_verdicts.py
 python3 checks/test_judges.py
 python3 checks/test_judge_week.py
 cargo deny --locked check --hide-inclusion-graph licenses bans sources

@@ -7,6 +7,7 @@ from functools import cached_property
 import options
 import workload
 from record import TICK_MS
+from verdicts import Heard
 
 
 def group_of(status):
@@ -105,19 +106,11 @@ class Alert:
         return self.truth.first_events.get((self.name, self.group), [])
 
     @cached_property
-    def event_times(self):
-        return [event["at"] for event in self.events]
-
-    def held_from(self, start):
-        """The status that clients held at that time, and each later one, with the time at which it came."""
-        held = bisect.bisect_right(self.event_times, start)
-        if not held:
-            yield start, {"status": "SAFE" if self.customer else "UNCERTAIN"}
-        for event in itertools.islice(self.events, max(held - 1, 0), None):
-            yield max(event["at"], start), event["status"]
+    def heard(self):
+        return Heard({"status": "SAFE" if self.customer else "UNCERTAIN", "reason_code": None}, ((event["at"], event["status"]) for event in self.events))
 
     def wait_ms(self, start, is_due):
-        return next((at - start for at, status in self.held_from(start) if is_due(status)), float("inf"))
+        return self.heard.wait_ms(start, is_due)
 
     def statuses_before(self, epoch):
         """Newest first."""

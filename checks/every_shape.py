@@ -1,25 +1,28 @@
 """Holds the firing keys of 48 keyed rules against exact arithmetic, with odd numbers and weights, through restarts and edits."""
 
 import argparse
+import itertools
 import json
 import math
 import random
 import signal
 import sys
 import time
-from collections import Counter
 from collections.abc import Callable
 from fractions import Fraction
+from operator import itemgetter
 from pathlib import Path
 from typing import Any
 
 import web
 from cluster import Cluster
+from oracle import Oracle
 
 SITES, KEYS, ROUNDS, BULK = 4, 1300, 10, 90_000
 FIELDS = """lease = "3s"\nweight_field = "w"\n[fields]\nkey = { type = "string" }\nx = { type = "number" }
 y = { type = "number" }\nbig = { type = "number" }\nc = { type = "category", values = ["a", "b", "d"] }\n"""
-Sums = Counter[str]
+TERMS = ["n", "x", "y", "big", "xx", "xy", "yy", "low", "a", "b", "d"]
+Sums = dict[str, int]
 Value = Callable[[Sums], Any]
 
 
@@ -68,14 +71,17 @@ def config(window: str, minimums: list[int]) -> str:
     )
 
 
-def draw(dice: random.Random, sums: dict[str, Sums], prefix: str = "k", keys: int = KEYS) -> dict[str, Any]:
+def draw(dice: random.Random, prefix: str = "k", keys: int = KEYS) -> dict[str, Any]:
     key = f"{prefix}{int(keys * dice.random() ** 1.5)}"
     x, y, c = dice.choice([0, 1, -1, 20, 21, -5, dice.randint(-60, 60)]), dice.choice([0, 1, 8, 10, 11, 25]), dice.choice("aabd")
     weight = dice.choice([1, 1, 1, 2, 7, 2**32 - 1 if dice.random() < 0.02 else 1])
     big = dice.choice([0, 0, 0, 10**14, 10**14 + 1, 9 * 10**18, -9 * 10**18])
-    terms = {"n": 1, "x": x, "y": y, "big": big, "xx": x * x, "xy": x * y, "yy": y * y, c: 1, "low": y <= 10}
-    sums.setdefault(key, Counter()).update({name: term * weight for name, term in terms.items()})
     return {"key": key, "x": x, "y": y, "big": big, "c": c, "w": weight}
+
+
+def terms(record: dict[str, Any]) -> list[int]:
+    x, y = record["x"], record["y"]
+    return [term * record["w"] for term in (1, x, y, record["big"], x * x, x * y, y * y, y <= 10, *(record["c"] == name for name in "abd"))]
 
 
 def complaint(cluster: Cluster, nth: int, minimum: int, sums: dict[str, Sums]) -> str | None:
@@ -107,7 +113,7 @@ def main() -> int:
     args = parser.parse_args()
     args.out.mkdir()
     dice, broken = random.Random(args.seed), 0
-    sums: dict[str, Sums] = {}
+    oracle, keys = Oracle(len(TERMS)), set[str]()
     minimums = [dice.choice([1, 10, 25]) for _ in RULES]
     with Cluster(args.binary.resolve(), args.out, config(args.window, minimums), SITES + 1, args.coordinators) as cluster:
         time.sleep(5)
@@ -115,12 +121,17 @@ def main() -> int:
             cluster.sites[SITES].signal(signal.SIGKILL)
         for turn in range(ROUNDS):
             for site in dice.sample(cluster.sites[:SITES], dice.randint(1, SITES)):
-                body = "".join(json.dumps(draw(dice, sums)) + "\n" for _ in range(dice.choice([30, 1500]))).encode()
+                records = [draw(dice) for _ in range(dice.choice([30, 1500]))]
                 if turn % 4 == 2:
                     # A site shares a tick of this size among threads.
-                    body += "".join(json.dumps(draw(dice, sums, "bulk", 100)) + "\n" for _ in range(BULK)).encode()
-                if web.Client(site.url, 60).send_batch((body, {}), str(dice.random()))[0] != 200:
+                    records += [draw(dice, "bulk", 100) for _ in range(BULK)]
+                body = "".join(json.dumps(record) + "\n" for record in records).encode()
+                code, answer = web.Client(site.url, 60).send_batch((body, {}), str(dice.random()))
+                if code != 200:
                     raise RuntimeError(f"{site.name} did not take a batch")
+                for key, own in itertools.groupby(sorted(records, key=itemgetter("key")), itemgetter("key")):
+                    oracle.add((key, site), answer["tick"], list(map(sum, zip(*map(terms, own)))))
+                    keys.add(key)
             time.sleep(dice.random() * 2)
             fault = dice.choice(["nothing", "leader", "site", "edit"])
             if fault == "edit":
@@ -129,6 +140,7 @@ def main() -> int:
                 cluster.run("rules", "apply", str(args.out / "edited.toml")).check_returncode()
             elif fault != "nothing":
                 cluster.restart([cluster.leader() if fault == "leader" else dice.choice(cluster.sites[:SITES])])
+            sums = {key: dict(zip(TERMS, oracle.whole((key, site) for site in cluster.sites))) for key in keys}
             # This is a check of answers, so it waits far beyond their deadline.
             began, found = time.monotonic(), dict.fromkeys(range(len(RULES)), "")
             time.sleep(4)

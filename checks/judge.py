@@ -6,19 +6,17 @@ Each judge yields one (time, complaint) for each thing that it checks; the compl
 import bisect
 import itertools
 from collections import defaultdict
-from fractions import Fraction
 
 import options
 import workload
 from alerts import group_of, open_incident, owed_pages, partial_is_across
-from judge_order import Delivery, webhook_epochs_rise
 from lost_edits import is_behind
 from record import PROMISE_MS, TICK_MS
 from truth import SKEW_MS
+from verdicts import Delivery, answers_come, is_exact, webhook_epochs_rise
 
 # A leader finds out within 10 s that its store has gone backward, and then claims a new term.
 FINDS_OUT_MS = 10_000 + PROMISE_MS
-TOLERANCE = Fraction("1e-9")
 
 
 def verdict(at, holds, complaint):
@@ -43,15 +41,12 @@ def is_due(truth, due, status, start, end):
 def waits(record, truth):
     """For each tick that begins 3 s on one side: how long after its end a stream held that status."""
     for rule in workload.RULES:
-        events = truth.alert(rule, ()).events
         for tick in truth.ticks:
             start, due = (tick + 1) * TICK_MS, truth.steady_status(rule, tick)
             span = (start, start + PROMISE_MS)
             if due not in ("SAFE", "FIRING") or not (truth.fleet_is_whole(*span) and truth.coordinators_can_work(*span)):
                 continue
-            held = max(bisect.bisect_right(events, start, key=lambda event: event["at"]) - 1, 0)
-            at = next((event["at"] for event in events[held:] if is_due(truth, due, event["status"], *span)), float("inf"))
-            yield rule, tick, due, max(at - start, 0)
+            yield rule, tick, due, truth.alert(rule, ()).wait_ms(start, lambda status: is_due(truth, due, status, *span))
 
 
 def alerts_come_within_3_s(record, truth):
@@ -61,16 +56,14 @@ def alerts_come_within_3_s(record, truth):
 
 def partial_findings_come_within_3_s(record, truth):
     for name, rule in workload.RULES.items():
-        events = truth.alert(name, ()).events
         for site, ticks in truth.stragglers():
             rest = truth.sites - {site}
             sides = [workload.status_of(rule, workload.value_of(rule, truth.sums(tick, rest))) for tick in range(ticks.start, ticks.stop + 31)]
             for nth, tick in enumerate(ticks):
                 start, end = (tick + 1) * TICK_MS, (tick + 1) * TICK_MS + PROMISE_MS
                 if set(sides[nth : nth + 31]) in ({"SAFE"}, {"FIRING"}) and truth.coordinators_can_work(start, end):
-                    held = [event for event in events if event["at"] <= start][-1:] + [e for e in events if start < e["at"] <= end]
-                    found = [(event["status"].get("partial") or {}).get("across") for event in held]
-                    yield verdict(start, (sides[nth] == "FIRING") in found, f"{name} without {site} is {sides[nth]}, but across was {found}")
+                    wait_ms = truth.alert(name, ()).wait_ms(start, lambda status: (status.get("partial") or {}).get("across") == (sides[nth] == "FIRING"))
+                    yield verdict(start, wait_ms <= PROMISE_MS, f"{name} without {site} is {sides[nth]}, and that came after {wait_ms:.0f} ms")
 
 
 def a_new_rule_is_decided_within_3_s(record, truth):
@@ -98,11 +91,8 @@ def no_old_status_is_served(record, truth):
 
 
 def some_replica_answers(record, truth):
-    answers = sorted(poll["at"] for poll in answered_polls(record))
-    for tick in truth.ticks[:-30:5]:
-        start, end = tick * TICK_MS, tick * TICK_MS + PROMISE_MS
-        if start >= truth.began and truth.coordinators_can_work(start, end):
-            yield verdict(start, bisect.bisect(answers, start) < bisect.bisect(answers, end), "no status for 3 s")
+    answers = (poll["at"] for poll in answered_polls(record) if truth.began < poll["at"] < truth.ended)
+    return answers_come([truth.began, *answers, truth.ended], lambda *span: not truth.coordinators_can_work(*span))
 
 
 def acknowledgements_hold(record, truth):
@@ -270,7 +260,7 @@ def flaws_of(status, seen_at, cut, truth):
         yield f"{alert} is {'across' if fires else 'not across'} at a true value of {exact and float(exact)}"
         return
     for value in (cut["value"], (partial or status)["value"]):
-        if value != exact and (None in (value, exact) or abs(Fraction(value) - Fraction(exact)) > TOLERANCE * abs(Fraction(exact))):
+        if not is_exact(value, exact):
             yield f"the value of {alert} is {value}, not {exact and float(exact)}"
 
 

@@ -1,14 +1,16 @@
 """Holds the record of `every_key.py` against the exact sums of every customer at every tick."""
 
+import functools
 import math
-from collections import Counter
+from collections import defaultdict
 from collections.abc import Callable
 from dataclasses import dataclass, field
 from typing import Any
 
 import numpy as np
 
-from judge_order import Delivery, repeats_can_be_dropped, stream_epochs_rise, webhook_epochs_rise
+from oracle import Oracle
+from verdicts import Delivery, is_exact, longest_wait, repeats_can_be_dropped, stream_epochs_rise, summary, webhook_epochs_rise
 
 SITES, KEYS, WINDOW_S, LEASE_S, FORGET_S, MIN_RECORDS = 6, 1500, 6, 3, 10, 40
 WINDOW, LEASE, BEAT, DEADLINE = WINDOW_S * 10, LEASE_S * 10, 15, 30
@@ -90,9 +92,10 @@ def key_of(group: Json) -> int | None:
 
 def may_have_waited(rule: Rule, values: Any, cut: int) -> bool:
     """Whether the value was across a whole wait before the cut, or then in a dip so short that it may have fallen between two beats."""
-    across = np.flatnonzero(values[: cut + 1] > (rule.recover_at or rule.limit))
-    before, after = across[across <= cut - rule.wait], across[across >= cut - rule.wait]
-    return bool(len(before) and after[0] - before[-1] <= BEAT and np.diff(after).max(initial=0) <= LEASE)
+    is_across, began = values > (rule.recover_at or rule.limit), cut - rule.wait
+    first = began + int(is_across[began:].argmax())
+    is_unbroken = cut - longest_wait(cut, began, LEASE, is_across.item) == first
+    return is_unbroken and bool(is_across[first - BEAT : began + 1].any())
 
 
 class Judge:
@@ -100,29 +103,28 @@ class Judge:
         ticks = [tick for _, tick, _ in record.batches]
         self.record, self.first, self.length = record, min(ticks) - 400, max(ticks) - min(ticks) + 700
         self.last = max(ticks) - self.first
-        self.checks: Counter[str] = Counter()
-        self.complaints: dict[str, list[str]] = {}
+        self.oracle = Oracle(1, ((site, tick - self.first, [counts.astype(np.int32)]) for site, tick, counts in record.batches))
+        self.verdicts: dict[str, list[tuple[float, str | None]]] = defaultdict(list)
         self.values: dict[tuple[str, str | None], Any] = {}
         for where in (None, "eu", "us"):
             sums = self.sums([site for site in range(SITES) if where in (None, region(site))])
             self.values |= {(name, where): rule.value(sums) for name, rule in RULES.items() if (name == "regional") == bool(where)}
 
+    def sums_at(self, sites: list[int], tick: int, window: int) -> Any:
+        return np.zeros((KEYS, 3), np.int32) + self.oracle.sums(sites, tick, window)[0]
+
     def sums(self, sites: list[int]) -> Sums:
-        totals = np.zeros((self.length, KEYS, 3), np.int32)
-        for site, tick, counts in self.record.batches:
-            if site in sites:
-                totals[tick - self.first] += counts
-        np.cumsum(totals, 0, out=totals)
-        return lambda ticks: totals - np.concatenate([totals[:ticks] * 0, totals[:-ticks]])
+        return functools.cache(lambda window: np.stack([self.sums_at(sites, tick, window) for tick in range(self.length)]))
 
     def tick(self, at: float) -> int:
         return int(at * 10) - self.first
 
     def check(self, promise: str, holds: object, at: float, detail: object) -> None:
-        self.checks[promise] += 1
-        if not holds:
-            near = [f"{fault}:{site} {began - at:+.1f}..{ended - at:+.1f}" for began, ended, fault, site in self.record.faults if began < at < ended + 20]
-            self.complaints.setdefault(promise, []).append(f"at {self.tick(at) / 10} s, {detail}; after {near}")
+        self.verdicts[promise].append((at, None if holds else str(detail)))
+
+    def explain(self, at: float) -> str:
+        near = [f"{fault}:{site} {began - at:+.1f}..{ended - at:+.1f}" for began, ended, fault, site in self.record.faults if began < at < ended + 20]
+        return f"at {self.tick(at) / 10} s, after {near}"
 
     def is_quiet(self, since: int, until: int, kinds: tuple[str, ...]) -> bool:
         """Whether no such fault touches those ticks. A wiped disk and a flood last until they are forgotten."""
@@ -195,7 +197,7 @@ class Judge:
             if event["status"] == "UNCERTAIN" or event["value"] is None:
                 continue
             if rule.sign and not (rule.sign < 0 and math.isnan(value)):
-                self.check("a change has the true value", math.isclose(value, rule.sign * event["value"], rel_tol=1e-9), at, (value, event))
+                self.check("a change has the true value", is_exact(rule.sign * event["value"], float(value)), at, (value, event))
             if not rule.wait and rule.sign >= 0:
                 self.check("a change is on the true side", (value > rule.limit) == (event["status"] == "FIRING"), at, (value, event))
 
@@ -221,10 +223,8 @@ class Judge:
         for asked, question, code, answer in self.record.explanations:
             if code != 200 or not self.is_quiet(self.tick(asked), self.tick(asked) + 20, ("site_wiped", "flood")):
                 continue
-            sums = np.zeros((SITES, KEYS, 3), np.int64)
-            for site, tick, counts in self.record.batches:
-                if answer["tick"] - WINDOW < tick <= answer["tick"] and f"site-{site}" not in answer["missing_sites"]:
-                    sums[site] += counts
+            parts = ([] if f"site-{site}" in answer["missing_sites"] else [site] for site in range(SITES))
+            sums = np.stack([self.sums_at(sites, answer["tick"] - self.first, WINDOW) for sites in parts])
             if "group" in question:
                 rows = {(row["values"]["site.name"], row["values"]["failed"]): row["records"] for row in answer["rows"]}
                 cells = enumerate(sums[:, key_of(question["group"])].tolist())
@@ -232,7 +232,7 @@ class Judge:
                 self.check("an explanation is exact", rows == due, asked, (due, answer))
                 continue
             whole, keys = sums.sum(0), [key_of(row["values"]) for row in answer["rows"]]
-            exact = all(row["records"] == whole[key, 0] and math.isclose(row["value"], share(whole[key])) for key, row in zip(keys, answer["rows"]))
+            exact = all(row["records"] == whole[key, 0] and is_exact(row["value"], share(whole[key])) for key, row in zip(keys, answer["rows"]))
             self.check("an explanation is exact", exact and answer["records"] == whole[:, 0].sum(), asked, answer)
             pushes, proved = 20 * whole[:, 1] - whole[:, 0], answer["proved_rows"]
             best = sorted(pushes[whole[:, 0] > 0].tolist(), reverse=True)[:proved]
@@ -244,7 +244,6 @@ def judge(record: Record) -> int:
     for step in (it.statuses, it.lists, it.order, it.events, it.pages, it.explanations):
         step()
     print(f"{len(record.faults)} faults, {len(record.events)} changes, {len(record.pages)} pages")
-    for promise, count in it.checks.items():
-        complaints = it.complaints.get(promise, [])
-        print(f"{promise}: {len(complaints)} of {count} broken", *(f"    {text[:700]}" for text in complaints[:: len(complaints) // 6 + 1]), sep="\n")
-    return int(bool(it.complaints))
+    summaries = [summary(promise, verdicts, it.explain, apart=10) for promise, verdicts in it.verdicts.items()]
+    print(*(line for lines, _ in summaries for line in lines), sep="\n")
+    return int(any(complaints for _, complaints in summaries))

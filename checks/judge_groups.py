@@ -6,12 +6,13 @@ import itertools
 import json
 import re
 from collections import defaultdict
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from typing import Any
 
 from alerts import open_incident, owed_pages
-from judge_order import Delivery, Verdicts, repeats_can_be_dropped, stream_epochs_rise, webhook_epochs_rise
 from oracle import Oracle
+from verdicts import Delivery, Heard, Verdicts, answers_come, due_ticks, is_exact, longest_wait, owed_spans
+from verdicts import repeats_can_be_dropped, stream_epochs_rise, summary, webhook_epochs_rise
 
 TICK_MS, DEADLINE, BEAT, MAX_KEY_BYTES = 100, 30, 15, 256
 
@@ -145,19 +146,19 @@ class Alert:
 
     def due(self, begins, lasts, wait, breaks):
         """The ticks from when a change is due for as long as it must last."""
-        scope, since, is_due, due = self.scope, None, False, set()
-        for tick in range(self.truth.begin, self.truth.end):
-            is_stalled = tick in scope.stalls
-            sides = self.may(tick) if is_stalled or tick in scope.breaks else self.whole(tick)
-            is_due = is_due and all(map(lasts, sides)) and tick not in breaks and tick not in scope.breaks
+        scope = self.scope
+
+        def sides_at(tick: int) -> set[tuple[bool, bool]]:
+            return self.may(tick) if tick in scope.stalls else self.whole(tick)
+
+        def is_so(test: Callable[[tuple[bool, bool]], bool], tick: int) -> bool:
+            return tick not in breaks and tick not in scope.breaks and all(map(test, sides_at(tick)))
+
+        def waits(tick: int, since: int | None) -> bool:
             has_begun = since is not None and since + scope.grace < tick
-            if not all(map(begins, sides)) or tick in scope.breaks or tick in breaks or is_stalled and not (has_begun and (True, True) in sides):
-                since = None
-            elif since is None:
-                since = tick
-            is_due = is_due or since is not None and tick >= since + wait + scope.grace and tick not in scope.excused
-            due.update([tick] * is_due)
-        return due
+            return is_so(begins, tick) and (tick not in scope.stalls or has_begun and (True, True) in sides_at(tick))
+
+        return due_ticks(range(self.truth.begin, self.truth.end), waits, functools.partial(is_so, lasts), lambda _: wait + scope.grace, scope.excused)
 
     @functools.cached_property
     def not_safe(self):
@@ -186,16 +187,11 @@ class Alert:
 
     @functools.cached_property
     def owed_spans(self):
-        runs = itertools.groupby(range(self.truth.begin, self.truth.end), self.owed.get)
-        return [(word, ticks[0], ticks[-1]) for word, run in runs if word and (ticks := list(run))]
+        return list(owed_spans(range(self.truth.begin, self.truth.end), self.owed.get))
 
     def may_have_waited(self, cut, wait, counts):
-        scope, last = self.scope, cut
-        gap = self.truth.lease if scope.is_slow or cut in scope.near_fault else BEAT
-        for tick in range(cut, cut - wait - gap - 1, -1):
-            if any(map(counts, self.may(tick))) and last - tick <= gap:
-                last = tick
-        return cut - last >= wait
+        gap = self.truth.lease if self.scope.is_slow or cut in self.scope.near_fault else BEAT
+        return longest_wait(cut, cut - wait - gap, gap, lambda tick: any(map(counts, self.may(tick)))) >= wait
 
 
 def word_of(status):
@@ -212,7 +208,7 @@ def changes_are_true(truth, groups):
             word, tick = word_of(status), status["cut_tick"]
             if word != "UNCERTAIN" and not (status.get("partial") and tick in alert.unwatched):
                 told, value = (status.get("partial") or status)["value"], alert.value(tick, status["without"])
-                is_equal = abs((told or 0) - (value or 0)) <= 1e-9 * (value or 0)
+                is_equal = is_exact(told or 0, value or 0)
                 sides = {side for limit in alert.scope.may_be_limits[tick] for side in alert.sides(tick, status["without"], limit)}
                 is_side = word in ("SAFE", "BACK") and (alert.scope.wait or any(not across for across, _ in sides))
                 is_side = is_side or word in ("FIRING", "ACROSS") and (alert.scope.keep or any(keeps for _, keeps in sides))
@@ -246,14 +242,9 @@ def no_incident_ends_on_a_missing_site(truth, groups):
 
 def the_stream_keeps_each_deadline(truth, groups):
     for which, (alert, events) in groups.items():
-        times = [at for at, _ in events]
-        for word, first, last in alert.owed_spans:
-            due, until = (first + 1) * TICK_MS, (last + 1) * TICK_MS
-            held = [word_of(status) for _, status in events[max(bisect.bisect(times, due) - 1, 0) : bisect.bisect(times, until)]]
-            held += ["SAFE"] * (bisect.bisect(times, due) == 0)
-            late_ms = next((at for at, status in events if at > due and word_of(status) == word), float("inf")) - due
-            is_kept = set(held) <= ({"BACK", "SAFE", "UNCERTAIN"} if word == "BACK" else {word})
-            yield due, not is_kept and f"{short(which)} was {held}, where {word} was due for {until - due} ms. It came {late_ms:.0f} ms late"
+        heard = Heard("SAFE", ((at, word_of(status)) for at, status in events))
+        for word, due, until in alert.owed_spans:
+            yield heard.holds(f"{short(which)} {word}", {"BACK", "SAFE", "UNCERTAIN"} if word == "BACK" else {word}, due, until)
 
 
 def short(which):
@@ -307,8 +298,8 @@ def alertmanager_is_told_within_3_s(truth, groups, turns):
             # The stand-in takes about 2,000 alerts a second, so it cannot time a flood's own.
             if due < until - 3000 and (wanted or got) and (which[1][0] != "j" or until > truth.end * TICK_MS > due + 20_000):
                 due += 20_000 * (which[1][0] == "j")
-                held = [False, *(fires for at, fires in got if at <= due)][-1:] + [fires for at, fires in got if due < at < until - 3000]
-                yield max(due, truth.begin * TICK_MS), set(held) != {fires} and f"{short(which)}: {spell(truth, wanted)} was called for, and {spell(truth, got)} came"
+                at, complaint = Heard(False, got).holds(f"{short(which)} {'open' if fires else 'over'}", [fires], due, until - 3000)
+                yield max(at, truth.begin * TICK_MS), complaint
 
 
 def order(record: dict[str, list[Any]]) -> Iterator[tuple[str, Verdicts]]:
@@ -359,9 +350,8 @@ def verdicts(record, truth):
         rule["not_safe"] = set().union(*(alert.not_safe for alert, _ in {id(it[0]): it for it in groups.values()}.values() if alert.rule is rule))
     own = [poll for poll in answers if not poll["group"] and {tick_at(poll["sent"]), tick_at(poll["at"]) + 1} <= truth.rules[poll["rule"]]["not_safe"]]
     yield "a rule is not SAFE while a group fires", ((poll["at"], poll["status"]["status"] == "SAFE" and str(poll["status"])) for poll in own)
-    gaps = itertools.pairwise(sorted(poll["at"] for poll in answers))
-    gaps = ((max([a, *(it["at"] for it in truth.blackouts if it["began"] < b)]), b) for a, b in gaps)
-    yield "some replica answers in any 3 s", ((a, b - a > 3000 and f"none for {b - a:.0f} ms") for a, b in gaps)
+    is_dark = lambda start, end: any(it["began"] < end and start < it["at"] for it in truth.blackouts)
+    yield "some replica answers in any 3 s", answers_come((poll["at"] for poll in answers), is_dark)
     yield "the webhook hears of each incident once", the_webhook_hears_each_incident_once(truth, groups, record["page"])
     yield "Alertmanager is told within 3 s", alertmanager_is_told_within_3_s(truth, groups, record["alertmanager_turn"])
 
@@ -383,15 +373,14 @@ def judge(out):
     kinds = {what: sum(fault["what"] == what for fault in truth.faults) for what in ("coordinator", "site", "edit", "flood")}
     print(f"{sum(ack['records'] for ack in record['ack']):,} records, {len(record['event']):,} events, {len(record['page']):,} pages, {kinds}")
     print(f"lease {truth.plan['lease']} s, window {truth.plan['window']} s, {truth.plan['coordinators']} coordinators, worst stall {max([0, *(it['ms'] for it in record['stall'])]):.0f} ms")
+
+    def explain(at: float) -> str:
+        near = [f"{it['what']} {it.get('site', it.get('rule') or '')}{' planned' * it.get('is_planned', 0)} {it['how']} {(it['began'] - at) / 1000:+.1f}..{(it['at'] - at) / 1000:+.1f}" for it in truth.faults if it["began"] - 3000 < at < it["at"] + 15_000]
+        near += [f"a stall of {it['ms']:.0f} ms" for it in record["stall"] if abs(it["at"] - at) < 4000 and it["ms"] > 500]
+        return f"at {(tick_at(at) - truth.begin) / 10} s, near {near}"
+
     for promise, checks in verdicts(record, truth):
-        checks = list(checks)
-        complaints, shown = sorted(check for check in checks if check[1]), []
+        lines, complaints = summary(promise, ((at, it and re.sub("[0-9a-f]{30,}", "", it)) for at, it in checks), explain, 10_000)
+        print(*lines, sep="\n")
         broken += bool(complaints)
-        print(f"{promise:<44}{len(checks):>8} checks  {f'{len(complaints)} BROKEN' if complaints else 'kept' if checks else 'not tried'}")
-        for at, complaint in complaints:
-            if not shown or at - shown[-1] > 10_000:
-                shown.append(at)
-                near = [f"{it['what']} {it.get('site', it.get('rule') or '')}{' planned' * it.get('is_planned', 0)} {it['how']} {(it['began'] - at) / 1000:+.1f}..{(it['at'] - at) / 1000:+.1f}" for it in truth.faults if it["began"] - 3000 < at < it["at"] + 15_000]
-                near += [f"a stall of {it['ms']:.0f} ms" for it in record["stall"] if abs(it["at"] - at) < 4000 and it["ms"] > 500]
-                print(f"    at {(tick_at(at) - truth.begin) / 10} s: {re.sub('[0-9a-f]{30,}', '', complaint)[:620]}\n        near {near}")
     return 1 if broken else 0

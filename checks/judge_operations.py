@@ -1,15 +1,14 @@
 """Holds a record of operations.py against the promises. Each judge yields, for each check, when it was and any complaint."""
 
-import bisect
 import itertools
 from collections import Counter, defaultdict
 
 from clients import alerts, is_made_up
 from customers import RULES
-from judge_groups import DEADLINE, tick_at, ticks_in
-from judge_order import Delivery, repeats_can_be_dropped, webhook_epochs_rise
+from judge_groups import tick_at, ticks_in
 from owed import History, span
 from record import PROMISE_MS, TICK_MS
+from verdicts import Delivery, Heard, answers_come, is_exact, owed_spans, repeats_can_be_dropped, summary, webhook_epochs_rise
 
 # pages.md allows 10 s more for 1,000 pages if the receiver takes 10 ms over each. The stand-in takes about 7 ms.
 MS_FOR_A_PAGE = 10
@@ -48,8 +47,7 @@ def changes_are_true_at_their_cuts(record, history):
             continue
         alert, tick, sites = history.alert(cut["rule"], group), cut["tick"], {site["site"] for site in cut["sites"]}
         value, (sure, possible) = alert.value(tick, sites), alert.members(tick)
-        is_equal = abs((cut["value"] or 0) - (value or 0)) <= 1e-9 * (value or 0)
-        yield entry["at"], not is_equal and f"the value was {value}: {cut}"
+        yield entry["at"], not is_exact(cut["value"] or 0, value or 0) and f"the value was {value}: {cut}"
         yield entry["at"], not (sites <= possible and (cut["partial"] or sure <= sites)) and f"{cut['rule']} {group} has the sites {sorted(sure)}, and its cut {sorted(sites)}"
         for site in cut["sites"]:
             inside = [answer["position"] for answer in history.batches[site["site"]] if tick - alert.window < answer["tick"] <= tick] or [None]
@@ -96,9 +94,9 @@ def some_replica_answers_in_any_3_s(record, history):
     excused = history.during("blackout", "lost store", after=0)
     for rules in list(RULES), *([rule] for rule in RULES):
         for before, at in silences(record, history, rules):
-            ticks = range(max(tick_at(before), history.begin), tick_at(at))
-            gap = max((len(list(run)) for is_excused, run in itertools.groupby(ticks, excused.__contains__) if not is_excused), default=0)
-            yield before, gap > DEADLINE and f"no replica answered for any of {rules} for {at - before:.0f} ms"
+            times = (max(it, (history.begin + 1) * TICK_MS) for it in (before, at))
+            for _, complaint in answers_come(times, lambda start, end: not excused.isdisjoint(range(tick_at(start), tick_at(end)))):
+                yield before, complaint and f"{complaint}, for any of {rules}"
 
 
 def epochs_rise(record, _):
@@ -148,28 +146,21 @@ def held_up(history, heard, whom, rule, group):
 
 def open_from(words, forgotten):
     """When a client heard something, and whether it then held any alert as open. It leaves out alerts that opened in a forgotten span."""
-    times, states, is_open = [0], {}, [False]
+    states, is_open = {}, []
     for at, name, fires, *_ in words:
         fires = fires and not any(first <= at < last for first, last in forgotten)
         states[name] = fires
-        times.append(at)
-        is_open.append(any(states.values()))
-    return times, is_open
+        is_open.append((at, any(states.values())))
+    return Heard(False, is_open)
 
 
 def keeps_each_deadline(record, history, whom, excuses=held_up):
     heard = told(record, whom)
     for rule, group in alerts():
         excused, alert = excuses(history, heard, whom, rule, group), history.alert(rule, group)
-        for owed, run in itertools.groupby(range(history.begin, history.end), lambda tick: None if tick in excused else alert.owed.get(tick)):
-            if owed is not None:
-                ticks = list(run)
-                due, until = (ticks[0] + 1) * TICK_MS, (ticks[-1] + 1) * TICK_MS
-                times, is_open = open_from(heard[rule, group], alert.forgotten(due) if whom == "webhook" and not owed else [])
-                held = range(bisect.bisect(times, due) - 1, bisect.bisect(times, until))
-                wrong = next((max(due, times[nth]) for nth in held if is_open[nth] != owed), None)
-                mended = wrong and next((f"{at - wrong:.0f} ms late" for at, state in zip(times, is_open) if at > wrong and state == owed), "never")
-                yield wrong or due, wrong and f"{whom}: {rule} {group} was due to be {'open' if owed else 'over'}, and that came {mended}"
+        for owed, due, until in owed_spans(range(history.begin, history.end), lambda tick: None if tick in excused else alert.owed.get(tick)):
+            is_open = open_from(heard[rule, group], alert.forgotten(due) if whom == "webhook" and not owed else [])
+            yield is_open.holds(f"{whom}: {rule} {group} {'open' if owed else 'over'}", [owed], due, until)
 
 
 def the_stream_keeps_each_deadline(record, history):
@@ -306,13 +297,8 @@ def report(record):
     lines += [f"  {sum(ack['answer']['accepted'] for ack in record['ack']):,} records, {len(record['page']):,} pages, {dict(deeds)}"]
     lines += [f"  {len(record['stall'])} stalls over 100 ms, the worst of {max((stall['ms'] for stall in record['stall']), default=0)} ms"]
     for judge in JUDGES:
-        verdicts = list(judge(record, history))
-        complaints, shown = sorted(verdict for verdict in verdicts if verdict[1]), 0
+        explain = lambda at: f"at {(at - began) / 1000:.1f} s, after: {diagnosis(record, at)}"
+        more, complaints = summary(judge.__name__.replace("_", " "), judge(record, history), explain, 10_000)
+        lines += more
         found[judge] = set(complaints)
-        outcome = f"{len(complaints)} BROKEN" if complaints else "kept" if verdicts else "not tried"
-        lines.append(f"  {judge.__name__.replace('_', ' '):<44}{len(verdicts):>7} checks  {outcome}")
-        for at, complaint in complaints:
-            if at - shown > 10_000:
-                shown = at
-                lines.append(f"      at {(at - began) / 1000:.1f} s: {complaint[:400]}\n        after: {diagnosis(record, at)}")
     return lines, found

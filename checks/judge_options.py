@@ -7,6 +7,7 @@ from alerts import group_of, open_incident, owed_pages, partial_is_across
 from judge import FINDS_OUT_MS, answered_polls, left_open, pages_follow_incidents, sightings, verdict, webhook_words
 from record import PROMISE_MS, TICK_MS
 from truth import SKEW_MS
+from verdicts import longest_wait
 
 SIDES = {True: "FIRING", False: "SAFE"}
 SITE_MISSING_AFTER_MS = 5000
@@ -142,14 +143,13 @@ def no_wait_is_cut_short(record, truth):
             wait_ticks = (alert.rule.for_s if fires else alert.rule.keep_s) * 1000 // TICK_MS
             if not wait_ticks or status["status"] == "UNCERTAIN" or fires == alert.was_firing_before(status["epoch"]):
                 continue
-            last = earliest = status["cut_tick"]
+            last = status["cut_tick"]
             span = ((last - wait_ticks) * TICK_MS - truth.lease_ms - PROMISE_MS, event["at"])
             if last in truth.ticks and truth.fleet_is_whole(*span, alert.sites) and not truth.uncertain_events(alert.name, *span):
-                for tick in range(last, last - wait_ticks - truth.lease_ms // TICK_MS, -1):
-                    if (earliest - tick) * TICK_MS < truth.lease_ms and alert.calls_for(fires, tick):
-                        earliest = tick
-                holds = last - earliest >= wait_ticks and event["at"] >= last * TICK_MS
-                yield verdict(event["at"], holds, f"{alert}: {status['status']} after {last - earliest} ticks, not {wait_ticks}")
+                gap = truth.lease_ms // TICK_MS - 1
+                waited = longest_wait(last, last - wait_ticks - gap, gap, lambda tick: alert.calls_for(fires, tick))
+                holds = waited >= wait_ticks and event["at"] >= last * TICK_MS
+                yield verdict(event["at"], holds, f"{alert}: {status['status']} after {waited} ticks, not {wait_ticks}")
 
 
 def batches_named_by(cut, truth):

@@ -4,7 +4,7 @@ import math
 from collections.abc import Iterator
 from dataclasses import dataclass, field
 
-from judge_order import Delivery, complaints_of_order
+from verdicts import Delivery, complaints_of_order
 
 WINDOW_S, LEASE_S, DEADLINE_S = 6, 3, 3
 

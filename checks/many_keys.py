@@ -15,6 +15,7 @@ import numpy as np
 
 import web
 from cluster import Cluster, Node
+from oracle import Oracle
 
 SITES, ROUNDS, PATIENCE_S = 6, 14, 45
 FIELDS = """window = "20m"\nlease = "3s"\nweight_field = "n"
@@ -29,12 +30,14 @@ RULES: dict[str, tuple[str, Callable[[Any, Any, Any], Any]]] = {
 FAULTS = ["nothing", "the leader", "two leaders", "a paused leader", "a site", "a site and the leader", "every coordinator"]
 
 
-def send(site: Node, sums: Any, keys: Any, n: Any, failed: int, sold: int) -> None:
+def send(site: Node, oracle: Oracle, size: int, keys: Any, n: Any, failed: int, sold: int) -> None:
     lines = (f'{{"customer":"{key}","n":{count},"failed":{failed},"sold":{sold}}}\n' for key, count in zip(keys.tolist(), n.tolist()))
     code, answer = web.Client(site.url, 60).send_batch(("".join(lines).encode(), {}), str(time.time_ns()))
     if code != 200 or answer["rejected"]:
         raise RuntimeError(f"{site.name} did not take a batch: {answer}")
-    sums[:, keys] += np.outer([1, failed, sold], n)
+    records = np.zeros(size, np.int32)
+    records[keys] = n
+    oracle.add(site, answer["tick"], [records, failed * records, sold * records])
 
 
 def open_incidents(cluster: Cluster, rule: str) -> dict[int, list[int]] | None:
@@ -81,7 +84,7 @@ def main() -> int:
     parser.add_argument("--down", action="store_true", help="a site with no records is dead after the first round")
     args = parser.parse_args()
     args.out.mkdir()
-    dice, sums, broken = np.random.default_rng(args.seed), np.zeros((3, args.keys), np.int64), 0
+    dice, oracle, broken = np.random.default_rng(args.seed), Oracle(3), 0
     config = FIELDS + "".join(f'[[rule]]\nname = "{name}"\nby = ["customer"]\n{text}\n' for name, (text, _) in RULES.items())
     held: dict[str, dict[int, list[int]]] = {name: {} for name in RULES}
     with Cluster(args.binary.resolve(), args.out, config, SITES + 1, 3) as cluster:
@@ -89,15 +92,15 @@ def main() -> int:
         # Failures come at other sites than most of the records, so each site owes for about half of the keys.
         for nth, site in enumerate(sites):
             keys = everyone[(everyone % SITES == nth) | (dice.random(args.keys) < 0.1)]
-            send(site, sums, keys, dice.integers(200, 330, len(keys)), 0, 1)
+            send(site, oracle, args.keys, keys, dice.integers(200, 330, len(keys)), 0, 1)
         for site in sites:
             keys = everyone[dice.random(args.keys) < 0.6]
-            send(site, sums, keys, dice.integers(1, 6, len(keys)), 1, -9)
+            send(site, oracle, args.keys, keys, dice.integers(1, 6, len(keys)), 1, -9)
         for turn, fault in enumerate(["nothing", *dice.permutation(FAULTS * (ROUNDS // len(FAULTS)))]):
             # A round moves every value one way, so a key that fires before it and after it has never been back.
             keys = dice.choice(args.keys, dice.choice([30, 2000, args.keys // 3]), replace=False)
             for nth in dice.choice(SITES, dice.choice([1, 3]), replace=False):
-                send(sites[nth], sums, keys, dice.integers(1, 3 if turn % 2 else 40, len(keys)), turn % 2, -9 if turn % 2 else 1)
+                send(sites[nth], oracle, args.keys, keys, dice.integers(1, 3 if turn % 2 else 40, len(keys)), turn % 2, -9 if turn % 2 else 1)
             began = time.monotonic()
             time.sleep(dice.random() * 2)
             inject(cluster, fault, sites[dice.integers(SITES)])
@@ -107,7 +110,7 @@ def main() -> int:
                 time.sleep(2)
                 for name in list(found):
                     ids = open_incidents(cluster, name)
-                    if text := complaint(ids, held[name], RULES[name][1](*sums)):
+                    if text := complaint(ids, held[name], RULES[name][1](*oracle.whole(sites))):
                         found[name] = text
                     else:
                         held[name] = ids or {}

@@ -11,8 +11,8 @@ from collections.abc import Callable, Iterator
 from pathlib import Path
 
 import web
-from judge_order import Delivery
 from judge_week import Pages
+from verdicts import Delivery
 
 EXAMPLE = Path(__file__).parent.parent / "deploy/alertmanager/alertmanager.yml"
 

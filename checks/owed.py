@@ -8,6 +8,7 @@ from customers import COHORTS, LEASE_S, MAX_GROUPS, RULES, WINDOW_S
 from judge_groups import BEAT, DEADLINE, tick_at, ticks_in
 from oracle import Oracle
 from record import PROMISE_MS
+from verdicts import due_ticks, longest_wait
 
 LEASE = 10 * LEASE_S
 
@@ -123,19 +124,16 @@ class Alert:
 
     def due(self, is_across, excused):
         """The ticks from when that side is due, for as long as it surely lasts."""
-        since, is_due, due = None, False, set()
-        for tick in range(self.history.begin, self.history.end):
+
+        def lasts(tick: int) -> bool:
+            return self.sides(tick) == {is_across}
+
+        def waits(tick: int, since: int | None) -> bool:
             # A wait goes on through a restart or an edit if it had surely been seen to begin.
             is_broken = tick in self.breaks or tick in self.stalls and not (since and since + self.grace(tick) < tick)
-            if self.sides(tick) != {is_across}:
-                since, is_due = None, False
-            elif is_broken and self.wait(tick):
-                since = None
-            elif since is None:
-                since = tick
-            is_due |= since is not None and tick >= since + self.wait(tick) * is_across + self.grace(tick) and tick not in excused
-            due.update([tick] * is_due)
-        return due
+            return lasts(tick) and not (is_broken and self.wait(tick))
+
+        return due_ticks(range(self.history.begin, self.history.end), waits, lasts, lambda tick: self.wait(tick) * is_across + self.grace(tick), excused)
 
     @functools.cached_property
     def not_safe(self):
@@ -166,9 +164,7 @@ class Alert:
 
     def may_have_waited(self, cut):
         """A dip between two looks does not restart a wait."""
-        gap, first = LEASE if self.wait(cut) >= LEASE or cut in self.may_be_late else BEAT, cut
-        for tick in range(cut, self.history.begin - 1, -1):
-            if True in self.sides(tick) and first - tick <= gap:
-                first = tick
+        gap = LEASE if self.wait(cut) >= LEASE or cut in self.may_be_late else BEAT
+        first = cut - longest_wait(cut, self.history.begin, gap, lambda tick: True in self.sides(tick))
         shortest = min(min(self.settings("for", tick)) for tick in range(first, cut + 1))
         return True in self.sides(cut) and cut - first >= 10 * shortest

@@ -18,6 +18,7 @@ import mutations
 import trial
 from record import Record
 from truth import Truth
+from verdicts import summary
 
 RECORD = "record.jsonl.gz"
 
@@ -82,14 +83,10 @@ def report(folder):
     lines, broken = [f"{folder.name}, seed {record.setup['seed']}"], {}
     lines += [f"  {line}" for line in circumstances(record, truth)]
     for check, promise in (judge.JUDGES | judge_options.JUDGES).items():
-        verdicts = list(check(record, truth))
-        complaints = sorted((at, complaint) for at, complaint in verdicts if complaint)
+        title = f"{promise:<6}{check.__name__.replace('_', ' ')}"
+        more, complaints = summary(title, check(record, truth), lambda at: f"at {at:.0f}, near: {diagnosis(record, truth, at)}")
+        lines += more
         broken[check.__name__] = len(complaints)
-        outcome = f"{len(complaints)} BROKEN" if complaints else "kept" if verdicts else "not tried"
-        lines.append(f"  {promise:<6}{check.__name__.replace('_', ' '):<52}{len(verdicts):>7} checks  {outcome}")
-        for (before, _), (at, complaint) in zip([(0, None), *complaints], complaints):
-            if at - before > 2000:
-                lines.append(f"       at {at:.0f}: {complaint[:400]}\n         near it: {diagnosis(record, truth, at)}")
     return lines, broken
 
 

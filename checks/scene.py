@@ -11,9 +11,9 @@ from typing import Any
 
 import web
 from cluster import Cluster, Node
-from judge_order import complaints_of_order
 from judge_week import DEADLINE_S, LEASE_S, WINDOW_S, Pages
 from on_call import on_call
+from verdicts import complaints_of_order
 
 SITES, BATCH_S, RECORDS = 5, 0.25, 200
 CUSTOMERS = ["acme", "bolt", "cord", "dune"]

@@ -1,11 +1,7 @@
 #!/usr/bin/env python3
-"""Thousands of customers with long names fail across kills of the leader, while a plain rule crosses. It takes three minutes.
-
-It has its own clients, oracle and judges, and shares only the cluster, the relays and the receiver with promises.py.
-"""
+"""Thousands of customers with long names fail across kills of the leader, while a plain rule crosses. It takes three minutes."""
 
 import argparse
-import bisect
 import itertools
 import json
 import multiprocessing
@@ -24,6 +20,7 @@ from judge_groups import order
 from network import Network
 from oracle import Oracle
 from receiver import Receiver
+from verdicts import Heard, answers_come, is_exact, summary
 
 SITES, WAVE, STRAGGLERS = 12, 3000, 25
 TICK_MS, WINDOW_TICKS, LEASE_MS, DEADLINE_MS, HELD_BACK_MS = 100, 100, 10_000, 3000, 60_000
@@ -276,15 +273,14 @@ def alert_of(status):
 
 def holds(truth, words, alerts, deadline_ms, sides=(True, False)):
     """`words` are (alert, when, FIRING or SAFE or UNCERTAIN). The last one must be right for as long as a side is owed."""
-    said = defaultdict(lambda: [(0, "SAFE")])
+    said = defaultdict(list)
     for alert, at, word in words:
         said[alert].append((at, word))
     for alert in alerts:
         for fires, since, due, until in truth.owed(alert, deadline_ms):
-            held = said[alert][bisect.bisect(said[alert], (due,)) - 1 : bisect.bisect(said[alert], (until,))]
             if fires in sides:
-                right = next((at for at, word in said[alert] if at >= due and word == SIDES[fires]), float("inf"))
-                yield since, any(word != SIDES[fires] for _, word in held) and f"{alert[:12]} was {held[0][1]} when due, {SIDES[fires]} after {right - since:.0f} ms"
+                at, complaint = Heard("SAFE", said[alert]).holds(f"{alert[:12]} {SIDES[fires]}", [SIDES[fires]], due, until)
+                yield since, complaint and complaint + ", after it had been right" * (at > due)
 
 
 def verdicts(record, truth):
@@ -295,7 +291,7 @@ def verdicts(record, truth):
 
     def is_untrue(alert, status):
         value, fires = truth.at(alert, status["cut_tick"])
-        return status["status"] != SIDES[fires] or (value is None) != (status["value"] is None) or abs((value or 0) - (status["value"] or 0)) > 1e-9 * (value or 0)
+        return status["status"] != SIDES[fires] or not is_exact(status["value"], value)
 
     certain = [event for event in events if event[0] != "errors" and event[2]["status"] != "UNCERTAIN"]
     yield "a change is true at its cut", ((at, is_untrue(alert, status) and str(status)) for alert, at, status in certain)
@@ -308,7 +304,7 @@ def verdicts(record, truth):
     yield "a healthy fleet is never UNCERTAIN", ((poll["at"], poll["status"]["status"] == "UNCERTAIN" and poll["status"]["reason"]) for poll in healthy)
     for name, is_plain in ("the plain rule", True), ("a customer", False):
         times = sorted(poll["at"] for poll in answers if (poll["alert"] == "latency") == is_plain)
-        yield f"some replica answers for {name} in any 3 s", ((a, b - a > DEADLINE_MS and f"none for {b - a:.0f} ms") for a, b in itertools.pairwise(times))
+        yield f"some replica answers for {name} in any 3 s", answers_come(times)
 
     def told(kind):
         pages = (page for page in record[kind] if page["labels"]["alertname"] in ("errors", "latency"))
@@ -334,7 +330,7 @@ def verdicts(record, truth):
 def is_late_across_a_kill(record, promise, complaints):
     """The known issue of journal/bugs/storm-across-a-failover-is-late.md: customers that cross near a kill fire under a second late."""
     kills = [step["at"] for step in record["step"] if step["step"].startswith("the leader is killed")]
-    is_known = lambda at, complaint: any(abs(at - kill) < DEADLINE_MS for kill in kills) and re.search(r"FIRING after 3\d{3} ms$", complaint)
+    is_known = lambda at, complaint: any(abs(at - kill) < DEADLINE_MS for kill in kills) and re.search(r"FIRING was due .* held for \d{1,3} ms$", complaint)
     return promise in ("each customer keeps the 3 s", "Alertmanager hears of a failure within 3 s") and all(is_known(*it) for it in complaints)
 
 
@@ -345,16 +341,16 @@ def judge(out, expects_known_issue):
             record[entry["kind"]].append(entry)
     truth, broken = Truth(record), 0
     print(f"{sum(ack['records'] for ack in record['ack']):,} records, {len(record['event']):,} events, {len(record['page']):,} pages")
+
+    def explain(at: float) -> str:
+        step = max((step for step in record["step"] if step["at"] < at + 2000), key=lambda step: step["at"], default=record["step"][0])
+        return f"at {(at - truth.begin) / 1000:.1f} s, {at - step['at']:+.0f} ms from '{step['step']}'"
+
     for promise, checks in verdicts(record, truth):
-        checks = list(checks)
-        complaints = sorted(check for check in checks if check[1])
+        lines, complaints = summary(promise, checks := list(checks), explain)
         is_expected = expects_known_issue and complaints and is_late_across_a_kill(record, promise, complaints)
         broken += (bool(complaints) and not is_expected) or not checks
-        print(f"{promise:<58}{len(checks):>7} checks  {f'{len(complaints)} BROKEN' if complaints else 'kept' if checks else 'NOT TRIED'}{' (expected)' if is_expected else ''}")
-        for (before, _), (at, complaint) in zip([(0, None), *complaints], complaints):
-            step = max((step for step in record["step"] if step["at"] < at + 2000), key=lambda step: step["at"], default=record["step"][0])
-            if at - before > 2000:
-                print(f"    at {(at - truth.begin) / 1000:.1f} s, {at - step['at']:+.0f} ms from '{step['step']}': {complaint[:500]}")
+        print(lines[0] + (" (expected)" if is_expected else ""), *lines[1:], sep="\n")
     return 1 if broken else 0
 
 

@@ -2,8 +2,8 @@
 
 import unittest
 
-from judge_order import Delivery, complaints_of_order
 from judge_week import Incident, Outage, Pages, complaints
+from verdicts import Delivery, complaints_of_order
 
 
 def verdict(turns, outages=(), wait_s=0):
