@@ -17,7 +17,8 @@ To tell load from a new bug, two of the checks were run once more on cores of th
 
 **The test.** Those three commands showed it. They depend on the machine's load, and no test shows it every time. All three held at `e27d5a00`, with other seeds, on cores that were often full.
 At `b7264784` the first two were late again, and in `groups.py --seed 9040` a webhook fell 194 s behind. [That run's account](../outside-check-of-every-promise.md#at-b7264784-after-the-last-fixes) has the figures.
-CI has no test of it: the nodes of a story or a plan take no time to compute, and with no traced cause there is nothing smaller to test.
+CI has the plan `starved-leader-is-late-across-a-failover`, in which a message takes a coordinator 48 ms and the store stalls for 0.56 s. At 24 ms its keys are in time.
+It models the late alerts, and not the webhook's backlog.
 
 **Since then.** One cause is now traced and mended: [a busy leader lost its majority](../storms.md), and so did each successor. These trials were not run again.
 
