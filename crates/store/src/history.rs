@@ -77,6 +77,11 @@ impl History {
         if found.len() < limit && cursor < self.epoch { Err(Gone) } else { Ok(found) }
     }
 
+    /// Whether the store had a change after `cursor` that is not held. Unlike [`Gone`], that is not so if it has only gone backward.
+    pub fn lacks_any_after(&self, cursor: Epoch) -> bool {
+        self.held_after(cursor).next().map_or(self.epoch, Published::previous) > cursor
+    }
+
     /// Takes a record's changes, and gives them back as they are published. None of them takes the epoch back.
     pub(crate) fn push(&mut self, record: &mut Record) -> impl Iterator<Item = &Published> {
         let (previous, held) = (record.previous, self.changes.len());

@@ -129,7 +129,8 @@ impl World<'_> {
             self.clients.polled.insert(client, copy.stored.epoch.max(known.unwrap_or(copy.stored.epoch)));
         }
         drop(rules);
-        self.clients.visits.push(Visit { at_ms: asked_ms, copy, view });
+        let is_leader = usize::from(view.leader.0) == index;
+        self.clients.visits.push(Visit { at_ms: asked_ms, copy, view, is_leader });
     }
 
     fn stream(&mut self, client: usize) {

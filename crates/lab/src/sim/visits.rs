@@ -6,7 +6,8 @@
 use std::sync::Arc;
 
 use safezone_coordinator::json::RuleStatus;
-use safezone_notify::{Kind, News, PagingState};
+use safezone_coordinator::news_for_pager;
+use safezone_notify::{Kind, PagingState};
 use safezone_protocol::{Group, View};
 use safezone_store::record::Stamp;
 use safezone_store::{Leased, LocalCopy};
@@ -20,6 +21,7 @@ pub struct Visit {
     pub at_ms: u64,
     pub copy: Arc<LocalCopy>,
     pub view: Arc<View>,
+    pub is_leader: bool,
 }
 
 /// The answer of `GET /v1/rules/NAME/group`, had it been asked together with a poll.
@@ -35,16 +37,18 @@ pub fn look_up(visits: &[Visit], question: Question) -> Option<RuleStatus> {
 pub fn pages(visits: &[Visit]) -> Vec<Page> {
     let (mut paging, mut known, mut pages) = (PagingState::default(), Stamp::default(), Vec::new());
     paging.set_receivers([RECEIVER]);
-    for Visit { at_ms, copy, .. } in visits {
+    for Visit { at_ms, copy, is_leader, .. } in visits {
         if copy.stamp <= known {
             continue;
         }
-        known = copy.stamp;
         let before = paging.epoch();
-        let changes = copy.history.held_after(before).map(|it| it.change().into_owned().into()).collect();
-        paging.catch_up(*at_ms, &News { stored: copy.stored.clone(), changes, has_gap: false }, |_, _| {
-            String::new()
-        });
+        let news = news_for_pager(&**copy, before);
+        // The pager reads the leader's copy. A standby's can stand for that only if it lacks no change.
+        if news.has_gap && !is_leader {
+            continue;
+        }
+        known = copy.stamp;
+        paging.catch_up(*at_ms, &news, |_, _| String::new());
         for page in paging.undelivered(RECEIVER).unwrap_or_default() {
             paging.delivered(RECEIVER, page.number);
             let alert = page.alert;

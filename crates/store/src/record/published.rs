@@ -115,9 +115,14 @@ impl Published {
         self.0.first().bytes
     }
 
+    /// The epoch of the change that was stored before it.
+    pub(crate) fn previous(&self) -> Epoch {
+        if self.0.nth() == 0 { self.0.first().previous } else { Epoch(self.epoch().0 - 1) }
+    }
+
     /// Whether a client that has seen everything up to `cursor` misses nothing if this comes next.
     pub(crate) fn follows(&self, cursor: Epoch) -> bool {
-        let previous = if self.0.nth() == 0 { self.0.first().previous } else { Epoch(self.epoch().0 - 1) };
+        let previous = self.previous();
         // A cursor in the gap between two changes is either a number that was skipped, or a change that
         // the store lost. The store's going backward always starts a new term, which tells them apart.
         let skipped = cursor.term() >= self.stamp().term || cursor.term().0 == 0;
