@@ -2,7 +2,7 @@
 //!
 //! Bytes have offsets, so a chunk may take any route, and nothing that has arrived is ever needed again.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 /// A message that may be a repeat brings the last chunk again if that had at most this many bytes. Most losses then cost
 /// no round trip, and probes on every route cannot multiply the load of a line that is only slow.
@@ -10,6 +10,10 @@ const REPEATED_BYTES: u64 = 256;
 
 /// A chunk on another route may only have overtaken the missing bytes, so those are asked for once in this many gaps.
 const GAPS_PER_RESEND: u64 = 4;
+
+/// Chunks that have overtaken others are kept, up to so many of them and so many bytes.
+const MAX_EARLY_CHUNKS: usize = 64;
+const MAX_EARLY_BYTES: usize = 256 << 10;
 
 /// No honest frame is longer.
 const MAX_FRAME_BYTES: usize = 256 << 20;
@@ -45,6 +49,8 @@ pub(crate) struct Stream {
     /// What has arrived and has not been read. It ends at the offset `received`.
     incoming: Vec<u8>,
     received: u64,
+    /// The chunks that begin beyond `received`, by their offsets.
+    early: BTreeMap<u64, Vec<u8>>,
     /// How many bytes the other end is known to have written.
     announced: u64,
     /// How many chunks have begun beyond `received` since that last rose.
@@ -94,8 +100,18 @@ impl Stream {
         }
     }
 
-    /// Takes in any chunk of the other end's.
+    /// Takes in any chunk of the other end's, and asks for the bytes that are missing before it.
     pub fn take(&mut self, chunk: &Chunk) -> Result<(), Malformed> {
+        self.take_patiently(chunk)?;
+        if chunk.offset > self.received {
+            self.owes_resend |= self.gaps.is_multiple_of(GAPS_PER_RESEND);
+            self.gaps += 1;
+        }
+        Ok(())
+    }
+
+    /// The same, but it takes any missing bytes to be on their way.
+    pub fn take_patiently(&mut self, chunk: &Chunk) -> Result<(), Malformed> {
         let end = chunk.offset.checked_add(chunk.bytes.len() as u64).ok_or(Malformed)?;
         if chunk.received > self.written() {
             return Err(Malformed);
@@ -107,14 +123,32 @@ impl Stream {
         }
         self.announced = self.announced.max(end.saturating_add(chunk.backlog));
         if chunk.offset > self.received {
-            self.owes_resend |= self.gaps.is_multiple_of(GAPS_PER_RESEND);
-            self.gaps += 1;
-        } else if end > self.received {
-            let known = usize::try_from(self.received - chunk.offset).map_err(|_| Malformed)?;
-            self.incoming.extend_from_slice(&chunk.bytes[known..]);
-            (self.received, self.gaps, self.owes_resend) = (end, 0, false);
+            self.keep_early(chunk);
+            return Ok(());
+        }
+        self.append(chunk.offset, &chunk.bytes);
+        while let Some(next) = self.early.first_entry().filter(|next| *next.key() <= self.received) {
+            let (offset, bytes) = next.remove_entry();
+            self.append(offset, &bytes);
         }
         Ok(())
+    }
+
+    fn keep_early(&mut self, Chunk { offset, bytes, .. }: &Chunk) {
+        let has_room = self.early.len() < MAX_EARLY_CHUNKS
+            && self.early.values().map(Vec::len).sum::<usize>() + bytes.len() <= MAX_EARLY_BYTES;
+        if has_room && bytes.len() > self.early.get(offset).map_or(0, Vec::len) {
+            self.early.insert(*offset, bytes.clone());
+        }
+    }
+
+    /// Takes what is new of some bytes that leave no gap.
+    fn append(&mut self, offset: u64, bytes: &[u8]) {
+        let known = usize::try_from(self.received - offset).unwrap_or(usize::MAX);
+        if known < bytes.len() {
+            self.incoming.extend_from_slice(&bytes[known..]);
+            (self.received, self.gaps, self.owes_resend) = (offset + bytes.len() as u64, 0, false);
+        }
     }
 
     /// Has the next chunk ask for the bytes that have not come.
@@ -210,6 +244,28 @@ mod tests {
             }
             prop_assert_eq!(Vec::from_iter(std::iter::from_fn(|| reader.read().unwrap())), frames);
             prop_assert!(writer.unacked() == 0 && !reader.lacks_bytes());
+        }
+    }
+
+    #[test]
+    fn chunks_that_overtake_each_other_need_not_be_sent_again() {
+        let (mut writer, mut reader) = (Stream::default(), Stream::default());
+        let frame = Vec::from_iter(0..99);
+        writer.write(&frame);
+        let chunks = [(); 4].map(|()| writer.chunk(1_000, 25, false));
+        [2, 1, 3, 0].into_iter().for_each(|nth| reader.take(&chunks[nth]).unwrap());
+        assert_eq!(reader.read(), Ok(Some(frame)));
+        assert!(!reader.chunk(0, 0, false).resend);
+    }
+
+    #[test]
+    fn chunks_beyond_a_gap_that_is_never_filled_take_bounded_room() {
+        for length in [1, 100_000] {
+            let mut reader = Stream::default();
+            for offset in 1..1_000 {
+                reader.take(&Chunk { offset, bytes: vec![0; length], ..Chunk::default() }).unwrap();
+            }
+            assert!(reader.early.len() <= MAX_EARLY_CHUNKS.min(MAX_EARLY_BYTES / length));
         }
     }
 

@@ -416,9 +416,7 @@ impl Feed {
         let is_overdue = lost > 0 && self.grant.is_overdue(now);
         // On a slow line a chunk is more often overtaken than lost, and a copy would slow it further.
         if lost > 0 && !is_overdue && (self.grant.has_begun(stream) || !affords(lost)) {
-            let Chunk { ref bytes, backlog, .. } = section.chunk;
-            let backlog = backlog.saturating_add(lost).saturating_add(bytes.len() as u64);
-            stream.take(&Chunk { offset: before, bytes: Vec::new(), backlog, ..section.chunk })?;
+            stream.take_patiently(&section.chunk)?;
         } else {
             stream.take(&section.chunk)?;
         }
@@ -428,8 +426,9 @@ impl Feed {
         }
         self.grant.note_received(now, before..stream.received());
         recorder.begin_report(self.credit, stream, book)?;
+        let origin = unread.latest_with(Origin { through: report.through, log: report.log });
         while let Some(bytes) = stream.read()? {
-            unread.push(bytes, Origin { through: report.through, log: report.log });
+            unread.push(bytes, origin);
         }
         Ok(())
     }

@@ -11,7 +11,7 @@ use crate::{LogId, Now, Tick};
 /// No correct site sends frames that take more memory than this before it spells the ids of an earlier one.
 const MOST_MEMORY: usize = 64 << 20;
 
-/// What the report that completed a frame says of its site.
+/// What the latest report said of a frame's site, once that frame was complete.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Origin {
     pub through: Tick,
@@ -23,9 +23,15 @@ pub(super) struct Unread {
     frames: VecDeque<(Vec<u8>, Origin)>,
     /// The one before them if it lacks ids, with since when on the steady clock, and its bytes.
     lacking: Option<(Origin, (u64, usize))>,
+    latest: Option<Origin>,
 }
 
 impl Unread {
+    /// A report that was overtaken can complete the frames of later ones.
+    pub fn latest_with(&mut self, origin: Origin) -> Origin {
+        *self.latest.insert(self.latest.filter(|it| it.through > origin.through).unwrap_or(origin))
+    }
+
     pub fn push(&mut self, bytes: Vec<u8>, origin: Origin) {
         self.frames.push_back((bytes, origin));
     }
@@ -50,7 +56,7 @@ impl Unread {
         recorder: &mut Recorder,
         guess: &impl Fn(Bucket) -> Option<KeyId>,
     ) -> Result<Option<(Frame, Origin)>, Malformed> {
-        let (Self { frames, lacking }, mut frame) = (self, None);
+        let (Self { frames, lacking, .. }, mut frame) = (self, None);
         while frame.is_none() {
             let next = frames.iter().position(|(bytes, _)| lacking.is_none() || is_spelling(bytes));
             let Some((bytes, origin)) = next.and_then(|at| frames.remove(at)) else {
