@@ -5,10 +5,9 @@
 | Seed | What happens | What is known |
 |---|---|---|
 | 4001002661 | A key's page resolves while a site still turns its records away | The rules were edited twice during the refusal |
-| 4000017662 | A key's page stays open for 0.2 s after it is served as SAFE | It follows a rollback, and a time with no majority |
 | 4004002861 | A page stays open 13 s too long | |
-| 4001004377, 4001005362, and earlier 2000007976 and 2001004103 | A status is up to 0.5 s late, a lease after its fault | In the second and third, the line is full |
-| 4010007704, 4010015514 | A page stays open for 0.5 s after SAFE, and another 6 s too long | Neither is saved |
+| 4001005362, and earlier 2000007976 | A status is up to 0.5 s late, a lease after its fault | The line is full |
+| 4010015514 | A page stays open 6 s too long | It is not saved |
 
 Two pages resolved some seconds late with `--never-whole`. In 3104101108 a site at fault had been seen well, and left a second before its incident could end. In 3110000653 a site that held one incident also held the next, which may be right.
 
@@ -36,6 +35,10 @@ What earlier sweeps left had these causes, and [those](../wrong-seeds.md#causes-
 | `excused-holder-swallows-the-next-failure` | The fix for `holder-is-relabelled-away` also resumed an incident whose holder was only excused | A new site must have come too |
 | `silent-key-is-known-only-to-a-dark-site` | A site that states only some keys was taken not to know the others | It may know any |
 | `900017372` | A restatement was asked for like the end of a wait. A key that floors prove was never cut for it, and held up the true ends | A stale key takes no proof |
+| `leaders-in-a-row-stall-on-the-same-commit` | One commit took the store over 700 ms, so its leader was replaced. 64 leaders in a row then sent the same one | A term that follows a short one starts with small commits. Starting every term so would cost a distant store three more round trips in each storm |
+| `4001004377-tables` | A chunk that overtook another by a faster route was dropped, and asked for again after 700 ms, twice | A stream keeps such chunks |
+| `restarted-site-is-awaited-from-when-it-is-believed`, `2001004103-tables` | The second for a restarted site's first records began only once the leader believed the process, a second after its start | It runs from the start |
+| `4000017662`, `4010007704` | The simulator's pager read any replica's history, and was never told of a gap. So it skipped changes that only a restarted standby lacked | It reads as the coordinator's does. That showed that a store which has gone backward passed for a gap, which resolves pages, and it no longer does |
 | A week on real processes | A total that fires `below` was blind for two minutes after each takeover, if any site was down | It pages once a total that was enough without those sites has halved. Filling in the mean of the others was not tried, since one site may have nearly all of it. Keyed totals still wait |
 
 ## In the judge
