@@ -111,6 +111,9 @@ pub struct Replay {
     /// Have the leader's work take this many times as long as on one core here, and not no time. Runs then differ
     #[arg(long, value_name = "N", default_value_t = 0)]
     work_factor: u32,
+    /// How many cores share that work
+    #[arg(long, value_name = "N", default_value_t = 1, value_parser = clap::value_parser!(u32).range(1..=8), requires = "work_factor")]
+    leader_cores: u32,
     /// Print one line of JSON for each protocol
     #[arg(long)]
     json: bool,
@@ -138,6 +141,7 @@ impl Replay {
             coordinators_apart_ms: self.coordinators_apart.unwrap_or(0),
             threads: self.threads.map_or(threads, usize::from),
             work_factor: self.work_factor,
+            leader_cores: self.leader_cores,
             traces_rounds: self.trace_rounds,
             tape: self.tape.clone(),
             ..Options::default()
@@ -155,6 +159,9 @@ impl Replay {
                 "{protocol}: the coordinators took {cores:.3} cores. The longest step took {longest:.1?}, and {long} took over {:?}.",
                 Work::LONG
             );
+            if self.work_factor > 0 && protocol == Protocol::Floors {
+                eprintln!("{protocol}: in simulated time, {}.", report.load);
+            }
             report.rounds.rules.iter().for_each(|(rule, service)| eprintln!("{protocol}: {rule} {service}."));
         }
         if let Some(path) = &self.plot {

@@ -41,6 +41,7 @@ use serde::{Deserialize, Serialize};
 use self::fleet::{Block, Fleet, Source};
 use self::machine::{Edge, Hub};
 pub use self::options::{Failover, Options, RoundTrips, Stop};
+pub use self::processor::Load;
 use self::product::{ProductEdge, ProductHub};
 pub use self::report::{Change, Report, State, Work, percentile};
 use self::rivals::{Classic, Fgm, Push};
@@ -216,7 +217,11 @@ impl Outcome {
         self.truth.judge(changes).broken_promises
     }
 
-    fn report(&mut self, protocol: Protocol, World { meter, changes, work, rounds, .. }: World) -> Report {
+    fn report(
+        &mut self,
+        protocol: Protocol,
+        World { meter, changes, work, rounds, hub, .. }: World,
+    ) -> Report {
         let Shape { sites, fill_ticks, ticks } = self.shape;
         let Judgment { broken_promises, late_under_loss, alert_delays_ms } = self.truth.judge(&changes);
         Report {
@@ -231,6 +236,7 @@ impl Outcome {
             late_under_loss,
             changes,
             work,
+            load: hub.load(),
             rounds,
             messages_per_tick: meter.messages_per_tick,
             packets_per_tick: meter.packets_per_tick,

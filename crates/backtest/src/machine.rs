@@ -3,6 +3,7 @@
 use safezone_protocol::{CoordinatorId, Now, Progress, SealedTick, SiteId};
 
 use super::options::{Failover, Stop};
+use super::processor::Load;
 use super::report::{Change, Work};
 
 /// One site's state machine, with its end of every link.
@@ -29,6 +30,9 @@ pub(crate) trait Hub: Send {
         false
     }
     fn poll_output(&mut self) -> Option<HubOutput>;
+    fn load(&self) -> Load {
+        Load::default()
+    }
 
     /// Its coordinators as separate processes. A rival has only one, which never fails.
     fn replicas(&mut self) -> Option<&mut dyn Replicas> {

@@ -37,6 +37,8 @@ pub struct Options {
     pub traces_rounds: bool,
     /// The leader's work takes this many times the processor time that it takes here. Unless that is 0, runs differ.
     pub work_factor: u32,
+    /// How many cores share that work. At least 1.
+    pub leader_cores: u32,
     /// Where to write a [tape](crate::tape) of the product's coordinator.
     pub tape: Option<PathBuf>,
 }
@@ -57,6 +59,7 @@ impl Default for Options {
             threads: 2,
             traces_rounds: false,
             work_factor: 0,
+            leader_cores: 1,
             tape: None,
         }
     }

@@ -19,7 +19,7 @@ use safezone_store::{LocalCopy, MemoryLog, Retention, Writer};
 
 use super::machine::{COMMIT_MS, Edge, Hub, HubOutput, Replicas};
 use super::options::{Failover, Options, Stop};
-use super::processor::Processor;
+use super::processor::{Load, Processor};
 use super::report::{Change, State};
 
 /// The store is swept after this many writes, so that a long run takes no more memory than a short one.
@@ -143,9 +143,12 @@ struct Replica {
 }
 
 impl Replica {
-    fn new(now: Now, id: u8, coordinators: u8, stored: &Stored, work_factor: u32) -> Self {
+    fn new(now: Now, id: u8, coordinators: u8, stored: &Stored, processor: Processor) -> Self {
         let mut coordinator = Coordinator::new(now, CoordinatorId(id), coordinators, stored.clone());
-        coordinator.set_workers(Workers::default(), if work_factor == 0 { LANES } else { 1 });
+        match processor.cores() {
+            Some(cores) => coordinator.set_workers(Processor::WORKERS, cores),
+            None => coordinator.set_workers(Workers::default(), LANES),
+        }
         Self {
             coordinator: coordinator.trusting_its_clock(),
             ends: stored.fleet.sites.iter().map(|_| End::new()).collect(),
@@ -154,7 +157,7 @@ impl Replica {
             request: None,
             writes_known: 0,
             is_stopped: false,
-            processor: Processor::default(),
+            processor,
         }
     }
 }
@@ -168,7 +171,8 @@ pub(super) struct ProductHub {
     /// The store takes no write until it has a leader again.
     store_resumes_ms: u64,
     paths: Paths,
-    work_factor: u32,
+    /// What each coordinator starts with.
+    processor: Processor,
     rng: SmallRng,
     outputs: VecDeque<HubOutput>,
 }
@@ -187,14 +191,14 @@ impl ProductHub {
         );
         Self {
             replicas: (0..coordinators)
-                .map(|id| Replica::new(now, id, coordinators, &stored, options.work_factor))
+                .map(|id| Replica::new(now, id, coordinators, &stored, Processor::new(options)))
                 .collect(),
             log: MemoryLog::default(),
             copy: LocalCopy::new(stored, Retention::NONE),
             writes: 0,
             store_resumes_ms: 0,
             paths,
-            work_factor: options.work_factor,
+            processor: Processor::new(options),
             rng: SmallRng::seed_from_u64(!options.seed),
             outputs: VecDeque::new(),
         }
@@ -203,9 +207,14 @@ impl ProductHub {
     /// Gives a coordinator one input, and carries out what it asks for.
     fn drive(&mut self, now: Now, id: CoordinatorId, input: impl FnOnce(&mut Replica)) {
         let replica = &mut self.replicas[usize::from(id.0)];
-        let began = (self.work_factor > 0 && replica.coordinator.leader() == Some(id)).then(Processor::time);
-        input(replica);
-        began.into_iter().for_each(|began| replica.processor.charge(now, began, self.work_factor));
+        if replica.processor.cores().is_some() && replica.coordinator.leader() == Some(id) {
+            replica.processor = replica.processor.charge(now, || {
+                input(replica);
+                replica.coordinator.has_work_left()
+            });
+        } else {
+            input(replica);
+        }
         while !replica.processor.is_busy(now)
             && let Some(output) = replica.coordinator.poll_output()
         {
@@ -254,7 +263,7 @@ impl ProductHub {
             let stored = self.copy.stored.clone();
             self.drive(now, id, |replica| replica.coordinator.handle_stored(now, stored));
         }
-        if self.work_factor > 0 {
+        if self.processor.cores().is_some() {
             self.step_in_time(now, id);
         } else if now.steady_ms.is_multiple_of(STEP_MS) {
             self.drive(now, id, |replica| replica.coordinator.handle_step(now));
@@ -359,7 +368,8 @@ impl Hub for ProductHub {
     }
 
     fn go_on(&mut self, now: Now) -> bool {
-        let (is_due, mut goes_on) = (self.work_factor == 0 && now.steady_ms.is_multiple_of(STEP_MS), false);
+        let (is_due, mut goes_on) =
+            (self.processor.cores().is_none() && now.steady_ms.is_multiple_of(STEP_MS), false);
         for id in (0..self.coordinators()).filter(|_| is_due) {
             let replica = &self.replicas[usize::from(id)];
             if !replica.is_stopped && replica.coordinator.has_work_left() {
@@ -372,6 +382,10 @@ impl Hub for ProductHub {
 
     fn poll_output(&mut self) -> Option<HubOutput> {
         self.outputs.pop_front()
+    }
+
+    fn load(&self) -> Load {
+        self.replicas.iter().map(|it| it.processor.load).fold(Load::default(), Load::and)
     }
 
     fn replicas(&mut self) -> Option<&mut dyn Replicas> {
@@ -405,9 +419,7 @@ impl Replicas for ProductHub {
         let coordinators = self.coordinators();
         let replica = &mut self.replicas[usize::from(id.0)];
         match stop {
-            Stop::Kill => {
-                *replica = Replica::new(now, id.0, coordinators, &self.copy.stored, self.work_factor)
-            }
+            Stop::Kill => *replica = Replica::new(now, id.0, coordinators, &self.copy.stored, self.processor),
             Stop::Pause => replica.is_stopped = false,
         }
     }

@@ -95,6 +95,9 @@ pub struct Report {
     /// How long the coordinators worked.
     #[serde(skip)]
     pub work: Work,
+    /// The same in simulated time, if their work took any.
+    #[serde(skip)]
+    pub load: crate::Load,
     /// How the keyed rules' rounds went.
     #[serde(skip)]
     pub rounds: Rounds,

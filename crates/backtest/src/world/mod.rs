@@ -75,7 +75,7 @@ pub(super) struct World {
     /// The sites that have something in their inbox.
     waiting: BTreeSet<usize>,
     shard_sites: usize,
-    hub: Box<dyn Hub>,
+    pub hub: Box<dyn Hub>,
     /// The dialer's end of the latest link from a node to a coordinator. A site that is down has none.
     links: BTreeMap<(Node, CoordinatorId), Socket>,
     stopped: Option<Stopped>,
