@@ -66,6 +66,11 @@ impl Peers {
         self.peers.values().filter(is_recent).map(|peer| &peer.ping)
     }
 
+    /// One peer's last ping, if that has come within so long.
+    pub fn recent_ping(&self, from: CoordinatorId, now_ms: u64, within_ms: u64) -> Option<&Ping> {
+        self.peers.get(&from).filter(|peer| now_ms < peer.heard_ms + within_ms).map(|peer| &peer.ping)
+    }
+
     /// A peer that has been silent for `silence_ms`. Each silence is reported once.
     pub fn take_lost(&mut self, now: Now, silence_ms: u64) -> Option<CoordinatorId> {
         let mut peers = self.peers.iter_mut();

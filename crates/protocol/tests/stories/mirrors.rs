@@ -98,3 +98,20 @@ fn a_frame_that_would_keep_a_standby_from_its_pings_is_not_mirrored() {
     take_over(&mut stage);
     assert!(stage.site_bytes[0] < 2_000 && stage.site_bytes[2] > 200_000, "{:?}", stage.site_bytes);
 }
+
+#[test]
+fn a_standby_with_a_mirror_takes_over_before_one_that_has_none_and_just_as_soon() {
+    let takeovers = [1, 2].map(|restarted| {
+        let mut stage = indebted();
+        stage.loses_mirroring = true;
+        stage.restart_coordinator(restarted);
+        stage.run(3_000);
+        stage.dead = Some(0);
+        (0..200).find_map(|steps| {
+            stage.run(10);
+            Some((stage.back_up().leader.filter(|it| it.0 != 0)?.0, steps))
+        })
+    });
+    let [Some((2, steps)), Some((1, usual))] = takeovers else { panic!("{takeovers:?}") };
+    assert_eq!(steps, usual);
+}

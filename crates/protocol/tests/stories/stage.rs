@@ -424,19 +424,22 @@ impl Stage {
 
     /// Every coordinator starts again, on this store. Those that it does not have as members cannot link.
     pub fn restore(&mut self, backup: Stored) {
-        let (now, count) = (self.now(), self.coordinators.len() as u8);
+        let count = self.coordinators.len() as u8;
         (self.records, self.store) = (Records::new(backup.clone(), count), backup);
         self.in_flight.clear();
-        for id in 0..count {
-            let mut coordinator = Coordinator::new(now, CoordinatorId(id), count, self.store.clone());
-            for (site, _) in self.store.fleet.members() {
-                coordinator.handle_links(now, site, vec![Some(0)]);
-                [false, true]
-                    .into_iter()
-                    .for_each(|up| self.sites[site.index()].handle_link(now, CoordinatorId(id), up));
-            }
-            self.coordinators[usize::from(id)] = coordinator.trusting_its_clock();
+        (0..count).for_each(|id| self.restart_coordinator(id));
+    }
+
+    pub fn restart_coordinator(&mut self, id: u8) {
+        let (now, count) = (self.now(), self.coordinators.len() as u8);
+        let mut coordinator = Coordinator::new(now, CoordinatorId(id), count, self.store.clone());
+        for (site, _) in self.store.fleet.members() {
+            coordinator.handle_links(now, site, vec![Some(0)]);
+            [false, true]
+                .into_iter()
+                .for_each(|up| self.sites[site.index()].handle_link(now, CoordinatorId(id), up));
         }
+        self.coordinators[usize::from(id)] = coordinator.trusting_its_clock();
     }
 
     /// A copy of the last probe arrives, as it would from a standby that was paused while it relayed it.

@@ -222,6 +222,7 @@ pub fn between_peers() -> Vec<PeerMessage> {
             echo,
             round_trip_ms: 12,
             epoch: Epoch(0),
+            mirrored: 70_000,
         }),
         PeerMessage::Clock(reading(5_100, Purpose::Tell)),
         PeerMessage::LeaderHeartbeat { term: TERM, sent_unix_ms: START.end_ms(), view: None },
