@@ -1,6 +1,6 @@
 //! The threads on which the driver has keyed rules' work done side by side.
 
-use std::sync::LazyLock;
+use std::sync::{LazyLock, Mutex};
 
 use rayon::prelude::*;
 use rayon::{ThreadPool, ThreadPoolBuilder};
@@ -16,8 +16,12 @@ static POOL: LazyLock<ThreadPool> = LazyLock::new(|| {
 });
 
 /// One for each core, up to a limit.
-pub const WORKERS: Workers =
-    Workers(|jobs| POOL.install(|| jobs.into_par_iter().with_max_len(1).for_each(|job| job())));
+pub const WORKERS: Workers = Workers(|jobs| {
+    // Whichever turn a thread steals, it does the first job that is left.
+    let (turns, jobs) = (0..jobs.len(), Mutex::new(jobs.into_iter()));
+    let next = || jobs.lock().expect("no job runs under the lock").next();
+    POOL.install(|| turns.into_par_iter().with_max_len(1).filter_map(|_| next()).for_each(|job| job()));
+});
 
 /// How many there are.
 pub fn count() -> usize {

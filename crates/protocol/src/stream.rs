@@ -165,6 +165,11 @@ impl Stream {
         self.owes_resend |= self.announced - self.received <= most;
     }
 
+    /// How many bytes of the next frame have arrived.
+    pub fn unread(&self) -> usize {
+        self.incoming.len()
+    }
+
     /// How many bytes have arrived.
     pub fn received(&self) -> u64 {
         self.received

@@ -5,7 +5,8 @@
 /// Work that any thread may do.
 pub type Job<'a> = Box<dyn FnOnce() + Send + 'a>;
 
-/// Does some jobs, in any order or all at once, and returns when they are done. By default it takes them in turn.
+/// Does some jobs, in any order or all at once, and returns when they are done. It is best to begin them in their order.
+/// By default it takes them in turn.
 #[derive(Clone, Copy, Debug)]
 pub struct Workers(pub fn(Vec<Job<'_>>));
 
@@ -23,6 +24,13 @@ pub(crate) struct Crew {
     pub statements: usize,
 }
 
+/// About how many statements a job has: in all, and in the longest piece that cannot be split.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Cost {
+    pub all: usize,
+    pub piece: usize,
+}
+
 /// Waking threads takes about as long as dealing with this many statements.
 const LEAST_STATEMENTS: usize = 2_000;
 
@@ -31,6 +39,13 @@ impl Workers {
     #[must_use]
     pub fn for_statements(self, statements: usize) -> Self {
         if statements < LEAST_STATEMENTS { Self::default() } else { self }
+    }
+
+    /// Does jobs of about so many statements. The longest begin first, so that all workers finish together.
+    pub(crate) fn run(self, mut jobs: Vec<(usize, Job<'_>)>) {
+        jobs.sort_by_key(|(statements, _)| std::cmp::Reverse(*statements));
+        let beside_first = jobs.iter().skip(1).map(|(statements, _)| statements).sum();
+        self.for_statements(beside_first).0(jobs.into_iter().map(|(_, job)| job).collect());
     }
 
     /// What `work` gives for each item, in their order.

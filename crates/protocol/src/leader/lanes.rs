@@ -7,12 +7,13 @@ use itertools::{Itertools, MinMaxResult};
 
 use super::Leader;
 use super::rules::{Keyed, Monitored, RunningRule};
+use super::shares::{Offer, share_out};
 use crate::monitor::ledger::LedgerMonitor;
 use crate::monitor::{Changes, Scope};
 use crate::outbox::Outbox;
 use crate::status::Verdict;
 use crate::workers::Crew;
-use crate::{AlertId, Event, Now};
+use crate::{AlertId, Event, Now, Workers};
 
 /// While a rule with the 3 s deadline has a backlog, those with a long `for` do only what is little, for up to this long…
 const YIELD_MS: u64 = 200;
@@ -50,21 +51,31 @@ impl Leader {
         let weight = |monitor: &LedgerMonitor| {
             if monitor.cadence().is_slow { usize::from(!slow_yield) } else { URGENT_WEIGHT }
         };
-        let busy: usize = monitors.iter().filter(|it| it.has_work_left()).map(|it| weight(it)).sum();
+        let busy: usize = monitors.iter().filter(|it| it.has_backlog(LEAST_PART)).map(|it| weight(it)).sum();
         let (one, lanes) = (self.bounds.changes_per_step.max(1), self.bounds.lanes.max(1));
         for monitor in &mut monitors {
             let part = match monitor.has_work_left() {
-                true => one.saturating_mul(lanes * weight(monitor)) / busy,
+                true => one.saturating_mul(lanes * weight(monitor)) / busy.max(weight(monitor)).max(1),
                 false => one,
             };
             monitor.equip(Crew { workers: self.workers, statements: part.max(one.min(LEAST_PART)) });
+            monitor.excuse_unread(now, false);
         }
-        monitors.retain(|it| it.has_work_left());
-        // A byte holds about one statement, or many that say nothing.
-        let workers = self.workers.for_statements(monitors.iter().map(|it| it.unread_bytes()).sum());
-        workers.map(monitors, |it| {
-            it.read_some(now, slow_yield && it.cadence().is_slow && it.unread_bytes() > LEAST_PART)
-        });
+        // What a frame has is only known once it has been read.
+        let mut read = 0;
+        while read / lanes <= one / 2 {
+            let mut offers = Vec::from_iter(monitors.iter().map(|it| {
+                let yields = weight(it) == 0 && it.unread_bytes() > LEAST_PART;
+                Offer { weight: weight(it).max(1), jobs: if yields { Vec::new() } else { it.unread_sites() } }
+            }));
+            if offers.iter().all(|offer| offer.jobs.is_empty()) {
+                break;
+            }
+            self.turn = self.turn.wrapping_add(1);
+            share_out(&mut offers, lanes, one - read / lanes, self.turn);
+            read += read_sites(&mut monitors, offers, self.workers);
+        }
+        monitors.into_iter().for_each(|it| it.excuse_unread(now, true));
     }
 
     /// Steps every monitor, and queues what has changed for the store. Keyed rules also follow the policy here.
@@ -110,6 +121,17 @@ impl Leader {
             self.queue(now, published);
         }
     }
+}
+
+/// Has each monitor read the sites of its offer, and gives how many statements that was.
+fn read_sites(monitors: &mut [&mut LedgerMonitor], offers: Vec<Offer>, workers: Workers) -> usize {
+    let workers =
+        workers.for_statements(offers.iter().flat_map(|it| &it.jobs).map(|(_, cost)| cost.all).sum());
+    let busy = monitors.iter_mut().zip(offers).filter(|(_, offer)| !offer.jobs.is_empty());
+    let mut readings =
+        workers.map(busy.collect(), |(monitor, offer)| (monitor.begin_reading(offer.jobs), monitor));
+    workers.run(readings.iter_mut().flat_map(|(reading, monitor)| monitor.reading_jobs(reading)).collect());
+    workers.map(readings, |(reading, monitor)| monitor.end_reading(reading)).into_iter().sum()
 }
 
 impl Outcome {

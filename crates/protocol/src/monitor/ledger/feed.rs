@@ -76,6 +76,8 @@ pub(super) struct Brought {
     pub answers: Vec<(LogId, (u64, Answer))>,
     /// Whether the site has asked for all the limits of single keys.
     pub lacks_limits: bool,
+    /// About how many statements it was the work of.
+    pub statements: usize,
 }
 
 /// All that ends with a stream.
@@ -108,8 +110,8 @@ pub(crate) struct Feed {
     pub(super) is_present: bool,
     /// A round that has had to do without it.
     pub(super) skipped: Option<Tick>,
-    /// How many of its reports have yet to be read.
-    pub(super) in_inbox: usize,
+    /// Whether some of its reports have yet to be read.
+    pub(super) is_in_inbox: bool,
     pub(super) excuse: Excuse,
     starts_paid_ms: u64,
     /// Its statements count only if they are under this edition of the limits, or a later one.
@@ -165,7 +167,7 @@ impl Feed {
             size,
             keys,
             oldest_edition: 0,
-            in_inbox: 0,
+            is_in_inbox: false,
             excuse: Excuse::default(),
             credit: 0,
         }
@@ -254,7 +256,7 @@ impl Feed {
 
     /// Whether the site has written frames that have yet to be read.
     fn has_more(&self) -> bool {
-        self.in_inbox > 0 || self.line.stream.lacks_bytes() || !self.line.unread.is_empty()
+        self.is_in_inbox || self.line.stream.lacks_bytes() || !self.line.unread.is_empty()
     }
 
     /// Since when a frame has lacked the ids that it withholds, on the steady clock, and its bytes.
@@ -358,13 +360,13 @@ impl Feed {
     }
 
     /// Takes in any report of the site's, with its section if that is of this stream. Call [`Self::read_frames`] next.
-    /// `affords` says whether the line can carry so many bytes a second time.
+    /// `affords` says whether the line can carry so many bytes a second time. It needs the book only while it has [an offer](Self::offer) open.
     pub(super) fn take(
         &mut self,
         now: Now,
         report: &Report,
         section: Option<&LedgerReport>,
-        book: (SiteId, &mut Book),
+        book: Option<(SiteId, &mut Book)>,
         affords: impl FnOnce(u64) -> bool,
     ) {
         if self.is_busy() || section.is_some_and(|it| it.chunk.bytes.len() as u64 > BUSY_BYTES) {
@@ -373,19 +375,32 @@ impl Feed {
         self.line.is_broken = self.line.is_broken || self.read(now, report, section, book, affords).is_err();
     }
 
-    /// Decodes the frames that have come, as far as their ids follow from a guess for each bucket. After an error the site
-    /// must start over, and until then its silence proves nothing.
+    /// Whether [`Self::read_frames`] would get further than it last did, with no better guesses.
+    pub(super) fn can_read(&self) -> bool {
+        self.line.is_broken || self.has_whole_frames()
+    }
+
+    /// Whether frames wait only for time.
+    pub(super) fn has_whole_frames(&self) -> bool {
+        self.line.unread.next_place().is_some()
+    }
+
+    /// Decodes the frames that have come, as far as their ids follow from a guess for each bucket, and until it has brought
+    /// `most` statements. After an error the site must start over, and until then its silence proves nothing.
     pub(super) fn read_frames(
         &mut self,
         now: Now,
         guess: impl Fn(Bucket) -> Option<KeyId>,
-    ) -> Result<Brought, Malformed> {
-        let brought = if self.line.is_broken { Err(Malformed) } else { self.take_frames(now, guess) };
-        if brought.is_err() {
+        most: usize,
+        brought: &mut Brought,
+    ) -> Result<(), Malformed> {
+        let read =
+            if self.line.is_broken { Err(Malformed) } else { self.take_frames(now, guess, most, brought) };
+        if read.is_err() {
             (self.line.heard, self.line.is_broken, self.line.unread) = (None, true, Unread::default());
             self.line.recorder = Recorder::new(self.line.recorder.copy().layout);
         }
-        brought
+        read
     }
 
     /// A new stream costs a pass through the whole book, so a site gets only a few in a row.
@@ -400,7 +415,7 @@ impl Feed {
         now: Now,
         report: &Report,
         section: Option<&LedgerReport>,
-        book: (SiteId, &mut Book),
+        book: Option<(SiteId, &mut Book)>,
         affords: impl FnOnce(u64) -> bool,
     ) -> Result<(), Malformed> {
         let Line { peer, stream, recorder, unread, .. } = &mut self.line;
@@ -437,9 +452,13 @@ impl Feed {
         &mut self,
         now: Now,
         guess: impl Fn(Bucket) -> Option<KeyId>,
-    ) -> Result<Brought, Malformed> {
-        let mut brought = Brought::default();
-        while let Some((frame, report)) = self.line.unread.next(now, &mut self.line.recorder, &guess)? {
+        most: usize,
+        brought: &mut Brought,
+    ) -> Result<(), Malformed> {
+        while brought.statements < most
+            && let Some((frame, report)) = self.line.unread.next(now, &mut self.line.recorder, &guess)?
+        {
+            brought.statements += 1 + frame.size();
             match frame {
                 Frame::Update(update) if self.line.heard.is_some_and(|(last, _)| update.tick <= last) => {
                     return Err(Malformed);
@@ -456,7 +475,7 @@ impl Feed {
                 Frame::Answer(answer) => brought.answers.push((report.log, self.take_answer(answer)?)),
             }
         }
-        Ok(brought)
+        Ok(())
     }
 
     fn take_update(&mut self, report: Origin, update: Update, is_news: bool) -> Result<(), Malformed> {
@@ -555,14 +574,15 @@ impl Feed {
         self.steps.insert(self.steps.partition_point(|earlier| earlier.tick <= step.tick), step);
     }
 
-    /// About how many statements the frames that have come hold. A byte has about one, or many that were asked for.
-    pub(super) fn unread_statements(&self) -> usize {
-        let Line { unread, asked, .. } = &self.line;
-        let buckets = asked.iter().map(|asked| match asked {
+    /// About how many statements the next frame has, if it needs at most so many more bytes. A byte has about one, or many
+    /// that were asked for.
+    pub(super) fn next_statements(&self, bytes: usize) -> usize {
+        let Line { unread, asked, stream, .. } = &self.line;
+        let buckets = asked.front().map_or(0, |asked| match asked {
             Asked::Direct { directives, .. } => directives.len(),
             Asked::Query { buckets, .. } => *buckets,
         });
-        unread.lengths().sum::<usize>() + buckets.take(unread.lengths().len()).sum::<usize>()
+        buckets + unread.next_bytes().unwrap_or(stream.unread() + bytes)
     }
 
     /// The next step that is due by `tick`.

@@ -1,31 +1,30 @@
 //! Reports that wait to be decoded. That is most of a rule's work, so it is done a slice at a time, for many sites at once.
+//!
+//! Each site has a queue. So choosing what to read costs by the sites, however many reports wait.
 
-use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use super::feed::feeds_of;
-use super::{LedgerMonitor, LedgerProver};
+use fixedbitset::FixedBitSet;
+
+use super::feed::{Brought, Feed, feeds_of};
+use super::{Book, LedgerMonitor, LedgerProver};
 use crate::message::Report;
-use crate::message::ledger::LedgerReport;
+use crate::message::ledger::{Chunk, LedgerReport};
 use crate::monitor::Prover;
-use crate::workers::Crew;
+use crate::workers::{Cost, Crew, Job};
 use crate::{Now, SiteId};
 
-/// Beyond this many bytes, each new report has old ones read at once. The links then stop reading.
-const MOST_BYTES: usize = 64 << 20;
+/// Beyond this much memory, a site that has more than its part of it loses the bytes that it sends. They show as a gap,
+/// and are asked for again.
+const MOST_MEMORY: usize = 64 << 20;
 
-/// More reports than this are read in the order that they have, since sorting them at each step would slow the reading.
-const MOST_SORTED: usize = 8_192;
-
-/// In looking for other sites' reports, a batch passes over this many for each site at most. So many take as long as a statement.
-const PASSED_PER_SITE: usize = 2;
-const PASSED_FOR_A_STATEMENT: usize = 16;
+/// A report takes as long as so many statements, beside those that it has.
+const REPORT_STATEMENTS: usize = 4;
 
 #[derive(Clone, Debug)]
 struct Arrival {
     at: Now,
-    site: SiteId,
     report: Arc<Report>,
     section: Option<LedgerReport>,
 }
@@ -34,20 +33,94 @@ impl Arrival {
     fn bytes(&self) -> usize {
         self.section.as_ref().map_or(0, |it| it.chunk.bytes.len())
     }
+
+    /// It then only tells how many there were.
+    fn drop_bytes(&mut self) {
+        if let Some(LedgerReport { chunk, .. }) = &mut self.section {
+            chunk.offset = chunk.offset.saturating_add(std::mem::take(&mut chunk.bytes).len() as u64);
+        }
+    }
+
+    /// True if it can also say all that a later one does.
+    fn absorb(&mut self, later: &Self) -> bool {
+        let is_same_process = self.report.process.incarnation == later.report.process.incarnation;
+        let Some(new) = later.section.as_ref().filter(|_| is_same_process) else { return is_same_process };
+        let are_alike = |old: &&mut LedgerReport| {
+            (old.stream, old.start) == (new.stream, new.start) && old.chunk.bytes.len() + later.bytes() == 0
+        };
+        let Some(LedgerReport { chunk, .. }) = self.section.as_mut().filter(are_alike) else { return false };
+        let end = |it: &Chunk| it.offset.saturating_add(it.backlog);
+        let offset = chunk.offset.max(new.chunk.offset);
+        let (received, resend) = (chunk.received, chunk.resend).max((new.chunk.received, new.chunk.resend));
+        let backlog = end(chunk).max(end(&new.chunk)) - offset;
+        *chunk = Chunk { offset, bytes: Vec::new(), backlog, received, resend };
+        true
+    }
 }
 
-/// The oldest first.
-#[derive(Clone, Debug, Default)]
-pub(super) struct Inbox {
+/// What one site has sent. With no arrivals, it stands for the frames that its feed has had no time for.
+#[derive(Clone, Debug)]
+struct Queue {
+    /// The oldest first, and their bytes in all.
     arrivals: VecDeque<Arrival>,
     bytes: usize,
+    /// When the last one came that has been taken.
+    taken: Now,
+}
+
+impl Queue {
+    fn new(now: Now) -> Self {
+        Self { arrivals: VecDeque::new(), bytes: 0, taken: now }
+    }
+
+    fn memory(&self) -> usize {
+        self.bytes + self.arrivals.len() * (size_of::<Arrival>() + size_of::<Report>())
+    }
+
+    /// Gives the oldest report to the site's feed. False if there is none.
+    fn pass_on(&mut self, feed: &mut Feed, book: Option<(SiteId, &mut Book)>) -> bool {
+        let Some(arrival) = self.arrivals.pop_front() else { return false };
+        (self.bytes, self.taken) = (self.bytes - arrival.bytes(), arrival.at);
+        let section = arrival.section.as_ref().filter(|it| it.stream == feed.id());
+        feed.take(arrival.at, &arrival.report, section, book, |_| false);
+        true
+    }
+
+    /// Decodes frames until they have had `most` statements. `None` if the stream is broken.
+    fn read(&mut self, feed: &mut Feed, book: &Book, most: usize) -> Option<Brought> {
+        let mut brought = Brought::default();
+        while brought.statements < most {
+            if feed.can_read() {
+                if feed.read_frames(self.taken, |bucket| book.only_id(bucket), most, &mut brought).is_err() {
+                    (self.arrivals, self.bytes) = Default::default();
+                    return None;
+                }
+            } else if self.pass_on(feed, None) {
+                brought.statements += REPORT_STATEMENTS * usize::from(!feed.can_read());
+            } else {
+                break;
+            }
+        }
+        Some(brought)
+    }
+}
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct Inbox {
+    queues: BTreeMap<SiteId, Queue>,
+    /// Those of all queues.
+    bytes: usize,
+    memory: usize,
     /// When the last step was, on the steady clock, if it left some.
     left_ms: Option<u64>,
 }
 
+/// Some sites' queues, in order, which are out of the inbox while they are read. Each has what it has brought.
+pub(crate) struct Reading(Vec<(SiteId, Cost, Queue, Option<Brought>)>);
+
 impl LedgerMonitor {
-    /// Takes in any report of a site's, with its sections for this rule. One that adds to the stream waits for
-    /// [`Self::read_some`] if it `may_wait`, and so do all behind it. Until then the site's silence proves nothing.
+    /// Takes in any report of a site's, with its sections for this rule. One that adds to the stream waits to be
+    /// [read](Self::begin_reading) if it `may_wait`, and so do all behind it. Until then the site's silence proves nothing.
     /// `affords` says whether the line can carry so many bytes a second time.
     pub fn receive(
         &mut self,
@@ -57,22 +130,28 @@ impl LedgerMonitor {
         mut sections: impl Iterator<Item = LedgerReport>,
         affords: impl FnOnce(u64) -> bool,
     ) {
-        let Some(feed) = self.prover.feeds.get_mut(&site) else { return };
+        let LedgerProver { inbox, feeds, book, changes_per_step, .. } = &mut self.prover;
+        let own_part = MOST_MEMORY / feeds.len().max(1);
+        let Some(feed) = feeds.get_mut(&site) else { return };
         let section = sections.find(|section| section.stream == feed.id());
         let adds =
             |it: &LedgerReport| !it.chunk.bytes.is_empty() && it.chunk.offset <= feed.stream().received();
-        if feed.in_inbox == 0 && !(may_wait && section.as_ref().is_some_and(adds)) {
-            feed.take(now, report, section.as_ref(), (site, &mut self.prover.book), affords);
-            return self.read_frames(now, site);
+        if !(feed.is_in_inbox || (may_wait && section.as_ref().is_some_and(adds))) {
+            feed.take(now, report, section.as_ref(), Some((site, book)), affords);
+            let brought = Queue::new(now).read(feed, book, *changes_per_step);
+            return self.take_brought(now, site, brought);
         }
-        feed.in_inbox += 1;
-        let (inbox, arrival) =
-            (&mut self.prover.inbox, Arrival { at: now, site, report: report.clone(), section });
-        inbox.bytes += arrival.bytes();
-        inbox.arrivals.push_back(arrival);
-        while self.unread_bytes() + self.prover.inbox.arrivals.len() * size_of::<Report>() > MOST_BYTES {
-            self.read_batch(self.prover.crew.statements);
+        let mut arrival = Arrival { at: now, report: report.clone(), section };
+        let is_full = inbox.memory > MOST_MEMORY;
+        let mut queue = inbox.take(site).unwrap_or(Queue::new(now));
+        if is_full && queue.memory() > own_part {
+            arrival.drop_bytes();
         }
+        if !queue.arrivals.back_mut().is_some_and(|last| last.absorb(&arrival)) {
+            queue.bytes += arrival.bytes();
+            queue.arrivals.push_back(arrival);
+        }
+        inbox.put(site, queue, feed);
     }
 
     pub fn unread_bytes(&self) -> usize {
@@ -84,66 +163,69 @@ impl LedgerMonitor {
         self.prover.is_out_of_time || self.prover.unsent.holds_up_round() || self.unread_bytes() > bytes
     }
 
-    /// Reads as many reports as one step has time for. Statements take far more room than their bytes, so it reads
-    /// none while the book is behind, nor while it `yields` to other rules.
-    pub fn read_some(&mut self, now: Now, yields: bool) {
-        if let Some(left_ms) = self.prover.inbox.left_ms {
-            for feed in self.prover.feeds.values_mut().filter(|feed| feed.in_inbox > 0) {
-                feed.excuse.extend(left_ms..now.steady_ms);
-            }
+    /// Call it before and after each step's reading. Time that passes with a site's reports left unread is not its fault.
+    pub fn excuse_unread(&mut self, now: Now, is_after: bool) {
+        let LedgerProver { inbox, feeds, .. } = &mut self.prover;
+        if is_after {
+            inbox.left_ms = inbox.has_any().then_some(now.steady_ms);
+        } else if let Some(left_ms) = inbox.left_ms {
+            let unread = feeds.values_mut().filter(|feed| feed.is_in_inbox);
+            unread.for_each(|feed| feed.excuse.extend(left_ms..now.steady_ms));
         }
-        let mut left = if yields { 0 } else { self.prover.crew.statements };
-        if !yields && self.unread_bytes() > left && self.prover.inbox.arrivals.len() <= MOST_SORTED {
-            // Each step of a late round would otherwise wait until all the next tick's updates have been read.
-            let awaited = BTreeSet::from_iter(self.prover.awaited().map(|(site, _)| site));
-            self.prover.inbox.arrivals.make_contiguous().sort_by_cached_key(|it| !awaited.contains(&it.site));
-        }
-        while left > 0 && !self.prover.is_out_of_time && self.prover.inbox.has_any() {
-            left = left.saturating_sub(self.read_batch(left));
-        }
-        self.prover.inbox.left_ms = self.prover.inbox.has_any().then_some(now.steady_ms);
     }
 
-    /// Reads the oldest report of each of some sites, until that has been about `most` statements of work. Gives how many.
-    fn read_batch(&mut self, most: usize) -> usize {
-        let LedgerProver { inbox, feeds, book, crew, changes_per_step, .. } = &mut self.prover;
-        let (mut batch, mut later, mut work) = (BTreeMap::new(), Vec::new(), 0);
-        // A frame is read whole, and the other workers may as well read as many meanwhile.
-        let mut excess = 0;
-        while work - excess < most
-            && let Some(arrival) = inbox.arrivals.pop_front()
-        {
-            let Arrival { at, site, ref report, ref section } = arrival;
-            if batch.contains_key(&site) {
-                later.push(arrival);
-                if later.len() > PASSED_PER_SITE * feeds.len() {
-                    break;
-                }
-                continue;
-            }
-            inbox.bytes -= arrival.bytes();
-            let Some(feed) = feeds.get_mut(&site) else { continue };
-            feed.in_inbox -= 1;
-            feed.take(at, report, section.as_ref().filter(|it| it.stream == feed.id()), (site, book), |_| {
-                false
-            });
-            // The start of a stream costs by what the book has of the last, unless it goes on from there.
-            let is_new = feed.lacks_start() && !feed.recorder().is_resumed();
-            let statements = feed.unread_statements().max(arrival.bytes());
-            work += statements + usize::from(is_new) * book.held_by(site);
-            excess += statements.saturating_sub(*changes_per_step);
-            batch.insert(site, at);
-        }
-        work += later.len() / PASSED_FOR_A_STATEMENT;
-        later.into_iter().rev().for_each(|arrival| inbox.arrivals.push_front(arrival));
-        let mut jobs = feeds_of(feeds, &Vec::from_iter(batch.keys().copied()));
-        jobs.sort_by_cached_key(|(.., feed)| Reverse(feed.unread_statements()));
-        let read = crew.workers.for_statements(work).map(jobs, |(site, feed)| {
-            let at = batch[&site];
-            (site, at, feed.read_frames(at, |bucket| book.only_id(bucket)).ok())
+    /// The sites that it would read now, each with about what that costs. Those that the round awaits come first, and
+    /// then those that have waited longest. Statements take far more room than their bytes, so it reads none while the book is behind.
+    pub fn unread_sites(&self) -> Vec<(SiteId, Cost)> {
+        let LedgerProver { inbox, feeds, changes_per_step, is_out_of_time, .. } = &self.prover;
+        let waiting = inbox.queues.iter().filter(|_| !is_out_of_time).map(|(site, queue)| {
+            let first = queue.arrivals.front();
+            let piece = feeds[site].next_statements(first.map_or(0, Arrival::bytes));
+            let all = piece.max(*changes_per_step.min(&queue.bytes)) + REPORT_STATEMENTS;
+            (first.map_or(queue.taken, |it| it.at).steady_ms, *site, Cost { all, piece })
         });
-        read.into_iter().for_each(|(site, at, brought)| self.take_brought(at, site, brought));
-        work
+        let mut waiting = Vec::from_iter(waiting);
+        if waiting.iter().map(|(.., cost)| cost.all).sum::<usize>() > *changes_per_step / 16 {
+            let awaited = FixedBitSet::from_iter(self.prover.awaited().map(|(site, _)| site.index()));
+            waiting.sort_unstable_by_key(|(ms, site, _)| (!awaited.contains(site.index()), *ms, *site));
+        }
+        waiting.into_iter().map(|(_, site, cost)| (site, cost)).collect()
+    }
+
+    /// Do [the jobs](Self::reading_jobs) next, and then [end it](Self::end_reading).
+    pub fn begin_reading(&mut self, mut sites: Vec<(SiteId, Cost)>) -> Reading {
+        let LedgerProver { inbox, feeds, book, .. } = &mut self.prover;
+        sites.sort_unstable_by_key(|(site, _)| *site);
+        let take = |(site, cost): (SiteId, Cost)| {
+            let (mut queue, feed) = (inbox.take(site)?, feeds.get_mut(&site)?);
+            // The answer to an offer changes the book.
+            while feed.recorder().offer().is_some() && queue.pass_on(feed, Some((site, book))) {}
+            Some((site, cost, queue, None))
+        };
+        Reading(sites.into_iter().filter_map(take).collect())
+    }
+
+    /// One for each site, with about its statements.
+    pub fn reading_jobs<'a>(&'a mut self, Reading(reading): &'a mut Reading) -> Vec<(usize, Job<'a>)> {
+        let LedgerProver { feeds, book, changes_per_step, .. } = &mut self.prover;
+        let (book, most) = (&*book, *changes_per_step);
+        let feeds = feeds_of(feeds, &Vec::from_iter(reading.iter().map(|(site, ..)| *site)));
+        let jobs = feeds.into_iter().zip(reading).map(|((_, feed), (_, cost, queue, brought))| {
+            (cost.all, Box::new(move || *brought = queue.read(feed, book, most)) as Job<'a>)
+        });
+        jobs.collect()
+    }
+
+    /// Gives how many statements have been read.
+    pub fn end_reading(&mut self, Reading(reading): Reading) -> usize {
+        let mut statements = 0;
+        for (site, _, queue, brought) in reading {
+            let (LedgerProver { inbox, feeds, .. }, at) = (&mut self.prover, queue.taken);
+            feeds.entry(site).and_modify(|feed| inbox.put(site, queue, feed));
+            statements += brought.as_ref().map_or(0, |it| it.statements) + REPORT_STATEMENTS;
+            self.take_brought(at, site, brought);
+        }
+        statements
     }
 
     /// Says what it has to work with in this step.
@@ -154,13 +236,33 @@ impl LedgerMonitor {
 
 impl Inbox {
     pub fn has_any(&self) -> bool {
-        !self.arrivals.is_empty()
+        !self.queues.is_empty()
     }
 
     /// Drops the reports of a site that has left the rule.
     pub fn forget(&mut self, site: SiteId) {
-        self.arrivals.retain(|it| it.site != site);
+        self.take(site);
         self.left_ms = self.left_ms.filter(|_| self.has_any());
-        self.bytes = self.arrivals.iter().map(Arrival::bytes).sum();
+    }
+
+    /// Has a later step read the frames that a feed has had no time for.
+    pub fn note_rest(&mut self, now: Now, site: SiteId, feed: &mut Feed) {
+        if !feed.is_in_inbox {
+            self.put(site, Queue::new(now), feed);
+        }
+    }
+
+    fn take(&mut self, site: SiteId) -> Option<Queue> {
+        let queue = self.queues.remove(&site)?;
+        (self.bytes, self.memory) = (self.bytes - queue.bytes, self.memory - queue.memory());
+        Some(queue)
+    }
+
+    fn put(&mut self, site: SiteId, queue: Queue, feed: &mut Feed) {
+        feed.is_in_inbox = !queue.arrivals.is_empty() || feed.has_whole_frames();
+        if feed.is_in_inbox {
+            (self.bytes, self.memory) = (self.bytes + queue.bytes, self.memory + queue.memory());
+            self.queues.insert(site, queue);
+        }
     }
 }

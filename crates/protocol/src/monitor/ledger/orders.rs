@@ -204,14 +204,6 @@ impl LedgerMonitor {
         }
     }
 
-    /// Takes in the frames that have come from a site, as far as their ids are known.
-    pub(super) fn read_frames(&mut self, now: Now, site: SiteId) {
-        let prover = &mut self.prover;
-        let Some(feed) = prover.feeds.get_mut(&site) else { return };
-        let brought = feed.read_frames(now, |bucket| prover.book.only_id(bucket)).ok();
-        self.take_brought(now, site, brought);
-    }
-
     /// Goes on from what a site's frames have brought, or from their being malformed.
     pub(super) fn take_brought(&mut self, now: Now, site: SiteId, brought: Option<Brought>) {
         let prover = &mut self.prover;
@@ -223,6 +215,7 @@ impl LedgerMonitor {
             }
             return;
         };
+        prover.inbox.note_rest(now, site, feed);
         if brought.lacks_limits {
             feed.write_limits(&prover.limits.whole());
         }

@@ -3,7 +3,7 @@
 //! When a rule starts the book is empty, and each id is in the first updates of many sites. So sites are asked in turn, and
 //! what the first have spelt spares the others.
 
-use super::feed::feeds_of;
+use super::feed::{Brought, feeds_of};
 use super::{LedgerMonitor, LedgerProver};
 use crate::timing::PATIENCE_MS;
 use crate::{Now, SiteId};
@@ -17,6 +17,9 @@ const TURN_MS: u64 = 3 * PATIENCE_MS;
 
 /// A frame takes about this many bytes for each id that it withholds.
 const BYTES_PER_ID: usize = 2;
+
+/// Once a try has given so many statements, the frames that have waited behind them are left to the next step's reading.
+const FEW_STATEMENTS: usize = 256;
 
 impl LedgerProver {
     /// The sites whose frames lack ids, and have not been asked for them, each with since when and the bytes.
@@ -65,9 +68,10 @@ impl LedgerMonitor {
         let LedgerProver { feeds, book, crew, .. } = &mut self.prover;
         sites.sort_unstable();
         let tried = crew.workers.for_statements(ids).map(feeds_of(feeds, &sites), |(site, feed)| {
-            let brought = feed.read_frames(now, |bucket| book.only_id(bucket)).ok();
+            let mut brought = Brought::default();
+            let read = feed.read_frames(now, |bucket| book.only_id(bucket), FEW_STATEMENTS, &mut brought);
             feed.ask_for_ids(|bucket| book.only_id(bucket));
-            (site, brought)
+            (site, read.ok().map(|()| brought))
         });
         let mut asked = Vec::new();
         for (site, brought) in tried {

@@ -40,9 +40,14 @@ impl Unread {
         self.frames.is_empty() && self.lacking.is_none()
     }
 
-    /// The bytes of each frame.
-    pub fn lengths(&self) -> impl ExactSizeIterator<Item = usize> {
-        self.frames.iter().map(|(bytes, _)| bytes.len())
+    /// The place of the first that need not wait for ids.
+    pub fn next_place(&self) -> Option<usize> {
+        self.frames.iter().position(|(bytes, _)| self.lacking.is_none() || is_spelling(bytes))
+    }
+
+    /// The bytes of the frame that [`Self::next`] will give, if it has come.
+    pub fn next_bytes(&self) -> Option<usize> {
+        self.lacking.map(|(_, (_, bytes))| bytes).or(self.frames.front().map(|(bytes, _)| bytes.len()))
     }
 
     pub fn lacks_ids_since(&self) -> Option<(u64, usize)> {
@@ -56,9 +61,9 @@ impl Unread {
         recorder: &mut Recorder,
         guess: &impl Fn(Bucket) -> Option<KeyId>,
     ) -> Result<Option<(Frame, Origin)>, Malformed> {
-        let (Self { frames, lacking, .. }, mut frame) = (self, None);
+        let mut frame = None;
         while frame.is_none() {
-            let next = frames.iter().position(|(bytes, _)| lacking.is_none() || is_spelling(bytes));
+            let (next, Self { frames, lacking, .. }) = (self.next_place(), &mut *self);
             let Some((bytes, origin)) = next.and_then(|at| frames.remove(at)) else {
                 frame = recorder.fill(guess)?;
                 break;
@@ -67,10 +72,10 @@ impl Unread {
             frame = recorder.decode(&bytes)?;
         }
         let Some(frame) = frame else {
-            let memory: usize = frames.iter().map(|it| size_of_val(it) + it.0.len()).sum();
+            let memory: usize = self.frames.iter().map(|it| size_of_val(it) + it.0.len()).sum();
             return if memory > MOST_MEMORY { Err(Malformed) } else { Ok(None) };
         };
         recorder.rate_guesses(guess);
-        Ok(lacking.take().map(|(origin, _)| (frame, origin)))
+        Ok(self.lacking.take().map(|(origin, _)| (frame, origin)))
     }
 }
