@@ -38,6 +38,10 @@ struct Outcome {
 }
 
 impl Leader {
+    pub(super) fn has_backlog(&self) -> bool {
+        self.monitored().filter_map(Monitored::keyed).any(|it| it.monitor.has_backlog(LEAST_PART))
+    }
+
     /// Shares this step's time among the keyed rules, and has each read some of the reports that have come.
     pub(super) fn read_streams(&mut self, now: Now) {
         let monitored = self.running.iter_mut().flat_map(|running| &mut running.monitored);

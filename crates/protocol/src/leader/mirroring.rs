@@ -12,9 +12,17 @@ use crate::outbox::Outbox;
 use crate::timing::PROMISE_MS;
 use crate::{CoordinatorId, Event, Now};
 
+/// The streams are gone through this often.
+const SCAN_MS: u64 = 40;
+
+/// The bytes of snapshots for each standby at each scan. A leader with no backlog makes as many for every two workers.
+const SNAPSHOT_BYTES: usize = 512 << 10;
+
 #[derive(Clone, Debug, Default)]
 pub(super) struct Feeders {
     each: BTreeMap<CoordinatorId, Feeder>,
+    /// When the next scan is due, on the steady clock.
+    scan_ms: u64,
     /// When to log what has come of the copies that it adopted, on the steady clock.
     log_ms: Option<u64>,
 }
@@ -47,16 +55,29 @@ impl Leader {
     }
 
     pub(super) fn feed_mirrors(&mut self, now: Now, outbox: &mut Outbox) {
+        let (is_due, lanes) = (self.feeders.scan_ms <= now.steady_ms, self.bounds.lanes);
+        let snapshot_bytes = SNAPSHOT_BYTES * if self.has_backlog() { 1 } else { lanes.div_ceil(2).max(1) };
         let keyed = self.running.iter().flat_map(|running| &running.monitored).filter_map(Monitored::keyed);
-        let ledgers = Vec::from_iter(keyed.map(|it| (it.monitor.heading(), it.monitor.prover())));
-        for standby in outbox.peers().filter(|_| !ledgers.is_empty()) {
+        let provers = Vec::from_iter(keyed.clone().map(|it| it.monitor.prover()));
+        let workers = self.workers.for_statements(provers.iter().map(|it| it.book().size()).sum());
+        let ledgers =
+            Vec::from_iter(keyed.filter(|_| is_due).map(|it| (it.monitor.heading(), it.monitor.prover())));
+        for standby in outbox.peers().filter(|_| !provers.is_empty()) {
             let feeder = self.feeders.each.entry(standby).or_insert_with(|| Feeder::new(standby, self.term));
-            feeder.step(now, &ledgers, outbox);
+            if is_due {
+                feeder.scan(now, &ledgers, self.fleet.sites.len(), (workers, snapshot_bytes));
+            }
+            feeder.send(now, outbox);
         }
         if self.feeders.log_ms.take_if(|ms| *ms <= now.steady_ms).is_some() {
             let mut counts = Resumptions::default();
-            ledgers.iter().for_each(|(_, prover)| prover.count_resumptions(&mut counts));
+            provers.iter().for_each(|prover| prover.count_resumptions(&mut counts));
             outbox.event(Event::Resumed(counts));
+        }
+        if is_due {
+            self.feeders.scan_ms = now.steady_ms + SCAN_MS;
+            let monitored = self.running.iter_mut().flat_map(|running| &mut running.monitored);
+            monitored.filter_map(Monitored::keyed_mut).for_each(|it| it.monitor.trim_transcripts());
         }
     }
 }

@@ -11,10 +11,8 @@ use crate::message::mirror::{Heading, LedgerId, Mirroring, Word};
 use crate::message::{Lane, PeerMessage};
 use crate::monitor::ledger::{LedgerProver, Piece};
 use crate::outbox::{Outbox, Output};
-use crate::{CoordinatorId, Now, SiteId, Term};
-
-/// The streams are gone through once in this many steps.
-const SCAN_STEPS: u64 = 4;
+use crate::timing::STEP_MS;
+use crate::{CoordinatorId, Now, SiteId, Term, Workers};
 
 /// A lane says something at least this often, so that a standby which has restarted can say so.
 const QUIET_STEPS: u64 = 100;
@@ -26,19 +24,23 @@ const LOST_STEPS: u64 = 1_000;
 /// far more bytes than the burst that caused them.
 const QUEUED_BYTES: usize = 4 << 20;
 
-/// Snapshots take the leader's time, so it makes on average no more bytes of them at each scan.
-const SNAPSHOT_BYTES: usize = 512 << 10;
-
 /// A stream's snapshots are at least this far apart, so a standby that cannot keep up costs the leader little.
-const SNAPSHOT_STEPS: u64 = 3_000;
+const SNAPSHOT_MS: u64 = 30_000;
+
+/// A stream that is too large for a snapshot costs as much as one of so many bytes.
+const OVERSIZED_BYTES: usize = 2 << 20;
 
 #[derive(Clone, Debug)]
 pub(crate) struct Feeder {
     standby: CoordinatorId,
     /// The last session.
     session: (u64, u64),
+    /// The leader's steps, of which at most one counts in each [`STEP_MS`], and when the last was.
     step: u64,
+    stepped_ms: u64,
     ledgers: Vec<Heading>,
+    /// By ledger and site, the standby's copies as they will be after all that has been written.
+    copies: Vec<Vec<Progress>>,
     lanes: BTreeMap<Lane, Session>,
     /// The lane that sent last.
     turn: Lane,
@@ -50,8 +52,8 @@ pub(crate) struct Feeder {
 #[derive(Clone, Debug, Default)]
 struct Session {
     id: (u64, u64),
-    /// The standby's copies, as they will be after all that has been written. `None` until it has said what it holds.
-    copies: Option<BTreeMap<(LedgerId, SiteId), Progress>>,
+    /// Whether the standby has said what it holds.
+    is_open: bool,
     unsent: VecDeque<u8>,
     /// `acked <= sent`.
     sent: u64,
@@ -65,21 +67,82 @@ struct Session {
 #[derive(Clone, Copy, Debug, Default)]
 struct Progress {
     mark: StreamMark,
-    next_snapshot: u64,
+    next_snapshot_ms: u64,
+}
+
+/// What the standby lacks of one ledger.
+#[derive(Default)]
+struct Lacks {
+    /// The lanes that have no session.
+    unopened: Vec<Lane>,
+    /// What brings some streams up to date, and the streams that only a snapshot can.
+    records: Vec<(SiteId, Vec<u8>)>,
+    outdated: Vec<SiteId>,
+}
+
+impl Lacks {
+    fn of(
+        (heading, prover): (Heading, &LedgerProver),
+        copies: &mut [Progress],
+        lanes: &BTreeMap<Lane, Session>,
+    ) -> Self {
+        let mut lacks = Self::default();
+        for (site, transcript) in prover.transcripts() {
+            let (lane, Some(copy)) = (Lane::mirroring(site), copies.get_mut(site.index())) else { continue };
+            let Some(session) = lanes.get(&lane) else {
+                lacks.unopened.push(lane);
+                continue;
+            };
+            if !session.is_open || copy.mark == transcript.mark() || session.unsent.len() > QUEUED_BYTES {
+                continue;
+            }
+            let since = |mark| Some(Piece::Entries(mark, transcript.since(mark)?));
+            if let Some(piece) = since(copy.mark).or_else(|| since(StreamMark::default())) {
+                copy.mark = transcript.mark();
+                lacks.records.push((site, record(heading.id, site, &piece)));
+            } else if prover.is_at_rest(site) {
+                lacks.outdated.push(site);
+            }
+        }
+        lacks
+    }
+}
+
+fn record(ledger: LedgerId, site: SiteId, piece: &Piece) -> Vec<u8> {
+    let record: Record<'_> = (ledger, site, &postcard::to_allocvec(piece).expect("a Vec takes any piece"));
+    postcard::to_allocvec(&record).expect("a Vec takes any record")
 }
 
 impl Feeder {
     pub fn new(standby: CoordinatorId, term: Term) -> Self {
-        let (step, ledgers, lanes, turn, pace, snapshot_debt) = Default::default();
-        Self { standby, session: (term.0, 0), step, ledgers, lanes, turn, pace, snapshot_debt }
+        let (step, stepped_ms, ledgers, copies, lanes, turn, pace, snapshot_debt) = Default::default();
+        Self {
+            standby,
+            session: (term.0, 0),
+            step,
+            stepped_ms,
+            ledgers,
+            copies,
+            lanes,
+            turn,
+            pace,
+            snapshot_debt,
+        }
     }
 
     pub fn handle(&mut self, now: Now, Mirroring { lane, session: id, word }: Mirroring) {
         let Some(session) = self.lanes.get_mut(&lane).filter(|session| session.id == id) else { return };
         match word {
-            Word::Holds(marks) if session.copies.is_none() => {
-                let copy = |(ledger, site, mark)| ((ledger, site), Progress { mark, next_snapshot: 0 });
-                session.copies = Some(marks.into_iter().map(copy).collect());
+            Word::Holds(marks) if !session.is_open => {
+                session.is_open = true;
+                let marks = BTreeMap::from_iter(marks.into_iter().map(|(id, site, mark)| ((id, site), mark)));
+                for (heading, copies) in self.ledgers.iter().zip(&mut self.copies) {
+                    let all = (0..).map(SiteId).zip(copies);
+                    for (site, copy) in all.filter(|(site, _)| Lane::mirroring(*site) == lane) {
+                        let mark = marks.get(&(heading.id, site)).copied().unwrap_or_default();
+                        *copy = Progress { mark, next_snapshot_ms: 0 };
+                    }
+                }
             }
             Word::Took(bytes) => session.acked = bytes.clamp(session.acked, session.sent),
             _ => return drop(self.lanes.remove(&lane)),
@@ -89,59 +152,72 @@ impl Feeder {
         }
     }
 
-    /// Call it at each of the leader's steps.
-    pub fn step(&mut self, now: Now, ledgers: &[(Heading, &LedgerProver)], outbox: &mut Outbox) {
-        self.step += 1;
+    /// Writes what the standby lacks to each lane that has room. On average, that has no more than `snapshot_bytes` of snapshots.
+    pub fn scan(
+        &mut self,
+        now: Now,
+        ledgers: &[(Heading, &LedgerProver)],
+        sites: usize,
+        (workers, snapshot_bytes): (Workers, usize),
+    ) {
         if !ledgers.iter().map(|(heading, _)| heading).eq(&self.ledgers) {
             self.ledgers = ledgers.iter().map(|(heading, _)| *heading).collect();
-            self.lanes.clear();
+            (self.copies, self.lanes) = (vec![Vec::new(); ledgers.len()], BTreeMap::new());
         }
-        self.lanes.retain(|_, session| {
-            let patience = if session.copies.is_some() { LOST_STEPS } else { QUIET_STEPS };
-            session.unanswered.front().is_none_or(|(_, sent)| self.step < sent.step + patience)
+        let found = workers.map(ledgers.iter().zip(&mut self.copies).collect(), |(ledger, copies)| {
+            copies.resize(sites.max(copies.len()), Progress::default());
+            Lacks::of(*ledger, copies, &self.lanes)
         });
-        if self.step.is_multiple_of(SCAN_STEPS) {
-            self.scan(ledgers);
-        }
-        self.send(now, outbox);
-    }
-
-    /// Writes what the standby lacks to each lane that has room.
-    fn scan(&mut self, ledgers: &[(Heading, &LedgerProver)]) {
-        self.snapshot_debt = self.snapshot_debt.saturating_sub(SNAPSHOT_BYTES);
+        self.snapshot_debt = self.snapshot_debt.saturating_sub(snapshot_bytes);
         let lane_bytes = self.pace.window() / self.lanes.len().max(1);
-        for &(Heading { id: ledger, .. }, prover) in ledgers {
-            for (site, transcript) in prover.transcripts() {
-                let session = self.lanes.entry(Lane::mirroring(site)).or_insert_with(|| {
+        let (mut snapshots, mut planned, mut all_planned) = (Vec::new(), BTreeMap::new(), 0);
+        for (nth, Lacks { unopened, records, outdated }) in found.into_iter().enumerate() {
+            for lane in unopened {
+                self.lanes.entry(lane).or_insert_with(|| {
                     self.session.1 += 1;
                     Session { id: self.session, ..Session::default() }
                 });
-                let Some(copies) = &mut session.copies else { continue };
-                let copy = copies.entry((ledger, site)).or_default();
-                if copy.mark == transcript.mark() || session.unsent.len() > QUEUED_BYTES {
-                    continue;
-                }
-                let may_snapshot = self.snapshot_debt < SNAPSHOT_BYTES
-                    && session.unsent.len() < lane_bytes
-                    && copy.next_snapshot <= self.step;
-                let since = |mark| Some(Piece::Entries(mark, transcript.since(mark)?));
-                let mut piece = since(copy.mark).or_else(|| since(StreamMark::default()));
-                if piece.is_none() && may_snapshot && prover.is_at_rest(site) {
-                    (piece, copy.next_snapshot) = (prover.snapshot(site), self.step + SNAPSHOT_STEPS);
-                    self.snapshot_debt += if piece.is_none() { 4 * SNAPSHOT_BYTES } else { 0 };
-                }
-                let Some(piece) = piece else { continue };
-                let bytes = postcard::to_allocvec(&piece).expect("a Vec takes any piece");
-                copy.mark = transcript.mark();
-                self.snapshot_debt += if matches!(piece, Piece::Snapshot(_)) { bytes.len() } else { 0 };
-                let record: Record<'_> = (ledger, site, &bytes);
-                session.unsent.extend(postcard::to_allocvec(&record).expect("a Vec takes any record"));
             }
+            records.into_iter().for_each(|(site, record)| self.write(site, record));
+            for site in outdated {
+                let lane = Lane::mirroring(site);
+                let planned: &mut usize = planned.entry(lane).or_default();
+                if self.snapshot_debt + all_planned < snapshot_bytes
+                    && self.lanes[&lane].unsent.len() + *planned < lane_bytes
+                    && self.copies[nth][site.index()].next_snapshot_ms <= now.steady_ms
+                {
+                    let bytes = ledgers[nth].1.snapshot_bytes(site);
+                    (*planned, all_planned) = (*planned + bytes, all_planned + bytes);
+                    snapshots.push((nth, site));
+                }
+            }
+        }
+        let snapshots = workers.map(snapshots, |(nth, site)| {
+            let (Heading { id, .. }, prover) = ledgers[nth];
+            (nth, site, prover.snapshot(site).map(|(mark, piece)| (mark, record(id, site, &piece))))
+        });
+        for (nth, site, snapshot) in snapshots {
+            let copy = &mut self.copies[nth][site.index()];
+            self.snapshot_debt += snapshot.as_ref().map_or(OVERSIZED_BYTES, |(_, record)| record.len());
+            let (mark, record) = snapshot.unwrap_or((copy.mark, Vec::new()));
+            *copy = Progress { mark, next_snapshot_ms: now.steady_ms + SNAPSHOT_MS };
+            self.write(site, record);
         }
     }
 
-    /// The lanes take turns at the window.
-    fn send(&mut self, now: Now, outbox: &mut Outbox) {
+    fn write(&mut self, site: SiteId, record: Vec<u8>) {
+        self.lanes.entry(Lane::mirroring(site)).and_modify(|session| session.unsent.extend(record));
+    }
+
+    /// Call it at each of the leader's steps. The lanes take turns at the window.
+    pub fn send(&mut self, now: Now, outbox: &mut Outbox) {
+        self.step += u64::from(
+            std::mem::replace(&mut self.stepped_ms, now.steady_ms) / STEP_MS < now.steady_ms / STEP_MS,
+        );
+        self.lanes.retain(|_, session| {
+            let patience = if session.is_open { LOST_STEPS } else { QUIET_STEPS };
+            session.unanswered.front().is_none_or(|(_, sent)| self.step < sent.step + patience)
+        });
         let flying = self.lanes.values().map(|session| session.sent - session.acked).sum::<u64>();
         let mut room = self.pace.window().saturating_sub(usize::try_from(flying).unwrap_or(usize::MAX));
         let mut say = |lane: Lane, session: &mut Session, word: Word| {
@@ -163,9 +239,9 @@ impl Feeder {
             say(lane, session, Word::Bytes(offset, bytes));
         }
         for (lane, session) in self.lanes.iter_mut().filter(|(_, session)| session.due <= self.step) {
-            let word = match session.copies {
-                Some(_) => Word::Bytes(session.sent, Vec::new()),
-                None => Word::Open(self.ledgers.clone()),
+            let word = match session.is_open {
+                true => Word::Bytes(session.sent, Vec::new()),
+                false => Word::Open(self.ledgers.clone()),
             };
             say(*lane, session, word);
         }

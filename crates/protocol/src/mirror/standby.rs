@@ -88,6 +88,10 @@ impl Mirror {
         self.answer(outbox);
     }
 
+    pub fn has_work_left(&self) -> bool {
+        self.ledgers.values().any(|ledger| !ledger.unread.is_empty())
+    }
+
     pub fn statements(&self) -> usize {
         self.ledgers.values().map(|ledger| ledger.copy.statements()).sum()
     }

@@ -126,8 +126,9 @@ impl Resumption {
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Transcript {
-    /// The mark before the first entry.
+    /// The mark before the first entry, and that after the last.
     first: StreamMark,
+    last: StreamMark,
     /// Each with the mark after it.
     entries: VecDeque<(Entry, StreamMark)>,
     bytes: usize,
@@ -136,7 +137,7 @@ pub(crate) struct Transcript {
 impl Transcript {
     /// One that has nothing from before this mark.
     pub fn at(first: StreamMark) -> Self {
-        Self { first, ..Self::default() }
+        Self { first, last: first, ..Self::default() }
     }
 
     /// That of a new stream.
@@ -147,13 +148,22 @@ impl Transcript {
     }
 
     pub fn mark(&self) -> StreamMark {
-        self.entries.back().map_or(self.first, |(_, mark)| *mark)
+        self.last
     }
 
     pub fn push(&mut self, entry: Entry) {
-        let mark = entry.mark_after(self.mark());
+        self.append(entry);
+        self.trim();
+    }
+
+    /// It keeps all that it has until it is trimmed.
+    pub fn append(&mut self, entry: Entry) {
+        self.last = entry.mark_after(self.last);
         self.bytes += entry.size();
-        self.entries.push_back((entry, mark));
+        self.entries.push_back((entry, self.last));
+    }
+
+    pub fn trim(&mut self) {
         while self.entries.len() > if self.bytes > MOST_BYTES { LEAST_ENTRIES } else { MOST_ENTRIES } {
             let (entry, mark) = self.entries.pop_front().expect("it has several");
             (self.bytes, self.first) = (self.bytes - entry.size(), mark);

@@ -184,6 +184,10 @@ impl Feed {
         &self.line.recorder
     }
 
+    pub(super) fn trim_transcript(&mut self) {
+        self.line.recorder.trim();
+    }
+
     pub(super) fn into_copy(self) -> StreamCopy {
         self.line.recorder.into_copy()
     }

@@ -6,8 +6,13 @@ use super::{LedgerMonitor, LedgerProver};
 use crate::SiteId;
 use crate::event::Resumptions;
 use crate::message::Share;
-use crate::message::ledger::{Layout, Transcript};
+use crate::message::ledger::{Layout, StreamMark, Transcript};
 use crate::message::mirror::Heading;
+
+/// A snapshot has about so many bytes for its codec's chances, and for each statement. It also takes a look at every bucket.
+const CODEC_BYTES: usize = 2 << 10;
+const STATEMENT_BYTES: usize = 32;
+const BUCKETS_FOR_A_BYTE: usize = 8;
 
 impl LedgerMonitor {
     pub fn heading(&self) -> Heading {
@@ -35,6 +40,14 @@ impl LedgerMonitor {
             feed.open_limits(prover.limits.opening());
         }
         prover.book.strike(&Vec::from_iter(streams.into_keys()));
+    }
+
+    /// Call it once the standbys have been fed. One step may read more of a stream than a transcript otherwise keeps.
+    pub fn trim_transcripts(&mut self) {
+        let LedgerProver { feeds, untrimmed, .. } = &mut self.prover;
+        let feeds = feeds.iter_mut().filter(|(site, _)| untrimmed.contains(site.index()));
+        feeds.for_each(|(_, feed)| feed.trim_transcript());
+        untrimmed.clear();
     }
 
     /// What is left of it once its term or its candidacy is over.
@@ -69,12 +82,18 @@ impl LedgerProver {
         self.feeds.get(&site).is_some_and(|feed| feed.recorder().is_at_rest())
     }
 
+    /// About the bytes of its snapshot, or as many as take the same time.
+    pub fn snapshot_bytes(&self, site: SiteId) -> usize {
+        CODEC_BYTES + STATEMENT_BYTES * self.book.held_by(site) + self.book.size() / BUCKETS_FOR_A_BYTE
+    }
+
     /// Such a stream as of the mark of its transcript, unless it is too large.
-    pub fn snapshot(&self, site: SiteId) -> Option<Piece> {
+    pub fn snapshot(&self, site: SiteId) -> Option<(StreamMark, Piece)> {
         let feed = self.feeds.get(&site)?;
         let (adds_to_book, changes) = feed.unentered();
         let entered = self.book.statements_of(site).filter(|_| adds_to_book);
         let statements = Vec::from_iter(entered.chain(changes).take(MOST_MIRRORED + 1));
-        (statements.len() <= MOST_MIRRORED).then(|| feed.recorder().copy().snapshot(statements))
+        let copy = feed.recorder().copy();
+        (statements.len() <= MOST_MIRRORED).then(|| (copy.transcript.mark(), copy.snapshot(statements)))
     }
 }

@@ -129,6 +129,8 @@ pub(crate) struct LedgerProver {
     slice: usize,
     seats: Seats,
     feeds: BTreeMap<SiteId, Feed>,
+    /// The sites whose transcripts may have grown since the standbys were last fed.
+    untrimmed: FixedBitSet,
     book: Book,
     named: Named,
     limits: Editions,
@@ -208,6 +210,7 @@ impl LedgerProver {
             slice: bounds.slice,
             seats: Seats::new(session, scope.members.len().max(1)),
             feeds,
+            untrimmed: FixedBitSet::new(),
             named: Named::new(hashing),
             tick: Tick(0),
             phase: Phase::Closed,

@@ -215,6 +215,7 @@ impl LedgerMonitor {
             }
             return;
         };
+        prover.untrimmed.grow_and_insert(site.index());
         prover.inbox.note_rest(now, site, feed);
         if brought.lacks_limits {
             feed.write_limits(&prover.limits.whole());

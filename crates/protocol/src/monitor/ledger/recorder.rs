@@ -81,6 +81,10 @@ impl Recorder {
         &self.copy
     }
 
+    pub fn trim(&mut self) {
+        self.copy.transcript.trim();
+    }
+
     /// Whether the codec has seen just what the transcript has.
     pub fn is_at_rest(&self) -> bool {
         self.unacked.is_empty() && self.lacking.is_none()
@@ -111,13 +115,15 @@ impl Recorder {
     }
 
     /// Call it before the frames of each report are decoded. It reads the site's answer to an offer, once that has come.
+    /// Only that needs the book.
     pub fn begin_report(
         &mut self,
         credit: usize,
         stream: &mut Stream,
-        (site, book): (SiteId, &mut Book),
+        book: Option<(SiteId, &mut Book)>,
     ) -> Result<(), Malformed> {
         if let Origin::Offered(early) = &mut self.origin
+            && let Some((site, book)) = book
             && let Some(bytes) = stream.read()?
         {
             let early = std::mem::take(early);
@@ -149,7 +155,7 @@ impl Recorder {
 
     fn record(&mut self, frame: Option<Frame>) -> Option<Frame> {
         if let Some(bytes) = self.lacking.take_if(|_| frame.is_some()) {
-            self.copy.transcript.push(Entry::Frame(bytes, self.copy.codec.last_spelling().map(Into::into)));
+            self.copy.transcript.append(Entry::Frame(bytes, self.copy.codec.last_spelling().map(Into::into)));
         }
         if frame.as_ref().is_some_and(|frame| frame.size() > MOST_MIRRORED) {
             self.copy.transcript = Transcript::at(self.copy.transcript.mark());
@@ -169,7 +175,7 @@ impl Recorder {
         while self.offer().is_none()
             && let Some((_, entry)) = self.unacked.pop_front_if(|(end, _)| *end <= acked)
         {
-            self.copy.transcript.push(entry);
+            self.copy.transcript.append(entry);
         }
     }
 }
