@@ -3,6 +3,7 @@
 //! The leader notes how far each copy has come, and sends a snapshot if the stream's transcript no longer reaches back to there.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::io::Read;
 
 use super::Record;
 use super::pace::{Moment, Pace};
@@ -234,7 +235,8 @@ impl Feeder {
                 break;
             }
             let (offset, count) = (session.sent, session.unsent.len().min(self.pace.message_bytes()));
-            let bytes = session.unsent.drain(..count).collect();
+            let mut bytes = vec![0; count];
+            session.unsent.read_exact(&mut bytes).expect("it has so many");
             (self.turn, room, session.sent) = (lane, room.saturating_sub(count), offset + count as u64);
             say(lane, session, Word::Bytes(offset, bytes));
         }
