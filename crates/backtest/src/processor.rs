@@ -109,7 +109,8 @@ impl Processor {
             is_behind = work();
         });
         let (time, busy) = (cost.time * self.factor, cost.work * self.factor / self.cores);
-        let load = Load { longest_step: time, behind: is_behind.then_some((time, busy)).unwrap_or_default() };
+        let load =
+            Load { longest_step: time, behind: if is_behind { (time, busy) } else { Default::default() } };
         let busy_until = self.busy_until.max(Duration::from_millis(now.steady_ms)) + time;
         Self { busy_until, load: self.load.and(load), ..self }
     }
