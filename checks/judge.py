@@ -274,6 +274,9 @@ def sides_allowed(alert, status, exact):
         last = next((each for each in alert.statuses_before(status["epoch"]) if each["status"] != "UNCERTAIN" or each.get("partial")), None)
         before = {bool(last) and (last["status"] == "FIRING" or partial_is_across(last))}
     waiting = {fired for fired in before if (alert.rule.keep_s if fired else alert.rule.for_s)}
+    if status.get("partial") and last and open_incident(last) and open_incident(last) == open_incident(status):
+        # An incident that was held has not recovered, so `recover_at` may still be its limit.
+        before.add(True)
     return waiting | {options.is_beyond(alert.rule, exact, fired) for fired in before}
 
 

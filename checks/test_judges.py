@@ -5,7 +5,9 @@ import unittest
 from collections import defaultdict
 from types import SimpleNamespace
 
+import judge
 import judge_options
+import options
 
 FIRST, NEXT = {"incident": "1"}, {"incident": "3"}
 
@@ -53,6 +55,19 @@ class Incidents(unittest.TestCase):
         self.assertEqual(complaints("SAFE", [(5000, FIRST, True), (10_090, FIRST, False)]), 0)
         self.assertEqual(complaints("SAFE", [(5000, FIRST, True), (10_090, NEXT, False)]), 2)
         self.assertEqual(complaints("SAFE", [(5000, NEXT, True), (10_090, FIRST, False)]), 2)
+
+
+class HeldIncidents(unittest.TestCase):
+    def test_only_one_that_is_still_open_is_across_again_short_of_the_limit(self):
+        def may_be_across(value, state, next_id):
+            last = {"status": "UNCERTAIN", "partial": {"across": False}, "incident": {"id": 1, "state": state}}
+            status = {"epoch": 3, "partial": {"across": True}, "incident": {"id": next_id, "state": "open"}}
+            rule = options.rules(3, "-")["keyed-recover"]
+            alert = SimpleNamespace(rule=rule, group=(), was_firing_before=lambda _: True, statuses_before=lambda _: [last])
+            return True in judge.sides_allowed(alert, status, value)
+
+        cases = [(0.16, "open", 1), (0.12, "open", 1), (0.16, "open", 3), (0.16, "ended", 3)]
+        self.assertEqual([may_be_across(*case) for case in cases], [True, False, False, False])
 
 
 if __name__ == "__main__":
