@@ -43,7 +43,7 @@ fn after_an_outage(case: &Case, timeline: &Timeline, alert: &Alert, outage: &Fau
     let wait = last_wait(case, timeline, alert, first.saturating_sub(1));
     // Sites return one by one, so the first finding may be a partial one.
     let end = Tick::at(outage.until_ms).0.min(case.judged_ticks().end);
-    let may_be_found_across = |tick| timeline.guesses.allow(alert, tick, Recall::LOOSE, Lean::Across);
+    let may_be_found_across = |tick| timeline.guesses.allow(alert, tick, Recall::Nothing, Lean::Across);
     let was_across = case.oracle.rule.for_ms > 0
         && (wait.end > first || (end..end + DEADLINE_TICKS).any(may_be_found_across));
     if was_across { first..settled(case, timeline, alert, first).max(wait.end) } else { 0..0 }

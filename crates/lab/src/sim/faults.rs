@@ -35,7 +35,9 @@ impl World<'_> {
         // One process has one fate at a time.
         let is_exclusive =
             |fault: &Fault| matches!(fault, Fault::Kill(..) | Fault::PowerLoss(..) | Fault::Pause(_));
-        if is_exclusive(fault) && node.is_some_and(|node| self.stopped.contains(&node)) {
+        let is_late_already =
+            matches!(fault, Fault::LateInput(site, _) if self.sites[*site].late_percent > 0);
+        if is_late_already || is_exclusive(fault) && node.is_some_and(|node| self.stopped.contains(&node)) {
             self.episodes_left -= 1;
             return;
         }

@@ -246,9 +246,11 @@ impl Incidents<'_> {
             let left = guesses.absences().at(site, tick).next().map(|_| guesses.absences().since(site, tick));
             let last = left.map_or(tick, |left| left.saturating_sub(case.grace_ticks()).min(tick));
             let stored = last.saturating_sub(left.map_or(0, |left| guesses.age_in_store(left, tick)));
+            let is_gone = guesses.absences().is_gone(site, &(tick..tick + case.grace_ticks()));
+            let newest = if is_gone { last } else { tick };
             let is_silent = |own: Rc<History>| {
                 let is_empty = |it| own.at(it).iter().all(|sum| *sum == 0);
-                [stored, last].into_iter().any(|last| (first.min(last)..=last).all(is_empty))
+                [stored, last, newest].into_iter().any(|last| (first.min(last)..=last).all(is_empty))
             };
             guesses.history(Some(site), self.alert).is_some_and(is_silent)
                 || left.is_some_and(|left| left < opened && guesses.may_lack_its_part(site, left, tick))
