@@ -13,6 +13,9 @@ pub struct Bounds {
     pub few_keys: usize,
     /// The bytes that the rule may take in one report. Sites keep to it, and send the rest in the next.
     pub report_bytes: usize,
+    /// The memory for reports that wait to be decoded. Beyond it, a site that has more than its part loses the bytes that
+    /// it sends. They show as a gap, and are asked for again.
+    pub inbox_bytes: usize,
     /// About the bytes of changes and states in one commit, which all rules share, if each were stored whole. That is some
     /// 18,000 keys, which one record holds in columns.
     pub commit_bytes: usize,
@@ -32,6 +35,7 @@ impl Default for Bounds {
             statements: 32_000_000,
             few_keys: 1_000,
             report_bytes: 4 << 20,
+            inbox_bytes: 64 << 20,
             commit_bytes: 3 << 20,
             slice: 4_096,
             changes_per_step: 50_000,

@@ -20,8 +20,9 @@ impl Default for Workers {
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Crew {
     pub workers: Workers,
-    /// Its part of their time in this step: how many statements it may decode, enter, judge and ask for.
+    /// Its part of their time in this step: how many statements it may enter, judge and query, and how many directives it may write.
     pub statements: usize,
+    pub directives: usize,
 }
 
 /// About how many statements a job has: in all, and in the longest piece that cannot be split.

@@ -6,26 +6,23 @@
 use itertools::{Itertools, MinMaxResult};
 
 use super::Leader;
+use super::budget::{Budget, LEAST_PART};
 use super::rules::{Keyed, Monitored, RunningRule};
-use super::shares::{Offer, share_out};
-use crate::monitor::ledger::LedgerMonitor;
 use crate::monitor::{Changes, Scope};
 use crate::outbox::Outbox;
 use crate::status::Verdict;
 use crate::workers::Crew;
-use crate::{AlertId, Event, Now, Workers};
+use crate::{AlertId, Event, Now};
 
-/// While a rule with the 3 s deadline has a backlog, those with a long `for` do only what is little, for up to this long…
+/// While a rule with the 3 s deadline has a backlog, those with a long `for` do only what is little, for up to this long.
+/// Then they share one step with it.
 const YIELD_MS: u64 = 200;
-
-/// …and then they share one step, in which it gets this many times the time of each.
-const URGENT_WEIGHT: usize = 4;
 
 /// None yields while one of their rounds has been open for this long, since a round that is late only grows.
 const PATIENCE_MS: u64 = 2_000;
 
-/// However many rules are busy, each may deal with this many statements in a step.
-const LEAST_PART: usize = 4_096;
+/// A step does a slice for each such rule that has a backlog, up to so many. Less of it is then on one thread.
+const MOST_SLICES: usize = 2;
 
 /// What the rules of one lane have come to in a step.
 #[derive(Default)]
@@ -47,39 +44,30 @@ impl Leader {
         let monitored = self.running.iter_mut().flat_map(|running| &mut running.monitored);
         let mut monitors =
             Vec::from_iter(monitored.filter_map(Monitored::keyed_mut).map(|it| &mut it.monitor));
-        let is_pressed = monitors.iter().any(|it| !it.cadence().is_slow && it.has_backlog(LEAST_PART))
-            && !monitors.iter().any(|it| it.cadence().is_slow && it.prover().is_open_after(now, PATIENCE_MS));
+        let is_pressed = monitors.iter().any(|it| !it.cadence().is_slow && it.has_backlog(LEAST_PART));
+        let late =
+            monitors.iter().filter(|it| it.cadence().is_slow && it.prover().is_open_after(now, PATIENCE_MS));
         let since_ms = self.yielding_since_ms.unwrap_or(now.steady_ms);
-        let slow_yield = is_pressed && now.steady_ms < since_ms + YIELD_MS;
+        let slow_yield = is_pressed && late.clone().next().is_none() && now.steady_ms < since_ms + YIELD_MS;
         self.yielding_since_ms = slow_yield.then_some(since_ms);
-        let weight = |monitor: &LedgerMonitor| {
-            if monitor.cadence().is_slow { usize::from(!slow_yield) } else { URGENT_WEIGHT }
+        self.turn = self.turn.wrapping_add(1);
+        let slices = late.filter(|it| it.has_backlog(LEAST_PART)).count().clamp(1, MOST_SLICES);
+        let budget = Budget {
+            workers: self.workers,
+            lanes: self.bounds.lanes.max(1),
+            each: self.bounds.changes_per_step.max(1).saturating_mul(slices),
+            slow_yield,
+            turn: self.turn,
         };
-        let busy: usize = monitors.iter().filter(|it| it.has_backlog(LEAST_PART)).map(|it| weight(it)).sum();
-        let (one, lanes) = (self.bounds.changes_per_step.max(1), self.bounds.lanes.max(1));
-        for monitor in &mut monitors {
-            let part = match monitor.has_work_left() {
-                true => one.saturating_mul(lanes * weight(monitor)) / busy.max(weight(monitor)).max(1),
-                false => one,
-            };
-            monitor.equip(Crew { workers: self.workers, statements: part.max(one.min(LEAST_PART)) });
-            monitor.excuse_unread(now, false);
+        let crews = budget.crews(&monitors);
+        monitors.iter_mut().zip(&crews).for_each(|(it, crew)| it.equip(*crew));
+        monitors.iter_mut().for_each(|it| it.excuse_unread(now));
+        let read = budget.read(&mut monitors);
+        for ((monitor, crew), read) in monitors.into_iter().zip(crews).zip(read) {
+            // The book keeps up with the reading.
+            monitor.equip(Crew { statements: crew.statements.max(read.min(budget.all())), ..crew });
+            monitor.note_unread(now);
         }
-        // What a frame has is only known once it has been read.
-        let mut read = 0;
-        while read / lanes <= one / 2 {
-            let mut offers = Vec::from_iter(monitors.iter().map(|it| {
-                let yields = weight(it) == 0 && it.unread_bytes() > LEAST_PART;
-                Offer { weight: weight(it).max(1), jobs: if yields { Vec::new() } else { it.unread_sites() } }
-            }));
-            if offers.iter().all(|offer| offer.jobs.is_empty()) {
-                break;
-            }
-            self.turn = self.turn.wrapping_add(1);
-            share_out(&mut offers, lanes, one - read / lanes, self.turn);
-            read += read_sites(&mut monitors, offers, self.workers);
-        }
-        monitors.into_iter().for_each(|it| it.excuse_unread(now, true));
     }
 
     /// Steps every monitor, and queues what has changed for the store. Keyed rules also follow the policy here.
@@ -89,9 +77,12 @@ impl Leader {
         let workers = self.workers.for_statements(keyed.map(|it| it.monitor.prover().book().size()).sum());
         let stages = self.monitored().filter_map(|it| it.keyed()?.monitor.prover().stage());
         let hindmost = if let MinMaxResult::MinMax(stage, _) = stages.minmax() { Some(stage) } else { None };
+        // If only a few lanes had two rules, the other workers would wait for those.
+        let keyed = self.running.iter().filter(|it| it.rule.is_keyed()).count();
+        let count = if keyed < 2 * self.bounds.lanes { keyed } else { self.bounds.lanes.max(1) };
         let (mut lanes, mut dealt) = (vec![Vec::new()], 0);
         for running in &mut self.running {
-            let lane = if running.rule.is_keyed() { dealt % self.bounds.lanes.max(1) } else { 0 };
+            let lane = if running.rule.is_keyed() { dealt % count } else { 0 };
             dealt += usize::from(running.rule.is_keyed());
             lanes.resize_with(lanes.len().max(lane + 1), Vec::new);
             lanes[lane].push(running);
@@ -125,17 +116,6 @@ impl Leader {
             self.queue(now, published);
         }
     }
-}
-
-/// Has each monitor read the sites of its offer, and gives how many statements that was.
-fn read_sites(monitors: &mut [&mut LedgerMonitor], offers: Vec<Offer>, workers: Workers) -> usize {
-    let workers =
-        workers.for_statements(offers.iter().flat_map(|it| &it.jobs).map(|(_, cost)| cost.all).sum());
-    let busy = monitors.iter_mut().zip(offers).filter(|(_, offer)| !offer.jobs.is_empty());
-    let mut readings =
-        workers.map(busy.collect(), |(monitor, offer)| (monitor.begin_reading(offer.jobs), monitor));
-    workers.run(readings.iter_mut().flat_map(|(reading, monitor)| monitor.reading_jobs(reading)).collect());
-    workers.map(readings, |(reading, monitor)| monitor.end_reading(reading)).into_iter().sum()
 }
 
 impl Outcome {

@@ -12,7 +12,13 @@ pub(super) struct Offer {
     pub jobs: Vec<(SiteId, Cost)>,
 }
 
-/// Cuts the offers down to about `each` statement for each lane. What one rule leaves of its share goes to the others.
+impl Offer {
+    pub fn statements(&self) -> usize {
+        self.jobs.iter().map(|(_, cost)| cost.all).sum()
+    }
+}
+
+/// Cuts the offers down to about `each` statements for each lane. What one rule leaves of its share goes to the others.
 ///
 /// A piece that cannot be split may be longer than that. The step lasts as long in any case, so the other lanes then get
 /// as much. Rules that are level go in turn, from the one at `turn` on.

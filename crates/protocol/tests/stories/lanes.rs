@@ -1,6 +1,6 @@
 //! Several keyed rules have a storm at once, on a leader that has time for only a little in each step.
 
-use safezone_protocol::{Bounds, Status, Workers};
+use safezone_protocol::{Bounds, Progress, Status, Workers};
 
 use crate::floods::{ERRORS, junk};
 use crate::stage::Stage;
@@ -97,9 +97,45 @@ fn a_slow_rule_does_not_yield_to_one_that_always_has_a_little_to_do() {
     }
     let leaves_reports_unread = |_: &u32| {
         stage.run(10);
-        let (leader, now) = stage.first();
-        leader.progress(now).iter().any(|rule| rule.undecoded_bytes > 0)
+        progress(&mut stage).iter().any(|rule| rule.undecoded_bytes > 0)
     };
     let steps = (0..400).filter(leaves_reports_unread).count();
     assert!(steps < 10, "{steps} steps");
+}
+
+fn progress(stage: &mut Stage) -> Vec<Progress> {
+    let (leader, now) = stage.first();
+    leader.progress(now)
+}
+
+/// A leader that has taken no step for two beats, at each of which the first site has had news.
+fn after_two_beats_of_work(bounds: Bounds, news: impl Fn(&mut Stage, usize)) -> (Stage, [u64; 2]) {
+    let mut stage = Stage::keyed(1, ERRORS);
+    stage.set_bounds(bounds);
+    stage.run_to(5.0);
+    stage.are_busy = true;
+    let unread = [0, 1].map(|beat| {
+        news(&mut stage, beat);
+        stage.run(1_500);
+        progress(&mut stage)[0].undecoded_bytes
+    });
+    stage.are_busy = false;
+    let (leader, now) = stage.first();
+    leader.handle_long_work(now);
+    (stage, unread)
+}
+
+#[test]
+fn a_full_inbox_decodes_nothing_between_steps_and_asks_again_for_what_it_has_dropped() {
+    let (mut stage, unread) =
+        after_two_beats_of_work(Bounds { inbox_bytes: 1, ..Bounds::default() }, |stage, beat| {
+            stage.set(0, ["cove", "acme"][beat], [[9, 9], [1_000, 900]][beat]);
+        });
+    assert!(unread[0] > 0 && unread[1] == unread[0], "{unread:?}");
+    let answer = (0..100).find_map(|_| {
+        stage.run(10);
+        (progress(&mut stage)[0].closed_age_ms < 1_500).then(|| stage.run(50))?;
+        stage.answer_for("acme")
+    });
+    assert_eq!(answer, Some("FIRING"));
 }

@@ -218,6 +218,16 @@ mod tests {
     }
 
     #[test]
+    fn a_burst_is_kept_whole_until_it_has_been_passed_on() {
+        let mut leader = with(&[frame(0)]);
+        let standby = leader.mark();
+        (1..200).for_each(|nth| leader.append(frame(nth)));
+        assert_eq!(leader.since(standby).map(|it| it.len()), Some(199));
+        leader.trim();
+        assert_eq!(leader.since(standby), None);
+    }
+
+    #[test]
     fn a_copy_that_is_ahead_or_far_behind_or_of_another_stream_cannot_catch_up() {
         let frames = Vec::from_iter((0..100).map(frame));
         let site = with(&frames[..99]);

@@ -32,7 +32,7 @@ pub(crate) enum Piece {
 pub(crate) struct Snapshot {
     layout: Layout,
     mark: StreamMark,
-    codec: LeaderCodec,
+    codec: Box<LeaderCodec>,
     statements: Vec<(Bucket, Statement)>,
 }
 
@@ -40,13 +40,14 @@ pub(crate) struct Snapshot {
 #[derive(Clone, Debug)]
 pub(super) struct StreamCopy {
     pub layout: Layout,
-    pub codec: LeaderCodec,
+    /// It is large, and each step goes through all of a rule's streams.
+    pub codec: Box<LeaderCodec>,
     pub transcript: Transcript,
 }
 
 impl StreamCopy {
     pub fn new(layout: Layout) -> Self {
-        Self { layout, codec: new_codec(layout), transcript: Transcript::starting(layout) }
+        Self { layout, codec: Box::new(new_codec(layout)), transcript: Transcript::starting(layout) }
     }
 
     pub fn snapshot(&self, statements: Vec<(Bucket, Statement)>) -> Piece {
@@ -139,7 +140,7 @@ impl LedgerCopy {
     }
 
     pub fn statements(&self) -> usize {
-        self.streams.keys().map(|site| self.book.held_by(*site)).sum()
+        self.book.held()
     }
 
     /// Takes in a piece of each of some sites' streams, each until it has had `most` statements. Gives the rest of those

@@ -51,6 +51,10 @@ impl AtHand {
         self.of_query = None;
     }
 
+    fn has(&self, cut: &Arc<Cut>) -> bool {
+        self.listed_on(cut).is_some() || self.answers_on(cut).is_some()
+    }
+
     fn listed_on(&self, cut: &Arc<Cut>) -> Option<&[Slot]> {
         self.of_round.as_ref().filter(|(it, _)| Arc::ptr_eq(it, cut)).map(|(_, slots)| &slots[..])
     }
@@ -64,20 +68,22 @@ impl LedgerProver {
     /// The sums of each site of the round that pushes a key, if every site does.
     pub(super) fn pushed_parts(&self, id: KeyId) -> Option<Vec<(SiteId, Sums)>> {
         let bucket = self.hashing.bucket(id);
-        let sites = self.book.holders(bucket).filter(|site| self.book.counts(*site));
-        let rows = sites.filter_map(|site| Some((site, self.row_at(site, id)?)));
+        let rows = self.book.cells(bucket).filter_map(|(site, statement)| match statement {
+            Statement::Pushes(rows) if self.book.counts(site) => Some((site, rows.get(id, self.dims())?)),
+            _ => None,
+        });
         self.tally(bucket).is_exact().then(|| rows.collect())
     }
 
     /// A key's firing margin at each site of the round that has stated it, or the floor that follows it.
     pub(super) fn firing_margins(&self, id: KeyId) -> Vec<(SiteId, f64)> {
         let (bucket, zones) = (self.hashing.bucket(id), self.zones_of(id));
-        let margin = |site| match self.book.cell(bucket, site)? {
+        let margin = |(site, statement)| match statement {
             Statement::Fires { key, floor, .. } if key == id => Some((site, floor as f64)),
             Statement::Pushes(rows) => Some((site, zones?.firing(0.0, &rows.get(id, self.dims())?))),
             _ => None,
         };
-        self.book.holders(bucket).filter(|site| self.book.counts(*site)).filter_map(margin).collect()
+        self.book.cells(bucket).filter(|(site, _)| self.book.counts(*site)).filter_map(margin).collect()
     }
 
     pub(super) fn add_movers(
@@ -86,33 +92,47 @@ impl LedgerProver {
         scope: &Scope,
     ) -> Vec<(Slot, Vec<Blame>)> {
         let (mut compared, mut blames) = (0, Vec::new());
-        for (slot, decision) in decisions.into_iter().filter(|(_, decision)| decision.across) {
-            let id = self.named.id(slot);
-            let pushed = self.at_hand.listed_on(&decision.cut).and_then(|_| self.pushed_parts(id));
-            let parts = pushed.or_else(|| Some(self.at_hand.answers_on(&decision.cut)?.parts(id).collect()));
-            let Some((parts, value)) = parts.zip(decision.value) else { continue };
-            let parts = parts.iter().map(|(site, sums)| (*site, &sums[..]));
-            let parts = SumsBySite::from_iter(parts.filter(|(_, sums)| has_records(sums)));
-            let limit = decision.limit.map_or(self.rule.condition.limit, |own| own.limit);
-            let condition = &Condition { limit, ..self.rule.condition.clone() };
-            let rose = condition.limit.is_across(f64::INFINITY);
-            let comparison = Comparison { condition, total: &decision.sums, value, rose };
-            let found = comparison.movers(&parts, &BTreeMap::new(), scope);
-            (decision.movers, decision.regions, decision.compares_sites) =
-                (found.movers, found.regions, true);
-            blames.push((slot, found.blames));
-            compared += parts.len().max(SITES_MIN);
-            if compared >= COMPARED_SITES {
-                break;
+        let mut across =
+            decisions.into_iter().filter(|(_, it)| it.across && self.at_hand.has(&it.cut)).peekable();
+        while compared < COMPARED_SITES && across.peek().is_some() {
+            // So many have room, although each were at every site.
+            let count = (COMPARED_SITES - compared).div_ceil(self.feeds.len().max(SITES_MIN));
+            let some = Vec::from_iter(across.by_ref().take(count));
+            let workers = self.crew.workers.for_statements(some.len() * self.feeds.len());
+            let found = workers.map(some, |(slot, it)| Some((slot, self.compare_sites(slot, it, scope)?)));
+            for (slot, (sites, found)) in found.into_iter().flatten() {
+                blames.push((slot, found));
+                compared += sites.max(SITES_MIN);
             }
         }
         blames
     }
 
+    /// Gives a decision its movers, if its parts are at hand. Also gives how many sites have a part.
+    fn compare_sites(
+        &self,
+        slot: Slot,
+        decision: &mut Decision,
+        scope: &Scope,
+    ) -> Option<(usize, Vec<Blame>)> {
+        let (id, value) = (self.named.id(slot), decision.value?);
+        let pushed = self.at_hand.listed_on(&decision.cut).and_then(|_| self.pushed_parts(id));
+        let parts = pushed.or_else(|| Some(self.at_hand.answers_on(&decision.cut)?.parts(id).collect()))?;
+        let parts = parts.iter().map(|(site, sums)| (*site, &sums[..]));
+        let parts = SumsBySite::from_iter(parts.filter(|(_, sums)| has_records(sums)));
+        let limit = decision.limit.map_or(self.rule.condition.limit, |own| own.limit);
+        let condition = &Condition { limit, ..self.rule.condition.clone() };
+        let rose = condition.limit.is_across(f64::INFINITY);
+        let comparison = Comparison { condition, total: &decision.sums, value, rose };
+        let found = comparison.movers(&parts, &BTreeMap::new(), scope);
+        (decision.movers, decision.regions, decision.compares_sites) = (found.movers, found.regions, true);
+        Some((parts.len(), found.blames))
+    }
+
     /// One site's sums of these keys, in a cut whose parts are at hand.
     pub(super) fn site_part(&self, cut: &Arc<Cut>, site: SiteId, slots: &[Slot]) -> Rows {
         let answers = self.at_hand.answers_on(cut);
-        let slots = if answers.is_some() || self.at_hand.listed_on(cut).is_some() { slots } else { &[] };
+        let slots = if self.at_hand.has(cut) { slots } else { &[] };
         let row = |slot: &Slot| {
             let id = self.named.id(*slot);
             let sums = answers.map_or_else(|| self.row_at(site, id), |answers| answers.sums_at(site, id));

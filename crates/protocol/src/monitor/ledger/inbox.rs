@@ -15,10 +15,6 @@ use crate::monitor::Prover;
 use crate::workers::{Cost, Crew, Job};
 use crate::{Now, SiteId};
 
-/// Beyond this much memory, a site that has more than its part of it loses the bytes that it sends. They show as a gap,
-/// and are asked for again.
-const MOST_MEMORY: usize = 64 << 20;
-
 /// A report takes as long as so many statements, beside those that it has.
 const REPORT_STATEMENTS: usize = 4;
 
@@ -111,6 +107,8 @@ pub(super) struct Inbox {
     /// Those of all queues.
     bytes: usize,
     memory: usize,
+    /// See [`Bounds::inbox_bytes`](crate::Bounds::inbox_bytes).
+    most_memory: usize,
     /// When the last step was, on the steady clock, if it left some.
     left_ms: Option<u64>,
 }
@@ -131,7 +129,7 @@ impl LedgerMonitor {
         affords: impl FnOnce(u64) -> bool,
     ) {
         let LedgerProver { inbox, feeds, book, changes_per_step, .. } = &mut self.prover;
-        let own_part = MOST_MEMORY / feeds.len().max(1);
+        let own_part = inbox.most_memory / feeds.len().max(1);
         let Some(feed) = feeds.get_mut(&site) else { return };
         let section = sections.find(|section| section.stream == feed.id());
         let adds =
@@ -142,7 +140,7 @@ impl LedgerMonitor {
             return self.take_brought(now, site, brought);
         }
         let mut arrival = Arrival { at: now, report: report.clone(), section };
-        let is_full = inbox.memory > MOST_MEMORY;
+        let is_full = inbox.memory > inbox.most_memory;
         let mut queue = inbox.take(site).unwrap_or(Queue::new(now));
         if is_full && queue.memory() > own_part {
             arrival.drop_bytes();
@@ -163,15 +161,22 @@ impl LedgerMonitor {
         self.prover.is_out_of_time || self.prover.unsent.holds_up_round() || self.unread_bytes() > bytes
     }
 
-    /// Call it before and after each step's reading. Time that passes with a site's reports left unread is not its fault.
-    pub fn excuse_unread(&mut self, now: Now, is_after: bool) {
-        let LedgerProver { inbox, feeds, .. } = &mut self.prover;
-        if is_after {
-            inbox.left_ms = inbox.has_any().then_some(now.steady_ms);
-        } else if let Some(left_ms) = inbox.left_ms {
-            let unread = feeds.values_mut().filter(|feed| feed.is_in_inbox);
+    /// Whether an earlier step has left work on the book undone.
+    pub fn is_book_behind(&self) -> bool {
+        self.prover.is_out_of_time
+    }
+
+    /// Call it before each step's reading. Time that passes with a site's reports left unread is not its fault.
+    pub fn excuse_unread(&mut self, now: Now) {
+        if let Some(left_ms) = self.prover.inbox.left_ms {
+            let unread = self.prover.feeds.values_mut().filter(|feed| feed.is_in_inbox);
             unread.for_each(|feed| feed.excuse.extend(left_ms..now.steady_ms));
         }
+    }
+
+    /// Call it after each step's reading.
+    pub fn note_unread(&mut self, now: Now) {
+        self.prover.inbox.left_ms = self.prover.inbox.has_any().then_some(now.steady_ms);
     }
 
     /// The sites that it would read now, each with about what that costs. Those that the round awaits come first, and
@@ -235,6 +240,10 @@ impl LedgerMonitor {
 }
 
 impl Inbox {
+    pub fn new(most_memory: usize) -> Self {
+        Self { most_memory, ..Self::default() }
+    }
+
     pub fn has_any(&self) -> bool {
         !self.queues.is_empty()
     }

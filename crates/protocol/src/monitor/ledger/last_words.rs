@@ -19,13 +19,15 @@ impl LedgerProver {
     /// Takes down the words of the sites that are leaving, until those have had about `most` statements. True once it has
     /// them all. The book must not change until then, so that each word has the totals that all were still part of.
     pub(super) fn take_down_last_words(&mut self, most: usize) -> bool {
-        let mut work = 0;
+        let (mut work, mut sites) = (0, Vec::new());
         while work < most
             && let Some(site) = self.leaving.pop_front()
         {
             work += self.cost_of_last_word(site);
-            self.last_words.extend(self.last_words_of(&[site]));
+            sites.push(site);
         }
+        let words = self.crew.workers.for_statements(work).map(sites, |site| self.last_words_of(&[site]));
+        self.last_words.extend(words.into_iter().flatten());
         self.is_out_of_time |= !self.leaving.is_empty();
         self.leaving.is_empty()
     }

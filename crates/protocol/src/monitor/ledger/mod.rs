@@ -236,13 +236,17 @@ impl LedgerProver {
             last_words,
             leaving: VecDeque::new(),
             left_out,
-            inbox: inbox::Inbox::default(),
+            inbox: inbox::Inbox::new(bounds.inbox_bytes),
             unsent: Unsent::default(),
             is_out_of_time: false,
             busy_ms: 0,
             is_handed_over: subject.watched_since == Tick(0),
             changes_per_step: bounds.changes_per_step.max(1),
-            crew: Crew { workers: Workers::default(), statements: bounds.changes_per_step.max(1) },
+            crew: Crew {
+                workers: Workers::default(),
+                statements: bounds.changes_per_step.max(1),
+                directives: 1,
+            },
             orders: orders::Orders::new(bounds, scope.members.len()),
         }
     }

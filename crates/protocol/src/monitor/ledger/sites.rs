@@ -82,7 +82,7 @@ impl LedgerProver {
             return;
         }
         self.leaving.extend(&lost);
-        self.take_down_last_words(self.changes_per_step);
+        self.take_down_last_words(self.crew.statements);
         for site in lost.iter().chain(&returned) {
             self.feeds.entry(*site).and_modify(|feed| feed.is_present = !feed.is_present);
         }
@@ -186,7 +186,7 @@ impl LedgerProver {
     /// Enters in the book what the sites have stated up to the round's tick. False if some is left for the next step.
     pub(super) fn apply_steps(&mut self) -> bool {
         let mut changes_left = self.crew.statements;
-        if !self.take_down_last_words(self.changes_per_step) {
+        if !self.take_down_last_words(self.crew.statements) {
             return false;
         }
         loop {
@@ -207,9 +207,7 @@ impl LedgerProver {
                     old.filter(|it| LastWord::is_outlived((it.log, &it.window.gaps), new)).map(|_| *site),
                 );
                 if [starting.last(), outlived.last()].contains(&Some(site)) {
-                    // One thread takes it down, while the others wait.
-                    let hands = self.crew.statements.div_ceil(self.changes_per_step);
-                    changes_left = changes_left.saturating_sub(hands * self.cost_of_last_word(*site));
+                    changes_left = changes_left.saturating_sub(self.cost_of_last_word(*site));
                 }
                 if feed.is_present {
                     self.news.has_updates |= step.is_news;
@@ -239,7 +237,7 @@ impl LedgerProver {
     /// Has the book's totals be over the sites of the round. False if some work is left for the next step.
     pub(super) fn count_over_panel(&mut self) -> bool {
         self.seat_panel();
-        let is_done = self.take_down_last_words(self.changes_per_step)
+        let is_done = self.take_down_last_words(self.crew.statements)
             && self.book.count_over(&self.panel, self.crew.statements);
         self.is_out_of_time |= !is_done;
         is_done

@@ -25,7 +25,10 @@ impl LedgerProver {
     /// The sites whose frames lack ids, and have not been asked for them, each with since when and the bytes.
     /// The largest come first.
     fn unasked_for_ids(&self) -> Vec<(SiteId, (u64, usize))> {
-        let unasked = self.feeds.iter().filter(|(_, feed)| feed.asked_ids().is_none());
+        let unasked = self
+            .feeds
+            .iter()
+            .filter(|(_, feed)| feed.lacks_ids_since().is_some() && feed.asked_ids().is_none());
         let mut sites =
             Vec::from_iter(unasked.filter_map(|(site, feed)| Some((*site, feed.lacks_ids_since()?))));
         sites.sort_by_cached_key(|(site, _)| std::cmp::Reverse(self.feeds[site].size()));

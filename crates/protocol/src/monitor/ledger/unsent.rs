@@ -8,6 +8,7 @@ use std::sync::Arc;
 use super::feed::Feed;
 use super::{Book, LedgerMonitor, LedgerProver};
 use crate::message::ledger::{Bucket, Direction, Mode};
+use crate::workers::Cost;
 use crate::{Now, SiteId, Tick};
 
 /// Some sites are to state some buckets in one mode.
@@ -56,12 +57,8 @@ impl Draft {
     fn into_direction(self, book: &Book, site: SiteId, tick: Tick) -> Direction {
         let (mut directives, mut names) = (Vec::with_capacity(self.len()), self.names);
         for Wish { buckets, mode, except } in self.wishes.iter().map(|wish| &**wish) {
-            let is_needed = |bucket: &&Bucket| {
-                !book.follows(**bucket, site, *mode) && except.binary_search(bucket).is_err()
-            };
-            directives.extend(
-                book.fetching(buckets.iter(), |it| **it).filter(is_needed).map(|bucket| (*bucket, *mode)),
-            );
+            let needed = book.unfollowed(buckets, site, *mode).filter(|it| except.binary_search(it).is_err());
+            directives.extend(needed.map(|bucket| (bucket, *mode)));
         }
         // Of two directives for one bucket, the one that asks for more counts.
         directives.sort_by_key(|(bucket, mode)| (*bucket, Reverse(*mode)));
@@ -109,6 +106,12 @@ impl LedgerProver {
 }
 
 impl LedgerMonitor {
+    /// The sites that it has yet to write directions to, each with what that costs.
+    pub fn unwritten_sites(&self) -> Vec<(SiteId, Cost)> {
+        let cost = |draft: &Draft| Cost { all: draft.len().min(self.prover.changes_per_step), piece: 0 };
+        self.prover.unsent.directions.iter().map(|(site, draft)| (*site, cost(draft))).collect()
+    }
+
     /// Writes as many directions as one step has time for.
     pub fn send_some(&mut self, now: Now) {
         let is_urgent = self.is_urgent();
@@ -118,7 +121,7 @@ impl LedgerMonitor {
         let LedgerProver { unsent, feeds, book, orders, crew, changes_per_step, .. } = &mut self.prover;
         let (mut batch, mut work) = (BTreeMap::new(), 0);
         // A direction is written whole, and the other workers may as well write as many meanwhile.
-        while work < crew.statements
+        while work < crew.directives
             && let Some((site, draft)) = unsent.directions.pop_first()
         {
             work += draft.len().min(*changes_per_step);

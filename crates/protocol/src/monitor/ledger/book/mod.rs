@@ -12,6 +12,7 @@ mod tests;
 mod totals;
 
 use fixedbitset::FixedBitSet;
+use prefetch_index::prefetch_index;
 
 pub(super) use self::shard::Marks;
 use self::shard::{Account, BATCH, Entry, Judged, NO_ROWS, Shard, Speaker};
@@ -162,11 +163,30 @@ impl Book {
     /// Whether a site that does not push every key states a bucket in this mode.
     #[inline]
     pub fn follows(&self, bucket: Bucket, site: SiteId, mode: Mode) -> bool {
-        let pushes = self.pushers(bucket)(site);
+        self.is_mode(mode, self.pushers(bucket)(site), bucket, site)
+    }
+
+    #[inline]
+    fn is_mode(&self, mode: Mode, pushes: bool, bucket: Bucket, site: SiteId) -> bool {
         match mode {
             Mode::Push => pushes,
             _ => !pushes && self.cell(bucket, site).map_or(Mode::Owe, |cell| cell.mode()) == mode,
         }
+    }
+
+    /// Those of some buckets for which it does not.
+    pub fn unfollowed(&self, buckets: &[Bucket], site: SiteId, mode: Mode) -> impl Iterator<Item = Bucket> {
+        buckets.chunks(BATCH).flat_map(move |batch| {
+            batch.iter().for_each(|bucket| self.shards[self.shard_of(*bucket)].prefetch_place(*bucket));
+            let pushers: [_; BATCH] = std::array::from_fn(|nth| {
+                let pushers = &self.entry(*batch.get(nth)?)?.pushers;
+                prefetch_index(std::slice::from_ref(pushers), 0);
+                Some(pushers)
+            });
+            let pushes = pushers.map(|it| it.is_some_and(|it| it.contains(site)));
+            let all = batch.iter().copied().zip(pushes);
+            all.filter(move |(it, pushes)| !self.is_mode(mode, *pushes, *it, site)).map(|(it, _)| it)
+        })
     }
 
     /// How many buckets some site has something to say of.
@@ -190,7 +210,12 @@ impl Book {
         self.held.get(site.index()).copied().unwrap_or(0)
     }
 
-    /// Those, and the buckets that it pushes with no rows. It looks at every bucket.
+    /// The same for all sites.
+    pub fn held(&self) -> usize {
+        self.held.iter().sum()
+    }
+
+    /// A site's statements with a floor or a row, and the buckets that it pushes with no rows. It looks at every bucket.
     pub(super) fn statements_of(&self, site: SiteId) -> impl Iterator<Item = (Bucket, Statement)> {
         let bare = self.workers.for_statements(self.size()).map(self.shards.iter().collect(), |shard| {
             let bare =

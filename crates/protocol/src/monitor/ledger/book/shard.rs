@@ -125,6 +125,11 @@ impl Shard {
         entries().for_each(|entry| entry.prefetch_parts(SiteId(0)));
     }
 
+    #[inline]
+    pub fn prefetch_place(&self, bucket: Bucket) {
+        self.places.prefetch(bucket);
+    }
+
     pub fn entries(&self) -> &[Entry] {
         &self.entries
     }
