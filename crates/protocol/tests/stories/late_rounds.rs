@@ -18,12 +18,13 @@ fn asks_for(said: &str, tick: &str) -> bool {
 }
 
 /// The leader takes one step that lasts until then.
-fn work_until(stage: &mut Stage, seconds: f64) {
+fn work_until(stage: &mut Stage, seconds: f64) -> String {
     stage.are_busy = true;
-    stage.run_to(seconds);
+    let said = stage.run_to(seconds);
     stage.are_busy = false;
     let (leader, now) = stage.first();
     leader.handle_long_work(now);
+    said
 }
 
 /// Gives the bytes to and from the first site in so many beats of a storm whose sums keep changing. The last site has no part in it.
@@ -186,9 +187,7 @@ fn a_leader_whose_every_round_lapses_in_its_step_still_pages() {
     assert!(stage.has_paged());
 }
 
-/// See journal/bugs/keyed-rules-fall-behind-at-the-target.md.
 #[test]
-#[should_panic(expected = "no page")]
 fn a_key_pages_although_each_round_outlasts_the_sites_memory() {
     let mut stage = Stage::keyed(1, ERRORS);
     stage.set_bounds(Bounds { changes_per_step: 1, ..Default::default() });
@@ -203,6 +202,59 @@ fn a_key_pages_although_each_round_outlasts_the_sites_memory() {
         }
     }
     assert!(stage.has_paged(), "no page");
+}
+
+/// The leader takes a step once in so many milliseconds, until then.
+fn crawl_until(stage: &mut Stage, step_ms: u64, seconds: f64) -> String {
+    let mut said = String::new();
+    while let end = (stage.first().1.unix_ms - START_MS + step_ms - 50) as f64 / 1e3
+        && end <= seconds
+    {
+        said += &work_until(stage, end);
+        said += &stage.run(50);
+    }
+    said
+}
+
+/// A key crosses at 12.1 s, and so does another at each later judged tick. The leader's rounds take longer than those are apart.
+fn overloaded(rule: &str, dips_at: Option<u32>, debts: usize) -> (Stage, String) {
+    let mut stage = Stage::keyed(1, &format!("{ERRORS}{rule}")).without_policy();
+    stage.set_bounds(Bounds { changes_per_step: 1, ..Default::default() });
+    (0..debts).for_each(|nth| stage.set(1, &format!("rare-{nth}"), [1, 1]));
+    let mut said = stage.run_to(10.0);
+    for seconds in (10..100).step_by(9) {
+        stage.set(0, "acme", [1_000, if dips_at == Some(seconds) { 0 } else { 900 }]);
+        (0..3).for_each(|site| stage.set(site, &format!("c{seconds}"), [90, 90]));
+        said += &crawl_until(&mut stage, 3_000, f64::from(seconds + 9));
+    }
+    (stage, said)
+}
+
+#[test]
+fn sites_do_not_run_ahead_of_an_overloaded_leader_and_it_catches_up_at_once() {
+    let (mut stage, said) = overloaded("for = '30s'", None, 0);
+    // The first late round holds them only once they have spoken of the next tick.
+    let is_ahead =
+        |line: &&str| !line.contains("at 12.1") && line.contains(" is [") && line.contains("answers");
+    assert_eq!(said.lines().find(is_ahead), None);
+    assert!(stage.has_paged());
+    assert_eq!(progress(&mut stage).rounds.1, 0, "a round was given up");
+    stage.run(1_000);
+    assert_eq!((progress(&mut stage).wait, stage.answer_for("acme")), (Wait::Nothing, Some("FIRING")));
+    stage.run_to(112.0);
+    assert_eq!(progress(&mut stage).closed_age_ms, 900);
+}
+
+#[test]
+fn a_dip_at_a_tick_that_held_sites_have_skipped_ends_a_wait() {
+    // With many other statements those ticks are queried, and with few they are heard in turn.
+    for (dips_at, debts) in [19, 28, 37, 46].into_iter().flat_map(|at| [(at, 0), (at, 500)]) {
+        let (mut stage, _) = overloaded("for = '90s'", Some(dips_at), debts);
+        stage.run_to(f64::from(dips_at) + 101.0);
+        assert_eq!((stage.answer_for("acme"), stage.answer_for("c10")), (Some("SAFE"), Some("FIRING")));
+        stage.run(1_000);
+        assert_eq!(stage.answer_for("acme"), Some("FIRING"));
+    }
 }
 
 #[test]

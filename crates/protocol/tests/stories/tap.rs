@@ -160,6 +160,7 @@ impl Tapped {
             Request::Query { tick, buckets: asked } => {
                 vec![format!("send {} at {}", buckets(asked).unwrap_or("a cut".to_owned()), time(*tick))]
             }
+            Request::Hold(tick) => vec![tick.map_or("go on".into(), |it| format!("stay at {}", time(it)))],
             Request::Limits => vec!["take these limits".into()],
             Request::Spell(wanted) => vec![format!("spell {} ids", wanted.places.len())],
             Request::Reserve(keys) => {

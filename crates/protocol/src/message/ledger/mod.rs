@@ -122,6 +122,9 @@ pub enum Request {
     Limits,
     /// Answered at once, by ids. The frames that the site has written meanwhile wait for those.
     Spell(Spelling),
+    /// Until the next of these, the site keeps its table of this judged tick, and speaks of no later one unasked once its
+    /// last update vouches for none. It is not answered.
+    Hold(Option<Tick>),
 }
 
 /// Some of the ids that one frame has withheld.

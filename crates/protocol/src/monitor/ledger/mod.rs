@@ -12,6 +12,7 @@ mod explain;
 mod feed;
 mod findings;
 mod grant;
+mod hold;
 mod inbox;
 mod last_words;
 mod limits;
@@ -138,7 +139,10 @@ pub(crate) struct LedgerProver {
     /// The tick of the round.
     tick: Tick,
     phase: Phase,
+    hold: hold::Hold,
     survey: Option<settle::Survey>,
+    /// What the round's last survey found to be lacking, if that was of a storm.
+    surveyed: Option<steps::Lacks>,
     /// How many fresh rounds have closed.
     rounds: u64,
     counts: progress::Counts,
@@ -214,7 +218,9 @@ impl LedgerProver {
             named: Named::new(hashing),
             tick: Tick(0),
             phase: Phase::Closed,
+            hold: hold::Hold::default(),
             survey: None,
+            surveyed: None,
             rounds: 0,
             counts: progress::Counts::default(),
             panel,
@@ -264,7 +270,7 @@ impl LedgerProver {
     fn open_round(&mut self, now: Now, tick: Tick) {
         let since_ms = now.steady_ms + tick.end_ms().saturating_sub(now.unix_ms);
         (self.tick, self.phase) = (tick, Phase::Gathering(Attempt::new(since_ms, true)));
-        self.survey = None;
+        (self.survey, self.surveyed) = (None, None);
         self.at_hand.forget_round();
         self.unsent = Unsent::default();
         for feed in self.feeds.values_mut() {
@@ -281,6 +287,7 @@ impl LedgerProver {
         let present =
             attempt.into_iter().flat_map(|it| self.feeds.iter().map(move |feed| (it.since_ms, feed)));
         present.filter(|(_, (_, feed))| feed.is_present).filter_map(|(since_ms, (site, feed))| {
+            let since_ms = since_ms.max(self.hold.lifted_ms);
             Some((*site, feed.owes_update(self.tick).then_some(since_ms).or(feed.owes_reply())?))
         })
     }
@@ -297,6 +304,7 @@ impl LedgerProver {
 
 impl Prover for LedgerProver {
     fn round(&mut self, now: Now, scope: &Scope, keys: &Keys) -> Option<Round> {
+        self.hold.note_load(now, self.has_work_left());
         self.is_out_of_time = false;
         if self.inbox.has_any() || self.unsent.holds_up_round() {
             self.busy_ms = now.steady_ms;
@@ -315,6 +323,9 @@ impl Prover for LedgerProver {
             self.survey = None;
             return Some(round);
         }
+        if self.idle_after().is_none() {
+            self.hold_if_overtaken(now);
+        }
         if !self.apply_steps() {
             return None;
         }
@@ -327,6 +338,8 @@ impl Prover for LedgerProver {
                 self.phase = Phase::Gathering(Attempt::new(now.steady_ms, false));
             } else if next <= latest && !is_held_up {
                 self.open_next_round(now, latest, keys);
+            } else if !is_held_up {
+                self.release_sites(now);
             }
         }
         // Each turn but the last goes on to a later tick, or sets out for one.
@@ -351,6 +364,7 @@ impl Prover for LedgerProver {
     fn restart(&mut self, now: Now, scope: &Scope, _: &Keys) {
         self.open_round(now, self.cadence.judged_at(now.tick() - 1));
         self.query = None;
+        self.release_sites(now);
         // At the very start every site begins a new stream, which is an answer too.
         let known =
             Vec::from_iter(self.feeds.iter().filter(|(_, feed)| feed.is_present).map(|(site, _)| *site));

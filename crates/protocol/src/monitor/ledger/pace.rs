@@ -26,12 +26,13 @@ impl LedgerProver {
     /// the latest that it need not wait for, within one usual beat.
     pub(super) fn open_next_round(&mut self, now: Now, latest: Tick, keys: &Keys) {
         let next = self.tick + self.cadence.interval;
-        let tick = if latest.since(next) > MAX_ROUNDS_BEHIND * self.cadence.interval {
+        let tick = if self.holds_sites() || latest.since(next) > MAX_ROUNDS_BEHIND * self.cadence.interval {
             latest
         } else {
             self.tick_to_skip_to(now, latest.min(self.tick + BEAT_TICKS)).unwrap_or(next)
         };
         self.head_for(now, next..tick, 0, keys);
+        self.hold.forget_load();
     }
 
     /// The last later tick up to `latest` that every site has spoken of, unless the rule's state can hang on those between.
@@ -67,18 +68,12 @@ impl LedgerProver {
     /// A site that is ahead of the round answers each directive for every tick between, so a late round costs more than
     /// the next would.
     pub(super) fn pass_late_round(&mut self, now: Now, attempt: Attempt, lacks: &Lacks, keys: &Keys) -> bool {
+        if self.holds_sites() {
+            return false;
+        }
         let latest = self.cadence.judged_at(now.tick() - 1);
         let (behind, overdue) = (latest.since(self.tick), PROMISE_MS / TICK_MS);
         let is_forgotten = self.is_forgotten(now);
-        if is_forgotten && (lacks.open.is_empty() || attempt.passed >= MAX_PASSED) {
-            // The next may be as late, so what this one lacks is asked for at once, or it would never be.
-            self.counts.passed += 1;
-            self.open_round(now, latest);
-            let attempt =
-                Attempt { is_judged: true, passed: attempt.passed + 1, ..Attempt::new(now.steady_ms, true) };
-            self.phase = Phase::Directing(attempt, lacks.clone());
-            return true;
-        }
         let may_pass = attempt.is_fresh && attempt.passed < MAX_PASSED && behind > 0;
         let has_lapsed = !attempt.is_judged && self.has_lapsed(now);
         let tick = if is_forgotten || (may_pass && (has_lapsed || (lacks.is_large() && behind >= overdue))) {
@@ -92,18 +87,18 @@ impl LedgerProver {
     /// A step has taken the leader more than one of its own. If the round has lapsed meanwhile, it is given up, and the
     /// other sites are asked only for the latest tick.
     pub(super) fn tick_for_rest_of_step(&mut self, now: Now) -> Tick {
-        let (has_lapsed, is_forgotten) =
-            (!self.cadence.is_slow && self.has_lapsed(now), self.is_forgotten(now));
-        let (true, Phase::Gathering(attempt)) = (has_lapsed, &mut self.phase) else { return self.tick };
-        if attempt.bound_for <= self.tick {
-            // A round that closes too late to be served still pages.
-            if attempt.passed >= MAX_PASSED && !is_forgotten {
-                return self.tick;
-            }
+        let gives_up = !self.cadence.is_slow && self.has_lapsed(now) && !self.holds_sites();
+        if let (true, Phase::Gathering(attempt)) = (gives_up, &mut self.phase) {
             (attempt.passed, self.counts.passed) = (attempt.passed + 1, self.counts.passed + 1);
+            attempt.bound_for = self.cadence.judged_at(now.tick() - 1);
+            self.hold_sites(now);
         }
-        attempt.bound_for = self.cadence.judged_at(now.tick() - 1);
-        attempt.bound_for
+        self.bound_for()
+    }
+
+    /// The tick of the next round that is to be settled.
+    pub(super) fn bound_for(&self) -> Tick {
+        if let Phase::Gathering(attempt) = self.phase { self.tick.max(attempt.bound_for) } else { self.tick }
     }
 
     /// Gives up a round for which a site was asked too late. To go on without that site would open all that it lent for, and
@@ -148,6 +143,12 @@ impl LedgerProver {
 
     /// Opens the round at the end of some ticks, or at their start if waits are to be carried through them.
     fn head_for(&mut self, now: Now, ticks: Range<Tick>, passed: u32, keys: &Keys) {
+        let is_late = self.has_lapsed(now);
+        let holds =
+            (is_late && passed >= MAX_PASSED) || (self.is_overloaded() && (is_late || self.holds_sites()));
+        let first =
+            if self.holds_sites() && self.is_worth_hearing(&ticks, keys) { ticks.start } else { ticks.end };
+        self.move_hold(now, first..=ticks.end, holds);
         let has_waits = !ticks.is_empty() && self.waiting_at(ticks.start, keys).next().is_some();
         self.open_on_the_way(now, if has_waits { ticks } else { ticks.end..ticks.end }, passed);
     }

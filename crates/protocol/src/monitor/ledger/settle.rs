@@ -101,15 +101,23 @@ impl LedgerProver {
         if awaits_replies && !self.open.is_empty() {
             return None;
         }
+        // The round cannot close yet, and one survey of a storm can take as long as a step.
+        let earlier =
+            self.surveyed.clone().filter(|_| !self.open.is_empty() && attempt.steps < self.cheap_steps());
         let mut survey = begun.unwrap_or_else(|| Survey { attendance, ..Survey::default() });
-        if !self.go_on_with(&mut survey, keys) {
+        if let Some(mut lacks) = earlier {
+            lacks.names.retain(|id| self.named.slot(*id).is_none());
+            survey.lacks = lacks;
+        } else if !self.go_on_with(&mut survey, keys) {
             self.survey = Some(survey);
             return None;
         }
         let Survey { listed, lacks, .. } = survey;
         self.counts.nameless = lacks.names.len();
-        let needs_cut = !listed.exact.is_empty() || !lacks.names.is_empty();
-        let lacks = self.with_open_buckets(Lacks { needs_cut, ..lacks });
+        let needs_cut = lacks.needs_cut || !listed.exact.is_empty() || !lacks.names.is_empty();
+        let lacks = Lacks { needs_cut, ..lacks };
+        self.surveyed = (self.notable.len() > STORM_KEYS).then(|| lacks.clone());
+        let lacks = self.with_open_buckets(lacks);
         if self.needs_step(attempt, &lacks) {
             if awaits_replies {
                 self.phase = Phase::Gathering(Attempt { needs_every_reply: true, ..attempt });

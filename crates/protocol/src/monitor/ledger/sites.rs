@@ -116,6 +116,7 @@ impl LedgerProver {
         if !self.feeds.contains_key(&site) {
             let mut feed = Feed::new(self.seats.of(site).session, self.terms_for(site), self.dims());
             feed.open_limits(self.limits.opening());
+            self.hold.apply_to(&mut feed);
             self.feeds.insert(site, feed);
         }
     }
@@ -149,6 +150,7 @@ impl LedgerProver {
         self.feeds.entry(site).and_modify(|feed| {
             feed.start_over(terms, dims);
             feed.open_limits(self.limits.opening());
+            self.hold.apply_to(feed);
         });
         self.orders.post_start(site);
         if let Phase::Directing(attempt, _) = self.phase {

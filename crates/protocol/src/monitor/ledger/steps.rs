@@ -73,6 +73,7 @@ impl LedgerProver {
     pub(super) fn with_open_buckets(&self, mut lacks: Lacks) -> Lacks {
         lacks.open.extend(&self.open);
         lacks.open.sort_unstable();
+        lacks.open.dedup();
         lacks.directives =
             self.book.map_buckets(&lacks.open, |it| *it, |it| self.tally(*it).with_floors).into_iter().sum();
         let is_new =
@@ -165,10 +166,16 @@ impl LedgerProver {
         self.phase = Phase::Gathering(Attempt { steps, patient_until_ms, needs_every_reply, ..attempt });
         let mut unsent = Unsent { is_awaited: true, ..Unsent::default() };
         let except: Arc<[Bucket]> = if is_cheap { [].into() } else { lacks.open[..].into() };
+        // Releases would delay the first status by as long as the pushes did.
+        let may_release = self.rounds > 0 || !self.is_pressed();
         advised
             .into_iter()
+            .filter(|(_, wish)| may_release || wish.mode == Mode::Push)
             .for_each(|(sites, wish)| unsent.add(sites, Wish { except: except.clone(), ..wish }));
         if !is_cheap {
+            if lacks.directives >= WORTH_A_LATE_STEP.end {
+                self.hold_sites(now);
+            }
             let has_replied = |site: &SiteId| self.feeds[site].owes_reply().is_none();
             let sites = self.panel.sites().iter().copied().filter(has_replied).collect();
             let wish = Wish { buckets: lacks.open.clone(), mode: Mode::Push, except: [].into() };
@@ -230,7 +237,10 @@ impl LedgerProver {
             0 => now.steady_ms + self.cadence.first_patience_ms(),
             _ => now.steady_ms + PATIENCE_MS,
         };
-        (has_time && attempt.steps < self.cheap_steps() && now.steady_ms < end_ms).then_some(end_ms)
+        // Keys that have an alert are put to every site in any case.
+        let spares_little = self.is_pressed() && self.open.len() * self.panel.sites().len() <= LARGE_STEP;
+        (has_time && !spares_little && attempt.steps < self.cheap_steps() && now.steady_ms < end_ms)
+            .then_some(end_ms)
     }
 
     fn leave_out_of_round(&mut self, site: SiteId) {

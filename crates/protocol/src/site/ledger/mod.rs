@@ -4,6 +4,7 @@ mod book;
 mod choice;
 mod credit;
 mod ids;
+mod kept;
 mod limits;
 mod line;
 mod screen;
@@ -91,6 +92,7 @@ impl Running {
             sealed,
             ids,
             limits,
+            kept: self.sender.kept.clone(),
         });
     }
 }

@@ -9,6 +9,7 @@ use super::Urgency;
 use super::book::Book;
 use super::choice::Chooser;
 use super::ids::KeyIds;
+use super::kept::Kept;
 use super::limits::{KnownLimits, Outcome};
 use super::line::{Heard, Line};
 use super::spared::Spared;
@@ -52,13 +53,18 @@ pub(super) struct Source<'a> {
     pub sealed: Tick,
     pub ids: &'a mut KeyIds,
     pub limits: KnownLimits,
+    pub kept: Kept,
 }
 
 impl Source<'_> {
     fn at(&self, tick: Tick) -> Snapshot {
-        let mut snapshot = self.history.groups_at(tick, self.index, self.rule);
+        let mut snapshot = self.all_keys_at(tick);
         self.limits.narrow(&mut snapshot, self.rule.key_limits.max_key_bytes);
         snapshot
+    }
+
+    fn all_keys_at(&self, tick: Tick) -> Snapshot {
+        self.kept.at(tick).unwrap_or_else(|| self.history.groups_at(tick, self.index, self.rule))
     }
 }
 
@@ -78,6 +84,7 @@ pub(super) struct Sender {
     /// The bytes up to this offset need no window.
     storm_end: u64,
     every_round: bool,
+    pub kept: Kept,
     requests: VecDeque<Request>,
     /// The last tick that was checked, and the site's own window there.
     checked: Option<(Tick, Window)>,
@@ -121,6 +128,7 @@ impl Sender {
             window: 0,
             storm_end: 0,
             every_round: false,
+            kept: Kept::default(),
             requests: VecDeque::new(),
             checked: None,
             said: None,
@@ -206,6 +214,7 @@ impl Sender {
             let is_ready = |request: &mut Request| match request {
                 Request::Direct(direction) => Some(direction.tick) <= checked,
                 Request::Query { tick, .. } => *tick <= source.sealed,
+                Request::Hold(tick) => *tick <= Some(source.sealed),
                 Request::Reserve(_) | Request::Limits | Request::Spell(_) => true,
             };
             if let Some(request) = self.requests.pop_front_if(is_ready) {
@@ -228,11 +237,11 @@ impl Sender {
             return (next <= sealed).then_some(next);
         }
         let latest = next + sealed.since(next) / interval * interval;
+        let first_from = |tick: Tick| next + tick.since(next).next_multiple_of(interval);
         match self.requests.front() {
-            Some(&Request::Direct(Direction { tick, .. })) if tick <= latest => {
-                Some(next + tick.since(next).next_multiple_of(interval))
-            }
+            Some(&Request::Direct(Direction { tick, .. })) if tick <= latest => Some(first_from(tick)),
             _ if self.is_out_of_window() => None,
+            _ if let Some(hold) = self.kept.hold => (next..=latest).contains(&hold).then(|| first_from(hold)),
             _ if self.checked.is_some() || latest.since(next) > MOST_BEHIND * interval => Some(latest),
             _ => Some(next),
         }
@@ -281,7 +290,8 @@ impl Sender {
         self.book.left_out().into_iter().for_each(|keys| window.leave_unwatched(keys));
         let is_busy = self.terms.pushes_all || self.book.pushes_records() || self.news_rate > 0.5;
         let (size, keys) = (in_quarters(self.book.records()), in_quarters(1 + self.book.keys() as u128));
-        let (again, changes) = (self.every_round || is_busy, self.book.take_changes());
+        let (again, changes) =
+            (self.every_round || self.kept.hold.is_some() || is_busy, self.book.take_changes());
         Update { tick, window, again, size, keys, changes }
     }
 
@@ -290,6 +300,11 @@ impl Sender {
             Request::Direct(direction) => Frame::Reply(self.reply(&direction, source)),
             Request::Query { tick, buckets } => Frame::Answer(self.answer(tick, &buckets, source)),
             Request::Limits | Request::Spell(_) => return,
+            Request::Hold(tick) => {
+                self.kept =
+                    Kept::new(tick, source.rule, self.terms.interval, |tick| source.all_keys_at(tick));
+                return;
+            }
             Request::Reserve(keys) => {
                 let kept = MAX_RESERVED.saturating_sub(keys.len()).min(self.asked_room.len());
                 self.asked_room.drain(..self.asked_room.len() - kept);

@@ -61,7 +61,7 @@ impl Frames {
         match request {
             Request::Direct(direction) => self.directions.push_back(direction.directives.clone()),
             Request::Query { buckets, .. } => self.queries.push_back(buckets.clone()),
-            Request::Reserve(_) | Request::Limits | Request::Spell(_) => {}
+            Request::Reserve(_) | Request::Limits | Request::Spell(_) | Request::Hold(_) => {}
         }
     }
 
@@ -182,20 +182,21 @@ impl Frames {
     ) -> Result<Answer, WireError> {
         let tick = self.tick(coder, answer.tick)?;
         let window = self.windows.code(coder, self.kind.into(), &answer.window)?;
-        let has_no_rows = || answer.rows.iter().all(Rows::is_empty);
-        if window.is_blank() && coder.flag(Topic::Flag.given([u8::MAX.into()]), has_no_rows()) {
-            coder.spend(buckets.len() * size_of::<Rows>())?;
-            return Ok(Answer { tick, window, rows: vec![Rows::NONE; buckets.len()] });
+        // Most sites lack most keys, so only the buckets that have rows take any time.
+        let given =
+            Vec::from_iter((0..).zip(&answer.rows).filter(|(_, it)| !it.is_empty()).map(|(at, _)| at));
+        let places = coder.subset(Topic::Count.given([6]), buckets.len() as u64, &given)?;
+        coder.spend(buckets.len() * size_of::<Rows>())?;
+        let mut rows = vec![Rows::NONE; buckets.len()];
+        let buckets = Vec::from_iter(places.iter().map(|at| buckets[*at as usize]));
+        for ((at, &bucket), ref old) in places.into_iter().zip(&buckets).zip(self.held.all_of(&buckets)) {
+            let given = Statement::Pushes(answer.rows.get(at as usize).cloned().unwrap_or_default());
+            match (Cell { shape: self.shape, bucket, old }).code(coder, Occasion::Queried, &given)? {
+                Statement::Pushes(read) => rows[at as usize] = read,
+                _ => return Err(WireError("an answer has no sums")),
+            }
         }
-        let rows =
-            buckets.iter().zip(self.held.all_of(buckets)).enumerate().map(|(at, (&bucket, ref old))| {
-                let given = Statement::Pushes(answer.rows.get(at).cloned().unwrap_or_default());
-                match (Cell { shape: self.shape, bucket, old }).code(coder, Occasion::Queried, &given)? {
-                    Statement::Pushes(rows) => Ok(rows),
-                    _ => Err(WireError("an answer has no sums")),
-                }
-            });
-        Ok(Answer { tick, window, rows: rows.collect::<Result<_, _>>()? })
+        Ok(Answer { tick, window, rows })
     }
 
     fn update(

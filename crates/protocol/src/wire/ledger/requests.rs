@@ -1,5 +1,6 @@
 //! What the leader writes to a stream.
 
+use itertools::Itertools;
 use safezone_rules::GroupKey;
 
 use super::Shape;
@@ -20,13 +21,22 @@ pub struct Requests {
     name: Vec<u8>,
     /// The buckets that have had a directive or a query, in order.
     directed: Vec<Bucket>,
+    /// Those of the last request, if that was a query.
+    queried: Vec<Bucket>,
     /// What the last request told the site, for its updates and for its other frames.
     pub needs: [Need; 2],
 }
 
 impl Requests {
     pub fn new(shape: Shape) -> Self {
-        Self { shape, tick: 0, name: Vec::new(), directed: Vec::new(), needs: [Need::USUAL; 2] }
+        Self {
+            shape,
+            tick: 0,
+            name: Vec::new(),
+            directed: Vec::new(),
+            queried: Vec::new(),
+            needs: [Need::USUAL; 2],
+        }
     }
 
     pub fn code(
@@ -46,16 +56,24 @@ impl Requests {
             Request::Reserve(keys) => (2, &blank, Tick(0), &[][..], &keys[..]),
             Request::Limits => (3, &blank, Tick(0), &[][..], &[][..]),
             Request::Spell(spelling) => (4, &blank, Tick(0), &spelling.places[..], &[][..]),
+            Request::Hold(Some(tick)) => (5, &blank, *tick, &[][..], &[][..]),
+            Request::Hold(None) => (6, &blank, Tick(0), &[][..], &[][..]),
         };
+        let queried = std::mem::take(&mut self.queried);
         match coder.symbol(Topic::Kind.given([]), 3, kind) {
             0 => Ok(Request::Direct(Direction {
                 tick: self.tick(coder, tick)?,
                 directives: self.directives(coder, &direction.directives)?,
                 names: coder.subset(Topic::Count.given([0]), self.shape.buckets(), &direction.names)?,
             })),
-            1 => Ok(Request::Query { tick: self.tick(coder, tick)?, buckets: self.queried(coder, buckets)? }),
+            1 => Ok(Request::Query {
+                tick: self.tick(coder, tick)?,
+                buckets: self.queried(coder, &queried, buckets)?,
+            }),
             2 => names(coder, &mut self.name, keys).map(Request::Reserve),
             3 => Ok(Request::Limits),
+            5 => Ok(Request::Hold(Some(self.tick(coder, tick)?))),
+            6 => Ok(Request::Hold(None)),
             _ => {
                 let (hash, ids) = if let Request::Spell(it) = request { (it.hash, it.ids) } else { (0, 0) };
                 let [hash, ids] = [
@@ -73,10 +91,23 @@ impl Requests {
         coder.after(Topic::Tick.given([]), &mut self.tick, tick.0).map(Tick)
     }
 
-    /// A query's buckets are named as if they were to be pushed.
-    fn queried(&mut self, coder: &mut Coder<'_>, buckets: &[Bucket]) -> Result<Vec<Bucket>, WireError> {
-        let pushed = Vec::from_iter(buckets.iter().map(|bucket| (*bucket, Mode::Push)));
-        Ok(self.directives(coder, &pushed)?.into_iter().map(|(bucket, _)| bucket).collect())
+    /// A query's buckets are named as if they were to be pushed. One for each of several ticks has all the buckets of the
+    /// `last`, and names only the others.
+    fn queried(
+        &mut self,
+        coder: &mut Coder<'_>,
+        last: &[Bucket],
+        buckets: &[Bucket],
+    ) -> Result<Vec<Bucket>, WireError> {
+        let mut lacking = last.iter().peekable();
+        let more = Vec::from_iter(buckets.iter().filter(|it| lacking.next_if_eq(it).is_none()).copied());
+        let repeats = !last.is_empty() && coder.flag(Topic::Flag.given([]), lacking.peek().is_none());
+        let (repeated, named) = if repeats { (last, &more[..]) } else { (&[][..], buckets) };
+        let named =
+            self.directives(coder, &Vec::from_iter(named.iter().map(|bucket| (*bucket, Mode::Push))))?;
+        self.queried = repeated.iter().copied().merge(named.into_iter().map(|(bucket, _)| bucket)).collect();
+        let is_each_once = self.queried.is_sorted_by(|before, after| before < after);
+        is_each_once.then(|| self.queried.clone()).ok_or(WireError("a bucket is named in two ways"))
     }
 
     /// Most directives are about buckets that have had one before. Those are named by their places among such buckets.

@@ -53,7 +53,7 @@ impl Room {
                     + it.names.len() * NAME_MEMORY,
             ),
             Request::Query { buckets, .. } => Some(buckets.len() * self.statement),
-            Request::Reserve(_) | Request::Limits | Request::Spell(_) => None,
+            Request::Reserve(_) | Request::Limits | Request::Spell(_) | Request::Hold(_) => None,
         });
     }
 

@@ -1,0 +1,117 @@
+//! Holding the sites at the round's tick while the leader is overloaded.
+//!
+//! A site that is ahead of the round sends updates that queue up, answers each directive for every tick between, and in the
+//! end forgets the round's tick. So each second of delay would add to the work. A site that is held does none of that.
+//! When the round is over, it is asked for one update with all that has changed meanwhile.
+
+use std::iter::successors;
+use std::ops::{Range, RangeInclusive};
+
+use super::LedgerProver;
+use super::feed::Feed;
+use crate::message::ledger::{Direction, Reply, Request};
+use crate::monitor::Keys;
+use crate::timing::BEAT_TICKS;
+use crate::{Now, TICK_MS, Tick};
+
+/// Under a long `for`, sites are held this long before the next judged tick, since a busy leader's orders are slow.
+const LEAD_MS: u64 = 1_000;
+
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Hold {
+    /// See [`Request::Hold`].
+    pub tick: Option<Tick>,
+    /// When sites were last let go on, on the steady clock. They owed no update before.
+    pub lifted_ms: u64,
+    /// For how long work has waited for the leader, since the last round that closed was followed by another.
+    load_ms: u64,
+    /// When that was last looked at.
+    noted_ms: Option<u64>,
+}
+
+impl Hold {
+    pub fn note_load(&mut self, now: Now, has_work_left: bool) {
+        let since_ms = self.noted_ms.replace(now.steady_ms).filter(|_| has_work_left);
+        self.load_ms += since_ms.map_or(0, |since_ms| now.steady_ms.saturating_sub(since_ms));
+    }
+
+    /// Call it for a stream that has just begun.
+    pub fn apply_to(self, feed: &mut Feed) {
+        if self.tick.is_some() {
+            feed.write(&Request::Hold(self.tick));
+        }
+    }
+
+    pub fn forget_load(&mut self) {
+        self.load_ms = 0;
+    }
+}
+
+impl LedgerProver {
+    /// Whether sites wait to be asked for their next updates.
+    pub fn holds_sites(&self) -> bool {
+        self.hold.tick.is_some()
+    }
+
+    /// Whether the round has waited for the leader for a beat. One that has only waited for sites gains nothing by a hold.
+    pub(super) fn is_overloaded(&self) -> bool {
+        self.hold.load_ms >= self.cadence.interval.min(BEAT_TICKS) * TICK_MS
+    }
+
+    /// Whether clients are waiting for an overloaded leader, or soon will be. Each step then takes a second or more.
+    pub(super) fn is_pressed(&self) -> bool {
+        self.is_overloaded() && (self.holds_sites() || self.rounds == 0)
+    }
+
+    /// Holds the sites of a slow round that is about to be overtaken. With the 3 s deadline there is no telling that early.
+    pub(super) fn hold_if_overtaken(&mut self, now: Now) {
+        let [next_ms, after_ms] = [1, 2].map(|nth| (self.tick + nth * self.cadence.interval).end_ms());
+        let is_overtaken = (next_ms.saturating_sub(LEAD_MS)..after_ms).contains(&now.unix_ms);
+        if self.cadence.is_slow && is_overtaken && self.is_overloaded() && !self.holds_sites() {
+            self.hold_sites(now);
+        }
+    }
+
+    /// Whether it takes fewer statements to hear of each of some ticks than to skip them, and query the keys that wait.
+    pub(super) fn is_worth_hearing(&self, ticks: &Range<Tick>, keys: &Keys) -> bool {
+        let skipped =
+            usize::try_from(ticks.end.since(ticks.start) / self.cadence.interval).unwrap_or(usize::MAX);
+        let holders = |slot| self.book.holder_count(self.hashing.bucket(self.named.id(slot)));
+        let queried =
+            self.waiting_at(ticks.start, keys).map(|it| self.feeds.len() + (skipped + 1) * holders(it));
+        let held = self.feeds.keys().map(|site| self.book.held_by(*site));
+        skipped <= Reply::MAX_EARLIER && queried.sum::<usize>() > skipped * held.sum::<usize>()
+    }
+
+    /// Holds the sites at the tick of the next round that is to be settled.
+    pub(super) fn hold_sites(&mut self, now: Now) {
+        self.move_hold(now, self.bound_for()..=self.bound_for(), true);
+    }
+
+    pub(super) fn release_sites(&mut self, now: Now) {
+        self.move_hold(now, self.tick..=self.tick, false);
+    }
+
+    /// Has the sites speak of some judged ticks, if they are held before those. It `holds` them at the last, or lets them go on.
+    pub(super) fn move_hold(&mut self, now: Now, ticks: RangeInclusive<Tick>, holds: bool) {
+        let before = std::mem::replace(&mut self.hold.tick, holds.then_some(*ticks.end()));
+        if before == self.hold.tick {
+            return;
+        }
+        self.hold.lifted_ms = if before.is_some() { now.steady_ms } else { self.hold.lifted_ms };
+        // Left to itself, a site would go on to the latest tick that it has sealed, and no two need have the same.
+        let all = successors(Some(*ticks.start()), |tick| Some(*tick + self.cadence.interval));
+        let all = all.take_while(|tick| ticks.contains(tick));
+        let unheard = Vec::from_iter(all.filter(|tick| before.is_some_and(|before| before < *tick)));
+        for (site, feed) in &mut self.feeds {
+            self.orders.post_upkeep(*site);
+            for &tick in &unheard {
+                if feed.is_present && feed.terms().from <= tick {
+                    feed.direct(Direction { tick, ..Direction::default() }, None);
+                    self.orders.post_request(*site, tick);
+                }
+            }
+            feed.write(&Request::Hold(self.hold.tick));
+        }
+    }
+}
