@@ -66,6 +66,28 @@ With the turns, the window and [the filter of groups](bugs/storm-across-a-failov
 | The pager of `e552eec8` | 3.2 s | 3.1 s | 18.7 s |
 | `f03fa23c` | 3.4 s | 3.7 s | 18.7 s |
 
+## What the outside check found
+
+[Three of its runs](outside-check-of-the-pager-and-the-rounds.md) had late pages. Their records, and six runs of one story with a line printed for each request, showed this:
+
+- **`groups.py --seed 9231`.** A customer fell silent in one cut with 8,700 made-up keys, as the leader was paused. Alertmanager's queue went newest first, so the customer waited for 5,000 later openings too.
+  The new leader also sent the 13,000 alerts that Alertmanager had heard as if they were news.
+- **`bystander_dies_in_a_storm`.** The check's webhook took 3 to 10 ms a page on its busy cores. With a quick receiver a page takes 0.09 ms in all.
+- **`bystander_and_leader_die_in_a_storm`.** No resolution came for 6 s after about the 200th. The first guess was a lost wake-up, but the pager never paused.
+  A lone coordinator's restart sends the 1,200 open pages anew, and all but 200 of a mass recovery's resolutions wait their turn behind those.
+
+Reading on from there gave five ways in which a new incident still waited. Each now has a test.
+
+| It waited | Now |
+|---|---|
+| At Alertmanager, for all of a storm that began just after it | Moments take turns, 100 changes at a time. What Alertmanager has heard gets a fifth of a full request |
+| At a webhook, for the whole backlog, once 200 newer incidents waited too | It keeps its place |
+| For a checkpoint, if its key had changed since the last. By calculation that is up to 20 s with 100,000 keys | The recent note has it early, with its key's earlier pages |
+| For a checkpoint, after any of its rule's pages were given up | Only the keys that lost pages wait |
+| For a new leader to load the storm, if its key had resolved lately | The filter has only the groups with an open or waiting page |
+
+**Not taken: dropping a page that is sent anew, once its resolution waits too.** It would halve the second story's requests. But if the store is a backup, that page can be on-call's only news of a second failure.
+
 ## What was not done
 
 - **Several requests at once to a plain webhook.** Receivers were promised one at a time, and batches exist for those that can take more.

@@ -61,9 +61,9 @@ It was not traced. The new leader may have found it on the same cut as the rest 
 
 **The pager's part.** A new leader paged for a storm's rule only once it had loaded that rule's checkpoint and replayed the changes since, as a group may have an earlier page waiting.
 Now the checkpoint's head has a Bloom filter of its groups, and up to 400 new incidents of other groups page at once. A key that stands out from its cut [no longer queues with it](../pages-in-a-storm.md#taking-turns).
-A group that the notes or the changes since have still waits. By calculation, so do 2% of others, and 6% among 700,000. So do all after a cold start, or an edit during the load.
+A group still waits if a page of its own does, or if it has changed since the checkpoint. By calculation, so do 2% of others, and 6% among 700,000. So do all after a cold start, or an edit during the load.
 In one run of `checks/mass_change.py --kill-in-storm --keys 50000`, with a test build of `f03fa23c` on three cores, the new key was in the stream after 1.46 s and at both receivers by 1.55 s.
-`a_new_leader_pages_a_keys_second_incident_before_it_has_taken_over_the_storm_of_its_rule` is expected to fail.
+`a_new_leader_pages_a_key_whose_earlier_pages_wait_before_it_has_taken_over_the_storm_of_its_rule` is expected to fail.
 
 **With [the mirror](../mirror.md)** sites restate no sums, but `a_storm_of_long_names_fires_in_time_across_a_takeover` still fails. Its leader dies while it fetches the names, and the next one fetches them all again.
 Keeping the names at a standby would not help there, since the last bytes come just as the leader dies. The new leader then takes seven round trips for 170 kB from one site, as its window hardly grows.

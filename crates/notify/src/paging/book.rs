@@ -109,14 +109,9 @@ impl Book {
     fn post(&mut self, page: &Page, may_shed: bool) {
         let bounds = may_shed.then_some(&self.bounds);
         for outbox in self.outboxes.values_mut() {
-            if outbox.push(page.clone(), bounds) {
-                let rule = page.alert.rule();
-                if self.log.hold(rule, page.number) {
-                    tracing::warn!(
-                        rule,
-                        "a webhook is far behind, so pages that are out of date were dropped"
-                    );
-                }
+            let (rule, given_up) = (page.alert.rule(), outbox.push(page.clone(), bounds));
+            if !given_up.is_empty() && self.log.hold(rule, page.number, given_up) {
+                tracing::warn!(rule, "a webhook is far behind, so pages that are out of date were dropped");
             }
         }
     }

@@ -5,7 +5,7 @@
 //! A rule with too many changes is left in that note as it last was. Its pages then wait for the next checkpoint, and no
 //! other rule's do. Nor do its new incidents that are no part of a storm, whose pages the note has **early**.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::sync::Arc;
 
 use safezone_protocol::{Epoch, Term};
@@ -13,6 +13,7 @@ use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
 
 use super::blanks::Blanks;
+use super::outbox::Way;
 use super::{Bounds, Page};
 use crate::troubles::Cause;
 use crate::{Alert, Labels};
@@ -42,6 +43,10 @@ pub(super) enum Entry {
 }
 
 impl Entry {
+    fn page(&self) -> Option<&Page> {
+        if let Self::Page(page) = self { Some(page) } else { None }
+    }
+
     fn alert(&self) -> Option<&Alert> {
         match self {
             Self::Page(Page { alert, .. }) | Self::Alert(alert) => Some(alert),
@@ -66,7 +71,7 @@ pub(crate) struct Recent {
     pub(super) last_page: u64,
     /// Each rule's entries, and the last change of status that they take in.
     pub(super) rules: BTreeMap<String, (Epoch, Entries)>,
-    /// Urgent pages, each the first entry of its group, that `rules` may lack.
+    /// Urgent pages, and the earlier ones of their groups, that `rules` may lack.
     pub(super) early: Vec<Page>,
     pub(super) waits: Vec<SavedWait>,
     pub(super) doubted_before: Epoch,
@@ -81,9 +86,7 @@ impl Recent {
 
     pub(super) fn pages(&self) -> impl Iterator<Item = &Page> {
         let entries = self.rules.values().flat_map(|(_, entries)| entries);
-        let pages =
-            entries.filter_map(|(_, entry)| if let Entry::Page(page) = entry { Some(page) } else { None });
-        pages.chain(&self.early)
+        entries.filter_map(|(_, entry)| entry.page()).chain(&self.early)
     }
 
     /// Differs between two notes if the later has anything to add.
@@ -110,14 +113,14 @@ pub(super) struct Log {
     /// The stored checkpoint, if it is of this lineage.
     checkpoint: Option<Checkpoint>,
     rules: BTreeMap<String, Entries>,
-    /// By rule, the number of the last of those entries for each group or ticket.
-    subjects: BTreeMap<String, HashMap<Labels, u64>>,
+    /// By rule, the numbers of the pages among those for each group or ticket.
+    subjects: BTreeMap<String, HashMap<Labels, Vec<u64>>>,
     /// What the entries before that checkpoint have paid for, beyond what has been written.
     credit: usize,
     /// The pages for [`Recent::early`], should a storm keep their entries out of the note.
     early: Vec<Page>,
-    /// The rules whose pages wait for a checkpoint that reaches this number.
-    held: BTreeMap<String, u64>,
+    /// The rules whose pages wait for a checkpoint that reaches this number, and the groups that have lost some.
+    held: BTreeMap<String, (u64, HashSet<Labels>)>,
     /// The stored recent note.
     recent: Recent,
     /// What that note had of the [crowded](super::crowded) rules, while they are being taken over.
@@ -132,9 +135,10 @@ impl Log {
         let rules = recent.rules.iter().map(|(rule, (_, entries))| (rule.clone(), entries.clone())).collect();
         let mut log = Self { lineage, rules, early: recent.early.clone(), recent, ..Self::default() };
         for (rule, entries) in &log.rules {
-            let subjects =
-                entries.iter().filter_map(|(number, it)| Some((it.alert()?.subject().clone(), *number)));
-            log.subjects.insert(rule.clone(), subjects.collect());
+            let subjects = log.subjects.entry(rule.clone()).or_default();
+            for page in entries.iter().filter_map(|(_, entry)| entry.page()) {
+                subjects.entry(page.alert.subject().clone()).or_default().push(page.number);
+            }
         }
         log.checkpointed(checkpoint);
         log
@@ -178,8 +182,6 @@ impl Log {
         }
         let Some(alert) = entry.alert() else { return };
         let entries = self.rules.entry(alert.rule().to_owned()).or_default();
-        let subjects = self.subjects.entry(alert.rule().to_owned()).or_default();
-        let is_first = subjects.insert(alert.subject().clone(), number).is_none();
         if entries.len() == bounds.recent {
             // Incidents that open faster than they can be saved are a storm themselves, and leave the room to later ones.
             let is_unsaved =
@@ -188,20 +190,26 @@ impl Log {
                 self.early.retain(|page| !is_unsaved(page));
             }
         }
-        if let Entry::Page(page) = &entry
-            && page.is_urgent()
-            && self.early.len() < EARLY_MAX
-            && is_first
-        {
-            self.early.push(page.clone());
+        if let Entry::Page(page) = &entry {
+            let subjects = self.subjects.entry(alert.rule().to_owned()).or_default();
+            let earlier = subjects.entry(alert.subject().clone()).or_default();
+            if page.is_urgent() && self.early.len() + earlier.len() < EARLY_MAX {
+                let lacking =
+                    earlier.iter().filter(|number| self.early.iter().all(|it| it.number != **number));
+                let lacking = Vec::from_iter(lacking.filter_map(|number| find(entries, *number)?.page()));
+                self.early.extend(lacking.into_iter().chain([page]).cloned());
+            }
+            earlier.push(number);
         }
         entries.push((number, entry));
     }
 
     /// Some of a rule's pages have been given up. Until a checkpoint says so, a new leader would send them, and they
     /// would undo any later ones that had left. True unless the rule was held already.
-    pub fn hold(&mut self, rule: &str, number: u64) -> bool {
-        self.held.insert(rule.to_owned(), number).is_none()
+    pub fn hold(&mut self, rule: &str, number: u64, groups: Vec<Labels>) -> bool {
+        let (until, all_groups) = self.held.entry(rule.to_owned()).or_default();
+        all_groups.extend(groups);
+        std::mem::replace(until, number) == 0
     }
 
     /// Whether the stored checkpoint is of this lineage.
@@ -209,15 +217,18 @@ impl Log {
         self.checkpoint.is_some()
     }
 
-    /// Whether a page is in the store.
-    pub fn has_saved(&self, page: &Page) -> bool {
+    /// Whether a page is in the store, and nothing that the store still has of the pages given up keeps it from leaving this `way`.
+    pub fn has_saved(&self, page: &Page, way: Way) -> bool {
         let rule = page.alert.rule();
         let recent = self.recent.rules.get(rule).and_then(|(_, entries)| entries.last());
         let through =
             recent.map_or(0, |(number, _)| *number).max(self.checkpoint.map_or(0, |it| it.last_page));
         let is_saved = page.number <= through
             || self.recent.early.iter().any(|it| (it.number, it.alert.rule()) == (page.number, rule));
-        is_saved && !self.held.contains_key(rule)
+        let is_exempt = |(_, groups): &(u64, HashSet<Labels>)| {
+            way == Way::Past && page.is_urgent() && !groups.contains(page.alert.subject())
+        };
+        is_saved && self.held.get(rule).is_none_or(is_exempt)
     }
 
     /// Whether each change should be saved in a checkpoint, and none in the recent note.
@@ -271,13 +282,16 @@ impl Log {
         self.checkpoint = Some(checkpoint);
         let before = self.len();
         self.early.retain(|page| page.number > checkpoint.last_page);
-        self.held.retain(|_, number| *number > checkpoint.last_page);
+        self.held.retain(|_, (number, _)| *number > checkpoint.last_page);
         self.rules.retain(|_, entries| {
             entries.retain(|(number, _)| *number > checkpoint.last_page);
             !entries.is_empty()
         });
         self.subjects.retain(|_, subjects| {
-            subjects.retain(|_, number| *number > checkpoint.last_page);
+            subjects.retain(|_, numbers| {
+                numbers.retain(|number| *number > checkpoint.last_page);
+                !numbers.is_empty()
+            });
             !subjects.is_empty()
         });
         let credit = self.credit + CREDIT_PER_ENTRY * (before - self.len());
@@ -295,7 +309,11 @@ fn has_page(rules: &BTreeMap<String, (Epoch, Entries)>, page: &Page) -> bool {
 }
 
 fn has_number(entries: &Entries, number: u64) -> bool {
-    entries.binary_search_by_key(&number, |(own, _)| *own).is_ok()
+    find(entries, number).is_some()
+}
+
+fn find(entries: &Entries, number: u64) -> Option<&Entry> {
+    Some(&entries[entries.binary_search_by_key(&number, |(own, _)| *own).ok()?].1)
 }
 
 /// A ticket's labels, since when it has been called for, and by which cause.

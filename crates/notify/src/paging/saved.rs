@@ -102,10 +102,10 @@ impl Saved {
         self.left_out.iter()
     }
 
-    /// The groups of which the whole checkpoint has an alert or a page, if they are known.
+    /// The groups of which the whole checkpoint has an open alert or a page, if they are known.
     pub(super) fn groups(&self) -> Option<Sieve> {
         let pages = self.outboxes.values().flat_map(|outbox| &outbox.pages).map(|page| &page.alert);
-        let alerts = self.alerts.iter().chain(self.unshown.iter().flatten()).chain(pages);
+        let alerts = self.alerts.iter().filter(|alert| alert.is_firing()).chain(pages);
         if self.is_head() { self.groups.clone() } else { Some(Sieve::of(alerts.map(Arc::as_ref))) }
     }
 

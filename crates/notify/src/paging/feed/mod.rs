@@ -38,7 +38,7 @@ impl Feed {
     /// The next request to a replica, if one is due.
     pub(super) fn next(&mut self, nth: usize, now_ms: u64) -> Option<Vec<Arc<Alert>>> {
         for resolved in self.hearing.release(now_ms) {
-            self.replicas.iter_mut().for_each(|replica| replica.push(&resolved));
+            self.replicas.iter_mut().for_each(|replica| replica.push(&resolved, false));
         }
         self.replicas[nth].next(now_ms)
     }
@@ -51,11 +51,12 @@ impl Feed {
 
     /// Takes in an alert's new state.
     pub(super) fn push(&mut self, alert: &Arc<Alert>, was_firing: bool, bounds: &Bounds) {
+        let is_old = alert.incident_id().is_some_and(|id| self.has_recorded(alert.rule(), id));
         if self.hearing.gives_up(alert, bounds.pages) {
-            self.replicas.iter_mut().for_each(|replica| replica.push(alert));
+            self.replicas.iter_mut().for_each(|replica| replica.push(alert, is_old));
             self.forget(alert);
         } else if !self.replicas.is_empty() && self.hearing.lets_through(alert, was_firing) {
-            self.replicas.iter_mut().for_each(|replica| replica.push(alert));
+            self.replicas.iter_mut().for_each(|replica| replica.push(alert, is_old));
         }
     }
 
@@ -83,7 +84,7 @@ impl Feed {
     /// See [`Hearing::skip_finished`].
     pub(super) fn skip_finished(&mut self) {
         for resolved in self.hearing.skip_finished() {
-            self.replicas.iter_mut().for_each(|replica| replica.push(&resolved));
+            self.replicas.iter_mut().for_each(|replica| replica.push(&resolved, false));
         }
     }
 

@@ -9,11 +9,11 @@ use super::pace::Pace;
 use crate::labels::FLEET;
 use crate::{Alert, Kind, Labels};
 
-/// Where an alert stands. Those up to `Reworded` are sent in this order, but for the recoveries, which take turns with what
-/// fires. So a replacement goes before the old page's resolution, and a notification is `resolved` only if nothing in it fires.
+/// Where an alert stands. Openings are sent before closings, but for the recoveries, which take turns with them.
+/// So a replacement goes before the old page's resolution, and a notification is `resolved` only if nothing in it fires.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Stage {
-    /// It fires, and has not been taken. The newest go first, so a new incident does not wait for a storm.
+    /// It fires, and has not been taken. The moments take turns, the newest first, so a new incident does not wait for a storm.
     Opening,
     /// It has been taken, and has changed since.
     Changed,
@@ -31,8 +31,12 @@ pub(super) enum Stage {
     Withheld,
 }
 
-/// Openings and recoveries are ranked by this less their moment, and by this plus the time once they have gone unanswered.
+/// Openings and recoveries are ranked below this, and by this plus the time once they have gone unanswered.
 const MIDDLE_RANK: u64 = u64::MAX / 2;
+
+/// Each moment has so many of them in a turn. A turn's ranks begin so far above the last one's, which is more than any moment.
+const IN_A_TURN: u64 = 100;
+const TURN_RANKS: u64 = 1 << 43;
 
 /// A rank, and a number that keeps those of one rank in the order in which they came.
 type Place = (u64, u64);
@@ -51,6 +55,8 @@ pub(super) struct Queue {
     entries: HashMap<Labels, Entry>,
     stages: [BTreeMap<Place, Arc<Alert>>; Stage::Withheld as usize + 1],
     moves: u64,
+    /// How many openings and recoveries each moment has had, since none was waiting.
+    moments: HashMap<u64, u64>,
     pace: Pace,
 }
 
@@ -67,11 +73,15 @@ impl Queue {
     /// What the replica lacks, in order. It has lost what it took before `lost_ms`.
     pub fn news(&self, lost_ms: u64) -> impl Iterator<Item = (u64, &Arc<Alert>)> {
         let lost = self.at(Stage::Open).take_while(move |(at_ms, _)| *at_ms < lost_ms);
-        let firing = self.at(Stage::Opening).chain(self.at(Stage::Changed)).chain(lost);
+        let firing = self.at(Stage::Opening).chain(lost);
         let is_recovery = |(rank, _): &(u64, _)| *rank < MIDDLE_RANK;
         interleave(firing, self.at(Stage::Closing).take_while(is_recovery))
             .chain(self.at(Stage::Closing).skip_while(is_recovery))
-            .chain(self.at(Stage::Reworded))
+    }
+
+    /// What it has in other words.
+    pub fn updates(&self) -> impl Iterator<Item = (u64, &Arc<Alert>)> {
+        self.at(Stage::Changed).chain(self.at(Stage::Reworded))
     }
 
     pub fn count(&self, stages: &[Stage]) -> usize {
@@ -84,16 +94,18 @@ impl Queue {
         Arc::ptr_eq(&entry.alert, alert).then_some(entry.stage)
     }
 
-    /// Takes in an alert's new state.
-    pub fn push(&mut self, alert: &Arc<Alert>) {
+    /// Takes in an alert's new state. An earlier leader may have told of its incident, which then `is_old`.
+    pub fn push(&mut self, alert: &Arc<Alert>, is_old: bool) {
         let known = self.entries.get(&alert.labels).filter(|known| known.alert.is_firing());
         let has_new_finding = known.is_none_or(|known| known.alert.evidence.epoch != alert.evidence.epoch);
         match known.map(|known| known.stage).filter(|_| alert.is_firing()) {
             Some(Stage::Changed | Stage::Reworded | Stage::Open) => self.put(alert, Stage::Changed, 0),
             _ if alert.may_have_ended() => self.put(alert, Stage::Withheld, u64::MAX),
             Some(Stage::Withheld) if !has_new_finding => self.put(alert, Stage::Withheld, 0),
-            Some(Stage::Withheld | Stage::Opening) => self.make_news(alert),
+            Some(Stage::Withheld) => self.make_news(alert),
+            Some(Stage::Opening) => self.put(alert, Stage::Opening, self.entries[&alert.labels].place.0),
             Some(Stage::Paced) => self.put(alert, Stage::Paced, 0),
+            _ if is_old && alert.is_firing() => self.put(alert, Stage::Changed, 0),
             _ if self.pace.holds(alert) => self.put(alert, Stage::Paced, 0),
             _ => self.make_news(alert),
         }
@@ -162,7 +174,7 @@ impl Queue {
 
     /// The last leader has probably sent the resolutions, and a listing shows those that it has not.
     pub fn note_inherited(&mut self, is_doubted: impl Fn(&Alert) -> bool) {
-        for stage in [Stage::Opening, Stage::Closing, Stage::Paced] {
+        for stage in [Stage::Opening, Stage::Changed, Stage::Closing, Stage::Paced] {
             let is_moved = |it: &Alert| !it.is_firing() || (it.kind == Kind::Crossing && is_doubted(it));
             for alert in self.all_at(stage, is_moved) {
                 self.put(&alert, if alert.is_firing() { Stage::Withheld } else { Stage::Closed }, 0);
@@ -188,13 +200,20 @@ impl Queue {
     }
 
     pub fn make_news(&mut self, alert: &Arc<Alert>) {
-        if alert.is_firing() {
-            self.put(alert, Stage::Opening, MIDDLE_RANK.saturating_sub(alert.starts_at_unix_ms));
-        } else {
-            // A page that was replaced ends with no status.
-            let recovered_ms = alert.ends_at_unix_ms.filter(|_| alert.evidence.status.is_some());
-            self.put(alert, Stage::Closing, MIDDLE_RANK.saturating_sub(recovered_ms.unwrap_or(0)));
+        if self.count(&[Stage::Opening, Stage::Closing]) == 0 {
+            self.moments.clear();
         }
+        let (stage, moment_ms) = match alert.ends_at_unix_ms {
+            None => (Stage::Opening, alert.starts_at_unix_ms),
+            // A page that was replaced ends with no status.
+            Some(_) if alert.evidence.status.is_none() => {
+                return self.put(alert, Stage::Closing, MIDDLE_RANK);
+            }
+            Some(end_ms) => (Stage::Closing, end_ms),
+        };
+        let count = self.moments.entry(moment_ms).and_modify(|count| *count += 1).or_insert(1);
+        let rank = (count.div_ceil(IN_A_TURN) * TURN_RANKS).saturating_sub(moment_ms);
+        self.put(alert, stage, rank);
     }
 
     pub fn put(&mut self, alert: &Arc<Alert>, stage: Stage, rank: u64) {

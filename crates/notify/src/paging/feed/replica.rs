@@ -16,7 +16,7 @@ const OVERDUE_MS: u64 = ALERT_LIFETIME_MS / 3;
 
 const ALERTS_PER_REQUEST: usize = 500;
 
-/// While news fills the requests, one in this many places is kept for the repeats that are due.
+/// While news fills the requests, one in this many places is kept for updates, and as many for the repeats that are due.
 const REPEAT_ONE_IN: usize = 5;
 
 /// A request with no more alerts than this does not time out for its size.
@@ -34,11 +34,11 @@ pub(crate) struct Replica {
 }
 
 impl Replica {
-    pub(super) fn push(&mut self, alert: &Arc<Alert>) {
-        self.queues.entry(alert.rule().to_owned()).or_default().push(alert);
+    pub(super) fn push(&mut self, alert: &Arc<Alert>, is_old: bool) {
+        self.queues.entry(alert.rule().to_owned()).or_default().push(alert, is_old);
     }
 
-    /// The news, and once a second what has gone longest without a repeat. In both, the rules take turns.
+    /// The news, the updates, and once a second what has gone longest without a repeat. In each, the rules take turns.
     pub(super) fn next(&mut self, now_ms: u64) -> Option<Vec<Arc<Alert>>> {
         self.queues.retain(|_, queue| {
             queue.keep_pace(now_ms);
@@ -48,7 +48,12 @@ impl Replica {
         });
         let (room, lost_ms) = (self.room(), self.restarted_ms.max(now_ms.saturating_sub(OVERDUE_MS)));
         let mut news = in_turns(room, self.queues.values().map(|queue| queue.news(lost_ms)));
+        let updates = in_turns(room, self.queues.values().map(Queue::updates));
+        news.truncate(room - updates.len().min(room / REPEAT_ONE_IN));
+        news.extend(updates);
+        news.truncate(room);
         if now_ms < self.repeats_due_ms {
+            news.sort_by_key(|alert| !alert.is_firing());
             return (!news.is_empty()).then_some(news);
         }
         self.repeats_due_ms = now_ms + REPEAT_MS;

@@ -63,7 +63,7 @@ pub(super) struct Lane {
     open: Vec<(Page, Attempt)>,
     /// Whether the oldest page has failed, and this lane has not been asked for another since.
     has_oldest_just_failed: bool,
-    /// Its progress before it gave pages up, until the next page leaves. The store has those pages until then, and they
+    /// Its progress before it gave pages up, until a page leaves that was held for that. The store has those pages until then, and they
     /// must not pass for delivered: the later pages that outdate them may never be saved.
     before_shedding: Option<LaneProgress>,
     /// Its pages and bytes after it last gave some up. Waiting for twice as many keeps the cost of that in proportion.
@@ -224,12 +224,13 @@ impl Lane {
         now_ms: u64,
         most: usize,
         deliveries: u64,
-        is_ready: impl Fn(&Page) -> bool,
+        is_ready: impl Fn(&Page, Way) -> bool,
         lets: impl Fn(u64, Way) -> bool,
     ) -> Option<Vec<Page>> {
         let passed = self.passed;
-        let may_leave = |it: &Page| (it.number <= passed || lets(it.number, Way::InOrder)) && is_ready(it);
-        let may_pass = |it: &Page| lets(it.number, Way::Past) && is_ready(it);
+        let may_leave =
+            |it: &Page| (it.number <= passed || lets(it.number, Way::InOrder)) && is_ready(it, Way::InOrder);
+        let may_pass = |it: &Page| lets(it.number, Way::Past) && is_ready(it, Way::Past);
         let (turn, first) = (self.turn..=LINES).chain(0..self.turn).find_map(|turn| match turn {
             LINES if self.is_loading => None,
             LINES => Some((turn, self.next_in_order(now_ms, may_leave)?)),
@@ -243,10 +244,10 @@ impl Lane {
             pages.extend(later.take_while(|it| is_first(&self.alerts, it) && may_leave(it)).cloned());
             (self.set_aside, self.passed) = (self.set_aside + pages.len() - 1, pages[pages.len() - 1].number);
         }
-        self.before_shedding = None;
+        self.before_shedding.take_if(|_| is_ready(&pages[0], Way::InOrder));
         self.ahead = self.ahead.split_off(&(self.passed + 1));
-        for line in &mut self.lines {
-            line.retain(|number| number > self.passed);
+        for (_, page) in self.pages.range(passed + 1..self.passed + 1) {
+            self.lines.iter_mut().for_each(|line| line.remove(page));
         }
         for Page { number, .. } in &pages {
             self.pages.entry(*number).and_modify(|it| it.was_closed = false);
@@ -418,9 +419,9 @@ impl Lane {
 
     /// Beyond its bounds, it gives up the oldest incidents that are over and that the receiver has never heard
     /// of. What is left is in proportion to the alerts that fire, here or there.
-    /// It does that a slice at a time, as further pages come, since no other rule's page leaves meanwhile. True if it
-    /// gave any up.
-    pub fn keep_within(&mut self, bounds: &Bounds) -> bool {
+    /// It does that a slice at a time, as further pages come, since no other rule's page leaves meanwhile. Gives the
+    /// groups that have lost some.
+    pub fn keep_within(&mut self, bounds: &Bounds) -> Vec<Labels> {
         let before = self.pages.len();
         let is_within = before <= bounds.pages.max(2 * self.shed_to.0)
             && self.bytes <= bounds.bytes.max(2 * self.shed_to.1);
@@ -429,12 +430,12 @@ impl Lane {
         }
         self.pushes_to_wait = self.pushes_to_wait.saturating_sub(1);
         if self.shedding.is_none() || self.pushes_to_wait > 0 {
-            return false;
+            return Vec::new();
         }
         self.pushes_to_wait = bounds.slice / LOOKS_PER_PUSH;
-        let progress = self.progress();
+        let (progress, mut groups) = (self.progress(), Vec::new());
         for _ in 0..bounds.slice.max(LOOKS_PER_PUSH) {
-            self.shedding = self.shedding.and_then(|after| self.shed_next(after, bounds));
+            self.shedding = self.shedding.and_then(|after| self.shed_next(after, bounds, &mut groups));
             if self.shedding.is_none() {
                 self.shed_to = (self.pages.len(), self.bytes);
                 break;
@@ -443,11 +444,11 @@ impl Lane {
         if self.pages.len() < before {
             self.before_shedding = Some(progress);
         }
-        self.pages.len() < before
+        groups
     }
 
     /// Looks at the page `after` a number, unless enough have been given up, and gives its own.
-    fn shed_next(&mut self, after: u64, bounds: &Bounds) -> Option<u64> {
+    fn shed_next(&mut self, after: u64, bounds: &Bounds, groups: &mut Vec<Labels>) -> Option<u64> {
         let is_full = self.pages.len() > bounds.pages / 2 || self.bytes > bounds.bytes / 2;
         let (&number, first) = self.pages.range(after + 1..).next().filter(|_| is_full)?;
         let numbers = &self.alerts[first.alert.subject()];
@@ -461,6 +462,7 @@ impl Lane {
                 incident.push(page.number);
                 !page.alert.is_firing()
             });
+        groups.extend(is_over.then(|| first.alert.subject().clone()));
         incident.into_iter().filter(|_| is_over).for_each(|number| self.remove(number));
         Some(number)
     }

@@ -18,7 +18,8 @@ use serde::{Deserialize, Serialize};
 
 use self::lane::{Lane, LaneProgress};
 pub(super) use self::saved::SavedOutbox;
-use self::window::{REMEMBERED, Way, Window};
+pub(super) use self::window::Way;
+use self::window::{REMEMBERED, Window};
 use super::Bounds;
 use crate::{Alert, Labels};
 
@@ -155,11 +156,11 @@ impl Outbox {
         self.lanes.values().fold((0, 0), |(all, aside), lane| (all + lane.len(), aside + lane.failed()))
     }
 
-    /// Adds a page. True if its rule was then over its `bounds`, and some of its pages were given up.
-    pub fn push(&mut self, page: Page, bounds: Option<&Bounds>) -> bool {
+    /// Adds a page. If its rule is then over its `bounds`, gives the groups whose pages were given up.
+    pub fn push(&mut self, page: Page, bounds: Option<&Bounds>) -> Vec<Labels> {
         let lane = self.lanes.entry(page.alert.rule().to_owned()).or_default();
         lane.push(page);
-        bounds.is_some_and(|bounds| lane.keep_within(bounds))
+        bounds.map_or_else(Vec::new, |bounds| lane.keep_within(bounds))
     }
 
     pub fn raise_to(&mut self, epoch: Epoch) {
@@ -167,7 +168,12 @@ impl Outbox {
     }
 
     /// The pages to try now, which are in the store and at `most` so many.
-    pub fn next(&mut self, now_ms: u64, most: usize, is_saved: impl Fn(&Page) -> bool) -> Option<Vec<Page>> {
+    pub fn next(
+        &mut self,
+        now_ms: u64,
+        most: usize,
+        is_saved: impl Fn(&Page, Way) -> bool,
+    ) -> Option<Vec<Page>> {
         let room =
             REMEMBERED.saturating_sub(self.unrecorded.values().map(HashMap::len).sum::<usize>() + self.open);
         if room == 0 || self.needs_later_epoch {
@@ -175,8 +181,8 @@ impl Outbox {
         }
         let (turn, unrecorded) = (self.turn.as_str(), &self.unrecorded);
         // A page waits until its alert's last one is recorded, so that a repeat never undoes a later page.
-        let is_ready = |page: &Page| {
-            is_saved(page)
+        let is_ready = |page: &Page, way| {
+            is_saved(page, way)
                 && !unrecorded.get(page.alert.rule()).is_some_and(|it| it.contains_key(page.alert.subject()))
         };
         let lets = |number, way| self.next_window.iter().chain([&self.window]).all(|it| it.lets(number, way));
@@ -186,7 +192,9 @@ impl Outbox {
             let mut heads =
                 self.lanes.values().filter(|it| !it.has_backlog()).filter_map(|it| it.in_order().next());
             heads.any(|it| {
-                !lets(it.number, Way::InOrder) && next.lets(it.number, Way::InOrder) && is_ready(it)
+                !lets(it.number, Way::InOrder)
+                    && next.lets(it.number, Way::InOrder)
+                    && is_ready(it, Way::InOrder)
             })
         };
         let holds_backlogs = self.next_window.as_ref().is_some_and(awaits_note);

@@ -22,7 +22,7 @@ const FRONT: usize = 32;
 
 /// How a page is to leave.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Way {
+pub(in crate::paging) enum Way {
     InOrder,
     Past,
 }

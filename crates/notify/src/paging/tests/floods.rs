@@ -334,7 +334,6 @@ fn a_new_leader_pages_a_new_incident_before_it_has_taken_over_the_storm_of_its_r
 }
 
 #[test]
-#[should_panic(expected = "it waits for the storm to be loaded")]
 fn a_new_leader_pages_a_keys_second_incident_before_it_has_taken_over_the_storm_of_its_rule() {
     let mut world = World::new(Bounds::default());
     (0..2).for_each(|_| world.turn("keyed", 0..1));
@@ -343,6 +342,19 @@ fn a_new_leader_pages_a_keys_second_incident_before_it_has_taken_over_the_storm_
     world.catch_up();
     world.land(world.checkpoint());
     world.heard.clear();
+    world.begin_to_fail_over();
+    world.commit("keyed", 0);
+    assert!(pages_before_the_first_key(&mut world).is_some(), "it waits for the storm to be loaded");
+}
+
+/// See journal/bugs/storm-across-a-failover-is-late.md.
+#[test]
+#[should_panic(expected = "it waits for the storm to be loaded")]
+fn a_new_leader_pages_a_key_whose_earlier_pages_wait_before_it_has_taken_over_the_storm_of_its_rule() {
+    let mut world = World::new(Bounds::default());
+    world.commit_together("keyed", 0..1500);
+    world.turn("keyed", 0..1);
+    world.land(world.checkpoint());
     world.begin_to_fail_over();
     world.commit("keyed", 0);
     assert!(pages_before_the_first_key(&mut world).is_some(), "it waits for the storm to be loaded");

@@ -58,3 +58,84 @@ fn an_incident_resolves_at_alertmanager_while_an_earlier_storm_is_still_being_se
     world.fail_over();
     assert!((0..20).all(|_| request(&mut world) != Some(true)));
 }
+
+#[test]
+fn a_new_incident_waits_at_alertmanager_for_no_storm_that_began_just_after_it() {
+    for fails_over in [false, true] {
+        let mut world = World::new(Bounds::default());
+        world.commit("keyed", 0);
+        world.commit_together("keyed", 1..3000);
+        world.catch_up();
+        if fails_over {
+            world.land(world.checkpoint());
+            world.fail_over();
+        }
+        assert_eq!(request(&mut world), Some(true));
+        (0..3).for_each(|_| _ = world.tell_alertmanager(3000));
+        world.commit("keyed", 0);
+        world.commit_together("keyed", 1..3000);
+        world.catch_up();
+        assert_eq!(request(&mut world), Some(false));
+    }
+}
+
+#[test]
+fn a_new_leader_tells_alertmanager_what_is_new_before_most_of_what_it_has_heard() {
+    let mut world = World::new(Bounds::default());
+    world.commit_together("other", 1..3000);
+    world.commit_together("keyed", 400..3000);
+    world.catch_up();
+    world.tell_alertmanager(0);
+    world.commit_together("keyed", 0..300);
+    world.fail_over();
+    let alerts = world.paging.feed().next(0, world.now_ms).unwrap();
+    let is_new = |it: &&Arc<Alert>| it.rule() == "keyed" && it.group["key"].parse::<u32>().unwrap() < 400;
+    assert_eq!((alerts.iter().filter(is_new).count(), alerts.len()), (300, 500));
+}
+
+#[test]
+fn a_new_incident_keeps_its_turn_at_a_webhook_however_many_come_after_it() {
+    let mut world = World::new(Bounds::default());
+    world.commit_together("keyed", 1000..3000);
+    world.turn("keyed", 0..300);
+    let pages = Vec::from_iter((0..6).flat_map(|_| next_pages(&mut world, 100)));
+    assert!(pages.iter().any(|it| it == "+keyed 0"), "it waits for the storm");
+}
+
+/// What the webhook takes while only the small notes are saved.
+fn pages_without_a_checkpoint(world: &mut World) -> Vec<String> {
+    let before = world.heard.len();
+    world.catch_up();
+    world.save_recent();
+    for _ in 0..20 {
+        world.save_progress();
+        world.deliver(|_| Answer::Takes);
+    }
+    world.heard[before..].iter().map(describe).collect()
+}
+
+#[test]
+fn a_keys_second_incident_in_a_storm_waits_for_no_checkpoint() {
+    let mut world = World::new(Bounds::default());
+    world.commit_together("keyed", 1..1500);
+    (0..3).for_each(|_| world.turn("keyed", 0..1));
+    assert_eq!(pages_without_a_checkpoint(&mut world), ["+keyed 0", "-keyed 0", "+keyed 0"]);
+    world.fail_over();
+    world.settle();
+    assert_eq!(world.heard.len(), 1502, "a page was lost or repeated");
+}
+
+#[test]
+fn a_new_incident_waits_for_no_checkpoint_although_other_keys_pages_were_given_up() {
+    let mut world = World::new(Bounds { pages: 2000, ..Bounds::default() });
+    for _ in 0..2 {
+        world.land(world.checkpoint());
+        world.commit_together("keyed", 1..1500);
+        world.catch_up();
+    }
+    world.turn("keyed", 0..2);
+    assert_eq!(pages_without_a_checkpoint(&mut world), ["+keyed 0"]);
+    world.fail_over();
+    world.settle();
+    world.assert_right();
+}
