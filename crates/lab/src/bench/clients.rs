@@ -15,6 +15,7 @@ use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
+use crate::background::Background;
 use crate::promises::{Channel, Sighting};
 use crate::scenario::Traffic;
 use crate::{clock, lock};
@@ -65,20 +66,23 @@ pub struct Clients {
     record: Box<dyn Fn(Seen) + Send + Sync>,
     epochs_seen: Mutex<HashSet<u64>>,
     fetches: TaskTracker,
+    /// Cuts are fetched on a thread and connections of their own, so that no sighting is timed behind a storm of those.
+    fetchers: (Background, Vec<Client>),
 }
 
 impl Clients {
     /// Clients that hand all that they see to `record`.
     pub fn new(
-        coordinators: Vec<Client>,
+        connect: impl Fn() -> anyhow::Result<Vec<Client>>,
         rules: &RuleSet,
         first_id: usize,
         record: impl Fn(Seen) + Send + Sync + 'static,
-    ) -> Arc<Self> {
+    ) -> anyhow::Result<Arc<Self>> {
+        let (coordinators, fetchers) = (connect()?, (Background::new("cuts", 1)?, connect()?));
         let (epochs_seen, fetches) = Default::default();
         let has_groups = rules.rules().iter().any(|rule| rule.is_grouped());
         let rules = rules.rules().iter().map(|rule| rule.name.clone()).collect();
-        Arc::new(Self {
+        Ok(Arc::new(Self {
             coordinators,
             rules,
             has_groups,
@@ -86,7 +90,8 @@ impl Clients {
             record: Box::new(record),
             epochs_seen,
             fetches,
-        })
+            fetchers,
+        }))
     }
 
     /// Watches until `stop`, then finishes fetching cuts.
@@ -179,7 +184,7 @@ impl Clients {
         }
         let at_ms = clock::unix_ms();
         if status.cut_tick.is_some() && lock(&self.epochs_seen).insert(status.epoch) {
-            self.fetches.spawn(Arc::clone(self).fetch_cut(status.epoch));
+            self.fetches.spawn_on(Arc::clone(self).fetch_cut(status.epoch), self.fetchers.0.handle());
         }
         (self.record)(Seen::Status(Sighting { client, channel, at_ms, status }));
     }
@@ -187,7 +192,7 @@ impl Clients {
     /// A cut that never comes is for the checker to complain of.
     async fn fetch_cut(self: Arc<Self>, epoch: u64) {
         let path = format!("/v1/cuts/{epoch}");
-        for coordinator in self.coordinators.iter().cycle().take(CUT_ATTEMPTS) {
+        for coordinator in self.fetchers.1.iter().cycle().take(CUT_ATTEMPTS) {
             if let Ok(Ok(cut)) = timeout(CUT_PATIENCE, coordinator.get_json(&path)).await {
                 return (self.record)(Seen::Cut(cut));
             }

@@ -114,12 +114,11 @@ impl Trial {
 
     fn watch(&mut self) -> anyhow::Result<()> {
         let nodes = self.cluster.nodes(Role::Coordinator);
-        let coordinators =
-            nodes.into_iter().map(|node| self.client(node)).collect::<anyhow::Result<Vec<_>>>()?;
+        let connect = || nodes.iter().map(|node| self.client(*node)).collect::<anyhow::Result<Vec<_>>>();
+        let coordinators = connect()?;
         let shared = Arc::clone(&self.shared);
-        let clients = Clients::new(coordinators.clone(), self.traffic.rules(), 0, move |seen| {
-            lock(&shared.seen).push(seen)
-        });
+        let clients =
+            Clients::new(connect, self.traffic.rules(), 0, move |seen| lock(&shared.seen).push(seen))?;
         let watching = clients.run(self.stop.clone());
         self.tasks.spawn_on(futures::FutureExt::map(watching, Ok), self.client_thread.handle());
         let metering =

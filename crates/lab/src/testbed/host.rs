@@ -159,9 +159,12 @@ impl Host {
         let (unwritten, stop) = (Arc::new(Mutex::new(Vec::new())), CancellationToken::new());
         let seen = Arc::clone(&unwritten);
         let first_id = index * CLIENTS_PER_OBSERVER;
-        let clients = Clients::new(self.nodes.readers()?, self.traffic.rules(), first_id, move |one| {
-            lock(&seen).push(one)
-        });
+        let clients = Clients::new(
+            || self.nodes.readers(),
+            self.traffic.rules(),
+            first_id,
+            move |one| lock(&seen).push(one),
+        )?;
         // The fill is not judged, and would only make the record longer.
         clock::sleep_until(
             (self.assignment.start_unix_ms + self.traffic.fill_ticks() * TICK_MS).saturating_sub(OVERTIME_MS),
