@@ -11,7 +11,7 @@ from urllib.parse import urlencode
 
 import web
 import workload
-from record import now_ms
+from record import PROMISE_MS, now_ms
 
 STALL_MS = 100
 
@@ -104,6 +104,8 @@ class Watchers:
 
     def look_back(self):
         """Asks each replica for the whole history, and for every cut once more."""
+        # A change that was made just before the end has yet to reach any client.
+        time.sleep(PROMISE_MS / 1000)
         newest = max(list(self.epochs))
         for node in self.coordinators:
             connection, epochs, asked = web.connect(node.url, 1.5), [], now_ms()
