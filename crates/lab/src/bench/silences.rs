@@ -68,13 +68,18 @@ impl Silences {
 
 /// The last instant of a span at which a second coordinator had just been lost, or no majority was left. Otherwise its start.
 fn excused_until(record: &Record, ms: &Range<u64>) -> u64 {
-    let losses = || record.faults.iter().filter(|it| matches!(it.kind, FaultKind::CoordinatorLost(_)));
-    let lost_before = |at: u64| losses().filter(|it| it.from_ms < at && at <= it.until_ms).count();
-    let returns =
-        losses().map(|it| it.until_ms.min(ms.end)).filter(|at| 2 * lost_before(*at) >= record.coordinators);
-    let is_second =
-        |at: &u64| losses().filter(|it| (it.from_ms..it.from_ms + DEADLINE_MS).contains(at)).count() > 1;
-    let seconds = losses().map(|it| it.from_ms).filter(is_second);
+    let losses = Vec::from_iter(record.faults.iter().filter_map(|it| match it.kind {
+        FaultKind::CoordinatorLost(index) => Some((index, it.from_ms, it.until_ms)),
+        _ => None,
+    }));
+    let count = |test: &dyn Fn(u64, u64) -> bool| {
+        BTreeSet::from_iter(losses.iter().filter(|(_, from, until)| test(*from, *until)).map(|it| it.0)).len()
+    };
+    let lacked_majority =
+        |at: &u64| 2 * count(&|from, until| from < *at && *at <= until) >= record.coordinators;
+    let is_second = |at: &u64| count(&|from, _| (from..from + DEADLINE_MS).contains(at)) > 1;
+    let returns = losses.iter().map(|(.., until)| ms.end.min(*until)).filter(lacked_majority);
+    let seconds = losses.iter().map(|(_, from, _)| *from).filter(is_second);
     returns.chain(seconds).filter(|at| *at <= ms.end).fold(ms.start, u64::max)
 }
 
@@ -85,11 +90,11 @@ mod tests {
     use crate::promises::FaultSpan;
 
     /// The severity of a silence that begins at 10 s, under a rule with this `for`, while coordinators are lost.
-    fn judged(wait: &str, seconds: u64, lost: &[(u64, u64)]) -> Option<Severity> {
+    fn judged(wait: &str, seconds: u64, lost: &[(usize, u64, u64)]) -> Option<Severity> {
         let rules =
             format!("rule = [{{ name = 'r', value = 'count()', above = 1, window = '1m', for = '{wait}' }}]");
         let mut record = Record::new(1, 3, Ledger::new(&[&rules]).unwrap());
-        for (index, (from, until)) in lost.iter().enumerate() {
+        for &(index, from, until) in lost {
             let kind = FaultKind::CoordinatorLost(index);
             record.faults.push(FaultSpan { from_ms: 1000 * from, until_ms: 1000 * until, kind });
         }
@@ -106,9 +111,10 @@ mod tests {
 
     #[test]
     fn only_the_loss_of_a_majority_excuses_a_long_silence() {
-        assert_eq!(judged("0s", 30, &[(10, 38)]), Some(Severity::Wrong));
-        assert_eq!(judged("0s", 30, &[(0, 99), (10, 38)]), None);
-        assert_eq!(judged("0s", 30, &[(0, 99), (10, 99)]), None);
-        assert_eq!(judged("0s", 30, &[(0, 99), (10, 30)]), Some(Severity::Late));
+        assert_eq!(judged("0s", 30, &[(0, 10, 38)]), Some(Severity::Wrong));
+        assert_eq!(judged("0s", 30, &[(0, 0, 99), (0, 10, 38)]), Some(Severity::Wrong));
+        assert_eq!(judged("0s", 30, &[(0, 0, 99), (1, 10, 38)]), None);
+        assert_eq!(judged("0s", 30, &[(0, 0, 99), (1, 10, 99)]), None);
+        assert_eq!(judged("0s", 30, &[(0, 0, 99), (1, 10, 30)]), Some(Severity::Late));
     }
 }
