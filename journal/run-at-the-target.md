@@ -100,3 +100,5 @@ The checker's figures are much smaller than the minutes without an answer that t
 **The question.** What does each rule's round wait for, second by second, when the storm puts a real leader behind, and what runs while its other cores idle?
 The earlier runs kept neither. Ten rules over a million keys at 800 sites fit no replay on one machine, so it takes the same 164 hosts.
 The story is cut to five minutes after the windows have filled: the storm is from 330 to 372 s, and the leader is killed at 510 s.
+
+At `32091c4a`, on fast hosts, the storm passed and the takeover did not. **The next question** is whether holding the sites at an overloaded round, and sharing the workers by need, mend that. Each later run asks the same of newer code.
