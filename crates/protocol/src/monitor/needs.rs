@@ -17,7 +17,8 @@ impl<P: Prover + ?Sized> Monitor<P> {
         if self.subject.limits.lacks_table() {
             return Vec::from_iter(self.keys.is_any_due_at(cover.tick).then_some(Need::Open(cover.tick)));
         }
-        let wait_ends = self.keys.first_wait_end();
+        let late = self.prover.late_wait_end().filter(|end| self.keys.wait_ends(*end).next().is_some());
+        let wait_ends = self.keys.first_wait_end().into_iter().chain(late).min();
         // A cut of no site is a finding only while sites are missing and none is present. A total that fires `below` is across
         // on it, so the floors of those that return would prove that side for ever. See the plan `cut-of-no-site-outlasts-a-return`.
         let is_empty =

@@ -2,11 +2,15 @@
 
 mod release;
 mod unrest;
+mod waning;
 
 use std::cmp::Reverse;
 
+use itertools::Itertools;
+
 use self::release::Releases;
 use self::unrest::Unrest;
+use self::waning::Waning;
 use crate::SiteId;
 use crate::Tick;
 use crate::advice::LedgerAdvice;
@@ -29,19 +33,22 @@ pub(crate) struct LedgerPolicy {
     seen: u64,
     /// The latest round that had a bucket open.
     opened: Option<u64>,
+    /// The sites of its last step, in order.
+    asked: Vec<SiteId>,
     /// The tick of the last round that it has seen, and whether it has seen that closed.
     last: (Tick, bool),
     /// Whether that round began with no pause after the one before.
     is_rushed: bool,
     releases: Releases,
     unrest: Unrest,
+    waning: Waning,
 }
 
 impl LedgerPolicy {
     pub fn advise(&mut self, monitor: &LedgerMonitor) -> Vec<LedgerAdvice> {
         let prover = monitor.prover();
-        let (tick, was_idle) =
-            std::mem::replace(&mut self.last, (prover.tick(), prover.idle_after().is_some()));
+        let has_closed = prover.idle_after().is_some() || prover.is_revising();
+        let (tick, was_idle) = std::mem::replace(&mut self.last, (prover.tick(), has_closed));
         // A leader that is behind has no pause for a review, and needs the releases most.
         if tick != prover.tick() {
             self.is_rushed = !was_idle;
@@ -65,8 +72,11 @@ impl LedgerPolicy {
                 return vec![LedgerAdvice::PushAll(pushes_all)];
             }
         }
-        let is_over = self.releases.review(monitor);
-        if is_over && !had_orders { self.releases.worth_an_order(monitor, round) } else { Vec::new() }
+        match (self.releases.review(monitor), had_orders) {
+            (false, _) => Vec::new(),
+            (true, false) => self.releases.worth_an_order(monitor, round),
+            (true, true) => self.releases.piled_up(&self.asked),
+        }
     }
 
     /// The sites that get an order for the open buckets are sent their releases with it.
@@ -76,10 +86,19 @@ impl LedgerPolicy {
             self.opened = Some(self.seen + 1);
             self.releases.withdraw(monitor, open, steps == 0);
         }
+        if steps == 0 {
+            self.waning.look(monitor);
+            self.releases.withdraw(monitor, &self.waning.buckets, false);
+        }
         let mut sites = if open.is_empty() { Vec::new() } else { prover.panel().sites().to_vec() };
         let (is_slow, left) = (monitor.cadence().is_slow, prover.cheap_steps().saturating_sub(steps));
         if left == 0 || (!is_slow && sites.len() < FEW_SITES) {
-            return self.releases.of_sites(&sites);
+            return self.direct(sites, &[]);
+        }
+        // Under a limit on a total a large site has no more to lend than any other, so only a step for many is of use.
+        let is_total = !monitor.rule().condition.statistic.is_per_record();
+        if left > 1 && is_total && prover.zones().is_some_and(|zones| !zones.needs_witness()) {
+            return vec![LedgerAdvice::Pass];
         }
         let growth = if is_slow { GROWTH } else { URGENT_GROWTH };
         let [before, reached] = [left + 1, left].map(|left| sites.len().div_ceil(growth.pow(left)));
@@ -93,8 +112,21 @@ impl LedgerPolicy {
             return vec![LedgerAdvice::Pass];
         }
         sites.sort_unstable();
+        self.direct(sites, open)
+    }
+
+    /// Has some sites, which are in order, push the open buckets and the waning ones.
+    fn direct(&mut self, sites: Vec<SiteId>, open: &[Bucket]) -> Vec<LedgerAdvice> {
         let mut advice = self.releases.of_sites(&sites);
-        advice.push(LedgerAdvice::Direct { sites, buckets: open.to_vec(), mode: Mode::Push });
+        if !sites.is_empty() {
+            self.asked.clone_from(&sites);
+        }
+        let buckets = Vec::from_iter(open.iter().merge(&self.waning.buckets).dedup().copied());
+        advice.extend((!buckets.is_empty()).then_some(LedgerAdvice::Direct {
+            sites,
+            buckets,
+            mode: Mode::Push,
+        }));
         advice
     }
 }

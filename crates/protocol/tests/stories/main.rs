@@ -3,6 +3,7 @@
 
 #![allow(clippy::cast_possible_truncation, clippy::unwrap_used, reason = "a test makes its own data")]
 
+mod deferred_replies;
 mod edit_costs;
 mod edits_in_a_row;
 mod estimates;

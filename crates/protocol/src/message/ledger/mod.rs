@@ -147,6 +147,8 @@ pub struct Direction {
     pub directives: Vec<(Bucket, Mode)>,
     /// The buckets whose keys' names are wanted, in order.
     pub names: Vec<Bucket>,
+    /// Whether the reply is worth no report of its own, and goes with the next.
+    pub may_wait: bool,
 }
 
 /// From a site.

@@ -284,11 +284,11 @@ impl Feed {
         self.line.asked.iter().find_map(since)
     }
 
-    /// The round has no more use for the replies that are on their way.
-    pub(super) fn await_nothing(&mut self) {
+    /// The round waits for the replies that are on their way from this instant on, or has no more use for them.
+    pub(super) fn await_replies(&mut self, since_ms: Option<u64>) {
         for asked in &mut self.line.asked {
             if let Asked::Direct { awaited_ms, .. } = asked {
-                *awaited_ms = None;
+                *awaited_ms = since_ms;
             }
         }
     }

@@ -7,6 +7,7 @@
 mod book;
 mod copy;
 mod credit;
+mod deferral;
 mod excuse;
 mod explain;
 mod feed;
@@ -143,6 +144,7 @@ pub(crate) struct LedgerProver {
     survey: Option<settle::Survey>,
     /// What the round's last survey found to be lacking, if that was of a storm.
     surveyed: Option<steps::Lacks>,
+    deferral: deferral::Deferral,
     /// How many fresh rounds have closed.
     rounds: u64,
     counts: progress::Counts,
@@ -221,6 +223,7 @@ impl LedgerProver {
             hold: hold::Hold::default(),
             survey: None,
             surveyed: None,
+            deferral: deferral::Deferral::default(),
             rounds: 0,
             counts: progress::Counts::default(),
             panel,
@@ -269,12 +272,13 @@ impl LedgerProver {
 
     fn open_round(&mut self, now: Now, tick: Tick) {
         let since_ms = now.steady_ms + tick.end_ms().saturating_sub(now.unix_ms);
+        self.give_up_deferral();
         (self.tick, self.phase) = (tick, Phase::Gathering(Attempt::new(since_ms, true)));
         (self.survey, self.surveyed) = (None, None);
         self.at_hand.forget_round();
         self.unsent = Unsent::default();
         for feed in self.feeds.values_mut() {
-            feed.await_nothing();
+            feed.await_replies(None);
             feed.grant.note_round();
             feed.excuse = excuse::Excuse::default();
         }
@@ -329,7 +333,7 @@ impl Prover for LedgerProver {
         if !self.apply_steps() {
             return None;
         }
-        if let Phase::Closed = self.phase {
+        if matches!(self.phase, Phase::Closed) && !self.revise_for_replies(now) {
             let (next, latest) = (self.tick + self.cadence.interval, self.cadence.judged_at(now.tick() - 1));
             // Keys that are due get one query before the next round, or else a leader that is always late would never cut them.
             let is_held_up =
@@ -412,6 +416,10 @@ impl Prover for LedgerProver {
             Need::WaitEnds(end) => Some(self.schedule.next_groups_at(&self.rule, end))
                 .filter(|tick| (self.tick + 1..next).contains(tick) && *tick <= Cadence::horizon(now)),
         }
+    }
+
+    fn late_wait_end(&self) -> Option<Tick> {
+        self.next_late_end()
     }
 
     fn ask(&mut self, now: Now, tick: Tick, wanted: Vec<Wanted>, scope: &Scope) {
@@ -513,9 +521,9 @@ impl LedgerProver {
         &self.pushed
     }
 
-    /// About how many keys are across.
-    pub fn keys_across(&self) -> usize {
-        self.notable.len()
+    /// The buckets that have a key which is across, or may be.
+    pub fn across(&self) -> &BTreeSet<Bucket> {
+        &self.notable
     }
 
     /// What the sites of the round state about a bucket.

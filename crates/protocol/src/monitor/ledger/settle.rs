@@ -112,13 +112,17 @@ impl LedgerProver {
             self.survey = Some(survey);
             return None;
         }
-        let Survey { listed, lacks, .. } = survey;
+        let Survey { mut listed, lacks, .. } = survey;
         self.counts.nameless = lacks.names.len();
         let needs_cut = lacks.needs_cut || !listed.exact.is_empty() || !lacks.names.is_empty();
         let lacks = Lacks { needs_cut, ..lacks };
         self.surveyed = (self.notable.len() > STORM_KEYS).then(|| lacks.clone());
-        let lacks = self.with_open_buckets(lacks);
-        if self.needs_step(attempt, &lacks) {
+        let mut lacks = self.with_open_buckets(lacks);
+        if matches!(attendance, Attendance::Whole | Attendance::Partial) {
+            lacks.pressing = self.pressing(now, &lacks, keys);
+        }
+        let needs_step = self.needs_step(attempt, &lacks);
+        if needs_step && !self.closes_ahead(&lacks, &mut listed, keys) {
             if awaits_replies {
                 self.phase = Phase::Gathering(Attempt { needs_every_reply: true, ..attempt });
             } else if !self.pass_late_round(now, attempt, &lacks, keys) {
@@ -128,6 +132,7 @@ impl LedgerProver {
             return None;
         }
         self.phase = Phase::Closed;
+        self.note_closing(needs_step);
         self.unsent.is_awaited = false;
         self.ask_for_stale_keys(lacks.stale);
         self.close(now, attempt.is_fresh, (listed, &lacks.names), scope, keys)
@@ -223,13 +228,14 @@ impl LedgerProver {
     fn go_on_with(&mut self, Survey { last, attendance, listed, lacks }: &mut Survey, keys: &Keys) -> bool {
         let (attendance, room) = (*attendance, self.slice.saturating_mul(SURVEYED_SLICES));
         let lacks_sites = matches!(attendance, Attendance::Partial | Attendance::Void);
+        // Within a slow round, the cut for a fresh value takes no message of its own.
+        let restates = self.cadence.is_slow && !self.is_revising();
         // Floors only keep a finding as it is, whole or partial.
         let stays_firing = |slot| {
             attendance != Attendance::Flawed
                 && keys.is_whole(slot) != lacks_sites
                 && keys.may_fire_on_floors(slot)
-                // Within a slow round, that cut takes no message of its own.
-                && !(self.cadence.is_slow && keys.is_to_be_restated(slot))
+                && !(restates && keys.is_to_be_restated(slot))
         };
         let notable = self.notable.range((last.map_or(Unbounded, Excluded), Unbounded));
         let named = self.named.after(last.map(|bucket| *self.hashing.ids(bucket).end()));
@@ -296,7 +302,8 @@ impl LedgerProver {
                         && !self.deserted.contains(&bucket) =>
                 {
                     listed.firing.push(alerts[0].1);
-                    lacks.stale.extend(keys.is_to_be_restated(alerts[0].1).then_some(bucket));
+                    let is_stale = !self.cadence.is_slow && keys.is_to_be_restated(alerts[0].1);
+                    lacks.stale.extend(is_stale.then_some(bucket));
                 }
                 Proof::Open => {}
                 Proof::Calm | Proof::Firing(_) => lacks.open.push(bucket),

@@ -81,6 +81,7 @@ impl LedgerProver {
         if lost.is_empty() && returned.is_empty() {
             return;
         }
+        self.give_up_deferral();
         self.leaving.extend(&lost);
         self.take_down_last_words(self.crew.statements);
         for site in lost.iter().chain(&returned) {
@@ -153,6 +154,7 @@ impl LedgerProver {
             self.hold.apply_to(feed);
         });
         self.orders.post_start(site);
+        self.give_up_deferral();
         if let Phase::Directing(attempt, _) = self.phase {
             self.phase = Phase::Gathering(attempt);
         }
@@ -162,6 +164,7 @@ impl LedgerProver {
     }
 
     pub(super) fn change_sites(&mut self, change: &Regrouping, scope: &Scope) {
+        self.give_up_deferral();
         for site in &change.removed {
             self.seats.remove(*site);
             self.feeds.remove(site);

@@ -60,6 +60,8 @@ pub(super) struct Lacks {
     pub directives: usize,
     /// The sites that are to be asked first, since they have missed what the others were asked.
     pub newcomers: Vec<SiteId>,
+    /// If some open buckets [can wait](super::deferral), those that cannot.
+    pub pressing: Option<Vec<Bucket>>,
 }
 
 impl Lacks {
@@ -192,6 +194,14 @@ impl LedgerProver {
         };
         for (site, _) in Vec::from_iter(unsent.directions.extract_if(.., is_too_late)) {
             self.leave_out_of_round(site);
+        }
+        if is_cheap {
+            // Otherwise these sites would get a second order for those.
+            let sites =
+                self.sites_to_direct(unsent.directions.keys().copied().collect(), &lacks.stale, Mode::Push);
+            unsent.add(sites, Wish { buckets: lacks.stale.clone(), mode: Mode::Push, except: [].into() });
+        } else {
+            self.defer_replies(&mut unsent, &lacks);
         }
         self.unsent = unsent;
         if !is_cheap && !needs_every_reply {

@@ -25,6 +25,8 @@ pub(super) struct Wish {
 pub(super) struct Draft {
     wishes: Vec<Arc<Wish>>,
     pub names: Vec<Bucket>,
+    /// See [`Direction::may_wait`].
+    pub may_wait: bool,
 }
 
 /// The directions that have yet to be written.
@@ -65,7 +67,7 @@ impl Draft {
         directives.dedup_by_key(|(bucket, _)| *bucket);
         names.sort_unstable();
         names.dedup();
-        Direction { tick, directives, names }
+        Direction { tick, directives, names, may_wait: self.may_wait }
     }
 }
 
@@ -130,9 +132,12 @@ impl LedgerMonitor {
         let Some((&first, &last)) = batch.keys().next().zip(batch.keys().next_back()) else { return };
         let feeds = feeds.range_mut(first..=last).filter(|(_, feed)| feed.terms().from <= *tick);
         let batch = Vec::from_iter(feeds.filter_map(|(site, feed)| Some((*site, feed, batch.remove(site)?))));
-        batch.iter().for_each(|(site, ..)| orders.post_request(*site, *tick));
+        for (site, _, draft) in &batch {
+            if draft.may_wait { orders.post_upkeep(*site) } else { orders.post_request(*site, *tick) }
+        }
         let awaited_ms = unsent.is_awaited.then_some(now.steady_ms);
         crew.workers.for_statements(work).map(batch, |(site, feed, draft)| {
+            let awaited_ms = awaited_ms.filter(|_| !draft.may_wait);
             direct(feed, draft.into_direction(book, site, *tick), awaited_ms, is_urgent);
         });
     }

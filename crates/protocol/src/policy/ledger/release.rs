@@ -24,6 +24,9 @@ const CELLS_PER_BUCKET: usize = 8;
 const RELEASES_FOR_AN_ORDER: usize = 16;
 const RELEASE_ROUNDS: u64 = 20;
 
+/// While rounds need orders, the next is likely to carry the releases for nothing. Then it takes this many.
+const PILED_UP: usize = 256;
+
 /// With the 3 s deadline, a site that would then push nothing is told after this many, since it can then fall silent.
 const LAST_RELEASE_ROUNDS: u64 = 3;
 
@@ -36,9 +39,15 @@ const FEW_PUSHED: usize = 2_000;
 /// A key that fires is given floors only if it has this many times the records that it needs.
 const SPARE_RECORDS: i128 = 2;
 
+/// And only if its margin would last for so many passes like the last.
+const LASTING_PASSES: f64 = 8.0;
+
 /// A key keeps its largest lenders: at least so many, and enough to cover its debts and their noise so many times more.
 const LEAST_LENDERS: usize = 8;
 const AMPLE_COVER: f64 = 3.0;
+
+/// A key that fires needs room for so many times its noise, since no reply about it can wait once it is open.
+const FIRING_ROOM: f64 = 2.0;
 
 /// What floors lose moves by about this part too, as they are rounded anew.
 const LOSS_NOISE: f64 = 0.15;
@@ -57,9 +66,9 @@ pub(super) struct Releases {
     losses: HashMap<Bucket, (Mode, f64), FixedState>,
     /// The sites that would still push something.
     pushing: FixedBitSet,
-    /// The records of each key that could fire on floors, in this pass through the keys and in the last. One that stays the same costs
-    /// nothing to push.
-    records: [HashMap<Bucket, i128, FixedState>; 2],
+    /// The records and the cover of each key that could fire on floors, in this pass through the keys and in the last. One that stays
+    /// the same costs nothing to push, and one that wanes would soon be open again.
+    records: [HashMap<Bucket, (i128, f64), FixedState>; 2],
 }
 
 impl Releases {
@@ -93,9 +102,13 @@ impl Releases {
             |(bucket, _)| *bucket,
             |&(bucket, _)| {
                 let prospect = Prospect::of(monitor, bucket);
-                let firing = prospect.as_ref().filter(|it| it.mode == Mode::Fire).map(|it| it.records);
-                let has_moved = |records| self.records[1].get(&bucket).is_some_and(|last| *last != records);
-                let prospect = prospect.filter(|_| firing.is_none_or(has_moved));
+                let firing =
+                    prospect.as_ref().filter(|it| it.mode == Mode::Fire).map(|it| (it.records, it.cover));
+                let is_worth = |(records, cover): (i128, f64)| {
+                    let last = self.records[1].get(&bucket);
+                    last.is_some_and(|last| last.0 != records && cover > LASTING_PASSES * (last.1 - cover))
+                };
+                let prospect = prospect.filter(|_| firing.is_none_or(is_worth));
                 let mode = prospect.as_ref().and_then(|it| it.bearable_loss(monitor, bucket));
                 let spare = prospect.zip(mode).filter(|(_, (mode, _))| *mode == Mode::Lend);
                 let spare = spare.and_then(|(it, (_, loss))| it.spare_lenders(monitor, bucket, loss));
@@ -160,6 +173,14 @@ impl Releases {
         self.found.extract_if(.., |site, _| sites.binary_search(site).is_ok()).flat_map(advice).collect()
     }
 
+    /// Those of the sites that have very many, and are not among the `asked`, which are in order. The largest sites may settle
+    /// every round for a long time.
+    pub fn piled_up(&mut self, asked: &[SiteId]) -> Vec<LedgerAdvice> {
+        let is_worth =
+            |site: &SiteId, all: &mut Vec<_>| all.len() >= PILED_UP && asked.binary_search(site).is_err();
+        self.found.extract_if(.., is_worth).flat_map(advice).collect()
+    }
+
     /// Those of the sites that have enough for an order of their own.
     pub fn worth_an_order(&mut self, monitor: &LedgerMonitor, round: u64) -> Vec<LedgerAdvice> {
         let is_worth = |site: &SiteId, all: &mut Vec<_>| {
@@ -201,7 +222,7 @@ impl Prospect {
         let zones = prover.zones_of(key.id)?;
         let records = monitor.rule().condition.count(&key.sums).saturating_add(key.firing.records);
         let may_fire = |slot| {
-            let is_worth = prover.keys_across() > FEW_ACROSS
+            let is_worth = prover.across().len() > FEW_ACROSS
                 && records >= SPARE_RECORDS * i128::from(zones.least_records());
             is_worth && keys.may_fire_on_floors(slot) && !keys.is_to_be_restated(slot)
         };
@@ -264,7 +285,7 @@ impl Prospect {
 
     /// What floors that lose so much must leave of the cover.
     fn room(&self, loss: f64) -> f64 {
-        self.noise + LOSS_NOISE * loss
+        self.noise * (if self.mode == Mode::Fire { FIRING_ROOM } else { 1.0 }) + LOSS_NOISE * loss
     }
 }
 

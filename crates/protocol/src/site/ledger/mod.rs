@@ -263,7 +263,8 @@ impl Ledgers {
         let streams =
             self.streams.iter_mut().filter(|((asker, _), it)| link_of(*asker) == link && !it.is_paused);
         let streams = streams.map(|(_, stream)| stream);
-        let streams = Vec::from_iter(streams.filter(|it| complete || it.sender.urgency > Urgency::Silent));
+        let has_word = |it: &Sender| it.urgency > Urgency::Silent || it.has_news();
+        let streams = Vec::from_iter(streams.filter(|it| complete || has_word(&it.sender)));
         let busy = streams.iter().filter(|stream| stream.sender.has_news()).count();
         let most = self.bounds.report_bytes.min(REPORT_BYTES / busy.max(1));
         let mut sections =

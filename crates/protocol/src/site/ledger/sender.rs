@@ -296,6 +296,7 @@ impl Sender {
     }
 
     fn serve(&mut self, request: Request, source: &mut Source) {
+        let may_wait = matches!(request, Request::Direct(Direction { may_wait: true, .. }));
         let frame = match request {
             Request::Direct(direction) => Frame::Reply(self.reply(&direction, source)),
             Request::Query { tick, buckets } => Frame::Answer(self.answer(tick, &buckets, source)),
@@ -312,7 +313,9 @@ impl Sender {
                 return self.reserve();
             }
         };
-        self.write(&frame, Urgency::Due);
+        // The leader takes silence for good news, unless the site has promised to speak.
+        let may_wait = may_wait && self.may_skip();
+        self.write(&frame, if may_wait { Urgency::Silent } else { Urgency::Due });
     }
 
     fn reply(&mut self, direction: &Direction, source: &mut Source) -> Reply {

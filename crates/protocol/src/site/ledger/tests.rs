@@ -128,7 +128,7 @@ impl Rig {
 
     fn direct(&mut self, key: &str, mode: Mode) {
         let directives = vec![(self.bucket(key), mode)];
-        self.request(&Request::Direct(Direction { tick: self.tick, directives, names: Vec::new() }));
+        self.request(&Request::Direct(Direction { tick: self.tick, directives, ..Direction::default() }));
     }
 
     fn restart(&mut self, pushes_all: bool) {
@@ -430,7 +430,12 @@ fn a_site_that_is_ahead_of_the_round_gives_the_ticks_between_and_the_names() {
     rig.seal(table([("acme", [9, 0])]));
     let (bucket, id) = (rig.bucket("acme"), rig.id("acme"));
     let directives = vec![(bucket, Mode::Push)];
-    rig.request(&Request::Direct(Direction { tick: START, directives, names: vec![bucket] }));
+    rig.request(&Request::Direct(Direction {
+        tick: START,
+        directives,
+        names: vec![bucket],
+        may_wait: false,
+    }));
     rig.request(&Request::Query { tick: START, buckets: vec![bucket] });
     rig.exchange();
     let [.., Frame::Reply(reply), Frame::Answer(answer)] = &rig.frames[..] else {

@@ -65,6 +65,7 @@ impl Requests {
                 tick: self.tick(coder, tick)?,
                 directives: self.directives(coder, &direction.directives)?,
                 names: coder.subset(Topic::Count.given([0]), self.shape.buckets(), &direction.names)?,
+                may_wait: coder.flag(Topic::Flag.given([]), direction.may_wait),
             })),
             1 => Ok(Request::Query {
                 tick: self.tick(coder, tick)?,

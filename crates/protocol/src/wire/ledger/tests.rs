@@ -103,8 +103,12 @@ fn exchange(hashing: Hashing) -> impl Strategy<Value = Exchange> {
     let direct = (btree_map(bucket(hashing), mode, 0..5), buckets(), any::<u64>()).prop_flat_map(
         move |(directives, names, tick): (BTreeMap<_, _>, _, _)| {
             let directed = Vec::from_iter(directives.keys().copied());
-            let direction =
-                Direction { tick: Tick(tick), directives: directives.into_iter().collect(), names };
+            let direction = Direction {
+                tick: Tick(tick),
+                directives: directives.into_iter().collect(),
+                names,
+                may_wait: tick % 2 == 0,
+            };
             let reply = (vec(answer(hashing, &directed), 0..3), update(hashing, directed), keys())
                 .prop_map(|(earlier, update, names)| Frame::Reply(Reply { update, earlier, names }));
             (Just(Some(Request::Direct(direction))), reply)
