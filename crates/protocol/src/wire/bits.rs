@@ -28,6 +28,11 @@ pub fn unzigzag(number: u128) -> i128 {
     ((number >> 1) ^ (number & 1).wrapping_neg()).cast_signed()
 }
 
+/// The width to expect of a number that is too large for a Rice code of this width.
+fn wider(width: u32) -> u32 {
+    (width + 3).min(u128::BITS)
+}
+
 /// Appends bits. The rest of the last byte is zeros.
 pub struct BitWriter<'a> {
     bytes: &'a mut Vec<u8>,
@@ -61,6 +66,14 @@ impl<'a> BitWriter<'a> {
             self.bits(u128::from(excess) << ESCAPE, ESCAPE + 8);
         }
         self.bits(number, width + excess.saturating_sub(1));
+    }
+
+    /// A [Rice code](https://en.wikipedia.org/wiki/Golomb_coding), which is shorter for noise of a known width. A number
+    /// that is far wider goes on as any other.
+    pub fn rice(&mut self, number: u128, width: u32) {
+        let strides: u32 = number.unbounded_shr(width).min(ESCAPE.into()).to_le_bytes()[0].into();
+        self.bits(1 << strides, ESCAPE.min(strides + 1));
+        if strides < ESCAPE { self.bits(number, width) } else { self.golomb(number, wider(width)) }
     }
 
     /// Skips to the next whole byte, for the caller to append to.
@@ -98,11 +111,25 @@ impl<'a> BitReader<'a> {
         Ok(bits)
     }
 
-    pub fn golomb(&mut self, width: u32) -> Result<u128, WireError> {
-        let mut excess = 0;
-        while excess < ESCAPE && self.bits(1)? == 0 {
-            excess += 1;
+    /// How many zeros come before a one, up to [`ESCAPE`].
+    fn zeros(&mut self) -> Result<u32, WireError> {
+        let mut zeros = 0;
+        while zeros < ESCAPE && self.bits(1)? == 0 {
+            zeros += 1;
         }
+        Ok(zeros)
+    }
+
+    pub fn rice(&mut self, width: u32) -> Result<u128, WireError> {
+        match self.zeros()? {
+            ESCAPE => self.golomb(wider(width)),
+            strides if width + digits(strides.into()) > u128::BITS => Err(TOO_LARGE),
+            strides => Ok(u128::from(strides).unbounded_shl(width) | self.bits(width)?),
+        }
+    }
+
+    pub fn golomb(&mut self, width: u32) -> Result<u128, WireError> {
+        let mut excess = self.zeros()?;
         if excess == ESCAPE {
             excess = self.bits(8)?.to_le_bytes()[0].into();
         }

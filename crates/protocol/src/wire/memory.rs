@@ -1,12 +1,13 @@
-//! What both ends of a link remember of its messages, and predict from that. It is all integer arithmetic, so the two
-//! always agree.
+//! What both ends of a link remember of its messages, and predict from that.
 
 use std::collections::BTreeMap;
 
 use super::bits::{digits, zigzag};
-use crate::KeySet;
+use super::trend::{Clues, Trend};
+use crate::message::Process;
+use crate::{Edition, InputHealth, KeySet, LogId, Term};
 
-/// The most numbers that one link remembers, which take 3 MiB. Any others are sent with no prediction.
+/// The most numbers that one link remembers, which take 5 MiB. Any others are sent with no prediction.
 const MAX_REMEMBERED: usize = 1 << 16;
 
 /// Nothing is remembered of rules beyond this many.
@@ -14,6 +15,13 @@ const MAX_RULES: usize = 1 << 12;
 
 /// The most sets of unwatched keys that one link remembers, which take up to 1 MiB each.
 pub(crate) const MAX_KEY_SETS: usize = 64;
+
+/// The width of an error is expected to be like that of about so many before it. Those of sums are steadier.
+const SHORT_RUN: u32 = 4;
+const LONG_RUN: u32 = 12;
+
+/// That average is kept in so many parts of a digit.
+const WIDTH_PARTS: u32 = 256;
 
 /// Names a series of numbers that one another predict.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -93,6 +101,8 @@ enum Model {
     Same,
     /// It takes the same step as the last did.
     SameStep,
+    /// It follows its [`Trend`].
+    Trend,
     /// It is as far from the latest number in another of the link's places as it was last time.
     Follows(Place),
 }
@@ -110,6 +120,7 @@ impl Place {
             Self::SpanLast => Model::Follows(Self::Position),
             Self::SpanFirst => Model::Follows(Self::SpanLast),
             Self::Since => Model::Follows(Self::Version),
+            Self::Sum => Model::Trend,
             _ => Model::Same,
         }
     }
@@ -134,10 +145,23 @@ struct Series {
     last: i128,
     /// The last step, or the last distance from the place that it follows.
     gap: i128,
-    /// A moving average of the digits in its errors, in sixteenths.
-    sixteenths: u32,
-    /// How many numbers it has had, up to 4.
+    /// A moving average of the digits in its errors, in [`WIDTH_PARTS`].
+    mean_width: u32,
+    /// How many numbers it has had, up to as many as that average goes by.
     seen: u32,
+    trend: Trend,
+}
+
+/// The parts of a report that seldom change. They take one bit together if none has.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Lasting {
+    pub process: Process,
+    pub term: Term,
+    pub rules_digest: u64,
+    pub log: LogId,
+    pub edition: Option<Edition>,
+    /// With no records lately accepted.
+    pub input: InputHealth,
 }
 
 /// Every series of one direction of one link.
@@ -149,6 +173,8 @@ pub struct Memory {
     /// The rule that is being sent, and how many of its sums have been.
     rule: usize,
     sums_sent: usize,
+    clues: Clues,
+    pub lasting: Option<Lasting>,
     /// By a rule's fingerprint.
     unwatched: BTreeMap<u64, KeySet>,
 }
@@ -164,33 +190,39 @@ impl Memory {
 
     /// The prediction of the next number in a place.
     pub fn guess(&mut self, place: Place) -> Guess {
-        let Some(&mut Series { last, gap, sixteenths, .. }) = self.series(place) else {
+        let Some(&mut Series { last, gap, mean_width, seen, trend }) = self.series(place) else {
             return Guess::default();
         };
         let value = match place.model() {
-            Model::Same => last,
+            Model::Trend if seen >= SHORT_RUN => last.wrapping_add(trend.predict(self.clues, last)),
+            Model::Same | Model::Trend => last,
             Model::SameStep => last.wrapping_add(gap),
             Model::Follows(other) => self.last(other).wrapping_add(gap),
         };
-        Guess { value, width: sixteenths / 16 }
+        Guess { value, width: mean_width / WIDTH_PARTS }
     }
 
     /// Notes the number that came after a guess.
     pub fn learn(&mut self, place: Place, guess: Guess, number: i128) {
         let followed = if let Model::Follows(other) = place.model() { Some(self.last(other)) } else { None };
+        let (mut clues, run) = (self.clues, if place == Place::Sum { LONG_RUN } else { SHORT_RUN });
         if let Some(series) = self.series(place) {
             // A series' first number was not predicted, so it says nothing of steps or errors.
             if series.seen > 0 {
                 series.gap = number.wrapping_sub(series.last);
-                let earlier = series.sixteenths * (series.seen - 1);
-                series.sixteenths = (earlier + 16 * digits(guess.error(number))) / series.seen;
+                if place == Place::Sum {
+                    series.trend.learn(&mut clues, series.last, series.gap);
+                }
+                let earlier = series.mean_width * (series.seen - 1);
+                series.mean_width = (earlier + WIDTH_PARTS * digits(guess.error(number))) / series.seen;
             }
             series.gap = followed.map_or(series.gap, |other| number.wrapping_sub(other));
-            (series.last, series.seen) = (number, (series.seen + 1).min(4));
+            (series.last, series.seen) = (number, (series.seen + 1).min(run));
         }
         match place {
             Place::Rule => (self.rule, self.sums_sent) = (number.try_into().unwrap_or(MAX_RULES), 0),
-            Place::Sum => self.sums_sent += 1,
+            Place::Dimensions => self.clues = Clues::default(),
+            Place::Sum => (self.sums_sent, self.clues) = (self.sums_sent + 1, clues),
             _ => {}
         }
     }

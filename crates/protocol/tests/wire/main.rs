@@ -80,10 +80,10 @@ fn fields_that_a_later_release_appends_are_skipped_and_spoil_no_later_message() 
 }
 
 #[test]
-fn a_routine_report_takes_six_bytes_besides_its_sums() {
+fn a_routine_report_takes_four_bytes_besides_its_sums() {
     // A sum that has not moved takes one bit.
     let frames = send((0..20).map(|nth| FromSite::Report(pushed(nth, vec![7; 32]))));
-    assert_eq!(frames[19].len(), 32 / 8 + 6);
+    assert_eq!(frames[19].len(), 32 / 8 + 4);
 }
 
 #[test]
