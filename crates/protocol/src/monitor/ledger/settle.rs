@@ -105,6 +105,7 @@ impl LedgerProver {
         let earlier =
             self.surveyed.clone().filter(|_| !self.open.is_empty() && attempt.steps < self.cheap_steps());
         let mut survey = begun.unwrap_or_else(|| Survey { attendance, ..Survey::default() });
+        let is_listed = earlier.is_none();
         if let Some(mut lacks) = earlier {
             lacks.names.retain(|id| self.named.slot(*id).is_none());
             survey.lacks = lacks;
@@ -122,7 +123,7 @@ impl LedgerProver {
             lacks.pressing = self.pressing(now, &lacks, keys);
         }
         let needs_step = self.needs_step(attempt, &lacks);
-        if needs_step && !self.closes_ahead(&lacks, &mut listed, keys) {
+        if needs_step && !(is_listed && self.closes_ahead(&lacks, &mut listed, keys)) {
             if awaits_replies {
                 self.phase = Phase::Gathering(Attempt { needs_every_reply: true, ..attempt });
             } else if !self.pass_late_round(now, attempt, &lacks, keys) {
