@@ -25,6 +25,8 @@ BATCH_S, RESTLESS = 0.25, 60
 FAULTS = "leader leader_paused leader_cut both_leaders cold_start site site_for_long site_paused site_cut site_wiped site_and_leader edit flood"
 # Each ends in a takeover by a standby whose copy of the ledgers may be empty, old or have a gap.
 TAKEOVERS = "takeovers standbys_killed standbys_paused standbys_cut standbys_rolled site_killed_unseen site_wiped_unseen edit_unseen"
+# Each leaves the coordinators too little time for their rounds, and most do something else meanwhile.
+OVERLOADS = "starved starved_and_leader starved_and_site starved_and_site_cut starved_and_edit"
 
 
 def config(args: argparse.Namespace, extra: int = 0) -> str:
@@ -164,6 +166,24 @@ class Run:
             node.start()
         web.wait_for(lambda: all(node.answers() for node in nodes), 30)
 
+    def starve(self, meanwhile: str) -> None:
+        is_over, run_s = threading.Event(), self.dice.choice([0.004, 0.008, 0.016])
+
+        def stutter() -> None:
+            while not is_over.is_set():
+                for number, seconds in (signal.SIGSTOP, 0.15), (signal.SIGCONT, run_s):
+                    for node in self.cluster.coordinators:
+                        node.signal(number)
+                    time.sleep(seconds)
+
+        (thread := threading.Thread(target=stutter, daemon=True)).start()
+        time.sleep(self.dice.uniform(4, 12))
+        if meanwhile:
+            self.inject(meanwhile)
+        time.sleep(self.dice.choice([0, 2, 6]))
+        is_over.set()
+        thread.join()
+
     def edit(self) -> None:
         path = self.cluster.directory / "edited.toml"
         path.write_text(config(self.args, self.dice.randrange(3)))
@@ -177,6 +197,8 @@ class Run:
             self.edit()
         elif fault in TAKEOVERS.split():
             self.take_over(fault, site, seconds)
+        elif fault.startswith("starved"):
+            self.starve(fault.partition("_and_")[2])
         elif fault == "flood":
             for flooded in self.dice.sample(self.up, self.dice.choice([1, 3])):
                 self.floods[flooded] = began + 10
@@ -225,6 +247,7 @@ def main() -> int:
     parser.add_argument("--seconds", type=float, default=180, help="no fault begins after this")
     parser.add_argument("--faults", default=FAULTS)
     parser.add_argument("--takeovers", dest="faults", action="store_const", const=TAKEOVERS, help="every fault ends in a takeover")
+    parser.add_argument("--overloads", dest="faults", action="store_const", const=OVERLOADS, help="every fault starves the coordinators")
     parser.add_argument("--down", action="store_true", help="one site is dead throughout")
     parser.add_argument("--max-groups", type=int, default=100_000, help="2,000 lets a flood fill the tables")
     parser.add_argument("--apart", default="10ms", help="coordinators_apart, which sets the beat")

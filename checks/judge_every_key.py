@@ -214,7 +214,7 @@ class Judge:
                         self.check("no page is false", (self.values[name, None][tick - 120 : tick + 1, key] > rule.limit).any(), opened, (name, key))
             for tick in range(550, self.last, 10):
                 since, at = tick - DEADLINE - LEASE, (tick + self.first) / 10
-                if self.is_quiet(since - 30 - 2 * rule.wait, tick, ("site", "flood", "cold")):
+                if self.is_quiet(since - 30 - 2 * rule.wait, tick, ("site", "flood", "cold", "starved")):
                     across, back = self.owed(name, None, since, tick)
                     for promise, wrong in (("a failure has one page", across & (is_open[tick] != 1)), ("a page resolves", back & (is_open[tick] > 0))):
                         self.check(promise, not wrong.any(), at, (name, np.flatnonzero(wrong).tolist()[:9]))
