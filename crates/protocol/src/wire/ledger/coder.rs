@@ -29,6 +29,9 @@ static PARTS: [u64; 256] = {
     parts
 };
 
+/// A list of this many items spends a few bits to spare time on each.
+pub const LONG_LIST: usize = 256;
+
 pub const OUT_OF_RANGE: WireError = WireError("a number is out of range");
 
 /// What a value is. Each has chances of its own for each of the circumstances that are given with it.
@@ -111,6 +114,17 @@ impl Chances {
     fn of(&mut self, context: Context) -> &mut [Chance; 16] {
         self.0.entry(context).or_insert([Chance::UNKNOWN; 16])
     }
+}
+
+/// The chance of one more stride in a gap between the numbers that are present, and the bits of its rest.
+#[expect(clippy::cast_possible_truncation, reason = "a chance is below 1")]
+fn stride_for(absent: u64, present: u64) -> (u16, u32) {
+    const ONE: u64 = 1 << 32;
+    let (mut chance, mut rest_bits) = (absent * ONE / (absent + present), 0);
+    while chance > ONE / 4 * 3 {
+        (chance, rest_bits) = (chance * chance / ONE, rest_bits + 1);
+    }
+    ((chance >> (32 - CHANCE_BITS)) as u16, rest_bits)
 }
 
 /// Writes or reads one frame.
@@ -270,11 +284,14 @@ impl<'a> Coder<'a> {
     pub fn subset(&mut self, context: Context, range: u64, members: &[u32]) -> Result<Vec<u32>, WireError> {
         let count = if range == 0 { 0 } else { self.count(context, members.len())? };
         let mut absent = range.min(1 << u32::BITS).checked_sub(count as u64).ok_or(OUT_OF_RANGE)?;
-        let (mut read, mut next) = (Vec::new(), 0);
+        let (mut read, mut next, mut stride) = (Vec::new(), 0, (0, 0));
         for at in 0..count {
             self.spend(size_of::<u32>())?;
             let member = members.get(at).map_or(0, |&member| u64::from(member));
-            let gap = self.gap(absent, (count - at) as u64, member.saturating_sub(next))?;
+            if count - at < LONG_LIST || at.is_multiple_of(LONG_LIST / 4) {
+                stride = stride_for(absent, (count - at) as u64);
+            }
+            let gap = self.gap(absent, stride, member.saturating_sub(next))?;
             read.push((next + gap).try_into().map_err(|_| OUT_OF_RANGE)?);
             (next, absent) = (next + gap + 1, absent - gap);
         }
@@ -282,14 +299,10 @@ impl<'a> Coder<'a> {
     }
 
     /// How many numbers are absent before the next that is present. It is geometric, and told in whole strides and a rest.
-    #[expect(clippy::cast_possible_truncation, reason = "a chance is below 1, and a rest below 2^32")]
-    fn gap(&mut self, absent: u64, present: u64, gap: u64) -> Result<u64, WireError> {
-        const ONE: u64 = 1 << 32;
-        let (mut chance_of_stride, mut rest_bits) = (absent * ONE / (absent + present), 0);
-        while chance_of_stride > ONE / 4 * 3 {
-            (chance_of_stride, rest_bits) = (chance_of_stride * chance_of_stride / ONE, rest_bits + 1);
-        }
-        let (chance, mut strides) = ((chance_of_stride >> (32 - CHANCE_BITS)) as u16, 0);
+    #[expect(clippy::cast_possible_truncation, reason = "a rest is below 2^32")]
+    #[inline]
+    fn gap(&mut self, absent: u64, (chance, rest_bits): (u16, u32), gap: u64) -> Result<u64, WireError> {
+        let mut strides = 0;
         while strides < absent >> rest_bits && self.arithmetic.decide(chance, gap >> rest_bits > strides) {
             self.spend(0)?;
             strides += 1;

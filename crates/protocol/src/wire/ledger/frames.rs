@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use super::Shape;
-use super::coder::{Coder, Topic};
+use super::coder::{Coder, LONG_LIST, Topic};
 use super::held::{CLASSES, Held, Place};
 use super::requests::names;
 use super::seal::Seal;
@@ -189,7 +189,8 @@ impl Frames {
         coder.spend(buckets.len() * size_of::<Rows>())?;
         let mut rows = vec![Rows::NONE; buckets.len()];
         let buckets = Vec::from_iter(places.iter().map(|at| buckets[*at as usize]));
-        for ((at, &bucket), ref old) in places.into_iter().zip(&buckets).zip(self.held.all_of(&buckets)) {
+        for ((at, &bucket), place) in places.into_iter().zip(&buckets).zip(self.held.places_of(&buckets)) {
+            let old = &self.held.stated_at(place);
             let given = Statement::Pushes(answer.rows.get(at as usize).cloned().unwrap_or_default());
             match (Cell { shape: self.shape, bucket, old }).code(coder, Occasion::Queried, &given)? {
                 Statement::Pushes(read) => rows[at as usize] = read,
@@ -236,15 +237,8 @@ impl Frames {
             }
         }
         let (mut read, blank) = (Vec::with_capacity(changes.len().max(directives.len())), Statement::NO_DEBT);
-        let buckets = Vec::from_iter(directives.iter().map(|(bucket, _)| *bucket));
-        for (at, (&(bucket, mode), ref old)) in directives.iter().zip(self.held.all_of(&buckets)).enumerate()
-        {
-            let given = directed.get(at).copied().unwrap_or(&blank);
-            let cell = Cell { shape: self.shape, bucket, old };
-            read.push((bucket, cell.code(coder, Occasion::Directed(mode), given)?));
-        }
         // Places must stay as they are until all have been named.
-        let mut moving = Vec::from_iter(0..read.len());
+        let mut moving = self.directed(coder, directives, &directed, &mut read)?;
         for (class, given) in (0..).zip(&mut held) {
             given.sort_unstable_by_key(|(slot, _)| *slot);
             let changed = self.some_of(coder, class, self.held.len_of(class) as u64, given, &blank)?;
@@ -267,6 +261,41 @@ impl Frames {
         read.sort_unstable_by_key(|(bucket, _)| *bucket);
         let is_each_once = read.is_sorted_by(|(before, _), (after, _)| before < after);
         is_each_once.then_some(read).ok_or(WireError("a bucket is listed twice"))
+    }
+
+    /// Begins a list of changes with the statements that were directed. Gives the places in it of those that may be held.
+    fn directed(
+        &self,
+        coder: &mut Coder<'_>,
+        directives: &[(Bucket, Mode)],
+        given: &[&Statement],
+        read: &mut Vec<Change>,
+    ) -> Result<Vec<usize>, WireError> {
+        const NO_ROWS: Statement = Statement::Pushes(Rows::NONE);
+        let (buckets, blank) = (Vec::from_iter(directives.iter().map(|it| it.0)), Statement::NO_DEBT);
+        let given = |at: usize| given.get(at).copied().unwrap_or(&blank);
+        // In a storm, a site lacks most of the keys that it has never spoken of. Of those, only the others are told.
+        let places = self.held.places_of(&buckets);
+        let may_lack = |at: &usize| {
+            directives.len() >= LONG_LIST && directives[*at].1 == Mode::Push && places[*at].is_none()
+        };
+        let strange = Vec::from_iter((0..directives.len()).filter(may_lack));
+        let told =
+            Vec::from_iter((0..).zip(&strange).filter(|(_, at)| *given(**at) != NO_ROWS).map(|it| it.0));
+        let told = coder.subset(Topic::Count.given([7]), strange.len() as u64, &told)?;
+        let (mut told, mut moving) =
+            (told.into_iter().map(|nth| strange[nth as usize]).peekable(), Vec::new());
+        for (at, &(bucket, mode)) in directives.iter().enumerate() {
+            if may_lack(&at) && told.next_if_eq(&at).is_none() {
+                coder.spend(size_of::<Change>())?;
+                read.push((bucket, NO_ROWS));
+            } else {
+                let cell = Cell { shape: self.shape, bucket, old: &self.held.stated_at(places[at]) };
+                read.push((bucket, cell.code(coder, Occasion::Directed(mode), given(at))?));
+                moving.push(at);
+            }
+        }
+        Ok(moving)
     }
 
     /// Which numbers below `range` have a change, each with what a writer has for it.

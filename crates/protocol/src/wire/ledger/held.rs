@@ -76,14 +76,19 @@ impl Held {
         prefetch_index(&self.classes[usize::from(place.class)], place.slot as usize);
     }
 
-    /// What is stated of each of some buckets.
-    pub fn all_of(&self, buckets: &[Bucket]) -> impl Iterator<Item = Statement> {
+    /// The place of each of some buckets. The processor fetches their statements meanwhile.
+    pub fn places_of(&self, buckets: &[Bucket]) -> Vec<Option<Place>> {
         let mut places = Vec::with_capacity(buckets.len());
         for batch in buckets.chunks(BATCH) {
             batch.iter().for_each(|bucket| self.places.prefetch(*bucket));
             places.extend(batch.iter().map(|bucket| self.place(*bucket).inspect(|it| self.prefetch(*it))));
         }
-        places.into_iter().map(|place| place.map_or(Statement::NO_DEBT, |place| self.at(place).1))
+        places
+    }
+
+    #[inline]
+    pub fn stated_at(&self, place: Option<Place>) -> Statement {
+        place.map_or(Statement::NO_DEBT, |place| self.at(place).1)
     }
 
     /// Replaces the statement at a place if it stays there, which is found with no search. False if it would not.

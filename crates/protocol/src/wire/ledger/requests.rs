@@ -4,7 +4,7 @@ use itertools::Itertools;
 use safezone_rules::GroupKey;
 
 use super::Shape;
-use super::coder::{Coder, Topic};
+use super::coder::{Coder, LONG_LIST, Topic};
 use super::seal::Need;
 use crate::Tick;
 use crate::message::ledger::{Bucket, Direction, Mode, Request, Spelling};
@@ -167,12 +167,19 @@ fn with_modes(
     let numbers = Vec::from_iter(given.iter().map(|(number, _)| *number));
     let numbers = coder.subset(Topic::Count.given([4 + list]), range, &numbers)?;
     let (mut modes, mut last) = (given.iter().map(|(_, mode)| *mode), 0);
-    let with_mode = |number| {
-        last =
-            coder.symbol(Topic::Mode.given([list, last.into()]), 3, modes.next().unwrap_or_default() as u8);
+    let is_uniform =
+        numbers.len() >= LONG_LIST && coder.flag(Topic::Flag.given([1]), modes.clone().all_equal());
+    let with_mode = |(nth, number)| {
+        if nth == 0 || !is_uniform {
+            last = coder.symbol(
+                Topic::Mode.given([list, last.into()]),
+                3,
+                modes.next().unwrap_or_default() as u8,
+            );
+        }
         (number, Mode::ALL.get(usize::from(last)).copied().unwrap_or(Mode::Push))
     };
-    Ok(numbers.into_iter().map(with_mode).collect())
+    Ok(numbers.into_iter().enumerate().map(with_mode).collect())
 }
 
 /// Keys by name. Each is told by how it differs from the last.
