@@ -90,7 +90,8 @@ impl LedgerPolicy {
             self.waning.look(monitor);
             self.releases.withdraw(monitor, &self.waning.buckets, false);
         }
-        let mut sites = if open.is_empty() { Vec::new() } else { prover.panel().sites().to_vec() };
+        let mut sites =
+            if open.is_empty() && !self.is_rushed { Vec::new() } else { prover.panel().sites().to_vec() };
         let (is_slow, left) = (monitor.cadence().is_slow, prover.cheap_steps().saturating_sub(steps));
         if left == 0 || (!is_slow && sites.len() < FEW_SITES) {
             return self.direct(sites, &[]);
@@ -98,6 +99,9 @@ impl LedgerPolicy {
         // Under a limit on a total a large site has no more to lend than any other, so only a step for many is of use.
         let is_total = !monitor.rule().condition.statistic.is_per_record();
         if left > 1 && is_total && prover.zones().is_some_and(|zones| !zones.needs_witness()) {
+            return vec![LedgerAdvice::Pass];
+        }
+        if prover.gains_little_by_cheap_steps() {
             return vec![LedgerAdvice::Pass];
         }
         let growth = if is_slow { GROWTH } else { URGENT_GROWTH };

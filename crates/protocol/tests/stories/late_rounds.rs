@@ -206,12 +206,13 @@ fn a_key_pages_although_each_round_outlasts_the_sites_memory() {
 
 /// The leader takes a step once in so many milliseconds, until then.
 fn crawl_until(stage: &mut Stage, step_ms: u64, seconds: f64) -> String {
-    let mut said = String::new();
-    while let end = (stage.first().1.unix_ms - START_MS + step_ms - 50) as f64 / 1e3
+    // After a step of over a second, a leader first takes in what has come.
+    let (mut said, rest_ms) = (String::new(), if step_ms > 1_000 { 50 } else { 10 });
+    while let end = (stage.first().1.unix_ms - START_MS + step_ms - rest_ms) as f64 / 1e3
         && end <= seconds
     {
         said += &work_until(stage, end);
-        said += &stage.run(50);
+        said += &stage.run(rest_ms);
     }
     said
 }
@@ -237,7 +238,7 @@ fn sites_do_not_run_ahead_of_an_overloaded_leader_and_it_catches_up_at_once() {
     let is_ahead =
         |line: &&str| !line.contains("at 12.1") && line.contains(" is [") && line.contains("answers");
     assert_eq!(said.lines().find(is_ahead), None);
-    assert!(stage.has_paged());
+    assert!(stage.has_paged(), "{said}");
     assert_eq!(progress(&mut stage).rounds.1, 0, "a round was given up");
     stage.run(1_000);
     assert_eq!((progress(&mut stage).wait, stage.answer_for("acme")), (Wait::Nothing, Some("FIRING")));
@@ -255,6 +256,21 @@ fn a_dip_at_a_tick_that_held_sites_have_skipped_ends_a_wait() {
         stage.run(1_000);
         assert_eq!(stage.answer_for("acme"), Some("FIRING"));
     }
+}
+
+#[test]
+fn a_leader_with_no_pause_between_its_rounds_still_gives_a_storm_floors() {
+    let mut stage = Stage::keyed(1, ERRORS);
+    stage.set_bounds(Bounds { changes_per_step: 1_500, ..Default::default() });
+    let mut said = stage.run_to(5.0);
+    for seconds in 6..25 {
+        for (site, nth) in (0..3).flat_map(|site| (0..1_500).map(move |nth| (site, nth))) {
+            stage.set(site, &format!("c{nth}"), [100_000, 90_000].map(|sum| sum + i128::from(seconds)));
+        }
+        said += &crawl_until(&mut stage, 500, f64::from(seconds));
+    }
+    assert!(stage.has_paged() && said.contains("stay at"));
+    assert!(progress(&mut stage).pushed_keys < 300);
 }
 
 #[test]

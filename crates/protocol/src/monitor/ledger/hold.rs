@@ -9,13 +9,18 @@ use std::ops::{Range, RangeInclusive};
 
 use super::LedgerProver;
 use super::feed::Feed;
-use crate::message::ledger::{Direction, Reply, Request};
+use super::unsent::Wish;
+use crate::message::ledger::{Direction, Mode, Reply, Request};
 use crate::monitor::Keys;
 use crate::timing::BEAT_TICKS;
-use crate::{Now, TICK_MS, Tick};
+use crate::{Now, SiteId, TICK_MS, Tick};
 
 /// Under a long `for`, sites are held this long before the next judged tick, since a busy leader's orders are slow.
 const LEAD_MS: u64 = 1_000;
+
+/// An overloaded slow round releases about this many pushes. That takes as long as to read them for three rounds, so a whole
+/// storm at once would make the next round late.
+const MOST_RELEASED: usize = 400_000;
 
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct Hold {
@@ -27,6 +32,11 @@ pub(super) struct Hold {
     load_ms: u64,
     /// When that was last looked at.
     noted_ms: Option<u64>,
+    /// How many pushes have been released in that time.
+    released: usize,
+    /// Whether that other round followed with no pause, and whether there has been one since.
+    pub is_rushed: bool,
+    has_paused: bool,
 }
 
 impl Hold {
@@ -42,8 +52,10 @@ impl Hold {
         }
     }
 
-    pub fn forget_load(&mut self) {
-        self.load_ms = 0;
+    /// A round has closed, and the next opens.
+    pub fn note_next_round(&mut self) {
+        self.is_rushed = !std::mem::take(&mut self.has_paused);
+        (self.load_ms, self.released) = (0, 0);
     }
 }
 
@@ -61,6 +73,21 @@ impl LedgerProver {
     /// Whether clients are waiting for an overloaded leader, or soon will be. Each step then takes a second or more.
     pub(super) fn is_pressed(&self) -> bool {
         self.is_overloaded() && (self.holds_sites() || self.rounds == 0)
+    }
+
+    /// Drops the releases that an overloaded round has no time for, which are all while the rule has yet to have a status.
+    pub(super) fn ration_releases(&mut self, advised: &mut Vec<(Vec<SiteId>, Wish)>) {
+        let most = match self.rounds {
+            _ if !self.is_overloaded() => return,
+            0 => 0,
+            _ if self.cadence.is_slow => MOST_RELEASED,
+            _ => return,
+        };
+        advised.retain(|(sites, wish)| {
+            let (is_release, has_room) = (wish.mode != Mode::Push, self.hold.released < most);
+            self.hold.released += usize::from(is_release) * sites.len() * wish.buckets.len();
+            has_room || !is_release
+        });
     }
 
     /// Holds the sites of a slow round that is about to be overtaken. With the 3 s deadline there is no telling that early.
@@ -89,6 +116,7 @@ impl LedgerProver {
     }
 
     pub(super) fn release_sites(&mut self, now: Now) {
+        self.hold.has_paused = true;
         self.move_hold(now, self.tick..=self.tick, false);
     }
 

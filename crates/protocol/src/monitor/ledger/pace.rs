@@ -32,7 +32,7 @@ impl LedgerProver {
             self.tick_to_skip_to(now, latest.min(self.tick + BEAT_TICKS)).unwrap_or(next)
         };
         self.head_for(now, next..tick, 0, keys);
-        self.hold.forget_load();
+        self.hold.note_next_round();
     }
 
     /// The last later tick up to `latest` that every site has spoken of, unless the rule's state can hang on those between.
@@ -146,6 +146,9 @@ impl LedgerProver {
         let is_late = self.has_lapsed(now);
         let holds =
             (is_late && passed >= MAX_PASSED) || (self.is_overloaded() && (is_late || self.holds_sites()));
+        // Sites that have skipped an earlier tick may no longer have it.
+        let latest = self.cadence.judged_at(now.tick() - 1);
+        let ticks = if holds || self.holds_sites() { ticks.start..latest } else { ticks };
         let first =
             if self.holds_sites() && self.is_worth_hearing(&ticks, keys) { ticks.start } else { ticks.end };
         self.move_hold(now, first..=ticks.end, holds);

@@ -91,6 +91,8 @@ impl LedgerProver {
 
     pub(super) fn needs_step(&self, attempt: Attempt, lacks: &Lacks) -> bool {
         !lacks.open.is_empty()
+            // A leader that has no pause between its rounds can send releases only in a step.
+            || (attempt.steps == 0 && self.hold.is_rushed && self.pushed.len() > MANY_OPEN)
             || (lacks.needs_cut && self.silent_sites().next().is_some())
             || (!lacks.names.is_empty() && attempt.steps < self.cheap_steps() + FULL_STEPS)
     }
@@ -129,6 +131,12 @@ impl LedgerProver {
         }
     }
 
+    /// Whether steps that ask only some sites would take longer than the directives that they spare.
+    /// Keys with an alert go to every site in any case.
+    pub fn gains_little_by_cheap_steps(&self) -> bool {
+        self.is_pressed() && self.open.len() * self.panel.sites().len() <= LARGE_STEP
+    }
+
     /// How many steps of a round may ask only some sites.
     pub fn cheap_steps(&self) -> u32 {
         if self.cadence.is_slow { SLOW_CHEAP_STEPS } else { 1 }
@@ -140,7 +148,8 @@ impl LedgerProver {
     }
 
     /// Drafts the directives that have been advised, together with all that the round lacks.
-    pub(super) fn take_step(&mut self, now: Now, advised: Vec<(Vec<SiteId>, Wish)>) {
+    pub(super) fn take_step(&mut self, now: Now, mut advised: Vec<(Vec<SiteId>, Wish)>) {
+        self.ration_releases(&mut advised);
         let (attempt, lacks) = match std::mem::replace(&mut self.phase, Phase::Closed) {
             Phase::Directing(attempt, lacks) => (attempt, lacks),
             phase => {
@@ -168,11 +177,8 @@ impl LedgerProver {
         self.phase = Phase::Gathering(Attempt { steps, patient_until_ms, needs_every_reply, ..attempt });
         let mut unsent = Unsent { is_awaited: true, ..Unsent::default() };
         let except: Arc<[Bucket]> = if is_cheap { [].into() } else { lacks.open[..].into() };
-        // Releases would delay the first status by as long as the pushes did.
-        let may_release = self.rounds > 0 || !self.is_pressed();
         advised
             .into_iter()
-            .filter(|(_, wish)| may_release || wish.mode == Mode::Push)
             .for_each(|(sites, wish)| unsent.add(sites, Wish { except: except.clone(), ..wish }));
         if !is_cheap {
             if lacks.directives >= WORTH_A_LATE_STEP.end {
@@ -247,10 +253,7 @@ impl LedgerProver {
             0 => now.steady_ms + self.cadence.first_patience_ms(),
             _ => now.steady_ms + PATIENCE_MS,
         };
-        // Keys that have an alert are put to every site in any case.
-        let spares_little = self.is_pressed() && self.open.len() * self.panel.sites().len() <= LARGE_STEP;
-        (has_time && !spares_little && attempt.steps < self.cheap_steps() && now.steady_ms < end_ms)
-            .then_some(end_ms)
+        (has_time && attempt.steps < self.cheap_steps() && now.steady_ms < end_ms).then_some(end_ms)
     }
 
     fn leave_out_of_round(&mut self, site: SiteId) {

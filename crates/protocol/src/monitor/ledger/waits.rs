@@ -40,13 +40,16 @@ impl LedgerProver {
     /// A cut of the keys whose waits are over, ahead of a round that has steps to take. Their deadline can be much nearer
     /// than that of any other key.
     pub(super) fn end_waits(&mut self, scope: &Scope, keys: &Keys) -> Option<Round> {
+        let has_passed_ticks = keys.round() + self.cadence.interval != self.tick;
         if self.rounds == 0
-            || keys.round() + self.cadence.interval != self.tick
+            || (has_passed_ticks && !self.holds_sites())
             || self.silent_sites().next().is_some()
         {
             return None;
         }
-        let ended = keys.wait_ends(self.tick).map(|(slot, _)| slot);
+        // A wait that has been carried through those has no cut, and so is not among the kernel's.
+        let carried = has_passed_ticks.then(|| self.waiting_at(self.tick, keys)).into_iter().flatten();
+        let ended = keys.wait_ends(self.tick).map(|(slot, _)| slot).chain(carried);
         let ended = BTreeSet::from_iter(ended.filter(|slot| self.is_waiting_at(self.tick, *slot, keys)));
         let round = self.round_of_waits(ended.into_iter(), scope, keys);
         if round.findings.is_empty() || round.flaw.is_some() || !matches!(round.source, Source::Cut(_)) {
