@@ -268,16 +268,16 @@ impl Book {
 
     /// The same for many sites at once.
     pub(super) fn state_all(&mut self, all: &[Restatement<'_>]) {
-        let (mut parts, mut work) = ([const { Vec::new() }; 1 << SHARD_BITS], 0);
-        for &(site, pushes_all, changes) in all {
+        let workers = self.workers.for_statements(all.iter().map(|(.., changes)| changes.len()).sum());
+        let by_shard = workers.map(all.to_vec(), |(site, pushes_all, changes)| {
             let speaker = Speaker { site, pushes_all, role: self.panel.role_of(site) };
-            for part in changes.chunk_by(|a, b| self.shard_of(a.0) == self.shard_of(b.0)) {
-                parts[self.shard_of(part[0].0)].push((speaker, part));
-            }
-            work += changes.len();
-        }
+            let parts = changes.chunk_by(|a, b| self.shard_of(a.0) == self.shard_of(b.0));
+            Vec::from_iter(parts.map(|part| (self.shard_of(part[0].0), (speaker, part))))
+        });
+        let mut parts = [const { Vec::new() }; 1 << SHARD_BITS];
+        by_shard.into_iter().flatten().for_each(|(shard, part)| parts[shard].push(part));
         let jobs = self.shards.iter_mut().zip(parts).filter(|(_, parts)| !parts.is_empty());
-        self.workers.for_statements(work).map(jobs.collect(), |(shard, parts)| {
+        workers.map(jobs.collect(), |(shard, parts)| {
             parts.into_iter().for_each(|(speaker, part)| shard.state(speaker, part));
         });
         all.iter().filter(|(.., changes)| !changes.is_empty()).for_each(|(site, ..)| self.note_held(*site));
