@@ -129,7 +129,8 @@ fn after_two_beats_of_work(bounds: Bounds, news: impl Fn(&mut Stage, usize)) -> 
 fn a_full_inbox_decodes_nothing_between_steps_and_asks_again_for_what_it_has_dropped() {
     let (mut stage, unread) =
         after_two_beats_of_work(Bounds { inbox_bytes: 1, ..Bounds::default() }, |stage, beat| {
-            stage.set(0, ["cove", "acme"][beat], [[9, 9], [1_000, 900]][beat]);
+            (0..KEYS).for_each(|nth| stage.set(0, &junk(nth, 0), [1, 1]));
+            stage.set(0, "acme", [1_000, [0, 900][beat]]);
         });
     assert!(unread[0] > 0 && unread[1] == unread[0], "{unread:?}");
     let answer = (0..100).find_map(|_| {

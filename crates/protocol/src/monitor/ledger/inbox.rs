@@ -15,6 +15,9 @@ use crate::monitor::Prover;
 use crate::workers::{Cost, Crew, Job};
 use crate::{Now, SiteId};
 
+/// A site's part of the memory is at least this. The short start of a long chunk must not keep the rest out.
+const LEAST_MEMORY: usize = 4 << 10;
+
 /// A report takes as long as so many statements, beside those that it has.
 const REPORT_STATEMENTS: usize = 4;
 
@@ -129,7 +132,7 @@ impl LedgerMonitor {
         affords: impl FnOnce(u64) -> bool,
     ) {
         let LedgerProver { inbox, feeds, book, changes_per_step, .. } = &mut self.prover;
-        let own_part = inbox.most_memory / feeds.len().max(1);
+        let own_part = LEAST_MEMORY.max(inbox.most_memory / feeds.len().max(1));
         let Some(feed) = feeds.get_mut(&site) else { return };
         let section = sections.find(|section| section.stream == feed.id());
         let adds =
