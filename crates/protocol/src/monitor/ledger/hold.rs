@@ -22,6 +22,9 @@ const LEAD_MS: u64 = 1_000;
 /// storm at once would make the next round late.
 const MOST_RELEASED: usize = 400_000;
 
+/// With no pause, one round in so many takes a step for releases alone. If each did, there would never be a pause again.
+const RUSHED_ROUNDS: u32 = 3;
+
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct Hold {
     /// See [`Request::Hold`].
@@ -34,8 +37,8 @@ pub(super) struct Hold {
     noted_ms: Option<u64>,
     /// How many pushes have been released in that time.
     released: usize,
-    /// Whether that other round followed with no pause, and whether there has been one since.
-    pub is_rushed: bool,
+    /// How many rounds in a row have opened with no pause, and whether there has been one since.
+    rushed: u32,
     has_paused: bool,
 }
 
@@ -52,9 +55,14 @@ impl Hold {
         }
     }
 
+    /// Whether the policy has gone for long without a pause in which to send releases.
+    pub fn owes_releases(self) -> bool {
+        self.rushed == RUSHED_ROUNDS
+    }
+
     /// A round has closed, and the next opens.
     pub fn note_next_round(&mut self) {
-        self.is_rushed = !std::mem::take(&mut self.has_paused);
+        self.rushed = if std::mem::take(&mut self.has_paused) { 0 } else { self.rushed % RUSHED_ROUNDS + 1 };
         (self.load_ms, self.released) = (0, 0);
     }
 }

@@ -68,7 +68,9 @@ impl LedgerProver {
     /// A site that is ahead of the round answers each directive for every tick between, so a late round costs more than
     /// the next would.
     pub(super) fn pass_late_round(&mut self, now: Now, attempt: Attempt, lacks: &Lacks, keys: &Keys) -> bool {
-        if self.holds_sites() {
+        let lacks_nothing =
+            lacks.open.is_empty() && lacks.names.is_empty() && self.silent_sites().next().is_none();
+        if self.holds_sites() || lacks_nothing {
             return false;
         }
         let latest = self.cadence.judged_at(now.tick() - 1);

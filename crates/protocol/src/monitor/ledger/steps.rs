@@ -92,7 +92,7 @@ impl LedgerProver {
     pub(super) fn needs_step(&self, attempt: Attempt, lacks: &Lacks) -> bool {
         !lacks.open.is_empty()
             // A leader that has no pause between its rounds can send releases only in a step.
-            || (attempt.steps == 0 && self.hold.is_rushed && self.pushed.len() > MANY_OPEN)
+            || (attempt.steps == 0 && self.hold.owes_releases() && self.pushed.len() > MANY_OPEN)
             || (lacks.needs_cut && self.silent_sites().next().is_some())
             || (!lacks.names.is_empty() && attempt.steps < self.cheap_steps() + FULL_STEPS)
     }
