@@ -274,6 +274,16 @@ fn a_leader_with_no_pause_between_its_rounds_still_gives_a_storm_floors() {
 }
 
 #[test]
+fn a_small_rule_with_no_for_holds_no_site_because_the_leaders_steps_are_long() {
+    let mut stage = Stage::keyed(1, ERRORS);
+    stage.set_bounds(Bounds { slice: 1, ..Default::default() });
+    stage.run_to(5.0);
+    (0..12).for_each(|nth| stage.set(0, &format!("c{nth}"), [1_000, 900]));
+    let said = crawl_until(&mut stage, 500, 10.0) + &stage.run_to(12.0);
+    assert!(stage.has_paged() && !said.contains("stay at"), "{said}");
+}
+
+#[test]
 fn a_late_round_is_not_settled_if_the_next_is_at_hand() {
     let mut stage = Stage::keyed(1, ERRORS);
     stage.run_to(5.0);

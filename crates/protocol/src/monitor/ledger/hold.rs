@@ -13,7 +13,7 @@ use super::unsent::Wish;
 use crate::message::ledger::{Direction, Mode, Reply, Request};
 use crate::monitor::Keys;
 use crate::timing::BEAT_TICKS;
-use crate::{Now, SiteId, TICK_MS, Tick};
+use crate::{Bounds, Now, SiteId, TICK_MS, Tick};
 
 /// Under a long `for`, sites are held this long before the next judged tick, since a busy leader's orders are slow.
 const LEAD_MS: u64 = 1_000;
@@ -35,14 +35,21 @@ pub(super) struct Hold {
     load_ms: u64,
     /// When that was last looked at.
     noted_ms: Option<u64>,
-    /// How many pushes have been released in that time.
+    /// How many statements have been entered in that time, and how many pushes released.
+    pub entered: usize,
     released: usize,
     /// How many rounds in a row have opened with no pause, and whether there has been one since.
     rushed: u32,
     has_paused: bool,
+    /// The statements that all workers can deal with in one step.
+    step_statements: usize,
 }
 
 impl Hold {
+    pub fn new(bounds: Bounds) -> Self {
+        Self { step_statements: bounds.changes_per_step.saturating_mul(bounds.lanes), ..Self::default() }
+    }
+
     pub fn note_load(&mut self, now: Now, has_work_left: bool) {
         let since_ms = self.noted_ms.replace(now.steady_ms).filter(|_| has_work_left);
         self.load_ms += since_ms.map_or(0, |since_ms| now.steady_ms.saturating_sub(since_ms));
@@ -63,7 +70,7 @@ impl Hold {
     /// A round has closed, and the next opens.
     pub fn note_next_round(&mut self) {
         self.rushed = if std::mem::take(&mut self.has_paused) { 0 } else { self.rushed % RUSHED_ROUNDS + 1 };
-        (self.load_ms, self.released) = (0, 0);
+        (self.load_ms, self.entered, self.released) = (0, 0, 0);
     }
 }
 
@@ -74,8 +81,10 @@ impl LedgerProver {
     }
 
     /// Whether the round has waited for the leader for a beat. One that has only waited for sites gains nothing by a hold.
+    /// With the 3 s deadline, nor does one that has only waited for other rules: it has no time to ask for its updates.
     pub(super) fn is_overloaded(&self) -> bool {
         self.hold.load_ms >= self.cadence.interval.min(BEAT_TICKS) * TICK_MS
+            && (self.cadence.is_slow || self.hold.entered > self.hold.step_statements)
     }
 
     /// Whether clients are waiting for an overloaded leader, or soon will be. Each step then takes a second or more.

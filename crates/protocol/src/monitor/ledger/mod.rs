@@ -220,7 +220,7 @@ impl LedgerProver {
             named: Named::new(hashing),
             tick: Tick(0),
             phase: Phase::Closed,
-            hold: hold::Hold::default(),
+            hold: hold::Hold::new(bounds),
             survey: None,
             surveyed: None,
             deferral: deferral::Deferral::default(),

@@ -204,6 +204,7 @@ impl LedgerProver {
                     break;
                 }
                 changes_left = changes_left.saturating_sub(step.changes.len());
+                self.hold.entered += step.changes.len();
                 let old = feed.stated.as_ref().filter(|_| feed.is_present);
                 due.push(*site);
                 starting.extend(step.replaces.then_some(*site));
