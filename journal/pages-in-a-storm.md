@@ -76,7 +76,7 @@ With the turns, the window and [the filter of groups](bugs/storm-across-a-failov
 - **`bystander_and_leader_die_in_a_storm`.** No resolution came for 6 s after about the 200th. The first guess was a lost wake-up, but the pager never paused.
   A lone coordinator's restart sends the 1,200 open pages anew, and all but 200 of a mass recovery's resolutions wait their turn behind those.
 
-Reading on from there gave five ways in which a new incident still waited. Each now has a test.
+Reading on from there gave six ways in which a new incident still waited. Each now has a test.
 
 | It waited | Now |
 |---|---|
@@ -85,6 +85,7 @@ Reading on from there gave five ways in which a new incident still waited. Each 
 | For a checkpoint, if its key had changed since the last. By calculation that is up to 20 s with 100,000 keys | The recent note has it early, with its key's earlier pages |
 | For a checkpoint, after any of its rule's pages were given up | Only the keys that lost pages wait |
 | For a new leader to load the storm, if its key had resolved lately | The filter has only the groups with an open or waiting page |
+| For that too, if it had opened just before the takeover | Up to 100 such of a rule page at once, unless their keys have changed again |
 
 **Not taken: dropping a page that is sent anew, once its resolution waits too.** It would halve the second story's requests. But if the store is a backup, that page can be on-call's only news of a second failure.
 

@@ -3,7 +3,7 @@
 //! The rules that have the most alerts, pages or changes are **crowded**. A new leader takes over the others first, from
 //! the head of the checkpoint, and pages for them. Meanwhile it takes over the crowded rules in just the same way on another
 //! thread, and then joins the two. Until then it saves no checkpoint, and its other notes say of those rules what they did.
-//! It only adds their **newcomers**: new incidents of groups of which neither the notes nor the changes since have anything.
+//! It only adds their **newcomers**: new incidents of groups of which neither the notes nor the changes since have anything else.
 
 use std::collections::BTreeSet;
 
@@ -60,7 +60,7 @@ impl PagingState {
         notes: Notes,
         takeover: Takeover,
         bounds: Bounds,
-        news: News,
+        mut news: News,
         explain: impl Fn(&Reason, &[SiteId]) -> String,
     ) -> (Self, Option<Crowded>) {
         let mut rules = largest(news.changes.iter().map(|change| (change.rule.as_str(), 1)), bounds.slice);
@@ -75,13 +75,13 @@ impl PagingState {
             &news,
             0,
             |rule| !rules.contains(rule),
-            explain,
+            &explain,
         );
         let Self { book, incidents, .. } = &mut paging;
         incidents.intake.pause(&rules, book.epoch);
         let trusts_notes = book.log.has_checkpoint() && !book.adoptions.are_possible();
         if let Some(saved) = notes.checkpoint.groups().filter(|_| trusts_notes) {
-            incidents.intake.admit_newcomers([saved, Sieve::of(notes.recent.alerts())], &news.changes);
+            incidents.intake.admit_newcomers([saved, Sieve::of(notes.recent.alerts())], &mut news, &bounds);
         }
         book.log.go_without(&rules, &notes.recent);
         let recent = notes.recent.pages().filter(|page| rules.contains(page.alert.rule()));
@@ -93,6 +93,7 @@ impl PagingState {
             // The last leader may have delivered any of their pages without recording it.
             outbox.raise_to(book.epoch);
         }
+        incidents.catch_up(book, takeover.now_ms, &news, bounds.slice, |rule| !rules.contains(rule), explain);
         (paging, Some(Crowded { rules, notes, takeover, bounds, news }))
     }
 

@@ -14,8 +14,8 @@ use safezone_rules::Rule;
 use super::Bounds;
 use super::outbox::Origin;
 use super::sieve::Sieve;
-use crate::Counts;
 use crate::labels::values_of;
+use crate::{Counts, News};
 
 /// The queues together get this part of a slice at each step. A page takes about ten steps to leave.
 const QUEUED_PARTS: usize = 4;
@@ -42,9 +42,7 @@ impl Queued {
         bounds: &Bounds,
     ) -> Vec<Self> {
         let (mut changes, mut ranked) = (Vec::from_iter(changes), Vec::new());
-        for round in
-            changes.chunk_by_mut(|one, next| (&one.rule, one.at_unix_ms) == (&next.rule, next.at_unix_ms))
-        {
+        for round in changes.chunk_by_mut(|one, next| are_of_one_round(one, next)) {
             // A commit can have a storm's findings, restatements and recoveries beside a new incident.
             let kind = |it: &Change| (opens(it), it.status.decision().map(|found| found.cut.tick));
             let (rule, mut alike) = (rule(&round[0].rule), BTreeMap::<_, Vec<u64>>::new());
@@ -84,6 +82,14 @@ fn size(rule: &Rule, change: &Change) -> u64 {
     change.status.decision().and_then(|found| Counts::of(rule, found)).map_or(0, |counts| counts.records)
 }
 
+fn are_of_one_round(one: &Change, other: &Change) -> bool {
+    (&one.rule, one.at_unix_ms) == (&other.rule, other.at_unix_ms)
+}
+
+fn is_noted(noted: &[Sieve; 2], change: &Change) -> bool {
+    noted.iter().any(|it| it.may_have(&change.rule, &values_of(&change.group)))
+}
+
 fn opens(change: &Change) -> bool {
     change.incident.is_some_and(|incident| incident.id == change.epoch)
 }
@@ -114,12 +120,15 @@ pub(super) struct Intake {
     paused: BTreeMap<String, (Epoch, Queue)>,
     /// While newcomers may go past those, the groups that the notes have, and how many more may.
     newcomers: Option<([Sieve; 2], usize)>,
+    /// Newcomers from before the pause, which are taken in next.
+    admitted: Vec<Queued>,
 }
 
 impl Intake {
     /// The changes to take in now: some that were queued, and up to `slice` of the fresh ones of each rule and origin.
     pub fn next(&mut self, fresh: Vec<Queued>, slice: usize) -> Vec<Queued> {
-        let (mut now, share) = (Vec::new(), (slice / QUEUED_PARTS / self.queues.len().max(1)).max(1));
+        let mut now = std::mem::take(&mut self.admitted);
+        let share = (slice / QUEUED_PARTS / self.queues.len().max(1)).max(1);
         for Queue { changes, .. } in self.queues.values_mut() {
             now.extend(changes.drain(..changes.len().min(share)));
         }
@@ -132,10 +141,9 @@ impl Intake {
                 *origin == Origin::Few && opens(change) && queue.is_first_of_its_group(change)
             };
             if let Some((_, queue)) = self.paused.get_mut(&change.rule) {
-                let is_noted = |noted: &Sieve| noted.may_have(&change.rule, &values_of(&change.group));
                 if let Some((noted, room @ 1..)) = &mut self.newcomers
                     && goes_past(queue)
-                    && !noted.iter().any(is_noted)
+                    && !is_noted(noted, change)
                 {
                     *room -= 1;
                     now.push(queued);
@@ -156,14 +164,34 @@ impl Intake {
         self.paused = rules.iter().map(|rule| (rule.clone(), (epoch, Queue::default()))).collect();
     }
 
-    /// Lets new incidents go past the paused queues, unless their groups are `noted` or have had one of these `changes`.
-    pub fn admit_newcomers(&mut self, noted: [Sieve; 2], changes: &[Arc<Change>]) {
-        self.newcomers = Some((noted, NEWCOMERS_MAX));
-        for change in changes {
-            if let Some((_, queue)) = self.paused.get_mut(&change.rule) {
-                queue.is_first_of_its_group(change);
+    /// Lets new incidents go past the paused queues, unless their groups are `noted` or have had another change.
+    /// It takes the newest such out of the `news` since the checkpoint.
+    pub fn admit_newcomers(&mut self, noted: [Sieve; 2], news: &mut News, bounds: &Bounds) {
+        let News { changes, stored, .. } = news;
+        let mut repeated = HashSet::new();
+        for change in &*changes {
+            if self.paused.get_mut(&change.rule).is_some_and(|(_, it)| !it.is_first_of_its_group(change)) {
+                repeated.insert((&change.rule, &change.group));
             }
         }
+        let rounds = changes.chunk_by(|one, next| are_of_one_round(one, next)).rev();
+        let few = rounds.filter(|round| round.iter().filter(|it| opens(it)).nth(bounds.few).is_none());
+        let is_newcomer = |it: &&Arc<Change>| {
+            opens(it)
+                && self.is_paused(&it.rule)
+                && !repeated.contains(&(&it.rule, &it.group))
+                && !is_noted(&noted, it)
+                && stored.alerts.get(&it.alert()).is_some_and(|state| state.incident.is_some())
+        };
+        let newest = Vec::from_iter(few.flatten().filter(is_newcomer));
+        // Incidents that have opened faster than they could be saved are a storm themselves.
+        let mut counts = HashMap::<_, usize>::new();
+        newest.iter().for_each(|change| *counts.entry(&change.rule).or_default() += 1);
+        let newest = newest.iter().filter(|it| counts[&it.rule] <= bounds.few).take(NEWCOMERS_MAX / 2);
+        let epochs = BTreeSet::from_iter(newest.map(|change| change.epoch));
+        let admitted = Vec::from_iter(changes.extract_if(.., |change| epochs.contains(&change.epoch)));
+        let ranked = Queued::ranked(admitted.iter(), |_| None, bounds);
+        (self.newcomers, self.admitted) = (Some((noted, NEWCOMERS_MAX - ranked.len())), ranked);
     }
 
     pub fn admit_no_newcomers(&mut self) {

@@ -334,6 +334,22 @@ fn a_new_leader_pages_a_new_incident_before_it_has_taken_over_the_storm_of_its_r
 }
 
 #[test]
+fn a_new_leader_pages_what_the_last_had_no_time_to_before_it_has_taken_over_the_storm_of_its_rule() {
+    let mut world = World::new(Bounds::default());
+    world.commit_together("keyed", 1..1500);
+    world.catch_up();
+    world.land(world.checkpoint());
+    world.commit("keyed", 0);
+    world.commit_together("keyed", 1500..2000);
+    world.begin_to_fail_over();
+    assert_eq!(pages_before_the_first_key(&mut world), Some(0));
+    world.save_progress();
+    world.fail_over();
+    world.settle();
+    assert_eq!(world.heard.len(), 2000, "a page was lost or repeated");
+}
+
+#[test]
 fn a_new_leader_pages_a_keys_second_incident_before_it_has_taken_over_the_storm_of_its_rule() {
     let mut world = World::new(Bounds::default());
     (0..2).for_each(|_| world.turn("keyed", 0..1));
