@@ -1,6 +1,6 @@
 //! Many customers fail together. Among hundreds of sites every round trip waits for some lost packet, so these count them.
 
-use safezone_protocol::Tick;
+use safezone_protocol::{Bounds, Tick};
 
 use crate::floods::{ERRORS, junk};
 use crate::stage::{KEYED_CONFIG, Stage};
@@ -215,9 +215,7 @@ fn one_key_of_many_fires_in_time_across_a_takeover_under_loss() {
 }
 
 /// Customers with long names fail just after a beat, and the leader is lost while it fetches those names. No packet is lost.
-/// See journal/bugs/storm-across-a-failover-is-late.md.
 #[test]
-#[should_panic(expected = "3000 keys are late")]
 fn a_storm_of_long_names_fires_in_time_across_a_takeover() {
     for customers in [10, 3_000] {
         let mut stage = Stage::keyed(3, ERRORS);
@@ -288,4 +286,18 @@ fn keys_whose_ids_are_withheld_fire_in_time_through_a_lost_answer_or_a_takeover(
             );
         }
     }
+}
+
+#[test]
+fn a_large_direction_goes_in_pieces_and_its_keys_still_fire_in_time() {
+    let mut stage = Stage::with_config(1, &format!("{KEYED_CONFIG}{ERRORS}"));
+    stage.set_bounds(Bounds { changes_per_step: 300, ..Bounds::default() });
+    set_customers(&mut stage, 0..CUSTOMERS, [[200, 0]; 3]);
+    stage.run_to(16.7);
+    set_customers(&mut stage, 0..CUSTOMERS, [[1_000, 900], [200, 0], [200, 0]]);
+    let said = stage.run(2_200);
+    let orders = said.lines().filter(|line| line.contains("c0 →")).flat_map(|line| line.split(" keys"));
+    let most = orders.filter_map(|it| it.rsplit(' ').next()?.parse().ok()).max();
+    assert!(matches!(most, Some(100..=600)), "{said}");
+    assert_eq!(stage.stored_alerts(), CUSTOMERS);
 }

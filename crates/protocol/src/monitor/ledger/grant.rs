@@ -43,12 +43,16 @@ pub(super) struct Grant {
     /// The bytes that the line last made room for, and when on the steady clock.
     bulk: Range<u64>,
     bulk_ms: u64,
+    /// The same, or the room that many names were last given. Those bytes show what the line can carry.
+    timed: Range<u64>,
+    timed_ms: u64,
     /// Those of them that have come and have yet to be counted.
     delivered: u64,
     /// When bytes last came, on the steady clock.
     came_ms: u64,
     /// What the next order makes room for, on top of the standing window: sums, and names.
     expected: (u64, u64),
+    expected_ms: u64,
     /// Since when bytes have been seen to be missing, or since they were last asked for again.
     gap_ms: Option<u64>,
     /// When many bytes were last seen to be under way, in either direction.
@@ -68,7 +72,7 @@ impl Grant {
         // A storm comes with no window.
         self.limit = self.limit.max(offsets.end);
         self.rounds[2] += offsets.end - offsets.start;
-        self.delivered += offsets.end.min(self.bulk.end).saturating_sub(offsets.start.max(self.bulk.start));
+        self.delivered += offsets.end.min(self.timed.end).saturating_sub(offsets.start.max(self.timed.start));
         if !offsets.is_empty() {
             (self.came_ms, self.gap_ms) = (now.steady_ms, None);
         }
@@ -95,9 +99,14 @@ impl Grant {
         self.rounds[0].min(self.rounds[1])
     }
 
-    /// The site is about to be asked for the sums of so many keys, and so many names.
-    pub fn expect(&mut self, keys: usize, names: usize) {
-        self.expected = ((keys * KEY_BYTES) as u64, (names * NAME_BYTES).min(MOST_NAME_BYTES) as u64);
+    /// The site is about to be asked for the sums of so many keys.
+    pub fn expect(&mut self, keys: usize) {
+        self.expected.0 = (keys * KEY_BYTES) as u64;
+    }
+
+    /// The same for names, at a time on the steady clock.
+    pub fn expect_names(&mut self, now_ms: u64, names: usize) {
+        (self.expected.1, self.expected_ms) = ((names * NAME_BYTES).min(MOST_NAME_BYTES) as u64, now_ms);
     }
 
     /// The window for an order that is about to be sent.
@@ -109,6 +118,9 @@ impl Grant {
         // A site that has more to send waits for its turn on the line, however many orders it gets.
         if self.limit == 0 || self.waiting(stream) == 0 {
             self.limit = self.limit.max(stream.received() + room);
+            if names > LEAST_STANDING_BYTES && !stream.lacks_bytes() && self.delivered == 0 {
+                (self.timed, self.timed_ms) = (stream.received()..self.limit, self.expected_ms);
+            }
         }
         self.limit.saturating_sub(stream.received())
     }
@@ -140,13 +152,15 @@ impl Grant {
         self.came_ms.max(self.bulk_ms)
     }
 
-    pub fn take_delivered(&mut self) -> u64 {
-        std::mem::take(&mut self.delivered)
+    /// When room was made for the timed bytes that have come since the last call, and how many those are.
+    pub fn take_delivered(&mut self) -> Option<(u64, u64)> {
+        (self.delivered > 0).then(|| (self.timed_ms, std::mem::take(&mut self.delivered)))
     }
 
     /// The line has room for this many more.
     pub fn widen(&mut self, now: Now, bytes: u64) {
         (self.bulk, self.bulk_ms) = (self.limit..self.limit + bytes, now.steady_ms);
+        (self.timed, self.timed_ms) = (self.bulk.clone(), self.bulk_ms);
         self.limit += bytes;
     }
 }

@@ -221,13 +221,12 @@ impl LedgerMonitor {
             feed.write_limits(&prover.limits.whole());
         }
         let window = RELAYED_BYTES as u64;
-        let (stream, delivered) = (feed.stream(), feed.grant.last_bulk().1);
+        let stream = feed.stream();
         if stream.has_news(window) || feed.grant.is_running_out(stream) {
             prover.orders.post(site, Posting::Upkeep);
         }
         prover.orders.backlogged.extend(stream.lacks_bytes().then_some(site));
-        let bytes = feed.grant.take_delivered();
-        prover.orders.delivered.extend((bytes > 0).then_some((delivered, bytes)));
+        prover.orders.delivered.extend(feed.grant.take_delivered());
         for key in
             brought.names.iter().filter(|key| key.as_bytes().len() <= prover.rule.key_limits.max_key_bytes)
         {
@@ -289,7 +288,7 @@ impl LedgerMonitor {
         let feed = prover.feeds.get_mut(&site)?;
         if !prover.cadence.is_slow && feed.stream().received() == 0 {
             // It goes on pushing the keys that have an alert.
-            feed.grant.expect(prover.named.len(), 0);
+            feed.grant.expect(prover.named.len());
         }
         let (window, most) = match route {
             Route::Direct => (DIRECT_BYTES as u64, DIRECT_BYTES),

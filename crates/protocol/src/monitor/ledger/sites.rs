@@ -136,7 +136,7 @@ impl LedgerProver {
         let mut feeds = feeds_of(&mut self.feeds, sites);
         for (site, feed) in &mut feeds {
             query.wait_for(now, *site);
-            feed.grant.expect(if self.cadence.is_slow { 0 } else { query.keys() }, 0);
+            feed.grant.expect(if self.cadence.is_slow { 0 } else { query.keys() });
             self.orders.post_request(*site, query.tick());
         }
         self.crew

@@ -11,6 +11,9 @@ use crate::message::ledger::{Bucket, Direction, Mode};
 use crate::workers::Cost;
 use crate::{Now, SiteId, Tick};
 
+/// However little a step of the leader may do, a direction may have this many buckets.
+const LEAST_PIECE: usize = 256;
+
 /// Some sites are to state some buckets in one mode.
 #[derive(Clone, Debug)]
 pub(super) struct Wish {
@@ -55,6 +58,26 @@ impl Draft {
         self.wishes.iter().map(|wish| wish.buckets.len()).sum()
     }
 
+    /// Keeps about its `most` lowest buckets, and gives the others.
+    fn split_off(&mut self, most: usize) -> Option<Self> {
+        if self.len() + self.names.len() <= 2 * most {
+            return None;
+        }
+        let wished = self.wishes.iter().flat_map(|wish| &wish.buckets);
+        let last = *Vec::from_iter(wished.chain(&self.names).copied()).select_nth_unstable(most).1;
+        let part = |is_rest: bool| {
+            let of =
+                |all: &[Bucket]| Vec::from_iter(all.iter().copied().filter(|it| (*it > last) == is_rest));
+            let wish = |it: &Arc<Wish>| Wish { buckets: of(&it.buckets), except: it.except.clone(), ..**it };
+            (self.wishes.iter().map(wish).map(Arc::new).collect(), of(&self.names))
+        };
+        let (own, others) = (part(false), part(true));
+        (self.wishes, self.names) = own;
+        let mut rest = self.clone();
+        (rest.wishes, rest.names) = others;
+        Some(rest)
+    }
+
     /// It leaves out the directives that the site follows already.
     fn into_direction(self, book: &Book, site: SiteId, tick: Tick) -> Direction {
         let (mut directives, mut names) = (Vec::with_capacity(self.len()), self.names);
@@ -73,8 +96,9 @@ impl Draft {
 
 /// With `awaited_ms`, the round waits for the reply.
 fn direct(feed: &mut Feed, direction: Direction, awaited_ms: Option<u64>, is_urgent: bool) {
-    if awaited_ms.is_some() && is_urgent {
-        feed.grant.expect(direction.directives.len(), direction.names.len());
+    if let Some(now_ms) = awaited_ms.filter(|_| is_urgent) {
+        feed.grant.expect(direction.directives.len());
+        feed.grant.expect_names(now_ms, direction.names.len());
     }
     feed.direct(direction, awaited_ms);
 }
@@ -128,6 +152,11 @@ impl LedgerMonitor {
         {
             work += draft.len().min(*changes_per_step);
             batch.insert(site, draft);
+        }
+        // A reply is one frame, and neither end does anything else while it works on one.
+        for (site, draft) in &mut batch {
+            let rest = draft.split_off(LEAST_PIECE.max(*changes_per_step));
+            unsent.directions.extend(rest.map(|rest| (*site, rest)));
         }
         let Some((&first, &last)) = batch.keys().next().zip(batch.keys().next_back()) else { return };
         let feeds = feeds.range_mut(first..=last).filter(|(_, feed)| feed.terms().from <= *tick);
