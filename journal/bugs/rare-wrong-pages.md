@@ -4,12 +4,7 @@
 
 | Seed | What happens | What is known |
 |---|---|---|
-| 4001002661 | A key's page resolves while a site still turns its records away | The rules were edited twice during the refusal |
-| 4004002861 | A page stays open 13 s too long | |
 | 4001005362, and earlier 2000007976 | A status is up to 0.5 s late, a lease after its fault | The line is full |
-| 4010015514 | A page stays open 6 s too long | It is not saved |
-
-Two pages resolved some seconds late with `--never-whole`. In 3104101108 a site at fault had been seen well, and left a second before its incident could end. In 3110000653 a site that held one incident also held the next, which may be right.
 
 What earlier sweeps left had these causes, and [those](../wrong-seeds.md#causes-in-the-product). Printing both values, the movers and the stand-ins at each round showed each in minutes.
 

@@ -19,6 +19,10 @@ const ROUNDING: f64 = 1e-12;
 /// With this part, a site holds an incident unless its last sums clear it.
 const NEWCOMERS_PART: f64 = 0.2;
 
+/// A site's move may be chance, or a drift since an old cut. So it counts for no more than so many times what its absence would
+/// hide, and no less than so many times under itself. That holds an incident if the site's last sums are lost.
+const MOVE_TIMES: f64 = 3.0;
+
 pub(super) type SumsBySite<'a> = BTreeMap<SiteId, &'a [i128]>;
 
 /// A value, and the way that it went, for the sites to be compared with.
@@ -94,7 +98,11 @@ impl Comparison<'_> {
                 || earlier.contains_key(site)
                 || self.condition.statistic.is_per_record());
             let most = if is_new { (mover.moved_by / self.value).abs().max(NEWCOMERS_PART) } else { 1.0 };
-            blame(*site, most.min(mover.moved_by / whole))
+            let hidden = mover.rest_value.map_or(1.0, |rest| (self.value - rest) / mover.moved_by);
+            blame(
+                *site,
+                most.min(mover.moved_by / whole) * (MOVE_TIMES * hidden).clamp(1.0 / MOVE_TIMES, 1.0),
+            )
         }));
         Explanation {
             blames: worst(blames),

@@ -27,11 +27,11 @@ impl Reading<'_> {
             // Another site that has a part in the same failure may have left since.
             let rest = Vec::from_iter(state.holders.iter().copied().filter(|site| !self.is_complete(*site)));
             let lacks_holders =
-                || (rest.is_empty() && !sides.is_presumed_back) || !self.is_over_without(&rest);
+                || (rest.is_empty() && sides.waits_for_sites()) || !self.is_over_without(&rest);
             if is_back && state.opening.is_none() && lacks_holders() {
                 self.find_holders(&mut hold);
             }
-        } else if is_back && (!sides.is_presumed_back || sides.is_hidden) {
+        } else if is_back && sides.waits_for_sites() {
             self.find_holders(&mut hold);
         } else if phase == Phase::Open && !is_back {
             hold.left_failing = self.left_failing();
@@ -56,7 +56,9 @@ impl Reading<'_> {
         let tries = [(chief, Vec::new()), (moves.len(), Vec::new()), (moves.len(), others.collect())];
         hold.failing =
             moves[..chief].iter().take_while(|(site, moved)| self.was_failing(*site, *moved)).count();
-        hold.holders = tries.into_iter().find_map(|(count, others)| {
+        // Any site that returns may bring the records that a failure at hand lacks.
+        let first = if self.lacks_only_records(self.sums) { tries.len() - 1 } else { 0 };
+        hold.holders = tries.into_iter().skip(first).find_map(|(count, others)| {
             let mut holders = Vec::from_iter(moves[..count].iter().map(|(site, _)| *site));
             for site in suspects.iter().chain(&others) {
                 holders.extend((!holders.contains(site)).then_some(*site));
@@ -82,8 +84,10 @@ impl Reading<'_> {
         let excess = excess_under(&self.rule().condition);
         // A group with too few records is back, whatever their value.
         let seen = excess(self.sums).map_or(0.0, |excess| excess.min(0.0));
+        let filling = self.as_at_start(GapKind::Refused);
         let moved = |absent: &Absent<'_>| {
-            let stand_in = self.absences.stand_in(absent, self.key, self.as_at_start(GapKind::Refused))?;
+            let stand_in = self.absences.stand_in(absent, self.key, filling);
+            let stand_in = stand_in.or_else(|| self.absences.stretched(absent, self.key, filling))?;
             let moved = excess(&super::add_up(stand_in.len(), [self.sums, &stand_in]))? - seen;
             (moved > 0.0).then_some((absent.site, moved))
         };

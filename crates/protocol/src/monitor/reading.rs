@@ -1,14 +1,22 @@
 //! From one key's sums and the gaps of their cut to what the incident machine is told.
 
+use std::cell::LazyCell;
+
 use safezone_rules::Rule;
 use safezone_zones::{Finding, Undefined};
 
 use super::alert::{CHIEF_PART, HOLDING_PART, Level, Sides};
+use super::evidence::excess_under;
 use super::presumed::{Absences, Absent, Filling, Lack};
 use super::stand_ins::{KeyId, StandIn};
 use crate::message::Goal;
 use crate::store::{AlertState, Blame, Recovery};
 use crate::{Cut, GapKind, Phase, Reason, SiteId, Tick};
+
+/// A key's fall is no chance if it had at least so many records, and has kept only this part. A whole fleet's need only halve.
+const TELLING_RECORDS: u128 = 16;
+const KEPT_BY_A_KEY: f64 = 0.25;
+const KEPT_BY_A_FLEET: f64 = 0.5;
 
 /// One key at one round.
 pub(super) struct Reading<'a> {
@@ -154,7 +162,7 @@ impl Reading<'_> {
             return (!self.has_lost_sight()).then_some(false).filter(|_| !self.has_no_site());
         }
         // An unknown share of a total may be all that it lacks. A wait that has begun was not put off by it.
-        if self.state.opening.is_none() && self.lacks_a_share() && !self.has_halved() {
+        if self.state.opening.is_none() && self.lacks_a_share() && !self.has_fallen() {
             return Some(false);
         }
         let holders = if is_held { holders } else { &[] };
@@ -168,17 +176,24 @@ impl Reading<'_> {
         self.absences.fires_on_silence && self.absences.has_unknown_share(self.key)
     }
 
-    /// What [`Self::sufficed`] is after this round. A key is looked at only near its limit, where chance may halve it.
+    /// What [`Self::sufficed`] is after this round.
     pub fn sufficient(&self) -> Option<f64> {
-        (!self.rule().is_keyed() && self.lacks_a_share()).then_some(())?;
-        let now = self.finding.value().filter(|_| self.seen() == Some(Level::Back)).map(f64::abs);
+        self.lacks_a_share().then_some(())?;
+        let is_small = |sum: &i128| (1..TELLING_RECORDS).contains(&sum.unsigned_abs());
+        let is_telling = !(self.rule().is_keyed() && self.sums.iter().any(is_small));
+        let now = self
+            .finding
+            .value()
+            .filter(|_| is_telling && self.is_known && self.seen() == Some(Level::Back))
+            .map(f64::abs);
         now.into_iter().chain(self.sufficed).reduce(f64::max)
     }
 
     /// No absence explains such a fall.
-    fn has_halved(&self) -> bool {
+    fn has_fallen(&self) -> bool {
+        let kept = if self.rule().is_keyed() { KEPT_BY_A_KEY } else { KEPT_BY_A_FLEET };
         let presumed = || self.rule().condition.estimate(&self.elsewhere(&[])?);
-        self.sufficed.is_some_and(|most| presumed().is_some_and(|now| now.abs() <= most / 2.0))
+        self.sufficed.is_some_and(|most| presumed().is_some_and(|now| now.abs() <= most * kept))
     }
 
     /// Whether a site has gone missing during the wait of `for`, and left nothing to go by.
@@ -197,11 +212,17 @@ impl Reading<'_> {
     }
 
     pub fn as_if_calm(&self) -> Filling<'static> {
-        Filling { aged_at: self.absences.tick, up_to: GapKind::Unseen, holds: false, except: &[] }
+        Filling {
+            aged_at: self.absences.tick,
+            movers: &[],
+            up_to: GapKind::Unseen,
+            holds: false,
+            except: &[],
+        }
     }
 
-    pub fn as_at_start(&self, up_to: GapKind) -> Filling<'static> {
-        Filling { aged_at: self.start(), up_to, holds: true, except: &[] }
+    pub fn as_at_start(&self, up_to: GapKind) -> Filling<'_> {
+        Filling { aged_at: self.start(), movers: &self.state.movers, up_to, holds: true, except: &[] }
     }
 
     fn has_stand_in(&self, absent: &Absent<'_>) -> bool {
@@ -256,6 +277,7 @@ impl Reading<'_> {
         let unheard =
             hiding.clone().filter(|it| was_in_it(it) && (is_refusing(it) || !self.has_stand_in(it)));
         let unheard = Vec::from_iter(unheard.map(|it| it.site).chain(crowded()));
+        let refusing = hiding.clone().filter(|it| it.kind() == GapKind::Refused).map(|it| it.site);
         let movers = Vec::from_iter(hiding.map(|it| it.site).filter(|site| self.blame_of(*site) > 0));
         // A key's few records may have moved to any site since the movers were found.
         let sees_nothing = self.finding == Finding::Undefined(Undefined::TooFewRecords)
@@ -268,9 +290,17 @@ impl Reading<'_> {
         } else if self.part_of(&movers) >= CHIEF_PART {
             movers
         } else {
-            // A site turns a key away only if it has records of it.
-            crowded().collect()
+            // A site turns a key away only if it has records of it. And any refused record may be one that a key lacks.
+            let presumed = || self.absences.presume(self.key, self.sums, self.as_at_start(up_to));
+            let lacks_records = LazyCell::new(|| self.lacks_only_records(&presumed()));
+            refusing.filter(|_| *lacks_records).chain(crowded()).collect()
         }
+    }
+
+    /// Whether it has too few records, although these sums of it are failing.
+    pub fn lacks_only_records(&self, sums: &[i128]) -> bool {
+        self.finding == Finding::Undefined(Undefined::TooFewRecords)
+            && excess_under(&self.rule().condition)(sums).is_some_and(|excess| excess > 0.0)
     }
 
     /// Some sites' part of the move. If they are most of a full list of movers, the unnamed ones are taken to be with them.

@@ -63,6 +63,11 @@ impl Doubts {
         gaps
     }
 
+    /// The last tick of the input that a present site was found to have lost.
+    pub fn lost_through(&self, site: SiteId) -> Option<Tick> {
+        self.losses.iter().find(|(it, _)| *it == site).map(|(_, through)| *through)
+    }
+
     /// All that is wrong with the sites for a rule, whichever comes first.
     pub fn reasons(&self, index: RuleIndex) -> impl Iterator<Item = Reason> {
         let missing = (!self.missing.is_empty()).then_some(Reason::MissingSites);

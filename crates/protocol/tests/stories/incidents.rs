@@ -498,6 +498,24 @@ fn keep_firing_for_bridges_the_moment_in_which_a_returning_holder_looks_well() {
 }
 
 #[test]
+fn a_site_whose_failure_grew_under_firing_floors_holds_a_storms_incidents() {
+    let mut stage = Stage::keyed(1, "value = 'sum(status >= 500)'\nabove = 1000\n");
+    for errors in [[9_000, 50], [900, 9_000]] {
+        for beat in 0..40 {
+            for (site, key) in (0..2).flat_map(|site| (0..300).map(move |key| (site, key))) {
+                stage.set(site, &format!("key-{key}"), [10_000 + beat, errors[site]]);
+            }
+            stage.run(1_500);
+        }
+    }
+    stage.cut_off.insert((1, 0));
+    stage.run(30_000);
+    let count =
+        |phase| stage.changes.iter().filter(|it| it.incident.is_some_and(|it| it.phase == phase)).count();
+    assert_eq!((count(Phase::Held), count(Phase::Ended)), (300, 0));
+}
+
+#[test]
 fn a_storm_too_large_to_explain_at_once_does_not_wait_for_a_bystander_after_a_takeover() {
     let mut stage = Stage::keyed(1, ERRORS);
     stage.keeps_marks = true;

@@ -108,6 +108,8 @@ pub(crate) struct Feed {
     pub(super) stated: Option<Stated>,
     /// Whether the round counts on it.
     pub(super) is_present: bool,
+    /// The last tick of the input that the site was known to have lost when the stream in the book began.
+    pub(super) lost_through: Option<Tick>,
     /// A round that has had to do without it.
     pub(super) skipped: Option<Tick>,
     /// Whether some of its reports have yet to be read.
@@ -162,6 +164,7 @@ impl Feed {
             steps,
             stated,
             is_present,
+            lost_through: None,
             skipped,
             starts_paid_ms,
             size,

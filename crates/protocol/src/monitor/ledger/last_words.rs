@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 
 use super::LedgerProver;
 use crate::message::ledger::{KeyId, Statement, Sums};
-use crate::monitor::stand_ins::{LastWord, fires_on_silence};
-use crate::{SiteId, Tick};
+use crate::monitor::stand_ins::{LastWord, add_scaled, fires_on_silence};
+use crate::{Caveat, SiteId, Tick};
 
 /// The rows of one last word.
 #[derive(Default)]
@@ -37,6 +37,27 @@ impl LedgerProver {
         self.book.held_by(site) + self.named.len()
     }
 
+    /// A guess at a site's sums from its floor under a key that fires. What it last pushed says nothing once it has begun to
+    /// fail, or fails far more. Failing sums are then scaled to the floor, its own if it has had any.
+    fn sums_behind(&self, site: SiteId, key: KeyId, floor: i64) -> Option<Sums> {
+        let (bucket, mut sums) = (self.hashing.bucket(key), Sums::from_elem(0, self.dims()));
+        let last_pushed = |site| match self.book.before_firing(bucket, site) {
+            Some(Statement::Pushes(rows)) => rows.get(key, self.dims()),
+            _ => self.row_at(site, key),
+        };
+        let Some(zones) = self.zones_of(key).filter(|_| floor > 0) else {
+            return last_pushed(site).or(Some(sums));
+        };
+        let pushed = [site].into_iter().chain(self.book.holders(bucket)).filter_map(last_pushed);
+        let (margin, like) =
+            pushed.map(|it| (zones.firing(0.0, &it), it)).find(|(margin, _)| *margin > 0.0)?;
+        // A new floor is a quarter under its margin, and is raised before it is under half.
+        let fits = (floor as f64..=2.0 * floor as f64).contains(&margin);
+        let times = if fits { 1.0 } else { floor.saturating_add(floor / 3) as f64 / margin };
+        add_scaled(&self.rule, &mut sums, &like, std::iter::repeat(times));
+        Some(sums)
+    }
+
     pub(super) fn last_words_of(&self, sites: &[SiteId]) -> Vec<(SiteId, LastWord)> {
         let stated = |site: &SiteId| self.feeds.get(site)?.stated.as_ref().filter(|it| !it.window.is_blank());
         let mut drafts = BTreeMap::from_iter(
@@ -58,22 +79,9 @@ impl LedgerProver {
                         }
                     }
                     Statement::Fires { key, floor, .. } => {
-                        if let Some(Statement::Pushes(rows)) = self.book.before_firing(bucket, *site) {
-                            // Sums from when it was well say nothing of a site that has begun to fail.
-                            let was_well = |sums: &Sums| {
-                                self.zones_of(key).is_some_and(|it| it.firing(0.0, sums) <= 0.0)
-                            };
-                            draft
-                                .sums
-                                .extend(rows.iter(dims).filter(|(_, sums)| floor <= 0 || !was_well(sums)));
-                        } else if floor <= 0 {
-                            draft.sums.push((key, no_sums.clone()));
-                        }
+                        draft.sums.extend(self.sums_behind(*site, key, floor).map(|sums| (key, sums)));
                     }
-                    Statement::Lends { key, floor } if floor > 0 => {
-                        let unit = self.zones_of(key).map_or(0.0, |zones| zones.unit());
-                        draft.floors.push((key, [floor as f64 * unit]));
-                    }
+                    Statement::Lends { key, floor } if floor > 0 => draft.floors.push((key, [floor as f64])),
                     _ => {}
                 }
             }
@@ -91,17 +99,24 @@ impl LedgerProver {
                 .map(|(id, _)| id)
                 .filter(|id| pushes(id) && self.row_at(site, *id).is_none());
             let without = Vec::from_iter(without.map(|id| (id, no_sums.clone())));
+            // A site learns of its loss from the leader, and takes its first sums for complete.
+            let mut gaps = stated.window.gaps.clone();
+            if let Some(through) =
+                self.feeds[&site].lost_through.filter(|it| stated.tick < *it + self.rule.span_ticks())
+            {
+                gaps.note(Caveat::LostInput, through);
+            }
             let word = LastWord {
                 tick: stated.tick,
                 log: stated.log,
-                gaps: stated.window.gaps.clone(),
+                gaps,
                 sums: draft.sums.into_iter().chain(without).collect(),
                 with_refused: None,
                 may_lack_keys: !stated.terms.pushes_all
                     && self.zones.as_ref().is_some_and(|it| it.needs_witness()),
                 totals: draft.totals.drain(..).collect(),
                 totals_tick: Tick(u64::MAX),
-                floors: draft.floors.into_iter().collect(),
+                floors: Some(draft.floors.into_iter().collect()),
             };
             Some((site, word))
         };

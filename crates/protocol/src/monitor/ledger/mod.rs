@@ -330,7 +330,7 @@ impl Prover for LedgerProver {
         if self.idle_after().is_none() {
             self.hold_if_overtaken(now);
         }
-        if !self.apply_steps() {
+        if !self.apply_steps(scope) {
             return None;
         }
         if matches!(self.phase, Phase::Closed) && !self.revise_for_replies(now) {
@@ -348,7 +348,7 @@ impl Prover for LedgerProver {
         }
         // Each turn but the last goes on to a later tick, or sets out for one.
         while let Phase::Gathering(attempt) = self.phase
-            && self.apply_steps()
+            && self.apply_steps(scope)
         {
             let before = (self.tick, self.counts.passed);
             let round = if self.pass_skipped_tick(now, attempt, keys) {
@@ -460,6 +460,10 @@ impl Prover for LedgerProver {
 
     fn excesses(&self, slot: Slot) -> Vec<(SiteId, f64)> {
         self.firing_margins(self.named.id(slot))
+    }
+
+    fn sites_with(&self, key: KeyId) -> usize {
+        self.pushed_parts(key).map_or(0, |parts| parts.len())
     }
 
     fn take_last_words(&mut self) -> Vec<(SiteId, LastWord)> {

@@ -8,7 +8,7 @@ use super::feed::Brought;
 use super::unsent::Wish;
 use super::{Allowance, LedgerMonitor, LedgerProver, credit};
 use crate::advice::LedgerAdvice;
-use crate::message::ledger::{LedgerOrder, Request};
+use crate::message::ledger::{LedgerOrder, Mode, Request};
 use crate::monitor::prover::{Finding, Slot};
 use crate::{Bounds, Now, SiteId, Tick};
 
@@ -246,8 +246,13 @@ impl LedgerMonitor {
         for advice in all {
             match advice {
                 LedgerAdvice::Direct { sites, mut buckets, mode } if is_idle || prover.turn().is_some() => {
+                    // Under an incident, a floor on the calm side would leave nothing to stand in for its site.
+                    let is_calm = !matches!(mode.widened(), Mode::Push | Mode::Fire);
                     buckets.retain(|bucket| {
-                        prover.hashing.bucket(*prover.hashing.ids(*bucket).start()) == *bucket
+                        let ids = prover.hashing.ids(*bucket);
+                        prover.hashing.bucket(*ids.start()) == *bucket
+                            && !(is_calm
+                                && prover.named.slots_in(ids).any(|slot| self.keys.must_recover(slot)))
                     });
                     advised.push((
                         prover.sites_to_direct(sites, &buckets, mode),

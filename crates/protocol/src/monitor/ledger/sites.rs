@@ -189,7 +189,7 @@ impl LedgerProver {
     }
 
     /// Enters in the book what the sites have stated up to the round's tick. False if some is left for the next step.
-    pub(super) fn apply_steps(&mut self) -> bool {
+    pub(super) fn apply_steps(&mut self, scope: &Scope) -> bool {
         let mut changes_left = self.crew.statements;
         if !self.take_down_last_words(self.crew.statements) {
             return false;
@@ -209,9 +209,11 @@ impl LedgerProver {
                 due.push(*site);
                 starting.extend(step.replaces.then_some(*site));
                 let new = (step.log, &step.window.gaps);
-                outlived.extend(
-                    old.filter(|it| LastWord::is_outlived((it.log, &it.window.gaps), new)).map(|_| *site),
-                );
+                let is_outlived = old.is_some_and(|it| {
+                    LastWord::is_outlived((it.log, &it.window.gaps), new)
+                        || (step.start.is_some() && scope.lost_through(*site) > feed.lost_through)
+                });
+                outlived.extend(is_outlived.then_some(*site));
                 if [starting.last(), outlived.last()].contains(&Some(site)) {
                     changes_left = changes_left.saturating_sub(self.cost_of_last_word(*site));
                 }
@@ -230,6 +232,9 @@ impl LedgerProver {
             self.book.strike(&starting);
             let taken = Vec::from_iter(due.into_iter().filter_map(|site| {
                 let feed = self.feeds.get_mut(&site)?;
+                if feed.next_step(self.tick)?.start.is_some() {
+                    feed.lost_through = scope.lost_through(site);
+                }
                 let changes = feed.take_step();
                 Some((site, feed.stated.as_ref().is_some_and(|it| it.terms.pushes_all), changes))
             }));
