@@ -1,30 +1,25 @@
-# A small silent key waits two minutes for a missing site that has many keys
+# A silent key waits two minutes for a missing site that has many keys
 
-**Open.** Large keys no longer wait. [The guarantees](../../docs/guarantees.md#pages-while-sites-are-missing) allow it, and `checks/groups.py` does not.
+**Limit.** [The guarantees](../../docs/guarantees.md#pages-while-sites-are-missing) allow it, and `checks/groups.py` does not.
 
 **How it shows.** In `checks/groups.py --seed 7311` at `bdcaadf5`, a customer fell silent 17 s after a site was killed. It had no partial finding and no page until that site was back.
-In a fleet where some site has always just left, every silent key was that late, and a shorter silence paged nobody.
+In a fleet where some site has always just left, every silent key is that late, and a shorter silence pages nobody.
 
-**The cause.** A site with over 1,000 keys says nothing of those that it is a witness for. So no leader knows whether it has records of a key, and [storing the last sums](outage-around-a-takeover-is-not-paged.md) cannot help.
-Taking it to have none would page for each of its own customers whose stray visit to another site has just left the window.
+**The cause.** A site with over 1,000 keys says nothing of those that it is a witness for, and nothing of those that it has never had. So [storing the last sums](outage-around-a-takeover-is-not-paged.md) cannot help.
 
-**What tells an outage from a stray visit.** Either of two things now does.
+**Two worlds.** A customer has records at some sites, and then at none of those. Another site has just been cut off.
 
-| Evidence | Why it will do | Cost |
-|---|---|---|
-| Three sites at hand know of the key, and the missing one had lent no floor under it | A witness is asked for a floor when the others first have too few records, and goes on lending it. So this key has never depended on that site | No bytes |
-| The key had 16 records at hand at one of the last judged ticks, and has a quarter of them left | Neither chance nor an absence explains that | One query, for keys that cross while a part is unknown and that lack the first evidence |
-
-The first plan was to count the sites that had *lately* ceased to be witnesses, which needs the age of each statement. That a lender goes on lending makes the ages needless.
-
-The second showed an old fault. A missing witness's floor never counted, since it was read by a zone that such rules do not have. The unknown part had hidden that. A rounding was blamed first, wrongly.
-
-**What is left.** Sites keep 3 s of a fast rule's past, so a key at one or two sites needs five to ten records a second. The store has no floors, so after a takeover only the second evidence is left for sites that had gone before.
-And a stray burst of 16 records now pages if it is that customer's first, and its own site is cut off.
-
-| Option | Why it was not built |
+| World | The right answer |
 |---|---|
-| Each site sends a filter of its keys, and its changes | At a byte a key, 800 sites with 100,000 each send 80 MB, and again at a cold start. The store has no room for it. And a large customer is in every filter, so it still waits |
-| Each site keeps a table that is a window old, for that query | It would serve any key with 16 records in a window, for one more table of each such rule. This is the one to try |
+| The customer is down | A page |
+| Its traffic has gone to the site that is cut off, which may have had a part all along | None |
 
-**The test** is `a_small_key_pages_at_once_beside_a_missing_site_that_never_had_it`, which is expected to fail.
+The leader gets the same bytes in both. So any rule that pages at once in the first pages falsely in the second. Two such rules were built in "Page for a silent key beside a missing witness", and taken out by the next commit.
+
+| Option | What it gained | Why it lost |
+|---|---|---|
+| Page if three sites at hand know of the key, and the missing one had lent no floor under it. A witness goes on lending once it is asked, so the key has never depended on that site | Every widespread key, for no bytes and no memory | The second world, if the traffic moves within a window of the fault. This is the one to take if that risk is ever accepted |
+| Ask for the key's last 3 s, and page if it has fallen to a quarter from 16 records or more | Keys of about ten records a second, at any number of sites, for one query | The same, and a stray burst at one site pages. `a_witness_that_is_away_for_a_minute_pages_nobody_and_one_that_stays_away_does` failed. Its key was first made smaller to pass, which a review refused |
+| Each site sends a filter of its keys, and its changes. Not built | Keys that the missing site did not have | At a byte a key, 800 sites with 100,000 each send 80 MB, and again at a cold start. The store has no room for it. And a large customer is in every filter, so it still waits |
+
+**The test** is `a_silent_key_pages_at_once_beside_a_missing_site_that_never_had_it`, which is expected to fail.

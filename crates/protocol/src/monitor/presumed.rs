@@ -1,11 +1,11 @@
 //! The presumed sums of a cut: those at hand, with stand-ins in their gaps.
 
-use std::cell::{LazyCell, OnceCell};
+use std::cell::OnceCell;
 use std::iter::repeat;
 use std::rc::Rc;
 
 use safezone_rules::Rule;
-use safezone_zones::KeyZones;
+use safezone_zones::DefaultZone;
 
 use super::stand_ins::{KeyId, Rows, StandIn, add_scaled, fires_on_silence, stretch};
 use crate::sites::Departure;
@@ -21,9 +21,6 @@ const REFUSED_TIMES: f64 = 2.0;
 
 /// The sites at hand show how a total has fallen only if they had this part of it. A few may fall for reasons of their own.
 const TELLING_PART: f64 = 0.5;
-
-/// A key that so many sites at hand know of is more than a stray visit by another site's customer.
-const TELLING_SITES: usize = 3;
 
 /// What the sums of a cut lack of one site.
 #[derive(Clone, Debug)]
@@ -116,22 +113,20 @@ pub(super) struct Absences<'a> {
     /// If the sums of every site at hand begin late, as those of a new rule do: the place of a typical one in `sites`.
     young: Option<usize>,
     pub fires_on_silence: bool,
-    zone: OnceCell<Option<KeyZones>>,
+    zone: OnceCell<Option<DefaultZone>>,
     /// The sites in the cut, in order, each with its own sums once they have been asked for.
     parts: Rc<[(SiteId, OnceCell<Rows>)]>,
     part_of: &'a dyn Fn(SiteId) -> Rows,
-    sites_with: &'a dyn Fn(KeyId) -> usize,
 }
 
 impl<'a> Absences<'a> {
-    /// `part_of` gives the sums of one of the sites `at_hand`, and `sites_with` how many of those know of a key.
+    /// `part_of` gives the sums of one of the sites `at_hand`.
     pub fn new(
         rule: &'a Rule,
         (tick, lease_ticks): (Tick, u64),
         sites: Vec<Absent<'a>>,
         at_hand: &[SiteId],
         part_of: &'a dyn Fn(SiteId) -> Rows,
-        sites_with: &'a dyn Fn(KeyId) -> usize,
     ) -> Self {
         let is_short = |nth: &usize| !sites[*nth].is_missing() && sites[*nth].kind() == GapKind::Unseen;
         let mut short = Vec::from_iter((0..sites.len()).filter(is_short));
@@ -152,7 +147,6 @@ impl<'a> Absences<'a> {
             zone: OnceCell::new(),
             parts: at_hand.iter().map(|site| (*site, OnceCell::new())).collect(),
             part_of,
-            sites_with,
         }
     }
 
@@ -219,15 +213,8 @@ impl<'a> Absences<'a> {
 
     /// Whether a site may only be restarting, and nothing tells how many records it has. A takeover or an edit has lost
     /// its stand-in, or it was only a witness for the key, and it has no covered part to go by.
-    ///
-    /// A witness is asked for a floor once the others have too few records, and goes on lending it. So a key that is
-    /// widespread without it has never depended on one that lent none.
     pub fn has_unknown_share(&self, key: KeyId) -> bool {
-        let is_widespread = LazyCell::new(|| (self.sites_with)(key) >= TELLING_SITES);
-        let lacks_key = |StandIn { word, .. }: &StandIn| {
-            let lent_nothing = word.floors.as_ref().is_some_and(|floors| floors.get(key).is_none());
-            word.may_lack_keys && word.sums.get(key).is_none() && !(lent_nothing && *is_widespread)
-        };
+        let lacks_key = |it: &StandIn| it.word.may_lack_keys && it.word.sums.get(key).is_none();
         self.sites.iter().filter(|absent| absent.stand_in.is_none_or(lacks_key)).any(|absent| {
             match &absent.lack {
                 Lack::Missing(_) => absent.departure.is_some_and(|it| self.tick < it.missed + ABSENCE_TICKS),
@@ -333,41 +320,14 @@ impl<'a> Absences<'a> {
         let floor = |absent: &Absent<'_>| {
             let stand_in = absent.stand_in.filter(|_| !except.contains(&absent.site))?;
             let weight = stand_in.weights_at(self.rule, self.tick).fold(absent.uncovered[0].unseen, f64::min);
-            Some(stand_in.word.floors.as_ref()?.get(key)?[0] * weight)
+            Some(stand_in.word.floors.get(key)?[0] * weight)
         };
         let floors = self.sites.iter().filter_map(floor).sum::<f64>();
         // A floor under a total only hands back the site's share of the limit.
-        let zone =
-            || self.rule.condition.key_zones().filter(|zone| zone.calm(1.0, &vec![0; sums.len()]) <= 0.0);
-        floors > 0.0
-            && self.zone.get_or_init(zone).as_ref().is_some_and(|zone| zone.calm(1.0, sums) + floors >= 0.0)
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use safezone_rules::RuleSet;
-
-    use super::super::stand_ins::LastWord;
-    use super::*;
-
-    #[test]
-    fn a_missing_witness_has_no_part_of_a_widespread_key_only_if_it_is_known_to_have_lent_nothing() {
-        let rules =
-            "fields.key.type = 'string'\nrule = [{ name = 'a', by = ['key'], value = 'count()', below = 9 }]";
-        let rules = RuleSet::parse(rules).unwrap();
-        let (rule, tick) = (&rules.rules()[0], Tick(10_000));
-        let is_unknown = |sites: usize, floors: Option<Rows<f64>>| {
-            let word = LastWord { tick, may_lack_keys: true, floors, ..LastWord::default() };
-            let (stand_in, left) = (StandIn { word, since: tick }, Departure { heard: tick, missed: tick });
-            let absent = Absent::new(rule, tick, SiteId(0), Lack::Missing(tick), Some(left), Some(&stand_in));
-            let (part_of, sites_with) = (|_| Rows::default(), |_| sites);
-            let absences =
-                Absences::new(rule, (tick, 100), Vec::from_iter(absent), &[SiteId(1)], &part_of, &sites_with);
-            absences.has_unknown_share(7)
+        let zone = || {
+            self.rule.condition.default_zone().filter(|zone| zone.margin(1.0, &vec![0; sums.len()]) <= 0.0)
         };
-        let lent = |key: KeyId| Some(Rows::from_iter([(key, [1.0])]));
-        assert!(!is_unknown(3, lent(8)));
-        assert!(is_unknown(2, lent(8)) && is_unknown(3, lent(7)) && is_unknown(3, None));
+        floors > 0.0
+            && self.zone.get_or_init(zone).as_ref().is_some_and(|zone| zone.margin(1.0, sums) + floors >= 0.0)
     }
 }

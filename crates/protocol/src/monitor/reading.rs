@@ -13,11 +13,6 @@ use crate::message::Goal;
 use crate::store::{AlertState, Blame, Recovery};
 use crate::{Cut, GapKind, Phase, Reason, SiteId, Tick};
 
-/// A key's fall is no chance if it had at least so many records, and has kept only this part. A whole fleet's need only halve.
-const TELLING_RECORDS: u128 = 16;
-const KEPT_BY_A_KEY: f64 = 0.25;
-const KEPT_BY_A_FLEET: f64 = 0.5;
-
 /// One key at one round.
 pub(super) struct Reading<'a> {
     pub absences: &'a Absences<'a>,
@@ -162,7 +157,7 @@ impl Reading<'_> {
             return (!self.has_lost_sight()).then_some(false).filter(|_| !self.has_no_site());
         }
         // An unknown share of a total may be all that it lacks. A wait that has begun was not put off by it.
-        if self.state.opening.is_none() && self.lacks_a_share() && !self.has_fallen() {
+        if self.state.opening.is_none() && self.lacks_a_share() && !self.has_halved() {
             return Some(false);
         }
         let holders = if is_held { holders } else { &[] };
@@ -176,24 +171,17 @@ impl Reading<'_> {
         self.absences.fires_on_silence && self.absences.has_unknown_share(self.key)
     }
 
-    /// What [`Self::sufficed`] is after this round.
+    /// What [`Self::sufficed`] is after this round. A key is looked at only near its limit, where chance may halve it.
     pub fn sufficient(&self) -> Option<f64> {
-        self.lacks_a_share().then_some(())?;
-        let is_small = |sum: &i128| (1..TELLING_RECORDS).contains(&sum.unsigned_abs());
-        let is_telling = !(self.rule().is_keyed() && self.sums.iter().any(is_small));
-        let now = self
-            .finding
-            .value()
-            .filter(|_| is_telling && self.is_known && self.seen() == Some(Level::Back))
-            .map(f64::abs);
+        (!self.rule().is_keyed() && self.lacks_a_share()).then_some(())?;
+        let now = self.finding.value().filter(|_| self.seen() == Some(Level::Back)).map(f64::abs);
         now.into_iter().chain(self.sufficed).reduce(f64::max)
     }
 
     /// No absence explains such a fall.
-    fn has_fallen(&self) -> bool {
-        let kept = if self.rule().is_keyed() { KEPT_BY_A_KEY } else { KEPT_BY_A_FLEET };
+    fn has_halved(&self) -> bool {
         let presumed = || self.rule().condition.estimate(&self.elsewhere(&[])?);
-        self.sufficed.is_some_and(|most| presumed().is_some_and(|now| now.abs() <= most * kept))
+        self.sufficed.is_some_and(|most| presumed().is_some_and(|now| now.abs() <= most / 2.0))
     }
 
     /// Whether a site has gone missing during the wait of `for`, and left nothing to go by.

@@ -67,8 +67,8 @@ pub(crate) struct LastWord {
     pub totals: Rows,
     /// Those sites include all whose last words came at this tick or later, or together with this one.
     pub totals_tick: Tick,
-    /// The positive floors under the calm margins of other keys. The store does not keep them.
-    pub floors: Option<Rows<f64>>,
+    /// The positive floors under the margins of other keys.
+    pub floors: Rows<f64>,
 }
 
 impl LastWord {

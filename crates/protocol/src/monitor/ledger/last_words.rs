@@ -81,7 +81,10 @@ impl LedgerProver {
                     Statement::Fires { key, floor, .. } => {
                         draft.sums.extend(self.sums_behind(*site, key, floor).map(|sums| (key, sums)));
                     }
-                    Statement::Lends { key, floor } if floor > 0 => draft.floors.push((key, [floor as f64])),
+                    Statement::Lends { key, floor } if floor > 0 => {
+                        let unit = self.zones_of(key).map_or(0.0, |zones| zones.unit());
+                        draft.floors.push((key, [floor as f64 * unit]));
+                    }
                     _ => {}
                 }
             }
@@ -116,7 +119,7 @@ impl LedgerProver {
                     && self.zones.as_ref().is_some_and(|it| it.needs_witness()),
                 totals: draft.totals.drain(..).collect(),
                 totals_tick: Tick(u64::MAX),
-                floors: Some(draft.floors.into_iter().collect()),
+                floors: draft.floors.into_iter().collect(),
             };
             Some((site, word))
         };

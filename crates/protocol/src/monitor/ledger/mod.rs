@@ -462,10 +462,6 @@ impl Prover for LedgerProver {
         self.firing_margins(self.named.id(slot))
     }
 
-    fn sites_with(&self, key: KeyId) -> usize {
-        self.pushed_parts(key).map_or(0, |parts| parts.len())
-    }
-
     fn take_last_words(&mut self) -> Vec<(SiteId, LastWord)> {
         std::mem::take(&mut self.last_words)
     }

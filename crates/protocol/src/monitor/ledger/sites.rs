@@ -85,7 +85,10 @@ impl LedgerProver {
         self.leaving.extend(&lost);
         self.take_down_last_words(self.crew.statements);
         for site in lost.iter().chain(&returned) {
-            self.feeds.entry(*site).and_modify(|feed| feed.is_present = !feed.is_present);
+            self.feeds.entry(*site).and_modify(|feed| {
+                feed.is_present = !feed.is_present;
+                feed.lost_through = feed.lost_through.max(scope.lost_through(*site));
+            });
         }
         self.news.has_other_sites = true;
         let mut attempt = match self.phase {
