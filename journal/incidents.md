@@ -98,8 +98,9 @@ Each cause was mended for its whole family. Of 200 variations (`sim --like`) of 
 | The family | The rule now | Plans |
 |---|---|---|
 | A move is measured from whichever cut the leader has, so chance or drift passes for blame | A move that the site's absence would not hide counts a third. That holds only if its last sums are lost | `drift-makes-a-bystander-hold-a-page`, `refilling-site-passes-for-the-chief-mover` |
-| Refused records were guessed as none | With no stand-in, they are twice what the rest suggests. Any of them may be the one that a failing key lacks | `refusal-leaves-a-failing-key-too-few-records`, `refusing-site-has-only-a-floor` |
+| Refused records were guessed as none | They are twice what the last sums or the rest suggest, and at least one. Any of them may be the one that a failing key lacks | `refusal-leaves-a-failing-key-too-few-records`, `refusing-site-has-only-a-floor`, `refused-records-round-to-none` |
 | A site had no stand-in although no leader was lost | Sums are scaled to a firing floor, no advice puts a calm floor under an incident, and a loss takes down the sums from before the restart | `advice-releases-a-firing-key`, `old-disk-replaces-a-keys-last-sums` |
+| The store kept less than the leader knew | Any missing site whose last sums fail is a mover, whenever it left. A site that has returned is stored with its new keys too | `site-leaves-failing-during-a-wait`, `returned-site-is-stored-without-its-new-keys` |
 | An incident was Held although nothing showed the other sites to be well, so their failure paged again | It stays Open unless they are back without its holders. If they fail with too few records, every absent site holds it | `incident-is-held-by-nobody`, `returning-site-makes-up-a-keys-records` |
 | Evidence that cleared a site was thrown away | A mover's stand-in does not run out, one that is seen well for `keep_firing_for` is acquitted in any phase, and only firing again undoes a recovery | `old-holder-outlasts-its-stand-in`, `site-that-was-seen-well-holds-a-page`, `unseen-dip-undoes-a-recovery` |
 

@@ -67,15 +67,20 @@ pub(super) fn excess_under(condition: &Condition) -> impl Fn(&[i128]) -> Option<
     move |sums| Some(sign * (condition.estimate(sums)? - condition.limit.threshold()))
 }
 
+/// The same times their records, unless the value is a total. That of a mean adds up over sites.
+pub(super) fn weighed_excess_under(condition: &Condition) -> impl Fn(&[i128]) -> Option<f64> {
+    let (excess, is_per_record) = (excess_under(condition), condition.statistic.is_per_record());
+    move |sums| Some(excess(sums)? * if is_per_record { condition.count(sums) as f64 } else { 1.0 })
+}
+
 /// The sites that are across by themselves, each with its part of the excess. A large one may have most of that, although
 /// the value would be still worse without it.
 pub(super) fn failing(condition: &Condition, parts: &SumsBySite<'_>) -> Vec<Blame> {
-    let excess = excess_under(condition);
+    let excess = weighed_excess_under(condition);
     // Every site is across by itself under a total that fires on silence.
     let is_silent = excess(&vec![0; condition.dims()]).is_some_and(|it| it > 0.0);
-    let weight = |sums| if condition.statistic.is_per_record() { condition.count(sums) as f64 } else { 1.0 };
     let parts = parts.iter().filter(|_| !is_silent);
-    parts_of(parts.filter_map(|(site, sums)| Some((*site, excess(sums)? * weight(sums)))).collect())
+    parts_of(parts.filter_map(|(site, sums)| Some((*site, excess(sums)?))).collect())
 }
 
 impl Comparison<'_> {

@@ -3,8 +3,8 @@
 use std::collections::BTreeSet;
 
 use super::alert::{HOLDING_PART, Hold, Level, Role, Sides};
-use super::evidence::excess_under;
-use super::presumed::{Absent, Filling, Lack};
+use super::evidence::{excess_under, weighed_excess_under};
+use super::presumed::{Absent, Filling};
 use super::reading::Reading;
 use crate::store::Blame;
 use crate::timing::PROMISE_MS;
@@ -96,18 +96,17 @@ impl Reading<'_> {
         moves
     }
 
-    /// The sites that have gone missing during its incident, were across by themselves, and made a holding part of the excess.
+    /// The missing sites that were across by themselves, and make a holding part of the presumed excess.
     fn left_failing(&self) -> Vec<SiteId> {
-        let has_left = |it: &&Absent<'_>| matches!(it.lack, Lack::Missing(left) if left >= self.start());
         let if_failing = |absent: &Absent<'_>| {
             let own = self.absences.stand_in(absent, self.key, self.as_at_start(GapKind::Unseen))?;
-            let excess = excess_under(&self.rule().condition);
+            let excess = weighed_excess_under(&self.rule().condition);
             let with = excess(&super::add_up(own.len(), [self.sums, &own]))?;
             let part = (1.0 - excess(self.sums)? / with) * f64::from(Blame::WHOLE);
             (excess(&own)? > 0.0 && with > 0.0 && part >= f64::from(HOLDING_PART)).then_some(absent.site)
         };
         let sites = self.absences.sites.iter().filter(|_| !self.absences.fires_on_silence);
-        sites.filter(has_left).filter_map(if_failing).collect()
+        sites.filter(|it| it.is_missing()).filter_map(if_failing).collect()
     }
 
     fn role_of_holders(&self) -> Role {

@@ -121,16 +121,10 @@ impl<P: Prover + ?Sized> Monitor<P> {
             }
         }
         let recalled = self.stand_ins.recalled().map(|(site, word)| (site, Word::new(site, word, tick)));
-        let newest =
-            self.prover.newest_words(ROWS_MAX.saturating_sub(all.rows_at_hand)).into_iter().filter_map(
-                |(site, word)| {
-                    let before = self.stand_ins.before_return(site, tick).cloned();
-                    Some((
-                        site,
-                        Word::new(site, &before.or_else(|| self.stand_ins.filled(rule, site, word))?, tick),
-                    ))
-                },
-            );
+        let newest = self.prover.newest_words(ROWS_MAX.saturating_sub(all.rows_at_hand)).into_iter();
+        let newest = newest.filter_map(|(site, word)| {
+            Some((site, Word::new(site, &self.stand_ins.to_store(rule, site, word, tick)?, tick)))
+        });
         let by_site = BTreeMap::from_iter(recalled.chain(newest));
         all.rows_at_hand += by_site.values().map(|word| word.sums.len()).sum::<usize>();
         entries.push(Entry::AtHand(tick, by_site.into_values().collect()));

@@ -16,9 +16,6 @@ use crate::{Caveat, Gap, GapKind, Gaps, SiteId, Tick, Uncovered};
 /// Until sums cover [`ABSENCE_TICKS`], the rest of their window may hold this many times what they suggest.
 const UNKNOWN_TIMES: f64 = (1 << 20) as f64;
 
-/// Refused records only ever hold an incident, so a guess at them from the rest of the window errs high by this much.
-const REFUSED_TIMES: f64 = 2.0;
-
 /// The sites at hand show how a total has fallen only if they had this part of it. A few may fall for reasons of their own.
 const TELLING_PART: f64 = 0.5;
 
@@ -205,7 +202,7 @@ impl<'a> Absences<'a> {
         };
         let parts = (absent.uncovered.iter().zip(&rule.windows))
             .zip(stand_in.weights_at(rule, aged_at))
-            .map(|((it, window), most)| most.min(it.unseen + refused(it, *window)));
+            .map(|((it, window), most)| most.min(it.unseen + at_worst(refused(it, *window), row)));
         let mut sums = vec![0; row.len()];
         add_scaled(rule, &mut sums, row, parts);
         Some(sums)
@@ -232,10 +229,11 @@ impl<'a> Absences<'a> {
 
     /// What fills the gaps of a site at hand that has no stand-in: more of what it has.
     pub fn stretched(&self, absent: &Absent<'_>, key: KeyId, filling: Filling<'_>) -> Option<Vec<i128>> {
-        let refused_times = if filling.up_to == GapKind::Refused { REFUSED_TIMES } else { 0.0 };
-        (absent.kind() == GapKind::Unseen || refused_times > 0.0).then_some(())?;
-        let times = |it: &Uncovered| stretch(it.unseen) + refused_times * stretch(it.refused);
+        let fills_refused = filling.up_to == GapKind::Refused;
+        (absent.kind() == GapKind::Unseen || fills_refused).then_some(())?;
         let part = self.part(absent.site, key)?;
+        let refused = |it: &Uncovered| if fills_refused { at_worst(stretch(it.refused), part) } else { 0.0 };
+        let times = |it: &Uncovered| stretch(it.unseen) + refused(it);
         let mut sums = vec![0; part.len()];
         add_scaled(self.rule, &mut sums, part, absent.uncovered.iter().map(times));
         Some(sums)
@@ -330,4 +328,11 @@ impl<'a> Absences<'a> {
         floors > 0.0
             && self.zone.get_or_init(zone).as_ref().is_some_and(|zone| zone.margin(1.0, sums) + floors >= 0.0)
     }
+}
+
+/// How many times these `sums` a site is taken to have refused, if so many are `likely`. Refused records only ever hold an
+/// incident, so the guess errs high, and no sum rounds to nothing.
+fn at_worst(likely: f64, sums: &[i128]) -> f64 {
+    let least = sums.iter().map(|sum| sum.unsigned_abs()).filter(|sum| *sum > 0 && likely > 0.0).min();
+    least.map_or(0.0, |least| (2.0 * likely).max(1.0 / least as f64))
 }

@@ -36,6 +36,11 @@ impl<Number> Rows<Number> {
         self.numbers.chunks_exact(self.numbers.len() / self.keys.len()).nth(nth)
     }
 
+    fn iter(&self) -> impl Iterator<Item = (KeyId, &[Number])> {
+        let dims = self.numbers.len().checked_div(self.keys.len()).unwrap_or(1);
+        self.keys.iter().copied().zip(self.numbers.chunks_exact(dims))
+    }
+
     pub fn len(&self) -> usize {
         self.keys.len()
     }
@@ -161,9 +166,18 @@ impl StandIns {
         self.has_news = true;
     }
 
-    /// What a site had before it was away, if its sums at `tick` are still low for that reason.
-    pub fn before_return(&self, site: SiteId, tick: Tick) -> Option<&LastWord> {
-        self.returned.get(&site).filter(|(until, _)| tick < *until).map(|(_, word)| word)
+    /// A site's `newest` word for the store. If its sums at `tick` are still low since it was away, no key has less than before.
+    pub fn to_store(&self, rule: &Rule, site: SiteId, newest: LastWord, tick: Tick) -> Option<LastWord> {
+        let Some((_, before)) = self.returned.get(&site).filter(|(until, _)| tick < *until) else {
+            return self.filled(rule, site, newest);
+        };
+        let mut rows = BTreeMap::from_iter(before.sums.iter());
+        for (key, new) in newest.sums.iter() {
+            let row = rows.entry(key).or_insert(new);
+            *row = std::cmp::max_by_key(new, *row, |sums| rule.condition.count(sums));
+        }
+        let may_lack_keys = before.may_lack_keys || newest.may_lack_keys;
+        Some(LastWord { sums: rows.into_iter().collect(), may_lack_keys, ..before.clone() })
     }
 
     /// Makes a site's last word its stand-in from `since` on.
@@ -258,9 +272,8 @@ fn fill(
     mostly_lost: bool,
 ) -> Rows {
     let (mut filled, dims) = (sums.clone(), rule.condition.dims());
-    let rows = sums.keys.iter().zip(sums.numbers.chunks_exact(dims));
-    for ((key, covered), row) in rows.zip(filled.numbers.chunks_exact_mut(dims)) {
-        match old.and_then(|old| old.get(*key)) {
+    for ((key, covered), row) in sums.iter().zip(filled.numbers.chunks_exact_mut(dims)) {
+        match old.and_then(|old| old.get(key)) {
             Some(old) => {
                 // A loss has no known start, so the gap may overlap what is covered. It must not grow with each absence.
                 let (had, has) = (rule.condition.count(old) as f64, rule.condition.count(covered) as f64);
