@@ -8,7 +8,6 @@ A name such as `bad_sector_stops_site`, given as a bug's reproduction or with ho
 ## Open
 
 - [A keyed rule has no status while its leader cannot keep up](keyed-rules-fall-behind-at-the-target.md)
-- [A silent key waits two minutes for a missing site that has many keys](silent-key-waits-for-a-large-site.md)
 - [A partial finding can be 0.1 s late after most sites return](partial-finding-is-late-after-a-return.md)
 - [A large flood puts every calm customer in doubt while it lasts](flood-at-several-sites-doubts-all.md)
 - [A key can be late just after another rule is edited](key-is-late-after-an-edit.md)
@@ -22,6 +21,7 @@ A name such as `bad_sector_stops_site`, given as a bug's reproduction or with ho
 
 Each has two worlds that look the same to the product, and need opposite answers.
 
+- [A silent key waits two minutes for a missing site that has many keys](silent-key-waits-for-a-large-site.md)
 - [After a clone was believed, its site can be doubted for longer than is promised](doubt-after-a-duplicate-lasts-too-long.md)
 - [A window that is shortened to finer steps is UNCERTAIN for its new length](finer-steps-are-in-doubt.md)
 - [An alert that a restored store has forgotten can be SAFE if the sites do not remember it](forgotten-alert-that-no-site-remembers-is-safe.md)
