@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use safezone_coordinator::json::{ReasonCode, State};
+use safezone_coordinator::json::{IncidentState, ReasonCode, State};
 use safezone_protocol::{TICK_MS, Tick};
 
 use super::timeline::Timeline;
@@ -47,7 +47,7 @@ pub fn check(
         let (name, is_open) = (&alert.name, !open.0.is_empty());
         let status =
             last.map_or("no status".into(), |last| format!("{} of epoch {}", last.status, last.epoch));
-        if !was_open && is_open && !last.is_some_and(fires) && !is_revived(case, alert, pages, page) {
+        if !was_open && is_open && !has_fired(known) && !is_revived(case, alert, pages, page) {
             verdict.wrong(Promise::OnePage, when_ms, format!("{name} paged at {status}"));
         } else if was_open && !is_open && !may_resolve(case, timeline, alert, known) {
             verdict.wrong(Promise::IncidentLasts, when_ms, format!("{name} was resolved at {status}"));
@@ -95,6 +95,18 @@ pub fn check(
             verdict.wrong(Promise::OnePage, when_ms(), alert.describe(seen, "its page stayed open"));
         }
     }
+}
+
+/// Whether the last of some changes fires, or its incident did and is still held. A takeover may put off a page until then.
+fn has_fired(changes: &[&Sighting]) -> bool {
+    let live = |seen: &Sighting| {
+        seen.status.incident.as_ref().filter(|it| it.state == IncidentState::Open).map(|it| it.id)
+    };
+    changes.last().is_some_and(|last| {
+        fires(&last.status)
+            || live(last).is_some()
+                && changes.iter().any(|seen| fires(&seen.status) && live(seen) == live(last))
+    })
 }
 
 /// Whether a page may be that of an incident whose end only a missing site can remember: the store has gone backward, and

@@ -109,6 +109,7 @@ pub fn bounds(dice: &mut Dice, plan: &Plan) -> Bounds {
         statements: keys * dice.pick(&[2, 100]),
         few_keys: each / 4,
         report_bytes: 2048,
+        inbox_bytes: if each == 8 { dice.span(1, 2000) as usize } else { Bounds::default().inbox_bytes },
         slice: 16,
         changes_per_step: if matches!(each, 8 | 32) { 2 * each } else { Bounds::default().changes_per_step },
         lanes: if each > 4 { 2 } else { 1 },
