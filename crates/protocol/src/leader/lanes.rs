@@ -21,9 +21,6 @@ const YIELD_MS: u64 = 200;
 /// None yields while one of their rounds has been open for this long, since a round that is late only grows.
 const PATIENCE_MS: u64 = 2_000;
 
-/// A step does a slice for each such rule that has a backlog, up to so many. Less of it is then on one thread.
-const MOST_SLICES: usize = 2;
-
 /// What the rules of one lane have come to in a step.
 #[derive(Default)]
 struct Outcome {
@@ -44,18 +41,17 @@ impl Leader {
         let monitored = self.running.iter_mut().flat_map(|running| &mut running.monitored);
         let mut monitors =
             Vec::from_iter(monitored.filter_map(Monitored::keyed_mut).map(|it| &mut it.monitor));
-        let is_pressed = monitors.iter().any(|it| !it.cadence().is_slow && it.has_backlog(LEAST_PART));
-        let late =
-            monitors.iter().filter(|it| it.cadence().is_slow && it.prover().is_open_after(now, PATIENCE_MS));
+        let is_pressed = monitors.iter().any(|it| !it.cadence().is_slow && it.has_backlog(LEAST_PART))
+            && !monitors.iter().any(|it| it.cadence().is_slow && it.prover().is_open_after(now, PATIENCE_MS));
         let since_ms = self.yielding_since_ms.unwrap_or(now.steady_ms);
-        let slow_yield = is_pressed && late.clone().next().is_none() && now.steady_ms < since_ms + YIELD_MS;
+        let slow_yield = is_pressed && now.steady_ms < since_ms + YIELD_MS;
         self.yielding_since_ms = slow_yield.then_some(since_ms);
         self.turn = self.turn.wrapping_add(1);
-        let slices = late.filter(|it| it.has_backlog(LEAST_PART)).count().clamp(1, MOST_SLICES);
+        self.stride.note_step(now);
         let budget = Budget {
             workers: self.workers,
             lanes: self.bounds.lanes.max(1),
-            each: self.bounds.changes_per_step.max(1).saturating_mul(slices),
+            each: self.stride.part_of(self.bounds.changes_per_step),
             slow_yield,
             turn: self.turn,
         };

@@ -69,6 +69,8 @@ struct Session {
 struct Progress {
     mark: StreamMark,
     next_snapshot_ms: u64,
+    /// The mark that the stream had when it was last found not to reach back to the copy.
+    outrun_at: StreamMark,
 }
 
 /// What the standby lacks of one ledger.
@@ -98,11 +100,14 @@ impl Lacks {
                 continue;
             }
             let since = |mark| Some(Piece::Entries(mark, transcript.since(mark)?));
-            if let Some(piece) = since(copy.mark).or_else(|| since(StreamMark::default())) {
-                copy.mark = transcript.mark();
+            if copy.outrun_at != transcript.mark()
+                && let Some(piece) = since(copy.mark).or_else(|| since(StreamMark::default()))
+            {
+                (copy.mark, copy.outrun_at) = (transcript.mark(), StreamMark::default());
                 lacks.records.push((site, record(heading.id, site, &piece)));
-            } else if prover.is_at_rest(site) {
-                lacks.outdated.push(site);
+            } else {
+                copy.outrun_at = transcript.mark();
+                lacks.outdated.extend(prover.is_at_rest(site).then_some(site));
             }
         }
         lacks
@@ -141,7 +146,7 @@ impl Feeder {
                     let all = (0..).map(SiteId).zip(copies);
                     for (site, copy) in all.filter(|(site, _)| Lane::mirroring(*site) == lane) {
                         let mark = marks.get(&(heading.id, site)).copied().unwrap_or_default();
-                        *copy = Progress { mark, next_snapshot_ms: 0 };
+                        *copy = Progress { mark, ..Progress::default() };
                     }
                 }
             }
@@ -201,7 +206,7 @@ impl Feeder {
             let copy = &mut self.copies[nth][site.index()];
             self.snapshot_debt += snapshot.as_ref().map_or(OVERSIZED_BYTES, |(_, record)| record.len());
             let (mark, record) = snapshot.unwrap_or((copy.mark, Vec::new()));
-            *copy = Progress { mark, next_snapshot_ms: now.steady_ms + SNAPSHOT_MS };
+            *copy = Progress { mark, next_snapshot_ms: now.steady_ms + SNAPSHOT_MS, ..Progress::default() };
             self.write(site, record);
         }
     }

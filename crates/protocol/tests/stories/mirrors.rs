@@ -1,5 +1,7 @@
 //! Takeovers by standbys that mirror the ledger. Each site has debts for 5,000 keys, which take it 35 kB to state.
 
+use safezone_protocol::Bounds;
+
 use crate::floods::{ERRORS, acme_fires_in_time, junk};
 use crate::stage::Stage;
 use crate::tell::changes;
@@ -114,4 +116,21 @@ fn a_standby_with_a_mirror_takes_over_before_one_that_has_none_and_just_as_soon(
     });
     let [Some((2, steps)), Some((1, usual))] = takeovers else { panic!("{takeovers:?}") };
     assert_eq!(steps, usual);
+}
+
+#[test]
+fn a_new_leader_catches_its_copies_up_a_slice_at_a_time() {
+    let mut stage = indebted();
+    stage.loses_mirroring = true;
+    (0..3 * 300).for_each(|nth| stage.set(nth % 3, &junk(nth, 0), [9, 9]));
+    stage.run(3_000);
+    stage.set_bounds(Bounds { changes_per_step: 200, ..Bounds::default() });
+    stage.dead = Some(0);
+    let leaves_answers_unread = |_: &u32| {
+        stage.run(10);
+        let (standby, now) = stage.coordinator(1);
+        standby.progress(now).iter().any(|rule| rule.undecoded_bytes > 0)
+    };
+    assert!((0..150).filter(leaves_answers_unread).count() >= 2);
+    assert!(acme_fires_in_time(&mut stage, 1));
 }

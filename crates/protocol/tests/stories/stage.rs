@@ -430,6 +430,10 @@ impl Stage {
         (0..count).for_each(|id| self.restart_coordinator(id));
     }
 
+    pub fn coordinator(&self, id: usize) -> (&Coordinator, Now) {
+        (&self.coordinators[id], self.now())
+    }
+
     pub fn restart_coordinator(&mut self, id: u8) {
         let (now, count) = (self.now(), self.coordinators.len() as u8);
         let mut coordinator = Coordinator::new(now, CoordinatorId(id), count, self.store.clone());

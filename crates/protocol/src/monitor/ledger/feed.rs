@@ -2,11 +2,10 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use super::book::Book;
 use super::copy::StreamCopy;
 use super::excuse::Excuse;
 use super::grant::{Allowance, Grant};
-use super::recorder::Recorder;
+use super::recorder::{CatchUp, Recorder};
 use super::unread::{Origin, Unread};
 use crate::message::Report;
 use crate::message::ledger::Window;
@@ -27,6 +26,9 @@ const STUCK_MS: u64 = 2 * crate::timing::CUT_DEADLINE_MS;
 /// A site that breaks its stream again and again gets another this often, after so many.
 const START_MS: u64 = 1_000;
 const STARTS_IN_A_ROW: u64 = 3;
+
+/// The answer to an offer has requests too, and so about this many statements in a byte.
+const CAUGHT_UP_PER_BYTE: usize = 4;
 
 /// A change of a site's statements, which waits for the round of its tick.
 #[derive(Clone, Debug)]
@@ -76,6 +78,7 @@ pub(super) struct Brought {
     pub answers: Vec<(LogId, (u64, Answer))>,
     /// Whether the site has asked for all the limits of single keys.
     pub lacks_limits: bool,
+    pub catch_up: Option<Box<CatchUp>>,
     /// About how many statements it was the work of.
     pub statements: usize,
 }
@@ -89,6 +92,8 @@ struct Line {
     peer: (Option<u64>, Option<u64>),
     stream: Stream,
     recorder: Recorder,
+    /// It is [taken](Feed::take_catch_up) before anything else is read.
+    catch_up: Option<Box<CatchUp>>,
     unread: Unread,
     asked: VecDeque<Asked>,
     /// The tick of the last update, and whether another must follow at the next.
@@ -145,6 +150,7 @@ impl Line {
             peer,
             stream,
             recorder: Recorder::new(Layout::of(terms, dims)),
+            catch_up: None,
             unread: Unread::default(),
             asked,
             heard,
@@ -367,19 +373,18 @@ impl Feed {
     }
 
     /// Takes in any report of the site's, with its section if that is of this stream. Call [`Self::read_frames`] next.
-    /// `affords` says whether the line can carry so many bytes a second time. It needs the book only while it has [an offer](Self::offer) open.
+    /// `affords` says whether the line can carry so many bytes a second time.
     pub(super) fn take(
         &mut self,
         now: Now,
         report: &Report,
         section: Option<&LedgerReport>,
-        book: Option<(SiteId, &mut Book)>,
         affords: impl FnOnce(u64) -> bool,
     ) {
         if self.is_busy() || section.is_some_and(|it| it.chunk.bytes.len() as u64 > BUSY_BYTES) {
             self.grant.busy_ms = now.steady_ms;
         }
-        self.line.is_broken = self.line.is_broken || self.read(now, report, section, book, affords).is_err();
+        self.line.is_broken = self.line.is_broken || self.read(now, report, section, affords).is_err();
     }
 
     /// Whether [`Self::read_frames`] would get further than it last did, with no better guesses.
@@ -404,10 +409,20 @@ impl Feed {
         let read =
             if self.line.is_broken { Err(Malformed) } else { self.take_frames(now, guess, most, brought) };
         if read.is_err() {
-            (self.line.heard, self.line.is_broken, self.line.unread) = (None, true, Unread::default());
-            self.line.recorder = Recorder::new(self.line.recorder.copy().layout);
+            self.give_up();
         }
         read
+    }
+
+    /// The stream is of no more use.
+    pub(super) fn give_up(&mut self) {
+        (self.line.heard, self.line.is_broken, self.line.unread) = (None, true, Unread::default());
+        self.line.recorder = Recorder::new(self.line.recorder.copy().layout);
+    }
+
+    /// Call it after each report.
+    pub(super) fn take_catch_up(&mut self) -> Option<Box<CatchUp>> {
+        self.line.catch_up.take()
     }
 
     /// A new stream costs a pass through the whole book, so a site gets only a few in a row.
@@ -422,10 +437,9 @@ impl Feed {
         now: Now,
         report: &Report,
         section: Option<&LedgerReport>,
-        book: Option<(SiteId, &mut Book)>,
         affords: impl FnOnce(u64) -> bool,
     ) -> Result<(), Malformed> {
-        let Line { peer, stream, recorder, unread, .. } = &mut self.line;
+        let Line { peer, stream, recorder, unread, catch_up, .. } = &mut self.line;
         if *peer.0.get_or_insert(report.process.incarnation) != report.process.incarnation {
             return Err(Malformed);
         }
@@ -447,7 +461,7 @@ impl Feed {
             stream.ask_again();
         }
         self.grant.note_received(now, before..stream.received());
-        recorder.begin_report(self.credit, stream, book)?;
+        *catch_up = recorder.begin_report(self.credit, stream)?.map(Box::new);
         let origin = unread.latest_with(Origin { through: report.through, log: report.log });
         while let Some(bytes) = stream.read()? {
             unread.push(bytes, origin);
@@ -584,12 +598,13 @@ impl Feed {
     /// About how many statements the next frame has, if it needs at most so many more bytes. A byte has about one, or many
     /// that were asked for.
     pub(super) fn next_statements(&self, bytes: usize) -> usize {
-        let Line { unread, asked, stream, .. } = &self.line;
+        let Line { unread, asked, stream, recorder, .. } = &self.line;
         let buckets = asked.front().map_or(0, |asked| match asked {
             Asked::Direct { directives, .. } => directives.len(),
             Asked::Query { buckets, .. } => *buckets,
         });
-        buckets + unread.next_bytes().unwrap_or(stream.unread() + bytes)
+        let each = if recorder.offer().is_some() { CAUGHT_UP_PER_BYTE } else { 1 };
+        buckets + each * unread.next_bytes().unwrap_or(stream.unread() + bytes)
     }
 
     /// The next step that is due by `tick`.

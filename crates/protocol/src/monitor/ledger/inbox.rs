@@ -18,6 +18,9 @@ use crate::{Now, SiteId};
 /// A site's part of the memory is at least this. The short start of a long chunk must not keep the rest out.
 const LEAST_MEMORY: usize = 4 << 10;
 
+/// One job reads no more frames of a site once it has had this part of a worker's slice.
+const JOBS_IN_A_SLICE: usize = 8;
+
 /// A report takes as long as so many statements, beside those that it has.
 const REPORT_STATEMENTS: usize = 4;
 
@@ -77,24 +80,28 @@ impl Queue {
     }
 
     /// Gives the oldest report to the site's feed. False if there is none.
-    fn pass_on(&mut self, feed: &mut Feed, book: Option<(SiteId, &mut Book)>) -> bool {
+    fn pass_on(&mut self, feed: &mut Feed) -> bool {
         let Some(arrival) = self.arrivals.pop_front() else { return false };
         (self.bytes, self.taken) = (self.bytes - arrival.bytes(), arrival.at);
         let section = arrival.section.as_ref().filter(|it| it.stream == feed.id());
-        feed.take(arrival.at, &arrival.report, section, book, |_| false);
+        feed.take(arrival.at, &arrival.report, section, |_| false);
         true
     }
 
-    /// Decodes frames until they have had `most` statements. `None` if the stream is broken.
+    /// Decodes frames until they have had `most` statements, or the site has caught a copy up. `None` if the stream is broken.
     fn read(&mut self, feed: &mut Feed, book: &Book, most: usize) -> Option<Brought> {
         let mut brought = Brought::default();
-        while brought.statements < most {
-            if feed.can_read() {
+        loop {
+            brought.catch_up = feed.take_catch_up();
+            brought.statements += brought.catch_up.as_ref().map_or(0, |it| it.statements);
+            if brought.catch_up.is_some() || brought.statements >= most {
+                break;
+            } else if feed.can_read() {
                 if feed.read_frames(self.taken, |bucket| book.only_id(bucket), most, &mut brought).is_err() {
                     (self.arrivals, self.bytes) = Default::default();
                     return None;
                 }
-            } else if self.pass_on(feed, None) {
+            } else if self.pass_on(feed) {
                 brought.statements += REPORT_STATEMENTS * usize::from(!feed.can_read());
             } else {
                 break;
@@ -138,8 +145,9 @@ impl LedgerMonitor {
         let adds =
             |it: &LedgerReport| !it.chunk.bytes.is_empty() && it.chunk.offset <= feed.stream().received();
         if !(feed.is_in_inbox || (may_wait && section.as_ref().is_some_and(adds))) {
-            feed.take(now, report, section.as_ref(), Some((site, book)), affords);
-            let brought = Queue::new(now).read(feed, book, *changes_per_step);
+            feed.take(now, report, section.as_ref(), affords);
+            let mut brought = Queue::new(now).read(feed, book, *changes_per_step);
+            self.catch_up([(site, &mut brought)]);
             return self.take_brought(now, site, brought);
         }
         let mut arrival = Arrival { at: now, report: report.clone(), section };
@@ -189,7 +197,8 @@ impl LedgerMonitor {
         let waiting = inbox.queues.iter().filter(|_| !is_out_of_time).map(|(site, queue)| {
             let first = queue.arrivals.front();
             let piece = feeds[site].next_statements(first.map_or(0, Arrival::bytes));
-            let all = piece.max(*changes_per_step.min(&queue.bytes)) + REPORT_STATEMENTS;
+            let all =
+                piece.max(changes_per_step.div_ceil(JOBS_IN_A_SLICE).min(queue.bytes)) + REPORT_STATEMENTS;
             (first.map_or(queue.taken, |it| it.at).steady_ms, *site, Cost { all, piece })
         });
         let mut waiting = Vec::from_iter(waiting);
@@ -202,21 +211,16 @@ impl LedgerMonitor {
 
     /// Do [the jobs](Self::reading_jobs) next, and then [end it](Self::end_reading).
     pub fn begin_reading(&mut self, mut sites: Vec<(SiteId, Cost)>) -> Reading {
-        let LedgerProver { inbox, feeds, book, .. } = &mut self.prover;
+        let LedgerProver { inbox, .. } = &mut self.prover;
         sites.sort_unstable_by_key(|(site, _)| *site);
-        let take = |(site, cost): (SiteId, Cost)| {
-            let (mut queue, feed) = (inbox.take(site)?, feeds.get_mut(&site)?);
-            // The answer to an offer changes the book.
-            while feed.recorder().offer().is_some() && queue.pass_on(feed, Some((site, book))) {}
-            Some((site, cost, queue, None))
-        };
+        let take = |(site, cost)| Some((site, cost, inbox.take(site)?, None));
         Reading(sites.into_iter().filter_map(take).collect())
     }
 
     /// One for each site, with about its statements.
     pub fn reading_jobs<'a>(&'a mut self, Reading(reading): &'a mut Reading) -> Vec<(usize, Job<'a>)> {
         let LedgerProver { feeds, book, changes_per_step, .. } = &mut self.prover;
-        let (book, most) = (&*book, *changes_per_step);
+        let (book, most) = (&*book, changes_per_step.div_ceil(JOBS_IN_A_SLICE));
         let feeds = feeds_of(feeds, &Vec::from_iter(reading.iter().map(|(site, ..)| *site)));
         let jobs = feeds.into_iter().zip(reading).map(|((_, feed), (_, cost, queue, brought))| {
             (cost.all, Box::new(move || *brought = queue.read(feed, book, most)) as Job<'a>)
@@ -225,7 +229,8 @@ impl LedgerMonitor {
     }
 
     /// Gives how many statements have been read.
-    pub fn end_reading(&mut self, Reading(reading): Reading) -> usize {
+    pub fn end_reading(&mut self, Reading(mut reading): Reading) -> usize {
+        self.catch_up(reading.iter_mut().map(|(site, .., brought)| (*site, brought)));
         let mut statements = 0;
         for (site, _, queue, brought) in reading {
             let (LedgerProver { inbox, feeds, .. }, at) = (&mut self.prover, queue.taken);
@@ -234,6 +239,24 @@ impl LedgerMonitor {
             self.take_brought(at, site, brought);
         }
         statements
+    }
+
+    /// Enters what these sites have stated since the copies that they go on from, and breaks the streams whose digests then
+    /// differ. Their statements count for nothing yet, so the book may change at any time.
+    fn catch_up<'a>(&mut self, all: impl IntoIterator<Item = (SiteId, &'a mut Option<Brought>)>) {
+        let LedgerProver { feeds, book, .. } = &mut self.prover;
+        let all = Vec::from_iter(
+            all.into_iter().filter_map(|(site, it)| Some((site, it.as_mut()?.catch_up.take()?, it))),
+        );
+        if all.is_empty() {
+            return;
+        }
+        let stated = all.iter().map(|(site, it, _)| (*site, feeds[site].terms().pushes_all, &it.changes[..]));
+        book.state_all(&Vec::from_iter(stated));
+        for (site, _, brought) in all.into_iter().filter(|(site, it, _)| book.digest_of(*site) != it.digest) {
+            feeds.entry(site).and_modify(Feed::give_up);
+            *brought = None;
+        }
     }
 
     /// Says what it has to work with in this step.

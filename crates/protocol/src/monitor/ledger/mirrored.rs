@@ -9,10 +9,9 @@ use crate::message::Share;
 use crate::message::ledger::{Layout, StreamMark, Transcript};
 use crate::message::mirror::Heading;
 
-/// A snapshot has about so many bytes for its codec's chances, and for each statement. It also takes a look at every bucket.
+/// A snapshot has about so many bytes for its codec's chances, and for each statement. It also takes a look at every pushed bucket.
 const CODEC_BYTES: usize = 2 << 10;
 const STATEMENT_BYTES: usize = 32;
-const BUCKETS_FOR_A_BYTE: usize = 8;
 
 impl LedgerMonitor {
     pub fn heading(&self) -> Heading {
@@ -84,7 +83,7 @@ impl LedgerProver {
 
     /// About the bytes of its snapshot, or as many as take the same time.
     pub fn snapshot_bytes(&self, site: SiteId) -> usize {
-        CODEC_BYTES + STATEMENT_BYTES * self.book.held_by(site) + self.book.size() / BUCKETS_FOR_A_BYTE
+        CODEC_BYTES + STATEMENT_BYTES * self.book.held_by(site) + self.pushed.len()
     }
 
     /// Such a stream as of the mark of its transcript, unless it is too large.

@@ -3,12 +3,11 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use super::book::Book;
 use super::copy::{MOST_MIRRORED, StreamCopy, new_codec};
-use crate::SiteId;
 use crate::event::Resumptions;
 use crate::message::ledger::{
-    Bucket, Entry, Frame, KeyId, Layout, MOST_INHERITED, Request, Resumption, StreamMark, Transcript,
+    Bucket, Entry, Frame, KeyId, Layout, MOST_INHERITED, Request, Resumption, Statement, StreamMark,
+    Transcript,
 };
 use crate::stream::{Malformed, Stream};
 
@@ -18,10 +17,19 @@ enum Origin {
     New,
     /// The site has yet to say whether it goes on from the copy. These requests have been written meanwhile.
     Offered(Vec<Request>),
-    /// It does, and the digest has shown that the book has its statements.
+    /// It does.
     Resumed,
     /// It does not, so the stream began from nothing.
     Declined,
+}
+
+/// What a site has stated since the copy that it goes on from. With that, the book must have this digest of its statements.
+#[derive(Clone, Debug)]
+pub(super) struct CatchUp {
+    pub changes: Vec<(Bucket, Statement)>,
+    pub digest: u64,
+    /// About how many statements it was the work of.
+    pub statements: usize,
 }
 
 #[derive(Clone, Debug)]
@@ -115,21 +123,16 @@ impl Recorder {
     }
 
     /// Call it before the frames of each report are decoded. It reads the site's answer to an offer, once that has come.
-    /// Only that needs the book.
-    pub fn begin_report(
-        &mut self,
-        credit: usize,
-        stream: &mut Stream,
-        book: Option<(SiteId, &mut Book)>,
-    ) -> Result<(), Malformed> {
+    /// No frame may be decoded until the book has passed the check of what that gives.
+    pub fn begin_report(&mut self, credit: usize, stream: &mut Stream) -> Result<Option<CatchUp>, Malformed> {
+        let mut catch_up = None;
         if let Origin::Offered(early) = &mut self.origin
-            && let Some((site, book)) = book
             && let Some(bytes) = stream.read()?
         {
             let early = std::mem::take(early);
             if let Some(resumption) = Resumption::decode(&bytes)? {
                 self.copy.codec.begin_report(credit);
-                resume(&mut self.copy, resumption, site, book)?;
+                catch_up = Some(resume(&mut self.copy, resumption)?);
                 self.origin = Origin::Resumed;
             } else {
                 (self.copy, self.origin) = (StreamCopy::new(self.copy.layout), Origin::Declined);
@@ -138,7 +141,7 @@ impl Recorder {
         }
         self.note_acked(stream.acked());
         self.copy.codec.begin_report(credit);
-        Ok(())
+        Ok(catch_up)
     }
 
     /// As [`LeaderCodec::decode`](crate::wire::ledger::LeaderCodec::decode).
@@ -180,21 +183,14 @@ impl Recorder {
     }
 }
 
-/// Brings a copy to where the site is. The site's statements count for nothing yet, so the book may change at any time.
-fn resume(
-    copy: &mut StreamCopy,
-    resumption: Resumption,
-    site: SiteId,
-    book: &mut Book,
-) -> Result<(), Malformed> {
-    let mut asked = 0;
-    for entry in resumption.entries.into_iter().chain([Entry::Takeover]) {
-        let mut changes = Vec::new();
-        asked += copy.follow(entry, &mut changes)?;
-        book.state(site, copy.layout.pushes_all, &changes);
-        if asked > MOST_INHERITED {
+/// Brings a copy to where the site is.
+fn resume(copy: &mut StreamCopy, Resumption { entries, digest }: Resumption) -> Result<CatchUp, Malformed> {
+    let (mut changes, mut statements) = (Vec::new(), 0);
+    for entry in entries.into_iter().chain([Entry::Takeover]) {
+        statements += copy.follow(entry, &mut changes)?;
+        if statements > MOST_INHERITED {
             return Err(Malformed);
         }
     }
-    if book.digest_of(site) == resumption.digest { Ok(()) } else { Err(Malformed) }
+    Ok(CatchUp { changes, digest, statements })
 }

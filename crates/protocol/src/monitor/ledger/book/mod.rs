@@ -215,14 +215,10 @@ impl Book {
         self.held.iter().sum()
     }
 
-    /// A site's statements with a floor or a row, and the buckets that it pushes with no rows. It looks at every bucket.
+    /// A site's statements with a floor or a row, and the buckets that it pushes with no rows.
     pub(super) fn statements_of(&self, site: SiteId) -> impl Iterator<Item = (Bucket, Statement)> {
-        let bare = self.workers.for_statements(self.size()).map(self.shards.iter().collect(), |shard| {
-            let bare =
-                shard.entries().iter().filter(|it| it.pushers.contains(site) && !it.holders.contains(site));
-            Vec::from_iter(bare.filter_map(|entry| entry.bucket))
-        });
-        self.cells_of(site).chain(bare.into_iter().flatten().map(|bucket| (bucket, NO_ROWS.clone())))
+        let bare = self.shards.iter().flat_map(move |shard| shard.bare(site));
+        self.cells_of(site).chain(bare.map(|bucket| (bucket, NO_ROWS.clone())))
     }
 
     pub(super) fn digest_of(&self, site: SiteId) -> u64 {

@@ -102,14 +102,16 @@ pub(super) struct Shard {
     places: Places,
     entries: Vec<Entry>,
     free: Vec<usize>,
+    /// The places of all buckets that some site pushes, and of some that none does any more.
+    pushed: FixedBitSet,
     /// The places of the buckets that have yet to be judged as they are now, and how many those are.
     changed: (FixedBitSet, usize),
 }
 
 impl Shard {
     pub fn new(hashing: Hashing, dims: usize) -> Self {
-        let (accounts, places, entries, free, changed) = Default::default();
-        Self { hashing, dims, accounts, places, entries, free, changed }
+        let (accounts, places, entries, free, pushed, changed) = Default::default();
+        Self { hashing, dims, accounts, places, entries, free, pushed, changed }
     }
 
     #[inline]
@@ -132,6 +134,14 @@ impl Shard {
 
     pub fn entries(&self) -> &[Entry] {
         &self.entries
+    }
+
+    /// The buckets that a site pushes with no rows.
+    pub fn bare(&self, site: SiteId) -> impl Iterator<Item = Bucket> {
+        let entries = self.pushed.ones().map(|place| &self.entries[place]);
+        entries
+            .filter(move |it| it.pushers.contains(site) && !it.holders.contains(site))
+            .filter_map(|it| it.bucket)
     }
 
     pub fn account(&self, site: SiteId) -> Option<&Account> {
@@ -165,6 +175,7 @@ impl Shard {
                 let is_pusher = !pushes_all && new.mode() == Mode::Push;
                 if !(is_pusher && matches!(old, Some(Statement::Pushes(_)))) {
                     entry.pushers.set(site, is_pusher);
+                    self.pushed.extend(is_pusher.then_some(*place));
                 }
                 *has_pushed |= is_pusher;
                 match (old.as_ref().map(Statement::mode), new.mode()) {
@@ -297,6 +308,9 @@ impl Shard {
         for (bucket, place, marks) in judged.marks {
             let entry = &mut self.entries[place];
             note(bucket, std::mem::replace(&mut entry.marks, marks), marks);
+            if !marks.is_pushed && self.pushed.contains(place) && entry.pushers.is_empty() {
+                self.pushed.remove(place);
+            }
             if marks == Marks::default() && entry.is_blank() {
                 *entry = Entry::default();
                 self.places.remove(bucket);
