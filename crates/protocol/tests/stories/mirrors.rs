@@ -122,15 +122,21 @@ fn a_standby_with_a_mirror_takes_over_before_one_that_has_none_and_just_as_soon(
 fn a_new_leader_catches_its_copies_up_a_slice_at_a_time() {
     let mut stage = indebted();
     stage.loses_mirroring = true;
-    (0..3 * 300).for_each(|nth| stage.set(nth % 3, &junk(nth, 0), [9, 9]));
+    (0..3 * 60).for_each(|nth| stage.set(nth % 3, &junk(nth, 0), [9, 9]));
     stage.run(3_000);
-    stage.set_bounds(Bounds { changes_per_step: 200, ..Bounds::default() });
+    stage.set_bounds(Bounds { changes_per_step: 30, ..Bounds::default() });
     stage.dead = Some(0);
+    while stage.coordinator(1).0.leader().is_none_or(|it| it.0 != 1) {
+        stage.run(10);
+    }
+    stage.are_busy = true;
+    stage.run(300);
+    stage.are_busy = false;
     let leaves_answers_unread = |_: &u32| {
         stage.run(10);
         let (standby, now) = stage.coordinator(1);
         standby.progress(now).iter().any(|rule| rule.undecoded_bytes > 0)
     };
-    assert!((0..150).filter(leaves_answers_unread).count() >= 2);
+    assert_eq!((0..2).filter(leaves_answers_unread).count(), 2);
     assert!(acme_fires_in_time(&mut stage, 1));
 }

@@ -300,7 +300,7 @@ impl LedgerProver {
         let Some(query) = self.query.take_if(|query| query.is_answered(now, &scope.present)) else { return };
         self.queries.1 = query.tick();
         let answers = query.into_answers(&scope.present, self.hashing, self.dims());
-        self.answered = answers.rounds(&self.rule, &self.named, scope, keys);
+        self.answered = answers.rounds(&self.rule, &self.named, scope, keys, self.crew.workers);
         self.answered_with.clone_from(&scope.present);
         self.at_hand.note_answers(answers, self.answered.back().map(|round| &round.source));
     }

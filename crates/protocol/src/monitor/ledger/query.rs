@@ -13,8 +13,11 @@ use crate::message::ledger::{Answer, Bucket, Hashing, KeyId, Rows, Sums};
 use crate::monitor::cut::source_of;
 use crate::monitor::prover::{Round, Slot, Source};
 use crate::monitor::{Keys, PendingCut, Scope};
-use crate::{Inputs, LogId, Now, SiteId, Tick};
+use crate::{Inputs, LogId, Now, SiteId, Tick, Workers};
 use safezone_rules::Rule;
+
+/// So many of a bucket's first bits say which job adds up its answers.
+const JOB_BITS: u32 = 4;
 
 /// The keys that are asked for at one tick.
 #[derive(Clone, Debug)]
@@ -141,22 +144,32 @@ impl Query {
 
 impl Answers {
     /// What they say of each tick that was asked for, the oldest first.
-    pub fn rounds(&self, rule: &Rule, named: &Named, scope: &Scope, keys: &Keys) -> VecDeque<Round> {
+    pub fn rounds(
+        &self,
+        rule: &Rule,
+        named: &Named,
+        scope: &Scope,
+        keys: &Keys,
+        workers: Workers,
+    ) -> VecDeque<Round> {
         let round = |(nth, layer): (usize, &Layer)| {
             let parts = || self.by_site.iter().map(move |(site, parts)| (*site, &parts[nth]));
-            let mut totals = HashMap::<KeyId, Vec<i128>, FixedState>::default();
-            for (id, sums) in
-                parts().flat_map(|(_, part)| &part.rows).flat_map(|(_, rows)| rows.iter(self.dims))
-            {
-                let total = totals.entry(id).or_insert_with(|| vec![0; self.dims]);
-                total.iter_mut().zip(sums).for_each(|(total, sum)| *total = total.wrapping_add(sum));
-            }
+            let workers = workers.for_statements(parts().map(|(_, part)| part.rows.len()).sum());
+            let mut totals = workers.map(Vec::from_iter(0..1 << JOB_BITS), |job| self.totals(nth, job));
             let windows = Vec::from_iter(parts().map(|(site, part)| (site, &part.window)));
             let reading = findings::Reading::new(rule, &windows, scope);
             let finding = |&slot: &Slot| {
                 let id = named.id(slot);
                 let is_at = |site| self.row(&self.by_site[&site][nth], id).is_some();
-                (slot, reading.finding(named.key(slot), totals.remove(&id), keys.has_alert(slot), is_at))
+                (
+                    slot,
+                    reading.finding(
+                        named.key(slot),
+                        totals[self.job_of(self.hashing.bucket(id))].remove(&id),
+                        keys.has_alert(slot),
+                        is_at,
+                    ),
+                )
             };
             let findings = layer.slots.iter().map(finding).collect();
             let inputs = parts().map(|(site, it)| {
@@ -167,6 +180,24 @@ impl Answers {
             Round { flaw, ..Round::new(layer.tick, source, findings) }
         };
         self.layers.iter().enumerate().map(round).collect()
+    }
+
+    fn job_of(&self, bucket: Bucket) -> usize {
+        (self.hashing.ids(bucket).start() >> (KeyId::BITS - JOB_BITS)) as usize
+    }
+
+    /// All sites' sums of one job's keys in one layer.
+    fn totals(&self, layer: usize, job: usize) -> HashMap<KeyId, Vec<i128>, FixedState> {
+        let mut totals = HashMap::default();
+        for Part { rows, .. } in self.by_site.values().map(|parts| &parts[layer]) {
+            let [start, end] =
+                [job, job + 1].map(|job| rows.partition_point(|(it, _)| self.job_of(*it) < job));
+            for (id, sums) in rows[start..end].iter().flat_map(|(_, rows)| rows.iter(self.dims)) {
+                let total = totals.entry(id).or_insert_with(|| vec![0_i128; self.dims]);
+                total.iter_mut().zip(sums).for_each(|(total, sum)| *total = total.wrapping_add(sum));
+            }
+        }
+        totals
     }
 
     fn row(&self, part: &Part, id: KeyId) -> Option<Sums> {

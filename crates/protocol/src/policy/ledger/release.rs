@@ -12,9 +12,9 @@ use crate::advice::LedgerAdvice;
 use crate::message::ledger::{Bucket, KeyId, Mode, Statement};
 use crate::monitor::ledger::LedgerMonitor;
 
-/// A review goes through about this many statements in one step of the leader. It ends once so many for each tick of its
+/// A review goes through at least this many statements in one step of the leader. It ends once so many for each tick of its
 /// round have been found to need pushing.
-const CELLS_PER_STEP: usize = 100_000;
+const CELLS_PER_STEP: usize = 25_000;
 const CELLS_PER_TICK: usize = 30_000;
 
 /// A bucket takes as long to find as this many statements to add up.
@@ -91,7 +91,7 @@ impl Releases {
         let mut rest =
             book.fetching(prover.pushed().range(self.next..).copied(), |bucket| *bucket).peekable();
         let (most, mut slice) =
-            (self.cells_left.clamp(CELLS_PER_STEP / 4, crew.statements.max(CELLS_PER_STEP)), Vec::new());
+            (self.cells_left.clamp(CELLS_PER_STEP, crew.statements.max(CELLS_PER_STEP)), Vec::new());
         while let Some(bucket) = rest.next_if(|_| work < most) {
             let cost = CELLS_PER_BUCKET + book.holder_count(bucket);
             work += cost;
