@@ -63,12 +63,14 @@ impl Leader {
         let ledgers =
             Vec::from_iter(keyed.filter(|_| is_due).map(|it| (it.monitor.heading(), it.monitor.prover())));
         for standby in outbox.peers().filter(|_| !provers.is_empty()) {
-            let feeder = self.feeders.each.entry(standby).or_insert_with(|| Feeder::new(standby, self.term));
-            if is_due {
-                feeder.scan(now, &ledgers, self.fleet.sites.len(), (workers, snapshot_bytes));
-            }
-            feeder.send(now, outbox);
+            self.feeders.each.entry(standby).or_insert_with(|| Feeder::new(standby, self.term));
         }
+        let mut feeders = Vec::from_iter(self.feeders.each.values_mut().filter(|_| !provers.is_empty()));
+        let sites = self.fleet.sites.len();
+        workers.map(feeders.iter_mut().filter(|_| is_due).collect(), |feeder| {
+            feeder.scan(now, &ledgers, sites, (workers, snapshot_bytes));
+        });
+        feeders.into_iter().for_each(|feeder| feeder.send(now, outbox));
         if self.feeders.log_ms.take_if(|ms| *ms <= now.steady_ms).is_some() {
             let mut counts = Resumptions::default();
             provers.iter().for_each(|prover| prover.count_resumptions(&mut counts));
@@ -77,7 +79,9 @@ impl Leader {
         if is_due {
             self.feeders.scan_ms = now.steady_ms + SCAN_MS;
             let monitored = self.running.iter_mut().flat_map(|running| &mut running.monitored);
-            monitored.filter_map(Monitored::keyed_mut).for_each(|it| it.monitor.trim_transcripts());
+            workers.map(monitored.filter_map(Monitored::keyed_mut).collect(), |it| {
+                it.monitor.trim_transcripts()
+            });
         }
     }
 }
