@@ -140,3 +140,20 @@ fn a_new_leader_catches_its_copies_up_a_slice_at_a_time() {
     assert_eq!((0..2).filter(leaves_answers_unread).count(), 2);
     assert!(acme_fires_in_time(&mut stage, 1));
 }
+
+#[test]
+fn a_site_whose_digest_is_not_that_of_the_copy_states_everything_again() {
+    let mut stage = indebted();
+    stage.forgery = Some(|report| {
+        let first =
+            report.ledgers.iter_mut().filter(|(_, it)| it.stream.attempt == 0 && it.chunk.offset == 0);
+        // The answer to the offer begins with its length, and ends with the digest.
+        for bytes in first.map(|(_, it)| &mut it.chunk.bytes).filter(|it| !it.is_empty()) {
+            let last = usize::from(bytes[0]);
+            bytes[last] ^= 1;
+        }
+    });
+    take_over(&mut stage);
+    assert!(stage.site_bytes[0] < 2_000 && stage.site_bytes[2] > 30_000, "{:?}", stage.site_bytes);
+    assert!(acme_fires_in_time(&mut stage, 2));
+}
