@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use rand::Rng;
 use safezone_coordinator::json::{self, RuleStatus};
-use safezone_protocol::Epoch;
+use safezone_protocol::{AlertId, Epoch};
 use safezone_simnet::Node;
 use safezone_store::{Leased, LocalCopy, ServedRule, render};
 
@@ -30,6 +30,8 @@ pub struct Clients {
     fetched: BTreeSet<Epoch>,
     /// For each client that polls, the last epoch through which it has read the groups.
     polled: BTreeMap<usize, Epoch>,
+    /// And the last change of each group that it has learnt of.
+    learnt: BTreeMap<(usize, AlertId), Epoch>,
     /// Every poll that was answered, in order.
     pub visits: Vec<Visit>,
 }
@@ -118,7 +120,12 @@ impl World<'_> {
             let served = rules.iter().find(|served| served.rule.name == change.rule);
             let answer = served.and_then(|served| served.look_up(&change.group));
             let own = render::change(&change, &copy.stored.fleet);
+            // The store may have lost a later change, which the client has had from another replica. An answer that is
+            // later still does not take it back to this one.
+            let learnt = self.clients.learnt.entry((client, change.alert())).or_default();
+            let answer = answer.filter(|answer| change.epoch >= *learnt || answer.epoch < learnt.0);
             if let Some(answer) = answer.and_then(|answer| as_sighting_of(own, answer)) {
+                *learnt = change.epoch;
                 self.note(client, Channel::Poll { asked_ms }, answer, &copy);
             }
         }
