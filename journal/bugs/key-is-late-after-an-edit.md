@@ -1,6 +1,6 @@
 # A key can be late just after another rule is edited
 
-**Open.** One of its three cases is traced and fixed, since [the ledger](../ledger.md) also for megabytes of names. The other two are not explained, and were seen only before the ledger.
+**Fixed.** One of its three cases is traced, and fixed since [the ledger](../ledger.md) also for megabytes of names. The other two were seen only while an edit restated every rule, and were never reproduced. A test shows that an edit now adds no delay in either.
 
 Found by the outside check in `checks/`.
 
@@ -39,7 +39,8 @@ A story's nodes take no time to compute, while that run had four rules of 2,000 
 Seeds 5103 and 5201 of `groups.py` had no late status.
 
 **Since the ledger.** In both cases an edit had every site name all keys of all rules again, on the one thread that also judged them. Now an edit leaves other rules' streams alone, keys travel as ids, and rules run side by side.
-`groups.py --seed 5101` at `b4f5801d`, on four cores that were also compiling, kept all 19,008 deadlines of its groups through 12 edits and 13 faults of nodes. That is one run, and the old cause was never proved, so this stays open.
+`groups.py --seed 5101` at `b4f5801d`, on four cores that were also compiling, kept all 19,008 deadlines of its groups through 12 edits and 13 faults of nodes. The stories in `edits_during_faults.rs` time 100 keys with and without an edit of another rule, at twelve moments, under the faults of each case. With the edit they never page later, and take 2.3 s at most.
+If every monitor is made to begin again at an edit, as it used to, both stories fail, by 0.2 s. Their nodes take no time to compute, so they cannot show that restating cost all of the 1.1 s.
 
 **The tests.** `keys_fire_in_time_whenever_the_leader_is_cut_off_from_the_sites` fails without the repeats, and `many_keys_fire_in_time_although_the_leader_is_cut_off_as_it_fetches_their_names` without the four changes.
 `keys_fire_in_time_although_the_leader_is_cut_off_as_it_fetches_megabytes_of_names` passes since the ledger.

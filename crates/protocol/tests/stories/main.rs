@@ -5,6 +5,7 @@
 
 mod deferred_replies;
 mod edit_costs;
+mod edits_during_faults;
 mod edits_in_a_row;
 mod estimates;
 mod floods;
