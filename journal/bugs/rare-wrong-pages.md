@@ -4,7 +4,7 @@
 
 | Seed | What happens | What is known |
 |---|---|---|
-| 4001005362, and earlier 2000007976 | A status is up to 0.5 s late, a lease after its fault | The line is full |
+| 2000007976 | A status is up to 0.5 s late, a lease after its fault | The line is full |
 
 What earlier sweeps left had these causes, and [those](../wrong-seeds.md#causes-in-the-product). Printing both values, the movers and the stand-ins at each round showed each in minutes.
 
@@ -34,6 +34,8 @@ What earlier sweeps left had these causes, and [those](../wrong-seeds.md#causes-
 | `4001004377-tables` | A chunk that overtook another by a faster route was dropped, and asked for again after 700 ms, twice | A stream keeps such chunks |
 | `restarted-site-is-awaited-from-when-it-is-believed`, `2001004103-tables` | The second for a restarted site's first records began only once the leader believed the process, a second after its start | It runs from the start |
 | `4000017662`, `4010007704` | The simulator's pager read any replica's history, and was never told of a gap. So it skipped changes that only a restarted standby lacked | It reads as the coordinator's does. That showed that a store which has gone backward passed for a gap, which resolves pages, and it no longer does |
+| `poller-misses-a-change-that-was-rolled-back` | The simulated poller booked a calm key's answer under that key's last change in the replica's history, which lacked a later one | It books no change that is older than one which it has had, unless the answer itself is |
+| `refusal-shrinks-a-missing-sites-part` | A total fell because one site turned its records away, and a missing site was presumed to have fallen as much | Refused records count as come, in measuring that fall |
 | A week on real processes | A total that fires `below` was blind for two minutes after each takeover, if any site was down | It pages once a total that was enough without those sites has halved. Filling in the mean of the others was not tried, since one site may have nearly all of it. Keyed totals still wait |
 
 ## In the judge

@@ -306,6 +306,14 @@ impl<'a> Absences<'a> {
             let parts = absent.uncovered.iter().map(|it| -it.unseen.max(least));
             add_scaled(self.rule, &mut expected, sums, parts);
         }
+        // Records that a site has turned away did come, so they show no fall at any other site.
+        let mut at_hand = at_hand.to_vec();
+        for absent in self.sites.iter().filter(|it| it.kind() == GapKind::Refused) {
+            let filling =
+                Filling { aged_at, movers: &[], up_to: GapKind::Refused, holds: false, except: &[] };
+            let refused = self.stand_in(absent, key, filling).unwrap_or_default();
+            add_scaled(self.rule, &mut at_hand, &refused, repeat(1.0));
+        }
         let kept = |((now, expected), total): ((&i128, i128), &i128)| {
             let is_telling = expected > 0 && expected as f64 >= TELLING_PART * *total as f64;
             if is_telling { (*now as f64 / expected as f64).clamp(0.0, 1.0) } else { 1.0 }
