@@ -79,3 +79,9 @@ which says little of a failure that came once in 300, so it keeps its mark. At `
 
 At `b7264784` the dice had moved again, and both passed. The first also passed under 298 other timings, so it now shows nothing. The narrower line failed under three of 130: it was 54 and 326 ms late, and once 0.9 s late beyond a lease,
 which the checker calls wrong. It is saved with the second of those. `flooded-leader-is-late-past-a-lease` shows the wrong answer.
+
+**Since the ledger: stating everything twice.** Under a rule that fires on silence, a leader with no mirror learnt only from a site's first update that it had few keys, and then began its stream again to have them all pushed.
+In a variation of `7300047-tables` that was 72 kB and then 84 kB, on 90 kB/s. The store now lists those sites. Of 24 variations of `4001005362-tables`, 9 were wrong and 6 late, and now 2 and 1 are. Of 24 of `7300047-tables`, 2 were late and now 3 are.
+Guessing from the size of the announced update was not built, since a wrong guess has a large site push every key. Nor was switching a few sites in each round, which leaves the others without stand-ins. A new rule still states everything twice.
+
+`lone-coordinator-restarts-on-a-narrow-line` is one of those that are left, and is 25 ms late. The coordinator waits a second before it leads, and then 20 kB take 1.5 s on 39 kB/s, since its first window overflows the line's queue.

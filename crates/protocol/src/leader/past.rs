@@ -87,7 +87,10 @@ pub(super) fn last_sums(now: Now, running: &[RunningRule]) -> LastSums {
     let plain_first = [false, true]
         .into_iter()
         .flat_map(|keyed| running.iter().filter(move |it| it.rule.is_keyed() == keyed));
-    plain_first.flat_map(|it| &it.monitored).for_each(|it| it.monitor().note_last_sums(now, &mut all));
+    for monitored in plain_first.flat_map(|it| &it.monitored) {
+        monitored.monitor().note_last_sums(now, &mut all);
+        monitored.keyed().into_iter().for_each(|it| it.monitor.note_small_sites(now, &mut all));
+    }
     all
 }
 

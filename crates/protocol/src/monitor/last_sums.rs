@@ -38,6 +38,8 @@ enum Entry {
     Absent(Tick, Word),
     /// The newest sums of all the sites that were at hand at that tick. Any of them may be lost with the leader.
     AtHand(Tick, Vec<Word>),
+    /// The sites that had so few keys at that tick that they pushed them all.
+    Small(Tick, Vec<SiteId>),
 }
 
 /// The entries of some monitors, by their [digests](Monitor::digest_of_sums).
@@ -75,7 +77,7 @@ impl LastSums {
             self.entries.iter().flat_map(|(digest, entries)| entries.iter().map(move |it| (digest, it)));
         let mut encoded =
             Vec::from_iter(entries.filter_map(|it| {
-                Some((matches!(it.1, Entry::AtHand(..)), postcard::to_allocvec(&it).ok()?))
+                Some((!matches!(it.1, Entry::Absent(..)), postcard::to_allocvec(&it).ok()?))
             }));
         encoded.sort_by_key(|(is_at_hand, bytes)| (*is_at_hand, bytes.len()));
         let mut all = Vec::new();
@@ -85,6 +87,20 @@ impl LastSums {
             }
         }
         all.into()
+    }
+
+    pub(super) fn note_small_sites(&mut self, digest: u64, now: Now, sites: Vec<SiteId>) {
+        if !sites.is_empty() {
+            self.entries.entry(digest).or_default().push(Entry::Small(now.tick(), sites));
+        }
+    }
+
+    /// After a long stop, or in a backup, those may have many keys by now.
+    pub(super) fn small_sites(&self, digest: u64, now: Now) -> Option<&[SiteId]> {
+        self.entries.get(&digest)?.iter().find_map(|entry| match entry {
+            Entry::Small(tick, sites) if now.tick().0.abs_diff(tick.0) < ABSENCE_TICKS => Some(&sites[..]),
+            _ => None,
+        })
     }
 
     pub fn decode(mut bytes: &[u8]) -> Self {
@@ -99,7 +115,7 @@ impl LastSums {
 
 impl<P: Prover + ?Sized> Monitor<P> {
     /// Names its rule, its region and what its sums mean.
-    fn digest_of_sums(&self) -> u64 {
+    pub(super) fn digest_of_sums(&self) -> u64 {
         self.names().digest() ^ self.rule().sums_fingerprint
     }
 
@@ -139,6 +155,7 @@ impl<P: Prover + ?Sized> Monitor<P> {
                     let last = word.recall(since, log_of(word.site));
                     self.stand_ins.add(self.subject.names.rule(), word.site, last, since);
                 }
+                Entry::Small(..) => {}
                 // After a long stop, or in a backup, these say too little of what a site has now.
                 Entry::AtHand(tick, _) if now.tick().0.abs_diff(tick.0) >= ABSENCE_TICKS => {}
                 Entry::AtHand(tick, words) => {

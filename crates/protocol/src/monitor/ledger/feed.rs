@@ -182,6 +182,11 @@ impl Feed {
         }
     }
 
+    /// Nothing may have been sent yet.
+    pub(super) fn begin_with_every_key(&mut self, dims: usize) {
+        self.line = Line::new(self.line.id, Terms { pushes_all: true, ..self.line.terms }, dims);
+    }
+
     /// Offers the site to go on from a copy of its last stream. Nothing may have been sent yet.
     pub(super) fn offer(&mut self, copy: StreamCopy) {
         self.line.terms.pushes_all = copy.layout.pushes_all;

@@ -29,7 +29,7 @@ impl LedgerMonitor {
         prover.book = book;
         prover.book.change_all();
         // A site that had too few keys for witnesses goes on pushing them all, until it says that it has more.
-        let may_push_all = prover.zones.as_ref().is_some_and(|zones| zones.needs_witness());
+        let may_push_all = prover.needs_witnesses();
         for (site, feed) in &mut prover.feeds {
             let own = feed.recorder().copy().layout;
             let layouts = [own, Layout { pushes_all: own.pushes_all || may_push_all, ..own }];

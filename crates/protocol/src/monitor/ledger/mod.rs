@@ -30,6 +30,7 @@ mod recorder;
 mod seats;
 mod settle;
 mod sites;
+mod small_sites;
 mod spelling;
 mod steps;
 mod unread;

@@ -53,16 +53,6 @@ impl LedgerProver {
         Share(useful.map_or(share, |useful| share.min(useful as u32)))
     }
 
-    /// See [`Bounds::few_keys`](crate::Bounds::few_keys).
-    fn is_too_small_for_witnesses(&self, site: SiteId) -> bool {
-        let has_few = |feed: &Feed| {
-            let most = self.orders.few_keys.saturating_mul(1 + usize::from(feed.terms().pushes_all));
-            feed.keys().map_or(feed.terms().pushes_all, |keys| keys <= most)
-        };
-        self.zones.as_ref().is_some_and(|zones| zones.needs_witness())
-            && self.feeds.get(&site).is_some_and(has_few)
-    }
-
     /// Gives each member a stream, takes the missing out of the round, and lets those that have returned into it.
     pub(super) fn follow_sites(&mut self, now: Now, scope: &Scope) {
         if self.feeds.len() < scope.members.len() {
