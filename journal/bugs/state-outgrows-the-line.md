@@ -84,4 +84,14 @@ which the checker calls wrong. It is saved with the second of those. `flooded-le
 In a variation of `7300047-tables` that was 72 kB and then 84 kB, on 90 kB/s. The store now lists those sites. Of 24 variations of `4001005362-tables`, 9 were wrong and 6 late, and now 2 and 1 are. Of 24 of `7300047-tables`, 2 were late and now 3 are.
 Guessing from the size of the announced update was not built, since a wrong guess has a large site push every key. Nor was switching a few sites in each round, which leaves the others without stand-ins. A new rule still states everything twice.
 
-`lone-coordinator-restarts-on-a-narrow-line` is one of those that are left, and is 25 ms late. The coordinator waits a second before it leads, and then 20 kB take 1.5 s on 39 kB/s, since its first window overflows the line's queue.
+`lone-coordinator-restarts-on-a-narrow-line` is one of those that were left, and was 25 ms late. The coordinator waits a second before it leads, and then 20 kB take 1.5 s on 39 kB/s, since its first window overflows the line's queue.
+
+**So a small fleet's first window is now spread over a round trip.** That was judged on 80 variations of five plans with narrow lines, with the deadline after a fault 0.6 s shorter.
+
+| That window | Late runs | Their lateness, in all |
+|---|--:|--:|
+| At once | 25 | 10.0 s |
+| Spread | 16 | 7.6 s |
+
+It has a price on a fast line: twelve sites that are 100 ms away take 600 ms for 7 kB each, in place of 330. So it is done only until a term's line has gone 3 s without being slow, for under 24 sites, and for no more bytes than could be in time on a narrow line.
+Letting a stream's last bytes go with the grant before, to save their round trip, was worse: of 50 variations 22 were late in place of 15, by 30 s in all in place of 6.

@@ -38,11 +38,17 @@ const URGENT_TIMES_PROVEN: u64 = 4;
 /// So many bytes may be asked for again early on any line.
 const LEAST_COPIED_BYTES: u64 = 48 << 10;
 
-/// Any line is taken to carry this much promptly, except as a term begins, when every site has something to say.
+/// Any line is taken to carry this much promptly, except as a term begins, when every site has something to say, and for as
+/// long afterward as it is seen to be slow.
 const LEAST_PROVEN_BYTES: u64 = 16 << 10;
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Line {
+    /// While it `may_be_narrow`, the next stream gets room only then, or once bytes have come.
+    next_turn_ms: u64,
+    /// Whether its window is so small that the line's queue may not hold that at once. A packet that is lost there costs
+    /// more than a round trip, so the window is spread over one.
+    may_be_narrow: bool,
     /// When it was first shared out.
     first_ms: Option<u64>,
     /// The same for the last time, and about how long the leader's steps have lately taken.
@@ -70,7 +76,15 @@ impl Line {
         if chunks.iter().any(|(asked_ms, _)| now.steady_ms > asked_ms + 2 * PROMPT_MS) {
             self.slow_until_ms = now.steady_ms + CUT_DEADLINE_MS;
         }
-        self.delivered.extend(chunks);
+        for (mut asked_ms, bytes) in chunks {
+            // A single byte is only the herald of a chunk.
+            self.next_turn_ms = if bytes > 1 { 0 } else { self.next_turn_ms };
+            // Chunks that were asked for in turn count for longer, or else a distant fleet's window would never grow.
+            if self.may_be_narrow && now.steady_ms <= asked_ms + PROMPT_MS {
+                asked_ms = asked_ms.max(now.steady_ms.saturating_sub(MAX_ROUND_TRIP_MS / 4));
+            }
+            self.delivered.push_back((asked_ms, bytes));
+        }
     }
 
     /// How many more bytes each of these streams may send now, in a fleet of so many sites. The most urgent come first.
@@ -78,7 +92,7 @@ impl Line {
         let prompt_ms = self.prompt_ms(now);
         self.delivered.retain(|(asked_ms, _)| now.steady_ms <= asked_ms + prompt_ms);
         self.proven = self.proven.max(self.delivered.iter().map(|(_, bytes)| bytes).sum());
-        if now.steady_ms >= *self.first_ms.get_or_insert(now.steady_ms) + PROMISE_MS {
+        if now.steady_ms >= self.slow_until_ms.max(*self.first_ms.get_or_insert(now.steady_ms)) + PROMISE_MS {
             self.proven = self.proven.max(LEAST_PROVEN_BYTES);
         }
         let window = (2 * self.proven).max((sites * PACKET_BYTES) as u64).max(2 * LEAST_BYTES);
@@ -113,7 +127,14 @@ impl Line {
             taken = of_others + (window / 2).min(*own);
             bytes
         };
-        let grants = backlogs.iter().map(grant).collect();
+        let mut grants = Vec::from_iter(backlogs.iter().map(grant));
+        // Any more than this would be late on such a line anyway, and a fast one must be found out at once.
+        let could_be_in_time = backlogs.iter().fold(0, |sum, it| it.waiting.saturating_add(sum))
+            <= window * PROMISE_MS / PROMPT_MS;
+        self.may_be_narrow = window < 2 * LEAST_PROVEN_BYTES && could_be_in_time;
+        if self.may_be_narrow {
+            self.spread(now, backlogs.iter().zip(&mut grants), window);
+        }
         // A site's own bytes are no excuse for it. It is held back if it gets no room at all, or if one of its streams
         // gets too little while other sites take most of the window.
         held_back.extend(by_site.iter().filter(|(_, bytes)| **bytes == 0).map(|(site, _)| *site));
@@ -125,6 +146,24 @@ impl Line {
         };
         self.shut_out_ms = by_site.into_keys().map(shut_out_ms).collect();
         grants
+    }
+
+    /// Takes back the grants whose turn has yet to come.
+    fn spread<'a>(
+        &mut self,
+        now: Now,
+        grants: impl Iterator<Item = (&'a Backlog, &'a mut u64)>,
+        window: u64,
+    ) {
+        for (backlog, bytes) in grants.filter(|(_, bytes)| **bytes > 0) {
+            if now.steady_ms < self.next_turn_ms {
+                *bytes = 0;
+            } else {
+                // A stream's first packet needs no grant, but waits for the rest.
+                let withheld = if backlog.last.0 == 0 { PACKET_BYTES as u64 } else { 0 };
+                self.next_turn_ms = now.steady_ms + (*bytes + withheld) * PROMPT_MS / window;
+            }
+        }
     }
 
     /// An order leaves at the end of a step, and its answer waits for the end of another. Neither is the line's doing.
@@ -228,6 +267,18 @@ mod tests {
     fn a_slow_line_is_kept_busy_and_its_queue_short() {
         let (total_ms, queue_ms) = gather(Line::default(), (800, 50_000), 4_000);
         assert!(total_ms < 10_500 && queue_ms < 400, "{total_ms} ms, with a queue of {queue_ms}");
+    }
+
+    #[test]
+    fn a_small_fleets_first_bytes_do_not_queue_on_a_narrow_line() {
+        let (_, queue_ms) = gather(Line::default(), (12, 1_000), 90);
+        assert!(queue_ms < 50, "{queue_ms} ms");
+    }
+
+    #[test]
+    fn a_small_fleet_soon_uses_a_fast_line_too() {
+        let (total_ms, _) = gather(Line::default(), (12, 30_000), 125_000);
+        assert!(total_ms < 800, "{total_ms} ms");
     }
 
     #[test]
