@@ -36,6 +36,7 @@ What earlier sweeps left had these causes, and [those](../wrong-seeds.md#causes-
 | `4000017662`, `4010007704` | The simulator's pager read any replica's history, and was never told of a gap. So it skipped changes that only a restarted standby lacked | It reads as the coordinator's does. That showed that a store which has gone backward passed for a gap, which resolves pages, and it no longer does |
 | `poller-misses-a-change-that-was-rolled-back` | The simulated poller booked a calm key's answer under that key's last change in the replica's history, which lacked a later one | It books no change that is older than one which it has had, unless the answer itself is |
 | `refusal-shrinks-a-missing-sites-part` | A total fell because one site turned its records away, and a missing site was presumed to have fallen as much | Refused records count as come, in measuring that fall |
+| `site-is-added-on-a-wrong-clock` | A lone coordinator whose clock was six days ahead added a site. No wait of `for` could start before that date, so failing keys stayed SAFE | A date in the fleet's record counts as now at the latest. Nobody has tested the same bound on a maintenance |
 | A week on real processes | A total that fires `below` was blind for two minutes after each takeover, if any site was down | It pages once a total that was enough without those sites has halved. Filling in the mean of the others was not tried, since one site may have nearly all of it. Keyed totals still wait |
 
 ## In the judge

@@ -211,7 +211,8 @@ impl Reconciler<'_> {
         let (rule, lease_ms, schedule) = (names.rule().clone(), rules.lease_ms(), Schedule::set_by(rules));
         let saved = if rule.is_incoming { unseen } else { saved };
         let cadence = Cadence::of(&rule, lease_ms, schedule);
-        let watched_since = watched_since.max(fleet.same_sites_since(&rule, names.labels()));
+        // An edit that a wrong clock has dated in the future would keep every wait from starting until then.
+        let watched_since = watched_since.max(fleet.same_sites_since(&rule, names.labels()).min(now.tick()));
         let limits = Limits::new(rule.clone(), self.setting.tables);
         let waits_through = self.waits_through.get(&names.digest()).copied().filter(|_| !rule.is_incoming);
         let subject = Subject { names, limits, index, lease_ms, cadence, watched_since, waits_through };

@@ -73,7 +73,7 @@ impl<P: Prover + ?Sized> Monitor<P> {
     /// Goes on over the sites of `scope`. The statuses stand for as long as they would have, and the next judged tick is
     /// over the new sites. Until now the value was that of others, so no wait is dated back.
     pub fn regroup(&mut self, now: Now, change: &Regrouping, scope: &Scope) {
-        self.start_no_wait_before(scope.fleet.regrouped.max(now.tick() - 1));
+        self.start_no_wait_before(scope.fleet.regrouped.clamp(now.tick() - 1, now.tick()));
         self.prover.regroup(now, change, scope);
         self.needs = self.find_needs(scope);
     }
