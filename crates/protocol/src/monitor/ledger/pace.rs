@@ -75,6 +75,11 @@ impl LedgerProver {
         }
         let latest = self.cadence.judged_at(now.tick() - 1);
         let (behind, overdue) = (latest.since(self.tick), PROMISE_MS / TICK_MS);
+        // To give it up would take a query of the same keys for the same two ticks, on top of their directives.
+        if self.cadence.is_slow && lacks.is_large() && behind == self.cadence.interval {
+            self.hold_sites(now);
+            return false;
+        }
         let is_forgotten = self.is_forgotten(now);
         let may_pass = attempt.is_fresh && attempt.passed < MAX_PASSED && behind > 0;
         let has_lapsed = !attempt.is_judged && self.has_lapsed(now);

@@ -181,7 +181,7 @@ impl LedgerProver {
             .into_iter()
             .for_each(|(sites, wish)| unsent.add(sites, Wish { except: except.clone(), ..wish }));
         if !is_cheap {
-            if lacks.directives >= WORTH_A_LATE_STEP.end {
+            if !self.cadence.is_slow && lacks.directives >= WORTH_A_LATE_STEP.end {
                 self.hold_sites(now);
             }
             let has_replied = |site: &SiteId| self.feeds[site].owes_reply().is_none();
