@@ -184,6 +184,11 @@ impl LedgerProver {
             return None;
         }
         let returning = scope.returning(now, self.tick);
+        // A site that was still missing then has yet to push those keys, and would have had no part in that round.
+        for late in returning.iter().filter(|it| it.tick > self.tick && !self.veterans.contains_key(&it.site))
+        {
+            self.feeds.entry(late.site).and_modify(|feed| feed.skipped = Some(self.tick));
+        }
         let has_spoken_or_was_away = |(site, feed): (&SiteId, &Feed)| match feed.stated_at(self.tick) {
             Some(stated) => !stated.window.is_blank(),
             None => !feed.is_present || returning.iter().any(|it| it.site == *site),

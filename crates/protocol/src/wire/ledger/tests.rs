@@ -223,6 +223,39 @@ fn a_query_names_pushed_buckets_by_their_places() {
 }
 
 #[test]
+fn a_query_for_the_next_tick_names_only_its_further_buckets() {
+    let ((mut leader, mut site), buckets) = (ends(HASHING, 2), spread_buckets(4_096));
+    let sizes = [&buckets[2..], &buckets[1..], &buckets[..2_000]].map(|buckets| {
+        let query = Request::Query { tick: Tick(0), buckets: buckets.to_vec() };
+        let bytes = leader.encode(&query);
+        assert_eq!(site.decode(&bytes).unwrap(), query);
+        bytes.len()
+    });
+    assert!(sizes[1] < 10, "{sizes:?}");
+}
+
+#[test]
+fn a_storm_of_which_a_site_lacks_most_keys_comes_back_the_same() {
+    let ((mut leader, mut site), buckets) = (ends(HASHING, 2), spread_buckets(4_096));
+    for (one_in, lent) in [(5, 0), (3, 100)] {
+        let mode = |nth: usize| if nth < lent { Mode::Lend } else { Mode::Push };
+        let directives = buckets.iter().enumerate().map(|(nth, bucket)| (*bucket, mode(nth))).collect();
+        let direction = Request::Direct(Direction { directives, ..Direction::default() });
+        for request in [Request::Hold(Some(Tick(90))), direction, Request::Hold(None)] {
+            assert_eq!(site.decode(&leader.encode(&request)).unwrap(), request);
+        }
+        let change = |(nth, &bucket): (usize, &Bucket)| {
+            let rows = (nth % one_in == 0).then(|| Rows::one(*HASHING.ids(bucket).end(), &[3, 1]));
+            (bucket, Statement::Pushes(rows.unwrap_or_default()))
+        };
+        let update =
+            Update { changes: buckets.iter().enumerate().map(change).collect(), ..Update::default() };
+        let reply = Frame::Reply(Reply { update, ..Reply::default() });
+        assert_eq!(leader.decode(&site.encode(&reply)).unwrap(), Some(reply));
+    }
+}
+
+#[test]
 fn a_frame_that_is_empty_or_longer_than_it_was_written_is_refused() {
     let (leader, mut site) = ends(HASHING, 2);
     let bytes = site.encode(&debts([5], -1));
