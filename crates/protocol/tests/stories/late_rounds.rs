@@ -260,18 +260,20 @@ fn a_dip_at_a_tick_that_held_sites_have_skipped_ends_a_wait() {
 
 #[test]
 fn a_wait_is_carried_through_the_ticks_before_a_sites_return_with_no_query() {
-    let mut stage = Stage::keyed(1, &format!("{ERRORS}for = '2m'")).without_policy();
-    stage.set_bounds(Bounds { changes_per_step: 1, ..Default::default() });
-    stage.run_to(1.0);
-    stage.stop(2);
-    stage.set(0, "acme", [1_000, 900]);
-    stage.run_to(22.0);
-    (0..2).for_each(|site| stage.set(site, "bolt", [1_000, 900]));
-    work_until(&mut stage, 50.0);
-    stage.redial(2);
-    let said = crawl_until(&mut stage, 500, 70.0) + &stage.run(1_000);
-    assert!(asks_for(&said, "send bolt at 30.1") && !asks_for(&said, "acme at 30.1"), "{said}");
-    assert_first(&stage.run_to(130.0), "FIRING", 129.1..=129.5);
+    let [on_time, late] = [false, true].map(|is_late| {
+        let mut stage = Stage::keyed(1, &format!("{ERRORS}for = '2m'")).without_policy();
+        stage.set_bounds(Bounds { changes_per_step: 1, ..Default::default() });
+        stage.run_to(1.0);
+        stage.stop(2);
+        stage.set(0, "acme", [1_000, 900]);
+        stage.run_to(if is_late { 22.0 } else { 50.0 });
+        work_until(&mut stage, 50.0);
+        stage.redial(2);
+        let said = crawl_until(&mut stage, 500, 70.0) + &stage.run_to(150.0);
+        assert!(!asks_for(&said, "acme at 30.1"), "{said}");
+        said.lines().find(|line| line.contains("FIRING")).unwrap().split_once("***").unwrap().0.to_owned()
+    });
+    assert_eq!(late, on_time);
 }
 
 #[test]
