@@ -4,8 +4,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use safezone_protocol::TICK_MS;
 use safezone_protocol::timing::Schedule;
+use safezone_protocol::{Bounds, TICK_MS};
 use safezone_rules::sums::{Arithmetic, Node, NodeId, Tally};
 use safezone_rules::{FieldKind, GroupBy, Rule, RuleSet, Window};
 use serde::Serialize;
@@ -37,6 +37,9 @@ const CALM_SUMS_PART: f64 = 0.2;
 const CALM_KEYS_PART: f64 = 0.09;
 /// With this many keys, some key has news at every beat even while all are calm.
 const KEYS_WITH_CONSTANT_NEWS: f64 = 4000.0;
+
+/// Few fleets have more sites.
+const LARGE_FLEET: f64 = 1000.0;
 
 /// The bytes that one sum takes, by its kind. Counts are small numbers, and totals such as `sum(bytes)` are large.
 struct Sizes {
@@ -245,6 +248,21 @@ impl Load {
     /// Whether a site sees more keys for a rule than its `max_groups`.
     pub fn overfills(self, rules: &RuleSet, rule: &Rule) -> bool {
         rule.is_keyed() && self.keys_offered(rules, rule) > rule.key_limits.max_groups as f64
+    }
+
+    /// For a count that fires below a limit: how many such sites the leader has room for, if a real fleet may have more.
+    /// Each states every key that it is no witness for.
+    pub fn most_sites(self, rules: &RuleSet, rule: &Rule) -> Option<f64> {
+        let zones = rule.condition.key_zones().filter(|it| rule.is_keyed() && it.needs_witness())?;
+        let [window] = rule.windows[..] else { return None };
+        let records = f64::from(self.records_per_s) * seconds(window.ticks);
+        let bands = Spread::Zipf.bands(self.keys_of(rules, rule));
+        let stated = bands
+            .iter()
+            .filter(|(keys, part)| zones.calm(1.0, &[(records * part / keys).ceil() as i128]) < 0.0);
+        let stated: f64 = stated.map(|(keys, _)| keys).sum();
+        Some((Bounds::default().statements as f64 / stated.max(1.0)).floor())
+            .filter(|most| *most < LARGE_FLEET)
     }
 
     fn keys_offered(self, rules: &RuleSet, rule: &Rule) -> f64 {

@@ -188,20 +188,31 @@ impl Cell<'_> {
         Ok((key, sums))
     }
 
-    /// Sums with none before them. An old floor hints at their size, and the first of them at the others.
+    /// Sums with none before them. Old floors hint at their size, and the first of them at the others.
     fn sums(self, coder: &mut Coder<'_>, sums: &[i128]) -> Sums {
         let floor = self.old_floor();
-        let hint = match self.old {
-            Statement::Pushes(_) => 0,
-            _ if floor < 0 => 8 + digits(floor.unsigned_abs().into()).min(4),
-            _ => 1 + digits(floor.unsigned_abs().into()).min(7),
+        // Such a floor is about the number of bad records, which any of the other sums may be.
+        let (hint, shows_bad) = match self.old {
+            Statement::Fires { .. } => (0, floor > 0),
+            Statement::Lends { .. } if floor >= 0 => (1, false),
+            _ => (2, floor < 0),
         };
+        let (weight, records) =
+            (digits(floor.unsigned_abs().into()), i128::from(records_of(self.old)) * 3 / 2);
         let mut read = Sums::new();
         for (dim, at) in (0..).zip(0..self.shape.dims) {
-            let size = read.first().map_or(0, |count| digits(count.unsigned_abs()).min(12));
-            let hint = if dim == 0 { hint } else { (floor < 0).into() };
-            let context = Topic::Sum.given([DIMS_TOLD_APART.min(dim), hint, size]);
-            read.push(coder.signed(context, 0, sums.get(at).copied().unwrap_or(0)));
+            let size = digits(read.first().unwrap_or(&records).unsigned_abs());
+            let (expected, width, circumstance) = match dim {
+                0 if hint == 0 => (records, size.saturating_sub(4), size.min(6)),
+                0 => (0, weight + 2 * u32::from(weight > 0), weight.min(4)),
+                _ if shows_bad => {
+                    (0, weight - 1, 16 * weight.min(3) + size.saturating_sub(weight).min(8) / 2)
+                }
+                _ => (0, size.saturating_sub(10), size.min(10)),
+            };
+            let context = Topic::Sum.given([DIMS_TOLD_APART.min(dim), hint, circumstance]);
+            let error = sums.get(at).copied().unwrap_or(0).wrapping_sub(expected);
+            read.push(expected.wrapping_add(coder.signed(context, width, error)));
         }
         read
     }

@@ -47,6 +47,13 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             rule.name, rule.key_limits.max_groups
         );
     }
+    for (rule, sites) in rules.rules().iter().filter_map(|rule| Some((rule, load.most_sites(&rules, rule)?)))
+    {
+        eprintln!(
+            "warning: `{}` would be UNCERTAIN with more than about {sites} such sites, since each reports every key that is below the limit there; lower the limit, or watch only the keys of a table",
+            rule.name
+        );
+    }
     let explained = rules.explain().into_iter().zip(estimates);
     if args.json {
         let with_estimate = |(explanation, estimate)| {
