@@ -12,7 +12,9 @@ import argparse
 import json
 import subprocess
 import sys
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
+from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -25,7 +27,7 @@ CASES = {
 RULE = ["--step", "1s", "--statistic", "mean", "--above", "0.05", "--min-records", "1000", "--window", "5m"]
 WINDOW_S = 300
 # The bytes of a message that speaks of no key, and what each further packet adds to its payload.
-EMPTY_BYTES = {"floors": 141, "push": 131}
+EMPTY_BYTES = {"floors": 139, "push": 131}
 PACKETS = 1 + 126 / 1400
 
 
@@ -48,7 +50,8 @@ def scaled_up(report: dict[str, Any], sample: int) -> tuple[float, float]:
 
 def replay(args: argparse.Namespace, case: str, protocol: str) -> Result:
     fleet = ["--sites", str(args.sites), "--seed", str(args.seed)]
-    size = ["--keys", str(args.keys), "--seconds", str(WINDOW_S + args.seconds), "--sample", str(args.sample)]
+    sample = args.push_sample if protocol == "push" and args.push_sample else args.sample
+    size = ["--keys", str(args.keys), "--seconds", str(WINDOW_S + args.seconds), "--sample", str(sample)]
     flags = ["--protocol", protocol, "--for", args.wait, "--json", "--timing", *args.threads]
     with subprocess.Popen([args.lab, "long-tail", *fleet, *size, *CASES[case]], stdout=subprocess.PIPE) as cells:
         command = [args.lab, "backtest", "--cells", "-", *fleet, *RULE, *flags]
@@ -56,7 +59,7 @@ def replay(args: argparse.Namespace, case: str, protocol: str) -> Result:
     if done.returncode != 0:
         sys.exit(done.stderr)
     report = json.loads(done.stdout)
-    messages, wire_bytes = scaled_up(report, args.sample)
+    messages, wire_bytes = scaled_up(report, sample)
     return Result(messages, wire_bytes, len(report["changes"]), report["broken_promises"], done.stderr.strip())
 
 
@@ -69,12 +72,14 @@ def main() -> int:
     parser.add_argument("--seconds", type=int, default=600, help="how long traffic is counted")
     parser.add_argument("--for", dest="wait", default="1m")
     parser.add_argument("--sample", type=int, default=1)
+    parser.add_argument("--push-sample", type=int, help="another sample for push, whose bytes hardly depend on it")
     parser.add_argument("--threads", type=lambda count: ["--threads", count], default=[])
     parser.add_argument("--seed", type=int, default=1)
     args = parser.parse_args()
     is_broken = False
     for case in args.cases:
-        ours, push = (replay(args, case, protocol) for protocol in EMPTY_BYTES)
+        with ThreadPoolExecutor() as pool:
+            ours, push = pool.map(partial(replay, args, case), EMPTY_BYTES)
         broken = ours.broken + push.broken
         is_broken |= bool(broken)
         print(

@@ -10,6 +10,7 @@ to all of them. Every answer is checked, and the exit code is 1 if a promise bro
 import argparse
 import importlib
 import json
+import re
 import subprocess
 import sys
 import tempfile
@@ -24,15 +25,16 @@ samples = importlib.import_module("long-tail-table")
 
 def print_row(args: argparse.Namespace, name: str, config: str) -> bool:
     """Says whether every promise held."""
-    sample = tomllib.loads(SCENARIO.read_text())["customers"]["judge_one_in"]
-    with tempfile.NamedTemporaryFile("w", suffix=".toml") as file:
-        print(config, file=file, flush=True)
-        command = [args.lab, "backtest", "--scenario", SCENARIO, "--config", file.name, "--seed", str(args.seed)]
+    with tempfile.TemporaryDirectory() as folder:
+        rules, scenario = Path(folder, "rules.toml"), Path(folder, "scenario.toml")
+        rules.write_text(config)
+        scenario.write_text(re.sub(r"judge_one_in = \d+", f"judge_one_in = {args.sample}", SCENARIO.read_text()))
+        command = [args.lab, "backtest", "--scenario", scenario, "--config", rules, "--seed", str(args.seed)]
         command += ["--loss", args.loss, "--json", "--protocol"]
         with ThreadPoolExecutor() as pool:
             outputs = pool.map(lambda protocol: subprocess.check_output([*command, protocol]), ("floors", "push"))
         reports = [json.loads(output) for output in outputs]
-    (messages, ours), (_, push) = (samples.scaled_up(report, sample) for report in reports)
+    (messages, ours), (_, push) = (samples.scaled_up(report, args.sample) for report in reports)
     broken = [promise for report in reports for promise in report["broken_promises"]]
     print(f"| `{name}` | {messages:.2f} | {ours:,.0f} | {push:,.0f} | {ours / push:.3f} |", *broken[:3], flush=True)
     return not broken
@@ -44,6 +46,7 @@ def main() -> int:
     parser.add_argument("--only", action="append", metavar="RULE")
     parser.add_argument("--lab", default=ROOT / "target/release/safezone-lab")
     parser.add_argument("--loss", default="1%")
+    parser.add_argument("--sample", type=int, default=16, help="replay one in so many customers")
     parser.add_argument("--seed", type=int, default=1)
     args = parser.parse_args()
     all_held = True

@@ -20,6 +20,7 @@ A name such as `bad_sector_stops_site`, given as a bug's reproduction or with ho
 
 Each has two worlds that look the same to the product, and need opposite answers.
 
+- [A total that fires below a large limit outgrows the leader's book](count-below-a-large-limit-outgrows-the-book.md)
 - [A silent key waits two minutes for a missing site that has many keys](silent-key-waits-for-a-large-site.md)
 - [After a clone was believed, its site can be doubted for longer than is promised](doubt-after-a-duplicate-lasts-too-long.md)
 - [A window that is shortened to finer steps is UNCERTAIN for its new length](finer-steps-are-in-doubt.md)

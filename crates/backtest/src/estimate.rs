@@ -252,9 +252,10 @@ impl Load {
 
     /// For a count that fires below a limit: how many such sites the leader has room for, if a real fleet may have more.
     /// Each states every key that it is no witness for.
+    #[expect(clippy::cast_possible_truncation, reason = "it is whole, and saturates")]
     pub fn most_sites(self, rules: &RuleSet, rule: &Rule) -> Option<f64> {
         let zones = rule.condition.key_zones().filter(|it| rule.is_keyed() && it.needs_witness())?;
-        let [window] = rule.windows[..] else { return None };
+        let ([window], [Tally::Count(_)]) = (&rule.windows[..], rule.definition().1) else { return None };
         let records = f64::from(self.records_per_s) * seconds(window.ticks);
         let bands = Spread::Zipf.bands(self.keys_of(rules, rule));
         let stated = bands
@@ -318,4 +319,24 @@ fn is_slow(rules: &RuleSet, rule: &Rule) -> bool {
 
 fn seconds(ticks: u64) -> f64 {
     (ticks * TICK_MS) as f64 / 1e3
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_count_below_a_large_limit_over_many_keys_bounds_the_fleet() {
+        let most_sites = |limit: &str, keys| {
+            let text = format!(
+                "window = '5m'\nfields.key.type = 'string'\n[[rule]]\nname = 'r'\nby = ['key']\nvalue = 'count()'\n{limit}"
+            );
+            let rules = RuleSet::parse(&text).unwrap();
+            Load { records_per_s: 150_000, keys }.most_sites(&rules, &rules.rules()[0])
+        };
+        assert!(most_sites("below = 3000", 200_000).is_some_and(|most| (160.0..170.0).contains(&most)));
+        for (limit, keys) in [("below = 3000", 10_000), ("below = 1", 200_000), ("above = 3000", 200_000)] {
+            assert_eq!(most_sites(limit, keys), None, "{limit}");
+        }
+    }
 }

@@ -248,3 +248,18 @@ fn a_grouped_rule_fires_only_on_a_cut_on_which_a_key_is_across() {
         "it fires on the cut on which its only firing key has recovered: {story}"
     );
 }
+
+#[test]
+fn small_sites_get_their_releases_although_the_largest_settles_every_round() {
+    let mut stage = with_many_keys();
+    stage.set(0, "huge", [100_000_000, 0]);
+    let mut transcript = String::new();
+    for round in 0..8 {
+        for (site, key) in (0..3).flat_map(|site| (0..300).map(move |key| (site, key))) {
+            stage.set(site, &format!("calm-{key}"), [1_000 + round, if round < 2 { 500 } else { 0 }]);
+        }
+        stage.set(2, &format!("calm-{}", 300 + round), [10, 5]);
+        transcript = stage.run(9_000);
+    }
+    assert!(transcript.contains("→ site-0") && !transcript.contains(" keys at"), "{transcript}");
+}

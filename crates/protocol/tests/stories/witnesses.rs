@@ -75,3 +75,17 @@ fn a_silent_key_pages_at_once_beside_a_missing_site_that_never_had_it() {
     stage.run(3_000);
     assert_eq!(told(&stage), ["firing"], "it waits for a site that never had it");
 }
+
+/// A known issue: see journal/bugs/count-below-a-large-limit-outgrows-the-book.md.
+#[test]
+#[should_panic(expected = "each key takes a statement at each site")]
+fn keys_that_no_single_site_can_vouch_for_take_fewer_statements_than_they_have_sites() {
+    let mut stage = Stage::keyed(1, "value = 'sum(status < 500)'\nbelow = 1500\n");
+    stage.set_bounds(Bounds { few_keys: 10, statements: 120, ..Bounds::default() });
+    stage.customers.iter_mut().for_each(|customers| customers.clear());
+    set_all(&mut stage, 1_000);
+    stage.run(30_000);
+    let is_safe = |key| stage.answer_for(&format!("key-{key}")) == Some("SAFE");
+    assert!((0..50).any(is_safe));
+    assert!((0..50).all(is_safe), "each key takes a statement at each site");
+}

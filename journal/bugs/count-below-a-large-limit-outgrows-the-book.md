@@ -1,0 +1,25 @@
+# A total that fires below a large limit outgrows the leader's book
+
+**Open.** With `rate()` below 10 over five minutes, by customer, 800 sites reach the bound of 32 million statements at about 200,000 customers. The rule is then UNCERTAIN with `too_many_groups`,
+and the keys that were left out page nobody. `rules check` warns of it. A limit that one site can vouch for, such as `count()` below 1, takes 0.3 million statements for 100,000.
+
+## The measurement
+
+| Customers of `target` | Sample | Statements, scaled up |
+|--:|--:|--:|
+| 100,000 | 1/128 | 15 million |
+| 1,000,000 | 1/256 | 250 million |
+
+## The cause
+
+A key with a few records at one site and none elsewhere fires. That site cannot tell it from a key that has plenty elsewhere, so it must mention both. The bytes for that cannot be avoided.
+The leader's memory could: once a few sites lend for a key, it needs nothing of the others.
+
+## What would mend it
+
+A mode in which a site says nothing of a key that others lend for. It would be the first directive that can cause a wrong status: if the lenders lose their disks or leave the fleet, nobody mentions the key.
+So each such event, and each new stream, would have to end the mode at every site. It was not built.
+
+## The test
+
+`keys_that_no_single_site_can_vouch_for_take_fewer_statements_than_they_have_sites` is expected to fail.
