@@ -6,6 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use safezone_zones::{Condition, Limit};
 
 use super::Scope;
+use super::alert::ACQUITTED_PART;
 use super::cut::{add_up, difference};
 use crate::store::Blame;
 use crate::{Mover, RegionMover, SiteId};
@@ -43,7 +44,7 @@ pub(super) struct Explanation {
 
 #[expect(clippy::cast_possible_truncation, clippy::cast_sign_loss, reason = "a part lies from 0 to 1")]
 fn blame(site: SiteId, part: f64) -> Blame {
-    Blame { site, part: (part * f64::from(Blame::WHOLE)).ceil() as u32 }
+    Blame { site, part: ((part * f64::from(Blame::WHOLE)).ceil() as u32).max(ACQUITTED_PART + 1) }
 }
 
 /// The greatest parts, with one for a site at most.

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use super::alert::{HOLDING_PART, Hold, Level, Role, Sides};
+use super::alert::{ACQUITTED_PART, HOLDING_PART, Hold, Level, Role, Sides};
 use super::evidence::{excess_under, weighed_excess_under};
 use super::presumed::{Absent, Filling};
 use super::reading::Reading;
@@ -26,8 +26,12 @@ impl Reading<'_> {
             hold.role = if is_back { Role::None } else { self.role_of_holders() };
             // Another site that has a part in the same failure may have left since.
             let rest = Vec::from_iter(state.holders.iter().copied().filter(|site| !self.is_complete(*site)));
-            let lacks_holders =
-                || (rest.is_empty() && sides.waits_for_sites()) || !self.is_over_without(&rest);
+            let lacks_holders = || {
+                (rest.is_empty() && sides.waits_for_sites())
+                    || !self.is_over_without(&rest)
+                    || (self.absences.sites.iter().any(|it| !rest.contains(&it.site))
+                        && self.awaits_records())
+            };
             if is_back && state.opening.is_none() && lacks_holders() {
                 self.find_holders(&mut hold);
             }
@@ -48,6 +52,13 @@ impl Reading<'_> {
             || self.elsewhere(sites).is_some_and(|sums| self.level(&sums) <= Some(Level::Back))
     }
 
+    /// Whether any site that returns may bring the records that its failure lacks. A site may have been acquitted for that lack.
+    fn awaits_records(&self) -> bool {
+        let has_left = |it: &Blame| it.part == ACQUITTED_PART && self.absences.get(it.site).is_some();
+        self.lacks_only_records(self.sums)
+            || (self.has_too_few_records() && self.state.movers.iter().any(has_left))
+    }
+
     /// Finds the fewest absent sites without which the presumed value is back.
     fn find_holders(&self, hold: &mut Hold) {
         let (moves, suspects) = (self.moves(), self.suspects(GapKind::Refused));
@@ -56,8 +67,7 @@ impl Reading<'_> {
         let tries = [(chief, Vec::new()), (moves.len(), Vec::new()), (moves.len(), others.collect())];
         hold.failing =
             moves[..chief].iter().take_while(|(site, moved)| self.was_failing(*site, *moved)).count();
-        // Any site that returns may bring the records that a failure at hand lacks.
-        let first = if self.lacks_only_records(self.sums) { tries.len() - 1 } else { 0 };
+        let first = if self.awaits_records() { tries.len() - 1 } else { 0 };
         hold.holders = tries.into_iter().skip(first).find_map(|(count, others)| {
             let mut holders = Vec::from_iter(moves[..count].iter().map(|(site, _)| *site));
             for site in suspects.iter().chain(&others) {

@@ -268,7 +268,7 @@ impl Reading<'_> {
         let refusing = hiding.clone().filter(|it| it.kind() == GapKind::Refused).map(|it| it.site);
         let movers = Vec::from_iter(hiding.map(|it| it.site).filter(|site| self.blame_of(*site) > 0));
         // A key's few records may have moved to any site since the movers were found.
-        let sees_nothing = self.finding == Finding::Undefined(Undefined::TooFewRecords)
+        let sees_nothing = self.has_too_few_records()
             && state.presumed == Recovery::NotBegun
             && (self.was_back || self.last.is_none_or(|cut| unheard.iter().any(|site| cut.covers(*site))));
         let may_be_failing =
@@ -285,9 +285,13 @@ impl Reading<'_> {
         }
     }
 
+    pub fn has_too_few_records(&self) -> bool {
+        self.finding == Finding::Undefined(Undefined::TooFewRecords)
+    }
+
     /// Whether it has too few records, although these sums of it are failing.
     pub fn lacks_only_records(&self, sums: &[i128]) -> bool {
-        self.finding == Finding::Undefined(Undefined::TooFewRecords)
+        self.has_too_few_records()
             && excess_under(&self.rule().condition)(sums).is_some_and(|excess| excess > 0.0)
     }
 
