@@ -8,7 +8,6 @@ A name such as `bad_sector_stops_site`, given as a bug's reproduction or with ho
 ## Open
 
 - [A keyed rule has no status while its leader cannot keep up](keyed-rules-fall-behind-at-the-target.md)
-- [A partial finding can be 0.1 s late after most sites return](partial-finding-is-late-after-a-return.md)
 - [A large flood puts every calm customer in doubt while it lasts](flood-at-several-sites-doubts-all.md)
 - [On saturated cores with a slow disk, alerts and pages are late](late-on-saturated-cores.md)
 - [A rule whose keys change by tens of thousands at once is late, and has no status meanwhile](mass-change-is-slow-to-store.md)
@@ -35,6 +34,7 @@ Each has two worlds that look the same to the product, and need opposite answers
 
 ## Fixed
 
+- [A partial finding can be 0.1 s late after most sites return](partial-finding-is-late-after-a-return.md)
 - [A key can be late just after another rule is edited](key-is-late-after-an-edit.md)
 - [Single keys are late after a failover under packet loss](keys-are-late-after-a-failover-under-loss.md)
 - [Thousands of sites overload the simulated leader](thousands-of-sites-overload-the-leader.md)

@@ -1,6 +1,6 @@
 # A partial finding can be a few tenths of a second late after sites return, or after a takeover
 
-**Open.** Both causes are waits that keep a page from being false or early. A plain rule now skips the first if each missing site has a fresh [stand-in](../incidents.md).
+**Fixed.** Two of three causes were waits that keep a page from being false or early. A plain rule now skips the first if each missing site has a fresh [stand-in](../incidents.md).
 
 Found by a sweep of the simulator.
 
@@ -16,4 +16,8 @@ The plan is `new-leader-starts-a-partial-wait-a-beat-late`. A site's mark now st
 
 In 923000096 the two sites had different faults. The leader now waits only for a site that may share the fault of the one that has returned.
 
-That seed and the second plan now pass under 300 timings. The first plan is still late under about one in 40. Sites that share a fault do return a second apart, so only faster dialling would shorten the wait safely.
+That seed and the second plan now pass under 300 timings.
+
+**The first plan was wrongly blamed on the wait.** Its messages show none. Two holders returned just after a cut, and the next came a beat later. A held incident asks for a cut as a site returns,
+but a plain rule's needs were found again only when its doubt changed, and a third site was still missing. They are now found at each return. That plan was late under 11 of 300 timings, and is now under none.
+By arithmetic, the slowest dial and the wait still add up to 3.05 s, but no run has shown that.

@@ -1,6 +1,6 @@
 # A silent key waits two minutes for a missing site that has many keys
 
-**Limit.** [The guarantees](../../docs/guarantees.md#pages-while-sites-are-missing) allow it, and `checks/groups.py` does not.
+**Limit.** It is one by choice: a filter of each site's keys would end it for the keys that the missing site never had, at 80 MB for the target's fleet. [The guarantees](../../docs/guarantees.md#pages-while-sites-are-missing) allow it, and `checks/groups.py` does not.
 
 **How it shows.** In `checks/groups.py --seed 7311` at `bdcaadf5`, a customer fell silent 17 s after a site was killed. It had no partial finding and no page until that site was back.
 In a fleet where some site has always just left, every silent key is that late, and a shorter silence pages nobody.
@@ -14,7 +14,7 @@ In a fleet where some site has always just left, every silent key is that late, 
 | The customer is down | A page |
 | Its traffic has gone to the site that is cut off, which may have had a part all along | None |
 
-The leader gets the same bytes in both. So any rule that pages at once in the first pages falsely in the second. Two such rules were built in "Page for a silent key beside a missing witness", and taken out by the next commit.
+Since such a site is not asked for its keys, the leader gets the same bytes in both. So any rule that pages at once in the first pages falsely in the second. Two such rules were built in "Page for a silent key beside a missing witness", and taken out by the next commit.
 
 | Option | What it gained | Why it lost |
 |---|---|---|
