@@ -27,7 +27,7 @@ What earlier sweeps left had these causes, and [those](../wrong-seeds.md#causes-
 | `flapping-site-leaves-no-finding` | An old cut was judged again, and left the alert with none. No other was asked for | A plain rule with no cut asks for one |
 | `name-is-asked-of-a-site-with-no-records` | A key's name was asked six times of a site that had only a row of zeros for it. Then every key was in doubt | It is asked where the key has records |
 | `added-holder-swallows-the-next-failure` | Each new holder started again the time in which a crossing counts as a relapse | That runs from when the incident was first held |
-| `excused-holder-swallows-the-next-failure` | The fix for `holder-is-relabelled-away` also resumed an incident whose holder was only excused | A new site must have come too |
+| `excused-holder-swallows-the-next-failure`, `excused-holder-meets-a-takeover` | The fix for `holder-is-relabelled-away` also resumed an incident whose holder was only excused | A new site must have come too, and the holder must have left the rule |
 | `silent-key-is-known-only-to-a-dark-site` | A site that states only some keys was taken not to know the others | It may know any |
 | `900017372` | A restatement was asked for like the end of a wait. A key that floors prove was never cut for it, and held up the true ends | A stale key takes no proof |
 | `leaders-in-a-row-stall-on-the-same-commit` | One commit took the store over 700 ms, so its leader was replaced. 64 leaders in a row then sent the same one | A term that follows a short one starts with small commits. Starting every term so would cost a distant store three more round trips in each storm |

@@ -163,7 +163,9 @@ impl Reading<'_> {
     fn is_seen_failing(&self, site: SiteId) -> bool {
         if !self.absences.is_at_hand(site) {
             // One that no longer counts will never return, so a site that has taken its place answers for it.
-            return self.is_complete(site) && self.returned().into_iter().any(|it| self.is_seen_failing(it));
+            return self.is_complete(site)
+                && !self.excused.contains(&site)
+                && self.returned().into_iter().any(|it| self.is_seen_failing(it));
         }
         let missing = self.absences.sites.iter().filter(|it| it.is_missing());
         let sites = (self.absences.at_hand().count() + missing.count()) as i128;

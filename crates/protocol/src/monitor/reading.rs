@@ -25,6 +25,8 @@ pub(super) struct Reading<'a> {
     pub is_known: bool,
     /// The sites that had no room for it.
     pub crowded: &'a [SiteId],
+    /// Those that its cut leaves out for maintenance.
+    pub excused: &'a [SiteId],
     pub is_whole: bool,
     /// The sites that have not been heard since the store lost the past.
     pub unheard: &'a [SiteId],
