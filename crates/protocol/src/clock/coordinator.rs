@@ -282,7 +282,10 @@ impl CoordinatorClock {
             (machine.offset_ms(), last_ms.cast_signed() - machine.steady_ms.cast_signed());
         let is_wall_plausible = wall_ms >= floor_ms;
         if !is_set && !vote.is_a_little_ahead(machine) {
-            self.is_set = is_wall_plausible && !self.is_borrowed && time.ahead_of(wall_ms).is_some();
+            // A time that it has presumed is no better than a guess once the wall clock has stepped away from it.
+            let goes_by_wall =
+                !self.is_borrowed && Bounds::exact(wall_ms).agrees_with(self.clock.offset_ms(machine));
+            self.is_set = is_wall_plausible && goes_by_wall && time.ahead_of(wall_ms).is_some();
         } else if time.ahead_of(floor_ms).is_some()
             && !(is_wall_plausible && time.ahead_of(wall_ms + BORROW_AHEAD_MS).is_some())
         {
