@@ -276,6 +276,19 @@ fn a_wait_is_carried_through_the_ticks_before_a_sites_return_with_no_query() {
     assert_eq!(late, on_time);
 }
 
+/// No key that was calm at 3.1 s can fire yet. See journal/bugs/keyed-rules-fall-behind-at-the-target.md.
+#[test]
+#[should_panic(expected = "no status")]
+fn a_slow_rule_is_served_while_the_keys_of_a_storm_are_being_cut() {
+    let mut stage = Stage::keyed(1, &format!("{ERRORS}for = '1m'")).without_policy();
+    stage.set_bounds(Bounds { changes_per_step: 1, ..Default::default() });
+    stage.run_to(10.0);
+    stage.set(0, "acme", [1_000, 900]);
+    (0..3).for_each(|site| stage.set(site, "c0", [90, 90]));
+    crawl_until(&mut stage, 3_000, 25.0);
+    assert!(progress(&mut stage).is_served, "no status");
+}
+
 #[test]
 fn a_leader_with_no_pause_between_its_rounds_still_gives_a_storm_floors() {
     let mut stage = Stage::keyed(1, ERRORS);
