@@ -62,8 +62,8 @@ The last three rows also have [the leader's own changes](leaders-cost.md). On se
 The simulator seldom overloads a leader, so a build that was not kept held sites at four ticks in seven. 299 seeds had no wrong or late answer.
 It then also stalled every fifth held round for three judged ticks. Of 479 seeds, 91 were late, as they must be, and one by over a lease. None served a wrong status or paged falsely.
 
-With stalls of five ticks, many were late by over a lease, and two keys were served as FIRING for up to 1.9 s too long. That was not traced.
-By reading, a wait that begins more than 4.5 s before the round starts late, as it does after a pause, and the checker knew of no fault.
+With stalls of five ticks, 21 of 200 seeds with tables were wrong. In 19 an answer or a page was late by over a lease, with no fault that the checker knew of.
+In seeds 5100002065 and 5100002099 a key was served as FIRING for up to 1.9 s too long. Each has a `keep_firing_for` that began during a stall, which outlasted the 4.5 s that sites keep.
 
 ## Wrong guesses
 
