@@ -238,10 +238,12 @@ impl Incidents<'_> {
 
     /// Whether every site has forgotten a silent key, if the absent ones have had no record of it since they were last heard.
     /// One that left before the incident had `opened` is not at fault, so it counts only if its sums must be known.
+    /// The same goes for any site once the store has gone backward, and may have forgotten the incident.
     fn is_forgotten_as_last_heard(&self, tick: u64, opened: u64) -> bool {
         let (case, guesses) = (self.case, self.guesses());
         let first =
             (tick + case.grace_ticks()).saturating_sub(case.oracle.rule.key_limits.forget_after_ticks);
+        let is_restored = case.has_rollback(opened * TICK_MS, tick * TICK_MS);
         let has_forgotten = |site: usize| {
             let left = guesses.absences().at(site, tick).next().map(|_| guesses.absences().since(site, tick));
             let last = left.map_or(tick, |left| left.saturating_sub(case.grace_ticks()).min(tick));
@@ -253,7 +255,9 @@ impl Incidents<'_> {
                 [stored, last, newest].into_iter().any(|last| (first.min(last)..=last).all(is_empty))
             };
             guesses.history(Some(site), self.alert).is_some_and(is_silent)
-                || left.is_some_and(|left| left < opened && guesses.may_lack_its_part(site, left, tick))
+                || left.is_some_and(|left| {
+                    (left < opened || is_restored) && guesses.may_lack_its_part(site, left, tick)
+                })
         };
         let outsiders = guesses.outsiders(tick);
         let is_moving = |site| {
