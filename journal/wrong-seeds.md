@@ -22,6 +22,33 @@ Each ran once at `2da8082a`, as `safezone-lab sim --seeds A..B`, on seeds that n
 
 Three of those were mended afterward: 4000012611 and 4004010330, each a false SAFE, by `31a54783`, and 4002002084 in the judge. Another 20,000 at `31a54783`, from 4010000000, had 2 wrong and 5 only late. Part of the fall from the earlier sweeps comes from corrections of the judge.
 
+## Hunting with denser seeds
+
+A third profile was as flat, and an incremental build, which takes 15 s after a change to the judge, ran as fast as a full one. So the gain had to come from the seeds.
+These sweeps were stopped at each new build, so their sizes are estimates.
+
+| Seeds, at about `32091c4a` | Run | Wrong | |
+|---|--:|--:|---|
+| `--like` over the 314 cheapest saved plans, with up to three more faults of any kind | 13,000 | 19 | Only two families: a mistake of the judge's, and lone coordinators on wrong clocks |
+| Two to four sites with many absences and refusals | 5,000 | 1 | No better than `--tables` |
+| The same with 24 keys that turn often under three rules, which is `--dense` | 25,000 | 30 | At 0.6 s a seed. With `--policy random`, about one in 450 |
+
+So wrong pages go with the number of incidents that meet a fault, and not with the number of faults. Each find was traced from the kernel's sums and stand-ins at each round, which was quicker than shrinking it.
+For the first time the causes repeated: a missing site that had only held a floor, an incident that only refused records held, and stored sums from before a site's return. [The incidents' journal](incidents.md) has the rules that replaced them.
+After those, 28 of the first 31 finds passed under three timings. These were the judge's or the simulator's:
+
+| Plan | Its mistake |
+|---|---|
+| `4003003672-random-advice` | It took a site that lied about its term to be unheard, although cuts had it |
+| `4004018281-successions` | With a site absent, it did not let a key be forgotten between two pages |
+| `4003003457-random-advice` | It forgot that a new leader's last sums may be 10 s old |
+| `checker-site-that-is-back-has-forgotten-a-key` | It held a site that was back to its sums from before an outage |
+| `checker-restore-forgets-a-silent-key` | It wanted a page kept open for an incident that the store had lost, and a key that only a missing site knew |
+| `checker-past-is-unknown-on-a-partial-cut` | It allowed `unknown_past` only if the whole value was across |
+| `checker-held-recovery-meets-a-longer-wait` | It held a recovery that was complete to a later `keep_firing_for` |
+| `forgotten-key-keeps-its-partial-page` | It refused a first page that a takeover had put off until its incident was held |
+| Dense seed 5030003084 | The end of a second refusal at one site also ended the first |
+
 ## Causes that were found between the two records
 
 | Plan | The cause | The rule now |

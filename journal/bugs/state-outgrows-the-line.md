@@ -1,7 +1,7 @@
 # On a narrow line, statuses are late after a takeover or a site's return
 
 **Open** for a rule's start, and for a standby that has no mirror yet. With [the mirror](../mirror.md), the last three plans below passed under 300 timings each, and have lost their marks.
-`long-names-are-late-on-a-narrow-line` has lost its mark too. `30019470` and five other plans that name this page pass under their own timings at `4510a915`. They keep their marks until they have been run under 300. These still fail there:
+So have `30019470` and five others, at `32091c4a`. There `flooded-leader-on-a-narrower-line` failed under its 76th timing, and `flooded-leader-is-late-past-a-lease` under its 130th. These still fail there:
 
 | | What happens | Not tried |
 |---|---|---|

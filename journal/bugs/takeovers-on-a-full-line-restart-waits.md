@@ -18,6 +18,6 @@ Time with no leader does not count, since the guarantees let a wait start again 
 A coordinator that starts during the run counts only from then.
 
 **The tests.** `a_key_is_not_safe_after_a_run_of_leaders_that_judged_nothing` fails without the fix. `an_outage_with_a_takeover_at_each_end_is_no_run_of_leaders` and `a_key_that_crossed_at_the_end_of_a_run_of_leaders_is_pending` show where no doubt is cast.
-The plan was run under eight timings before the first cause was mended. Under one of them 12 answers were wrongly SAFE without this fix, and none with it. It stays a known failure for a needless doubt that seems to have [another cause](cold-start-in-a-flood-doubts-watched-keys.md).
+The plan was run under eight timings before the first cause was mended. Under one of them 12 answers were wrongly SAFE without this fix, and none with it. A needless doubt that was left had [another cause](cold-start-in-a-flood-doubts-watched-keys.md), and it has since passed under 300.
 
 Of 7,500 fresh seeds with this fix, none was wrong, and four were late for other reasons.
