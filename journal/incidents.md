@@ -98,6 +98,7 @@ Each cause was mended for its whole family. Of 200 variations (`sim --like`) of 
 | The family | The rule now | Plans |
 |---|---|---|
 | A move is measured from whichever cut the leader has, so chance or drift passes for blame | A move that the site's absence would not hide counts a third. That holds only if its last sums are lost | `drift-makes-a-bystander-hold-a-page`, `refilling-site-passes-for-the-chief-mover` |
+| The same hides a site that began to fail two windows before the others, and under a total no site need be across by itself | A site also has its part of the rise since its lowest in ten minutes. Its plain share would let any large healthy site hold a page | The story `the_first_of_a_totals_culprits_holds_its_incident_…`, from real processes |
 | Refused records were guessed as none | They are twice what the last sums or the rest suggest, and at least one. Any of them may be the one that a failing key lacks | `refusal-leaves-a-failing-key-too-few-records`, `refusing-site-has-only-a-floor`, `refused-records-round-to-none` |
 | A site had no stand-in although no leader was lost | Sums are scaled to a firing floor, no advice puts a calm floor under an incident, and a loss takes down the sums from before the restart | `advice-releases-a-firing-key`, `old-disk-replaces-a-keys-last-sums` |
 | The store kept less than the leader knew | Any missing site whose last sums fail is a mover, whenever it left. A site that has returned is stored with its new keys too | `site-leaves-failing-during-a-wait`, `returned-site-is-stored-without-its-new-keys` |

@@ -48,7 +48,7 @@ fn blame(site: SiteId, part: f64) -> Blame {
 }
 
 /// The greatest parts, with one for a site at most.
-fn worst(mut blames: Vec<Blame>) -> Vec<Blame> {
+pub(super) fn worst(mut blames: Vec<Blame>) -> Vec<Blame> {
     blames.sort_by_key(|it| Reverse(it.part));
     let mut named = BTreeSet::new();
     blames.iter().copied().filter(|it| named.insert(it.site)).take(Blame::NAMED).collect()
