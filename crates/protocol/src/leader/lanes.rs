@@ -21,6 +21,9 @@ const YIELD_MS: u64 = 200;
 /// None yields while one of their rounds has been open for this long, since a round that is late only grows.
 const PATIENCE_MS: u64 = 2_000;
 
+/// On a leader that keeps up, their rounds and the queries that follow have no backlog this long after the tick.
+const OVERDUE_MS: u64 = 6_000;
+
 /// What the rules of one lane have come to in a step.
 #[derive(Default)]
 struct Outcome {
@@ -32,12 +35,20 @@ struct Outcome {
 }
 
 impl Leader {
+    /// Whether a rule with a long `for` has a backlog, and has no status or is about to lose it.
+    pub(super) fn is_behind(&self, now: Now) -> bool {
+        let monitors = self.monitored().filter_map(Monitored::keyed).map(|it| &it.monitor);
+        let mut busy = monitors.filter(|it| it.cadence().is_slow && it.has_backlog(LEAST_PART));
+        busy.any(|it| it.is_urgent() || it.prover().is_aged(now, OVERDUE_MS))
+    }
+
     pub(super) fn has_backlog(&self) -> bool {
         self.monitored().filter_map(Monitored::keyed).any(|it| it.monitor.has_backlog(LEAST_PART))
     }
 
     /// Shares this step's time among the keyed rules, and has each read some of the reports that have come.
     pub(super) fn read_streams(&mut self, now: Now) {
+        self.stride.note_step(now, self.is_behind(now));
         let monitored = self.running.iter_mut().flat_map(|running| &mut running.monitored);
         let mut monitors =
             Vec::from_iter(monitored.filter_map(Monitored::keyed_mut).map(|it| &mut it.monitor));
@@ -47,7 +58,6 @@ impl Leader {
         let slow_yield = is_pressed && now.steady_ms < since_ms + YIELD_MS;
         self.yielding_since_ms = slow_yield.then_some(since_ms);
         self.turn = self.turn.wrapping_add(1);
-        self.stride.note_step(now);
         let budget = Budget {
             workers: self.workers,
             lanes: self.bounds.lanes.max(1),

@@ -6,7 +6,7 @@ use super::Leader;
 use super::rules::{Keyed, Kind, Monitored};
 use crate::event::Resumptions;
 use crate::message::mirror::{LedgerId, Mirroring};
-use crate::mirror::Feeder;
+use crate::mirror::{Feeder, SnapshotBytes};
 use crate::monitor::ledger::LedgerCopy;
 use crate::outbox::Outbox;
 use crate::timing::PROMISE_MS;
@@ -15,7 +15,7 @@ use crate::{CoordinatorId, Event, Now};
 /// The streams are gone through this often.
 const SCAN_MS: u64 = 40;
 
-/// The bytes of snapshots for each standby at each scan. A leader with no backlog makes as many for every two workers.
+/// The bytes of snapshots for each standby at each scan. A leader with no backlog makes as many for each worker, and one that is behind none.
 const SNAPSHOT_BYTES: usize = 512 << 10;
 
 #[derive(Clone, Debug, Default)]
@@ -56,7 +56,12 @@ impl Leader {
 
     pub(super) fn feed_mirrors(&mut self, now: Now, outbox: &mut Outbox) {
         let (is_due, lanes) = (self.feeders.scan_ms <= now.steady_ms, self.bounds.lanes);
-        let snapshot_bytes = SNAPSHOT_BYTES * if self.has_backlog() { 1 } else { lanes.div_ceil(2).max(1) };
+        let batch = SNAPSHOT_BYTES * lanes.max(1);
+        let snapshots = match (self.is_behind(now), self.has_backlog()) {
+            (true, _) => SnapshotBytes { earned: 0, batch: 0 },
+            (_, true) => SnapshotBytes { earned: SNAPSHOT_BYTES, batch },
+            _ => SnapshotBytes { earned: batch, batch },
+        };
         let keyed = self.running.iter().flat_map(|running| &running.monitored).filter_map(Monitored::keyed);
         let provers = Vec::from_iter(keyed.clone().map(|it| it.monitor.prover()));
         let workers = self.workers.for_statements(provers.iter().map(|it| it.book().size()).sum());
@@ -68,7 +73,7 @@ impl Leader {
         let mut feeders = Vec::from_iter(self.feeders.each.values_mut().filter(|_| !provers.is_empty()));
         let sites = self.fleet.sites.len();
         workers.map(feeders.iter_mut().filter(|_| is_due).collect(), |feeder| {
-            feeder.scan(now, &ledgers, sites, (workers, snapshot_bytes));
+            feeder.scan(now, &ledgers, sites, (workers, snapshots));
         });
         feeders.into_iter().for_each(|feeder| feeder.send(now, outbox));
         if self.feeders.log_ms.take_if(|ms| *ms <= now.steady_ms).is_some() {

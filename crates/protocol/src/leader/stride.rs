@@ -1,16 +1,18 @@
 //! Fitting the slices of keyed rules' work to the machine, by how long the last steps have taken.
 //!
-//! A round takes a dozen steps or more, and a plain rule waits for each. So long steps cost the 3 s deadline, and short
-//! ones only some of the workers' time.
+//! A round takes a dozen steps or more, and a plain rule waits for each. So long steps cost the 3 s deadline. But a part of
+//! each is on one thread, so short ones get less done.
 
 use crate::Now;
 
-/// With the messages that are handled before the next.
-const STEP_MS: u64 = 35;
-
-/// A whole slice has so many parts. With fewer than the least, steps would spend most of their time on one thread.
+/// A whole slice has so many parts.
 const PARTS: u64 = 64;
-const LEAST_PARTS: u64 = 12;
+
+/// How long a step is to take, with the messages that are handled before the next, and the fewest parts that it has…
+const USUAL: (u64, u64) = (35, 24);
+
+/// …and the same for a leader that is falling behind. On a slow machine, shorter steps would never catch up.
+const BEHIND: (u64, u64) = (80, 48);
 
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Stride {
@@ -24,10 +26,11 @@ impl Stride {
         Self { parts: PARTS, stepped_ms: now.steady_ms }
     }
 
-    pub fn note_step(&mut self, now: Now) {
+    pub fn note_step(&mut self, now: Now, is_behind: bool) {
+        let (step_ms, least) = if is_behind { BEHIND } else { USUAL };
         let took_ms = now.steady_ms.saturating_sub(std::mem::replace(&mut self.stepped_ms, now.steady_ms));
-        let fitting = self.parts * STEP_MS / took_ms.max(1);
-        self.parts = fitting.clamp(self.parts / 2, self.parts + self.parts / 4).clamp(LEAST_PARTS, PARTS);
+        let fitting = self.parts * step_ms / took_ms.max(1);
+        self.parts = fitting.clamp(self.parts / 2, self.parts + self.parts / 4).clamp(least, PARTS);
     }
 
     /// How many of a whole slice's statements this step has.
@@ -41,10 +44,10 @@ mod tests {
     use super::*;
 
     /// How long the twentieth step takes, if each takes 10 ms and so many more for a whole slice.
-    fn settled_ms(stride: &mut Stride, slice_ms: usize) -> u64 {
+    fn settled_ms(stride: &mut Stride, slice_ms: usize, is_behind: bool) -> u64 {
         (0..20).fold(0, |_, _| {
             let took_ms = 10 + stride.part_of(slice_ms) as u64;
-            stride.note_step(Now { steady_ms: stride.stepped_ms + took_ms, unix_ms: 0 });
+            stride.note_step(Now { steady_ms: stride.stepped_ms + took_ms, unix_ms: 0 }, is_behind);
             took_ms
         })
     }
@@ -52,6 +55,12 @@ mod tests {
     #[test]
     fn slices_shrink_on_a_slow_machine_but_never_to_nothing_and_grow_back() {
         let mut stride = Stride::new(Now { steady_ms: 0, unix_ms: 0 });
-        assert_eq!([100, 640, 20].map(|ms| settled_ms(&mut stride, ms)), [35, 130, 30]);
+        assert_eq!([50, 640, 20].map(|ms| settled_ms(&mut stride, ms, false)), [35, 250, 30]);
+    }
+
+    #[test]
+    fn a_leader_that_is_behind_keeps_most_of_a_slice_however_long_its_steps_take() {
+        let mut stride = Stride::new(Now { steady_ms: 0, unix_ms: 0 });
+        assert_eq!([50, 640].map(|ms| settled_ms(&mut stride, ms, true)), [60, 490]);
     }
 }

@@ -31,6 +31,13 @@ const SNAPSHOT_MS: u64 = 30_000;
 /// A stream that is too large for a snapshot costs as much as one of so many bytes.
 const OVERSIZED_BYTES: usize = 2 << 20;
 
+/// Snapshots are made side by side, a batch at a time. The next batch waits until later scans have earned its bytes.
+#[derive(Clone, Copy)]
+pub(crate) struct SnapshotBytes {
+    pub earned: usize,
+    pub batch: usize,
+}
+
 #[derive(Clone, Debug)]
 pub(crate) struct Feeder {
     standby: CoordinatorId,
@@ -158,13 +165,13 @@ impl Feeder {
         }
     }
 
-    /// Writes what the standby lacks to each lane that has room. On average, that has no more than `snapshot_bytes` of snapshots.
+    /// Writes what the standby lacks to each lane that has room.
     pub fn scan(
         &mut self,
         now: Now,
         ledgers: &[(Heading, &LedgerProver)],
         sites: usize,
-        (workers, snapshot_bytes): (Workers, usize),
+        (workers, SnapshotBytes { earned, batch }): (Workers, SnapshotBytes),
     ) {
         if !ledgers.iter().map(|(heading, _)| heading).eq(&self.ledgers) {
             self.ledgers = ledgers.iter().map(|(heading, _)| *heading).collect();
@@ -174,7 +181,7 @@ impl Feeder {
             copies.resize(sites.max(copies.len()), Progress::default());
             Lacks::of(*ledger, copies, &self.lanes)
         });
-        self.snapshot_debt = self.snapshot_debt.saturating_sub(snapshot_bytes);
+        self.snapshot_debt = self.snapshot_debt.saturating_sub(earned);
         let lane_bytes = self.pace.window() / self.lanes.len().max(1);
         let (mut snapshots, mut planned, mut all_planned) = (Vec::new(), BTreeMap::new(), 0);
         for (nth, Lacks { unopened, records, outdated }) in found.into_iter().enumerate() {
@@ -186,10 +193,12 @@ impl Feeder {
             }
             records.into_iter().for_each(|(site, record)| self.write(site, record));
             for site in outdated {
+                if self.snapshot_debt > 0 || all_planned >= batch {
+                    break;
+                }
                 let lane = Lane::mirroring(site);
                 let planned: &mut usize = planned.entry(lane).or_default();
-                if self.snapshot_debt + all_planned < snapshot_bytes
-                    && self.lanes[&lane].unsent.len() + *planned < lane_bytes
+                if self.lanes[&lane].unsent.len() + *planned < lane_bytes
                     && self.copies[nth][site.index()].next_snapshot_ms <= now.steady_ms
                 {
                     let bytes = ledgers[nth].1.snapshot_bytes(site);

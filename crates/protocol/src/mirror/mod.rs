@@ -6,7 +6,7 @@ mod feeder;
 mod pace;
 mod standby;
 
-pub(crate) use self::feeder::Feeder;
+pub(crate) use self::feeder::{Feeder, SnapshotBytes};
 pub(crate) use self::standby::Mirror;
 use crate::SiteId;
 use crate::message::mirror::LedgerId;

@@ -27,7 +27,12 @@ impl LedgerProver {
 
     /// Whether its round is still open this long after its tick.
     pub fn is_open_after(&self, now: Now, ms: u64) -> bool {
-        !matches!(self.phase, Phase::Closed) && now.unix_ms >= self.tick.end_ms() + ms
+        !matches!(self.phase, Phase::Closed) && self.is_aged(now, ms)
+    }
+
+    /// Whether its round's tick ended this long ago.
+    pub fn is_aged(&self, now: Now, ms: u64) -> bool {
+        now.unix_ms >= self.tick.end_ms() + ms
     }
 
     /// Whether its next step waits for a rule that is at this stage.
