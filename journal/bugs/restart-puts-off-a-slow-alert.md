@@ -23,6 +23,6 @@ One run each of `safezone-lab backtest --scenario NAME --sites 100 --duration 8m
 | `customers-sparse` | 0.146 | 0.207 | 30 | 50 |
 
 **What else was weighed.** Letting the answers travel with the next heartbeat would bound it at 0.22. But a restart in those 9 s would still lose the first tick, and the README's rule would
-then fire after up to 81 s, where it has 80. Rebuilding past ticks from a site's log would mend a restart, and not a missing site. Neither was built.
+then fire after up to 81 s, where it has 80. Rebuilding past ticks from a site's log would mend a restart, and not a missing site. The first was [built later](../replies-that-wait.md), with a cut that keeps the 80 s.
 
 **Review.** It was read, and no gap was found. Its cost is now in the README, the changelog and docs/performance.md, and three of the suite's targets have risen by it. Nothing was measured again.

@@ -49,9 +49,14 @@ fn a_wait_starts_at_the_tick_of_a_reply_that_has_waited() {
 
 #[test]
 fn a_key_fires_in_time_whatever_befalls_a_reply_that_waits() {
-    let faults: [fn(&mut Stage); 4] = [
+    let faults: [fn(&mut Stage); 5] = [
         |stage| stage.restart(2),
         |stage| stage.dead = Some(0),
+        |stage| {
+            stage.restart(2);
+            stage.run(20_000);
+            stage.dead = Some(0);
+        },
         |stage| stage.stop(2),
         |stage| stage.lost_reports[2] = 1,
     ];

@@ -53,8 +53,7 @@ impl LedgerProver {
             && !(self.holds_sites() || self.is_overloaded())
             && (rounds >= BUSY_ROUNDS && last + self.cadence.interval == self.tick)
             && self.tick >= needless_until
-            // With fewer sums it costs less to push them all.
-            && self.feeds.values().filter_map(|it| it.keys()).any(|keys| keys > self.orders.few_keys / self.dims())
+            && self.has_many_sums()
     }
 
     /// Whether a round that has closed is open again, for the replies that have waited.
@@ -147,14 +146,35 @@ impl LedgerProver {
     /// as they end, and not at the next round, which keeps their deadline.
     pub(super) fn give_up_deferral(&mut self) {
         if std::mem::take(&mut self.deferral.stage) != Stage::Off {
-            let end = self.tick + self.cadence.interval + self.rule.for_ms.div_ceil(TICK_MS);
-            self.deferral.late_ends.insert(end);
+            self.note_lost_reply(self.tick);
             self.deferral.busy = (0, self.tick);
         }
     }
 
+    /// A site's process began at this tick. The one before may have had a reply for an earlier leader.
+    pub(super) fn note_boot(&mut self, now: Now, boot: Tick) {
+        if self.rounds == 0 && self.cadence.is_slow && boot <= now.tick() {
+            self.note_lost_reply(self.cadence.judged_at(boot - 1));
+        }
+    }
+
+    fn note_lost_reply(&mut self, tick: Tick) {
+        let end = tick + self.cadence.interval + self.rule.for_ms.div_ceil(TICK_MS);
+        self.deferral.late_ends.extend((end > self.tick).then_some(end));
+    }
+
+    /// With fewer, it costs less to push them all than to ask in every round.
+    fn has_many_sums(&self) -> bool {
+        self.feeds.values().filter_map(|it| it.keys()).any(|keys| keys > self.orders.few_keys / self.dims())
+    }
+
     /// The first such end that has yet to be cut.
     pub(super) fn next_late_end(&self) -> Option<Tick> {
-        self.deferral.late_ends.range(self.tick.max(self.queries.1) + 1..).next().copied()
+        self.deferral
+            .late_ends
+            .range(self.tick.max(self.queries.1) + 1..)
+            .next()
+            .copied()
+            .filter(|_| self.has_many_sums())
     }
 }

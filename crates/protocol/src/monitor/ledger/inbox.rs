@@ -138,6 +138,7 @@ impl LedgerMonitor {
         mut sections: impl Iterator<Item = LedgerReport>,
         affords: impl FnOnce(u64) -> bool,
     ) {
+        self.prover.note_boot(now, report.process.boot_tick);
         let LedgerProver { inbox, feeds, book, changes_per_step, .. } = &mut self.prover;
         let own_part = LEAST_MEMORY.max(inbox.most_memory / feeds.len().max(1));
         let Some(feed) = feeds.get_mut(&site) else { return };
