@@ -29,7 +29,7 @@ None of these was timed alone. On one rule's tape, those up to `71b3fa41` gave t
 - **Longer steps for a leader that is behind.** `71b3fa41` doubled the slices while slow rounds were late, so that less time would go to one thread. But the driver's part goes by the messages, and grew with them.
   Steps took 170 to 300 ms after a takeover, and the rule with the 3 s deadline needs a dozen for a round. Slices now follow the length of the last steps.
 - **Steps of 35 ms at any price.** `b123c156` let a slice shrink to a fifth. On a host that stole up to two cores, the rest of a step took 40 ms by itself, a seventh of it for a snapshot on one thread.
-  So after a takeover the driver and the workers used two cores, and slow rules stayed behind. A leader that is falling behind now keeps three quarters of a slice, and makes no snapshots.
+  So after a takeover the driver and the workers used two cores, and slow rules had no status for 46 to 64 s. A leader that is falling behind now takes whole slices, and makes no snapshots.
 - **A takeover's frames are few.** The leader was killed just after the slow rules' beat, so the mirror lacked a whole round. That was decoded outside the slices, on one thread for each rule: a step of 2.5 s, after which 20 sites were missing. It is now a job like any other.
 - **A site's part of a full inbox may be as small as its share.** In the simulator, the one byte that announces a long chunk then kept the chunk out, each time that it was sent. The part is at least 4 KiB.
 

@@ -5,14 +5,12 @@
 
 use crate::Now;
 
-/// A whole slice has so many parts.
+/// With the messages that are handled before the next.
+const STEP_MS: u64 = 35;
+
+/// A whole slice has so many parts. With fewer than the least, steps would spend most of their time on one thread.
 const PARTS: u64 = 64;
-
-/// How long a step is to take, with the messages that are handled before the next, and the fewest parts that it has…
-const USUAL: (u64, u64) = (35, 24);
-
-/// …and the same for a leader that is falling behind. On a slow machine, shorter steps would never catch up.
-const BEHIND: (u64, u64) = (80, 48);
+const LEAST_PARTS: u64 = 24;
 
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Stride {
@@ -26,10 +24,11 @@ impl Stride {
         Self { parts: PARTS, stepped_ms: now.steady_ms }
     }
 
+    /// A leader that `is_behind` takes whole slices. On a slow machine it would otherwise never catch up.
     pub fn note_step(&mut self, now: Now, is_behind: bool) {
-        let (step_ms, least) = if is_behind { BEHIND } else { USUAL };
+        let least = if is_behind { PARTS } else { LEAST_PARTS };
         let took_ms = now.steady_ms.saturating_sub(std::mem::replace(&mut self.stepped_ms, now.steady_ms));
-        let fitting = self.parts * step_ms / took_ms.max(1);
+        let fitting = self.parts * STEP_MS / took_ms.max(1);
         self.parts = fitting.clamp(self.parts / 2, self.parts + self.parts / 4).clamp(least, PARTS);
     }
 
@@ -59,8 +58,8 @@ mod tests {
     }
 
     #[test]
-    fn a_leader_that_is_behind_keeps_most_of_a_slice_however_long_its_steps_take() {
+    fn a_leader_that_is_behind_takes_whole_slices_however_long_its_steps_take() {
         let mut stride = Stride::new(Now { steady_ms: 0, unix_ms: 0 });
-        assert_eq!([50, 640].map(|ms| settled_ms(&mut stride, ms, true)), [60, 490]);
+        assert_eq!([50, 640].map(|ms| settled_ms(&mut stride, ms, true)), [60, 650]);
     }
 }
