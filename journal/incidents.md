@@ -103,7 +103,9 @@ Each cause was mended for its whole family. Of 200 variations (`sim --like`) of 
 | A site had no stand-in although no leader was lost | Sums are scaled to a firing floor, no advice puts a calm floor under an incident, and a loss takes down the sums from before the restart | `advice-releases-a-firing-key`, `old-disk-replaces-a-keys-last-sums` |
 | The store kept less than the leader knew | Any missing site whose last sums fail is a mover, whenever it left. A site that has returned is stored with its new keys too | `site-leaves-failing-during-a-wait`, `returned-site-is-stored-without-its-new-keys` |
 | An incident was Held although nothing showed the other sites to be well, so their failure paged again | It stays Open unless they are back without its holders. If they fail with too few records, every absent site holds it | `incident-is-held-by-nobody`, `returning-site-makes-up-a-keys-records` |
-| An acquittal was final, although the data at hand may be back only by chance | A relapse undoes it, and a key with too few records waits for such a site | `relapse-has-no-site-at-fault`, `site-is-acquitted-for-too-few-records` |
+| An acquittal was final, although the data at hand may be back only by chance | That site's own relapse undoes it. (Any relapse did at first, and a well site then held a page.) And a key with too few records waits for such a site | `relapse-has-no-site-at-fault`, `relapse-blames-a-well-site`, `site-is-acquitted-for-too-few-records` |
+| Holders were chosen on a cut of no site | An incident that is first held so waits for all. One that was held gains none | `last-site-leaves-and-another-returns`, `blackout-makes-a-new-failure-a-holder` |
+| A recovery outlasted whole cuts with no value | Only an absence keeps it | `drought-keeps-a-held-recovery` |
 | Evidence that cleared a site was thrown away | A mover's stand-in does not run out, one that is seen well for `keep_firing_for` is acquitted in any phase, and only firing again undoes a recovery | `old-holder-outlasts-its-stand-in`, `site-that-was-seen-well-holds-a-page`, `unseen-dip-undoes-a-recovery` |
 
 ## The unknown past

@@ -32,13 +32,20 @@ impl Reading<'_> {
                     || (self.absences.sites.iter().any(|it| !rest.contains(&it.site))
                         && self.awaits_records())
             };
-            if is_back && state.opening.is_none() && lacks_holders() {
+            // With no site at hand, one that has failed anew would be among them.
+            if is_back
+                && state.opening.is_none()
+                && (rest.is_empty() || !self.has_no_site())
+                && lacks_holders()
+            {
                 self.find_holders(&mut hold);
             }
         } else if is_back && sides.waits_for_sites() {
             self.find_holders(&mut hold);
         } else if phase == Phase::Open && !is_back {
             hold.left_failing = self.left_failing();
+            let acquitted = state.movers.iter().filter(|it| it.part == ACQUITTED_PART).map(|it| it.site);
+            hold.relapsed = acquitted.filter(|site| self.is_seen_failing(*site)).collect();
         }
         hold
     }
@@ -67,7 +74,7 @@ impl Reading<'_> {
         let tries = [(chief, Vec::new()), (moves.len(), Vec::new()), (moves.len(), others.collect())];
         hold.failing =
             moves[..chief].iter().take_while(|(site, moved)| self.was_failing(*site, *moved)).count();
-        let first = if self.awaits_records() { tries.len() - 1 } else { 0 };
+        let first = if self.awaits_records() || self.has_no_site() { tries.len() - 1 } else { 0 };
         hold.holders = tries.into_iter().skip(first).find_map(|(count, others)| {
             let mut holders = Vec::from_iter(moves[..count].iter().map(|(site, _)| *site));
             for site in suspects.iter().chain(&others) {

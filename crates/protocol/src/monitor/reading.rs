@@ -118,7 +118,7 @@ impl Reading<'_> {
         self.state.movers.iter().find(|mover| mover.site == site).map_or(0, |mover| mover.part)
     }
 
-    fn has_no_site(&self) -> bool {
+    pub fn has_no_site(&self) -> bool {
         self.absences.at_hand().all(|site| self.crowded.contains(&site))
     }
 
