@@ -29,7 +29,7 @@ These sweeps were stopped at each new build, so their sizes are estimates.
 
 | Seeds, at about `32091c4a` | Run | Wrong | |
 |---|--:|--:|---|
-| `--like` over the 314 cheapest saved plans, with up to three more faults of any kind | 13,000 | 19 | Only two families: a mistake of the judge's, and lone coordinators on wrong clocks |
+| `--like` over the 314 cheapest saved plans, with up to three more faults of any kind | 13,000 | 20 | Only two families: a mistake of the judge's, and lone coordinators on wrong clocks |
 | Two to four sites with many absences and refusals | 5,000 | 1 | No better than `--tables` |
 | The same with 24 keys that turn often under three rules, which is `--dense` | 25,000 | 30 | At 0.6 s a seed. With `--policy random`, about one in 450 |
 

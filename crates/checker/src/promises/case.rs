@@ -170,10 +170,11 @@ impl<'a> Case<'a> {
         let (mut unseen, span_ticks) = (HashMap::<usize, Ranges>::new(), self.oracle.rule.span_ticks());
         let rule = self.oracle.rule;
         // Until a site learns of a longer window, it forgets keys as the earlier rule did.
-        let lengthened = self.definition.earlier_reaches().filter(|(_, ticks)| *ticks < rule.reach_ticks());
-        let edits = lengthened.chain([(self.definition.counts_since_ms(), 0)]);
-        for (edited_ms, reach_ticks) in
-            edits.filter(|(ms, _)| *ms > 0 && rule.key_limits.forget_after_ticks > 0)
+        let lengthened =
+            self.definition.earlier_rules().filter(|(_, it)| it.reach_ticks() < rule.reach_ticks());
+        let first_ms = self.definition.counts_since_ms();
+        let edits = lengthened.map(|(ms, it)| (ms, Some(it))).chain([(first_ms, None)]);
+        for (edited_ms, earlier) in edits.filter(|(ms, _)| *ms > 0 && rule.key_limits.forget_after_ticks > 0)
         {
             for site in (0..self.record.sites).filter(|site| !self.scope.others.contains(site)) {
                 // One that is retired is told of no rule either, nor is any while there is no leader.
@@ -189,6 +190,8 @@ impl<'a> Case<'a> {
                     continue;
                 }
                 self.oracle.arrivals(Some(site), |tick, key| {
+                    let saw_it = earlier.filter(|it| Tick::at(first_ms).0 < tick + it.span_ticks());
+                    let reach_ticks = saw_it.map_or(0, |it| it.reach_ticks());
                     if tick + span_ticks.max(reach_ticks) <= Tick::at(told_ms).0 {
                         unseen.entry(key).or_default().push(tick..tick + span_ticks + 1);
                     }
