@@ -53,8 +53,6 @@ On 16 quiet cores, just before `99ede331` and with a window of 15 s, the hundred
 A third run took **2.26 s**. Each had one rule's storm on the machine's other cores, and that one's had 700,000 keys. It was not traced.
 At `2da8082a`, with a window of a minute, all were out after **1.14 s** in one run, and the slowest alert took 2.24 s.
 
-The project's own benchmark of that storm is harsher, since etcd's leader goes too, and the storm can meet a failover. [It was late](bugs/storm-across-a-failover-is-late.md) in its one run.
-
 One rule's 700,000 keys were out after 12.3, 13.9 and 8.9 s in three runs of successive builds, and a new key of that rule took 4.6, 5.8 and 3.0 s.
 
 On four cores of a busy machine, with three runs of one build and then three of the other, and the check's field without its `default`:
@@ -66,3 +64,26 @@ On four cores of a busy machine, with three runs of one build and then three of 
 | The rule's 503s | 17, 19, 18 | 0, 1, 1 |
 | A new key of that rule is in the stream | 4.5, 5.1, 4.8 s | 0.7, 1.6, 1.1 s |
 | Cold start | 3.0, 3.3, 7.3 s | 1.4, 1.2, 1.5 s |
+
+## Directions in pieces
+
+With 700,000 keys, each site was sent one direction for all of them, and answered with one frame. Neither end did anything else meanwhile, so the read lease of other rules ran out.
+Now a direction of over 100,000 buckets goes in pieces of 50,000, one at each step.
+
+| 700,000 keys | `32091c4a`, three runs on 32 cores | `b123c156`, two runs on 11 | A third, while the host withheld processor time |
+|---|--:|--:|--:|
+| Another rule does not answer for | 0.6, 1.3, 0.6 s | 0.1 s | 6.6 s |
+| … at a takeover while all fire | 2.1, 2.1, 2.4 s | 0.25 s | 0.4 s |
+| The last is out after | 11.9, 10.1, 10.2 s | 11.0, 10.4 s | 39 s |
+| A new key of the rule pages after | 4.9, 3.8, 3.4 s | 3.9, 3.5 s | 22 s |
+
+The leader's own work changed between those builds too. The pieces were not timed alone, and do nothing for the second row.
+
+## The benchmark's own delay
+
+With a hundred rules and failovers, `bench many-keys` broke 520, 124 and no promises in three runs at `32091c4a`, on 32 quiet cores. All were late, by up to 1 s, and all came just after both leaders were killed.
+A new leader then restates every key, since etcd's election may have lost records. The clients took 1.4 s to read those 9,400 changes.
+
+The first guess was the store. But in a smaller run the replicas had 6,000 such changes within 35 ms, and `perf` showed the clients' one thread busy for 0.7 s more. It opened a connection for each change's cut, and timed the events only in between.
+Cuts are now fetched on a second thread, with the same requests. At `b123c156` three runs broke no promise, and the slowest alert took 2.1 s.
+Those had ten cores, on which the load fell behind, so most of their storm came a few seconds after that failover.

@@ -1,10 +1,9 @@
 # A rule whose keys change by tens of thousands at once is late, and has no status meanwhile
 
-**Open**, for storms of well over 100,000 keys. [The performance page](../../docs/performance.md#failovers-and-storms) has the figures, and [the journal](../storm-timeline.md) what was done. Two things are left at 700,000:
+**Open**, for storms of well over 100,000 keys. [The performance page](../../docs/performance.md#failovers-and-storms) has the figures, and [the journal](../storm-timeline.md) what was done. Other rules no longer get 503, since directions go in pieces.
 
-- **One direction has all open keys, and one frame answers it.** Each site's uplink spends over a second on that, and the leader 0.4 s on each reply, in one step. No lease is renewed meanwhile, so other rules get 503.
-  On saturated cores a site was also missing for a second. The cure is to direct a site in pieces of some 100,000 keys, each after the last one's reply. That has not been tried.
-- **A new incident of the same rule** goes past the changes that wait for the store, but its round waits until the storm's is published, at 4 to 7 µs a key. The kernel would have to take a round while the last is half published.
+What is left is **a new incident of the same rule**. It goes past the changes that wait for the store, but its round waits until the storm's is published, at 4 to 7 µs a key.
+The kernel would have to take a round while the last is half published. No single stage is to blame: of the leader's 11 µs a key, decoding has 1.6, the survey 1.7, judging and publishing 2.3, and the commits 2.5.
 
 `checks/mass_change.py --keys 700000` exits with 2, and `a_rule_whose_changes_take_many_commits_fires_in_time` is expected to fail.
 `checks/silent_flood.py --rule silent` held at `5edf1cb2`, in one run on three cores, with no status for 2.5 s.

@@ -51,7 +51,6 @@ Three sites and three coordinators were upgraded from `010f926` in both orders, 
 and a new key paged within 1.4 s at every step.
 
 **Tests.** `a_far_site_on_a_fast_line_sends_a_storm_of_long_names_in_two_round_trips` and `a_new_leader_announces_new_alerts_before_it_restates_old_ones` show those two changes.
-`a_storm_of_long_names_fires_in_time_across_a_takeover` is expected to fail: in that story ten customers are in time, and 3,000 are 0.4 s late.
 `python3 checks/storm.py NEW_FOLDER --expect-known-issue` prints the late customers, and fails only for something else. It takes three minutes and is not part of `test.sh`.
 
 **Since then.** A takeover in a storm [now takes one term](../storms.md). With the leader killed in a storm of 100,000 keys, the last now fires after 3.4 to 3.9 s on quiet cores.
@@ -65,10 +64,13 @@ A group still waits if a page of its own does, or if it has changed since the ch
 In one run of `checks/mass_change.py --kill-in-storm --keys 50000`, with a test build of `f03fa23c` on three cores, the new key was in the stream after 1.46 s and at both receivers by 1.55 s.
 `a_new_leader_pages_a_key_whose_earlier_pages_wait_before_it_has_taken_over_the_storm_of_its_rule` is expected to fail.
 
-**With [the mirror](../mirror.md)** sites restate no sums, but `a_storm_of_long_names_fires_in_time_across_a_takeover` still fails. Its leader dies while it fetches the names, and the next one fetches them all again.
-Keeping the names at a standby would not help there, since the last bytes come just as the leader dies. The new leader then takes seven round trips for 170 kB from one site, as its window hardly grows.
-In that story the new leader also widens a site's window slowly: 139 kB of names take four round trips. Growing it faster has not been tried either.
+**With [the mirror](../mirror.md)** sites restate no sums, but in `a_storm_of_long_names_fires_in_time_across_a_takeover` 3,000 keys were still 0.4 s late. Its leader dies while it fetches the names, and the next one fetches them all again.
+That took seven round trips for 170 kB from each site. The first 48 KiB of names need no turn on the line, and so did not count toward what it had carried: the window still began at 8 kB.
+**Now they count, and that story passes.** With 10,000 keys it does not, and `a_larger_storm_of_long_names_fires_in_time_across_a_takeover` is expected to fail. The story has no TCP, whose slow start still stands.
 
-**With a hundred rules**, this broke 290 promises at `2da8082a`, in one run on 16 cores, beside a storm of a million keys on the others. Only five were read: alerts that were 0.1 to 0.5 s late. It was not traced, so a failover is only the likely cause.
+**A key that crosses during the failover** queued with the storm in two of three runs of `checks/mass_change.py --kill-in-storm` at `b123c156`. In both it came in the midst of the storm's rest in the stream, and in the third after it.
+So the new leader most likely found all of them on its first cut, and to the pager nothing tells such a key from the storm's own.
+
+**With a hundred rules**, the benchmark below broke 290 promises at `2da8082a`. [That was its own client](../storm-timeline.md#the-benchmarks-own-delay).
 
     safezone-lab bench many-keys --sites 4 --rate 150000 --format arrow --window 30s --fill 25s --duration 30s --customers 10000 --copies 100 --storm 1000 --faults failovers

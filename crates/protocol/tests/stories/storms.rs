@@ -215,22 +215,31 @@ fn one_key_of_many_fires_in_time_across_a_takeover_under_loss() {
 }
 
 /// Customers with long names fail just after a beat, and the leader is lost while it fetches those names. No packet is lost.
+fn assert_long_names_fire_in_time_across_a_takeover(customers: usize) {
+    let mut stage = Stage::keyed(3, ERRORS);
+    stage.run_to(16.6);
+    for (site, nth) in (0..3).flat_map(|site| (0..customers).map(move |nth| (site, nth))) {
+        stage.set(site, &junk(nth, 223), [1_000, 900]);
+    }
+    stage.run_to(18.7);
+    stage.dead = Some(0);
+    stage.run_to(19.7);
+    let is_in_time = stage.stored_alerts() == customers;
+    stage.run(1_000);
+    assert_eq!(stage.stored_alerts(), customers, "it is worse than late");
+    assert!(is_in_time, "{customers} keys are late");
+}
+
 #[test]
 fn a_storm_of_long_names_fires_in_time_across_a_takeover() {
-    for customers in [10, 3_000] {
-        let mut stage = Stage::keyed(3, ERRORS);
-        stage.run_to(16.6);
-        for (site, nth) in (0..3).flat_map(|site| (0..customers).map(move |nth| (site, nth))) {
-            stage.set(site, &junk(nth, 223), [1_000, 900]);
-        }
-        stage.run_to(18.7);
-        stage.dead = Some(0);
-        stage.run_to(19.7);
-        let is_in_time = stage.stored_alerts() == customers;
-        stage.run(1_000);
-        assert_eq!(stage.stored_alerts(), customers, "it is worse than late");
-        assert!(is_in_time, "{customers} keys are late");
-    }
+    [10, 3_000].into_iter().for_each(assert_long_names_fire_in_time_across_a_takeover);
+}
+
+/// See journal/bugs/storm-across-a-failover-is-late.md.
+#[test]
+#[should_panic(expected = "10000 keys are late")]
+fn a_larger_storm_of_long_names_fires_in_time_across_a_takeover() {
+    assert_long_names_fire_in_time_across_a_takeover(10_000);
 }
 
 /// Another customer fails at each beat, while a lost packet holds up the query for the first. Gives the ticks of the cuts at which they fire.
