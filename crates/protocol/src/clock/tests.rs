@@ -200,6 +200,27 @@ fn slow_sites_still_outvote_a_time_that_they_rule_out() {
     assert!(error_ms < 1_000, "{error_ms}");
 }
 
+#[test]
+fn a_time_that_was_presumed_on_a_wrong_wall_clock_is_given_to_no_site_once_that_is_right() {
+    let mut fleet = Fleet::start(&[0, 20]);
+    (fleet.machines[0].wall_error_ms, fleet.unheard) = (240 * HOUR_MS, 2);
+    fleet.coordinator = CoordinatorClock::new(fleet.machines[0].read(fleet.ms));
+    fleet.sites.clear();
+    (0..8).for_each(|_| fleet.pass(ASK_AGAIN_MS));
+    assert!(fleet.coordinator.is_known());
+    fleet.machines[0].wall_error_ms = 0;
+    fleet.sites.push(SiteClock::guess(Clock::from_wall(fleet.machines[1].read(fleet.ms))));
+    // The site's first reading has no echo, so it cannot show that the site is behind.
+    let FromSite::Clock(first, _) = fleet.sites[0].ask(fleet.machines[1].read(fleet.ms)) else {
+        unreachable!()
+    };
+    let machine = fleet.machines[0].read(fleet.ms);
+    fleet.coordinator.handle_site(machine, 0, SiteId(1), first);
+    fleet.coordinator.step(machine, || Some(known(4, START_MS)), [].into_iter());
+    (0..8).for_each(|_| fleet.pass(ASK_AGAIN_MS));
+    assert!(fleet.worst_error_ms() <= 100 && fleet.sites[0].is_set(), "{} ms", fleet.worst_error_ms());
+}
+
 fn knows_the_time_alone(wall_error_ms: i64, fleet: KnownFleet) -> bool {
     let machine = Machine { wall_error_ms, ..Machine::default() };
     let mut clock = CoordinatorClock::new(machine.read(0));
