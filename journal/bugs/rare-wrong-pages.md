@@ -38,6 +38,7 @@ What earlier sweeps left had these causes, and [those](../wrong-seeds.md#causes-
 | `refusal-shrinks-a-missing-sites-part` | A total fell because one site turned its records away, and a missing site was presumed to have fallen as much | Refused records count as come, in measuring that fall |
 | `site-is-added-on-a-wrong-clock` | A lone coordinator whose clock was six days ahead added a site. No wait of `for` could start before that date, so failing keys stayed SAFE | A date in the fleet's record counts as now at the latest. Nobody has tested the same bound on a maintenance |
 | `presumed-time-outlives-its-wall-clock` | A lone coordinator started on a clock that was six days ahead, and heard nobody. The clock was put right. A site that had just started lost the tie with that clock, and the whole fleet took the old, wrong time | Its own time wins such a tie only while its wall clock still shows it |
+| `returned-site-shrinks-a-missing-sites-part` | The only site at hand had been away, and its empty window passed for a fall of the whole total | Such sites alone show no fall |
 | A week on real processes | A total that fires `below` was blind for two minutes after each takeover, if any site was down | It pages once a total that was enough without those sites has halved. Filling in the mean of the others was not tried, since one site may have nearly all of it. Keyed totals still wait |
 
 ## In the judge

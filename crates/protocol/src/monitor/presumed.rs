@@ -110,6 +110,8 @@ pub(super) struct Absences<'a> {
     /// If the sums of every site at hand begin late, as those of a new rule do: the place of a typical one in `sites`.
     young: Option<usize>,
     pub fires_on_silence: bool,
+    /// Whether every site at hand has been away within its window, so that none shows how a total has fallen.
+    pub are_all_refilling: bool,
     zone: OnceCell<Option<DefaultZone>>,
     /// The sites in the cut, in order, each with its own sums once they have been asked for.
     parts: Rc<[(SiteId, OnceCell<Rows>)]>,
@@ -140,6 +142,7 @@ impl<'a> Absences<'a> {
             lease_ticks,
             young: are_young.then(|| short[short.len() / 2]),
             fires_on_silence: fires_on_silence(rule),
+            are_all_refilling: false,
             sites: sites.into(),
             zone: OnceCell::new(),
             parts: at_hand.iter().map(|site| (*site, OnceCell::new())).collect(),
@@ -285,6 +288,9 @@ impl<'a> Absences<'a> {
     /// For each sum, the part of it that the sites at hand have kept since the stand-ins were heard. A total's
     /// stand-ins fall as much, or else a site that is restarting would hide an outage everywhere.
     fn falls(&self, key: KeyId, at_hand: &[i128], aged_at: Tick) -> Option<Vec<f64>> {
+        if self.are_all_refilling {
+            return None;
+        }
         self.sites.iter().find(|absent| absent.stand_in.is_some_and(|it| !it.word.totals.is_empty()))?;
         // A site that has lost most of its window has few records for that reason alone.
         let is_blank = |absent: &Absent<'_>| absent.uncovered.iter().any(|it| it.unseen > 0.5);

@@ -172,7 +172,8 @@ impl<P: Prover + ?Sized> Monitor<P> {
             |site| basis.cut.as_ref().map(|cut| prover.part_of(cut, site, &slots)).unwrap_or_default();
         let (sites, lease_ticks) =
             (lacks.into_iter().filter_map(absent).collect(), subject.lease_ms / TICK_MS);
-        let absences = Absences::new(rule, (tick, lease_ticks), sites, &at_hand, &part_of);
+        let mut absences = Absences::new(rule, (tick, lease_ticks), sites, &at_hand, &part_of);
+        absences.are_all_refilling = at_hand.iter().all(|site| stand_ins.is_refilling(*site, tick));
         for (slot, _) in round.findings.iter().filter(|_| rule.has_own_limits()) {
             if !keys.has_alert(*slot) {
                 keys.rules.note(*slot, prover.key(*slot));

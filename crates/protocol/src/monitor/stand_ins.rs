@@ -166,6 +166,11 @@ impl StandIns {
         self.has_news = true;
     }
 
+    /// Whether a site's sums at `tick` may still be low since it was away.
+    pub fn is_refilling(&self, site: SiteId, tick: Tick) -> bool {
+        self.returned.get(&site).is_some_and(|(until, _)| tick < *until)
+    }
+
     /// A site's `newest` word for the store. If its sums at `tick` are still low since it was away, no key has less than before.
     pub fn to_store(&self, rule: &Rule, site: SiteId, newest: LastWord, tick: Tick) -> Option<LastWord> {
         let Some((_, before)) = self.returned.get(&site).filter(|(until, _)| tick < *until) else {
