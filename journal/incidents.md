@@ -108,6 +108,8 @@ Each cause was mended for its whole family. Of 200 variations (`sim --like`) of 
 | A recovery outlasted whole cuts with no value | Only an absence keeps it | `drought-keeps-a-held-recovery` |
 | Evidence that cleared a site was thrown away | A mover's stand-in does not run out, one that is seen well for `keep_firing_for` is acquitted in any phase, and only firing again undoes a recovery | `old-holder-outlasts-its-stand-in`, `site-that-was-seen-well-holds-a-page`, `unseen-dip-undoes-a-recovery` |
 
+No test shows that scaling to a firing floor is needed: `a_site_whose_failure_grew_under_firing_floors_holds_a_storms_incidents` also passes without it. It was a wrong first guess at `advice-releases-a-firing-key`, and stays on its argument alone.
+
 ## The unknown past
 
 Nine calls guessed which ticks nobody had judged, from process starts, marks, heartbeats and terms. Now each monitor compares its next round with its last,
