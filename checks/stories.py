@@ -498,6 +498,47 @@ def bystander_and_leader_die_in_a_storm(it: Scene) -> None:
     storm_resolves(it, 4, it.lose_leader)
 
 
+@story(coordinators=3)
+def culprit_of_a_storm_dies_with_the_leader(it: Scene) -> None:
+    begin(it, STORM_RULE)
+    for site in range(3):
+        serve(it, site, 0)
+    time.sleep(7)
+    serve(it, 0, 1)
+    time.sleep(5)
+    it.kill(it.sites[0])
+    it.lose_leader()
+    it.expect_pages("storm", STORM, STORM, 3 * SETTLES_S)
+
+
+def needed_culprit_dies(it: Scene, culprits: int, value: str, above: float) -> None:
+    """The value is across only with all of them."""
+    begin(it, errors("where = \"customer == 'acme'\"", value, above))
+    for site in range(culprits):
+        it.fail(site)
+        time.sleep(6)
+    it.expect_pages(ERRORS, 1, 1)
+    it.kill(it.sites[0])
+    it.lose_leader()
+    it.expect_pages(ERRORS, 1, 1)
+    it.lose_leader()
+    it.start(it.sites[0])
+    it.expect_pages(ERRORS, 1, 1)
+    for site in range(culprits):
+        it.mend(site)
+    it.expect_pages(ERRORS, 1, 0)
+
+
+@story(coordinators=3)
+def first_of_two_culprits_dies_with_the_leader(it: Scene) -> None:
+    needed_culprit_dies(it, 2, "mean(failed)", 0.36)
+
+
+@story()
+def first_of_three_culprits_of_a_total_dies_with_the_leader(it: Scene) -> None:
+    needed_culprit_dies(it, 3, "rate(failed)", 2.5 * RECORDS / BATCH_S / len(CUSTOMERS))
+
+
 def resolves_in_a_flood(it: Scene, meanwhile: Callable[[], None], before: Callable[[], None] = lambda: None) -> None:
     begin(it, errors())
     it.pages["webhook"].answers_after_s = 0.2
