@@ -1,6 +1,7 @@
 """A small fleet under load, and what a story can do to it and expect of it."""
 
 import contextlib
+import itertools
 import json
 import signal
 import threading
@@ -74,6 +75,16 @@ class Scene:
 
     def get(self, path: str) -> Any:
         return web.wait_for(lambda: self.ask(path), DEADLINE_S)
+
+    def changes_after(self, epoch: int) -> list[Any]:
+        changes = []
+        with contextlib.suppress(TimeoutError), contextlib.closing(web.connect(self.cluster.leader().url, 0.3)) as link:
+            link.request("GET", "/v1/events", headers={"Last-Event-ID": str(epoch)})
+            until = self.now() + DEADLINE_S
+            for line in itertools.takewhile(lambda _: self.now() < until, link.getresponse()):
+                if line.startswith(b"data:"):
+                    changes.append(json.loads(line[5:]))
+        return changes
 
     def fail(self, site: int) -> None:
         self.note(f"acme fails at site-{site}")

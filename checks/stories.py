@@ -539,6 +539,20 @@ def first_of_three_culprits_of_a_total_dies_with_the_leader(it: Scene) -> None:
     needed_culprit_dies(it, 3, "rate(failed)", 2.5 * RECORDS / BATCH_S / len(CUSTOMERS))
 
 
+@story(known_issue="maintenance-is-briefly-uncertain")
+def maintenance_moves_on_to_the_next_site(it: Scene) -> None:
+    it.apply(errors() + sales(1))
+    it.fail(0)
+    it.expect_pages(ERRORS, 1, 1)
+    before = max(it.get(f"/v1/rules/{rule}")["epoch"] for rule in f"{ERRORS} {SALES}".split())
+    for site in it.sites[1:4]:
+        it.administer("sites", "maintenance", site.name, "--for", "1m")
+        it.pause(site, 8)
+        time.sleep(4)
+    doubts = [change for change in it.changes_after(before) if change["status"] == "UNCERTAIN"]
+    it.expect(not doubts, f"maintenance should make nothing UNCERTAIN: {doubts[:1]}")
+
+
 def resolves_in_a_flood(it: Scene, meanwhile: Callable[[], None], before: Callable[[], None] = lambda: None) -> None:
     begin(it, errors())
     it.pages["webhook"].answers_after_s = 0.2
