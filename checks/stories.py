@@ -511,12 +511,14 @@ def culprit_of_a_storm_dies_with_the_leader(it: Scene) -> None:
     it.expect_pages("storm", STORM, STORM, 3 * SETTLES_S)
 
 
-def needed_culprit_dies(it: Scene, culprits: int, value: str, above: float) -> None:
+def needed_culprit_dies(it: Scene, culprits: int, value: str, above: float, after_the_first: Callable[[], None] = lambda: None) -> None:
     """The value is across only with all of them."""
     begin(it, errors("where = \"customer == 'acme'\"", value, above))
     for site in range(culprits):
         it.fail(site)
         time.sleep(6)
+        if site == 0:
+            after_the_first()
     it.expect_pages(ERRORS, 1, 1)
     it.kill(it.sites[0])
     it.lose_leader()
@@ -537,6 +539,11 @@ def first_of_two_culprits_dies_with_the_leader(it: Scene) -> None:
 @story()
 def first_of_three_culprits_of_a_total_dies_with_the_leader(it: Scene) -> None:
     needed_culprit_dies(it, 3, "rate(failed)", 2.5 * RECORDS / BATCH_S / len(CUSTOMERS))
+
+
+@story(known_issue="early-culprit-of-a-total-holds-no-page")
+def culprit_from_before_a_takeover_dies_with_the_next_leader(it: Scene) -> None:
+    needed_culprit_dies(it, 3, "rate(failed)", 2.5 * RECORDS / BATCH_S / len(CUSTOMERS), it.lose_leader)
 
 
 @story(known_issue="maintenance-is-briefly-uncertain")

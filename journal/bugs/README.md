@@ -9,6 +9,8 @@ A name such as `bad_sector_stops_site`, given as a bug's reproduction or with ho
 
 - [A keyed rule has no status while its leader cannot keep up](keyed-rules-fall-behind-at-the-target.md)
 - [A large flood puts every calm customer in doubt while it lasts](flood-at-several-sites-doubts-all.md)
+- [A rule can be UNCERTAIN for a moment as a site on maintenance goes away](maintenance-is-briefly-uncertain.md)
+- [The page of a total can resolve while one of its culprits is dark](early-culprit-of-a-total-holds-no-page.md)
 - [On saturated cores with a slow disk, alerts and pages are late](late-on-saturated-cores.md)
 - [A rule whose keys change by tens of thousands at once is late, and has no status meanwhile](mass-change-is-slow-to-store.md)
 - [Rare seeds give a wrong page or status](rare-wrong-pages.md)
