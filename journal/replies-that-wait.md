@@ -57,8 +57,9 @@ A million keys with `for = "1m"`, one in 128, over ten minutes, before these cha
 | Replies | 44 | | |
 | Floors that change | 36 | | |
 
-So the code is close to the entropy of what is sent, and the rest is what a cut needs: every site must hear of every key that crosses, and push it through its `for`.
-The earlier miss of 0.128 came from the sample, which multiplied the 128 refreshed values of a round by seven.
+So the largest list is within 5% of its entropy, and most bytes are what a cut needs: every site must hear of every key that crosses, and push it through its `for`.
+A sample of one in seven multiplies the 128 refreshed values of a round by seven, and adds 2.8 bits to each new bucket. It gave 0.128 of push before these changes, and gives 0.127.
+So the 0.114 with all keys is a better measurement, and hardly a gain. Much the same goes for the totals, whose sample is now a third and was a sixteenth.
 
 | Tried | Result |
 |---|---|
@@ -69,7 +70,9 @@ The earlier miss of 0.128 came from the sample, which multiplied the 128 refresh
 ## What is still missed
 
 - **With the 3 s deadline, three messages a beat are 2.0**, and the cold start comes on top. No reply can wait, and at a million keys some key crosses at every beat.
-- **The cold start takes about 20 messages** with a million keys, most of them to make room on the line. Over five minutes that is 0.06 a second.
+- **All of a million keys with `for` take 0.361 messages over five minutes.** Another seed took 45 messages in its first 100 s, so the start is up to 20 and a later round about 2.8, where samples have 2.34.
+  That was not traced. Likely causes are firing keys that open unforeseen, and names that are asked for only as a pushed key crosses. Before these changes it would have been about 0.39, which was not measured.
+- **Totals under 1% loss, with sites coming and going, take 0.37 to 0.39 messages.**
 - **Totals.** Two thirds of the bytes of `error-count` go in the first 100 s, on naming the eighth of the keys that fire to every site, and pushing them through their `for`.
 
 ## A hover of a plain rule
@@ -83,4 +86,6 @@ A report took 46.3 bytes for 30 sums and 6 for the rest. [A sum is now predicted
 | … and the growth of all before it | 40.8 | 18.0 |
 | … in a Rice code | 40.4 | 17.9 |
 
-One bit for the parts of a report that have not changed saves two more bytes. Calm rules, whose sums travel seldom, lose a little: `many-calm` went from 40.9 to 41.7 bytes at eight sites.
+At 800 sites, `hover-entropy` with seed 6 then took 118.6 bytes against push's 111.5. With seed 73519 at `905e2b19` it took 117.5 and `hover-correlation` 101.1, and push was not run.
+
+Those include two bytes that a report saves by one bit for its unchanged parts. Calm rules, whose sums travel seldom, lose a little: `many-calm` went from 40.9 to 41.7 bytes at eight sites.
