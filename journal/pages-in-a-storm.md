@@ -87,6 +87,9 @@ Reading on from there gave six ways in which a new incident still waited. Each n
 | For a new leader to load the storm, if its key had resolved lately | The filter has only the groups with an open or waiting page |
 | For that too, if it had opened just before the takeover | Up to 100 such of a rule page at once, unless their keys have changed again |
 
+Afterward all three held, in one run each on three cores. In `groups.py`, 226 incidents opened among at most 100. Alertmanager had each within 2.0 s of the stream, and the webhook all but one within 3 s.
+That one took 3.3 s, in which the webhook took only seven pages. It was not traced.
+
 **Not taken: dropping a page that is sent anew, once its resolution waits too.** It would halve the second story's requests. But if the store is a backup, that page can be on-call's only news of a second failure.
 
 ## What was not done
