@@ -86,6 +86,6 @@ A report took 46.3 bytes for 30 sums and 6 for the rest. [A sum is now predicted
 | … and the growth of all before it | 40.8 | 18.0 |
 | … in a Rice code | 40.4 | 17.9 |
 
-At 800 sites, `hover-entropy` with seed 6 then took 118.6 bytes against push's 111.5. With seed 73519 at `905e2b19` it took 117.5 and `hover-correlation` 101.1, and push was not run.
+At 800 sites, `hover-entropy` with seed 6 then took 118.6 bytes against push's 111.5. With seed 73519 at `905e2b19` it took 117.5 against 110.1.
 
 Those include two bytes that a report saves by one bit for its unchanged parts. Calm rules, whose sums travel seldom, lose a little: `many-calm` went from 40.9 to 41.7 bytes at eight sites.
