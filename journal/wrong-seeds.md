@@ -10,17 +10,19 @@ Nearly every one had a cause of its own, so the count falls slowly. Only two cau
 
 ## The sweeps of record
 
-Each ran once at `2da8082a`, as `safezone-lab sim --seeds A..B`, on seeds that nobody had run. **The goal is missed in all.** [The bug's page](bugs/rare-wrong-pages.md) lists the seeds.
+Each ran once at `83205b65`, as `safezone-lab sim --seeds A..B`, on seeds that nobody had run. Together they took 15 minutes on 26 cores. **The goal is met under bad advice, and missed in the other three.** [The bug's page](bugs/rare-wrong-pages.md) lists the seeds.
 
 | Arguments | First seed | Seeds | Wrong | Only late | Crashed | Changes late under loss |
 |---|--:|--:|--:|--:|--:|--:|
-| none | 4000000000 | 20,000 | 2 | 2 | 0 | 73 of 69,500 |
-| `--tables` | 4001000000 | 10,000 | 4 | 2 | 0 | 3 of 38,797 |
-| `--policy none` | 4002000000 | 5,000 | 1 | not judged | 0 | 12 of 18,579 |
-| `--policy random` | 4003000000 | 5,000 | 2 | not judged | 0 | 2 of 14,412 |
-| `--successions` | 4004000000 | 20,000 | 3 | 6 | 0 | 9 of 95,358 |
+| none | 7700000000 | 20,000 | 1 | 3 | 0 | 1,024 of 72,350 |
+| `--tables` | 7701000000 | 10,000 | 4 | 5 | 0 | 2 of 41,526 |
+| `--policy none` | 7702000000 | 5,000 | 0 | not judged | 0 | 13 of 16,562 |
+| `--policy random` | 7703000000 | 5,000 | 0 | not judged | 0 | 5 of 15,775 |
+| `--successions` | 7704000000 | 20,000 | 1 | 1 | 0 | 13 of 92,789 |
 
-Three of those were mended afterward: 4000012611 and 4004010330, each a false SAFE, by `31a54783`, and 4002002084 in the judge. Another 20,000 at `31a54783`, from 4010000000, had 2 wrong and 5 only late. Part of the fall from the earlier sweeps comes from corrections of the judge.
+That is 6 wrong where there were 12, which is too few to prove a fall, and the judge was corrected in between. With tables there is none.
+The first sweep also misses the guarantee under loss: 1.4% of its changes were late, counted key by key. With at most ten for a run it is 0.1%. Seed 7700010338 has 1,008 of them, at most 175 ms late.
+The last sweep also ends with a complaint that no run left a coordinator lost, which `--successions` never draws.
 
 ## Hunting with denser seeds
 
@@ -35,7 +37,8 @@ These sweeps were stopped at each new build, so their sizes are estimates.
 
 So wrong pages go with the number of incidents that meet a fault, and not with the number of faults. Each find was traced from the kernel's sums and stand-ins at each round, which was quicker than shrinking it.
 For the first time the causes repeated: a missing site that had only held a floor, an incident that only refused records held, and stored sums from before a site's return. [The incidents' journal](incidents.md) has the rules that replaced them.
-After those, 28 of the first 31 finds passed under three timings. These were the judge's or the simulator's:
+After those, 28 of the first 31 finds passed under three timings, and about one dense seed in 2,500 was wrong. `--never-whole` then found more, at about one in 1,000.
+Of the six seeds of record that are left, two have a lone coordinator and repeated rollbacks, and two have second processes. `--dense` draws neither more often, so hunt there next. These were the judge's or the simulator's:
 
 | Plan | Its mistake |
 |---|---|
@@ -47,9 +50,24 @@ After those, 28 of the first 31 finds passed under three timings. These were the
 | `checker-past-is-unknown-on-a-partial-cut` | It allowed `unknown_past` only if the whole value was across |
 | `checker-held-recovery-meets-a-longer-wait` | It held a recovery that was complete to a later `keep_firing_for` |
 | `forgotten-key-keeps-its-partial-page` | It refused a first page that a takeover had put off until its incident was held |
+| `checker-only-a-longer-window-shows-a-key` | It wanted a key remembered that no rule at its site had ever seen |
 | Dense seed 5030003084 | The end of a second refusal at one site also ended the first |
 
-## Causes that were found between the two records
+## The sweeps before that hunt
+
+Each ran once at `2da8082a`, as `safezone-lab sim --seeds A..B`, on seeds that nobody had run.
+
+| Arguments | First seed | Seeds | Wrong | Only late | Crashed | Changes late under loss |
+|---|--:|--:|--:|--:|--:|--:|
+| none | 4000000000 | 20,000 | 2 | 2 | 0 | 73 of 69,500 |
+| `--tables` | 4001000000 | 10,000 | 4 | 2 | 0 | 3 of 38,797 |
+| `--policy none` | 4002000000 | 5,000 | 1 | not judged | 0 | 12 of 18,579 |
+| `--policy random` | 4003000000 | 5,000 | 2 | not judged | 0 | 2 of 14,412 |
+| `--successions` | 4004000000 | 20,000 | 3 | 6 | 0 | 9 of 95,358 |
+
+Three of those were mended afterward: 4000012611 and 4004010330, each a false SAFE, by `31a54783`, and 4002002084 in the judge. Another 20,000 at `31a54783`, from 4010000000, had 2 wrong and 5 only late. Part of the fall from the earlier sweeps comes from corrections of the judge.
+
+## Causes that were found before those
 
 | Plan | The cause | The rule now |
 |---|---|---|

@@ -1,10 +1,21 @@
 # Rare seeds give a wrong page or status
 
-**Open.** [The latest sweeps](../wrong-seeds.md#the-sweeps-of-record) found these. Most are saved under their numbers as known failures. None is shrunk or fully traced, so some may be the judge's mistakes.
+**Open.** [The latest sweeps](../wrong-seeds.md#the-sweeps-of-record) found the first six, and denser seeds the rest. Each is saved as a known failure. None is shrunk, and some may be the judge's mistakes.
 
-| Seed | What happens | What is known |
+| Plan | What happens | What is known |
 |---|---|---|
-| 2000007976 | A status is up to 0.5 s late, a lease after its fault | The line is full |
+| `7701008330-tables` | A new leader pages again for a key whose incident is open | The store had gone backward 18 s before |
+| `7701004259-tables` | A total that fires `below` pages falsely for 1 s while a site is missing | It follows a new site and several second processes |
+| `7700010812`, `7701005756-tables` | A page resolves, and comes again within 0.3 s | A lone coordinator's store has gone backward more than once |
+| `7701007414-tables` | A rule says for 8 s too long that input was lost | Two more processes had its site's name, across a takeover |
+| `7704016222-successions` | Keys fire 1.1 s late, a lease after a takeover | The round waits for one site. The leader's inbox has only 102 bytes |
+| `total-falls-with-a-site-that-has-left` | A total that fires `below` pages falsely | A large site falls silent and then goes missing. Its fall still shrinks another missing site's last sums |
+| `small-part-of-a-wide-failure-holds-its-page` | A page stays open 3.8 s too long | A missing site had 9% of the failure, which is over a tenth of the limit |
+| `absence-replaces-the-sums-before-a-refusal` | A page resolves while refused records may hide its failure | The site's later absence replaced its sums from before the refusal |
+| `refusal-leaves-a-ratio-with-no-value` | The same, as a ratio with an offset loses its value | |
+| `held-incident-ends-after-a-time-with-no-value` | Under some timings a held incident ends without its `keep_firing_for` | A recovery stays complete through whole cuts that have no value |
+
+[Others](state-outgrows-the-line.md) are late past a lease on a full line. Seed 7700010338, in which 1,008 changes are up to 175 ms late under loss, took its sweep over the 1% that may be. It was not traced.
 
 What earlier sweeps left had these causes, and [those](../wrong-seeds.md#causes-in-the-product). Printing both values, the movers and the stand-ins at each round showed each in minutes.
 

@@ -1,13 +1,13 @@
 # On a narrow line, statuses are late after a takeover or a site's return
 
 **Open** for a rule's start, and for a standby that has no mirror yet. With [the mirror](../mirror.md), the last three plans below passed under 300 timings each, and have lost their marks.
-So have `30019470` and five others, at `32091c4a`. There `flooded-leader-on-a-narrower-line` failed under its 76th timing, and `flooded-leader-is-late-past-a-lease` under its 130th. These still fail there:
+So have `30019470` and five others, at `32091c4a`. There `flooded-leader-on-a-narrower-line` failed under its 76th timing, and `flooded-leader-is-late-past-a-lease` under its 130th. These fail too:
 
 | | What happens | Not tried |
 |---|---|---|
 | `7300047-tables`, first under its 50th timing at `2fad6a0f` | A leader with no mirror needs 84 kB over a line of 90 kB/s, and a key fires 0.1 s late | Pacing by the line's measured speed |
 | `lone-coordinator-restarts-on-a-narrow-line`, first under its 173rd there | After a second's wait, 20 kB must cross 39 kB/s. A recovery is 0.2 s late, which the checker calls wrong under a lease of 3 s | It could ask the sites during that second |
-| Seed 2000004974 | At a cold start, 290 kB must cross a line of 149 kB/s, and the leader is cut off before they have. 2,000 keys fire up to 1.6 s late. That is nearly all the lateness under loss in [a sweep](../wrong-seeds.md#the-sweeps-of-record) | Two rules could share their keys' ids |
+| Seed 2000004974 | At a cold start, 290 kB must cross a line of 149 kB/s, and the leader is cut off before they have. 2,000 keys fire up to 1.6 s late. That is nearly all the lateness under loss in [a sweep](../wrong-seeds.md#the-earlier-sweeps) | Two rules could share their keys' ids |
 
 [The ledger](../ledger.md) sent 7 bytes for a key whatever its name. Regular names had compressed better than that, so four plans failed from then until the mirror:
 
