@@ -42,6 +42,11 @@ None of these was timed alone. On one rule's tape, those up to `71b3fa41` gave t
 
 ## What is left
 
+**A busy leader still uses only half of its cores.** In a storm the driver and the workers took 3.5 to 4.0 of eight, and 3.5 to 3.7 before these changes.
+
+**Sites on probation are decoded on the driver, with no bound across sites.** In the last run's first 105 s, the driver worked alone for up to 4 s at most slow beats, and no rule answered.
+Only 195 of the 800 sites' updates had gone to the inboxes, so that is the likely cause. It was not profiled.
+
 One frame, one site's catching up, and the adding up of one query are each done within a step, however long they are.
 A standby that restarted under ten rules had a quarter of the 57 million statements after 80 s, at `3ffa3949`.
 The driver's own part is spread thin: no function has over 1.5% of the time. Each report and each order visits every rule's stream.

@@ -5,6 +5,7 @@ and [one that is overloaded now pages and catches up](../holding-the-sites.md). 
 
 - **A storm's first round has every site push all of its keys**, which at the target is 8 million directives for each rule. A slow rule has no status from 11 s into that round, although no key could have fired yet.
 - **A new leader cuts every firing key**, even if its mirror's floors prove it. At the target that left slow rules without a status for 7 to 13 s, at `3ffa3949`.
+- **Sites on probation are decoded on the leader's one driver.** That is [the likely reason](../leaders-cores.md#what-is-left) why no rule answered for 2 to 4 s, seven times in one cold start at the target. It has no test.
 - **A takeover with no mirror** has sites restate 55 million statements there. That has not been measured since sites are held.
 - **A wait starts late if it began at a tick that sites no longer have.** With the 3 s deadline that takes a round of over 4.5 s. Its page or its recovery is as much late, and the old status is served meanwhile.
 - **A site that returns during a round of over 45 s** no longer has its tick, so that round decides nothing. With the 3 s deadline, 4.5 s are enough.
