@@ -102,3 +102,23 @@ The earlier runs kept neither. Ten rules over a million keys at 800 sites fit no
 The story is cut to five minutes after the windows have filled: the storm is from 330 to 372 s, and the leader is killed at 510 s.
 
 At `32091c4a`, on fast hosts, the storm passed and the takeover did not. **The next question** is whether holding the sites at an overloaded round, and sharing the workers by need, mend that. Each later run asks the same of newer code.
+
+Each figure is the longest time, in seconds, for which polls found no answer: for the keyed rule with no `for`, and then for the worst of the nine others. Each row is one run, on new hosts but for the last. All coordinators had the faster processors.
+
+| Code | Customers, seed | Cold start | Storm | Takeover | Cores stolen in it | The checker |
+|---|---|--:|--:|--:|--:|---|
+| `32091c4a` | A million, 6301 | 7 or more | 2, 0 | 10, 28 | 1.1 to 2.7 | Not run here |
+| `3ffa3949` | The same | 1, 0 | 3, 0 | 16, 13 | 0.1 | 17 late, none wrong |
+| `b123c156` | The same | 1, 0 | 5, 1 | 12, 64 | 1.3 to 2.1 | Not run |
+| `a870d754` | A million, 6311, the whole story | 5, 6 | 3, 0 | 7, 11 | Not read | 31 late, none wrong |
+| `83205b65` | 100,000, 6312, the whole story | 0, 0 | 2, 1 | 2, 6 | Not read | A host was lost with its record |
+
+- **The second run** had steps of 170 to 300 ms after its takeover, and one of 2.5 s, which cost the 3 s rule.
+- **The third** fitted the slices to the length of the last steps. But a step's fixed part was longer than the aim, so they shrank to their floor, and the rules got about two cores. A leader that is behind now takes whole slices.
+- **The fourth** [stalled in its cold start](leaders-cores.md#what-is-left), which the first three had not. Its seed differs too, so that may or may not be a regression.
+
+**These do not prove the gain.** The two bad takeovers are those from which the host stole most. The old code also survived the storm on these processors, and the new has not run on the slower ones, where the old collapsed.
+Only [the backtest](holding-the-sites.md) shows, with all else equal, that a leader which is behind now catches up.
+
+The earlier verdict that nothing broke at 100,000 customers [could not see most missed alerts](outside-check-of-overload.md#the-test-beds-report) of nine rules.
+The last run was meant to replace it. Its records were fetched 17 minutes after its end, by when one host was gone: the same mistake as before.
