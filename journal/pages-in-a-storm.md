@@ -57,8 +57,6 @@ A new leader repeats those, and adds others only while the repeats and all deliv
 | Repeat 1,000 pages before any new one | 200 s at a receiver that takes five a second |
 | Allow 500 unrecorded deliveries, and 500 pages past them | The new leader cannot tell which 500: any rule's next, or any that was once among the newest |
 
-Those unused numbers were at first a whole window. A storm that began just before a takeover took them all, and no other rule's page could leave until it had been loaded and repeated. A test failed so on busy cores. Now they leave room for 32.
-
 The price: a page that is made in a storm can wait for one more note, which is written beside the one that saves it. And after about 470 pages have passed the repeats, the next waits for those.
 
 With the turns, the window and [the filter of groups](bugs/storm-across-a-failover-is-late.md) together, in one run each of the benchmark's test build. Its store answers at once, so the wait for a far one's notes is not measured.

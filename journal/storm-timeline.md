@@ -87,3 +87,5 @@ A new leader then restates every key, since etcd's election may have lost record
 The first guess was the store. But in a smaller run the replicas had 6,000 such changes within 35 ms, and `perf` showed the clients' one thread busy for 0.7 s more. It opened a connection for each change's cut, and timed the events only in between.
 Cuts are now fetched on a second thread, with the same requests. At `b123c156` three runs broke no promise, and the slowest alert took 2.1 s.
 Those had ten cores, on which the load fell behind, so most of their storm came a few seconds after that failover.
+
+At `83205b65`, on 32 quiet cores, an outside benchmark with its own oracle found every promise kept in one run each: the hundred rules, and a million keys at eight sites with and without `for = "1m"`. Each had a storm of 1,000 keys and two kills of the leader.

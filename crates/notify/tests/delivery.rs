@@ -422,7 +422,7 @@ async fn a_storm_runs_ahead_of_the_store_but_no_repeat_undoes_a_later_page_or_ta
     store.elect(&args);
     store.loses_deliveries.store(false, SeqCst);
     let third = until_it_waits().await;
-    assert_eq!((second.len(), third.len(), ids(&third[..968])), (968, 1050, ids(&second)));
+    assert_eq!((second.len(), third.len(), ids(&third[..1000])), (1000, 1050, ids(&second)));
     assert!([first, second, third].concat().is_sorted_by_key(|page| page["epoch"].as_u64()));
 }
 

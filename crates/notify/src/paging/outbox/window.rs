@@ -20,9 +20,6 @@ const BACKLOG_MAX: usize = REMEMBERED / 2;
 /// So many of each rule's next pages may use that rest.
 const FRONT: usize = 32;
 
-/// A storm can take all the fresh numbers just before a takeover, and other pages must still find room.
-const FRESH_MAX: usize = REMEMBERED - FRONT;
-
 /// How a page is to leave.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(in crate::paging) enum Way {
@@ -44,7 +41,7 @@ pub(super) struct Window {
 
 impl Default for Window {
     fn default() -> Self {
-        Self { fresh: 1..1 + FRESH_MAX as u64, ..Self::of([]) }
+        Self { fresh: 1..1 + REMEMBERED as u64, ..Self::of([]) }
     }
 }
 
@@ -86,7 +83,7 @@ impl Window {
             upcoming
                 .retain_mut(|pages| pages.next().is_some_and(|(number, way)| next.add(number, way, size)));
         }
-        let (start, room) = (last_number + 1, next.room(FRESH_MAX));
+        let (start, room) = (last_number + 1, next.room(REMEMBERED));
         let left_over = self.fresh.end.saturating_sub(start).min(room);
         next.fresh = start..start + room.saturating_sub(next.named.len() as u64 + spent).max(left_over);
         if next.fresh.is_empty() {

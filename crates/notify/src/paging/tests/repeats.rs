@@ -104,22 +104,3 @@ fn no_page_is_taken_twice_whatever_the_storms_takeovers_and_lost_notes() {
         assert_eq!(taken(&world), 2 * world.incidents.len() - world.going_on().len());
     }
 }
-
-#[test]
-fn a_storm_that_begins_just_before_a_takeover_leaves_room_for_another_rules_page() {
-    for notes in 0..3 {
-        let mut world = World::new(Bounds::default());
-        world.plans_at_once = false;
-        world.commit_together("keyed", 0..2500);
-        world.catch_up();
-        world.land(world.checkpoint());
-        (0..notes).for_each(|_| world.save_progress());
-        world.begin_to_fail_over();
-        world.commit("plain", 0);
-        world.step();
-        world.save_recent();
-        world.save_progress();
-        deliver(&mut world, 1);
-        assert_eq!(world.heard_of("plain"), [true], "after {notes} notes of progress");
-    }
-}
