@@ -51,6 +51,25 @@ for = "1h"
 [fields.customer]
 type = "string"
 """
+TEAM = """\
+fields = { status.type = "number", customer.type = "string" }
+
+[[rule]]
+name = "own-limits"
+value = "mean(status >= 500)"
+by = ["customer"]
+table = "customers"
+above = { column = "limit", default = 2 }
+min_records = 1
+labels = { team = "{{ $row.owner }}" }
+
+[[rule]]
+name = "quiet-customers"
+value = "count()"
+by = ["customer"]
+below = 10
+"""
+TABLE = "customer,limit,owner\nacme,0.5,edge\n"
 RECORDS = '{"status": 500, "customer": "acme"}\n' * 6 + '{"status": 200, "customer": "bolt"}\n' * 4
 
 
@@ -81,7 +100,17 @@ class Webhook(BaseHTTPRequestHandler):
         self.end_headers()
 
 
-def tell_story(binary: str, folder: Path, stack: ExitStack, *, has_groups: bool) -> dict[str, Any]:
+def add_team(binary: str, folder: Path, url: str) -> None:
+    """Adds a table, a row of its own, and a namespace that uses them."""
+    (folder / "customers.csv").write_text(TABLE)
+    subprocess.run([binary, "tables", "apply", "customers", folder / "customers.csv", "--url", url], check=True)
+    row, headers = json.dumps({"limit": 0.25, "owner": "core"}).encode(), {"Content-Type": "application/json"}
+    get(urllib.request.Request(f"{url}/v1/tables/customers/rows/bolt", row, headers, method="PUT"))
+    (folder / "team.toml").write_text(TEAM)
+    subprocess.run([binary, "rules", "apply", folder / "team.toml", "--namespace", "team", "--url", url], check=True)
+
+
+def tell_story(binary: str, folder: Path, stack: ExitStack, *, has_groups: bool, has_tables: bool) -> dict[str, Any]:
     """Edits the rules, has them fire, and has a site be missing for a while. Then kills every node."""
     wait_until((folder / "cluster.json").exists)
     nodes = {node["name"]: node for node in json.loads((folder / "cluster.json").read_text())["processes"]}
@@ -104,6 +133,8 @@ def tell_story(binary: str, folder: Path, stack: ExitStack, *, has_groups: bool)
     subprocess.run([binary, "rules", "apply", folder / "edited.toml", "--url", url], check=True)
     if has_groups:
         subprocess.run([binary, "sites", "label", "site-0", "region=eu", "--url", url], check=True)
+    if has_tables:
+        add_team(binary, folder, url)
     time.sleep(3)
     headers = {"Content-Type": "application/x-ndjson", "Idempotency-Key": "fixture"}
     receipts = [
@@ -123,6 +154,9 @@ def tell_story(binary: str, folder: Path, stack: ExitStack, *, has_groups: bool)
     os.kill(nodes["site-1"]["pid"], signal.SIGCONT)
     paths.append(f"/v1/cuts/{becomes('FIRING')}")
     time.sleep(12)
+    if has_tables:
+        paths += [f"/v1/tables/customers/rows/{key}" for key in ("acme", "bolt")]
+    incidents = get(f"{url}/v1/incidents?state=open")["incidents"] if has_tables else []
     answers = {path: get(url + path) for path in paths}
     history = get(f"{url}/v1/rules/errors/history")
     pending = get(f"{url}/v1/rules/slow")["pending_since_tick"] if has_groups else None
@@ -134,6 +168,7 @@ def tell_story(binary: str, folder: Path, stack: ExitStack, *, has_groups: bool)
         "receipts": receipts,
         "answers": answers,
         "history": history,
+        "incidents": incidents,
         "alert": Webhook.alert,
         "pending_since_tick": pending,
     }
@@ -149,6 +184,7 @@ def main() -> None:
     parser.add_argument("binary")
     parser.add_argument("archive", type=Path)
     parser.add_argument("--no-groups", action="store_true", help="for a release without groups, labels and totals")
+    parser.add_argument("--no-tables", action="store_true", help="for one without tables, namespaces and incidents")
     options = parser.parse_args()
     with tempfile.TemporaryDirectory() as name:
         folder = Path(name)
@@ -156,7 +192,8 @@ def main() -> None:
         argv = [options.binary, "local", "--config", folder / "first.toml", "--dir", folder, "--sites", "2"]
         with subprocess.Popen(argv) as fleet, ExitStack() as stack:
             stack.callback(fleet.terminate)
-            story = tell_story(options.binary, folder, stack, has_groups=not options.no_groups)
+            has_groups, has_tables = not options.no_groups, not options.no_tables
+            story = tell_story(options.binary, folder, stack, has_groups=has_groups, has_tables=has_tables)
         (folder / "story.json").write_text(json.dumps(story, indent=1))
         with tarfile.open(options.archive, "w:gz") as archive:
             for part in ("story.json", "coordinator-0", "site-0", "site-1"):

@@ -16,6 +16,11 @@ fn spec() -> Spec {
     Spec::new(BINARY, "rule = [{ name = 'unused', value = 'count()', above = 1 }]", 2)
 }
 
+/// What the release answered about its data.
+fn story(cluster: &Cluster) -> Value {
+    serde_json::from_slice(&std::fs::read(cluster.dir().join("story.json")).unwrap()).unwrap()
+}
+
 /// Starts a fleet on a release's data, and checks what every release has stored.
 async fn open(commit: &str, spec: Spec) -> Cluster {
     let (receiver, received) = start_receiver().await.unwrap();
@@ -24,8 +29,7 @@ async fn open(commit: &str, spec: Spec) -> Cluster {
     assert!(
         Command::new("tar").args(["-xzf", &archive, "-C"]).arg(cluster.dir()).status().unwrap().success()
     );
-    let story: Value =
-        serde_json::from_slice(&std::fs::read(cluster.dir().join("story.json")).unwrap()).unwrap();
+    let story = story(&cluster);
     if !cluster.nodes(Role::Etcd).is_empty() {
         copy_store(&mut cluster).await;
     }
@@ -72,12 +76,34 @@ async fn the_first_formats_of_the_store_and_the_log_open_whole_in_place_and_in_e
     }
 }
 
-#[tokio::test]
-async fn the_last_releases_store_logs_and_checkpoints_open_whole() {
-    let cluster = open("1a9b12ab", spec()).await;
+/// Also checks the groups, labels and checkpoints that later releases have stored.
+async fn open_with_groups(commit: &str) -> Cluster {
+    let cluster = open(commit, spec()).await;
     let path = "/v1/rules/customer-errors/group?customer=acme";
     assert_eq!(answer(&cluster, path, |it| it["status"] == "FIRING").await["value"], 12.0);
     answer(&cluster, "/v1/sites", |it| it["sites"][0]["labels"]["region"] == "eu").await;
     let log = cluster[Node::Site(0)].log_tail();
     assert!(!log.contains("checkpoint"), "{log}");
+    cluster
+}
+
+#[tokio::test]
+async fn the_second_formats_of_the_store_and_checkpoints_open_whole() {
+    open_with_groups("1a9b12ab").await;
+}
+
+#[tokio::test]
+async fn the_last_releases_store_tables_logs_and_checkpoints_open_whole() {
+    let cluster = open_with_groups("ff81bee6").await;
+    for (rule, key, value) in [("own-limits", "acme", 1.0), ("quiet-customers", "bolt", 8.0)] {
+        let path = format!("/v1/rules/{rule}/group?customer={key}");
+        assert_eq!(answer(&cluster, &path, |it| it["status"] == "FIRING").await["value"], value);
+    }
+    let identities = |list: &Value| -> Vec<_> {
+        let identity =
+            |it: &Value| ["id", "rule", "group", "started_at_unix_ms"].map(|name| it[name].clone());
+        list["incidents"].as_array().unwrap().iter().map(identity).collect()
+    };
+    let open = answer(&cluster, "/v1/incidents?state=open", |_| true).await;
+    assert_eq!(identities(&open), identities(&story(&cluster)));
 }
