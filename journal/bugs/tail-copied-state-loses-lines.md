@@ -1,6 +1,6 @@
 # Two servers with copies of one `--state` lost each other's lines
 
-**Fixed.** Each batch carries a `Batch-Digest`. The site answers another digest under the same name and number with 409, and that `tail` takes a new name. `a_clone_that_sends_under_the_same_name_and_number_costs_no_line` tests it. Digests are in memory, so a restart of the site between the two clones' first batches still costs one batch. See [following a log](../tail.md#a-log-only-grows).
+**Fixed.** Each batch carries a `Batch-Digest`. The site answers another digest under the same name and number with 409, and that `tail` takes a new name. `a_clone_that_sends_under_the_same_name_and_number_costs_no_line` tests it. At ff81bee6 digests were only in memory, so a restart of the site between the two clones' first batches cost one batch. They are now in the log and the checkpoint, at 8 bytes a batch, and `another_shippers_batch_is_no_repeat_whatever_its_body_and_after_a_restart` tests that. See [following a log](../tail.md#a-log-only-grows).
 
 ## As it stood at 1a9b12ab
 

@@ -78,6 +78,9 @@ pub enum DecodeError {
         /// What that limit counts.
         unit: &'static str,
     },
+    /// Other bodies hold too much of the [`Budget`](crate::Budget) just now.
+    #[error("other bodies hold the memory that this one needs; send it again shortly")]
+    NoRoom,
     /// The body is damaged, so that its records cannot be told apart.
     #[error("the body is not valid {format}: {reason}")]
     Malformed {
@@ -89,11 +92,12 @@ pub enum DecodeError {
 }
 
 impl DecodeError {
-    /// The HTTP status that answers it. Shippers retry none of these, rightly.
+    /// The HTTP status that answers it. Shippers retry only 429, rightly.
     pub fn http_status(&self) -> u16 {
         match self {
             Self::Unsupported { .. } => 415,
             Self::TooLarge { .. } => 413,
+            Self::NoRoom => 429,
             Self::Malformed { .. } => 400,
         }
     }

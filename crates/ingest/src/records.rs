@@ -10,6 +10,8 @@ use crate::{DecodeError, Decoded, Decoder};
 
 /// The columns of a batch that is no larger never have to grow.
 const FEW_RECORDS: usize = 100;
+/// Records are charged for so many at a time, before they are taken.
+const CHARGED_RECORDS: usize = 256;
 
 /// The cells of a record that is being read. Where a key comes twice, the last one wins.
 #[derive(Clone)]
@@ -125,6 +127,9 @@ impl<'a> Records<'a> {
     pub fn push(&mut self, line: usize, row: &Row) -> Result<(), DecodeError> {
         self.decoder.limits.check_records(self.next_number())?;
         let Decoded { batch, flaws, times, .. } = &mut self.decoded;
+        if batch.records.is_multiple_of(CHARGED_RECORDS) {
+            row.texts.charge_records(CHARGED_RECORDS)?;
+        }
         for (slot, (column, &cell)) in batch.columns.iter_mut().zip(&row.cells).enumerate() {
             column.push(self.decoder.settle(slot, cell, line, flaws));
         }

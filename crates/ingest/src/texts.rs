@@ -8,14 +8,19 @@ use hashbrown::HashTable;
 use safezone_rules::{Batch, Dictionary};
 
 use crate::time::{LastSecond, Time};
-use crate::{DecodeError, Decoder};
+use crate::{Charge, DecodeError, Decoder};
 
 /// A table grows to these sizes in one step each: that of a small batch, and that of a usual one.
 const FEW_TEXTS: usize = 28;
 const MANY_TEXTS: usize = 1500;
+/// What a text takes beside its bytes: its end in the dictionary, and its entry in the table.
+const ENTRY_BYTES: usize = 32;
 
-/// The dictionaries that a body's columns hold indexes of, one for each slot.
-pub(crate) struct Dictionaries(Vec<Texts>);
+/// The dictionaries that a body's columns hold indexes of, one for each slot, and what the body is charged.
+pub(crate) struct Dictionaries {
+    texts: Vec<Texts>,
+    pub charge: Charge,
+}
 
 /// One field's dictionary. The rows of an OTLP request's resources, scopes and records all share it.
 #[derive(Default)]
@@ -30,30 +35,39 @@ struct Known {
     /// How much more text may be looked at, or `None` once there was too much. Arrow can repeat one long text a
     /// million times in a few bytes.
     bytes_left: Option<usize>,
+    /// The memory of the texts that have come since the last charge.
+    uncharged_bytes: usize,
     last_second: LastSecond,
 }
 
 impl Dictionaries {
-    pub fn new(decoder: &Decoder) -> Self {
+    pub fn new(decoder: &Decoder, charge: Charge) -> Self {
         let bytes_left = Some(max_bytes(decoder));
         let texts = |_| Texts(RefCell::new(Known { bytes_left, ..Known::default() }));
-        Self(decoder.slots.iter().map(texts).collect())
+        Self { texts: decoder.slots.iter().map(texts).collect(), charge }
     }
 
     pub fn of(&self, slot: usize) -> &Texts {
-        &self.0[slot]
+        &self.texts[slot]
+    }
+
+    /// Charges for so many more records, each with its cells and its line's number, and for the texts so far.
+    pub fn charge_records(&self, records: usize) -> Result<(), DecodeError> {
+        let texts = self.texts.iter().map(|texts| std::mem::take(&mut texts.0.borrow_mut().uncharged_bytes));
+        let cells = records.saturating_mul((self.texts.len() + 1) * size_of::<i64>());
+        self.charge.add(cells.saturating_add(texts.sum()))
     }
 
     /// The dictionaries up to the last that has a text.
-    pub fn finish(self, decoder: &Decoder) -> Result<Vec<Dictionary>, DecodeError> {
-        let known = self.0.into_iter().map(|texts| texts.0.into_inner());
+    pub fn finish(self, decoder: &Decoder) -> Result<(Vec<Dictionary>, Charge), DecodeError> {
+        let known = self.texts.into_iter().map(|texts| texts.0.into_inner());
         let dictionaries =
             known.map(|known| known.bytes_left.map(|_| known.dictionary)).collect::<Option<Vec<_>>>();
         let too_large =
             DecodeError::TooLarge { limit: max_bytes(decoder), unit: "bytes of text in one field" };
         let mut dictionaries = dictionaries.ok_or(too_large)?;
         while dictionaries.pop_if(|dictionary| dictionary.is_empty()).is_some() {}
-        Ok(dictionaries)
+        Ok((dictionaries, self.charge))
     }
 }
 
@@ -94,6 +108,7 @@ impl Known {
             self.indexes
                 .reserve(if self.indexes.is_empty() { FEW_TEXTS } else { MANY_TEXTS }, |(hash, _)| *hash);
         }
+        self.uncharged_bytes += text.len() + ENTRY_BYTES;
         let index = self.dictionary.push(text);
         self.indexes.insert_unique(hash, (hash, index), |(hash, _)| *hash);
         index

@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::files;
 use crate::keys::PackedKeys;
-use crate::log::Place;
+use crate::log::{Place, RECORD_TICKS};
 use crate::window::{Format2Window, SavedWindow, Window};
 
 const FILE: &str = "checkpoint";
@@ -50,6 +50,14 @@ struct Body<Saved> {
     segments: Vec<Extent>,
     keys: PackedKeys,
     window: Saved,
+}
+
+/// Whether some rule remembers more than the log does, so that a checkpoint is more than a cache.
+pub fn outlast_the_log(rules: &RuleSet) -> bool {
+    rules
+        .rules()
+        .iter()
+        .any(|rule| rule.span_ticks() > RECORD_TICKS || rule.key_limits.forget_after_ticks > 0)
 }
 
 impl Checkpoint {

@@ -33,8 +33,9 @@ pub struct Submission {
 /// Asks what became of a key's batch, for a request whose own body cannot be taken.
 pub struct Inquiry {
     pub key: Key,
-    /// It is dropped if no batch has that key.
-    pub reply: oneshot::Sender<(LogId, Receipt)>,
+    pub digest: Option<u64>,
+    /// It is dropped if the key is still free.
+    pub reply: oneshot::Sender<Outcome>,
 }
 
 pub type Outcome = Result<(LogId, Receipt), Refusal>;

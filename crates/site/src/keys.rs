@@ -19,6 +19,9 @@ use crate::varint;
 /// Entries that newer batches of their streams have replaced are cleared away once they outnumber the rest by this.
 const REPLACED_SLACK: usize = 1024;
 
+/// Set in a packed count of accepted records when the batch's digest follows its receipt.
+const HAS_DIGEST: u64 = 1 << 32;
+
 /// A 96-bit hash of a stream's name, and then a batch's number.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Key(pub [u8; 16]);
@@ -69,7 +72,7 @@ pub enum Seen {
     Next,
     /// Its batch is in the log.
     Repeat(Receipt),
-    /// A later batch of its stream is in the log.
+    /// A later batch of its stream is in the log, or another with its number.
     Overtaken,
 }
 
@@ -82,27 +85,29 @@ pub struct Keys {
     index: HashTable<u32>,
     forgotten: u32,
     hasher: RandomState,
-    /// The newest batch of each stream whose shipper gives digests. They are not stored.
+    /// The newest batch of each stream whose shipper gives digests.
     digests: HashMap<u128, (Key, u64)>,
 }
 
 /// Keys as a checkpoint holds them, in half the room. Each is followed by its receipt as varints, with the tick
-/// and the position less those of the key before.
+/// and the position less those of the key before, and then by any digest.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct PackedKeys(Bytes);
 
 impl PackedKeys {
     /// In the order of the log. It stops at anything malformed.
-    pub fn iter(&self) -> impl Iterator<Item = (Key, Receipt)> {
+    pub fn iter(&self) -> impl Iterator<Item = (Key, Receipt, Option<u64>)> {
         let (mut bytes, mut tick, mut position) = (&self.0[..], Tick(0), 0u64);
         std::iter::from_fn(move || {
             let key = Key(bytes.split_off(..size_of::<Key>())?.try_into().ok()?);
             tick = Tick(tick.0.checked_add(varint::take(&mut bytes)?)?);
             position = position.checked_add(varint::take(&mut bytes)?)?;
+            let accepted = varint::take(&mut bytes)?;
             let mut count = || u32::try_from(varint::take(&mut bytes)?).ok();
-            let (accepted, flaws) =
-                (count()?, FlawCounts { rejected: count()?, late: count()?, unreadable: count()? });
-            Some((key, Receipt { accepted, flaws, tick, position }))
+            let flaws = FlawCounts { rejected: count()?, late: count()?, unreadable: count()? };
+            let digest = if accepted & HAS_DIGEST == 0 { None } else { Some(varint::take(&mut bytes)?) };
+            let accepted = (accepted & !HAS_DIGEST).try_into().ok()?;
+            Some((key, Receipt { accepted, flaws, tick, position }, digest))
         })
     }
 }
@@ -120,8 +125,11 @@ impl Keys {
             self.entries.iter().take_while(|it| it.1.position <= last)
         {
             bytes.extend_from_slice(&key.0);
-            let counts = [accepted, flaws.rejected, flaws.late, flaws.unreadable].map(u64::from);
-            for number in [tick.since(before.0), position - before.1].into_iter().chain(counts) {
+            let digest = self.digest_of(key);
+            let mut counts = [accepted, flaws.rejected, flaws.late, flaws.unreadable].map(u64::from);
+            counts[0] |= digest.map_or(0, |_| HAS_DIGEST);
+            for number in [tick.since(before.0), position - before.1].into_iter().chain(counts).chain(digest)
+            {
                 varint::put(&mut bytes, number);
             }
             before = (tick, position);
@@ -129,18 +137,21 @@ impl Keys {
         PackedKeys(bytes.into())
     }
 
-    pub fn look_up(&self, key: Key) -> Seen {
+    /// What is known of a batch. It is a repeat only if its digest, where both have one, is that of the first.
+    pub fn look_up(&self, key: Key, digest: Option<u64>) -> Seen {
         let Some((newest, receipt)) = self.newest(key) else { return Seen::Unknown };
         match key.number().cmp(&newest.number()) {
             Ordering::Less => Seen::Overtaken,
+            Ordering::Equal if digest.zip(self.digest_of(key)).is_some_and(|(own, first)| own != first) => {
+                Seen::Overtaken
+            }
             Ordering::Equal => Seen::Repeat(receipt),
             Ordering::Greater => Seen::Next,
         }
     }
 
-    /// Whether the batch that was taken under this key is known to be another.
-    pub fn has_other_digest(&self, key: Key, digest: Option<u64>) -> bool {
-        digest.is_some_and(|own| self.digests.get(&key.stream()).is_some_and(|it| it.0 == key && it.1 != own))
+    fn digest_of(&self, key: Key) -> Option<u64> {
+        self.digests.get(&key.stream()).filter(|(newest, _)| *newest == key).map(|(_, digest)| *digest)
     }
 
     pub fn note_digest(&mut self, key: Key, digest: Option<u64>) {
@@ -214,7 +225,11 @@ mod tests {
         });
         let mut keys = Keys::default();
         entries.into_iter().for_each(|(key, receipt)| keys.insert(key, receipt));
-        assert_eq!(keys.pack_through(900).iter().collect::<Vec<_>>(), entries[..3]);
+        let digests = [None, Some(u64::MAX), None];
+        keys.note_digest(entries[1].0, digests[1]);
+        let expected =
+            entries.into_iter().zip(digests).map(|((key, receipt), digest)| (key, receipt, digest));
+        assert_eq!(Vec::from_iter(keys.pack_through(900).iter()), Vec::from_iter(expected));
     }
 
     #[test]
@@ -226,7 +241,7 @@ mod tests {
             keys.forget_before(Tick(n) - 100);
         }
         let known: Vec<u64> =
-            (0..1000).filter(|&n| keys.look_up(key(n)) == Seen::Repeat(receipt(n))).collect();
+            (0..1000).filter(|&n| keys.look_up(key(n), None) == Seen::Repeat(receipt(n))).collect();
         assert_eq!(known, (899..1000).collect::<Vec<_>>());
     }
 
@@ -239,8 +254,8 @@ mod tests {
         }
         assert_eq!(keys.count(), 2);
         assert!(keys.entries.len() < 2 * REPLACED_SLACK);
-        assert_eq!(keys.look_up(Key::of(b"tail")), Seen::Repeat(receipt(0)));
-        let seen = [9_999, 10_000, 10_001].map(|n| keys.look_up(Key::numbered(b"tail", n)));
+        assert_eq!(keys.look_up(Key::of(b"tail"), None), Seen::Repeat(receipt(0)));
+        let seen = [9_999, 10_000, 10_001].map(|n| keys.look_up(Key::numbered(b"tail", n), None));
         assert_eq!(seen, [Seen::Overtaken, Seen::Repeat(receipt(10_000)), Seen::Next]);
     }
 }

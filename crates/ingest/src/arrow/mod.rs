@@ -130,9 +130,11 @@ impl<'a> Table<'a> {
             if *defined > limit {
                 return Err(DecodeError::TooLarge { limit, unit: "dictionary entries for one column" });
             }
+            self.texts.charge.add(entries.length * size_of::<Cell>())?;
             entries.read(source.values, self.decoder.slots[slot].converter(self.texts.of(slot)), |cell| {
                 cells.push(cell)
             })?;
+            self.texts.charge_records(0)?;
         }
         Ok(())
     }
@@ -142,12 +144,14 @@ impl<'a> Table<'a> {
             usize::try_from(batch.length()).map_err(|_| malformed("a batch has a negative length"))?;
         let records = self.batch.records.saturating_add(length);
         self.decoder.limits.check_records(records)?;
+        self.texts.charge_records(length)?;
         let arrays =
             arrays(&self.columns.iter().map(|column| column.buffers).collect::<Vec<_>>(), batch, data)?;
         for slot in 0..self.sources.len() {
             if let Some(source) = self.sources[slot] {
                 // An element takes a byte or more, unless it is a null or a boolean, of which a few bytes can claim any number.
                 self.append_column(slot, source, &arrays, length, data.len() + length)?;
+                self.texts.charge_records(0)?;
             }
             self.batch.columns[slot].resize(records, Batch::ABSENT);
         }
@@ -173,7 +177,10 @@ impl<'a> Table<'a> {
                 values.within(source.parents.iter().map(|parent| &arrays[parent.column]), records)?;
             return read(source, &values, converter, dictionary, push);
         }
-        let owners = Owners::of(source, arrays, records, max_elements)?;
+        let scratch_bytes =
+            Owners::bytes_to_find(source, arrays, max_elements)? + records * size_of::<Cell>();
+        self.texts.charge.add(scratch_bytes)?;
+        let owners = Owners::of(source, arrays, records)?;
         let (mut cells, mut records) = (vec![ABSENT; records], owners.records());
         read(source, &values.masked(&owners.mask()), converter, dictionary, |cell| {
             if let Some(record) = records.next().flatten() {
@@ -181,6 +188,7 @@ impl<'a> Table<'a> {
             }
         })?;
         cells.into_iter().for_each(push);
+        self.texts.charge.release(scratch_bytes);
         Ok(())
     }
 

@@ -10,22 +10,26 @@ use crate::texts::Texts;
 pub(super) struct Owners(Vec<Option<u32>>);
 
 impl Owners {
-    /// Those of a field's values, found by following its parents inward.
-    pub fn of(
+    /// The most memory that [`Self::of`] takes, which has the owners of two columns at a time.
+    pub fn bytes_to_find(
         source: &Source,
         arrays: &[Array],
-        records: usize,
         max_elements: usize,
-    ) -> Result<Self, DecodeError> {
-        let columns = || source.parents.iter().map(|parent| parent.column).chain([source.column]);
-        if columns().any(|column| arrays[column].length > max_elements) {
+    ) -> Result<usize, DecodeError> {
+        let longest = columns(source).map(|column| arrays[column].length).max().unwrap_or(0);
+        if longest > max_elements {
             return Err(DecodeError::TooLarge {
                 limit: max_elements,
                 unit: "elements in the lists of one column",
             });
         }
+        Ok(2 * longest * size_of::<Option<u32>>())
+    }
+
+    /// Those of a field's values, found by following its parents inward.
+    pub fn of(source: &Source, arrays: &[Array], records: usize) -> Result<Self, DecodeError> {
         let mut owners = Self((0..).take(records).map(Some).collect());
-        for (parent, child) in source.parents.iter().zip(columns().skip(1)) {
+        for (parent, child) in source.parents.iter().zip(columns(source).skip(1)) {
             owners = owners
                 .inward(&arrays[parent.column], &parent.nesting, arrays[child].length)
                 .ok_or_else(damaged)?;
@@ -70,4 +74,9 @@ impl Owners {
         }
         Some(Self(inner))
     }
+}
+
+/// The columns that lead to a field's values, from the outermost to their own.
+fn columns(source: &Source) -> impl Iterator<Item = usize> {
+    source.parents.iter().map(|parent| parent.column).chain([source.column])
 }

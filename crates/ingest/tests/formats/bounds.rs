@@ -4,11 +4,12 @@ use std::io::Write;
 use std::sync::Arc;
 
 use arrow_array::types::Int32Type;
-use arrow_array::{ArrayRef, DictionaryArray, RecordBatch, StringArray};
+use arrow_array::{ArrayRef, DictionaryArray, NullArray, RecordBatch, StringArray};
 use arrow_ipc::writer::StreamWriter;
 use flate2::Compression;
 use flate2::write::GzEncoder;
-use safezone_ingest::{Encoding, Flaws, Format, Limits};
+use safezone_ingest::{Budget, Decoder, Encoding, Flaws, Format, Limits};
+use safezone_rules::RuleSet;
 
 use crate::clients::{SAMPLES, sample};
 use crate::decoder;
@@ -72,4 +73,33 @@ fn a_dictionary_that_is_replaced_again_and_again_counts_every_time() {
     };
     assert_eq!(decode(10).unwrap().batch.records, 10);
     assert_eq!(decode(11).unwrap_err().http_status(), 413);
+}
+
+#[test]
+fn empty_records_are_charged_for_every_field_and_summed_over_bodies() {
+    let fields = String::from_iter((0..100).map(|nth| format!("f{nth} = {{ type = 'number' }}\n")));
+    let rules = format!("[fields]\n{fields}[[rule]]\nname = 'r'\nvalue = 'mean(f0)'\nabove = 1\n");
+    let decoder =
+        Decoder::new(&RuleSet::parse(&rules).unwrap(), Limits { max_bytes: 4 << 20, ..Limits::default() });
+    let empty = |format, records: usize| {
+        if format == Format::Ndjson {
+            return b"{}\n".repeat(records);
+        }
+        let batch =
+            RecordBatch::try_from_iter([("f0", Arc::new(NullArray::new(records)) as ArrayRef)]).unwrap();
+        let mut stream = StreamWriter::try_new(Vec::new(), &batch.schema()).unwrap();
+        stream.write(&batch).unwrap();
+        stream.into_inner().unwrap()
+    };
+    for format in [Format::Ndjson, Format::Arrow] {
+        let budget = Budget::default();
+        let decode = |records| {
+            decoder.decode_within(&budget, format, None, Encoding::Identity, &empty(format, records))
+        };
+        assert_eq!(decode(30_000).unwrap_err().http_status(), 413);
+        let first = decode(15_000).unwrap();
+        assert_eq!(decode(15_000).unwrap_err().http_status(), 429);
+        drop(first);
+        assert_eq!(decode(15_000).unwrap().0.batch.records, 15_000);
+    }
 }

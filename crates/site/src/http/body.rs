@@ -1,7 +1,7 @@
 //! Reading request bodies within a bound on the memory that all of them hold.
 //!
-//! When that memory runs short, the upload that has been under way longest is cut off, so that slow senders
-//! cannot keep the others out.
+//! When that memory runs short, uploads that have stalled are cut off, so that slow senders cannot keep the others out.
+//! Otherwise a younger upload gives way to an older one. The oldest is never cut off, so under any load some finish.
 
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -28,8 +28,10 @@ const LARGE_BODY_BYTES: usize = 1 << 20;
 /// hold four or five. A block of this size is mapped on its own: it costs only the pages that are written, and goes
 /// back to the system when it is freed. See `large_batches_cost_the_memory_of_one`.
 const LARGE_BUFFER_BYTES: usize = 32 << 20;
-/// An upload that has taken longer than this must give its room to a newer one that needs it.
-const SLOW_UPLOAD: Duration = Duration::from_secs(1);
+/// An upload has stalled if it takes longer than this…
+const STALL: Duration = Duration::from_secs(1);
+/// …to grow by one part in so many. So a trickle holds little memory, or not for long.
+const GROWTH_PARTS: usize = 32;
 
 /// Why a body was not read.
 #[derive(Debug, thiserror::Error)]
@@ -52,16 +54,20 @@ pub struct Room {
     free: Arc<Semaphore>,
     spare: Mutex<Vec<Vec<u8>>>,
     large_spare: Mutex<Option<Vec<u8>>>,
-    /// The bodies that are being read, oldest first.
-    uploads: Mutex<BTreeMap<UploadId, CutOff>>,
-    next_number: AtomicU64,
+    /// The bodies that are being read and hold room, oldest first.
+    uploads: Mutex<BTreeMap<UploadId, Upload>>,
+    last_id: AtomicU64,
 }
 
-/// When an upload began, and a number that tells it from others that began then.
-type UploadId = (Instant, u64);
+/// Rises with each upload, from 1. A body that has been read goes before them all, as 0.
+type UploadId = u64;
 
-/// Asks an upload to stop. It drops the sender that it is given once its room is free.
-type CutOff = oneshot::Sender<oneshot::Sender<()>>;
+struct Upload {
+    /// Tells it why it must stop. It drops the sender that comes with the reason once its room is free.
+    cut_off: oneshot::Sender<(Unread, oneshot::Sender<()>)>,
+    /// When it had last grown enough, and to what size.
+    grown: (Instant, usize),
+}
 
 /// A body that has been read.
 pub struct Held<'a> {
@@ -75,8 +81,8 @@ struct Listed<'a>(&'a Room, UploadId);
 impl Room {
     pub fn new(max_body_bytes: usize) -> Self {
         let free = Arc::new(Semaphore::new(2 * (max_body_bytes + REQUEST_BYTES)));
-        let (spare, large_spare, uploads, next_number) = Default::default();
-        Self { max_body_bytes, free, spare, large_spare, uploads, next_number }
+        let (spare, large_spare, uploads, last_id) = Default::default();
+        Self { max_body_bytes, free, spare, large_spare, uploads, last_id }
     }
 
     pub fn max_body_bytes(&self) -> usize {
@@ -90,36 +96,38 @@ impl Room {
 
     /// More room for a body that has been read.
     pub async fn take(&self, bytes: usize) -> Result<OwnedSemaphorePermit, Unread> {
-        self.take_for(Instant::now(), bytes).await
+        self.take_for(0, bytes).await
     }
 
     /// Reads a body. It is charged as it arrives, so that a client cannot hold room by promising bytes.
     pub async fn read(&self, body: Body) -> Result<(Held<'_>, OwnedSemaphorePermit), Unread> {
-        let (began, (cut_off, must_stop)) = (Instant::now(), oneshot::channel());
-        let listed = Listed(self, (began, self.next_number.fetch_add(1, Ordering::Relaxed)));
-        lock(&self.uploads).insert(listed.1, cut_off);
+        let id = self.last_id.fetch_add(1, Ordering::Relaxed) + 1;
+        let promised = usize::try_from(body.size_hint().lower()).unwrap_or(usize::MAX);
+        let (cut_off, must_stop) = oneshot::channel();
+        let held = self.charge(id, promised, REQUEST_BYTES).await.map(|permit| {
+            lock(&self.uploads).insert(id, Upload { cut_off, grown: (Instant::now(), 0) });
+            (self.buffer(promised), permit, Listed(self, id))
+        });
         tokio::select! {
-            read = self.read_chunks(began, body) => read,
-            Ok(_room_is_free) = must_stop => Err(Unread::TooSlow),
+            read = self.read_chunks(held, body) => read,
+            Ok((reason, _room_is_free)) = must_stop => Err(reason),
         }
     }
 
-    async fn read_chunks(
-        &self,
-        began: Instant,
+    async fn read_chunks<'a>(
+        &'a self,
+        mut held: Result<(Held<'a>, OwnedSemaphorePermit, Listed<'a>), Unread>,
         body: Body,
-    ) -> Result<(Held<'_>, OwnedSemaphorePermit), Unread> {
-        let promised = usize::try_from(body.size_hint().lower()).unwrap_or(usize::MAX);
-        let permit = self.charge(began, promised, REQUEST_BYTES).await;
-        let mut held = permit.map(|permit| (self.buffer(promised), permit));
+    ) -> Result<(Held<'a>, OwnedSemaphorePermit), Unread> {
         let (mut chunks, mut total) = (body.into_data_stream(), 0);
         while total <= DRAIN_BODIES * self.max_body_bytes
             && let Some(chunk) = chunks.next().await
         {
             let chunk = chunk.map_err(Unread::BrokeOff)?;
             total += chunk.len();
-            let Ok((body, permit)) = &mut held else { continue };
-            match self.charge(began, total, chunk.len()).await {
+            let Ok((body, permit, Listed(_, id))) = &mut held else { continue };
+            self.note_size(*id, total);
+            match self.charge(*id, total, chunk.len()).await {
                 Ok(more) => {
                     permit.merge(more);
                     // A body that is sent in chunks does not say how large it will be.
@@ -132,39 +140,54 @@ impl Room {
                 Err(unread) => held = Err(unread),
             }
         }
-        held
+        held.map(|(body, permit, _)| (body, permit))
     }
 
     async fn charge(
         &self,
-        began: Instant,
+        id: UploadId,
         body_bytes: usize,
         more_bytes: usize,
     ) -> Result<OwnedSemaphorePermit, Unread> {
         if body_bytes > self.max_body_bytes {
             return Err(Unread::TooLarge(self.max_body_bytes));
         }
-        self.take_for(began, more_bytes).await
+        self.take_for(id, more_bytes).await
     }
 
-    /// Some of the room for a request that `began` then, at the cost of slow uploads if need be.
-    /// One that is slow itself takes from nobody, so of several large uploads some always finish.
-    async fn take_for(&self, began: Instant, bytes: usize) -> Result<OwnedSemaphorePermit, Unread> {
-        let is_slow = |began: Instant| began.elapsed() > SLOW_UPLOAD;
+    /// Some of the room for a request, at the cost of other uploads if need be.
+    async fn take_for(&self, id: UploadId, bytes: usize) -> Result<OwnedSemaphorePermit, Unread> {
         loop {
             if let Ok(permit) =
                 Arc::clone(&self.free).try_acquire_many_owned(bytes.try_into().unwrap_or(u32::MAX))
             {
                 return Ok(permit);
             }
-            let cut_off = lock(&self.uploads)
-                .first_entry()
-                .filter(|oldest| is_slow(oldest.key().0) && !is_slow(began))
-                .map(|oldest| oldest.remove());
+            let (upload, reason) = self.giving_way_to(id).ok_or(Unread::NoRoom)?;
             let (room_is_free, freed) = oneshot::channel();
-            // Neither end has anything to say: each is waited for until it is dropped.
-            drop(cut_off.ok_or(Unread::NoRoom)?.send(room_is_free));
+            drop(upload.cut_off.send((reason, room_is_free)));
+            // The other end has nothing to say: it is waited for until it is dropped.
             let _ = freed.await;
+        }
+    }
+
+    /// Takes the upload that must give way to this one off the list, and says why it must.
+    fn giving_way_to(&self, id: UploadId) -> Option<(Upload, Unread)> {
+        let mut uploads = lock(&self.uploads);
+        let stalled =
+            uploads.iter().skip(1).find(|(other, it)| **other != id && it.grown.0.elapsed() > STALL);
+        let (other, reason) = match stalled {
+            Some((other, _)) => (*other, Unread::TooSlow),
+            None => (*uploads.keys().skip(1).next_back().filter(|youngest| **youngest > id)?, Unread::NoRoom),
+        };
+        Some((uploads.remove(&other)?, reason))
+    }
+
+    fn note_size(&self, id: UploadId, bytes: usize) {
+        if let Some(Upload { grown, .. }) = lock(&self.uploads).get_mut(&id)
+            && bytes > grown.1 + grown.1 / GROWTH_PARTS
+        {
+            *grown = (Instant::now(), bytes);
         }
     }
 
@@ -202,5 +225,52 @@ impl Drop for Held<'_> {
         if spare.iter().chain([&self.bytes]).map(Vec::capacity).sum::<usize>() <= SPARE_BYTES {
             spare.push(std::mem::take(&mut self.bytes));
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use axum::body::Bytes;
+    use futures::{future, stream};
+    use tokio::time::sleep;
+
+    use super::*;
+
+    const LIMIT: usize = 1 << 20;
+
+    /// A body that brings one of these chunks every 100 ms.
+    fn paced(chunks: Vec<usize>) -> Body {
+        Body::from_stream(stream::iter(chunks).then(|bytes| async move {
+            sleep(Duration::from_millis(100)).await;
+            Ok::<_, std::io::Error>(Bytes::from(vec![0; bytes]))
+        }))
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn every_one_of_many_shippers_with_a_large_batch_gets_it_in() {
+        let room = Room::new(LIMIT);
+        let ship = async |nth: u64| {
+            sleep(Duration::from_millis(80 * nth)).await;
+            let mut taken = 0;
+            for _ in 0..100 {
+                taken += usize::from(room.read(paced(vec![LIMIT / 100; 33])).await.is_ok());
+                sleep(Duration::from_millis(1000 + 7 * nth)).await;
+            }
+            taken
+        };
+        let taken = future::join_all((0..40).map(ship)).await;
+        assert!(!taken.contains(&0), "{taken:?}");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn of_two_uploads_that_trickle_the_younger_gives_way_and_the_older_finishes() {
+        let room = Room::new(LIMIT);
+        let trickle = async || room.read(paced([vec![LIMIT - 100], vec![1; 100]].concat())).await.map(drop);
+        let newcomer = async {
+            sleep(2 * STALL).await;
+            room.read(paced(vec![LIMIT])).await.map(drop)
+        };
+        let outcomes = future::join3(trickle(), trickle(), newcomer).await;
+        assert!(matches!(outcomes, (Ok(()), Err(Unread::TooSlow), Ok(()))), "{outcomes:?}");
     }
 }

@@ -178,7 +178,7 @@ impl Api {
                 let (Ok(format), Ok(key)) = (format, retries::key(&head.headers, None)) else {
                     return Err(error);
                 };
-                return Ok((format, self.first_answer_or(error, key).await?));
+                return Ok((format, self.first_answer_or(error, key, &head.headers).await?));
             }
         };
         let format = format.map_err(undecodable)?;
@@ -198,7 +198,7 @@ impl Api {
         if hashed.is_some_and(|hashed| matches!(hashed, Cow::Owned(_)))
             && let Some(earlier) =
                 retries::key(&head.headers, Some(&body.bytes))?.filter(|it| Some(*it) != key)
-            && let Some(answer) = self.first_answer(earlier).await
+            && let Some(Ok(answer)) = self.first_answer(earlier, None).await
         {
             return Ok((format, answer));
         }
@@ -222,7 +222,7 @@ impl Api {
         for _ in 0..ATTEMPTS {
             let (outcome, problems) = match self.submit(&upload).await {
                 Ok(submitted) => submitted,
-                Err(error) => return Ok((format, self.first_answer_or(error, key).await?)),
+                Err(error) => return Ok((format, self.first_answer_or(error, key, &head.headers).await?)),
             };
             match outcome.await.map_err(|_| ApiError::unavailable("the site is stopping"))? {
                 Ok((log, receipt)) => {
@@ -237,19 +237,25 @@ impl Api {
     }
 
     /// A repeat gets the first answer whatever its body. Refusing it would tell the shipper that nothing was taken.
-    async fn first_answer_or(&self, error: ApiError, key: Option<Key>) -> Result<Answer, ApiError> {
+    async fn first_answer_or(
+        &self,
+        error: ApiError,
+        key: Option<Key>,
+        headers: &HeaderMap,
+    ) -> Result<Answer, ApiError> {
         let Some(key) = key.filter(|_| is_for_good(&error)) else { return Err(error) };
-        self.first_answer(key).await.ok_or(error)
+        self.first_answer(key, retries::digest(headers)?).await.unwrap_or(Err(error))
     }
 
-    async fn first_answer(&self, key: Key) -> Option<Answer> {
+    async fn first_answer(&self, key: Key, digest: Option<u64>) -> Option<Result<Answer, ApiError>> {
         let (reply, first) = oneshot::channel();
         self.shared.inbox.ask(|requests| {
             // Those of clients that have hung up would pile up while the disk hangs.
             requests.inquiries.retain(|inquiry| !inquiry.reply.is_closed());
-            requests.inquiries.push(Inquiry { key, reply });
+            requests.inquiries.push(Inquiry { key, digest, reply });
         });
-        first.await.map(|(log, receipt)| Answer::new(log, receipt, Vec::new())).ok()
+        let first = first.await.ok()?.map_err(|refusal| self.refused(&refusal));
+        Some(first.map(|(log, receipt)| Answer::new(log, receipt, Vec::new())))
     }
 
     /// Does all the work on a batch that needs no lock, and hands it to the writer.
@@ -261,11 +267,17 @@ impl Api {
         let rules = Arc::clone(&decoders.rules);
         let (decoder, body) =
             (decoders.get(upload.check_age, upload.weight_field.as_deref()), &upload.body.bytes);
-        let decoded = match &upload.log_format {
-            Some(log_format) => decoder.decode_log(log_format, upload.encoding, body),
-            None => decoder.decode(upload.format, upload.encoding, body),
-        };
-        let mut decoded = decoded.map_err(undecodable)?;
+        let decoded = decoder.decode_within(
+            &self.budget,
+            upload.format,
+            upload.log_format.as_ref(),
+            upload.encoding,
+            body,
+        );
+        let (mut decoded, charge) = decoded.map_err(|error| match error {
+            DecodeError::NoRoom => self.unread(Unread::NoRoom),
+            error => undecodable(error),
+        })?;
         // A shipper shares either this machine's clock or the fleet's time. When those two differ, one clock is
         // wrong, and a record is late only if it is late by both.
         let now_unix_ms = now.unix_ms.min(safezone_net::now().unix_ms);
@@ -279,7 +291,7 @@ impl Api {
         let pane =
             pane.ok_or_else(|| undecodable(DecodeError::TooLarge { limit, unit: "bytes of sums by key" }))?;
         let (accepted, columns) = (count(batch.records), columns::pack(&batch));
-        drop(batch);
+        drop((batch, charge));
         // A compressed body can be smaller than its columns and sums.
         let (bytes, limit) = (columns.len() + pane.keyed_bytes(), self.room.most_for_one());
         if bytes > limit {
@@ -317,7 +329,9 @@ impl Api {
             Unread::TooLarge(_) => ApiError::new(StatusCode::PAYLOAD_TOO_LARGE, unread.to_string()),
             Unread::NoRoom => self.unable(StatusCode::TOO_MANY_REQUESTS, unread.to_string()),
             // Not a 4xx, which would make a shipper drop the batch.
-            Unread::TooSlow | Unread::BrokeOff(_) => ApiError::unavailable(unread.to_string()),
+            Unread::TooSlow | Unread::BrokeOff(_) => {
+                self.unable(StatusCode::SERVICE_UNAVAILABLE, unread.to_string())
+            }
         }
     }
 
@@ -333,7 +347,7 @@ impl Api {
         }
     }
 
-    /// A refusal for which the site is at fault, and not the shipper. A lease of these makes its rules UNCERTAIN.
+    /// A refusal of records that may be good, and so should have counted. A lease of these makes its rules UNCERTAIN.
     fn unable(&self, status: StatusCode, reason: String) -> ApiError {
         let now = self.now();
         lock(&self.shared.intake).note_refusal(now.steady_ms, &self.shared.metrics, &reason);

@@ -15,7 +15,7 @@ use std::sync::{Arc, Mutex};
 use axum::routing::{get, post};
 use axum::{Router, middleware};
 use prometheus_client::registry::Registry;
-use safezone_ingest::Limits;
+use safezone_ingest::{Budget, Limits};
 use safezone_net::{Scope, Security};
 use tokio::sync::Semaphore;
 use tower_http::compression::CompressionLayer;
@@ -37,6 +37,7 @@ struct Api {
     data: PathBuf,
     limits: Limits,
     room: body::Room,
+    budget: Budget,
     /// The decoders for the rules that were last running.
     decoders: Mutex<Arc<Decoders>>,
     /// An audit reads a whole window, so one runs at a time.
@@ -56,6 +57,7 @@ pub fn router(
         data: data.to_owned(),
         limits,
         room: body::Room::new(limits.max_bytes),
+        budget: Budget::default(),
         decoders: Mutex::new(Arc::new(Decoders::new(shared.rules(), limits))),
         auditing: Arc::new(Semaphore::new(1)),
     });

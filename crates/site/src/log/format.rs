@@ -35,6 +35,8 @@ pub struct BatchGroup<'a> {
 #[derive(Clone, Copy, Debug)]
 pub struct Logged<'a> {
     pub key: Option<Key>,
+    /// The shipper's hash of the batch. It is logged only with a key.
+    pub digest: Option<u64>,
     pub accepted: u32,
     pub flaws: FlawCounts,
     pub columns: &'a [u8],
@@ -96,7 +98,12 @@ impl<'a> BatchGroup<'a> {
             varint::put(out, self.first);
             put_bytes(out, &[]);
             for batch in &self.batches {
-                put_bytes(out, batch.key.as_ref().map_or(&[], |key| &key.0));
+                match (batch.key, batch.digest) {
+                    (Some(key), Some(digest)) => {
+                        put_bytes(out, &[&key.0[..], &digest.to_le_bytes()].concat())
+                    }
+                    (key, _) => put_bytes(out, key.as_ref().map_or(&[], |key| &key.0)),
+                }
                 varint::put(out, batch.accepted.into());
                 put_flaws(out, batch.flaws);
                 put_bytes(out, batch.columns);
@@ -110,8 +117,10 @@ impl<'a> BatchGroup<'a> {
         take_bytes(bytes)?;
         let mut group = Self { tick, first, batches: Vec::new() };
         while !bytes.is_empty() {
+            let (key, digest) = take_bytes(bytes)?.split_first_chunk().unzip();
             group.batches.push(Logged {
-                key: take_bytes(bytes)?.try_into().ok().map(Key),
+                key: key.copied().map(Key),
+                digest: digest.and_then(|digest| digest.try_into().ok()).map(u64::from_le_bytes),
                 accepted: varint::take(bytes)?.try_into().ok()?,
                 flaws: take_flaws(bytes)?,
                 columns: take_bytes(bytes)?,

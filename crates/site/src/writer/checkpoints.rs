@@ -4,10 +4,9 @@ use std::io;
 use std::thread::{self, JoinHandle};
 
 use safezone_protocol::{LogId, Tick};
-use safezone_rules::RuleSet;
 
 use super::Writer;
-use crate::checkpoint::{Checkpoint, Extent};
+use crate::checkpoint::{Checkpoint, Extent, outlast_the_log};
 use crate::lock;
 use crate::log::RECORD_TICKS;
 use crate::sequencer::CATCH_UP_TICKS;
@@ -118,13 +117,26 @@ impl Writer {
     }
 
     fn rules_outlast_the_log(&self) -> bool {
-        let outlast = |rules: &RuleSet| {
-            rules
-                .rules()
-                .iter()
-                .any(|rule| rule.span_ticks() > RECORD_TICKS || rule.key_limits.forget_after_ticks > 0)
-        };
-        outlast(&self.rules) || outlast(&self.shared.rules())
+        outlast_the_log(&self.rules) || outlast_the_log(&self.shared.rules())
+    }
+
+    /// Whether the window counts batches that neither the log nor the checkpoint has, as after a full disk.
+    fn is_only_in_memory(&self) -> bool {
+        let removed = lock(&self.shared.catalog).removed.unwrap_or_default();
+        removed.position > self.saved_checkpoint().position && self.rules_outlast_the_log()
+    }
+
+    /// Saves, as the site stops, what its next start could not find otherwise.
+    pub(super) fn save_last_checkpoint(&mut self) {
+        if !self.is_only_in_memory() || lock(&self.shared.core).may_rewind() {
+            return;
+        }
+        if let Progress::Writing(thread) = std::mem::take(&mut self.checkpoints.progress) {
+            // It writes the same file, and may have been taken too early.
+            let _ = thread.join();
+        }
+        let saved = self.take_checkpoint().write(&self.data);
+        self.log_failure("save a checkpoint of the batches that a full disk has removed", saved.map(drop));
     }
 
     fn is_checkpoint_due(&self) -> bool {
@@ -141,7 +153,9 @@ impl Writer {
         };
         let is_slow_to_replay = position > saved.position && new_bytes >= REPLAY_BYTES.max(saved.bytes / 2);
         let is_stale = tick >= saved.tick + INTERVAL_TICKS || revision != saved.revision;
-        is_slow_to_replay || position > 0 && is_stale && self.rules_outlast_the_log()
+        is_slow_to_replay
+            || self.is_only_in_memory()
+            || position > 0 && is_stale && self.rules_outlast_the_log()
     }
 
     /// The window holds only durable batches, and this thread has noted the keys of all those.

@@ -72,6 +72,7 @@ impl Writer {
             self.commit_all(requests.batches);
             requests.inquiries.into_iter().for_each(|inquiry| self.answer(inquiry));
             if requests.stop {
+                self.save_last_checkpoint();
                 return Ok(self.save_position()?);
             }
             if self.is_time_to_maintain(maintained.elapsed()) {
@@ -92,10 +93,21 @@ impl Writer {
             && (since_last >= 2 * MAINTENANCE_INTERVAL || !lock(&self.shared.core).sequencer.is_sealing())
     }
 
-    fn answer(&self, Inquiry { key, reply }: Inquiry) {
-        if let Seen::Repeat(receipt) = self.keys.look_up(key) {
-            self.shared.metrics.repeats.inc();
-            let _ = reply.send((self.state.get().log, receipt));
+    fn answer(&self, Inquiry { key, digest, reply }: Inquiry) {
+        if let Some(outcome) = self.settled(self.keys.look_up(key, digest)) {
+            let _ = reply.send(outcome);
+        }
+    }
+
+    /// The answer to a batch whose key has been used, whatever its body.
+    fn settled(&self, seen: Seen) -> Option<Outcome> {
+        match seen {
+            Seen::Repeat(receipt) => {
+                self.shared.metrics.repeats.inc();
+                Some(Ok((self.state.get().log, receipt)))
+            }
+            Seen::Overtaken => Some(Err(Refusal::Overtaken)),
+            Seen::Unknown | Seen::Next => None,
         }
     }
 
@@ -113,26 +125,20 @@ impl Writer {
             match batch.key {
                 None => fresh.push(batch),
                 Some(key) if seen.contains(&key.stream()) => repeats.push(batch),
-                Some(key) if self.keys.has_other_digest(key, batch.digest) => {
-                    batch.answer(Err(Refusal::Overtaken))
-                }
-                Some(key) => match self.keys.look_up(key) {
-                    Seen::Repeat(receipt) => {
-                        self.shared.metrics.repeats.inc();
-                        batch.answer(Ok((self.state.get().log, receipt)));
-                    }
-                    Seen::Overtaken => batch.answer(Err(Refusal::Overtaken)),
-                    Seen::Unknown if batch.first_sent.is_some_and(|tick| self.may_have_forgotten(tick)) => {
+                Some(key) => {
+                    let known = self.keys.look_up(key, batch.digest);
+                    let is_new = known == Seen::Unknown;
+                    if let Some(outcome) = self.settled(known) {
+                        batch.answer(outcome);
+                    } else if is_new && batch.first_sent.is_some_and(|tick| self.may_have_forgotten(tick)) {
                         batch.answer(Err(Refusal::Forgotten));
-                    }
-                    Seen::Unknown if self.keys.count() + seen.len() >= self.retention.max_keys => {
+                    } else if is_new && self.keys.count() + seen.len() >= self.retention.max_keys {
                         batch.answer(Err(Refusal::TooManyKeys));
-                    }
-                    Seen::Unknown | Seen::Next => {
+                    } else {
                         seen.insert(key.stream());
                         fresh.push(batch);
                     }
-                },
+                }
             }
         }
         if let Err(error) = self.repair() {
@@ -222,7 +228,13 @@ impl Writer {
 
 impl Submission {
     fn logged(&self) -> Logged<'_> {
-        Logged { key: self.key, accepted: self.accepted, flaws: self.flaws, columns: &self.columns }
+        Logged {
+            key: self.key,
+            digest: self.digest,
+            accepted: self.accepted,
+            flaws: self.flaws,
+            columns: &self.columns,
+        }
     }
 
     fn answer(self, outcome: Outcome) {

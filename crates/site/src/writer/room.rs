@@ -1,4 +1,5 @@
-//! A full disk. Records that only an audit could need give way to new ones, even if no checkpoint has them.
+//! A full disk. Records that only an audit could need give way to new ones: first those that a checkpoint has,
+//! and if the disk is still full, the others.
 
 use std::io;
 use std::path::Path;
@@ -8,16 +9,20 @@ use safezone_protocol::clock::SiteClock;
 use safezone_rules::{Rule, RuleSet};
 
 use super::Writer;
-use crate::files;
 use crate::log::{Place, RECORD_TICKS, Segment};
 use crate::sequencer::CATCH_UP_TICKS;
 use crate::state::StateFile;
+use crate::{files, lock};
 
 pub(super) const LOG_DIR: &str = "log";
 
 impl Writer {
     pub(super) fn make_room(&mut self) {
-        self.remove_old_segments(0, u64::MAX);
+        let before = lock(&self.shared.catalog).removed;
+        self.remove_old_segments(0, self.last_removable_position());
+        if lock(&self.shared.catalog).removed == before {
+            self.remove_old_segments(0, u64::MAX);
+        }
     }
 }
 

@@ -178,3 +178,32 @@ async fn a_batch_whose_columns_could_never_fit_is_too_large_and_not_to_be_tried_
     let body = json!({"resourceLogs": Vec::from_iter((0..140).map(resource))});
     refusal(post(&cluster, "/v1/logs").json(&body), StatusCode::PAYLOAD_TOO_LARGE, "once it is read").await;
 }
+
+#[tokio::test]
+async fn another_shippers_batch_is_no_repeat_whatever_its_body_and_after_a_restart() {
+    let mut cluster = start(&["--max-body-size", "64KiB"]).await;
+    let batch = |cluster: &Cluster, digest: u64, body: &str| {
+        let numbered = post(cluster, "/v1/records").header("idempotency-key", "a").header("batch-number", 1);
+        numbered.header("batch-digest", digest).body(body.to_owned())
+    };
+    let first = answer(batch(&cluster, 1, r#"{"x": 1}"#)).await;
+    for _ in 0..2 {
+        for body in [r#"{"x": 2}"#, r#"[{"x": 2"#, &"{}\n".repeat(30_000)] {
+            refusal(batch(&cluster, 2, body), StatusCode::CONFLICT, "Batch-Digest").await;
+            assert_eq!(answer(batch(&cluster, 1, body)).await, first);
+        }
+        cluster.restart(SITE).await.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn a_site_at_which_no_upload_finishes_is_not_ready() {
+    let cluster = fleet(&format!("lease = '3s'\n{CONFIG}"), &[]).await;
+    let is_blocked = async || {
+        let mut upload = TcpStream::connect(cluster.url(SITE).trim_start_matches("http://")).unwrap();
+        write!(upload, "POST /v1/records HTTP/1.1\r\nHost: x\r\nContent-Length: 99\r\n\r\n{{").unwrap();
+        let ready = cluster.http().get(format!("{}/readyz", cluster.url(SITE))).send().await.ok()?;
+        ready.text().await.ok()?.contains("broke off").then_some(())
+    };
+    wait_until("the site is not ready", PATIENCE, is_blocked).await.unwrap();
+}
