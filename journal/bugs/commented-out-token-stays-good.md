@@ -15,4 +15,4 @@ Found by a reviewer who [attacked the fixes for tokens, disks, links and readers
 **Cost.** None.
 
 **Attacked.** If every token was commented out, the list counted as empty, and so all of them stayed good. Such a list is now taken, and `the_only_token_can_be_commented_out_too` shows it: without that fix it fails with "it is empty".
-`safezone certs renew` writes the list afresh, so a token comes back then unless its own file has gone. The threat model now says so. An earlier release refuses a list with a comment, so delete the line before a rollback.
+`safezone certs renew` brought such a token back, which is [fixed too](revocation-has-gaps.md). An earlier release refuses a list with a comment, so delete the line before a rollback.

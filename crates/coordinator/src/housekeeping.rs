@@ -37,7 +37,13 @@ pub async fn run(replica: Replica, seed: Stored, is_paging: bool) {
     if fleet != seed.fleet {
         tracing::info!("the flags differ from the stored fleet, which counts; see `safezone sites`");
     }
-    tokio::join!(narrate(&replica), sweep(&replica), check_store(&replica), share_paged(&replica, is_paging));
+    tokio::join!(
+        narrate(&replica),
+        sweep(&replica),
+        replica.store.sweep_when_full(),
+        check_store(&replica),
+        share_paged(&replica, is_paging)
+    );
 }
 
 /// While this coordinator leads, looks whether the store has gone backward. A calm leader seldom writes, and would not notice.

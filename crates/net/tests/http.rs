@@ -77,12 +77,14 @@ async fn a_client_that_drips_its_body_is_dropped() {
 }
 
 #[test]
-fn a_token_goes_to_an_advertised_address_only_under_the_fleets_own_authority() {
-    let without_token = ClientArgs::plain("127.0.0.1:9000");
-    assert!(without_token.client().unwrap().at_advertised("http://site.example").is_ok());
-    let client = ClientArgs { token: Some("secret".into()), ..without_token }.client().unwrap();
+fn an_advertised_address_gets_no_token_and_a_pass_only_under_the_fleets_own_authority() {
+    let client =
+        ClientArgs { token: Some("secret".into()), ..ClientArgs::plain("127.0.0.1:9000") }.client().unwrap();
+    let request = client.at_advertised("https://site.example", None).unwrap().get("/").build().unwrap();
+    assert!(request.headers().is_empty());
     for (url, advice) in [("http://site.example", "plain HTTP"), ("https://site.example", "--ca")] {
-        assert!(client.at_advertised(url).is_err_and(|error| error.to_string().contains(advice)), "{url}");
+        let site = client.at_advertised(url, Some("pass".into()));
+        assert!(site.is_err_and(|error| error.to_string().contains(advice)), "{url}");
     }
 }
 

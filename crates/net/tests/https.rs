@@ -158,3 +158,14 @@ fn a_member_of_etcd_has_the_latest_revocation_list_in_der() {
     assert_ne!(after, before);
     assert_eq!(after, *CertificateRevocationListDer::from_pem_file(member.join("etcd-revoked.pem")).unwrap());
 }
+
+#[tokio::test]
+async fn removing_the_list_of_tokens_withdraws_them_all_and_the_node_still_starts() {
+    let pki = Pki::new();
+    let events =
+        async || pki.reader(&serve(&pki.of("callee"))).client().unwrap().get("/events").send().await.unwrap();
+    let mut stream = events().await;
+    fs::remove_file(pki.0.node_dir("callee").join("token-hashes.txt")).unwrap();
+    assert!(matches!(timeout(PATIENCE, stream.chunk()).await, Ok(Err(_))));
+    assert_eq!(events().await.status(), StatusCode::UNAUTHORIZED);
+}

@@ -5,12 +5,12 @@ use std::collections::BTreeSet;
 use crate::error::Mistake;
 pub use crate::sections::{DEFAULT_NAMESPACE, check_name};
 use crate::sections::{HEADING, Part, parts};
-use crate::{ConfigError, RuleSet};
+use crate::{ConfigError, RuleSet, Subject};
 
-pub(crate) fn check_headings(parts: &[Part<'_>]) -> Result<(), Mistake> {
+pub(crate) fn check_headings(source: &str, parts: &[Part<'_>]) -> Result<(), Mistake> {
     parts.iter().try_for_each(|part| {
-        let mistake =
-            |why| Mistake::new(&(part.start + 1..part.span.start), why, "mend or remove this heading");
+        let start = source.len() - source[part.start..].trim_start().len();
+        let mistake = |why| Mistake::new(&(start..part.span.start), why, "mend or remove this heading");
         check_name("namespace", part.namespace).map_err(mistake)
     })
 }
@@ -19,7 +19,17 @@ pub(crate) fn check_headings(parts: &[Part<'_>]) -> Result<(), Mistake> {
 pub fn join_files<'a>(namespace: &str, files: impl IntoIterator<Item = (&'a str, &'a str)>) -> String {
     let with_heading =
         |(name, text): (&str, &str)| format!("{HEADING}{namespace} {}\n{text}", name.replace('\n', " "));
-    files.into_iter().map(with_heading).collect()
+    join(files.into_iter().map(with_heading))
+}
+
+/// Joins texts so that each keeps its own files. One that ends within a heading gets the rest of that line, or it would take the
+/// line end with which the next heading begins.
+fn join(texts: impl Iterator<Item = String>) -> String {
+    let close = |text: String| {
+        let ends_in_heading = parts(&text)[1..].last().is_some_and(|part| part.text.is_empty());
+        if ends_in_heading && !text.ends_with('\n') { text + "\n" } else { text }
+    };
+    texts.map(close).collect()
 }
 
 /// The namespaces that a source has a heading for.
@@ -48,6 +58,19 @@ impl RuleSet {
             _ => format!("{HEADING}{namespace}\n{}", own.source()),
         };
         let text_of = |name| if name == namespace { own.clone() } else { namespace_of(self.source(), name) };
-        Self::parse(&String::from_iter([DEFAULT_NAMESPACE].into_iter().chain(names).map(text_of)))
+        Self::parse(&join([DEFAULT_NAMESPACE].into_iter().chain(names).map(text_of)))
+    }
+
+    /// Something that `next` changes and that is not this namespace's alone, if there is any: a setting of the fleet, another
+    /// namespace's rule, or a field that such a rule reads. It goes by what the two mean, and not by their text.
+    pub fn changed_beyond(&self, next: &Self, namespace: &str) -> Option<Subject> {
+        let mut of_others = BTreeSet::from([Subject::Fleet]);
+        for set in [self, next] {
+            for rule in set.rules.iter().filter(|rule| rule.namespace != namespace) {
+                of_others.insert(Subject::Rule(rule.name.clone()));
+                of_others.extend(rule.fields.iter().map(|at| Subject::Field(set.fields[*at].name.clone())));
+            }
+        }
+        self.diff(next).into_iter().map(|it| it.subject).find(|subject| of_others.contains(subject))
     }
 }

@@ -51,12 +51,17 @@ pub(crate) fn parts(source: &str) -> Vec<Part<'_>> {
     let mut parts = Vec::new();
     let (mut namespace, mut file, mut start, mut from) = (DEFAULT_NAMESPACE, "", 0, 0);
     loop {
-        let end = source[from..].find(HEADING).map_or(source.len(), |at| from + at);
-        parts.push(Part { namespace, file, start, span: from..end, text: &source[from..end] });
-        let Some(rest) = source[end..].strip_prefix(HEADING) else { return parts };
+        let (text, rest) = match source[from..].split_once(HEADING) {
+            // A heading begins with the whole line end before it, which may be Windows'.
+            Some((text, rest)) => (text.strip_suffix('\r').unwrap_or(text), Some(rest)),
+            None => (&source[from..], None),
+        };
+        let end = from + text.len();
+        parts.push(Part { namespace, file, start, span: from..end, text });
+        let Some(rest) = rest else { return parts };
         let line = rest.split_inclusive('\n').next().unwrap_or_default();
         (namespace, file) = line.trim().split_once(' ').unwrap_or((line.trim(), ""));
-        (start, from) = (end, end + HEADING.len() + line.len());
+        (start, from) = (end, source.len() - rest.len() + line.len());
     }
 }
 

@@ -127,15 +127,28 @@ pub struct Problem {
     pub detail: String,
 }
 
-/// Asks every site of a claim, with the credentials of `client`. `heard` is called after each.
-pub async fn audit(claim: &Claim, client: &Client, heard: impl Fn()) -> anyhow::Result<Report> {
-    let answers = stream::iter(&claim.witnesses).map(|witness| ask(client, witness, &claim.question));
+/// Asks every site of a claim, trusting what `client` trusts. It shows each the pass that `pass_to` gives for its name.
+/// `heard` is called after each.
+pub async fn audit(
+    claim: &Claim,
+    client: &Client,
+    pass_to: impl AsyncFn(&str) -> anyhow::Result<Option<String>>,
+    heard: impl Fn(),
+) -> anyhow::Result<Report> {
+    let ask =
+        async |witness: &Witness| ask(client, pass_to(&witness.site).await?, witness, &claim.question).await;
+    let answers = stream::iter(&claim.witnesses).map(&ask);
     claim.weigh(answers.buffered(SITES_AT_ONCE).inspect(|_| heard()).collect().await)
 }
 
-async fn ask(client: &Client, witness: &Witness, question: &Question) -> anyhow::Result<Testimony> {
-    let site =
-        client.at_advertised(witness.url.as_deref().context("the leader does not know its address")?)?;
+async fn ask(
+    client: &Client,
+    pass: Option<String>,
+    witness: &Witness,
+    question: &Question,
+) -> anyhow::Result<Testimony> {
+    let url = witness.url.as_deref().context("the leader does not know its address")?;
+    let site = client.at_advertised(url, pass)?;
     let answer = site.send(site.post("/v1/audit").json(question).timeout(ANSWER_TIMEOUT)).await?;
     Ok(serde_json::from_slice(&safezone_net::read_within(answer, MAX_TESTIMONY_BYTES).await?)?)
 }

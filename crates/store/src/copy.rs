@@ -262,10 +262,10 @@ impl LocalCopy {
         stamps
     }
 
-    /// The version that the call with this digest made, or found as it wanted it.
-    pub fn made_by(&self, call: u64) -> Option<u64> {
+    /// The edit that the call with this digest made, or found to be made already.
+    pub fn made_by(&self, call: u64) -> Option<&Edit> {
         let mut all = self.edits.values().flatten().chain(&self.idle_calls);
-        all.find(|(_, edit)| edit.call == Some(call)).map(|(_, edit)| edit.version)
+        all.find(|(_, edit)| edit.call == Some(call)).map(|(_, edit)| edit)
     }
 
     /// The records from which a replica that starts would get this same copy.

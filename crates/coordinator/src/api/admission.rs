@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use super::call::Call;
 use super::{Api, sites};
 use crate::json::{Author, FleetChange};
 use crate::membership;
@@ -20,15 +21,15 @@ pub async fn keep_admitting(api: Arc<Api>) {
         {
             continue;
         }
-        let admit = async |api: Arc<Api>, before: safezone_protocol::store::Stored| {
+        let admit = async |api: Arc<Api>, before: safezone_protocol::store::Stored, call| {
             let mut change = FleetChange::default();
             for (name, labels) in api.replica.refused_sites.newcomers(&before.fleet) {
                 membership::add_newcomer(&mut change, name, labels);
             }
-            let author = Author { token: None, user: Some("--admit-sites".into()) };
-            sites::replace(api, before, change, (author, None)).await
+            sites::replace(api, before, change, call).await
         };
-        if let Err(error) = api.clone().administer(admit).await {
+        let author = Author { token: None, user: Some("--admit-sites".into()) };
+        if let Err(error) = api.clone().make(Call { author, ..Call::default() }, 0, admit).await {
             tracing::warn!(error = error.message, "cannot admit the new sites yet");
         }
     }

@@ -5,22 +5,20 @@ use std::sync::Arc;
 
 use axum::Json;
 use axum::extract::{Path, Query, State};
-use axum::http::header::IF_MATCH;
-use axum::http::{HeaderMap, StatusCode, Uri};
+use axum::http::StatusCode;
+use safezone_net::Permit;
 use safezone_net::http::ApiError;
-use safezone_net::{Permit, Scope};
 use safezone_protocol::Edition;
 use safezone_protocol::TICK_MS;
 use safezone_protocol::coordinator::Coordinator;
-use safezone_protocol::store::{AlertState, Rules, Stored};
+use safezone_protocol::store::{OfGroup, Rules, StateRow, Stored};
 use safezone_rules::namespace::{DEFAULT_NAMESPACE, check_name, namespace_of, namespaces_in};
+use safezone_rules::table::Limits;
 use safezone_rules::{Difference, Rule, RuleSet, split_source};
-use serde::Deserialize;
-use utoipa::IntoParams;
 
-use super::edits::{Caller, Limited};
-use super::{Answer, Api, Shared, edits};
-use crate::json::{Applied, Author, Config, RunningConfig, Subject, Switch};
+use super::call::{ApplyQuery, Call};
+use super::{Answer, Api, Shared, aside};
+use crate::json::{Applied, Config, Edit, RunningConfig, Subject, Switch};
 use crate::unmatched;
 
 /// The running configuration, with the files of all namespaces.
@@ -52,20 +50,6 @@ pub async fn version(State(api): Shared, Path(version): Path<u64>) -> Answer<Con
     config.map(Json).ok_or_else(|| ApiError::not_found(format!("configuration {version} is not retained")))
 }
 
-#[derive(Deserialize, IntoParams)]
-#[into_params(parameter_in = Query)]
-#[serde(deny_unknown_fields)]
-pub struct ApplyQuery {
-    // Off by default, since the call is there to apply. It shows what an edit would do before it does it, which is a
-    // gain that was not measured. Turn it on to review an edit. No journal entry covers it.
-    /// Give the difference, and change nothing.
-    #[serde(default)]
-    dry_run: bool,
-    /// The namespace whose rules the file replaces. Without it that is `default`, unless the file is a whole configuration
-    /// with headings for others.
-    namespace: Option<String>,
-}
-
 /// Makes a file's rules the running ones. Needs an admin token or one for the namespace, and for a dry run the read token.
 ///
 /// With `If-Match: VERSION` it replaces only that version. A call that is repeated with the same `Idempotency-Key` takes
@@ -82,9 +66,7 @@ pub struct ApplyQuery {
 pub async fn apply(
     State(api): Shared,
     Query(query): Query<ApplyQuery>,
-    Caller(author): Caller,
-    token: Limited,
-    headers: HeaderMap,
+    call: Call,
     source: String,
 ) -> Answer<Applied> {
     // That is what a download which failed leaves behind, or a request whose body was forgotten.
@@ -94,53 +76,49 @@ pub async fn apply(
         ));
     }
     let namespace = namespace_to_replace(query.namespace, &source)?;
-    if !query.dry_run {
-        token.allows(namespace.clone().map(Permit::Namespace))?;
-    }
+    call.needs(namespace.clone().map(Permit::Namespace))?;
     let asked = namespace.as_ref().filter(|it| *it != DEFAULT_NAMESPACE).map_or("", String::as_str);
-    let (replaces, call) =
-        (version_to_replace(&headers)?, edits::call_of(&headers, &format!("{asked}{source}")));
-    let change = move |api: Arc<Api>, stored: Stored| async move {
-        let (file, name) = (stored.rules.set.file().clone(), namespace.clone());
-        let parse = move || {
-            let own = RuleSet::parse_new(&source)?;
-            match name {
-                Some(name) => file.with_namespace(&name, &own),
-                None => Ok(own),
+    let call = call.asking(&format!("{asked}{source}"));
+    let change = move |api: Arc<Api>, stored: Stored, call: Call| async move {
+        let running = stored.rules.version;
+        let is_current = |version: u64| is_current(&api, &stored.rules, version, namespace.as_deref());
+        if let Some((version, first)) = api.first_answer(&call) {
+            let mut applied = Applied { version, ..first.unwrap_or_default() };
+            if !is_current(version) {
+                applied
+                    .warnings
+                    .push(format!("version {running} has replaced this one since; see GET /v1/edits"));
             }
-        };
-        let parsed = tokio::task::spawn_blocking(parse).await;
-        let parsed = parsed.map_err(|_| ApiError::unavailable("this coordinator is stopping"))?;
-        let rules = parsed.map_err(|mistake| ApiError::bad_request(mistake.to_string()))?;
-        let (running, is_running) =
-            (stored.rules.version, stored.rules.set.file().source() == rules.source());
-        if let Some(version) = api.made_by(call).filter(|_| !is_running && !query.dry_run) {
-            let warnings = vec![format!("version {running} has replaced this file since; see GET /v1/edits")];
-            return Ok(Applied {
-                version,
-                already_running: false,
-                differences: Vec::new(),
-                switches: Vec::new(),
-                warnings,
-            });
+            return Ok(applied);
         }
-        let is_current = |version: &u64| is_current(&api, &stored.rules, *version, namespace.as_deref());
-        if let Some(version) = replaces.filter(|version| !is_running && !is_current(version)) {
+        let (file, name, is_limited) =
+            (stored.rules.set.file().clone(), namespace.clone(), call.permit.is_some());
+        let parse = move || {
+            let own = RuleSet::parse_new(&source).map_err(|mistake| mistake.to_string())?;
+            let Some(name) = name else { return Ok((own, None)) };
+            let rules = file.with_namespace(&name, &own).map_err(|mistake| mistake.to_string())?;
+            let beyond = is_limited.then(|| file.changed_beyond(&rules, &name)).flatten();
+            Ok((rules, beyond))
+        };
+        let (rules, beyond) = aside(parse).await?;
+        if let Some(subject) = beyond {
+            let why = format!(
+                "this would change {}, which other namespaces share or own, so nothing was changed; use the admin token",
+                in_words(&subject)
+            );
+            return Err(ApiError::new(StatusCode::FORBIDDEN, why));
+        }
+        let is_running = stored.rules.set.file().source() == rules.source();
+        if let Some(version) = call.replaces.filter(|version| !is_running && !is_current(*version)) {
             let why = format!(
                 "somebody has changed the rules from version {version} to {running} meanwhile, so this file was not \
                  applied; add their edit to it, from GET /v1/config, and apply it again"
             );
             return Err(ApiError::new(StatusCode::PRECONDITION_FAILED, why));
         }
-        replace(api, stored, rules, (author, call), query.dry_run).await
+        replace(api, stored, rules, call).await
     };
-    if query.dry_run { api.rehearse(change).await } else { api.administer(change).await }
-}
-
-/// A dry run changes nothing, so a reader may make one.
-pub fn scope_of(uri: &Uri) -> Scope {
-    let is_dry_run = Query::<ApplyQuery>::try_from_uri(uri).is_ok_and(|query| query.dry_run);
-    if is_dry_run { Scope::Read } else { Scope::Edit }
+    api.make(call, 0, change).await
 }
 
 /// `None` for a whole configuration, as GET gives it, which replaces every namespace.
@@ -167,19 +145,7 @@ fn is_current(api: &Api, running: &Rules, version: u64, namespace: Option<&str>)
     version == running.version || api.replica.store.copy().config(version).is_some_and(is_alike)
 }
 
-fn version_to_replace(headers: &HeaderMap) -> Result<Option<u64>, ApiError> {
-    let Some(value) = headers.get(IF_MATCH).filter(|value| *value != "*") else { return Ok(None) };
-    let version = value.to_str().ok().and_then(|text| text.trim_matches('"').parse().ok());
-    version.map(Some).ok_or_else(|| ApiError::bad_request("If-Match must be a version from GET /v1/config"))
-}
-
-async fn replace(
-    api: Arc<Api>,
-    before: Stored,
-    rules: RuleSet,
-    caller: (Author, Option<u64>),
-    dry_run: bool,
-) -> Result<Applied, ApiError> {
+async fn replace(api: Arc<Api>, before: Stored, rules: RuleSet, call: Call) -> Result<Applied, ApiError> {
     let (running, set) = (&before.rules, before.rules.set.clone());
     // A store that has lost edits may have `by` in another order than the sites, and theirs is the one to keep.
     // See `the_saved_rules_mend_a_store_that_began_with_by_in_another_order`.
@@ -188,38 +154,43 @@ async fn replace(
     // The leader works the same out as it stores the rules, for a tick that may be a little later.
     let tables = before.tables.clone();
     let plan = move || {
-        let of_tables: Result<Vec<_>, _> =
-            rules.rules().iter().filter_map(|rule| tables.check(rule).transpose()).collect();
+        // A rule that is running as it is may be another team's, and holds up no edit.
+        let is_running = |rule: &Rule| set.file().rules().iter().any(|it| it.fingerprint == rule.fingerprint);
+        let check =
+            |rule| tables.check(rule).or_else(|why| if is_running(rule) { Ok(Some(why)) } else { Err(why) });
+        let of_tables = rules.rules().iter().filter_map(|rule| check(rule).transpose());
+        let of_tables: Vec<_> = of_tables.collect::<Result<_, _>>()?;
         let rules = Arc::new(if sites_run_them { rules } else { rules.with_order_of_by(set.file()) });
-        (rules.replacing(if is_behind { &rules } else { &set }, tick.0), rules, of_tables)
+        Ok((rules.replacing(if is_behind { &rules } else { &set }, tick.0), rules, of_tables))
     };
-    let planned = tokio::task::spawn_blocking(plan).await;
-    let (deciding, rules, of_tables) =
-        planned.map_err(|_| ApiError::unavailable("this coordinator is stopping"))?;
-    let of_tables = of_tables.map_err(ApiError::bad_request)?;
+    let (deciding, rules, of_tables) = aside(plan).await?;
     let already_running = running.set.file().source() == rules.source();
     let switches = switches(if already_running { &running.set } else { &deciding });
     let mut differences = running.set.file().diff(&rules);
     let later = BTreeSet::from_iter(switches.iter().map(|it| safezone_rules::Subject::Rule(it.rule.clone())));
     differences.iter_mut().for_each(|it| it.needs_new_sums &= !later.contains(&it.subject));
-    let mut version = running.version;
+    let version = running.version;
     if !already_running {
         api.check_room(Stored { rules: Rules { version, set: deciding }, ..before.clone() }).await?;
     }
-    if !dry_run && already_running {
-        api.note_idle_call(&before, (Subject::Rules, version), caller).await?;
-    } else if !dry_run {
-        let clauses = differences.iter().map(|difference| (None, describe(difference))).collect();
+    let clauses = differences.iter().map(|difference| (None, describe(difference))).collect();
+    let warnings = [unmatched::warnings(&rules, &before.fleet), restarted_waits(&before, &rules), of_tables];
+    let mut applied =
+        Applied { version, already_running, differences, switches, warnings: warnings.concat() };
+    let edit = call.edit((Subject::Rules, version), clauses, &applied);
+    if already_running {
+        api.note_idle_call(&before, edit).await?;
+    } else if !call.is_dry_run {
         let (wanted, announcer) = (rules.clone(), api.clone());
         // A switch may take the next version, so only the leader knows which this edit gets.
         let apply = move |machine: &mut Coordinator, now| {
             let version = machine.apply_rules(now, wanted)?;
-            announcer.announce(Subject::Rules, version, caller, clauses);
+            announcer.announce(Edit { version, ..edit });
             Ok(version)
         };
-        version = api.edit(&before, apply).await?;
+        applied.version = api.edit(&before, apply).await?;
         let done = |stored: &Stored| {
-            stored.rules.version >= version && stored.rules.set.file().source() == rules.source()
+            stored.rules.version >= applied.version && stored.rules.set.file().source() == rules.source()
         };
         api.stored(&before, done).await?;
     }
@@ -227,25 +198,15 @@ async fn replace(
         lost.digest == before.fleet.digest_with(rules.digest())
             && !before.lineage.maintenance.contains(&lost.since)
     };
-    let lost = api.replica.store.stored().lineage.lost.filter(|(_, lost)| !(dry_run && would_mend(*lost)));
-    let held_back = Vec::from_iter(lost.map(|_| {
-        "the store has lost edits, so sites keep the rules that they run until you make those edits again, \
-         or give them up with `safezone store confirm`"
-            .to_owned()
-    }));
-    Ok(Applied {
-        version,
-        already_running,
-        differences,
-        switches,
-        warnings: [
-            unmatched::warnings(&rules, &before.fleet),
-            restarted_waits(&before, &rules),
-            of_tables,
-            held_back,
-        ]
-        .concat(),
-    })
+    let lost = api.replica.store.stored().lineage.lost;
+    if lost.is_some_and(|(_, lost)| !(call.is_dry_run && would_mend(lost))) {
+        applied.warnings.push(
+            "the store has lost edits, so sites keep the rules that they run until you make those edits again, \
+             or give them up with `safezone store confirm`"
+                .to_owned(),
+        );
+    }
+    Ok(applied)
 }
 
 /// Whether an edition has these very rules, whatever its fleet. Its digest is the sum of theirs and the fleet's, and its
@@ -258,11 +219,16 @@ fn has_rules(edition: Edition, rules: &RuleSet) -> bool {
 fn restarted_waits(before: &Stored, rules: &RuleSet) -> Vec<String> {
     let warning = |edited: &Rule| {
         let running = before.rules.set.rules().iter().find(|rule| rule.name == edited.name)?;
-        let is_pending = |state: AlertState| state.pending_since().is_some();
-        let own = before.alerts.of_rule(&edited.name);
-        let restarts =
-            |state: &AlertState| is_pending(state.under(running)) && !is_pending(state.under(edited));
-        let count = own.filter_map(|row| row.state()).filter(restarts).count();
+        let both = [running, edited].map(|rule| Limits::new(Arc::new(rule.clone()), &before.tables));
+        let restarts = |row: &&StateRow| {
+            let Some(state) = row.state().filter(|state| state.pending_since().is_some()) else {
+                return false;
+            };
+            let (key, _) = row.to_group().split(running);
+            both.each_ref().map(|limits| state.under(&limits.rule_of(key.as_ref())).pending_since().is_some())
+                == [true, false]
+        };
+        let count = before.alerts.of_rule(&edited.name).filter(restarts).count();
         let alerts = if count == 1 { "alert" } else { "alerts" };
         (count > 0).then(|| {
             format!("{}: this edit starts the wait of `for` again, for {count} pending {alerts}", edited.name)
@@ -277,9 +243,13 @@ fn describe(difference: &Difference) -> String {
         (true, false) => "removed",
         (true, true) => "changed",
     };
-    match &difference.subject {
-        safezone_rules::Subject::Fleet => format!("{verb} the settings"),
-        safezone_rules::Subject::Field(name) => format!("{verb} the field {name}"),
-        safezone_rules::Subject::Rule(name) => format!("{verb} the rule {name}"),
+    format!("{verb} {}", in_words(&difference.subject))
+}
+
+fn in_words(subject: &safezone_rules::Subject) -> String {
+    match subject {
+        safezone_rules::Subject::Fleet => "the settings".into(),
+        safezone_rules::Subject::Field(name) => format!("the field {name}"),
+        safezone_rules::Subject::Rule(name) => format!("the rule {name}"),
     }
 }

@@ -4,9 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use axum::Json;
-use axum::extract::{Path, Query, State};
+use axum::extract::{Path, State};
 use axum::http::header::CONTENT_TYPE;
-use axum::http::{HeaderMap, StatusCode};
 use axum::response::IntoResponse;
 use bytes::Bytes;
 use safezone_net::Permit;
@@ -14,14 +13,12 @@ use safezone_net::http::ApiError;
 use safezone_protocol::store::Stored;
 use safezone_rules::Rule;
 use safezone_rules::table::{Table, TableUse, column_name};
-use serde::Deserialize;
 use serde_json::Value;
-use utoipa::IntoParams;
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::edits::{self, Caller, Limited};
-use super::{Answer, Api, Shared};
-use crate::json::{Author, Cells, Subject, TableEdit, TableList, TableSummary};
+use super::call::{Call, EditQuery};
+use super::{Answer, Api, Shared, aside};
+use crate::json::{Cells, Subject, TableEdit, TableList, TableSummary};
 
 /// The tables, without their rows.
 #[utoipa::path(get, path = "/v1/tables", operation_id = "list_tables", responses(
@@ -47,8 +44,13 @@ pub async fn list(State(api): Shared) -> Answer<TableList> {
     (status = 200, body = String, content_type = "text/csv"), (status = 404, description = "There is no such table"),
 ))]
 pub async fn download(State(api): Shared, Path(name): Path<String>) -> Result<impl IntoResponse, ApiError> {
+    let turn = api.writing_table.clone().lock_owned().await;
     let table = api.table(&name).await?;
-    Ok(([(CONTENT_TYPE, "text/csv; charset=utf-8")], aside(move || Ok(table.to_csv())).await?))
+    let write = move || {
+        let _turn = turn;
+        Ok(table.to_csv())
+    };
+    Ok(([(CONTENT_TYPE, "text/csv; charset=utf-8")], aside(write).await?))
 }
 
 /// One row.
@@ -62,17 +64,8 @@ pub async fn row(State(api): Shared, Path((name, key)): Path<(String, String)>) 
     cells.ok_or_else(|| ApiError::not_found(format!("the table {name} has no row for {key:?}")))
 }
 
-#[derive(Deserialize, IntoParams)]
-#[into_params(parameter_in = Query)]
-#[serde(deny_unknown_fields)]
-pub struct ApplyQuery {
-    /// Count the rows that would change, and change nothing.
-    #[serde(default)]
-    dry_run: bool,
-}
-
 /// Replaces a table with a CSV file. Needs an admin token or one for the table, and for a dry run the read token.
-#[utoipa::path(put, path = "/v1/tables/{name}", operation_id = "apply_table", params(("name" = String, Path), ApplyQuery),
+#[utoipa::path(put, path = "/v1/tables/{name}", operation_id = "apply_table", params(("name" = String, Path), EditQuery),
     request_body(content = String, content_type = "text/csv"),
     responses(
         (status = 200, body = TableEdit),
@@ -83,40 +76,31 @@ pub struct ApplyQuery {
 pub async fn apply(
     State(api): Shared,
     Path(name): Path<String>,
-    Query(ApplyQuery { dry_run }): Query<ApplyQuery>,
-    (Caller(author), token): (Caller, Limited),
-    headers: HeaderMap,
+    call: Call,
     file: Bytes,
 ) -> Answer<TableEdit> {
     let (bytes, digest) = (file.len(), xxh3_64(&file));
-    let call = edits::call_of(&headers, &format!("table {name} {digest}"));
-    let edit = Edit { summary: format!("replaced the table {name}"), name, author, call, dry_run, bytes };
-    edit.make(api, &token, move |_, readers| Table::from_csv(&file, readers).map(Some)).await
+    let call = call.asking(&format!("table {name} {digest}"));
+    let edit = Edit { summary: format!("replaced the table {name}"), name, call, bytes };
+    edit.make(api, move |_, readers| Table::from_csv(&file, readers).map(Some)).await
 }
 
 /// Removes a table that no rule reads. Needs an admin token or one for the table.
-#[utoipa::path(delete, path = "/v1/tables/{name}", operation_id = "remove_table", params(("name" = String, Path)), responses(
+#[utoipa::path(delete, path = "/v1/tables/{name}", operation_id = "remove_table", params(("name" = String, Path), EditQuery), responses(
     (status = 200, body = TableEdit), (status = 400, description = "A rule reads it, and nothing changed"),
 ))]
-pub async fn remove(
-    State(api): Shared,
-    Path(name): Path<String>,
-    (Caller(author), token): (Caller, Limited),
-    headers: HeaderMap,
-) -> Answer<TableEdit> {
+pub async fn remove(State(api): Shared, Path(name): Path<String>, call: Call) -> Answer<TableEdit> {
     let remove = |table: Option<&Table>, readers: &[&Rule]| match readers.first().filter(|_| table.is_some())
     {
         Some(rule) => Err(format!("the rule {} reads this table; edit or remove that first", rule.name)),
         None => Ok(None),
     };
-    Edit::small(format!("removed the table {name}"), name, author, &headers, "")
-        .make(api, &token, remove)
-        .await
+    Edit::small(format!("removed the table {name}"), name, call, "").make(api, remove).await
 }
 
 /// Sets one row. A column that is left out, or null, is empty. Needs an admin token or one for the table.
 #[utoipa::path(put, path = "/v1/tables/{name}/rows/{key}", operation_id = "set_row",
-    params(("name" = String, Path), ("key" = String, Path)),
+    params(("name" = String, Path), ("key" = String, Path), EditQuery),
     request_body(content = Object, content_type = "application/json"),
     responses(
         (status = 200, body = TableEdit),
@@ -127,18 +111,17 @@ pub async fn remove(
 pub async fn set_row(
     State(api): Shared,
     Path((name, key)): Path<(String, String)>,
-    (Caller(author), token): (Caller, Limited),
-    headers: HeaderMap,
+    call: Call,
     body: String,
 ) -> Answer<TableEdit> {
     let cells = cells_in(&body).map_err(ApiError::bad_request)?;
-    let edit = Edit::small(format!("set the row {key:?} of the table {name}"), name, author, &headers, &body);
-    edit.make(api, &token, move |table, readers| with_row(table, readers, &key, &cells).map(Some)).await
+    let edit = Edit::small(format!("set the row {key:?} of the table {name}"), name, call, &body);
+    edit.make(api, move |table, readers| with_row(table, readers, &key, &cells).map(Some)).await
 }
 
 /// Removes one row, if it is there. Needs an admin token or one for the table.
 #[utoipa::path(delete, path = "/v1/tables/{name}/rows/{key}", operation_id = "remove_row",
-    params(("name" = String, Path), ("key" = String, Path)),
+    params(("name" = String, Path), ("key" = String, Path), EditQuery),
     responses(
         (status = 200, body = TableEdit),
         (status = 400, description = "There is no such table"),
@@ -148,16 +131,14 @@ pub async fn set_row(
 pub async fn remove_row(
     State(api): Shared,
     Path((name, key)): Path<(String, String)>,
-    (Caller(author), token): (Caller, Limited),
-    headers: HeaderMap,
+    call: Call,
 ) -> Answer<TableEdit> {
-    let edit =
-        Edit::small(format!("removed the row {key:?} of the table {name}"), name, author, &headers, "");
+    let edit = Edit::small(format!("removed the row {key:?} of the table {name}"), name, call, "");
     let remove = move |table: Option<&Table>, readers: &[&Rule]| match table {
         None if readers.is_empty() => Err(NO_TABLE.into()),
         _ => table.map(|table| table.with_row(&key, None)).transpose(),
     };
-    edit.make(api, &token, remove).await
+    edit.make(api, remove).await
 }
 
 const NO_TABLE: &str = "there is no such table, and no rule reads one; make it with `safezone tables apply`";
@@ -215,32 +196,31 @@ fn with_row(table: Option<&Table>, readers: &[&Rule], key: &str, cells: &Cells) 
 struct Edit {
     name: String,
     summary: String,
-    author: Author,
-    call: Option<u64>,
-    dry_run: bool,
+    call: Call,
     /// The size of its file.
     bytes: usize,
 }
 
 impl Edit {
-    fn small(summary: String, name: String, author: Author, headers: &HeaderMap, body: &str) -> Self {
-        let call = edits::call_of(headers, &format!("{summary} {body}"));
-        Self { name, summary, author, call, dry_run: false, bytes: 0 }
+    fn small(summary: String, name: String, call: Call, body: &str) -> Self {
+        Self { call: call.asking(&format!("{summary} {body}")), name, summary, bytes: 0 }
     }
 
     /// `change` gives the next table from the last, and from the rules that read it.
     async fn make(
         self,
         api: Arc<Api>,
-        token: &Limited,
         change: impl FnOnce(Option<&Table>, &[&Rule]) -> Result<Option<Table>, String> + Send + 'static,
     ) -> Answer<TableEdit> {
-        let (dry_run, bytes) = (self.dry_run, self.bytes);
-        if !dry_run {
-            token.allows(Some(Permit::Table(self.name.clone())))?;
-        }
-        let make = move |api: Arc<Api>, before: Stored| async move {
-            let (name, stored) = (self.name.clone(), before.clone());
+        let Self { name, summary, call, bytes } = self;
+        call.needs(Some(Permit::Table(name.clone())))?;
+        let make = move |api: Arc<Api>, before: Stored, call: Call| async move {
+            if let Some((version, first)) = api.first_answer(&call) {
+                let warnings = vec!["this call was made before, and its counts were not kept".into()];
+                return Ok(first.unwrap_or(TableEdit { version, warnings, ..TableEdit::default() }));
+            }
+            call.check_version(before.tables.version, "/v1/tables")?;
+            let stored = before.clone();
             let plan = move || {
                 let readers = stored.rules.set.with_incoming().readers_of(&name);
                 let last = stored.tables.get(&name).map(Arc::as_ref);
@@ -252,37 +232,23 @@ impl Edit {
                 let tables = (last != next.as_ref()).then(|| stored.tables.with(&name, next)).transpose()?;
                 Ok((TableEdit { version, rows, added, changed, removed, warnings }, tables))
             };
-            let (outcome, tables) = aside(plan).await?;
-            if dry_run || api.made_by(self.call).is_some() {
+            let (mut outcome, tables) = aside(plan).await?;
+            if call.is_dry_run {
                 return Ok(outcome);
             }
+            outcome.version = tables.as_ref().unwrap_or(&before.tables).version;
+            let edit = call.edit((Subject::Tables, outcome.version), vec![(None, summary)], &outcome);
             let Some(tables) = tables else {
-                api.note_idle_call(&before, (Subject::Tables, outcome.version), (self.author, self.call))
-                    .await?;
-                return Ok(outcome);
+                return api.note_idle_call(&before, edit).await.map(|()| outcome);
             };
-            api.announce(
-                Subject::Tables,
-                tables.version,
-                (self.author, self.call),
-                vec![(None, self.summary)],
-            );
+            api.announce(edit);
             let wanted = tables.clone();
             api.edit(&before, |machine, _| machine.apply_tables(wanted)).await?;
             api.stored(&before, |stored| stored.tables == tables).await?;
-            Ok(TableEdit { version: tables.version, ..outcome })
+            Ok(outcome)
         };
-        if dry_run { api.rehearse(make).await } else { api.administer_bulk(bytes, make).await }
+        api.make(call, bytes, make).await
     }
-}
-
-/// Does work that may take long off the runtime. Its error is the caller's mistake.
-async fn aside<T: Send + 'static>(
-    work: impl FnOnce() -> Result<T, String> + Send + 'static,
-) -> Result<T, ApiError> {
-    let outcome = tokio::task::spawn_blocking(work).await;
-    let outcome = outcome.map_err(|_| ApiError::unavailable("this coordinator is stopping"))?;
-    outcome.map_err(|why| ApiError::new(StatusCode::BAD_REQUEST, why))
 }
 
 impl Api {

@@ -146,8 +146,7 @@ impl Subject {
 
 /// Rows are ranked against the key's own limit, or the default one for all keys together. With no limit, that is 0.
 fn with_own_limit(stored: &Stored, rule: &Rule, key: Option<&GroupKey>) -> Rule {
-    let of_key =
-        |key| Limits::new(Arc::new(rule.clone()), &stored.tables).of(key).unwrap_or(rule.own_limit());
+    let of_key = |key| Limits::new(Arc::new(rule.clone()), &stored.tables).rule_of(Some(key)).own_limit();
     let own = key.map_or(rule.default_limit(), of_key);
     rule.judged_by(OwnLimit::named(own.limit, own.threshold().or(Some(0.0)), None))
 }

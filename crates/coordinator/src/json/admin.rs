@@ -34,7 +34,7 @@ pub struct Switch {
 }
 
 /// The outcome of `PUT /v1/config`.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Applied {
     /// The version that is running now.
     pub version: u64,

@@ -152,3 +152,10 @@ pub struct FleetVersion {
     /// How many members it has.
     pub sites: usize,
 }
+
+/// What an auditor shows to one site in place of a token.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct AuditPass {
+    /// A bearer token for that site's `POST /v1/audit`, good for 30 s. Null if the fleet has no credentials.
+    pub pass: Option<String>,
+}

@@ -56,6 +56,11 @@ pub trait Backend: Send + Sync {
     /// Deletes records, and frees the space of everything deleted or replaced so far.
     async fn remove(&self, stamps: &[Stamp]);
 
+    /// Waits until it has [rejected](Rejected) a request since the last such call, as it does when it is full.
+    async fn rejection(&self) {
+        std::future::pending().await
+    }
+
     /// The URL of each server that has shown a certificate, and the Unix second at which that ends.
     fn certificate_ends(&self) -> Vec<(String, i64)> {
         Vec::new()

@@ -5,25 +5,24 @@
 
 mod register;
 mod signer;
+mod token_lists;
 
 use std::collections::BTreeMap;
-use std::fmt::Display;
 use std::fs::{self, DirBuilder, File};
 use std::io::Write;
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
-use base64::Engine;
-use base64::prelude::BASE64_URL_SAFE_NO_PAD;
 pub use register::{Holder, Kind};
 use register::{Register, check_host, check_name};
 use rustls::pki_types::CertificateRevocationListDer;
 use rustls::pki_types::pem::PemObject;
 use signer::{Signer, Subject};
+use token_lists::new_token;
 
 use crate::link::Role;
-use crate::security::{COORDINATOR_DNS_NAME, files, identity, token_line};
+use crate::security::{COORDINATOR_DNS_NAME, files, identity};
 use crate::{Permit, Scope};
 
 const REGISTER: &str = "register.json";
@@ -104,7 +103,7 @@ impl Authority {
         Ok(Self { dir: dir.to_owned(), register, _lock: lock })
     }
 
-    /// Makes a token that can read, and can change only one thing. Gives its file. Coordinators learn of it when they are renewed.
+    /// Makes a token that can read, and can change only one thing. Gives its file. Nodes learn of it when they are renewed.
     pub fn add_token(&self, permit: &Permit, holder: Option<&str>) -> anyhow::Result<PathBuf> {
         let path =
             self.dir.join(format!("{permit}{}.token", holder.map(|it| format!(".{it}")).unwrap_or_default()));
@@ -147,7 +146,10 @@ impl Authority {
             // One with no date was cut short before its files were written.
             if known.is_none_or(|it| it.expires_unix_s == 0) {
                 let serials = known.map(|it| it.serials.clone()).unwrap_or_default();
-                new.insert(name.clone(), Holder { kind, hosts, expires_unix_s: 0, serials });
+                new.insert(
+                    name.clone(),
+                    Holder { kind, hosts, expires_unix_s: 0, serials, tokens: Default::default() },
+                );
             }
         }
         let names = Vec::from_iter(new.keys().cloned());
@@ -158,6 +160,7 @@ impl Authority {
     /// Gives nodes new keys and certificates, and brings their lists of tokens up to date.
     pub fn renew(&mut self, names: &[String], days: u16) -> anyhow::Result<()> {
         self.check_held(names)?;
+        self.finish_revoking()?;
         for (_, holder) in self.register.holders.iter_mut().filter(|(name, _)| names.contains(name)) {
             holder.serials.push(rand::random_range(1 << 62..1 << 63));
         }
@@ -178,16 +181,30 @@ impl Authority {
 
     /// Revokes every certificate that these nodes were ever given. Their names can then be issued afresh.
     pub fn revoke(&mut self, names: &[String]) -> anyhow::Result<()> {
-        self.check_held(names)?;
+        let is_new = |name: &&String| !self.register.being_revoked.contains(*name);
+        self.check_held(&Vec::from_iter(names.iter().filter(is_new).cloned()))?;
         for holder in names.iter().filter_map(|name| self.register.holders.remove(name)) {
             self.register.revoked_serials.extend(holder.serials);
         }
-        self.publish_revocations()?;
-        for dir in names.iter().map(|name| self.node_dir(name)) {
+        self.register.being_revoked.extend(names.iter().cloned());
+        // The record comes first: each later list is made from it, and must not leave out what an earlier one had.
+        self.save()?;
+        self.finish_revoking()
+    }
+
+    /// Writes the lists for the revocations that the register has. Any command that signs first finishes one that failed.
+    fn finish_revoking(&mut self) -> anyhow::Result<()> {
+        if self.register.being_revoked.is_empty() {
+            return Ok(());
+        }
+        self.publish_revocations()
+            .context("some nodes' lists are not written yet; mend this, and revoke again")?;
+        for dir in self.register.being_revoked.iter().map(|name| self.node_dir(name)) {
             if dir.exists() {
                 fs::remove_dir_all(&dir).with_context(|| format!("cannot remove {}", dir.display()))?;
             }
         }
+        self.register.being_revoked.clear();
         self.save()
     }
 
@@ -201,8 +218,8 @@ impl Authority {
         Ok(())
     }
 
-    fn write_node(&self, name: &str, days: u16) -> anyhow::Result<()> {
-        let (holder, dir) = (&self.holders()[name], self.node_dir(name));
+    fn write_node(&mut self, name: &str, days: u16) -> anyhow::Result<()> {
+        let (holder, dir) = (self.holders()[name].clone(), self.node_dir(name));
         let mut hosts = [&holder.hosts[..], &LOOPBACK.map(String::from)].concat();
         let uri = match holder.kind {
             Kind::Site => Some(identity(Role::Site, name)),
@@ -221,19 +238,9 @@ impl Authority {
         if holder.kind == Kind::Etcd {
             self.write_der_list(name)?;
         }
-        if holder.kind == Kind::Site && !dir.join("ingest.token").exists() {
-            write(&dir.join("ingest.token"), &new_token())?;
-        }
         if holder.kind != Kind::Etcd {
-            let hashes = [
-                hashes(&dir, named_for(Scope::Ingest))?,
-                hashes(&self.dir, named_for(Scope::Read))?,
-                hashes(&self.dir, named_for(Scope::Admin))?,
-                hashes(&self.dir, |name| {
-                    Permit::at_start_of(name).filter(|_| holder.kind == Kind::Coordinator)
-                })?,
-            ];
-            write(&dir.join(files::TOKEN_HASHES), &hashes.concat())?;
+            let holder = self.register.holders.get_mut(name).expect("it was found above");
+            holder.write_token_list(&dir, &self.dir)?;
         }
         // These come last, so that a token which is refused leaves the old certificates, whose date is the one listed.
         for domain in domains(holder.kind) {
@@ -268,34 +275,8 @@ impl Authority {
     fn save(&self) -> anyhow::Result<()> {
         let path = self.dir.join(REGISTER);
         write(&path, &serde_json::to_string_pretty(&self.register)?)?;
-        Ok(File::open(path)?.sync_all()?)
+        Ok([&path, &self.dir].into_iter().try_for_each(|path| File::open(path)?.sync_all())?)
     }
-}
-
-fn new_token() -> String {
-    BASE64_URL_SAFE_NO_PAD.encode(rand::random::<[u8; 32]>()) + "\n"
-}
-
-fn named_for(scope: Scope) -> impl Fn(&str) -> Option<Scope> {
-    move |name| name.starts_with(&scope.to_string()).then_some(scope)
-}
-
-/// The lines for every `NAME.token` in a directory whose name, such as `admin-alice`, gives it a scope.
-fn hashes<S: Display>(dir: &Path, scope_of: impl Fn(&str) -> Option<S>) -> anyhow::Result<String> {
-    let mut lines = String::new();
-    for entry in fs::read_dir(dir)? {
-        let entry = entry?;
-        let name = entry.file_name().to_string_lossy().into_owned();
-        if let Some(scope) = name.strip_suffix(".token").and_then(&scope_of) {
-            let token = read(&entry.path())?;
-            ensure!(
-                token.trim().len() >= 32,
-                "{name} is too easy to guess: use at least 32 random characters"
-            );
-            lines += &token_line(scope, token.trim(), name.trim_end_matches(".token"));
-        }
-    }
-    Ok(lines)
 }
 
 fn read(path: &Path) -> anyhow::Result<String> {

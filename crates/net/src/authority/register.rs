@@ -1,9 +1,11 @@
 //! The record of what has been issued.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::ensure;
 use serde::{Deserialize, Serialize};
+
+use super::token_lists::Remembered;
 
 /// What a node is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
@@ -28,12 +30,17 @@ pub struct Holder {
     pub expires_unix_s: u64,
     /// Every certificate that it has been given. A renewal leaves the earlier ones good.
     pub(super) serials: Vec<u64>,
+    #[serde(default)]
+    pub(super) tokens: Remembered,
 }
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(super) struct Register {
     pub holders: BTreeMap<String, Holder>,
     pub revoked_serials: Vec<u64>,
+    /// The nodes whose certificates are among those, but perhaps not yet in every list.
+    #[serde(default)]
+    pub being_revoked: BTreeSet<String>,
 }
 
 /// A name becomes a directory and part of a URI.

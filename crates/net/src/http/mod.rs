@@ -1,12 +1,14 @@
 //! Serving HTTP.
 
 mod body;
+mod dry_run;
 mod error;
 mod operations;
 mod origin;
 mod server;
 mod unread;
 
+pub use dry_run::refuse_dry_run;
 pub use error::ApiError;
 pub(crate) use error::ErrorBody;
 pub use operations::{fixed_json, operations};

@@ -88,6 +88,7 @@ fn hash(token: &str) -> String {
 }
 
 /// The tokens that a node accepts.
+#[derive(Default)]
 pub(super) struct Tokens(Vec<(Scope, String, Token)>);
 
 /// The token that a request showed. A request that needed one has this among its extensions.
@@ -106,18 +107,24 @@ pub(super) enum Denial {
     WrongScope { needed: Scope },
 }
 
+fn parse_line(line: &str) -> Option<(Scope, String, Token)> {
+    let mut words = line.trim().splitn(3, ' ');
+    let (scope, hash) = (words.next()?, words.next().filter(|hash| hash.len() == 64)?);
+    let name = words.next().unwrap_or(scope).to_owned();
+    let permit = Permit::at_start_of(scope);
+    let whole = [Scope::Ingest, Scope::Read, Scope::Admin].into_iter().find(|it| it.to_string() == scope);
+    let scope = whole.or(permit.as_ref().map(|_| Scope::Edit))?;
+    Some((scope, hash.to_ascii_lowercase(), Token { name, permit }))
+}
+
+/// The hash on a line of a node's list, and whether a `#` has withdrawn it.
+pub(crate) fn listed(line: &str) -> Option<(String, bool)> {
+    let (_, hash, _) = parse_line(line.trim().trim_start_matches('#'))?;
+    Some((hash, line.trim().starts_with('#')))
+}
+
 impl Tokens {
     pub fn parse(text: &str) -> anyhow::Result<Self> {
-        let parse_line = |line: &str| {
-            let mut words = line.trim().splitn(3, ' ');
-            let (scope, hash) = (words.next()?, words.next().filter(|hash| hash.len() == 64)?);
-            let name = words.next().unwrap_or(scope).to_owned();
-            let permit = Permit::at_start_of(scope);
-            let whole =
-                [Scope::Ingest, Scope::Read, Scope::Admin].into_iter().find(|it| it.to_string() == scope);
-            let scope = whole.or(permit.as_ref().map(|_| Scope::Edit))?;
-            Some((scope, hash.to_ascii_lowercase(), Token { name, permit }))
-        };
         // To put a `#` before a token must withdraw it. Were that a mistake in the file, the token would stay good.
         let is_in_force = |line: &str| line.trim().chars().next().is_some_and(|first| first != '#');
         let tokens = (1..).zip(text.lines()).filter(|(_, line)| is_in_force(line)).map(|(number, line)| {
@@ -127,8 +134,7 @@ impl Tokens {
         });
         let tokens: Vec<_> = tokens.collect::<Result<_, _>>()?;
         // An empty file may be half copied. One whose last token has been withdrawn is not.
-        let is_withdrawn = |line: &str| parse_line(line.trim().trim_start_matches('#')).is_some();
-        anyhow::ensure!(!tokens.is_empty() || text.lines().any(is_withdrawn), "it is empty");
+        anyhow::ensure!(text.lines().any(|line| listed(line).is_some()), "it is empty");
         Ok(Self(tokens))
     }
 

@@ -135,7 +135,8 @@ impl Alerts {
     }
 
     /// The ticks since which alerts of a rule are waiting out its `for`, in order, each with their number. It leaves out
-    /// the waits that an edit has ended.
+    /// the waits that an edit has ended. If keys have limits of their own, only the leader can tell those without going through
+    /// every key, so they count until it has stored their end.
     pub fn waits_under<'a>(&'a self, rule: &'a Rule) -> impl Iterator<Item = (Tick, usize)> {
         let own = self.rules.get(&rule.name).into_iter().flat_map(|it| &it.waits);
         own.filter_map(|(&(since, fingerprint), count)| {
@@ -144,7 +145,7 @@ impl Alerts {
                 opening: Some(Wait { since, seen: since }),
                 ..AlertState::default()
             };
-            Some((stored.under(rule).pending_since()?, *count))
+            (rule.has_own_limits() || stored.under(rule).opening.is_some()).then_some((since, *count))
         })
     }
 

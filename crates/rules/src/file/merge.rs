@@ -22,7 +22,7 @@ pub(super) fn read(source: &str) -> Result<File, Mistake> {
     if parts.len() == 1 {
         return toml::from_str(source).map_err(|error| from_toml(&error));
     }
-    namespace::check_headings(&parts)?;
+    namespace::check_headings(source, &parts)?;
     let (settings, fields, rules, names) = Default::default();
     let mut merged = Merged { parts: &parts, settings, fields, rules, names };
     parts.iter().try_for_each(|part| merged.add(part))?;

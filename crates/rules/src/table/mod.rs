@@ -5,6 +5,7 @@
 
 mod binding;
 mod csv;
+mod key_rule;
 mod number;
 mod shard;
 

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use safezone_rules::namespace::join_files;
-use safezone_rules::{ConfigError, RuleSet};
+use safezone_rules::{ConfigError, RuleSet, Subject};
 
 fn file(top: &str, field: &str, rule: &str) -> String {
     format!("{top}\n[fields]\nx = {{ {field} }}\n[[rule]]\nname = \"{rule}\"\nvalue = \"mean(x)\"\nabove = 1")
@@ -87,4 +87,34 @@ fn a_namespaces_rule_overlaps_its_earlier_version_like_any_other() {
     let stored = RuleSet::parse(both.source()).unwrap();
     let values = Vec::from_iter(stored.rules().iter().map(|rule| (&*rule.namespace, &*rule.value)));
     assert_eq!(values, [("default", "mean(x)"), ("web", "mean(y)"), ("web", "mean(z)")]);
+}
+
+#[test]
+fn a_file_that_ends_within_a_heading_takes_no_rules_from_the_next() {
+    let two = apply(&base(), "web", &file("", NUMBER, "w")).unwrap();
+    for (namespace, rule) in [("api", "a"), ("default", "base")] {
+        let source = format!("{}\n#: namespace {namespace}", file("", NUMBER, rule));
+        assert!(rules(&apply(&two, namespace, &source).unwrap()).contains(&("web", "w", 6000)));
+    }
+    // The same when the namespace that follows is applied later.
+    let whole = RuleSet::parse(&format!("{}\n#: namespace api", base().source())).unwrap();
+    assert_eq!(rules(&apply(&whole, "web", &file("", NUMBER, "w")).unwrap())[1], ("web", "w", 6000));
+}
+
+#[test]
+fn a_change_of_the_settings_or_of_what_another_team_reads_is_beyond_a_namespace() {
+    let reader = "\n#: namespace web\n[[rule]]\nname = 'w'\nvalue = 'mean(x)'\nabove = 1";
+    let running = RuleSet::parse(&(file("", NUMBER, "base") + reader)).unwrap();
+    let beyond = |own: String| running.changed_beyond(&apply(&running, "default", &own).unwrap(), "default");
+    assert_eq!(beyond(file("window = '1m'", NUMBER, "renamed")), None);
+    assert_eq!(beyond(file("lease = '4s'", NUMBER, "base")), Some(Subject::Fleet));
+    assert_eq!(beyond(file("", "type = 'number', path = 'y'", "base")), Some(Subject::Field("x".into())));
+    let taken = RuleSet::parse(&running.source().replace("namespace web", "namespace api")).unwrap();
+    assert_eq!(running.changed_beyond(&taken, "api"), Some(Subject::Rule("w".into())));
+}
+
+#[test]
+fn a_whole_configuration_means_the_same_with_the_line_ends_of_windows() {
+    let whole = apply(&base(), "web", &file("window = '2s'", NUMBER, "w")).unwrap();
+    assert_eq!(whole.diff(&RuleSet::parse_new(&whole.source().replace('\n', "\r\n")).unwrap()), []);
 }

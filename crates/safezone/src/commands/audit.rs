@@ -6,7 +6,7 @@ use std::io::Write;
 use anyhow::bail;
 use indicatif::ProgressBar;
 use safezone_coordinator::client::Client;
-use safezone_coordinator::json::{Config, Cut, Sites};
+use safezone_coordinator::json::{AuditPass, Config, Cut, Sites};
 use safezone_net::ClientArgs;
 use safezone_site::audit::{self, Claim, Question, Report, Verdict, Witness};
 use serde_json::json;
@@ -16,7 +16,7 @@ use crate::{exit, runtime};
 /// Work an alert out again from the records in the sites' logs, and say whether it matches
 ///
 /// Exits with 0 if it does, with 1 if the logs contradict it, and with 3 if it cannot be checked.
-/// The token is shown to every site that has a certificate from --ca, so use one that can only read.
+/// Only the coordinators are shown the token. Each site is shown a pass that is good for nothing else.
 #[derive(clap::Args)]
 pub struct Args {
     /// The epoch of a change that has a cut
@@ -80,7 +80,12 @@ async fn audit(args: &Args) -> anyhow::Result<(Cut, Report)> {
     let first_url = args.coordinator.url.split(',').next().unwrap_or_default().into();
     let credentials = ClientArgs { url: first_url, ..args.coordinator.clone() }.client()?;
     let progress = ProgressBar::new(cut.sites.len() as u64);
-    let report = audit::audit(&claim, &credentials, || progress.inc(1)).await;
+    let has_token = args.coordinator.token.is_some() || args.coordinator.token_file.is_some();
+    let pass_to = async |site: &str| match has_token {
+        true => Ok(coordinator.get::<AuditPass>(&format!("/v1/sites/{site}/audit-pass")).await?.pass),
+        false => Ok(None),
+    };
+    let report = audit::audit(&claim, &credentials, pass_to, || progress.inc(1)).await;
     progress.finish_and_clear();
     Ok((cut, report?))
 }

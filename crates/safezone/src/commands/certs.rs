@@ -127,7 +127,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             let permit = namespace.map(Permit::Namespace).or(table.map(Permit::Table));
             let file = authority.add_token(&permit.unwrap_or(Permit::Maintenance), holder.as_deref())?;
             eprintln!(
-                "Made {}. It works once the coordinators are renewed: safezone certs renew",
+                "Made {}. It works at each node once that is renewed: safezone certs renew",
                 file.display()
             );
             Vec::new()

@@ -93,5 +93,34 @@ async fn a_limited_token_changes_only_what_it_is_for_and_a_reader_may_try_a_file
     );
     assert_eq!([post(noc, leave), post(web, leave), post(noc, more)], [200, 403, 403]);
     assert_eq!(fleet.curl(COORDINATOR, "/v1/store/confirm", Some(web), &["-X", "POST"]).0, 403);
+    for path in ["/v1/tables/t", "/v1/tables/t/rows/acme"] {
+        assert_eq!(fleet.curl(COORDINATOR, path, Some(web), &["-X", "DELETE"]).0, 403);
+    }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_limited_token_audits_sites_that_have_never_heard_of_it() -> Result<()> {
+    let fleet = Secured::start(1).await?;
+    fleet.certs(&["token", "--namespace", "web"]);
+    fleet.certs(&["renew", "coordinator-0"]);
+    assert_eq!(fleet.ingest(Some("nodes/site-0/ingest.token"), &["-d", r#"{"ms": 500}"#]), 200);
+    let fired = async || {
+        let (_, body) = fleet.curl(COORDINATOR, "/v1/rules/slow", Some("namespace.web.token"), &[]);
+        serde_json::from_str::<Value>(&body).ok().filter(|status| status["status"] == "FIRING")
+    };
+    let epoch = wait_until("the rule fires", PATIENCE, fired).await?["epoch"].to_string();
+    let [ca, token] = ["pki/ca.pem", "pki/namespace.web.token"]
+        .map(|it| fleet.cluster.dir().join(it).display().to_string());
+    safezone(&[
+        "audit",
+        &epoch,
+        "--url",
+        fleet.cluster.url(COORDINATOR),
+        "--ca",
+        &ca,
+        "--token-file",
+        &token,
+    ]);
     Ok(())
 }

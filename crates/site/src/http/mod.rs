@@ -61,12 +61,12 @@ pub fn router(
         decoders: Mutex::new(Arc::new(Decoders::new(shared.rules(), limits))),
         auditing: Arc::new(Semaphore::new(1)),
     });
-    let records = Router::new().route("/v1/records", post(ingest::records));
-    let logs = Router::new().route("/v1/logs", post(ingest::logs));
+    let for_real = || middleware::map_request(safezone_net::http::refuse_dry_run);
+    let records = Router::new().route("/v1/records", post(ingest::records)).route_layer(for_real());
+    let logs = Router::new().route("/v1/logs", post(ingest::logs)).route_layer(for_real());
     let read = Router::new()
         .route("/v1/sums", get(sums::sums).layer(CompressionLayer::new()))
-        .route("/v1/sums/{rule}", get(sums::group_sums).layer(CompressionLayer::new()))
-        .route("/v1/audit", post(audit::audit));
+        .route("/v1/sums/{rule}", get(sums::group_sums).layer(CompressionLayer::new()));
     let ready = move || {
         // A coordinator whose store is behind may refuse a site that the others have admitted.
         let refusal = membership.refusal().filter(|_| shared.metrics.links.get() == 0);
@@ -77,6 +77,7 @@ pub fn router(
         .require(Scope::Ingest, records)
         .merge(security.require(Scope::Ingest, logs).route_layer(middleware::from_fn(otlp_errors::as_status)))
         .merge(security.require(Scope::Read, read))
+        .merge(security.require_auditor(Router::new().route("/v1/audit", post(audit::audit))))
         .with_state(api)
         .route("/openapi.json", safezone_net::http::fixed_json(&Document::openapi()))
         .merge(safezone_net::http::operations(security, Arc::new(registry), ready))

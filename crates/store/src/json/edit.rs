@@ -33,6 +33,9 @@ pub struct Edit {
     /// Whether that call asked for what was so already. It then made no version, and is kept only to know its repeat.
     #[serde(skip)]
     pub changed_nothing: bool,
+    /// What that call was answered, in JSON, for its repeats. It is empty if that was not kept.
+    #[serde(skip)]
+    pub answer: String,
 }
 
 /// What an [`Edit`] changed.

@@ -475,7 +475,7 @@ impl TryFrom<schema::CheckpointPart> for CheckpointPart {
 
 impl From<Edit> for schema::Edit {
     fn from(
-        Edit { subject, version, at_unix_ms, author, summary, sites, call, changed_nothing }: Edit,
+        Edit { subject, version, at_unix_ms, author, summary, sites, call, changed_nothing, answer }: Edit,
     ) -> Self {
         Self {
             is_of_fleet: subject == Subject::Fleet,
@@ -488,6 +488,7 @@ impl From<Edit> for schema::Edit {
             sites,
             call,
             changed_nothing,
+            answer,
         }
     }
 }
@@ -505,6 +506,7 @@ impl From<schema::Edit> for Edit {
             sites,
             call,
             changed_nothing,
+            answer,
         } = stored;
         let subject = match (is_of_fleet, is_of_tables) {
             (true, _) => Subject::Fleet,
@@ -520,6 +522,7 @@ impl From<schema::Edit> for Edit {
             sites,
             call,
             changed_nothing,
+            answer,
         }
     }
 }

@@ -505,4 +505,6 @@ pub struct Edit {
     pub changed_nothing: bool,
     #[prost(bool, tag = "10")]
     pub is_of_tables: bool,
+    #[prost(string, tag = "11")]
+    pub answer: String,
 }

@@ -2,9 +2,11 @@
 
 use std::borrow::Cow;
 use std::collections::BTreeSet;
+use std::sync::{Arc, OnceLock};
 
-use safezone_protocol::store::{AlertState, OfGroup, Stored};
+use safezone_protocol::store::{AlertState, OfGroup, StateRow, Stored};
 use safezone_protocol::{Change, Crowding, Group, Reason, RuleView, Status, View};
+use safezone_rules::table::Limits;
 use safezone_rules::{GroupKey, Rule};
 
 use crate::json::{GroupCounts, RuleStatus, State};
@@ -21,6 +23,7 @@ pub struct ServedRule<'a> {
     view: &'a View,
     stored: &'a Stored,
     statuses: &'a Statuses,
+    limits: OnceLock<Limits>,
 }
 
 /// A [`ServedRule`] that needs no lock on the copy of the store.
@@ -39,7 +42,7 @@ impl DetachedRule {
     /// The rule, as it was when it was detached.
     pub fn served(&self) -> ServedRule<'_> {
         let Self { rule, live, own, view, stored, statuses } = self;
-        ServedRule { rule, live, own: Cow::Borrowed(own), view, stored, statuses }
+        ServedRule { rule, live, own: Cow::Borrowed(own), view, stored, statuses, limits: OnceLock::new() }
     }
 }
 
@@ -53,7 +56,7 @@ impl<'a> ServedRule<'a> {
     ) -> Option<Self> {
         let LocalCopy { stored, statuses, .. } = copy;
         let own = statuses.of_rule(&rule.name).filter(|own| own.stamp().term == view.term)?.change();
-        Some(Self { rule, live, own, view, stored, statuses })
+        Some(Self { rule, live, own, view, stored, statuses, limits: OnceLock::new() })
     }
 
     /// Takes along what it needs of the copy. This is cheap however many groups it has.
@@ -168,12 +171,24 @@ impl<'a> ServedRule<'a> {
 
     /// The groups that are waiting out `for`, as far as their waits have survived any edit.
     fn pending(&self) -> impl Iterator<Item = Group> {
-        let waits = |state: AlertState| state.opening.is_some() && state.under(self.rule).opening.is_some();
-        let waiting =
-            self.stored.alerts.of_rule(&self.rule.name).filter(move |row| row.state().is_some_and(waits));
+        let waits = |row: &&StateRow| {
+            let state = row.state().filter(|state| state.opening.is_some());
+            state.is_some_and(|state| self.in_force(&state, &row.to_group()).opening.is_some())
+        };
+        let waiting = self.stored.alerts.of_rule(&self.rule.name).filter(waits);
         let is_pending =
             |group: &Group| !group.is_empty() && !self.last_of(group).is_some_and(|last| is_across(&last));
         waiting.map(OfGroup::to_group).filter(is_pending)
+    }
+
+    /// What is left of a group's stored state under the rule that it is judged by.
+    fn in_force(&self, state: &AlertState, group: &Group) -> AlertState {
+        if !self.rule.has_own_limits() || group.is_empty() {
+            return state.under(self.rule);
+        }
+        let limits =
+            self.limits.get_or_init(|| Limits::new(Arc::new(self.rule.clone()), &self.stored.tables));
+        state.under(&limits.rule_of(group.split(self.rule).0.as_ref()))
     }
 
     /// What the rule's last change says of a group that has none of its own.
@@ -209,7 +224,7 @@ impl<'a> ServedRule<'a> {
         let mut status = render::status(last, self.live, self.view, &self.stored.fleet);
         status.unresolved = is_unresolved(last);
         if let Some(state) = self.stored.alerts.of_group(&last.rule, &last.group) {
-            render::add_waits(&mut status, &state.under(self.rule));
+            render::add_waits(&mut status, &self.in_force(&state, &last.group));
         }
         status
     }

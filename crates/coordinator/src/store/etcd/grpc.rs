@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, anyhow};
 use bytes::{BufMut, Bytes};
+use futures::future::try_join_all;
 use futures::{StreamExt, stream};
 use http_body_util::BodyExt;
 use prost::Message;
@@ -17,7 +18,7 @@ use tokio::time::timeout;
 use tokio_util::sync::{CancellationToken, DropGuard};
 
 use super::messages::{
-    CompactionRequest, Header, RangeRequest, RangeResponse, TxnRequest, TxnResponse, WatchRequest,
+    CompactionRequest, Header, RangeRequest, RangeResponse, RequestOp, TxnRequest, TxnResponse, WatchRequest,
 };
 
 /// Nobody waits this long for an answer. It only bounds how many hung calls there can be.
@@ -125,6 +126,16 @@ impl Member {
         let answer: TxnResponse = self.call("KV/Txn", request).await?;
         self.note_header(answer.header.as_ref());
         Ok(answer)
+    }
+
+    /// Deletes keys. A full etcd 3.4 rejects any transaction, and takes only plain deletions.
+    pub async fn delete(&self, keys: &[String]) -> Result<(), Failure> {
+        let success = keys.iter().cloned().map(RequestOp::delete).collect();
+        let one = async |key: String| self.call::<()>("KV/DeleteRange", &RangeRequest::of(key)).await;
+        match self.txn(&TxnRequest { success, ..TxnRequest::default() }).await {
+            Err(Failure::Permanent(_)) => try_join_all(keys.iter().cloned().map(&one)).await.map(drop),
+            outcome => outcome.map(drop),
+        }
     }
 
     /// A call that it answers from its memory, however slow its disk is. Even a stale read waits for a sync.

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::delay::Delay;
@@ -34,12 +35,14 @@ pub struct Members {
     /// A moving average of how long an answer takes. It grows with distance and with load.
     usual: Mutex<Duration>,
     delay: Mutex<Delay>,
+    /// Told of each permanent error.
+    pub rejections: Notify,
 }
 
 impl Members {
     pub fn new(all: Vec<Member>) -> Self {
         assert!(!all.is_empty());
-        Self { all, usual: Mutex::default(), delay: Mutex::default() }
+        Self { all, usual: Mutex::default(), delay: Mutex::default(), rejections: Notify::new() }
     }
 
     /// The first answer, however long that takes. Attempts start at least `gap` apart, and stop at a permanent error.
@@ -75,6 +78,7 @@ impl Members {
                     }
                     Err(Failure::Permanent(why)) => {
                         running.clear();
+                        self.rejections.notify_one();
                         tracing::error!(
                             "etcd has rejected a request, which will not be sent again: {why}; \
                              see `etcdctl alarm list`, and docs/guides/replicas.md"

@@ -240,13 +240,16 @@ impl Backend for Etcd {
 
     async fn remove(&self, stamps: &[Stamp]) {
         for stamps in stamps.chunks(OPERATIONS_PER_TXN) {
-            let success = stamps.iter().map(|&stamp| RequestOp::delete(self.keys.record(stamp))).collect();
-            let request = &TxnRequest { success, ..TxnRequest::default() };
-            if self.members.hedge(SLOW_GAP, |member| member.txn(request)).await.is_err() {
+            let keys = &Vec::from_iter(stamps.iter().map(|&stamp| self.keys.record(stamp)));
+            if self.members.hedge(SLOW_GAP, |member| member.delete(keys)).await.is_err() {
                 break;
             }
         }
         self.compact().await;
+    }
+
+    async fn rejection(&self) {
+        self.members.rejections.notified().await;
     }
 
     fn certificate_ends(&self) -> Vec<(String, i64)> {

@@ -306,3 +306,24 @@ fn sites_are_refused_before_the_marks_of_retired_ones_outgrow_etcd() {
             .unwrap();
     assert!(claim.0.len() < REQUEST_BYTES_MAX * 3 / 4, "a claim takes {} bytes", claim.0.len());
 }
+
+#[tokio::test]
+async fn a_full_etcd_is_swept_although_nobody_can_lead() {
+    let mut cluster = lay_out();
+    (0..3).for_each(|member| cluster[Node::Etcd(member)].entry.flag("--quota-backend-bytes", 1 << 20));
+    start(&mut cluster).await;
+    let mut leader = replica(&cluster, 0, seed(4)).await;
+    assert!(leader.claims(0, 5).await);
+    for sites in 1000.. {
+        if !leader.commits(Commit { marks: Some(marks(sites)), ..commit(5, &[]) }).await {
+            break;
+        }
+    }
+    let records = async || leader.store.backend.stamps().await.len();
+    assert!(records().await > 10);
+    let is_swept = async || (records().await < 5).then_some(());
+    tokio::select! {
+        swept = wait_until("the old records are gone", Duration::from_secs(60), is_swept) => swept.unwrap(),
+        () = leader.store.sweep_when_full() => unreachable!(),
+    }
+}

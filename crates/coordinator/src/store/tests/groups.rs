@@ -166,6 +166,7 @@ async fn a_fresh_stream_waits_for_the_status_of_a_rule_that_has_just_been_edited
         sites: Vec::new(),
         call: Default::default(),
         changed_nothing: false,
+        answer: "{}".into(),
     });
     assert!(author.commits(Commit { rules: Some(rules(2)), ..commit(5, &[]) }).await);
     assert_eq!(beginning_after(&author, 60_100), None);

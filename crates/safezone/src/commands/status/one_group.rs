@@ -36,6 +36,7 @@ pub async fn show(
     if as_json {
         return print::json(&json!({"status": status, "value": value}));
     }
+    let rule = &with_limit(rule, value.limit);
     let (latest, now_ms) = (value.latest.as_ref(), now().unix_ms);
     let age = |tick| format!("{:.1} s", now_ms.saturating_sub(Tick(tick).end_ms()) as f64 / 1000.0);
     let at_odds = latest.filter(|latest| is_at_odds(rule, &status, latest)).map(|latest| {
@@ -55,6 +56,12 @@ pub async fn show(
         join([at_odds, remarks(&status, now_ms), latest.and_then(caveat), stale]),
     ];
     print::table(["GROUP", "STATUS", "VALUE", "LIMIT", "RECORDS", "AGE", ""], [row].into_iter())
+}
+
+/// The rule as it is for a group, whose limit may come from its row.
+fn with_limit(rule: &Rule, limit: Option<f64>) -> Rule {
+    let is_below = rule.below.is_some() || rule.table.as_ref().is_some_and(|table| table.below.is_some());
+    Rule { above: limit.filter(|_| !is_below), below: limit.filter(|_| is_below), ..rule.clone() }
 }
 
 /// Whether the value is on the other side of the limit than the status, as one from before a change is.

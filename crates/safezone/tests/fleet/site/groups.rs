@@ -87,7 +87,11 @@ async fn an_audit_of_a_group_sums_that_groups_records_alone() {
                 last: batch,
             }],
         };
-        assert_eq!(audit::audit(&claim, &client, || ()).await.unwrap().verdict, verdict, "{customer}");
+        assert_eq!(
+            audit::audit(&claim, &client, async |_| Ok(None), || ()).await.unwrap().verdict,
+            verdict,
+            "{customer}"
+        );
     }
 }
 
