@@ -148,7 +148,7 @@ impl Tables {
             return Ok(Some(format!("{}: there is no table {} yet, so {outcome}", rule.name, used.name)));
         };
         let in_table = |why: String| format!("the table {}: {why}", used.name);
-        let check = RowCheck::new(rule, table, false).map_err(in_table)?;
+        let check = RowCheck::new(rule, table).map_err(in_table)?;
         let of_row = |row: Row<'_>| {
             check.of(row).map_err(|why| in_table(format!("the row of {:?}: {why}", row.key())))
         };
@@ -160,7 +160,7 @@ impl Tables {
 impl Table {
     /// Refuses the row of one key, if it does not suit a rule.
     pub fn check_row(&self, key: &str, rule: &Rule) -> Result<(), String> {
-        let check = RowCheck::new(rule, self, false)?;
+        let check = RowCheck::new(rule, self)?;
         self.row(key).map_or(Ok(()), |row| check.of(row))
     }
 
@@ -179,13 +179,11 @@ pub(super) struct RowCheck<'a> {
     rule: &'a Rule,
     used: &'a TableUse,
     places: Places,
-    /// Whether the file may be from where a dot stands between thousands.
-    has_decimal_commas: bool,
 }
 
 impl<'a> RowCheck<'a> {
     /// It fails if the table's columns do not suit the rule.
-    pub fn new(rule: &'a Rule, table: &Table, has_decimal_commas: bool) -> Result<Self, String> {
+    pub fn new(rule: &'a Rule, table: &Table) -> Result<Self, String> {
         let (name, key) = (&rule.name, &table.columns[0]);
         let (used, places) = rule.table.as_deref().zip(Places::of(rule, table)).ok_or_else(|| {
             let fields = rule.by.iter().zip(&rule.by_names).filter(|(entry, _)| entry.field().is_some());
@@ -197,26 +195,17 @@ impl<'a> RowCheck<'a> {
                 "the rule {name} reads the column `{column}`, and there is only {}; add it, even if it stays empty",
                 table.columns.join(", ")
             )),
-            None => Ok(Self { rule, used, places, has_decimal_commas }),
+            None => Ok(Self { rule, used, places }),
         }
     }
 
     pub fn of(&self, row: Row<'_>) -> Result<(), String> {
         let Self { rule, used, places, .. } = *self;
         let (key, name) = (row.key(), &rule.name);
-        if let Some(proper) =
-            rule.number_in_group(&rule.by[places.in_by], key).filter(|it| it.as_deref() != Some(key))
-        {
-            let help = proper.map(|proper| format!("; write {proper}")).unwrap_or_default();
-            return Err(format!(
-                "the keys of the rule {name} are numbers, and none is written {key:?}{help}"
-            ));
-        }
+        rule.check_key(&rule.by[places.in_by], key)?;
         let read = |place: Option<usize>, column: &Column| {
             let Some(cell) = place.and_then(|place| row.cell(place)) else { return Ok(None) };
-            let is_ambiguous = self.has_decimal_commas && number::has_thousands(cell, '.');
-            let number = if is_ambiguous { Err(number::AMBIGUOUS) } else { number::read(cell) };
-            number
+            number::read(cell)
                 .map(Some)
                 .map_err(|why| format!("{cell:?} in `{}` {why}", column.name.as_deref().unwrap_or_default()))
         };

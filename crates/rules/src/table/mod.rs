@@ -7,6 +7,7 @@ mod binding;
 mod csv;
 mod key_rule;
 mod number;
+mod records;
 mod shard;
 
 use std::collections::BTreeMap;

@@ -2,7 +2,7 @@
 
 /// Reads `0.05`, `5%`, `5e-2`, `0,05` and `1,000,000`. The error goes on from the cell, as in "is not a number".
 pub fn read(cell: &str) -> Result<f64, &'static str> {
-    let (number, is_percent) = cell.strip_suffix('%').map_or((cell, false), |rest| (rest.trim_end(), true));
+    let (number, is_percent) = (without_percent(cell), cell.ends_with('%'));
     let whole = number.split([',', '.']).next().unwrap_or(number);
     if let Some(space) = [' ', '\u{a0}', '\u{202f}'].into_iter().find(|space| has_thousands(whole, *space)) {
         return read(&cell.replacen(space, "", whole.matches(space).count()).replace(',', "."));
@@ -23,8 +23,27 @@ pub fn read(cell: &str) -> Result<f64, &'static str> {
 const NO_NUMBER: &str = "is not a number; write one such as 0.05 or 5%, or leave the cell empty";
 pub(super) const AMBIGUOUS: &str = "could have decimals or thousands; write it as 1500 or as 1.5";
 
+fn without_percent(cell: &str) -> &str {
+    cell.strip_suffix('%').map_or(cell, str::trim_end)
+}
+
+/// Whether a cell is like `1.500` or `1.500%`, which [`read`] takes to have decimals.
+pub(super) fn may_have_dot_for_thousands(cell: &str) -> bool {
+    has_thousands(without_percent(cell), '.') && read(cell).is_ok()
+}
+
+/// Whether a cell is a number whose decimals follow a comma.
+pub(super) fn has_decimal_comma(cell: &str) -> bool {
+    cell.split_once(',').is_some_and(|(_, decimals)| !decimals.contains([',', '.'])) && read(cell).is_ok()
+}
+
+/// Whether two cells would be one number with a comma between them.
+pub(super) fn are_halves(left: &str, right: &str) -> bool {
+    !left.is_empty() && !right.is_empty() && read(&format!("{left},{right}")) != Err(NO_NUMBER)
+}
+
 /// Whether `separator` may stand between thousands in a whole number.
-pub(super) fn has_thousands(number: &str, separator: char) -> bool {
+fn has_thousands(number: &str, separator: char) -> bool {
     let mut groups = number.trim_start_matches(['-', '+']).split(separator);
     let is_digits = |group: &str| group.bytes().all(|byte| byte.is_ascii_digit());
     number.contains(separator)

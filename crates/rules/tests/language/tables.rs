@@ -38,6 +38,7 @@ fn a_file_means_the_same_however_a_spreadsheet_saves_it() {
     for file in [
         "customer,error_limit,back,owner\nacme,0.01,,\"a, b\"\nbig,0.1,0.08,c\nplain,,,d",
         "\u{feff}Customer;Error Limit;BACK;Owner;;\r\n\r\nacme; 1% ;;a, b;;\r\n;;;\r\nbig;0,1;8 %;c\r\nplain;;;d\r\n",
+        "customer, error_limit, back, owner\n \"acme\" , 1%, , \"a, b\"\nbig,10%,8%,c,\nplain,,,d",
         "sep=;\ncustomer;error_limit;back;owner\nplain;;;d\n\"big\";1E-01;0.08;c\nacme;1.0%;;a, b\n",
         "\n\ncustomer\terror_limit\tback\towner\racme\t.01\t\ta, b\rbig\t10%\t0.08\tc\rplain\t\t\td",
     ] {
@@ -74,6 +75,49 @@ fn a_mistake_in_a_file_names_its_line() {
     assert!(
         Table::from_csv(b"customer\na\nb\xe9", &[]).unwrap_err().starts_with("line 3: this is not UTF-8")
     );
+}
+
+#[test]
+fn what_could_be_read_in_two_ways_is_refused_before_any_rule_reads_it() {
+    let same_key = format!("k,most\n{}", "acme,1000000\n".repeat(30_000));
+    for (file, error) in [
+        ("k;most\na;1.500", "line 2: \"1.500\" in `most` could have"),
+        ("k;most\na;1.500 %", "line 2: \"1.500 %\" in `most` could have"),
+        ("k\tmost\na\t1.500\nb\t0,5", "line 2: \"1.500\" in `most` could have"),
+        ("k,most\na,\"0,5\"\nb,1.500", "line 3: \"1.500\" in `most` could have"),
+        ("k,most,owner\na,1,x\nb,0,05,", "line 3: the row has more cells"),
+        ("k,most,owner,,\nb,1,500,,,", "line 2: the row has more cells"),
+        ("k,most,owner\na,1,\"x\nb,2,y\nc,3,\"z\n", "line 2: a quote is not closed"),
+        ("k,most,owner\na,1,\"x\nb,2,y\nc,3,z\"\n", "line 2: a quote is closed only on a later line"),
+        ("k,most\n\"a,1\nb\",2\n", "line 2: a quote is closed only on a later line"),
+        ("k,most\na,\"1\"5", "line 2: a quote is not closed"),
+        (&same_key, "line 3: the key \"acme\" is on line 2 too"),
+    ] {
+        let found = Table::from_csv(file.as_bytes(), &[]).unwrap_err();
+        assert!(found.starts_with(error), "{found}");
+    }
+}
+
+#[test]
+fn a_row_that_no_key_can_match_is_refused() {
+    let source = "fields.tier = { type = 'category', values = ['gold', 'free'] }\n[[rule]]\nname = 'r'\nvalue = 'count()'\n\
+                  by = ['tier']\ntable = 't'\nabove = { column = 'most' }";
+    let set = RuleSet::parse(source).unwrap();
+    let read = |key: &str| Table::from_csv(format!("tier,most\n{key},1").as_bytes(), &[&set.rules()[0]]);
+    assert!(read("gold").is_ok() && read("other").is_ok());
+    assert!(read("Gold").unwrap_err().contains("is not among them"));
+    assert!(read(&"x".repeat(4000)).unwrap_err().contains("max_key_bytes"));
+}
+
+proptest! {
+    #[test]
+    fn any_table_is_read_from_its_own_file_as_it_was(rows in prop::collection::vec(("[a-c](\n[a-c])?", "0,5|1\\.500|[1x,;\" \n\r]{0,9}"), 0..6)) {
+        let mut table = Table::from_csv(b"k,note", &[]).unwrap();
+        for (key, cell) in rows {
+            table = table.with_row(&key, Some(&[("note".into(), cell)].into())).unwrap();
+        }
+        prop_assert_eq!(Table::from_csv(&table.to_csv(), &[]), Ok(table));
+    }
 }
 
 #[test]
