@@ -64,8 +64,7 @@ A group still waits if a page of its own does, or if it has changed since the ch
 In one run of `checks/mass_change.py --kill-in-storm --keys 50000`, with a test build of `f03fa23c` on three cores, the new key was in the stream after 1.46 s and at both receivers by 1.55 s.
 `a_new_leader_pages_a_key_whose_earlier_pages_wait_before_it_has_taken_over_the_storm_of_its_rule` is expected to fail.
 
-**A storm that has only just begun** has taken [the whole window](../pages-in-a-storm.md#repeats-within-a-thousand-ids) of 1,000 pages, until later notes of progress narrow that. A leader that takes over by then sends that webhook nothing else until it has loaded and repeated those.
-`a_new_leader_pages_for_another_rule_while_it_waits_for_a_floods_checkpoint` failed once on busy cores, which fits. Keeping 32 of the window's unused numbers free mends it, but only 968 pages then run ahead of the store, and a test expects 1,000.
+**A storm that has only just begun** took a webhook's whole window. That is [fixed](fresh-storm-blocks-a-webhook.md).
 
 **With [the mirror](../mirror.md)** sites restate no sums, but in `a_storm_of_long_names_fires_in_time_across_a_takeover` 3,000 keys were still 0.4 s late. Its leader dies while it fetches the names, and the next one fetches them all again.
 That took seven round trips for 170 kB from each site. The first 48 KiB of names need no turn on the line, and so did not count toward what it had carried: the window still began at 8 kB.

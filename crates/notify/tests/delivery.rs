@@ -397,8 +397,11 @@ async fn a_storm_runs_ahead_of_the_store_but_no_repeat_undoes_a_later_page_or_ta
     let args = NotifyArgs { webhook: vec![webhook.url.clone()], ..NotifyArgs::default() };
     store.loses_deliveries.store(true, SeqCst);
     store.commit("keyed", Some(0), true);
-    let mut until_it_waits = async || {
-        let mut pages = vec![webhook.next().await];
+    let mut until_it_waits = async |expected: usize| {
+        let mut pages = Vec::new();
+        while pages.len() < expected {
+            pages.push(webhook.next().await);
+        }
         while let Ok(page) = timeout(Duration::from_millis(500), webhook.bodies.recv()).await {
             pages.extend(page);
         }
@@ -407,22 +410,31 @@ async fn a_storm_runs_ahead_of_the_store_but_no_repeat_undoes_a_later_page_or_ta
     let ids = |pages: &[Value]| pages.iter().map(|page| page["id"].clone()).collect::<Vec<_>>();
 
     store.elect(&args);
-    let mut first = until_it_waits().await;
+    let mut first = until_it_waits(1).await;
     store.commit("keyed", Some(1), true);
     store.commit("keyed", Some(0), false);
-    first.extend(until_it_waits().await);
+    first.extend(until_it_waits(1).await);
     assert_eq!(first.len(), 2, "a resolution left before its alert's first page was recorded");
     store.loses_deliveries.store(false, SeqCst);
-    assert_eq!(until_it_waits().await[0]["state"], "resolved");
+    assert_eq!(until_it_waits(1).await[0]["state"], "resolved");
 
     store.loses_deliveries.store(true, SeqCst);
     // The SAFE groups between them give each of these pages an epoch of its own.
     (2..2102).for_each(|key| store.commit("keyed", Some(key), key % 2 == 0));
-    let second = until_it_waits().await;
+    let second = until_it_waits(968).await;
     store.elect(&args);
     store.loses_deliveries.store(false, SeqCst);
-    let third = until_it_waits().await;
-    assert_eq!((second.len(), third.len(), ids(&third[..1000])), (1000, 1050, ids(&second)));
+    let third = until_it_waits(1050).await;
+    let (old, new) = (HashSet::<_>::from_iter(ids(&second)), HashSet::from_iter(ids(&third)));
+    assert_eq!([second.len(), old.len(), third.len(), new.len()], [968, 968, 1050, 1050]);
+    assert!(old.is_subset(&new), "a page whose delivery was not recorded did not come again");
+    // Each page is of another group, so their order is free. But a receiver must still remember the id of each repeat.
+    let mut places = HashMap::new();
+    for id in ids(&second).into_iter().chain(ids(&third)) {
+        let count = places.len();
+        let since = count - *places.entry(id).or_insert(count);
+        assert!(since <= 1000, "a page came again after {since} ids");
+    }
     assert!([first, second, third].concat().is_sorted_by_key(|page| page["epoch"].as_u64()));
 }
 

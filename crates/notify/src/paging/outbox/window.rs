@@ -20,6 +20,10 @@ const BACKLOG_MAX: usize = REMEMBERED / 2;
 /// So many of each rule's next pages may use that rest.
 const FRONT: usize = 32;
 
+/// No window names more pages than this, unless nearly as many are doubted. A new leader then always has room for other
+/// rules' pages, whatever a storm has taken.
+const USUAL_MAX: usize = REMEMBERED - FRONT;
+
 /// How a page is to leave.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(in crate::paging) enum Way {
@@ -41,7 +45,7 @@ pub(super) struct Window {
 
 impl Default for Window {
     fn default() -> Self {
-        Self { fresh: 1..1 + REMEMBERED as u64, ..Self::of([]) }
+        Self { fresh: 1..1 + USUAL_MAX as u64, ..Self::of([]) }
     }
 }
 
@@ -77,17 +81,20 @@ impl Window {
     ) -> Self {
         let mut next = Self { spent, ..Self::of(doubted) };
         next.passing = &next.named & &self.passing;
-        first.for_each(|number| _ = next.add(number, Way::InOrder, REMEMBERED));
+        // Only pages that wait may take the last places, and only half of them, since the next leader needs some too.
+        let kept_free = usize::try_from(next.room(REMEMBERED) / 2).expect("it is less than a window");
+        let most = USUAL_MAX.max(REMEMBERED - kept_free);
+        first.for_each(|number| _ = next.add(number, Way::InOrder, most));
         for turn in 0..REMEMBERED {
-            let size = if turn < FRONT { REMEMBERED } else { BACKLOG_MAX };
+            let size = if turn < FRONT { most } else { BACKLOG_MAX };
             upcoming
                 .retain_mut(|pages| pages.next().is_some_and(|(number, way)| next.add(number, way, size)));
         }
-        let (start, room) = (last_number + 1, next.room(REMEMBERED));
+        let (start, room) = (last_number + 1, next.room(USUAL_MAX));
         let left_over = self.fresh.end.saturating_sub(start).min(room);
         next.fresh = start..start + room.saturating_sub(next.named.len() as u64 + spent).max(left_over);
         if next.fresh.is_empty() {
-            (start..).take(FRONT).for_each(|number| _ = next.add(number, Way::Past, REMEMBERED));
+            (start..).take(FRONT).for_each(|number| _ = next.add(number, Way::Past, USUAL_MAX));
         }
         next
     }
@@ -102,7 +109,7 @@ impl Window {
     }
 
     pub fn is_full(&self) -> bool {
-        self.room(REMEMBERED) == 0
+        self.room(USUAL_MAX) == 0
     }
 
     fn room(&self, size: usize) -> u64 {

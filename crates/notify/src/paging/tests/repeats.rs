@@ -104,3 +104,50 @@ fn no_page_is_taken_twice_whatever_the_storms_takeovers_and_lost_notes() {
         assert_eq!(taken(&world), 2 * world.incidents.len() - world.going_on().len());
     }
 }
+
+/// A new leader that has yet to load the storm sends one request.
+fn page_another_rule_in_a_takeover(world: &mut World) {
+    world.begin_to_fail_over();
+    world.commit("plain", 0);
+    world.step();
+    world.save_recent();
+    world.save_progress();
+    deliver(world, 1);
+}
+
+fn save_a_storm(world: &mut World, keys: std::ops::Range<usize>) {
+    world.commit_together("keyed", keys);
+    world.catch_up();
+    world.land(world.checkpoint());
+}
+
+#[test]
+fn a_storm_that_begins_just_before_a_takeover_leaves_room_for_another_rules_page() {
+    for notes in 0..3 {
+        let mut world = World::new(Bounds::default());
+        world.plans_at_once = false;
+        save_a_storm(&mut world, 0..2500);
+        (0..notes).for_each(|_| world.save_progress());
+        page_another_rule_in_a_takeover(&mut world);
+        assert_eq!(world.heard_of("plain"), [true], "after {notes} notes of progress");
+    }
+}
+
+#[test]
+fn a_storm_that_is_still_growing_leaves_room_for_another_rules_page_through_takeovers_in_a_row() {
+    for (notes, takeovers) in itertools::iproduct!(1..3, [0, 3]) {
+        let mut world = World::new(Bounds::default());
+        world.plans_at_once = false;
+        save_a_storm(&mut world, 0..1500);
+        (0..notes).for_each(|_| world.save_progress());
+        save_a_storm(&mut world, 1500..2500);
+        for first in (2500..).step_by(200).take(takeovers) {
+            world.fail_over();
+            world.save_progress();
+            save_a_storm(&mut world, first..first + 200);
+            world.save_progress();
+        }
+        page_another_rule_in_a_takeover(&mut world);
+        assert_eq!(world.heard_of("plain"), [true], "after {notes} notes and {takeovers} takeovers");
+    }
+}
