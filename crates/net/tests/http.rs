@@ -137,3 +137,32 @@ async fn a_crowd_of_scrapes_holds_up_no_other_request() {
     futures::future::join_all(crowd).await;
     assert_eq!(scrapes.load(Ordering::Relaxed), 1000);
 }
+
+#[tokio::test]
+async fn a_crowd_that_pipelines_its_requests_holds_up_no_client_that_asks_one_at_a_time() {
+    const CROWD: usize = 100;
+    let served = Arc::new(AtomicUsize::new(0));
+    let count = get(async move || format!("<{}>", served.fetch_add(1, Ordering::Relaxed)));
+    let server = Server::bind(([127, 0, 0, 1], 0).into(), &Security::default()).unwrap();
+    let (address, request) = (server.local_addr(), "GET / HTTP/1.1\r\nHost: x\r\n\r\n");
+    tokio::spawn(server.serve(Router::new().route("/", count), CancellationToken::new()));
+    let ask = async |client: &mut TcpStream| {
+        client.write_all(request.as_bytes()).await.unwrap();
+        let mut answer = Vec::new();
+        while !answer.ends_with(b">") {
+            assert_ne!(client.read_buf(&mut answer).await.unwrap(), 0);
+        }
+        String::from_utf8(answer).unwrap().rsplit(['<', '>']).nth(1).unwrap().parse::<usize>().unwrap()
+    };
+    let mut clients = Vec::new();
+    for nth in 0..=CROWD {
+        clients.push(TcpStream::connect(address).await.unwrap());
+        ask(&mut clients[nth]).await;
+    }
+    // The server shares this thread, so it sees nothing until all of this is written.
+    for client in &clients[1..] {
+        assert_eq!(client.try_write(request.repeat(100).as_bytes()).unwrap(), 100 * request.len());
+    }
+    let ahead = ask(&mut clients[0]).await - clients.len();
+    assert!(ahead < 2 * CROWD, "it waited for {ahead} requests");
+}

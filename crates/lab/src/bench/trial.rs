@@ -177,6 +177,16 @@ impl Trial {
         wait_until(what, SIGHT_PATIENCE, probe).await
     }
 
+    /// Waits until the clients have fetched the cut of every status that they have seen. A store that is lost takes its cuts along.
+    pub async fn fetch_cuts(&self) -> anyhow::Result<()> {
+        let has_all = async || {
+            let (sightings, cuts) = Seen::separate(lock(&self.shared.seen).clone());
+            let mut named = sightings.iter().map(|it| &it.status).filter(|it| it.cut_tick.is_some());
+            named.all(|status| cuts.iter().any(|cut| cut.epoch == status.epoch)).then_some(())
+        };
+        wait_until("the clients have every cut", SIGHT_PATIENCE, has_all).await
+    }
+
     /// The sightings from the place `unread` on, which is moved to their end.
     pub fn sightings(&self, unread: &mut usize) -> Vec<Sighting> {
         let seen = lock(&self.shared.seen);

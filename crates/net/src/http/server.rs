@@ -3,6 +3,8 @@
 use std::io;
 use std::net::SocketAddr;
 use std::pin::pin;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use axum::Router;
@@ -11,6 +13,7 @@ use hyper::server::conn::http1;
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
+use tokio::sync::Mutex;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::{LocalPoolHandle, TaskTracker};
 
@@ -75,12 +78,13 @@ impl Server {
         let router = router.layer(map_request(bound_stalls)).layer(map_request(check_origin));
         let answers = Unread::new(ANSWERS_BYTES);
         let router = router.layer(map_response(move |response| unread::bound(answers.clone(), response)));
-        let connections = TaskTracker::new();
+        let (connections, pipelined) = (TaskTracker::new(), Arc::new(Mutex::new(())));
         while let Some(accepted) = shutdown.run_until_cancelled(self.port.accept()).await {
             let remote = accepted.remote;
             let (security, router, shutdown) = (self.security.clone(), router.clone(), shutdown.clone());
+            let pipelined = pipelined.clone();
             let (talk, threads) =
-                (|accepted| converse(accepted, security, router, shutdown), self.threads.clone());
+                (|accepted| converse(accepted, security, router, pipelined, shutdown), self.threads.clone());
             connections.spawn(async move {
                 let outcome = match threads {
                     Some(threads) => {
@@ -101,10 +105,13 @@ impl Server {
     }
 }
 
+/// A request that was sent before the last one's answer waits for a turn that all such `pipelined` ones share. Otherwise a
+/// client that asks one thing at a time would wait for many requests of every other connection.
 async fn converse(
     accepted: Accepted,
     security: Security,
     router: Router,
+    pipelined: Arc<Mutex<()>>,
     shutdown: CancellationToken,
 ) -> io::Result<()> {
     let Accepted { tcp, permit: _permit, .. } = accepted;
@@ -112,11 +119,20 @@ async fn converse(
     let handshake = tokio::time::timeout(HANDSHAKE_TIMEOUT, security.accept_http(tcp));
     let Some(stream) = shutdown.run_until_cancelled(handshake).await else { return Ok(()) };
     let router = TowerToHyperService::new(router);
+    // Whether it has answered in this poll of the connection, so that the client has had no time to ask again.
+    let has_answered = Arc::new(AtomicBool::new(false));
     // hyper writes nothing for a service that fails, and closes the connection.
-    let service = service_fn(move |request| {
-        let response = router.call(request);
+    let service = service_fn(|request| {
+        let turns = has_answered.load(Relaxed).then(|| pipelined.clone());
+        let (response, has_answered) = (router.call(request), has_answered.clone());
         async move {
+            if let Some(turns) = turns {
+                let _turn = turns.lock().await;
+                // The runtime looks at its sockets first.
+                tokio::task::yield_now().await;
+            }
             let Ok(response) = response.await;
+            has_answered.store(true, Relaxed);
             match response.extensions().get::<Withheld>() {
                 Some(Withheld) => Err("the answer was withheld"),
                 None => Ok(response),
@@ -130,7 +146,11 @@ async fn converse(
             .header_read_timeout(IDLE_TIMEOUT)
             .serve_connection(TokioIo::new(stream??), service)
     );
-    if let Some(outcome) = shutdown.run_until_cancelled(connection.as_mut()).await {
+    let serving = std::future::poll_fn(|context| {
+        has_answered.store(false, Relaxed);
+        connection.as_mut().poll(context)
+    });
+    if let Some(outcome) = shutdown.run_until_cancelled(serving).await {
         return outcome.map_err(io::Error::other);
     }
     connection.as_mut().graceful_shutdown();

@@ -47,12 +47,13 @@ async fn swap_disks(trial: &mut Trial, disks: &[(Node, Option<PathBuf>)]) {
     trial.note_fault(FaultKind::StoreRolledBack, from_ms..clock::unix_ms());
 }
 
-/// Sees an alert and its recovery, and gives the last epoch.
+/// Sees an alert and its recovery with their cuts, and gives the last epoch.
 async fn one_alert(trial: &Trial, after: u64) -> u64 {
     let alert = sight(trial, "a new alert", |status| status.status == State::Firing && status.epoch > after);
     let alert = alert.await.status.epoch;
     let recovery = state(trial, State::Safe).await.status.epoch;
     assert!(recovery > alert);
+    trial.fetch_cuts().await.unwrap();
     recovery
 }
 
