@@ -14,10 +14,10 @@ So a few failovers with restarts looked like a restart of every coordinator. Not
 - Each leader puts its term in a note as it takes over, and so vouches for the checkpoint. Only notes that no leader has signed since this process began to follow are doubted.
 - A page's `id` names its incident and its state, and not its evidence. Whatever else makes a leader send it again, it is a repeat. Only a page that is sent anew because the store is in doubt has another.
 
-**What stays.** A leader that has just started, and has followed no leader that saved a note, cannot tell its store from a backup. It pages anew. Without that, an incident whose resolution
+**What stays.** A leader that has just started, and has followed no leader that saved a note, cannot tell its store from a backup. It sends its open pages again, [under their own ids](coordinator-restart-pages-a-webhook-again.md). Without that, an incident whose resolution
 was lost with the store, and with the sites' disks, would fire with no open page. A store that is put back under running coordinators is still doubted too, since their copy can lack the last commit.
 
 **The tests.** `coordinators_that_restart_one_by_one_page_no_incident_again_and_still_page_the_next`, `a_page_keeps_its_id_when_the_notes_are_lost_under_running_coordinators`
-and `after_a_cold_start_an_incident_is_paged_anew_once_although_the_first_leader_is_lost`.
+and `after_a_cold_start_a_page_is_repeated_once_under_its_own_id_although_the_first_leader_is_lost`.
 
 That seed was run once with the fix. Its judge of the webhook was not tried, since a flood's finished pages had been dropped. In its record, no page came again with a new `id`. It [failed for lateness](late-on-saturated-cores.md).

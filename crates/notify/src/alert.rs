@@ -81,7 +81,7 @@ pub struct Alert {
     /// The id that its incident had before the store was lost or restored, and still has in Alertmanager.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub former_incident: Option<Epoch>,
-    /// The change at which it was last paged anew, because a receiver may have had its resolution from a store that is lost.
+    /// The change at which its incident was last found to go on after being unknown. A receiver may have had its resolution by then.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub paged_anew_at: Option<Epoch>,
     /// The rows that do most to take the value across, by the rule's `explain_by`, once they are known.

@@ -158,7 +158,11 @@ impl Incidents {
                 if page.may_have_ended() { book.update(page) } else { book.announce(page) }
             }
         }
-        // These come last, so that on-call is never without an open page while one incident replaces another.
+        // On-call is never without an open page while one incident replaces another. So these come last, and wait for a
+        // successor that has not been announced.
+        if live.is_some_and(|next| next.phase == Phase::Unknown) {
+            return;
+        }
         for page in over {
             let replaced = live
                 .map(|next| Evidence::in_words(format!("Incident {} takes the place of this one", next.id)));
@@ -184,10 +188,15 @@ impl Incidents {
         let evidence =
             if is_across { new.clone() } else { Evidence { waiting, incomplete, ..page.evidence.clone() } };
         let next = Alert { incident: Some(incident), evidence, ..page.clone() }.worded_by(rule, &self.tables);
-        // A receiver may have had its resolution from a store that is gone, and is paged again now that it is found to fire.
+        // A receiver may have had its resolution from a store that is gone, so it is told now that the incident is found to
+        // go on. Unless the store is known to have gone backward, that is a repeat, which any other receiver drops by its id.
         let is_doubted = page.evidence.epoch < self.doubted_before && change.epoch >= self.doubted_before;
-        if is_across && (is_doubted || page.may_have_ended()) {
+        if is_across && page.may_have_ended() {
             book.announce(Arc::new(Alert { paged_anew_at: Some(change.epoch), ..next }));
+        } else if is_across && is_doubted {
+            // Repeats go past no backlog, and new incidents go past them.
+            book.origin = Origin::Storm;
+            book.announce(Arc::new(next));
         } else if next != *page {
             book.update(Arc::new(next));
         }

@@ -137,11 +137,11 @@ fn a_page_keeps_its_id_when_the_notes_are_lost_under_running_coordinators() {
 }
 
 #[test]
-fn after_a_cold_start_an_incident_is_paged_anew_once_although_the_first_leader_is_lost() {
+fn after_a_cold_start_a_page_is_repeated_once_under_its_own_id_although_the_first_leader_is_lost() {
     let mut world = with_a_large_checkpoint();
     world.stop_for_long();
     world.save_recent();
     world.fail_over();
     (0..2).for_each(|_| restate_first_key(&mut world));
-    assert_eq!(news_of_first_key(&world), [true, true]);
+    assert_eq!((world.heard.len(), news_of_first_key(&world)), (301, vec![true]));
 }

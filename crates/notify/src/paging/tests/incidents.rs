@@ -46,6 +46,19 @@ fn an_incident_from_a_backup_pages_again_only_if_it_is_found_to_go_on() {
 }
 
 #[test]
+fn a_page_stays_open_until_the_incident_that_replaces_it_is_announced_or_over() {
+    for (step, first) in [("replaced", "+narrow"), ("firing", "+narrow"), ("safe", "-narrow")] {
+        let mut story = Story::new("");
+        story.expect(0, "firing", &["+narrow"]);
+        ["replaced", "unknown"].into_iter().for_each(|step| story.store(1, step));
+        story.news.changes.remove(1);
+        story.expect(1, "", &[]);
+        assert_eq!(story.at(2, Some(step))[0], first);
+        assert_eq!(story.paging.open_pages("narrow").count(), usize::from(step != "safe"));
+    }
+}
+
+#[test]
 fn a_held_page_keeps_its_evidence_and_says_which_site_it_waits_for() {
     let mut story = Story::new("");
     story.expect(0, "firing", &["+narrow"]);
