@@ -7,6 +7,8 @@ route:
   group_interval: 1s
   repeat_interval: 4h
   routes:
+    - matchers: [alertname = SafezoneStandby]
+      receiver: nobody
     # Fleets that share this Alertmanager need a route and a switch each, or one's watchdog hides another's death.
     # Give each a --fleet-name, and add a matcher such as `safezone_fleet = production`.
     - matchers: [alertname = SafezoneWatchdog]
@@ -19,7 +21,15 @@ route:
       receiver: tickets
       group_by: [alertname, site, rule, safezone_fleet]
 
+# In a cluster, the later replicas notify of what was true 15 s ago, and so page again after each resolution. The leader
+# sends them SafezoneStandby for as long as the first replica is at work, and this rule keeps them quiet meanwhile.
+inhibit_rules:
+  - source_matchers: [alertname = SafezoneStandby]
+    target_matchers: [alertname != SafezoneStandby]
+    equal: [safezone_fleet]
+
 receivers:
+  - name: nobody
   - name: on-call
     webhook_configs:
       - url: http://pager.example.com/on-call

@@ -26,3 +26,6 @@ or a restart of the coordinator that then leads, since it cannot tell its store 
 
 **The test.** `recent_resolutions_are_sent_once_more_after_alertmanager_has_restarted_and_behind_what_fires`.
 `a_new_leader_has_the_resolutions_that_alertmanager_may_not_have_notified` shows what is left, and is expected to fail.
+
+**An outage of over 15 minutes** still lost resolutions, as the outside review of ff81bee6 pointed out: they were kept for 15 minutes from the incident's end, and a new leader kept 100 for each rule.
+Now those times run only while Alertmanager answers and has every resolution. The test is `resolutions_wait_through_takeovers_for_an_alertmanager_that_is_away_for_hours`. Checkpoints are larger during such an outage, within each rule's room for resolved alerts.

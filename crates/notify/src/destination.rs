@@ -157,10 +157,10 @@ impl Destination {
         self.get_url(self.url.clone(), timeout).await
     }
 
-    /// The same, with `name` as the last part of its path.
-    pub async fn get_beside(&self, name: &str, timeout: Duration) -> Option<Vec<u8>> {
+    /// The same, for a `path` that is relative to its own.
+    pub async fn get_beside(&self, path: &str, timeout: Duration) -> Option<Vec<u8>> {
         let mut url = self.url.clone();
-        url.path_segments_mut().ok()?.pop().push(name);
+        url.set_path(self.url.join(path).ok()?.path());
         self.get_url(url, timeout).await
     }
 

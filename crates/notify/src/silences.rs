@@ -5,7 +5,7 @@ use std::time::Duration;
 use reqwest::Url;
 use safezone_protocol::Group;
 use safezone_rules::Rule;
-use serde::de::IgnoredAny;
+use serde_json::Value;
 
 use crate::labels::{self, FLEET};
 use crate::links::{self, Links};
@@ -44,12 +44,13 @@ impl Silences {
         let matchers = links::matchers(&self.labels(rule, group));
         for mut url in self.lists.clone() {
             url.query_pairs_mut()
-                .extend_pairs([("active", "false"), ("inhibited", "false"), ("unprocessed", "false")])
+                .extend_pairs([("active", "false"), ("unprocessed", "false")])
                 .extend_pairs(matchers.iter().map(|matcher| ("filter", matcher)));
             let Ok(answer) = self.http.as_ref()?.get(url).timeout(TIMEOUT).send().await else { continue };
             let body = answer.bytes().await.unwrap_or_default();
-            if let Ok(silenced) = serde_json::from_slice::<Vec<IgnoredAny>>(&body) {
-                return Some(!silenced.is_empty());
+            if let Ok(muted) = serde_json::from_slice::<Vec<Value>>(&body) {
+                // At a replica that stands by, every alert is muted by an inhibition.
+                return Some(muted.iter().any(|alert| alert["status"]["silencedBy"][0].is_string()));
             }
         }
         None

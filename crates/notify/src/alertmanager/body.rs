@@ -7,15 +7,14 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use serde::{Serialize, Serializer};
 
-use super::listing::{Held, OWN_ID, watchdog_labels};
+use super::listing::{ALERT_LIFETIME_MS, Held, OWN_ID, STANDBY, watchdog_labels};
 use crate::evidence::short;
 use crate::labels::{FLEET, INCIDENT};
 use crate::links::Links;
-use crate::paging::ALERT_LIFETIME_MS;
 use crate::storm::{self, Storms};
 use crate::{Alert, CategoryShare, Labels, OwnValue};
 
-/// Far shorter than an alert's lifetime, so that on-call hears of our death before it can look like a recovery.
+/// The watchdog alone lapses when the coordinators are gone, which is how on-call hears of that.
 const WATCHDOG_LIFETIME_MS: u64 = 30_000;
 
 /// Names and texts, of which a later one takes the place of an earlier with the same name.
@@ -82,6 +81,22 @@ pub(crate) fn body(
     let mut json = serde_json::Serializer::new(Vec::new());
     json.collect_seq(alerts.chain(restated).chain([watchdog])).expect("an alert is plain data");
     json.into_inner()
+}
+
+/// The JSON of a request that tells a replica whether it [stands by](super::cluster).
+pub(super) fn standby_body(stands_by: bool, links: &Links, fleet: &str, now_ms: u64) -> Vec<u8> {
+    // It is in the past by any clock, so an end at this time takes effect at once.
+    const START_MS: u64 = 1000;
+    let summary =
+        "Another replica of Alertmanager notifies for this fleet, and this one takes over if that fails.";
+    let alert = Posted {
+        labels: [("alertname", STANDBY.into()), (FLEET, fleet.into())].into(),
+        annotations: [("summary", summary.into())].into(),
+        starts_at: timestamp(START_MS),
+        ends_at: timestamp(if stands_by { now_ms + ALERT_LIFETIME_MS } else { START_MS }),
+        generator_url: links.home().into(),
+    };
+    serde_json::to_vec(&[alert]).expect("an alert is plain data")
 }
 
 /// Labels are identity, so all that changes while an alert fires goes here. A rule's own annotations take the place of ours.

@@ -8,14 +8,24 @@ use safezone_protocol::store::Stored;
 use serde::Deserialize;
 
 use crate::labels::FLEET;
-use crate::paging::{ALERT_LIFETIME_MS, Fate};
+use crate::paging::{Fate, OVERDUE_MS};
 use crate::{Labels, PagingState};
+
+/// How long Alertmanager is told to believe in a firing alert. It calls one that lapses resolved, so this outlasts any
+/// outage of the coordinators.
+pub(super) const ALERT_LIFETIME_MS: u64 = 30 * 24 * 60 * 60 * 1000;
+
+/// No leader has an alert that has gone without a repeat for this long.
+const ABANDONED_MS: u64 = 3 * OVERDUE_MS;
 
 /// How far Alertmanager's clock may be behind ours, for an alert that the store has forgotten to resolve there.
 const CLOCK_BEHIND_MS: u64 = 1000;
 
 /// The annotation with the id of a page's incident, if its label has an adopted one.
 pub(super) const OWN_ID: &str = "current_incident";
+
+/// The name of the alert by which the example routes inhibit a fleet's others.
+pub(super) const STANDBY: &str = "SafezoneStandby";
 
 /// An alert that Alertmanager lists as firing.
 #[derive(Deserialize)]
@@ -88,15 +98,25 @@ impl Comparison {
             self.has_watchdog = true;
             return;
         }
+        if held.labels.get("alertname") == Some(STANDBY) {
+            return;
+        }
         let was_superseded = self.superseded[1].contains(&held.labels);
         let fate = paging.fate_of(&held.labels, heir, was_superseded, stored);
         paging.note_forgotten(&held.labels, heir, unix_ms(&held.starts_at)..held.end_ms(asked_unix_ms), fate);
         self.superseded[0].extend((was_superseded || fate == Fate::Superseded).then(|| held.labels.clone()));
         // One that was repeated lately may be another fleet's, or may have resolved since it was listed.
-        let lapses_soon = unix_ms(&held.ends_at) < asked_unix_ms + ALERT_LIFETIME_MS / 2;
+        let left_ms = unix_ms(&held.ends_at).saturating_sub(asked_unix_ms);
+        let is_overdue = left_ms < ALERT_LIFETIME_MS - ABANDONED_MS / 2;
+        let is_abandoned = held.labels.get(FLEET) == Some(fleet)
+            && (ABANDONED_MS..ALERT_LIFETIME_MS - ABANDONED_MS).contains(&left_ms);
         match fate {
             Fate::Over => self.forgotten.push(held),
-            Fate::MayGoOn | Fate::Superseded if lapses_soon => {
+            // Its rule or its site is gone from the store, and it would otherwise fire for the rest of its lifetime.
+            Fate::Foreign if is_abandoned => self.forgotten.push(held),
+            // Another page has taken its place, and has until the next listing to adopt its id.
+            Fate::Superseded if is_abandoned => self.forgotten.extend(was_superseded.then_some(held)),
+            Fate::MayGoOn | Fate::Superseded if is_overdue => {
                 self.forgotten.push(Held { goes_on: true, ..held })
             }
             Fate::MayGoOn | Fate::Superseded | Fate::Foreign => {}

@@ -1,16 +1,19 @@
 //! Alertmanager's v2 API. It knows no epochs and the last request wins, so what it believes must be corrected.
 //!
 //! Each replica has three loops. One sends what the [feed](crate::paging::Feed) has for it, one compares what it lists
-//! with what should fire, and one watches for its restarts.
+//! with what should fire, and one watches for its restarts and its place in its cluster.
 
 mod body;
+mod cluster;
 mod listing;
 mod restarts;
+mod status;
 
 use std::collections::HashMap;
-use std::sync::Arc;
+use std::sync::{Arc, Once};
 use std::time::Duration;
 
+use futures::future::join_all;
 use reqwest::Url;
 use reqwest::header::HeaderMap;
 use safezone_net::now;
@@ -19,6 +22,7 @@ use tokio::sync::{Notify, mpsc};
 use tokio::time::{Instant, sleep};
 
 pub(crate) use self::body::body;
+use self::cluster::Roster;
 pub(crate) use self::listing::{Comparison, Held};
 use crate::destination::Destination;
 use crate::notes::off_the_runtime;
@@ -65,15 +69,23 @@ pub(crate) fn alerts_url(base: &Url) -> Url {
     url
 }
 
-/// Keeps the picture of the `nth` replica fresh. It never returns.
-pub(crate) async fn keep_informed(nth: usize, to: &Destination, session: &Session<'_, impl Source>) {
-    let informer = Informer { nth, to, session, began: Instant::now(), listing_ended: Notify::new() };
-    let (sender, listings) = mpsc::channel(1);
-    tokio::join!(
-        informer.keep_sending(listings),
-        informer.keep_listing(sender),
-        informer.keep_watching_for_restarts()
-    );
+/// Keeps the picture of each replica fresh. It returns only if there is none.
+pub(crate) async fn keep_informed(replicas: &[Destination], session: &Session<'_, impl Source>) {
+    let (began, roster) = (Instant::now(), &Roster::default());
+    let mut loops = Vec::new();
+    for (nth, to) in replicas.iter().enumerate() {
+        loops.push(async move {
+            let (listing_ended, lacks_inhibition) = (Notify::new(), Once::new());
+            let informer = Informer { nth, to, session, began, listing_ended, roster, lacks_inhibition };
+            let (sender, listings) = mpsc::channel(1);
+            tokio::join!(
+                informer.keep_sending(listings),
+                informer.keep_listing(sender),
+                informer.keep_watching_for_restarts()
+            );
+        });
+    }
+    join_all(loops).await;
 }
 
 /// What a listing showed: the alerts that the paging state lacks and that must be sent, and how many of its own were dropped.
@@ -86,6 +98,9 @@ struct Informer<'a, S> {
     began: Instant,
     /// Told whenever a listing has been compared, or has failed.
     listing_ended: Notify,
+    roster: &'a Roster,
+    /// Logs that its configuration does not let it stand by.
+    lacks_inhibition: Once,
 }
 
 impl<S: Source> Informer<'_, S> {

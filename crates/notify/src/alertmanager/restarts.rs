@@ -1,17 +1,18 @@
 //! When Alertmanager has restarted. It forgets its alerts then, but not what it has told on-call.
 //!
-//! A resolution that it had taken and not yet notified is lost, and would leave on-call with an open page.
+//! A resolution that it had taken and not yet notified is lost, and would leave on-call with an open page. The same
+//! goes for one that it took while it [stood by](super::cluster), so the end of that is mended like a restart.
 
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use safezone_net::now;
 use serde::{Deserialize, Serialize};
-use serde_json::Value;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::{ASK_EVERY, Informer, RETRY, TIMEOUT};
+use super::cluster::{Failures, Role};
+use super::status::Status;
+use super::{ASK_EVERY, Informer, RETRY};
 use crate::Source;
-use crate::destination::Destination;
 use crate::notes::read;
 
 /// Time for other fleets, which repeat their alerts every second, to tell a restarted Alertmanager what fires. A group that
@@ -22,6 +23,9 @@ const HOLD: Duration = Duration::from_secs(3);
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 struct Repeated {
     started: SystemTime,
+    /// Whether it was standing by, so that it has notified nobody of the resolutions since.
+    #[serde(default)]
+    stands_by: bool,
 }
 
 /// How far the leader has got in mending a restart, which may have lost the resolutions up to some Unix time.
@@ -35,71 +39,56 @@ enum Mending {
 
 impl<S: Source> Informer<'_, S> {
     pub(super) async fn keep_watching_for_restarts(&self) {
+        self.with_replica(|replica| replica.duty.is_mending = true);
         let name = format!("repeated/{}", crate::fingerprint::fingerprint(&self.to.name));
-        let note = timeout(RETRY, read::<Option<Repeated>>(&**self.session.source, &name)).await;
-        let (note, mut known, mut mending) = (note.unwrap_or_default(), None, Mending::Done);
+        let note = timeout(RETRY, read::<Option<Repeated>>(&**self.session.source, &name));
+        let (note, mut fresh) = tokio::join!(note, Status::of(self.to));
+        let (mut note, mut known, mut mending) = (note.unwrap_or_default(), None::<Status>, Mending::Done);
+        let (mut failures, mut was_silent) = (Failures::default(), note.is_some_and(|it| it.stands_by));
         loop {
-            if let Some(started) = start_of(self.to).await {
-                match known.replace(started) {
-                    Some(known) if known != started => {
-                        self.with_replica(|replica| replica.note_restart(self.now_ms()));
-                        mending = Mending::SendingWhatFires(now().unix_ms);
-                    }
-                    None if note != Some(Repeated { started }) => {
-                        mending = Mending::SendingWhatFires(unix_ms(started));
-                    }
-                    Some(_) | None => {}
+            let last_start = known.as_ref().map(|status| status.started);
+            known = fresh.or(known);
+            if let Some(status @ &Status { started, .. }) = known.as_ref() {
+                let role = self.take_role(status, &mut failures).await;
+                let repeated = Repeated { started, stands_by: role == Role::StandsBy };
+                let is_silent = role != Role::Notifies;
+                if last_start.is_some_and(|last| last != started) || (was_silent && !is_silent) {
+                    self.session.quietly(|paging| paging.feed().note_restart(self.nth, self.now_ms()));
+                    mending = Mending::SendingWhatFires(now().unix_ms);
+                } else if last_start.is_none() && note.is_none_or(|it| it.started != started) {
+                    mending = Mending::SendingWhatFires(unix_ms(started));
                 }
-                mending = match mending {
-                    Mending::SendingWhatFires(lost) if self.with_replica(|it| it.has_all_that_fires()) => {
-                        Mending::Holding(lost, Instant::now())
-                    }
-                    Mending::Holding(lost, since) if since.elapsed() >= HOLD => {
-                        let has_any = self.with_replica(|replica| replica.repeat_resolutions(lost));
-                        if has_any { Mending::SendingResolutions } else { Mending::Done }
-                    }
-                    Mending::SendingResolutions if self.with_replica(|it| it.has_all_resolutions()) => {
-                        self.session.save(&name, Repeated { started }).await;
-                        Mending::Done
-                    }
-                    unchanged => unchanged,
-                };
+                was_silent = is_silent;
+                let was_sending = matches!(mending, Mending::SendingResolutions);
+                mending = self.go_on(mending);
+                let (is_done, stood_by) =
+                    (matches!(mending, Mending::Done), note.is_some_and(|it| it.stands_by));
+                let is_mended = is_done && !is_silent && (was_sending || stood_by);
+                if is_mended || (repeated.stands_by && !stood_by) {
+                    self.session.save(&name, *note.insert(repeated)).await;
+                }
             }
+            self.with_replica(|replica| replica.duty.is_mending = !matches!(mending, Mending::Done));
             sleep(ASK_EVERY).await;
+            fresh = Status::of(self.to).await;
+        }
+    }
+
+    fn go_on(&self, mending: Mending) -> Mending {
+        match mending {
+            Mending::SendingWhatFires(lost) if self.with_replica(|it| it.has_all_that_fires()) => {
+                Mending::Holding(lost, Instant::now())
+            }
+            Mending::Holding(lost, since) if since.elapsed() >= HOLD => {
+                let has_any = self.with_replica(|replica| replica.repeat_resolutions(lost));
+                if has_any { Mending::SendingResolutions } else { Mending::Done }
+            }
+            Mending::SendingResolutions if self.with_replica(|it| it.has_all_resolutions()) => Mending::Done,
+            unchanged => unchanged,
         }
     }
 }
 
 fn unix_ms(time: SystemTime) -> u64 {
     u64::try_from(time.duration_since(UNIX_EPOCH).unwrap_or_default().as_millis()).unwrap_or(u64::MAX)
-}
-
-/// When it last started. It keeps no alert through a restart.
-async fn start_of(to: &Destination) -> Option<SystemTime> {
-    let status: Value = serde_json::from_slice(&to.get_beside("status", TIMEOUT).await?).ok()?;
-    parse_time(status["uptime"].as_str()?)
-}
-
-/// Alertmanager gives this time in its host's zone, as in `2027-01-06T06:44:50.095+01:00`.
-fn parse_time(text: &str) -> Option<SystemTime> {
-    if text.ends_with('Z') {
-        return humantime::parse_rfc3339(text).ok();
-    }
-    let (local, zone) = text.split_at_checked(text.len().checked_sub("+01:00".len())?)?;
-    let local = humantime::parse_rfc3339(&format!("{local}Z")).ok()?;
-    let (hours, minutes) = zone.strip_prefix(['+', '-'])?.split_once(':')?;
-    let offset = Duration::from_secs(3600 * hours.parse::<u64>().ok()? + 60 * minutes.parse::<u64>().ok()?);
-    if zone.starts_with('+') { local.checked_sub(offset) } else { local.checked_add(offset) }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn alertmanagers_start_is_read_in_any_time_zone() {
-        let utc = parse_time("2027-01-06T05:44:50.095Z").unwrap();
-        let others = ["2027-01-06T11:14:50.095+05:30", "2027-01-05T21:44:50.095-08:00"];
-        assert_eq!(others.map(parse_time), [Some(utc); 2]);
-    }
 }

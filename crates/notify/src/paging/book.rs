@@ -34,6 +34,8 @@ pub(super) struct Book {
     pub adopted: HashMap<Epoch, Epoch>,
     /// The incidents that have ended under an adopted id.
     pub ended_as_another: HashSet<Epoch>,
+    /// See [`Self::resolutions_told_ms`].
+    pub resolutions_told_ms: u64,
     pub log: Log,
     pub bounds: Bounds,
     /// Whether it is replaying changes whose pages the receivers may have had. None of those may be given up as unheard of.
@@ -160,7 +162,15 @@ impl Book {
     }
 
     pub fn forget_lapsed(&mut self, now_ms: u64) {
-        self.resolved.take_lapsed(now_ms).iter().for_each(|alert| self.feed.forget(alert));
+        if self.feed.has_all_resolutions() {
+            self.resolutions_told_ms = now_ms;
+            self.resolved.take_lapsed(now_ms).iter().for_each(|alert| self.feed.forget(alert));
+        }
+    }
+
+    /// When Alertmanager was last known to have every resolution.
+    pub fn resolutions_told_ms(&self, now_ms: u64) -> u64 {
+        if self.feed.has_all_resolutions() { now_ms } else { self.resolutions_told_ms }
     }
 
     pub fn set_receivers<'a>(&mut self, receivers: impl IntoIterator<Item = &'a str>) {

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use super::ALERT_LIFETIME_MS;
+use super::REMEMBER_RESOLVED_MS;
 use crate::Alert;
 
 #[derive(Clone, Debug, Default)]
@@ -55,10 +55,11 @@ impl Resolved {
         }
     }
 
-    /// Takes out those that have lapsed in Alertmanager by now, whatever it was told.
+    /// Takes out those that have been remembered for long enough.
     pub fn take_lapsed(&mut self, now_ms: u64) -> Vec<Arc<Alert>> {
-        let has_lapsed =
-            |alert: &mut Arc<Alert>| alert.ends_at_unix_ms.is_some_and(|ms| now_ms >= ms + ALERT_LIFETIME_MS);
+        let has_lapsed = |alert: &mut Arc<Alert>| {
+            alert.ends_at_unix_ms.is_some_and(|ms| now_ms >= ms + REMEMBER_RESOLVED_MS)
+        };
         let mut lapsed = Vec::new();
         self.0.retain(|_, rule| {
             lapsed.extend(std::iter::from_fn(|| rule.resolved.pop_front_if(has_lapsed)));

@@ -19,7 +19,7 @@ use super::{Bounds, PagingState};
 use crate::addresses::Address;
 use crate::{Alert, News};
 
-/// A resolved alert is saved for this long, unless it is one of its rule's last few.
+/// A resolved alert is saved for this long once Alertmanager has it, unless it is one of its rule's last few.
 /// A new leader finds older ones by asking Alertmanager what it holds.
 const SAVE_RESOLVED_MS: u64 = 60_000;
 
@@ -324,8 +324,9 @@ impl PagingState {
 
     /// A checkpoint, by the leader of `term`.
     pub(crate) fn save(&self, now_ms: u64, term: Term) -> Snapshot {
+        let told_ms = self.book.resolutions_told_ms(now_ms);
         let resolved =
-            self.book.resolved.latest(now_ms.saturating_sub(SAVE_RESOLVED_MS), self.book.bounds.few);
+            self.book.resolved.latest(told_ms.saturating_sub(SAVE_RESOLVED_MS), self.book.bounds.few);
         let outbox =
             |(receiver, outbox): (&String, &Outbox)| (receiver.clone(), SavedOutbox::new(outbox.pages()));
         let behind = self.incidents.intake.rules().map(|rule| self.taken_through(rule));

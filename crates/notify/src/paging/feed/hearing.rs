@@ -122,6 +122,25 @@ impl Hearing {
         self.shown.insert(id, showing);
     }
 
+    /// Takes the incidents that are being shown for unheard of.
+    pub fn show_again(&mut self) {
+        self.due.clear();
+        for (id, showing) in self.shown.drain() {
+            let unheard = self.unheard.entry(showing.firing.rule().to_owned()).or_default();
+            unheard.finished += usize::from(showing.resolved.is_some());
+            unheard.incidents.insert(id, showing);
+        }
+    }
+
+    /// What has been `heard` if those that are being shown have reached nobody.
+    pub fn without_the_shown(&self, mut heard: Heard) -> Heard {
+        for (id, Showing { firing, .. }) in &self.shown {
+            heard.behind.insert(firing.rule().to_owned(), heard.of(firing.rule()).min(Epoch(id.0 - 1)));
+            heard.ahead.get_mut(firing.rule()).into_iter().for_each(|ids| _ = ids.remove(id));
+        }
+        heard
+    }
+
     /// The resolutions that have waited for long enough.
     pub fn release(&mut self, now_ms: u64) -> Vec<Arc<Alert>> {
         let due = self.due.extract_if(..=(now_ms, Epoch(u64::MAX)), |_| true).take(RELEASED_MAX);

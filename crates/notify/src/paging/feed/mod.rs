@@ -3,6 +3,7 @@
 //! It holds each alert's latest state, and keeps nothing through a restart. So an alert that fires is sent again and again,
 //! which notifies nobody. A resolution would notify again, so it is sent once. Times here are since the takeover.
 
+mod duty;
 mod hearing;
 mod pace;
 mod queue;
@@ -14,7 +15,7 @@ use safezone_protocol::Epoch;
 
 pub(crate) use self::hearing::Heard;
 use self::hearing::Hearing;
-pub(crate) use self::replica::{REPEAT_MS, Replica};
+pub(crate) use self::replica::{OVERDUE_MS, REPEAT_MS, Replica};
 use super::Bounds;
 use crate::Alert;
 
@@ -37,16 +38,34 @@ impl Feed {
 
     /// The next request to a replica, if one is due.
     pub(super) fn next(&mut self, nth: usize, now_ms: u64) -> Option<Vec<Arc<Alert>>> {
-        for resolved in self.hearing.release(now_ms) {
-            self.replicas.iter_mut().for_each(|replica| replica.push(&resolved, false));
+        if self.replicas[nth].duty.is_trusted(now_ms) {
+            for resolved in self.hearing.release(now_ms) {
+                self.replicas.iter_mut().for_each(|replica| replica.push(&resolved, false));
+            }
         }
         self.replicas[nth].next(now_ms)
     }
 
     /// A replica has answered that request.
     pub fn note_answer(&mut self, nth: usize, now_ms: u64, alerts: &[Arc<Alert>], was_quick: bool) {
-        alerts.iter().for_each(|alert| self.hearing.note_heard(now_ms, alert));
+        if let Some(from_ms) = self.replicas[nth].duty.shows_from(now_ms) {
+            alerts.iter().for_each(|alert| self.hearing.note_heard(from_ms, alert));
+        }
         self.replicas[nth].note_answer(now_ms, alerts, was_quick);
+    }
+
+    /// A replica has restarted, or has begun to notify. What was sent before may have reached nobody.
+    pub fn note_restart(&mut self, nth: usize, now_ms: u64) {
+        if !self.replicas[nth].duty.is_silent {
+            self.hearing.show_again();
+        }
+        self.replicas[nth].note_restart(now_ms);
+    }
+
+    /// Whether Alertmanager has every resolution, if there is one.
+    pub(super) fn has_all_resolutions(&self) -> bool {
+        let has_all = |it: &Replica| !it.duty.is_silent && it.duty.is_intact() && it.has_all_resolutions();
+        self.replicas.is_empty() || self.replicas.iter().any(has_all)
     }
 
     /// Takes in an alert's new state.
@@ -108,7 +127,11 @@ impl Feed {
         read: Epoch,
         behind: impl Iterator<Item = (&'a String, Epoch)>,
     ) -> Option<Heard> {
-        (!self.replicas.is_empty()).then(|| self.hearing.heard(read, behind))
+        let is_showing = self.replicas.iter().any(|replica| replica.duty.is_notifying());
+        (!self.replicas.is_empty()).then(|| {
+            let heard = self.hearing.heard(read, behind);
+            if is_showing { heard } else { self.hearing.without_the_shown(heard) }
+        })
     }
 
     /// Takes in the feed of other groups.

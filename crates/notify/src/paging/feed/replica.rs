@@ -3,8 +3,9 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use super::duty::Duty;
 use super::queue::{Queue, Stage};
-use crate::paging::ALERT_LIFETIME_MS;
+use crate::paging::REMEMBER_RESOLVED_MS;
 use crate::{Alert, Labels};
 
 /// Up to one request's worth of alerts, what a stale leader said or a restart made Alertmanager forget is wrong for
@@ -12,7 +13,7 @@ use crate::{Alert, Labels};
 pub(crate) const REPEAT_MS: u64 = 1000;
 
 /// However many there are, none goes longer than this without a repeat.
-const OVERDUE_MS: u64 = ALERT_LIFETIME_MS / 3;
+pub(crate) const OVERDUE_MS: u64 = 5 * 60 * 1000;
 
 const ALERTS_PER_REQUEST: usize = 500;
 
@@ -24,6 +25,7 @@ const SMALL_REQUEST: usize = 50;
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Replica {
+    pub duty: Duty,
     /// By rule. The alerts about sites count as one rule with no name.
     queues: BTreeMap<String, Queue>,
     repeats_due_ms: u64,
@@ -42,7 +44,9 @@ impl Replica {
     pub(super) fn next(&mut self, now_ms: u64) -> Option<Vec<Arc<Alert>>> {
         self.queues.retain(|_, queue| {
             queue.keep_pace(now_ms);
-            let lapsed = queue.at(Stage::Closed).take_while(|(at_ms, _)| at_ms + ALERT_LIFETIME_MS < now_ms);
+            let lapsed = queue
+                .at(Stage::Closed)
+                .take_while(|(at_ms, _)| at_ms + REMEMBER_RESOLVED_MS < now_ms && self.duty.is_intact());
             Vec::from_iter(lapsed.map(|(_, it)| it.clone())).iter().for_each(|alert| queue.forget(alert));
             !queue.is_empty()
         });
@@ -68,6 +72,7 @@ impl Replica {
     }
 
     pub(super) fn note_answer(&mut self, now_ms: u64, alerts: &[Arc<Alert>], was_quick: bool) {
+        self.duty.note_answer(now_ms);
         let grown = self.room.map(|room| if was_quick { 2 * room } else { room + 1 });
         self.room = grown.filter(|room| *room < ALERTS_PER_REQUEST);
         alerts.iter().for_each(|alert| self.with_queue(&alert.labels, |it| it.note_taken(now_ms, alert)));
@@ -75,6 +80,7 @@ impl Replica {
 
     /// A request has failed, so the next has the repeats that this one may have had.
     pub fn note_failure(&mut self) {
+        self.duty.note_failure();
         self.repeats_due_ms = 0;
     }
 

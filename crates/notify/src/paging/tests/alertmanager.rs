@@ -205,3 +205,81 @@ fn a_page_that_a_lost_store_left_open_resolves_with_the_next_incident_although_a
         assert_eq!(alertmanager.run(&mut world, 5).len(), open);
     }
 }
+
+/// Alertmanager takes a page, and stops at once. The incident ends 15 s later.
+fn with_a_page_lost_in_a_stop() -> World {
+    let mut world = World::new(Bounds::default());
+    world.turn("plain", 0..1);
+    assert_eq!(world.tell_alertmanager(0), [true]);
+    fail_for(&mut world, 15_000);
+    world.turn("plain", 0..1);
+    fail_for(&mut world, 1000);
+    world
+}
+
+fn fail_for(world: &mut World, ms: u64) {
+    world.paging.feed().replica(0).note_failure();
+    world.now_ms += ms;
+    world.paging.next_request(0, world.now_ms);
+    world.paging.book.forget_lapsed(world.now_ms);
+    world.land(world.hearing());
+    world.land(world.checkpoint());
+}
+
+#[test]
+fn a_page_that_alertmanager_took_just_before_it_stopped_is_shown_for_as_long_as_it_lasted() {
+    let mut world = with_a_page_lost_in_a_stop();
+    assert_eq!(world.tell_alertmanager(1000), [true], "its restart has yet to be noticed");
+    let now_ms = world.now_ms;
+    world.paging.feed().note_restart(0, now_ms + 1000);
+    assert_eq!([1000, 14_000, 2000].map(|ms| world.tell_alertmanager(ms)), [[true], [true], [false]]);
+}
+
+#[test]
+fn a_page_that_alertmanager_took_just_before_it_stopped_is_shown_by_the_next_leader_too() {
+    let mut world = with_a_page_lost_in_a_stop();
+    world.fail_over();
+    assert_eq!([0, 2000].map(|ms| world.tell_alertmanager(ms)), [[true], [false]]);
+}
+
+#[test]
+fn resolutions_wait_through_takeovers_for_an_alertmanager_that_is_away_for_hours() {
+    for takeovers in 0..3 {
+        let mut world = World::new(Bounds::default());
+        world.turn("keyed", 0..300);
+        [0, 2000].into_iter().for_each(|ms| _ = world.tell_alertmanager(ms));
+        world.turn("keyed", 0..300);
+        fail_for(&mut world, 3_600_000);
+        for _ in 0..takeovers {
+            world.fail_over();
+            fail_for(&mut world, 3_600_000);
+        }
+        world.paging.feed().replica(0).repeat_resolutions(u64::MAX);
+        assert_eq!(world.tell_alertmanager(0), [false; 300], "after {takeovers} takeovers");
+        world.tell_alertmanager(3_600_000);
+        world.paging.book.forget_lapsed(world.now_ms);
+        assert_eq!(world.paging.alerts().count(), 0);
+    }
+}
+
+#[test]
+fn a_page_stays_open_for_weeks_after_the_coordinators_are_gone() {
+    let (mut alertmanager, mut world) = (Alertmanager::default(), World::new(Bounds::default()));
+    world.turn("plain", 0..1);
+    alertmanager.run(&mut world, 1);
+    world.now_ms += 21 * 86_400_000;
+    assert_eq!(alertmanager.run(&mut world, 0).len(), 1);
+}
+
+#[test]
+fn an_alert_of_ours_whose_rule_is_gone_is_resolved_once_nobody_repeats_it() {
+    let mut world = World::new(Bounds::default());
+    let stored = world.stored().clone();
+    for (fleet, minutes, resolved) in [("ours", 14, 0), ("ours", 16, 1), ("theirs", 16, 0)] {
+        let labels = serde_json::json!({"alertname": "gone", "rule": "gone", "safezone_fleet": fleet});
+        let held = serde_json::json!({"labels": labels, "startsAt": "1970-01-01T00:00:00Z", "endsAt": "1970-01-31T00:00:00Z"});
+        let (mut comparison, now_ms) = (Comparison::default(), minutes * 60_000);
+        comparison.add(serde_json::from_value(held).unwrap(), &mut world.paging, &stored, "ours", now_ms);
+        assert_eq!(comparison.forgotten.iter().filter(|it| it.end_ms(now_ms) <= now_ms).count(), resolved);
+    }
+}

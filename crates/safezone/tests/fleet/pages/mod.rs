@@ -6,7 +6,9 @@ mod edits;
 mod hover;
 mod long_stop;
 mod open_pages;
+mod replicas;
 mod restarts;
+mod rig;
 mod tables;
 mod whole_day;
 

@@ -1,0 +1,70 @@
+//! What a replica of Alertmanager says of itself.
+
+use std::time::{Duration, SystemTime};
+
+use serde_json::Value;
+
+use super::TIMEOUT;
+use super::listing::STANDBY;
+use crate::destination::Destination;
+
+pub(super) struct Status {
+    /// When it last started. It keeps no alert through a restart.
+    pub started: SystemTime,
+    /// Its name in its cluster, unless clustering is off.
+    pub name: Option<String>,
+    /// The peers that notify before it does, which are those whose names sort before its own.
+    pub earlier_peers: Vec<String>,
+    /// Whether it is still looking for peers, and notifies nobody meanwhile. Even a lone one does so by default.
+    pub is_settling: bool,
+    /// Whether its configuration knows the alert that makes it stand by.
+    pub can_stand_by: bool,
+}
+
+impl Status {
+    pub async fn of(to: &Destination) -> Option<Self> {
+        let status: Value = serde_json::from_slice(&to.get_beside("status", TIMEOUT).await?).ok()?;
+        let (cluster, name) = (&status["cluster"], status["cluster"]["name"].as_str());
+        let peers =
+            cluster["peers"].as_array().into_iter().flatten().filter_map(|peer| peer["name"].as_str());
+        Some(Self {
+            started: parse_time(status["uptime"].as_str()?)?,
+            name: name.map(str::to_owned),
+            earlier_peers: peers.filter(|peer| Some(*peer) < name).map(str::to_owned).collect(),
+            is_settling: cluster["status"] == "settling",
+            can_stand_by: status["config"]["original"].as_str().is_some_and(|text| text.contains(STANDBY)),
+        })
+    }
+}
+
+/// How many of its requests to its own receivers have failed since it started.
+pub(super) async fn failed_notifications(to: &Destination) -> Option<f64> {
+    let metrics = String::from_utf8(to.get_beside("../../metrics", TIMEOUT).await?).ok()?;
+    let series =
+        metrics.lines().filter(|it| it.starts_with("alertmanager_notification_requests_failed_total"));
+    Some(series.filter_map(|line| line.rsplit(' ').next()?.parse::<f64>().ok()).sum())
+}
+
+/// Alertmanager gives this time in its host's zone, as in `2027-01-06T06:44:50.095+01:00`.
+fn parse_time(text: &str) -> Option<SystemTime> {
+    if text.ends_with('Z') {
+        return humantime::parse_rfc3339(text).ok();
+    }
+    let (local, zone) = text.split_at_checked(text.len().checked_sub("+01:00".len())?)?;
+    let local = humantime::parse_rfc3339(&format!("{local}Z")).ok()?;
+    let (hours, minutes) = zone.strip_prefix(['+', '-'])?.split_once(':')?;
+    let offset = Duration::from_secs(3600 * hours.parse::<u64>().ok()? + 60 * minutes.parse::<u64>().ok()?);
+    if zone.starts_with('+') { local.checked_sub(offset) } else { local.checked_add(offset) }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn alertmanagers_start_is_read_in_any_time_zone() {
+        let utc = parse_time("2027-01-06T05:44:50.095Z").unwrap();
+        let others = ["2027-01-06T11:14:50.095+05:30", "2027-01-05T21:44:50.095-08:00"];
+        assert_eq!(others.map(parse_time), [Some(utc); 2]);
+    }
+}

@@ -1,0 +1,89 @@
+//! What on-call receives from a cluster of Alertmanagers, with their default timings and the example routes.
+
+use std::process::Child;
+use std::time::Duration;
+
+use anyhow::Result;
+use safezone_lab::cluster::{Node, wait_until};
+
+use super::chain::PATIENCE;
+use super::rig::Rig;
+
+/// How long a replica waits for each earlier one, with a copy of its alerts.
+const PEER_TIMEOUT: Duration = Duration::from_secs(15);
+
+/// Starts the replicas, which then notify in this order, and waits until they have settled.
+async fn form_cluster(rig: &Rig) -> Result<Vec<Child>> {
+    let mut replicas = Vec::new();
+    for nth in 0..rig.addresses.len() {
+        replicas.push(rig.start_alertmanager(nth)?);
+        wait_until("a replica has started", PATIENCE, async || rig.ask(nth, "status").await).await?;
+    }
+    for nth in 0..replicas.len() {
+        let is_ready = async || {
+            let cluster = rig.ask(nth, "status").await?["cluster"].take();
+            (cluster["status"] == "ready" && cluster["peers"].as_array()?.len() == replicas.len())
+                .then_some(())
+        };
+        wait_until("the replicas form a cluster", PATIENCE, is_ready).await?;
+    }
+    Ok(replicas)
+}
+
+/// On-call hears of the incident's end, and then nothing for as long as any replica can hold an older copy.
+async fn is_told_once(rig: &Rig, case: &str) -> Result<()> {
+    rig.told(2).await.map_err(|error| error.context(case.to_owned()))?;
+    tokio::time::sleep(PEER_TIMEOUT * u32::try_from(rig.addresses.len() - 1)? + Duration::from_secs(2)).await;
+    assert_eq!(rig.told(2).await?, ["firing", "resolved"], "{case}");
+    Ok(())
+}
+
+async fn one_incident(replicas: usize, lost: Option<usize>, loses_leader: bool) -> Result<()> {
+    let mut rig = Rig::start(replicas).await?;
+    let mut running = form_cluster(&rig).await?;
+    rig.turn(1, "FIRING").await?;
+    rig.told(1).await?;
+    // Its peers learn of a notification by gossip.
+    crate::small_fleet::let_alertmanager_settle().await;
+    lost.map(|nth| running[nth].kill()).transpose()?;
+    rig.turn(-1, "SAFE").await?;
+    if loses_leader {
+        let has_resolved = async || rig.ask(1, "alerts?filter=rule=high").await.filter(|it| it[0].is_null());
+        wait_until("the replica that stands by has the resolution", PATIENCE, has_resolved).await?;
+        rig.cluster.restart(Node::Coordinator(0)).await?;
+    }
+    is_told_once(&rig, &format!("{lost:?} of {replicas} is lost, and the leader too: {loses_leader}")).await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_cluster_of_alertmanagers_pages_an_incident_once() -> Result<()> {
+    tokio::try_join!(one_incident(2, None, false), one_incident(3, None, false)).map(drop)
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_incident_pages_once_and_resolves_whichever_alertmanager_is_lost_in_it() -> Result<()> {
+    let cases = [(0, false), (1, false), (0, true)].map(|(lost, leader)| one_incident(2, Some(lost), leader));
+    futures::future::try_join_all(cases).await.map(drop)
+}
+
+async fn short_incident(is_first_dead: bool) -> Result<()> {
+    let mut rig = Rig::start(2).await?;
+    if !is_first_dead {
+        let nowhere = format!("http://{}", rig.cluster.free_address()?);
+        rig.route(0, &nowhere)?;
+    }
+    let mut running = form_cluster(&rig).await?;
+    if is_first_dead {
+        running[0].kill()?;
+    }
+    rig.turn(1, "FIRING").await?;
+    rig.turn(-1, "SAFE").await?;
+    rig.told(1).await?;
+    is_told_once(&rig, &format!("the first replica is dead: {is_first_dead}")).await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_short_incident_pages_although_the_first_alertmanager_is_dead_or_cannot_reach_on_call() -> Result<()>
+{
+    tokio::try_join!(short_incident(true), short_incident(false)).map(drop)
+}
