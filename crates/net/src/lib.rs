@@ -8,6 +8,7 @@ pub mod http;
 pub mod link;
 mod outgoing;
 mod process;
+mod seats;
 mod security;
 mod socket;
 

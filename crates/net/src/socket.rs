@@ -3,16 +3,15 @@
 use std::io;
 use std::mem::MaybeUninit;
 use std::net::SocketAddr;
-use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::Security;
+use crate::seats::{Seat, Seats};
 
 /// A whole fleet dials at once when a coordinator starts. The kernel caps this at `net.core.somaxconn`.
 const BACKLOG: u32 = 16_384;
@@ -29,14 +28,14 @@ impl<S: AsyncRead + AsyncWrite + Send + Sync + Unpin> Stream for S {}
 pub(crate) struct Port {
     listener: TcpListener,
     pub address: SocketAddr,
-    permits: Arc<Semaphore>,
+    seats: Seats,
 }
 
-/// A connection, which counts toward its port's bound until `permit` is dropped.
+/// A connection, which counts toward its port's bound until `seat` is dropped.
 pub(crate) struct Accepted {
     pub tcp: TcpStream,
     pub remote: SocketAddr,
-    pub permit: OwnedSemaphorePermit,
+    pub seat: Seat,
 }
 
 impl Accepted {
@@ -51,19 +50,17 @@ impl Port {
         security.allow_listening(address)?;
         raise_descriptor_limit();
         let listener = listen(address).with_context(|| format!("cannot listen on {address}"))?;
-        Ok(Self {
-            address: listener.local_addr()?,
-            listener,
-            permits: Arc::new(Semaphore::new(max_connections)),
-        })
+        Ok(Self { address: listener.local_addr()?, listener, seats: Seats::new(max_connections) })
     }
 
-    /// The next connection. Beyond the bound, callers wait in the kernel's backlog.
+    /// The next connection. While the port is full of proven ones, callers wait in the kernel's backlog.
     pub async fn accept(&self) -> Accepted {
-        let permit = self.permits.clone().acquire_owned().await.expect("the semaphore is never closed");
+        let permit = self.seats.make_room().await;
         loop {
             match self.listener.accept().await {
-                Ok((tcp, remote)) => return Accepted { tcp, remote, permit },
+                Ok((tcp, remote)) => {
+                    return Accepted { tcp, remote, seat: self.seats.seat(permit, remote.ip()) };
+                }
                 Err(error) => tracing::warn!(address = %self.address, %error, "cannot accept a connection"),
             }
             tokio::time::sleep(ACCEPT_PAUSE).await;

@@ -169,3 +169,29 @@ async fn removing_the_list_of_tokens_withdraws_them_all_and_the_node_still_start
     assert!(matches!(timeout(PATIENCE, stream.chunk()).await, Ok(Err(_))));
     assert_eq!(events().await.status(), StatusCode::UNAUTHORIZED);
 }
+
+#[tokio::test]
+async fn callers_with_no_token_cannot_fill_a_port_or_close_a_stream() {
+    use tokio::io::AsyncReadExt;
+
+    let pki = Pki::new();
+    let url = serve(&pki.of("callee"));
+    let events = async || pki.reader(&url).client().unwrap().get("/events").send().await.unwrap();
+    // While a blocking task runs, the paused clock stands still. So no connection times out, however long this takes.
+    tokio::time::pause();
+    let (_running, end) = std::sync::mpsc::channel::<()>();
+    let deadline = tokio::task::spawn_blocking(move || end.recv_timeout(6 * PATIENCE));
+    let story = async {
+        let (mut stream, mut idle) = (events().await, Vec::new());
+        for _ in 0..4200 {
+            idle.push(tokio::net::TcpStream::connect(url.trim_start_matches("https://")).await.unwrap());
+        }
+        assert_eq!(events().await.status(), StatusCode::OK);
+        assert!(idle[0].read_u8().await.is_err());
+        assert!(futures::FutureExt::now_or_never(stream.chunk()).is_none());
+    };
+    tokio::select! {
+        () = story => {}
+        _ = deadline => panic!("the reader was kept out"),
+    }
+}

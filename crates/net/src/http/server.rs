@@ -83,8 +83,12 @@ impl Server {
             let remote = accepted.remote;
             let (security, router, shutdown) = (self.security.clone(), router.clone(), shutdown.clone());
             let pipelined = pipelined.clone();
-            let (talk, threads) =
-                (|accepted| converse(accepted, security, router, pipelined, shutdown), self.threads.clone());
+            let (lost, threads) = (accepted.seat.lost.clone(), self.threads.clone());
+            let talk = |accepted| async move {
+                lost.run_until_cancelled(converse(accepted, security, router, pipelined, shutdown))
+                    .await
+                    .unwrap_or(Ok(()))
+            };
             connections.spawn(async move {
                 let outcome = match threads {
                     Some(threads) => {
@@ -114,7 +118,10 @@ async fn converse(
     pipelined: Arc<Mutex<()>>,
     shutdown: CancellationToken,
 ) -> io::Result<()> {
-    let Accepted { tcp, permit: _permit, .. } = accepted;
+    let (tcp, seat) = (accepted.tcp, Arc::new(accepted.seat));
+    if security.scheme() == "http" {
+        seat.prove();
+    }
     socket::tune(&tcp, IDLE_TIMEOUT)?;
     let handshake = tokio::time::timeout(HANDSHAKE_TIMEOUT, security.accept_http(tcp));
     let Some(stream) = shutdown.run_until_cancelled(handshake).await else { return Ok(()) };
@@ -122,7 +129,8 @@ async fn converse(
     // Whether it has answered in this poll of the connection, so that the client has had no time to ask again.
     let has_answered = Arc::new(AtomicBool::new(false));
     // hyper writes nothing for a service that fails, and closes the connection.
-    let service = service_fn(|request| {
+    let service = service_fn(|mut request: hyper::Request<_>| {
+        request.extensions_mut().insert(Arc::downgrade(&seat));
         let turns = has_answered.load(Relaxed).then(|| pipelined.clone());
         let (response, has_answered) = (router.call(request), has_answered.clone());
         async move {

@@ -5,7 +5,6 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use safezone_protocol::wire::Message;
-use tokio::sync::OwnedSemaphorePermit;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout};
 
@@ -13,6 +12,7 @@ use super::frame::{Frames, frame};
 use super::greeting::{MAX_GREETING_BYTES, NO_MEMBER, admission};
 use super::{GREETING_TIMEOUT, Hello, Link, LinkError, Role, Traffic, WRITE_PATIENCE};
 use crate::Security;
+use crate::seats::Seat;
 use crate::security::{Certified, identity};
 use crate::socket::{self, Accepted, Hangup, Port};
 
@@ -59,10 +59,11 @@ impl Listener {
     }
 
     fn start_greeting(&mut self, accepted: Accepted) {
-        let remote = accepted.remote;
+        let (remote, lost) = (accepted.remote, accepted.seat.lost.clone());
         let greeting =
             timeout(GREETING_TIMEOUT, greet(accepted, self.security.clone(), self.traffic.clone()));
-        self.greetings.spawn(async move { async { greeting.await? }.await.map_err(|error| (remote, error)) });
+        let greeting = async move { lost.run_until_cancelled(greeting).await.ok_or(LinkError::Closed)?? };
+        self.greetings.spawn(async move { greeting.await.map_err(|error| (remote, error)) });
     }
 
     fn complain(&mut self, remote: SocketAddr, error: &LinkError) {
@@ -74,7 +75,7 @@ impl Listener {
 }
 
 async fn greet(accepted: Accepted, security: Security, traffic: Traffic) -> Result<Incoming, LinkError> {
-    let Accepted { tcp, remote, permit } = accepted;
+    let Accepted { tcp, remote, seat } = accepted;
     socket::tune(&tcp, WRITE_PATIENCE)?;
     let hangup = Hangup::watch(&tcp)?;
     let (stream, certified) = security.accept_link(tcp).await?;
@@ -101,7 +102,12 @@ async fn greet(accepted: Accepted, security: Security, traffic: Traffic) -> Resu
         frames.reader.flow = traffic.received.clone();
         frames.writer.flow = traffic.sent.clone();
     }
-    Ok(Incoming { hello, remote, traffic, frames, certified, permit })
+    seat.prove();
+    // The port is waiting for this seat.
+    if seat.lost.is_cancelled() {
+        return Err(LinkError::Closed);
+    }
+    Ok(Incoming { hello, remote, traffic, frames, certified, seat })
 }
 
 /// A node that waits to be admitted or refused.
@@ -113,7 +119,7 @@ pub struct Incoming {
     traffic: Traffic,
     frames: Frames,
     certified: Option<Certified>,
-    permit: OwnedSemaphorePermit,
+    seat: Seat,
 }
 
 impl Incoming {
@@ -123,7 +129,7 @@ impl Incoming {
             return Err(LinkError::Revoked(why));
         }
         self.frames.writer.write(&admission()).await?;
-        Ok(Link::new(self.frames, &self.traffic, self.certified, Some(self.permit)))
+        Ok(Link::new(self.frames, &self.traffic, self.certified, Some(self.seat)))
     }
 
     /// Refuses a site that is not in the fleet, in words by which it knows that.

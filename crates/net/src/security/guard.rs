@@ -1,5 +1,7 @@
 //! A request is served only for as long as its token is good.
 
+use std::sync::Weak;
+
 use axum::body::{Body, HttpBody};
 use axum::extract::Request;
 use axum::http::HeaderMap;
@@ -10,6 +12,7 @@ use futures::{StreamExt, stream};
 use super::Scope;
 use super::tls::Following;
 use super::tokens::Denial;
+use crate::seats::Seat;
 
 /// Checks the token, and again at each reload until the answer has been sent. An event stream never ends by itself,
 /// and a request can be kept open by sending its body slowly.
@@ -25,6 +28,7 @@ pub(super) async fn guard(
         Ok(name) => request.extensions_mut().insert(name),
         Err(denial) => return denial.into_response(),
     };
+    request.extensions().get().and_then(Weak::<Seat>::upgrade).inspect(|seat| seat.prove());
     let mut withdrawn = Box::pin(withdrawal(following, scope, headers));
     let response = tokio::select! {
         biased;
