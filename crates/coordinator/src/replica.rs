@@ -155,7 +155,8 @@ impl Replica {
     async fn confirm_stable(&self) -> Result<Option<u64>, ApiError> {
         let confirmed = tokio::time::timeout(self.patience(), self.store.confirm()).await;
         confirmed.map_err(|_| {
-            ApiError::unavailable("this replica cannot read the store; ask again, or ask another")
+            let passing = || "this replica cannot read the store; ask again, or ask another".into();
+            ApiError::unavailable(self.store.fault().unwrap_or_else(passing))
         })
     }
 

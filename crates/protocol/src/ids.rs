@@ -81,6 +81,9 @@ impl Sub<u64> for Tick {
 }
 
 impl SiteId {
+    /// Stands for a site that the store does not have as a member.
+    pub const OUTSIDER: Self = Self(u32::MAX);
+
     /// Its place in a list that has an entry for every site.
     pub fn index(self) -> usize {
         self.0 as usize

@@ -1,7 +1,7 @@
 //! How a leader finds out that its store has lost an edit.
 //!
 //! A store that is empty, or is restored from a backup, looks sound by itself. But each site remembers the edition of the
-//! rules and the fleet that it last followed, and the store lists those that led up to its own. A site with any other
+//! rules, tables and fleet that it last followed, and the store lists those that led up to its own. A site with any other
 //! has followed an edit that the store lacks. Giving it the store's rules would destroy sums, and a status over the
 //! store's fleet could leave out the site that fails.
 
@@ -19,17 +19,18 @@ const EDITIONS_MAX: usize = 256;
 /// A store lists the epochs that this many terms have skipped. A witness that stays away for longer counts for nothing.
 const SKIPPED_MAX: usize = 64;
 
-/// The rules, the members and their labels, as one edit left them. Cutting a maintenance short makes a new one too.
+/// The rules, the tables, and the members with their labels and accepted losses, as one edit left them.
+/// Cutting a maintenance short makes a new one too.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Edition {
     /// When that edit was made, or 0 for what a store began with. It tells an edit from one that it took back.
     pub since: Tick,
-    /// See [`crate::store::Fleet::digest_with`].
+    /// The sum of the digests of the rules and the fleet. If there are tables, its lower half is that of their digest instead.
     pub digest: u64,
     /// A digest of the members' names alone, or 0 if they are not known.
     #[serde(default)]
     pub members: u32,
-    /// The same with their labels.
+    /// The same with their labels and accepted losses: the upper half of the fleet's digest.
     #[serde(default)]
     pub labels: u32,
 }
@@ -38,6 +39,23 @@ impl Edition {
     /// A digest as `members` and `labels` hold it.
     pub(crate) fn shorten(digest: u64) -> u32 {
         ((digest >> 32) as u32).max(1)
+    }
+
+    pub(crate) fn digest_of(rules_and_fleet: u64, tables: Option<u64>) -> u64 {
+        let lower = u64::from(u32::MAX);
+        tables.map_or(rules_and_fleet, |tables| rules_and_fleet & !lower | tables & lower)
+    }
+
+    /// Whether it has the rules with this digest, whatever its fleet and its tables.
+    pub fn has_rules(self, digest: u64) -> bool {
+        // The lower half may not tell whether the sum carried.
+        let rest = ((self.digest >> 32) as u32).wrapping_sub((digest >> 32) as u32);
+        [rest, rest.wrapping_sub(1)].iter().any(|fleet| (*fleet).max(1) == self.labels)
+    }
+
+    /// Whether it is known to have the same tables as `other`. Without any, that shows only if all else is the same too.
+    fn has_tables_of(self, other: Self) -> bool {
+        Self::digest_of(self.digest, Some(other.digest)) == self.digest
     }
 }
 
@@ -118,12 +136,17 @@ impl Lineage {
         loss.end_of_maintenance |= self.maintenance.contains(&lost.since);
     }
 
+    /// Whether a lost edition may have other tables than the one in force.
+    pub(crate) fn may_lack_rows_of(&self, lost: Edition) -> bool {
+        !self.current().is_some_and(|current| current.has_tables_of(lost))
+    }
+
     /// A maintenance has been cut short. Were the store to lose that, it would say SAFE without a site that is missing.
     pub(crate) fn note_early_end(&mut self, edition: Edition) {
         self.editions.push(edition);
     }
 
-    /// The rules and the fleet are now of this edition. If that is what was lost, the store has been mended.
+    /// The configuration is now of this edition. If that is what was lost, the store has been mended.
     pub(crate) fn note_edit(&mut self, edition: Edition) {
         let Edition { since: tick, digest, .. } = edition;
         if self.current().is_none_or(|current| current.digest != digest) {

@@ -9,9 +9,9 @@ use safezone_net::link::Dialer;
 use safezone_protocol::message::lookup::Question;
 use safezone_protocol::message::{FromSite, ToSite};
 use safezone_protocol::site::{Output, Site};
-use safezone_protocol::{Caveat, CoordinatorId, Now, SealedTick, Workers};
+use safezone_protocol::{Caveat, CoordinatorId, Edition, Now, SealedTick, Workers};
 use safezone_rules::RuleSet;
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 
 use crate::explain::Explainer;
@@ -49,6 +49,8 @@ struct Uplink {
     rules: Arc<RuleSet>,
     filler: Option<thread::JoinHandle<()>>,
     explainer: Explainer,
+    /// For the dialers.
+    edition: watch::Sender<Option<Edition>>,
 }
 
 /// Runs until it is dropped. `dialers` makes one for each coordinator, in their order, for an incarnation.
@@ -56,7 +58,9 @@ pub async fn run(shared: Arc<Shared>, dialers: impl Fn(u64) -> Vec<Dialer>) {
     loop {
         let boot = lock(&shared.core).boot.take().expect("a new sequencer comes with its boot");
         let (events, mut inbox) = mpsc::channel(QUEUE_MESSAGES);
-        let links = (0..).map(CoordinatorId).zip(dialers(boot.incarnation));
+        let edition = watch::Sender::new(boot.edition);
+        let dialers = dialers(boot.incarnation).into_iter().map(|dialer| dialer.naming(edition.subscribe()));
+        let links = (0..).map(CoordinatorId).zip(dialers);
         let links: JoinSet<()> = links.map(|(id, dialer)| keep_link(id, dialer, events.clone())).collect();
         let mut uplink = Uplink {
             shared: Arc::clone(&shared),
@@ -65,6 +69,7 @@ pub async fn run(shared: Arc<Shared>, dialers: impl Fn(u64) -> Vec<Dialer>) {
             outboxes: vec![None; links.len()],
             filler: None,
             explainer: Explainer::new(Arc::clone(&shared)),
+            edition,
         };
         let mut event = None;
         while let Some(pause) = uplink.turn(event) {
@@ -197,6 +202,7 @@ impl Uplink {
                     self.shared.inbox.ask(|requests| requests.term = requests.term.max(Some(term)))
                 }
                 Output::SaveEdition(edition) => {
+                    self.edition.send_replace(Some(edition));
                     self.shared.inbox.ask(|requests| requests.edition = Some(edition))
                 }
                 Output::SaveEpoch(epoch) => self.shared.inbox.ask(|requests| requests.witnessed = epoch),

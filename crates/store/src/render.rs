@@ -279,9 +279,9 @@ pub fn explain(reason: &Reason, missing: &[SiteId], fleet: &Fleet) -> String {
             "its key is longer than the rule's `max_key_bytes`, so it is not watched".into()
         }
         Reason::StoreBehind(site) => format!(
-            "the store has lost an edit of the rules or the fleet that {} has followed; put both right with \
-             `safezone rules apply` and `safezone sites`, and then run `safezone store confirm`",
-            name(site)
+            "the store has lost an edit of the rules, the tables or the fleet that {} has followed; put them back with \
+             `safezone store restore`, or edit them again and run `safezone store confirm`",
+            if *site == SiteId::OUTSIDER { "a site that it lacks".into() } else { name(site) }
         ),
         Reason::Unrecognized => "the leader runs a newer release; ask it why".into(),
         Reason::Undefined(Undefined::TooFewRecords) => "the window holds no records, or too few".into(),

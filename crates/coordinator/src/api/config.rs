@@ -75,6 +75,7 @@ pub async fn apply(
             "the file is empty, so nothing was changed; to remove every rule and field, apply a file that has only a comment",
         ));
     }
+    let names_none = query.namespace.is_none();
     let namespace = namespace_to_replace(query.namespace, &source)?;
     call.needs(namespace.clone().map(Permit::Namespace))?;
     let asked = namespace.as_ref().filter(|it| *it != DEFAULT_NAMESPACE).map_or("", String::as_str);
@@ -93,9 +94,12 @@ pub async fn apply(
         }
         let (file, name, is_limited) =
             (stored.rules.set.file().clone(), namespace.clone(), call.permit.is_some());
+        let lost = stored.lineage.lost.filter(|_| names_none && !is_limited);
         let parse = move || {
             let own = RuleSet::parse_new(&source).map_err(|mistake| mistake.to_string())?;
-            let Some(name) = name else { return Ok((own, None)) };
+            // The whole configuration that the store has lost has no heading if it has no other namespace.
+            let is_whole = lost.is_some_and(|(_, lost)| lost.has_rules(own.digest()));
+            let Some(name) = name.filter(|_| !is_whole) else { return Ok((own, None)) };
             let rules = file.with_namespace(&name, &own).map_err(|mistake| mistake.to_string())?;
             let beyond = is_limited.then(|| file.changed_beyond(&rules, &name)).flatten();
             Ok((rules, beyond))
@@ -149,15 +153,19 @@ async fn replace(api: Arc<Api>, before: Stored, rules: RuleSet, call: Call) -> R
     let (running, set) = (&before.rules, before.rules.set.clone());
     // A store that has lost edits may have `by` in another order than the sites, and theirs is the one to keep.
     // See `the_saved_rules_mend_a_store_that_began_with_by_in_another_order`.
-    let sites_run_them = before.lineage.lost.is_some_and(|(_, lost)| has_rules(lost, &rules));
+    let sites_run_them = before.lineage.lost.is_some_and(|(_, lost)| lost.has_rules(rules.digest()));
     let (tick, is_behind) = (api.lead(|_, now| Ok(now.tick())).await?, before.lineage.lost.is_some());
     // The leader works the same out as it stores the rules, for a tick that may be a little later.
     let tables = before.tables.clone();
     let plan = move || {
         // A rule that is running as it is may be another team's, and holds up no edit.
+        // A store that is behind may have other tables than those that these rules are for, and then judges by neither.
         let is_running = |rule: &Rule| set.file().rules().iter().any(|it| it.fingerprint == rule.fingerprint);
-        let check =
-            |rule| tables.check(rule).or_else(|why| if is_running(rule) { Ok(Some(why)) } else { Err(why) });
+        let check = |rule| {
+            tables
+                .check(rule)
+                .or_else(|why| if is_behind || is_running(rule) { Ok(Some(why)) } else { Err(why) })
+        };
         let of_tables = rules.rules().iter().filter_map(|rule| check(rule).transpose());
         let of_tables: Vec<_> = of_tables.collect::<Result<_, _>>()?;
         let rules = Arc::new(if sites_run_them { rules } else { rules.with_order_of_by(set.file()) });
@@ -195,7 +203,7 @@ async fn replace(api: Arc<Api>, before: Stored, rules: RuleSet, call: Call) -> R
         api.stored(&before, done).await?;
     }
     let would_mend = |lost: Edition| {
-        lost.digest == before.fleet.digest_with(rules.digest())
+        lost.digest == before.fleet.edition(tick, rules.digest(), before.tables.digest()).digest
             && !before.lineage.maintenance.contains(&lost.since)
     };
     let lost = api.replica.store.stored().lineage.lost;
@@ -207,12 +215,6 @@ async fn replace(api: Arc<Api>, before: Stored, rules: RuleSet, call: Call) -> R
         );
     }
     Ok(applied)
-}
-
-/// Whether an edition has these very rules, whatever its fleet. Its digest is the sum of theirs and the fleet's, and its
-/// `labels` is the upper half of the fleet's, or 1 in place of 0.
-fn has_rules(edition: Edition, rules: &RuleSet) -> bool {
-    (edition.digest.wrapping_sub(rules.digest()) >> 32).max(1) == u64::from(edition.labels)
 }
 
 /// A warning for each rule whose edit makes some alert wait out its `for` from the start again.

@@ -7,10 +7,10 @@ use safezone_net::http::ApiError;
 use safezone_protocol::store::Stored;
 
 use super::call::{Call, EditQuery};
-use super::{Answer, Api, Shared};
+use super::{Answer, Api, Shared, aside};
 use crate::json::Confirmed;
 
-/// Makes the store's rules and fleet replace any that sites run and the store has lost. Sites then drop the sums and the
+/// Makes the store's rules, tables and fleet replace any that sites run and the store has lost. Sites then drop the sums and the
 /// fields that these rules do not need. Needs an admin token.
 #[utoipa::path(post, path = "/v1/store/confirm", operation_id = "confirm_store", params(EditQuery), responses(
     (status = 200, body = Confirmed),
@@ -23,6 +23,12 @@ pub async fn confirm(State(api): Shared, call: Call) -> Answer<Confirmed> {
 
 async fn replace_lost_edits(api: Arc<Api>, before: Stored, call: Call) -> Result<Confirmed, ApiError> {
     call.check_version(before.rules.version, "/v1/config")?;
+    if before.lineage.lost.is_some() {
+        // Edits of a store that is behind are not checked against each other.
+        let Stored { rules, tables, .. } = before.clone();
+        aside(move || rules.set.file().rules().iter().try_for_each(|rule| tables.check(rule).map(drop)))
+            .await?;
+    }
     if !call.is_dry_run {
         tracing::info!(token = call.author.token, user = call.author.user, "an operator confirmed the store");
         let tick = api.edit(&before, |machine, now| machine.confirm_store(now)).await?;

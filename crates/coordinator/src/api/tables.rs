@@ -210,7 +210,7 @@ impl Edit {
     async fn make(
         self,
         api: Arc<Api>,
-        change: impl FnOnce(Option<&Table>, &[&Rule]) -> Result<Option<Table>, String> + Send + 'static,
+        change: impl Fn(Option<&Table>, &[&Rule]) -> Result<Option<Table>, String> + Send + 'static,
     ) -> Answer<TableEdit> {
         let Self { name, summary, call, bytes } = self;
         call.needs(Some(Permit::Table(name.clone())))?;
@@ -224,10 +224,17 @@ impl Edit {
             let plan = move || {
                 let readers = stored.rules.set.with_incoming().readers_of(&name);
                 let last = stored.tables.get(&name).map(Arc::as_ref);
-                let next = change(last, &readers)?;
+                let (next, misfit) = match change(last, &readers) {
+                    // A store that is behind may have other rules than those that this table is for.
+                    Err(why) if stored.lineage.lost.is_some() => (change(last, &[])?, Some(why)),
+                    outcome => (outcome?, None),
+                };
                 let [added, changed, removed] = Table::count_changes(last, next.as_ref());
-                let warnings =
-                    readers.iter().filter_map(|rule| next.as_ref()?.lacks_for_pages(rule)).collect();
+                let warnings = readers
+                    .iter()
+                    .filter_map(|rule| next.as_ref()?.lacks_for_pages(rule))
+                    .chain(misfit)
+                    .collect();
                 let (version, rows) = (stored.tables.version, next.as_ref().map_or(0, Table::row_count));
                 let tables = (last != next.as_ref()).then(|| stored.tables.with(&name, next)).transpose()?;
                 Ok((TableEdit { version, rows, added, changed, removed, warnings }, tables))

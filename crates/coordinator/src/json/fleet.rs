@@ -16,6 +16,9 @@ pub struct Sites {
     pub sites: Vec<Site>,
     /// The sites that have tried to connect in the last minute, and are not members.
     pub refused: Vec<RefusedSite>,
+    /// The sites that have left the fleet, with what they would get back if they were added again.
+    #[serde(default)]
+    pub retired: Vec<SavedSite>,
 }
 
 /// A site that is running, and whose records do not count.
@@ -55,6 +58,9 @@ pub struct Site {
     pub labels: BTreeMap<String, String>,
     /// Its leave to be away. Null once that has expired.
     pub maintenance: Option<Maintenance>,
+    /// The last tick of the lost input that an operator has given up, if any.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub accepted_loss_through_tick: Option<u64>,
     /// Why its sums cannot be relied on although it answers, for people.
     pub fault: Option<String>,
     /// The same, for programs.
@@ -131,6 +137,30 @@ pub struct FleetChange {
     /// The sites whose lost input is given up, so that their rules can be SAFE without it.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub accept_loss: Vec<String>,
+    /// Makes the fleet that of an earlier answer to `GET /v1/sites`, and retires any other site. It goes with no other change.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub restore: Option<SavedFleet>,
+}
+
+/// What a restore takes from saved [`Sites`].
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct SavedFleet {
+    /// The members.
+    pub sites: Vec<SavedSite>,
+    /// The sites that had left.
+    #[serde(default)]
+    pub retired: Vec<SavedSite>,
+}
+
+/// What a restore takes from a saved [`Site`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct SavedSite {
+    /// Its name.
+    pub name: String,
+    /// All of its labels.
+    pub labels: BTreeMap<String, String>,
+    /// The last tick of the lost input that an operator has given up, if any.
+    pub accepted_loss_through_tick: Option<u64>,
 }
 
 /// A request for maintenance.

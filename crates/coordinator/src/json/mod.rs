@@ -13,8 +13,8 @@ pub use coverage::{
 };
 pub use explain::{ExplainChoices, ExplainRequest, ExplainedRow, Explanation, SiteProblem};
 pub use fleet::{
-    AuditPass, FleetChange, FleetVersion, Input, InputState, Leave, Maintenance, RefusedSite, Site,
-    SiteDetail, Sites,
+    AuditPass, FleetChange, FleetVersion, Input, InputState, Leave, Maintenance, RefusedSite, SavedFleet,
+    SavedSite, Site, SiteDetail, Sites,
 };
 pub use safezone_store::json::*;
 pub use tables::{Cells, RuleTable, TableEdit, TableList, TableSummary};

@@ -2,22 +2,30 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use safezone_net::link::{Hello, Incoming, Listener, Role};
 use safezone_protocol::message::Lane;
 use safezone_protocol::store::Fleet;
-use safezone_protocol::{CoordinatorId, SiteId};
+use safezone_protocol::{CoordinatorId, Edition, SiteId};
 use tokio::runtime::Handle;
-use tokio::sync::watch;
+use tokio::sync::{mpsc, watch};
 use tokio::task::AbortHandle;
 
 use super::allowance::{Allowance, SizeLimit};
-use super::{LinkId, peers, site};
+use super::{LinkId, estranged, peers, site};
 use crate::driver;
 use crate::membership;
 use crate::refused_sites::RefusedSites;
 use crate::replica::Replica;
 use crate::store::Store;
+
+/// Together these outlast the first election.
+const OUTSIDER_TRIES: usize = 100;
+const OUTSIDER_TRIES_APART: Duration = Duration::from_millis(100);
+
+const ANOTHER_STORE: &str = "these two coordinators do not share one store, so one will not help the other to lead; give all \
+                             the same --etcd and --etcd-prefix, check `etcdctl member list`, and restart them";
 
 pub struct Acceptor {
     store: Store,
@@ -29,6 +37,9 @@ pub struct Acceptor {
     peers_runtime: Handle,
     peer_ids: HashMap<String, CoordinatorId>,
     peer_links: HashMap<(CoordinatorId, Lane), AbortHandle>,
+    /// The last process of each peer, and whether that uses another store.
+    peer_processes: HashMap<CoordinatorId, (Option<u64>, bool)>,
+    estranged: mpsc::Receiver<CoordinatorId>,
     /// The fleet that `site_ids` was made from.
     fleet: Arc<Fleet>,
     site_ids: HashMap<String, SiteId>,
@@ -46,7 +57,9 @@ impl Acceptor {
     ) -> Self {
         let (store, driver) = (replica.store.clone(), replica.driver.clone());
         let peer_ids = replica.others().map(|(id, peer)| (peer.name.clone(), id)).collect();
-        let (peer_links, fleet, site_ids) = Default::default();
+        let (peer_links, peer_processes, fleet, site_ids) = Default::default();
+        let (found, estranged) = mpsc::channel(1);
+        tokio::spawn(estranged::keep_looking(replica.clone(), found));
         Self {
             store,
             has_read_store,
@@ -56,6 +69,8 @@ impl Acceptor {
             peers_runtime,
             peer_ids,
             peer_links,
+            peer_processes,
+            estranged,
             fleet,
             site_ids,
             links_made: 0,
@@ -71,6 +86,10 @@ impl Acceptor {
         loop {
             let incoming = tokio::select! {
                 incoming = listener.accept() => incoming,
+                Some(peer) = self.estranged.recv() => {
+                    self.shun(peer);
+                    continue;
+                }
                 Ok(()) = stored.changed() => {
                     let old = std::mem::replace(&mut rules, stored.borrow_and_update().rules.set.clone());
                     if !Arc::ptr_eq(&old, &rules) {
@@ -90,7 +109,15 @@ impl Acceptor {
     }
 
     fn greet_site(&mut self, incoming: Incoming) {
-        let Some(site) = self.site_id(&incoming.hello.name) else { return self.greet_stranger(incoming) };
+        let site = self.site_id(&incoming.hello.name);
+        if let Some(edition) =
+            incoming.hello.edition.filter(|_| site.is_none() || incoming.hello.was_turned_away)
+        {
+            // A stranger dials again by itself. A member does not, so its word is kept for a leader that is yet to start.
+            let tries = if site.is_some() { OUTSIDER_TRIES } else { 1 };
+            tokio::spawn(tell_of_outsider(self.driver.clone(), incoming.hello.name.clone(), edition, tries));
+        }
+        let Some(site) = site else { return self.greet_stranger(incoming) };
         self.links_made += 1;
         let allowance =
             self.allowances.entry(site).or_insert_with(|| Allowance::new(self.size_limit.clone()));
@@ -123,11 +150,25 @@ impl Acceptor {
             tokio::spawn(incoming.refuse(why));
             return;
         };
+        let process = self.peer_processes.entry(peer).or_default();
+        if *process == (incoming.hello.incarnation, true) {
+            tokio::spawn(incoming.refuse(ANOTHER_STORE));
+            return;
+        }
+        *process = (incoming.hello.incarnation, false);
         let lane = incoming.hello.lane;
         let link = self.peers_runtime.spawn(peers::receive_from(incoming, peer, self.driver.clone()));
         if let Some(replaced) = self.peer_links.insert((peer, lane), link.abort_handle()) {
             replaced.abort();
         }
+    }
+
+    /// Hears no more of a peer until one of the two has restarted.
+    fn shun(&mut self, peer: CoordinatorId) {
+        let name = self.peer_ids.iter().find_map(|(name, id)| (*id == peer).then_some(name));
+        tracing::error!(coordinator = name, "{ANOTHER_STORE}");
+        self.peer_processes.entry(peer).or_default().1 = true;
+        self.peer_links.extract_if(|(of, _), _| *of == peer).for_each(|(_, link)| link.abort());
     }
 
     fn site_id(&mut self, name: &str) -> Option<SiteId> {
@@ -137,5 +178,14 @@ impl Acceptor {
             self.fleet = fleet;
         }
         self.site_ids.get(name).copied()
+    }
+}
+
+async fn tell_of_outsider(driver: driver::Handle, name: String, edition: Edition, tries: usize) {
+    for name in std::iter::repeat_n(name, tries) {
+        if driver.call(move |machine, _| machine.handle_outsider(name, edition)).await != Some(false) {
+            return;
+        }
+        tokio::time::sleep(OUTSIDER_TRIES_APART).await;
     }
 }

@@ -3,6 +3,7 @@
 mod accept;
 mod allowance;
 mod backlog;
+mod estranged;
 mod peers;
 mod side_lane;
 mod site;

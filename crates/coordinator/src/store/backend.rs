@@ -56,6 +56,11 @@ pub trait Backend: Send + Sync {
     /// Deletes records, and frees the space of everything deleted or replaced so far.
     async fn remove(&self, stamps: &[Stamp]);
 
+    /// Why it gives no answer, if that takes an operator to mend.
+    fn fault(&self) -> Option<String> {
+        None
+    }
+
     /// Waits until it has [rejected](Rejected) a request since the last such call, as it does when it is full.
     async fn rejection(&self) {
         std::future::pending().await

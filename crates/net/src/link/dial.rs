@@ -4,8 +4,10 @@ use std::ops::Range;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
+use safezone_protocol::Edition;
 use safezone_protocol::wire::Message;
 use tokio::net::TcpStream;
+use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
 use super::frame::Frames;
@@ -62,6 +64,7 @@ pub struct Dialer {
     traffic: Traffic,
     must_pause: bool,
     membership: Membership,
+    edition: watch::Receiver<Option<Edition>>,
 }
 
 impl Dialer {
@@ -74,12 +77,18 @@ impl Dialer {
             traffic: traffic.clone(),
             must_pause: false,
             membership: Membership::default(),
+            edition: watch::channel(None).1,
         }
     }
 
     /// Has it keep `membership` up to date.
     pub fn noting(self, membership: &Membership) -> Self {
         Self { membership: membership.clone(), ..self }
+    }
+
+    /// Has each hello name the edition that its site follows then.
+    pub fn naming(self, edition: watch::Receiver<Option<Edition>>) -> Self {
+        Self { edition, ..self }
     }
 
     /// Dials until a link is up. An attempt comes after a pause, unless it is the first or the last timed out.
@@ -124,7 +133,9 @@ impl Dialer {
             frames.writer.flow = self.traffic.sent.clone();
             frames.reader.flow = self.traffic.received.clone();
         }
-        frames.writer.write(&self.hello.encode()).await?;
+        let (edition, was_turned_away) = (*self.edition.borrow(), self.membership.refusal().is_some());
+        let hello = Some(Hello { edition, was_turned_away, ..self.hello.clone() }).filter(Hello::fits);
+        frames.writer.write(&hello.as_ref().unwrap_or(&self.hello).encode()).await?;
         let answer = read_answer(&frames.reader.read(MAX_GREETING_BYTES).await?);
         self.membership.note(&answer);
         answer?;

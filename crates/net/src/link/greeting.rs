@@ -2,7 +2,7 @@
 //! why they cannot.
 //!
 //! A hello is [`MAGIC`], the dialer's wire version in two bytes, the role in one, and lines of text: the name, the URL,
-//! the incarnation, and any labels with tabs between them. An answer that admits is a zero byte and the listener's version in two. Any other is the reason
+//! the incarnation, any labels with tabs between them, and any edition. An answer that admits is a zero byte and the listener's version in two. Any other is the reason
 //! for refusing. Further lines of a hello and further bytes of an admission are skipped.
 
 use std::collections::BTreeMap;
@@ -10,6 +10,7 @@ use std::fmt;
 
 use safezone_protocol::message::Lane;
 use safezone_protocol::wire::{VERSION, WireError};
+use safezone_protocol::{Edition, Tick};
 
 use super::LinkError;
 
@@ -71,10 +72,14 @@ pub struct Hello {
     pub name: String,
     /// Where a site says that it serves HTTP. Nothing checks this.
     pub url: Option<String>,
-    /// The process of a site that will report on this link, as its reports name it.
+    /// The process that is dialing. A site's reports name it in the same way.
     pub incarnation: Option<u64>,
     /// The labels that a site would like to join with. They have no control characters.
     pub labels: BTreeMap<String, String>,
+    /// The edition that a site follows. It can say so here even if it is no member.
+    pub edition: Option<Edition>,
+    /// Whether a site that has one was last told that it is no member.
+    pub was_turned_away: bool,
     /// Which of a coordinator's links to another this is.
     pub lane: Lane,
 }
@@ -88,6 +93,8 @@ impl Hello {
             url: Some(url.into()),
             incarnation: None,
             labels: BTreeMap::new(),
+            edition: None,
+            was_turned_away: false,
             lane: Lane::MAIN,
         }
     }
@@ -100,6 +107,8 @@ impl Hello {
             url: None,
             incarnation: None,
             labels: BTreeMap::new(),
+            edition: None,
+            was_turned_away: false,
             lane: Lane::MAIN,
         }
     }
@@ -112,7 +121,14 @@ impl Hello {
     pub(super) fn encode(&self) -> Vec<u8> {
         let incarnation = self.incarnation.map(|it| format!("{it:x}")).unwrap_or_default();
         let labels = Vec::from_iter(self.labels.iter().map(|(name, value)| format!("{name}={value}")));
-        let labels = if labels.is_empty() { String::new() } else { format!("\n{}", labels.join("\t")) };
+        let labels = match self.edition {
+            Some(Edition { since, digest, members, labels: of_labels }) => {
+                let flag = u8::from(self.was_turned_away);
+                format!("\n{}\n{:x} {digest:x} {members:x} {of_labels:x} {flag}", labels.join("\t"), since.0)
+            }
+            None if labels.is_empty() => String::new(),
+            None => format!("\n{}", labels.join("\t")),
+        };
         let text =
             format!("{}\n{}\n{incarnation}{labels}", self.name, self.url.as_deref().unwrap_or_default());
         [MAGIC, &VERSION.to_be_bytes(), &[self.role as u8 + self.lane.0], text.as_bytes()].concat()
@@ -140,8 +156,25 @@ impl Hello {
             line().map(|it| u64::from_str_radix(it, 16)).transpose().map_err(|_| malformed())?;
         let labels = line().unwrap_or_default().split('\t').filter_map(|label| label.split_once('='));
         let labels = labels.map(|(name, value)| (name.to_owned(), value.to_owned())).collect();
-        Ok(Self { role, name, url, incarnation, labels, lane })
+        let (edition, was_turned_away) = line().and_then(read_edition).unzip();
+        Ok(Self {
+            role,
+            name,
+            url,
+            incarnation,
+            labels,
+            edition,
+            was_turned_away: was_turned_away == Some(true),
+            lane,
+        })
     }
+}
+
+fn read_edition(line: &str) -> Option<(Edition, bool)> {
+    let mut numbers = line.split(' ').map_while(|word| u64::from_str_radix(word, 16).ok());
+    let (since, digest) = (Tick(numbers.next()?), numbers.next()?);
+    let (members, labels) = (numbers.next()?.try_into().ok()?, numbers.next()?.try_into().ok()?);
+    Some((Edition { since, digest, members, labels }, numbers.next()? == 1))
 }
 
 #[cfg(test)]
@@ -153,7 +186,9 @@ mod tests {
         let labels = [("a".into(), "b=c".into()), ("region".into(), "eu west".into())].into();
         let site =
             Hello { incarnation: Some(u64::MAX), labels, ..Hello::site("site-7", "http://127.0.0.1:9100") };
-        for hello in [site, Hello::peer("coordinator-1")] {
+        let edition = Some(Edition { since: Tick(7), digest: u64::MAX, members: 1, labels: 2 });
+        let outsider = Hello { edition, was_turned_away: true, ..Hello::site("a", "b") };
+        for hello in [site, outsider, Hello::peer("coordinator-1")] {
             assert_eq!(Hello::decode(&hello.encode()).unwrap(), hello);
         }
     }

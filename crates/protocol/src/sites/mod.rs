@@ -11,6 +11,7 @@ mod former_rules;
 mod identity;
 mod integrity;
 mod lease;
+mod outsiders;
 mod progress;
 mod screen;
 #[cfg(test)]

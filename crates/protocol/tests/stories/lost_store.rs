@@ -2,6 +2,7 @@
 
 use safezone_protocol::store::{Fleet, Maintenance, Stored};
 use safezone_protocol::{Edition, Reason, SiteId, Status, Tick};
+use safezone_rules::table::Table;
 
 use crate::floods::are_vouched_for;
 use crate::groups::{ERRORS, FAILING, seconds_to_fire};
@@ -410,5 +411,51 @@ fn the_view_vouches_for_no_key_while_the_past_of_a_rule_that_was_applied_again_i
                 assert_eq!(vouched, [false], "at {ms} ms, after filling for {filling_ms} ms");
             }
         }
+    }
+}
+
+#[test]
+fn a_store_that_has_lost_a_row_calls_no_key_safe_and_pages_by_no_old_limit() {
+    let apply = |stage: &mut Stage, rows: &str| {
+        let table = Table::from_csv(format!("customer,most\n{rows}").as_bytes(), &[]).unwrap();
+        let tables = stage.back_up().tables.with("t", Some(table)).unwrap();
+        stage.first().0.apply_tables(tables).unwrap();
+        stage.run(3_000);
+    };
+    let answers = |stage: &Stage| ["gold", "lax"].map(|key| stage.answer_for(key).unwrap());
+    let rule = "value = 'mean(status >= 500)'\ntable = 't'\nabove = { column = 'most', default = 0.3 }";
+    for which in 0..2 {
+        let mut stage = Stage::keyed(1, rule);
+        let empty = stage.back_up();
+        stage.run(5_000);
+        apply(&mut stage, "gold,0.5");
+        let backups = [empty, stage.back_up()];
+        apply(&mut stage, "gold,0.1\nlax,0.9");
+        stage.set(1, "gold", [2_000, 400]);
+        stage.set(1, "lax", [2_000, 1_000]);
+        stage.run(4_000);
+        assert_eq!(answers(&stage), ["FIRING", "SAFE"]);
+
+        stage.restore(backups[which].clone());
+        stage.changes.clear();
+        let transcript = stage.run(8_000);
+        assert!(!stage.has_paged() && !transcript.contains("SAFE"), "{transcript}");
+        assert_eq!(answers(&stage), ["UNCERTAIN"; 2]);
+        apply(&mut stage, "gold,0.1\nlax,0.9");
+        assert_eq!(answers(&stage), ["FIRING", "SAFE"]);
+    }
+}
+
+#[test]
+fn two_sites_that_cannot_link_show_that_the_store_has_lost_them_and_one_does_not() {
+    let lost = Edition { since: Tick(40), digest: 1, ..Edition::default() };
+    for is_second_retired in [false, true] {
+        let mut stage = Stage::settled(1);
+        (0..2).for_each(|_| assert!(stage.first().0.handle_outsider("new".into(), lost)));
+        stage.run(3_000);
+        assert!(is_safe(&stage));
+        let in_force = *stage.back_up().lineage.editions.last().unwrap();
+        stage.first().0.handle_outsider("other".into(), if is_second_retired { in_force } else { lost });
+        assert_held(&mut stage);
     }
 }

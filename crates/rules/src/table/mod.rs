@@ -14,7 +14,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 pub use safezone_zones::Limit;
-use xxhash_rust::xxh3::xxh3_64;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 pub use self::binding::Limits;
 pub use self::number::read as read_number;
@@ -214,6 +214,20 @@ impl Tables {
         }
         let is_too_large = next.shards().map(|shard| shard.text().len()).sum::<usize>() > MAX_BYTES;
         if is_too_large || next.shards().count() > 2 * MAX_SHARDS { Err(too_large()) } else { Ok(next) }
+    }
+
+    /// A hash of their names, columns and rows, unless there is no table. It leaves out how the rows are spread over shards,
+    /// so applying their saved files gives the same one. Stores and sites hold it.
+    pub fn digest(&self) -> Option<u64> {
+        let of_table = |(name, table): (&String, &Arc<Table>)| {
+            let rows = table.shards.iter().map(|shard| shard.rows_digest).fold(0, u64::wrapping_add);
+            table
+                .columns
+                .iter()
+                .chain([name])
+                .fold(rows, |digest, text| xxh3_64_with_seed(text.as_bytes(), digest))
+        };
+        self.by_name.iter().map(of_table).reduce(u64::wrapping_add)
     }
 
     /// The shards of all of them.

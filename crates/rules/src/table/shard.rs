@@ -66,6 +66,8 @@ pub struct Shard {
     /// Where each row starts, and where the last one ends.
     bounds: Box<[u32]>,
     digest: u64,
+    /// The sum of its rows' hashes.
+    pub(super) rows_digest: u64,
 }
 
 impl Shard {
@@ -75,6 +77,7 @@ impl Shard {
         Self {
             bounds: [0].into_iter().chain(ends).collect(),
             digest: xxh3_64(text.as_bytes()),
+            rows_digest: Row::all_in(&text).map(|row| xxh3_64(row.0.as_bytes())).fold(0, u64::wrapping_add),
             text: text.into(),
         }
     }

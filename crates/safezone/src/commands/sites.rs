@@ -1,8 +1,7 @@
 //! `safezone sites`.
 
-use std::collections::{BTreeMap, BTreeSet};
 use std::io::Write;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::Context;
@@ -35,7 +34,7 @@ enum Action {
     Maintenance(Maintenance),
     /// Give up the input that sites have lost, as after a new disk. Their rules can then be SAFE, and cuts name the gap
     AcceptLoss(Named),
-    /// Make the members and their labels those of a saved list, in one edit. Sites that it lacks are retired
+    /// Make the members, their labels and their accepted losses those of a saved list, in one edit. Sites that it lacks are retired
     Restore(Saved),
 }
 
@@ -100,7 +99,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     crate::runtime::block_on(async {
         match args.action {
             Action::List(common) => list(&common).await,
-            Action::Restore(saved) => restore(&saved).await,
+            Action::Restore(Saved { file, common }) => change(&common, restoring(&file)?).await,
             Action::Add(Named { names, common }) => {
                 change(&common, FleetChange { add: names, ..FleetChange::default() }).await
             }
@@ -130,36 +129,11 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     })
 }
 
-/// Site by site, each region would for a while be only some of its sites, and a total that fires `below` would page.
-/// See `restoring_the_fleet_pages_for_no_region_that_is_half_labelled`.
-async fn restore(Saved { file, common }: &Saved) -> anyhow::Result<()> {
-    let text = std::fs::read(file).with_context(|| format!("cannot read {}", file.display()))?;
-    let saved: Sites = serde_json::from_slice(&text)
+/// The edit that makes the fleet that of a saved list.
+pub fn restoring(file: &Path) -> anyhow::Result<FleetChange> {
+    let saved = serde_json::from_str(&crate::files::read(file)?)
         .with_context(|| format!("{} is not what `safezone sites list --json` prints", file.display()))?;
-    let client = Client::new(&common.client)?;
-    let mut difference = change_to(&saved, &client.get("/v1/sites").await?);
-    if !difference.add.is_empty() {
-        // A site that had been retired comes back with the labels that it left with, which show only then.
-        client.change_fleet(&difference).await.map_err(with_doubt)?;
-        difference = change_to(&saved, &client.get("/v1/sites").await?);
-    }
-    change(common, difference).await
-}
-
-fn change_to(saved: &Sites, running: &Sites) -> FleetChange {
-    let names: BTreeSet<_> = saved.sites.iter().map(|site| &site.name).collect();
-    let members: BTreeMap<_, _> = running.sites.iter().map(|site| (&site.name, &site.labels)).collect();
-    let relabelled = saved.sites.iter().filter(|site| members.get(&site.name) != Some(&&site.labels));
-    let label = relabelled.map(|site| {
-        let labels = members.get(&site.name).into_iter().flat_map(|old| old.keys()).chain(site.labels.keys());
-        (site.name.clone(), labels.map(|label| (label.clone(), site.labels.get(label).cloned())).collect())
-    });
-    FleetChange {
-        add: names.iter().filter(|name| !members.contains_key(*name)).map(|name| name.to_string()).collect(),
-        retire: members.keys().filter(|name| !names.contains(*name)).map(|name| name.to_string()).collect(),
-        label: label.filter(|(_, labels): &(_, BTreeMap<_, _>)| !labels.is_empty()).collect(),
-        ..FleetChange::default()
-    }
+    Ok(FleetChange { restore: Some(saved), ..FleetChange::default() })
 }
 
 async fn warn_of_open_alerts(common: &Common) -> anyhow::Result<()> {

@@ -32,10 +32,10 @@ async fn an_accepted_loss_is_named_in_cuts_outlasts_restarts_and_excuses_no_late
     let mut cluster = Cluster::start(Spec::new(BINARY, CONFIG, 2)).await.unwrap();
     let url = cluster.url(COORDINATOR).to_owned();
     until(&cluster, Value::Null).await;
-    let early = cluster.http().post(format!("{url}/v1/sites")).json(&json!({"accept_loss": ["site-1"]}));
-    assert!(early.send().await.unwrap().text().await.unwrap().contains("not known to have lost"));
-
     for round in 1..=2 {
+        let early = cluster.http().post(format!("{url}/v1/sites")).json(&json!({"accept_loss": ["site-1"]}));
+        assert!(early.send().await.unwrap().text().await.unwrap().contains("not known to have lost"));
+
         let mut sent = Value::Null;
         for site in [Node::Site(0), WIPED] {
             let post = cluster.http().post(format!("{}/v1/records", cluster.url(site)));

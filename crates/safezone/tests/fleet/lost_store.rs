@@ -9,13 +9,14 @@ use serde_json::Value;
 
 use crate::harness::{BINARY, any_coordinator, copy_store, on_etcd, safezone};
 use crate::pages::chain::start_receiver;
+use crate::restores::follow_the_runbook;
 
 const FIRST: &str = "[[rule]]\nname = 'busy'\nvalue = 'count()'\nabove = 1000\n";
 const ADDED: &str = "[[rule]]\nname = 'errors'\nvalue = 'sum(status >= 500)'\nwindow = '1d'\nabove = 5\n\
                      [fields]\nstatus = { type = 'number' }\n";
 const COORDINATOR: Node = Node::Coordinator(0);
 
-fn run(cluster: &Cluster, arguments: &[&str]) -> String {
+pub fn run(cluster: &Cluster, arguments: &[&str]) -> String {
     safezone(&[arguments, &["--url", &any_coordinator(cluster)]].concat())
 }
 
@@ -25,7 +26,7 @@ fn apply(cluster: &Cluster, source: &str) {
     run(cluster, &["rules", "apply", file.to_str().unwrap()]);
 }
 
-async fn until(cluster: &Cluster, rule: &str, field: &str, wanted: &str) -> Value {
+pub async fn until(cluster: &Cluster, rule: &str, field: &str, wanted: &str) -> Value {
     let path = format!("/v1/rules/{rule}");
     let look = async || cluster.get(COORDINATOR, &path).await.filter(|status| status[field] == wanted);
     wait_until(&format!("{rule} is {wanted}"), Duration::from_secs(60), look).await.unwrap()
@@ -165,14 +166,8 @@ async fn restoring_the_fleet_pages_for_no_region_that_is_half_labelled() {
     until(&cluster, "busy", "reason_code", "store_behind").await;
     // The store has a label and a member that the fleet no longer had.
     run(&cluster, &["sites", "label", "site-0", "rack=1"]);
-    let runbook =
-        include_str!("../../../../docs/guides/runbook.md").split_once("### Restoring it").unwrap().1;
-    let commands = runbook.split_once("```sh\n").unwrap().1.split_once("safezone store confirm").unwrap().0;
-    // The pause gives a cut time to show what each command has left.
-    let script = format!("safezone() {{ {BINARY} \"$@\" && sleep 0.5; }}\n{commands}");
-    let mut bash = Command::new("bash");
-    bash.args(["-ec", &script]).current_dir(cluster.dir()).env("SAFEZONE_URL", any_coordinator(&cluster));
-    assert!(bash.status().unwrap().success());
+    fs::create_dir(cluster.dir().join("tables")).unwrap();
+    follow_the_runbook(&cluster, "safezone sites restore", "");
     let history = cluster.get(COORDINATOR, "/v1/rules/quiet/history").await.unwrap().to_string();
     assert!(!history.contains("\"across\":true") && !history.contains("FIRING"), "{history}");
     assert_eq!(until(&cluster, "quiet", "status", "SAFE").await["value"], 20.0);

@@ -33,6 +33,7 @@ mod readers;
 mod regions;
 mod releases;
 mod repeated_edits;
+mod restores;
 mod rule_changes;
 mod rule_files;
 mod rule_language;

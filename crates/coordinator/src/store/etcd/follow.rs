@@ -8,11 +8,13 @@ use std::time::Duration;
 use anyhow::Context;
 use bytes::Bytes;
 use safezone_store::record::{Packed, Stamp};
+use tokio::sync::watch::Sender;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::Keys;
 use super::grpc::Member;
 use super::messages::RangeRequest;
+use super::unity::{Unity, until_one};
 use crate::store::shared_copy::{SharedCopy, bytes_of};
 
 /// How long to trust a silent watch before looking anyway.
@@ -33,10 +35,10 @@ const FETCH_PATIENCE: Duration = Duration::from_millis(1_500);
 /// So its first page is short.
 const RECORDS_PER_FIRST_PAGE: i64 = 16;
 
-pub async fn follow(member: Member, keys: Keys, copy: SharedCopy) {
+pub async fn follow(member: Member, keys: Keys, copy: SharedCopy, unity: Sender<Unity>) {
     let mut failing = false;
     loop {
-        if let Err(error) = watch(&member, &keys, &copy, &mut failing).await {
+        if let Err(error) = watch(&member, &keys, &copy, &unity, &mut failing).await {
             member.note_lost();
             if !std::mem::replace(&mut failing, true) {
                 tracing::warn!(member = member.url, "cannot follow an etcd member: {error:#}");
@@ -46,7 +48,13 @@ pub async fn follow(member: Member, keys: Keys, copy: SharedCopy) {
     }
 }
 
-async fn watch(member: &Member, keys: &Keys, copy: &SharedCopy, failing: &mut bool) -> anyhow::Result<()> {
+async fn watch(
+    member: &Member,
+    keys: &Keys,
+    copy: &SharedCopy,
+    unity: &Sender<Unity>,
+    failing: &mut bool,
+) -> anyhow::Result<()> {
     let (mut writes, _wanted) = member.watch(keys.head()).await?;
     let mut silent_looks = 0;
     while silent_looks < SILENT_LOOKS_MAX {
@@ -54,6 +62,7 @@ async fn watch(member: &Member, keys: &Keys, copy: &SharedCopy, failing: &mut bo
             Ok(chunk) => silent_looks = chunk?.map(|_| 0).context("it ended the watch")?,
             Err(_) => silent_looks += 1,
         }
+        until_one(unity).await;
         look(member, keys, copy).await?;
         if std::mem::take(failing) {
             tracing::info!(member = member.url, "following an etcd member again");

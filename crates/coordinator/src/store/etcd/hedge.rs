@@ -8,11 +8,12 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use tokio::sync::Notify;
+use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::delay::Delay;
 use super::grpc::{Failure, Member};
+use super::unity::{Unity, until_one};
 use crate::store::backend::Rejected;
 
 /// The least time between attempts at a small request.
@@ -37,12 +38,19 @@ pub struct Members {
     delay: Mutex<Delay>,
     /// Told of each permanent error.
     pub rejections: Notify,
+    pub unity: watch::Sender<Unity>,
 }
 
 impl Members {
     pub fn new(all: Vec<Member>) -> Self {
         assert!(!all.is_empty());
-        Self { all, usual: Mutex::default(), delay: Mutex::default(), rejections: Notify::new() }
+        Self {
+            all,
+            usual: Mutex::default(),
+            delay: Mutex::default(),
+            rejections: Notify::new(),
+            unity: watch::Sender::default(),
+        }
     }
 
     /// The first answer, however long that takes. Attempts start at least `gap` apart, and stop at a permanent error.
@@ -54,6 +62,7 @@ impl Members {
     where
         F: Future<Output = Result<T, Failure>>,
     {
+        until_one(&self.unity).await;
         let mut nearest_first: Vec<&Member> = self.all.iter().collect();
         nearest_first.sort_by_cached_key(|member| member.round_trip_us());
         let start = |nth: usize| {

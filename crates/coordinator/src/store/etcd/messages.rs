@@ -39,6 +39,8 @@ pub struct RangeResponse {
 
 #[derive(Clone, PartialEq, Message)]
 pub struct Header {
+    #[prost(uint64, tag = "1")]
+    pub cluster_id: u64,
     #[prost(int64, tag = "3")]
     pub revision: i64,
     #[prost(uint64, tag = "4")]

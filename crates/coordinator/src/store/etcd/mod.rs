@@ -5,6 +5,7 @@ mod follow;
 mod grpc;
 mod hedge;
 mod messages;
+mod unity;
 
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
@@ -19,6 +20,7 @@ use tokio::time::{Instant, sleep, timeout};
 use self::grpc::{Failure, Member};
 use self::hedge::{GAP, Members, SLOW_GAP};
 use self::messages::{Compare, Is, RangeRequest, RangeResponse, RequestOp, TxnRequest};
+use self::unity::Unity;
 use super::backend::{Backend, Head, Rejected};
 use super::first_note;
 use super::shared_copy::SharedCopy;
@@ -92,8 +94,17 @@ impl Etcd {
     }
 
     pub(super) fn feed(&self, copy: &SharedCopy) {
-        for member in &self.members.all {
-            tokio::spawn(follow::follow(member.clone(), self.keys.clone(), copy.clone()));
+        let Members { all, unity, .. } = &self.members;
+        if all.len() > 1 {
+            unity.send_replace(Unity::Unchecked);
+            tokio::spawn(unity::keep_checking(
+                all.clone(),
+                RangeRequest::of(self.keys.head()),
+                unity.clone(),
+            ));
+        }
+        for member in all {
+            tokio::spawn(follow::follow(member.clone(), self.keys.clone(), copy.clone(), unity.clone()));
         }
     }
 
@@ -246,6 +257,10 @@ impl Backend for Etcd {
             }
         }
         self.compact().await;
+    }
+
+    fn fault(&self) -> Option<String> {
+        if let Unity::Split(why) = &*self.members.unity.borrow() { Some(why.clone()) } else { None }
     }
 
     async fn rejection(&self) {

@@ -327,3 +327,30 @@ async fn a_full_etcd_is_swept_although_nobody_can_lead() {
         () = leader.store.sweep_when_full() => unreachable!(),
     }
 }
+
+#[tokio::test]
+async fn members_of_different_clusters_are_neither_read_nor_written_even_if_their_ids_are_alike() {
+    let mut cluster = lay_out();
+    // This is what a restore with no flags makes of each member.
+    for member in 0..3 {
+        let argv = &mut cluster[Node::Etcd(member)].entry.argv;
+        let peer = "http://127.0.0.1:1";
+        for (flag, value) in [
+            ("--name", "one"),
+            ("--initial-advertise-peer-urls", peer),
+            ("--initial-cluster", &format!("one={peer}")),
+        ] {
+            let at = argv.iter().position(|word| word == flag).unwrap();
+            argv[at + 1] = value.into();
+        }
+    }
+    start(&mut cluster).await;
+    let mut leader = replica(&cluster, 0, seed(4)).await;
+    let first =
+        Etcd::new(&cluster.urls(Role::Etcd)[..1], "test/", &safezone_net::Security::default()).unwrap();
+    assert!(Author::new(Store::etcd(first, seed(4), AMPLE), 1).claims(0, 5).await);
+    let fault =
+        wait_until("the split is found", Duration::from_secs(60), async || leader.store.fault()).await;
+    assert!(fault.unwrap().contains("not members of one etcd"));
+    assert!(timeout(Duration::from_millis(300), leader.claims(5, 6)).await.is_err());
+}

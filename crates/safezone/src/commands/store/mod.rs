@@ -1,5 +1,7 @@
 //! `safezone store`.
 
+mod saved;
+
 use std::io::Write;
 
 use safezone_coordinator::CopyArgs;
@@ -9,7 +11,7 @@ use safezone_net::ClientArgs;
 
 use crate::print;
 
-/// Move the coordinators' store, or mend it after it was lost or restored from a backup
+/// Save the configuration, move the coordinators' store, or mend it after it was lost or restored from a backup
 #[derive(clap::Args)]
 pub struct Args {
     #[command(subcommand)]
@@ -18,7 +20,11 @@ pub struct Args {
 
 #[derive(clap::Subcommand)]
 enum Action {
-    /// Make the store's rules and fleet replace those that the sites run. Put them right first: sites drop the sums and
+    /// Save the rules, the tables and the fleet together, in a new folder
+    Save(saved::Args),
+    /// Put a saved folder back into a store that has lost edits. Rules, tables and sites that it lacks are removed
+    Restore(saved::Args),
+    /// Make the store's rules, tables and fleet replace those that the sites run. Put them right first: sites drop the sums and
     /// the fields that these rules do not need. Alerts whose past is unknown start afresh
     Confirm {
         /// Print JSON
@@ -33,6 +39,8 @@ enum Action {
 
 pub fn run(args: Args) -> anyhow::Result<()> {
     match args.action {
+        Action::Save(args) => crate::runtime::block_on(args.save()),
+        Action::Restore(args) => crate::runtime::block_on(args.restore()),
         Action::Confirm { json, client } => confirm(json, &client),
         Action::Copy(args) => {
             let (records, notes) = crate::runtime::block_on(args.copy())?;

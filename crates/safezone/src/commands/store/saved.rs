@@ -1,0 +1,126 @@
+//! `safezone store save` and `safezone store restore`: the whole configuration as a folder of files.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::io::Write;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, bail, ensure};
+use safezone_coordinator::client::{Client, with_doubt};
+use safezone_coordinator::json::{RunningConfig, Sites, TableList};
+use safezone_net::ClientArgs;
+use safezone_rules::RuleSet;
+use safezone_rules::namespace::{DEFAULT_NAMESPACE, check_name, namespaces_in};
+use safezone_rules::table::Table;
+
+const RULES: &str = "rules.toml";
+const SITES: &str = "sites.json";
+const TABLES: &str = "tables";
+
+/// How often a save begins again because somebody has edited the rules or the fleet meanwhile.
+const TRIES: usize = 5;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The folder, with rules.toml, sites.json and tables/NAME.csv
+    folder: PathBuf,
+    #[command(flatten)]
+    client: ClientArgs,
+}
+
+impl Args {
+    pub async fn save(&self) -> anyhow::Result<()> {
+        let (client, folder) = (Client::new(&self.client)?, self.folder.display());
+        ensure!(
+            !self.folder.exists(),
+            "{folder} exists; name a new folder, so that a failure cannot spoil the last copy"
+        );
+        for _ in 0..TRIES {
+            let Some(files) = fetch(&client).await? else { continue };
+            self.write(&files).with_context(|| format!("cannot write {folder}"))?;
+            return Ok(writeln!(std::io::stdout(), "saved the rules, the tables and the fleet in {folder}")?);
+        }
+        bail!("the rules or the fleet keep changing, so nothing was saved; try again")
+    }
+
+    fn write(&self, files: &[(String, Vec<u8>)]) -> std::io::Result<()> {
+        fs::create_dir_all(self.folder.join(TABLES))?;
+        files.iter().try_for_each(|(name, content)| {
+            let mut file = File::create(self.folder.join(name))?;
+            file.write_all(content).and_then(|()| file.sync_all())
+        })
+    }
+
+    /// A store that is behind calls nothing SAFE until all of these edits are made, so they take effect as one.
+    pub async fn restore(&self) -> anyhow::Result<()> {
+        let fleet = crate::commands::sites::restoring(&self.folder.join(SITES))?;
+        let source = crate::files::read(&self.folder.join(RULES))?;
+        RuleSet::parse_new(&source).context(RULES)?;
+        let tables = read_tables(&self.folder.join(TABLES))?;
+
+        let client = Client::new(&self.client)?;
+        client.change_fleet(&fleet).await.map_err(with_doubt)?;
+        for (name, file) in &tables {
+            let applied = client.apply_table(name, file.clone().into(), false).await;
+            applied.map_err(with_doubt).with_context(|| format!("cannot apply the table {name}"))?;
+        }
+        let mut warnings = client.apply(&source, false).await.map_err(with_doubt)?.warnings;
+        let running: RunningConfig = client.get("/v1/config").await?;
+        for name in (&namespaces_in(&running.source) - &namespaces_in(&source))
+            .into_iter()
+            .filter(|it| *it != DEFAULT_NAMESPACE)
+        {
+            warnings = client
+                .apply_to(Some(name), "# Removed.", Some(running.version))
+                .await
+                .map_err(with_doubt)?
+                .warnings;
+        }
+        let TableList { tables: stored, .. } = client.get("/v1/tables").await?;
+        for table in stored.iter().filter(|table| !tables.contains_key(&table.name)) {
+            client.remove_table(&table.name).await.map_err(with_doubt)?;
+            warnings = client.apply(&source, true).await?.warnings;
+        }
+        warnings.iter().try_for_each(|warning| writeln!(std::io::stderr(), "warning: {warning}"))?;
+        Ok(writeln!(
+            std::io::stdout(),
+            "the rules, the tables and the fleet are those of {}",
+            self.folder.display()
+        )?)
+    }
+}
+
+/// The files by their names, unless the rules or the fleet changed while they were read. The fleet's is the last, so a folder
+/// that was written only in part cannot be restored.
+async fn fetch(client: &Client) -> anyhow::Result<Option<Vec<(String, Vec<u8>)>>> {
+    let read = async || {
+        anyhow::Ok((
+            client.get::<RunningConfig>("/v1/config").await?,
+            client.get::<Sites>("/v1/sites").await?,
+        ))
+    };
+    let (config, fleet) = read().await?;
+    let mut files = vec![(RULES.to_owned(), config.source.clone().into_bytes())];
+    for table in client.get::<TableList>("/v1/tables").await?.tables {
+        files.push((format!("{TABLES}/{}.csv", table.name), client.table(&table.name).await?.into()));
+    }
+    files.push((SITES.into(), serde_json::to_vec_pretty(&fleet)?));
+    let (later, later_fleet) = read().await?;
+    Ok((later.source == config.source && later_fleet.fleet_version == fleet.fleet_version).then_some(files))
+}
+
+/// Each table's file by its name. A mistake in any is found before anything is changed.
+fn read_tables(folder: &Path) -> anyhow::Result<BTreeMap<String, String>> {
+    let mut tables = BTreeMap::new();
+    for entry in fs::read_dir(folder).with_context(|| format!("cannot read {}", folder.display()))? {
+        let path = entry?.path();
+        let Some(name) = path.file_name().and_then(|name| name.to_str()?.strip_suffix(".csv")) else {
+            continue;
+        };
+        let file = crate::files::read(&path)?;
+        let checked = check_name("table", name).and_then(|()| Table::from_csv(file.as_bytes(), &[]));
+        checked.map_err(anyhow::Error::msg).with_context(|| format!("cannot use {}", path.display()))?;
+        tables.insert(name.to_owned(), file);
+    }
+    Ok(tables)
+}

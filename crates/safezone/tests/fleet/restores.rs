@@ -1,0 +1,178 @@
+//! The rules, the namespaces, the tables, the fleet and its accepted losses are saved, missed and put back as one.
+
+use std::collections::BTreeSet;
+use std::fs;
+use std::process::Command;
+use std::time::Duration;
+
+use safezone_lab::cluster::{Cluster, Node, Role, Spec, wait_until};
+use serde_json::{Value, json};
+
+use crate::harness::{BINARY, any_coordinator, client, on_etcd};
+use crate::lost_store::{run, until};
+use crate::pages::chain::start_receiver;
+
+const PATIENCE: Duration = Duration::from_secs(60);
+const COORDINATOR: Node = Node::Coordinator(0);
+const BUSY: &str = "[[rule]]\nname = 'busy'\nvalue = 'count()'\nabove = 1000\n";
+
+/// Runs the runbook's block of commands that has these words, after the `prelude`.
+pub fn follow_the_runbook(cluster: &Cluster, words: &str, prelude: &str) {
+    let blocks = include_str!("../../../../docs/guides/runbook.md").split("```sh\n").skip(1);
+    let block = blocks.filter_map(|it| it.split("```").next()).find(|it| it.contains(words)).unwrap();
+    // The pause gives a cut time to show what each command has left.
+    let script = format!("safezone() {{ {BINARY} \"$@\" && sleep 0.5; }}\n{prelude}\n{block}");
+    let mut bash = Command::new("bash");
+    bash.args(["-ec", &script]).current_dir(cluster.dir()).env("SAFEZONE_URL", any_coordinator(cluster));
+    assert!(bash.env("ETCDCTL_ENDPOINTS", cluster.urls(Role::Etcd).join(",")).status().unwrap().success());
+}
+
+fn flag<'a>(cluster: &'a mut Cluster, node: Node, name: &str) -> &'a mut String {
+    let argv = &mut cluster[node].entry.argv;
+    let at = argv.iter().position(|word| word == name).unwrap();
+    &mut argv[at + 1]
+}
+
+async fn send(cluster: &Cluster, site: usize, records: Value) {
+    let post = cluster.http().post(format!("{}/v1/records", cluster.url(Node::Site(site))));
+    post.json(&records).send().await.unwrap().error_for_status().unwrap();
+}
+
+/// Makes one last edit, and waits until these sites have saved an edition that is no older.
+async fn witness(cluster: &Cluster, sites: [usize; 2]) {
+    tokio::time::sleep(Duration::from_millis(200)).await;
+    let tick = safezone_net::now().tick().0 - 1;
+    run(cluster, &["sites", "label", &format!("site-{}", sites[0]), "rack=9"]);
+    let has_saved = |site| {
+        let state = fs::read(cluster[Node::Site(site)].entry.data.join("state")).unwrap();
+        let since = |text: &str| text.split(',').next()?.parse::<u64>().ok();
+        String::from_utf8_lossy(&state).split(r#""edition":{"since":"#).any(|text| since(text) >= Some(tick))
+    };
+    wait_until("the sites have saved it", PATIENCE, async || sites.into_iter().all(has_saved).then_some(()))
+        .await
+        .unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_runbook_restores_three_members_of_etcd_with_tables_namespaces_and_an_open_incident() {
+    let rules = |column: &str| {
+        format!(
+            "fields = {{ customer.type = 'string', x.type = 'number' }}\n[[rule]]\nname = 'r'\nvalue = 'mean(x)'\n\
+             by = ['customer']\ntable = 't'\nabove = {{ column = '{column}', default = 100 }}\n"
+        )
+    };
+    let (receiver, received) = start_receiver().await.unwrap();
+    let first = format!("{}\n#: namespace web\n{BUSY}", rules("old"));
+    let spec = Spec { coordinator_flags: vec!["--webhook".into(), receiver], ..Spec::new(BINARY, first, 2) };
+    let mut cluster = Cluster::start(on_etcd(spec)).await.unwrap();
+    let client = client(&cluster.urls(Role::Coordinator));
+    let table = async |name, file: &'static str| client.apply_table(name, file.into(), false).await.unwrap();
+    table("t", "customer,old\ngold,10\n").await;
+    table("spare", "customer\n").await;
+    send(&cluster, 0, json!([{"customer": "gold", "x": 50}])).await;
+    until(&cluster, "r/group?customer=gold", "status", "FIRING").await;
+    follow_the_runbook(&cluster, "snapshot save", "");
+
+    table("t", "customer,old,new\ngold,10,10\nlax,900,900\n").await;
+    let version = client.apply(&rules("new"), false).await.unwrap().version;
+    table("t", "customer,new\ngold,10\nlax,900\n").await;
+    client.apply_to(Some("web"), "# Nothing.", Some(version)).await.unwrap();
+    client.remove_table("spare").await.unwrap();
+    send(&cluster, 0, json!([{"customer": "lax", "x": 500}])).await;
+    witness(&cluster, [0, 1]).await;
+    follow_the_runbook(&cluster, "safezone store save", "");
+
+    let nodes = [Role::Coordinator, Role::Etcd].map(|role| cluster.nodes(role)).concat();
+    nodes.iter().for_each(|node| cluster[*node].kill());
+    for member in cluster.nodes(Role::Etcd) {
+        let settings = ["name", "data-dir", "initial-cluster", "initial-advertise-peer-urls"].map(|name| {
+            format!(
+                "ETCD_{}={}\n",
+                name.to_uppercase().replace('-', "_"),
+                flag(&mut cluster, member, &format!("--{name}"))
+            )
+        });
+        let prelude = format!(
+            "{}command -v etcdutl || etcdutl() {{ etcdctl \"$@\"; }}\nchown() {{ :; }}",
+            settings.concat()
+        );
+        follow_the_runbook(&cluster, "snapshot restore", &prelude);
+    }
+    nodes.iter().rev().for_each(|node| cluster.spawn(*node).unwrap());
+    until(&cluster, "busy", "reason_code", "store_behind").await;
+    follow_the_runbook(&cluster, "safezone store restore", "");
+
+    until(&cluster, "r/group?customer=lax", "status", "SAFE").await;
+    until(&cluster, "r/group?customer=gold", "status", "FIRING").await;
+    assert_eq!(client.get::<Value>("/v1/config").await.unwrap()["source"], rules("new"));
+    assert!(client.table("spare").await.is_err());
+    // The incident gets a new id, and its old page ends only once the new one is open.
+    let mut open = BTreeSet::new();
+    for (_, page) in received.lock().unwrap().iter().filter(|(_, page)| page["alert"]["kind"] == "crossing") {
+        let id = page["alert"]["incident"]["id"].as_u64();
+        if page["state"] == "firing" {
+            open.insert(id)
+        } else {
+            open.remove(&id)
+        };
+        assert!(page["alert"]["labels"]["customer"] == "gold" && !open.is_empty(), "{page}");
+    }
+    assert!(!open.is_empty());
+}
+
+#[tokio::test]
+async fn a_store_that_has_lost_an_accepted_loss_is_behind_until_its_cuts_name_that_again() {
+    let mut cluster = Cluster::start(Spec::new(BINARY, BUSY, 2)).await.unwrap();
+    until(&cluster, "busy", "status", "SAFE").await;
+    cluster.wipe(Node::Site(1)).unwrap();
+    cluster.restart(Node::Site(1)).await.unwrap();
+    until(&cluster, "busy", "reason_code", "lost_input").await;
+    run(&cluster, &["sites", "accept-loss", "site-1"]);
+    until(&cluster, "busy", "status", "SAFE").await;
+    witness(&cluster, [0, 1]).await;
+    follow_the_runbook(&cluster, "safezone store save", "");
+
+    cluster.wipe(COORDINATOR).unwrap();
+    cluster.restart(COORDINATOR).await.unwrap();
+    until(&cluster, "busy", "reason_code", "store_behind").await;
+    follow_the_runbook(&cluster, "safezone store restore", "");
+    let epoch = until(&cluster, "busy", "status", "SAFE").await["epoch"].clone();
+    let cut: Value =
+        client(&cluster.urls(Role::Coordinator)).get(&format!("/v1/cuts/{epoch}")).await.unwrap();
+    assert_eq!(cut["accepted_losses"][0]["site"], "site-1", "{cut}");
+}
+
+#[tokio::test]
+async fn a_store_whose_members_have_all_been_replaced_is_behind() {
+    let mut cluster = Cluster::lay_out(Spec::new(BINARY, BUSY, 3)).unwrap();
+    *flag(&mut cluster, COORDINATOR, "--sites") = "1".into();
+    for node in [COORDINATOR, Node::Site(0), Node::Site(1), Node::Site(2)] {
+        cluster.spawn(node).unwrap();
+    }
+    until(&cluster, "busy", "status", "SAFE").await;
+    run(&cluster, &["sites", "add", "site-1", "site-2"]);
+    run(&cluster, &["sites", "retire", "site-0"]);
+    witness(&cluster, [1, 2]).await;
+    for node in [COORDINATOR, Node::Site(0)] {
+        cluster.wipe(node).unwrap();
+    }
+    [COORDINATOR, Node::Site(0)].into_iter().for_each(|node| cluster.spawn(node).unwrap());
+    until(&cluster, "busy", "reason_code", "store_behind").await;
+}
+
+#[tokio::test]
+async fn coordinators_with_stores_of_their_own_say_so_and_keep_no_leader() {
+    let mut cluster = Cluster::lay_out(on_etcd(Spec::new(BINARY, BUSY, 1))).unwrap();
+    (0..3).for_each(|nth| cluster[Node::Coordinator(nth)].entry.flag("--etcd-prefix", format!("own-{nth}/")));
+    for node in [Role::Etcd, Role::Coordinator, Role::Site].map(|role| cluster.nodes(role)).concat() {
+        cluster.spawn(node).unwrap();
+    }
+    let have_parted = async || {
+        for node in cluster.nodes(Role::Coordinator) {
+            let has_said = fs::read_to_string(&cluster[node].log).ok()?.contains("do not share one store");
+            (has_said && cluster.get(node, "/v1/leader").await.is_none()).then_some(())?;
+        }
+        Some(())
+    };
+    wait_until("nobody leads", PATIENCE, have_parted).await.unwrap();
+}
