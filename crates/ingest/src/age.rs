@@ -69,19 +69,32 @@ impl Decoded {
 
     /// Takes the records that are older than `max_age_ms` out of the batch, and counts them as late. A record whose time
     /// cannot be read may be of any age, and so is late too. One that has no time stays.
-    pub fn drop_late(&mut self, now_unix_ms: i64, max_age_ms: u64) {
+    ///
+    /// Its writer may share either of two clocks, so a record is late only if it is late by both.
+    pub fn drop_late(&mut self, clocks_unix_ms: [i64; 2], max_age_ms: u64) {
         let (times, zone) = (std::mem::take(&mut self.times), TimeZone::system());
+        // The error of a late record says what is wrong with its time, unless that is only old or is already noted.
+        let check = |record: usize, now_unix_ms: i64| match (
+            times.time(record),
+            times.unix_ms(record, &zone, now_unix_ms),
+        ) {
+            (None, _) if times.times[record] == UNREADABLE => Err(None),
+            (Some(_), None) => Err(Some("the time has no date, and there is none in `date`")),
+            (Some(Time::Local(_) | Time::OfDay(_)), Some(ms)) if ms > now_unix_ms + MAX_AHEAD_MS => {
+                Err(Some(
+                    "the time has no zone and lies in the future; log its zone, or start the site with the log's TZ",
+                ))
+            }
+            (_, Some(ms)) if ms < now_unix_ms.saturating_sub_unsigned(max_age_ms) => Err(None),
+            _ => Ok(()),
+        };
+        let [one, other] = clocks_unix_ms;
         let is_late = |record: usize| {
-            let reason = match (times.time(record), times.unix_ms(record, &zone, now_unix_ms)) {
-                (None, _) => return times.times[record] == UNREADABLE,
-                (_, None) => "the time has no date, and there is none in `date`",
-                (Some(Time::Local(_) | Time::OfDay(_)), Some(ms)) if ms > now_unix_ms + MAX_AHEAD_MS => {
-                    "the time has no zone and lies in the future; log its zone, or start the site with the log's TZ"
-                }
-                (_, Some(unix_ms)) => return unix_ms < now_unix_ms.saturating_sub_unsigned(max_age_ms),
-            };
-            self.flaws.note_unreadable(times.line(record), || reason.into());
-            true
+            let found = check(record, one.min(other)).or_else(|_| check(record, one.max(other)));
+            if let Err(Some(reason)) = found {
+                self.flaws.note_unreadable(times.line(record), || reason.into());
+            }
+            found.is_err()
         };
         let is_kept: Vec<bool> = (0..times.times.len()).map(is_late).map(|is_late| !is_late).collect();
         let late = is_kept.iter().filter(|&&is_kept| !is_kept).count();

@@ -23,15 +23,29 @@ const MAX_QUEUED_LINES: usize = 2048;
 
 /// How far the fleet's time is ahead of the steady clock, or [`UNKNOWN`].
 static FLEET_OFFSET_MS: AtomicI64 = AtomicI64::new(UNKNOWN);
+/// The same for [`keep_time`].
+static KEPT_OFFSET_MS: AtomicI64 = AtomicI64::new(UNKNOWN);
 const UNKNOWN: i64 = i64::MIN;
 
 /// The fleet's time in a process that has called [`share_fleet_time`], and else the machine's.
 pub fn now() -> Now {
+    read(&FLEET_OFFSET_MS).unwrap_or_else(machine_now)
+}
+
+fn read(offset_ms: &AtomicI64) -> Option<Now> {
+    let offset_ms = Some(offset_ms.load(Ordering::Relaxed)).filter(|ms| *ms != UNKNOWN)?;
     let machine = machine_now();
-    match FLEET_OFFSET_MS.load(Ordering::Relaxed) {
-        UNKNOWN => machine,
-        offset_ms => Now { unix_ms: machine.steady_ms.saturating_add_signed(offset_ms), ..machine },
-    }
+    Some(Now { unix_ms: machine.steady_ms.saturating_add_signed(offset_ms), ..machine })
+}
+
+/// Has certificates judged by a time that goes on from this reading, if the wall clock is behind that.
+pub fn keep_time(now: Now) {
+    KEPT_OFFSET_MS.store(now.offset_ms(), Ordering::Relaxed);
+}
+
+/// The fleet's time, if this process has been told it in either way.
+pub(crate) fn kept_time() -> Option<Now> {
+    read(&FLEET_OFFSET_MS).or_else(|| read(&KEPT_OFFSET_MS))
 }
 
 /// Makes [`now`] go on from this reading on every thread, so that no step of the wall clock reaches an API or a page.

@@ -14,7 +14,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::sequencer::horizon::AHEAD_TICKS;
 use crate::shared::Core;
-use crate::state::{self, State, StateFile};
+use crate::state::{State, StateFile};
 
 /// A site that restarts within one boot asks nobody if its wall clock is this close to the time that it kept.
 const AGREEMENT_MS: u64 = 1_000;
@@ -22,14 +22,20 @@ const AGREEMENT_MS: u64 = 1_000;
 /// Batches that were stamped more than this too early leave the window so soon that they count as lost.
 const HARMLESS_STEP_MS: i64 = 10_000;
 
-/// Finds the time before anything is stamped or sealed. With nobody to ask, that is a guess.
-pub async fn find_time(state_file: &Path, dialers: Vec<Dialer>) -> std::io::Result<SiteClock> {
+/// The [`guess`] of a site that starts. Certificates are judged by it too, since a link is needed to ask for the time.
+pub fn first_guess(state_file: &Path) -> std::io::Result<(Clock, bool)> {
     let (guess, is_sure) = guess(StateFile::open(state_file)?.get(), machine_now());
+    safezone_net::keep_time(guess.read(machine_now()));
+    Ok((guess, is_sure))
+}
+
+/// Finds the time before anything is stamped or sealed. With nobody to ask, that is a guess.
+pub async fn find_time((guess, is_sure): (Clock, bool), dialers: Vec<Dialer>) -> SiteClock {
     if dialers.is_empty() {
-        return Ok(SiteClock::set(guess));
+        return SiteClock::set(guess);
     }
     if is_sure {
-        return Ok(SiteClock::kept(guess));
+        return SiteClock::kept(guess);
     }
     let coordinators = (0..).map(CoordinatorId).zip(dialers);
     let mut questions: JoinSet<_> = coordinators.map(|(id, dialer)| ask(id, dialer, guess)).collect();
@@ -42,7 +48,7 @@ pub async fn find_time(state_file: &Path, dialers: Vec<Dialer>) -> std::io::Resu
     };
     let Ok(Some(clock)) = timeout(Duration::from_millis(ASK_FOR_MS), first_answer).await else {
         tracing::warn!("no coordinator has confirmed the time, so this site goes by its own until one does");
-        return Ok(SiteClock::guess(guess));
+        return SiteClock::guess(guess);
     };
     let wall_lead_ms = machine_now().offset_ms() - clock.clock().offset_ms(machine_now());
     if wall_lead_ms.unsigned_abs() > AGREEMENT_MS {
@@ -51,18 +57,32 @@ pub async fn find_time(state_file: &Path, dialers: Vec<Dialer>) -> std::io::Resu
             "this machine's wall clock is off, so the site goes by the fleet's time"
         );
     }
-    Ok(clock)
+    safezone_net::keep_time(clock.clock().read(machine_now()));
+    clock
 }
 
 /// The site's own idea of the time, and whether two sources agree on it.
 pub fn guess(state: &State, machine: Now) -> (Clock, bool) {
-    if state.boot.is_some() && state.boot == state::boot_id() {
+    if state.is_of_this_boot() {
         let kept_ms = state.horizon.offset_ms;
         return (Clock::new(kept_ms), kept_ms.abs_diff(machine.offset_ms()) <= AGREEMENT_MS);
     }
     // Whatever the wall clock says, the reboot came after the horizon was saved.
     let unix_ms = machine.unix_ms.max((state.horizon.through - AHEAD_TICKS - 1).end_ms());
     (Clock::from_wall(Now { unix_ms, ..machine }), false)
+}
+
+/// See [`crate::shared::Start::guessed_offset_ms`]. The log has reached this `position`.
+pub fn guessed_offset_ms(state: &State, position: u64, machine: Now) -> Option<i64> {
+    state.guessed_after.filter(|after| position > *after)?;
+    // Nothing tells how long a reboot took, so all the time that has passed may have been the error of the guess.
+    let stopped = Now { unix_ms: state.horizon.through.end_ms(), ..machine };
+    Some(if state.is_of_this_boot() { state.horizon.offset_ms } else { stopped.offset_ms() })
+}
+
+/// Whether batches that were stamped by a time with this offset count as lost.
+pub fn was_far_behind(offset_ms: i64, now: Now) -> bool {
+    now.offset_ms() - offset_ms > HARMLESS_STEP_MS
 }
 
 /// Asks one coordinator until it has confirmed the guess or corrected it. Gives nothing if it turns the site away.
@@ -101,6 +121,11 @@ impl Core {
         !self.clock.is_confirmed() && !self.has_stamped()
     }
 
+    /// What is to follow the `saved` [`State::guessed_after`].
+    pub fn guessed_after(&self, saved: Option<u64>) -> Option<u64> {
+        saved.or(self.clock.is_guess().then_some(self.start.position)).filter(|_| !self.clock.is_confirmed())
+    }
+
     /// Shows a coordinator's message to the clock. Gives the answer to send, and the tick through which input now
     /// counts as lost, which the caller must save.
     pub fn correct_clock(
@@ -120,8 +145,11 @@ impl Core {
                 "this site's time was not the fleet's, and has been put right"
             );
         }
-        let lost_through =
-            (was_guess && self.has_stamped() && step_ms > HARMLESS_STEP_MS).then_some(now.tick());
+        // A time that was right falls behind too, if the machine's clocks stand still while it is suspended.
+        let own = self.has_stamped().then_some(before.offset_ms());
+        let mut offsets_ms =
+            own.into_iter().chain(self.start.guessed_offset_ms.take_if(|_| self.clock.is_confirmed()));
+        let lost_through = offsets_ms.any(|it| was_far_behind(it, now)).then_some(now.tick());
         lost_through.into_iter().for_each(|tick| self.sequencer.window().note_loss(tick));
         (answer, lost_through)
     }

@@ -76,7 +76,6 @@ pub fn run(args: &SiteArgs) -> anyhow::Result<()> {
     let runtime = Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
     let entered = runtime.enter();
     let shutdown = safezone_net::daemon_shutdown_signal();
-    let security = args.security.load()?;
     let mut registry = Registry::default();
     let traffic = Traffic::register(&mut registry);
 
@@ -84,6 +83,9 @@ pub fn run(args: &SiteArgs) -> anyhow::Result<()> {
     let cannot_open = || format!("cannot open --data {}", args.data.display());
     files::create_dir(&args.data).with_context(cannot_open)?;
     let _lock = files::lock(&args.data.join("lock")).with_context(cannot_open)?;
+    let state_file = args.data.join(STATE_FILE);
+    let guess = clock::first_guess(&state_file).with_context(cannot_open)?;
+    let security = args.security.load()?;
     let metrics = Metrics::register(&mut registry);
     let membership = Membership::default();
     let dialers = |url: &str, incarnation| -> Vec<Dialer> {
@@ -92,9 +94,8 @@ pub fn run(args: &SiteArgs) -> anyhow::Result<()> {
         };
         args.coordinators.iter().map(dialer).collect()
     };
-    let (rules, state_file) = (args.rules()?, args.data.join(STATE_FILE));
-    let clock =
-        runtime.block_on(clock::find_time(&state_file, dialers("", None))).with_context(cannot_open)?;
+    let rules = args.rules()?;
+    let clock = runtime.block_on(clock::find_time(guess, dialers("", None)));
     let writer = Writer::open(
         &args.data,
         rules,

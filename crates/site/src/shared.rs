@@ -62,6 +62,8 @@ pub struct Start {
     /// The last tick that an earlier process can have sealed.
     pub sealed: Tick,
     pub position: u64,
+    /// How far ahead of the steady clock the earlier process's time was at least, if it stamped batches by a guess.
+    pub guessed_offset_ms: Option<i64>,
     /// How long the earlier process had gone without a record.
     pub idle_ticks: u64,
     /// For how long it had been refusing every batch, if it was.

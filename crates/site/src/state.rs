@@ -41,6 +41,9 @@ pub struct State {
     pub open: Tick,
     /// The log has held this position, so that a shorter log is noticed.
     pub position: u64,
+    /// The batches after this position were stamped by a guess of the time that no coordinator has confirmed.
+    #[serde(default)]
+    pub guessed_after: Option<u64>,
     /// The last batch that was removed for its age.
     pub removed: Option<Place>,
     /// Input up to here may have been lost, and that has been made known.
@@ -68,6 +71,11 @@ pub struct State {
 }
 
 impl State {
+    /// Whether the steady clock has run on since it was saved.
+    pub fn is_of_this_boot(&self) -> bool {
+        self.boot.is_some() && self.boot == boot_id()
+    }
+
     pub fn renew_log(&mut self) {
         self.log = LogId(rand::random());
     }

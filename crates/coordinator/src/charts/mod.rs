@@ -60,15 +60,18 @@ impl Charts {
 
     /// Runs for ever.
     pub async fn run(self, replica: Replica) {
-        tokio::join!(
-            self.keep_sampling(&replica),
-            self.keep_loading(&replica.store),
-            self.keep_saving(&replica)
-        );
+        // A time that is wrong would misdate new points, and drop the old ones for good.
+        let changing = async {
+            while replica.driver.call(|machine, _| machine.is_time_confirmed()).await != Some(true) {
+                sleep(Duration::from_millis(TICK_MS)).await;
+            }
+            tokio::join!(self.keep_sampling(&replica), self.keep_ageing(), self.keep_saving(&replica))
+        };
+        tokio::join!(self.keep_loading(&replica.store), changing);
     }
 
     async fn keep_sampling(&self, replica: &Replica) {
-        let (mut sampled, mut aged) = (None::<Instant>, Tick(0));
+        let mut sampled = None::<Instant>;
         loop {
             sleep(Duration::from_millis(TICK_MS)).await;
             let tick = now().tick();
@@ -77,10 +80,15 @@ impl Charts {
             {
                 self.is_loaded.send_replace(false);
             }
-            if tick.since(aged) >= MINUTE {
-                self.lines.send_modify(|lines| lines.values_mut().for_each(|line| line.age(tick)));
-                aged = tick;
-            }
+        }
+    }
+
+    /// Thins and drops old points, once a minute and after each load.
+    async fn keep_ageing(&self) {
+        let mut loads = self.is_loaded.subscribe();
+        loop {
+            self.lines.send_modify(|lines| lines.values_mut().for_each(|line| line.age(now().tick())));
+            let _ = timeout(Duration::from_millis(MINUTE * TICK_MS), loads.changed()).await;
         }
     }
 
@@ -107,9 +115,7 @@ impl Charts {
             }
             self.lines.send_modify(|lines| {
                 for (fingerprint, series) in found {
-                    let line = lines.entry(fingerprint).or_default();
-                    line.merge(series);
-                    line.age(now().tick());
+                    lines.entry(fingerprint).or_default().merge(series);
                 }
             });
             self.is_loaded.send_replace(true);

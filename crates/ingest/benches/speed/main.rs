@@ -96,7 +96,7 @@ fn measure(name: &str, bodies: &[Vec<u8>], decode: impl Fn(&[u8]) -> Decoded) {
     let bytes = bodies.iter().map(Vec::len).sum::<usize>() / RECORDS;
     let runs = Vec::from_iter(bodies.chunks(bodies.len() * BATCH / RECORDS).map(<[_]>::to_vec));
     report(name, bytes, &runs, |bodies| {
-        bodies.iter().for_each(|body| black_box(decode(body)).drop_late(0, 0))
+        bodies.iter().for_each(|body| black_box(decode(body)).drop_late([0; 2], 0))
     });
 }
 

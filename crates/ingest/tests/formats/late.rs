@@ -18,7 +18,7 @@ fn timed() -> Decoder {
 /// The values of `x` that are taken, and how many records are late and how many fields unreadable.
 fn take(decoder: &Decoder, format: Format, body: impl AsRef<[u8]>) -> (Vec<i64>, usize, usize) {
     let mut decoded = decoder.decode(format, Encoding::Identity, body.as_ref()).unwrap();
-    decoded.drop_late(OLDEST_UNIX_MS + 30_000, 30_000);
+    decoded.drop_late([OLDEST_UNIX_MS + 30_000; 2], 30_000);
     let [column] = &decoded.batch.columns[..] else { panic!("{decoded:?}") };
     assert_eq!(column.len(), decoded.batch.records);
     (column.clone(), decoded.flaws.late, decoded.flaws.unreadable)
@@ -143,4 +143,15 @@ fn an_otlp_body_of_json_may_begin_with_a_space() {
     let record = r#"{"body": {"stringValue": " {\"x\": 1}"}}"#;
     let body = format!(r#"{{"resourceLogs": [{{"scopeLogs": [{{"logRecords": [{record}]}}]}}]}}"#);
     assert_eq!(take(&timed(), Format::OtlpJson, body), (vec![1], 0, 0));
+}
+
+#[test]
+fn a_time_without_a_zone_is_fresh_if_it_is_so_by_either_clock() {
+    let body = br#"{"x": 1, "at": "2027-01-04 18:50:08"}"#;
+    for (minutes, late) in [([0, -15], 0), ([0, 15], 0), ([-15, 0], 0), ([-15, -15], 1), ([-15, 15], 1)] {
+        let mut decoded = timed().decode(Format::Ndjson, Encoding::Identity, body).unwrap();
+        let written_ms = decoded.times_unix_ms(OLDEST_UNIX_MS).next().unwrap().unwrap();
+        decoded.drop_late(minutes.map(|off| written_ms + 60_000 * off), 30_000);
+        assert_eq!(decoded.flaws.late, late, "by clocks that are {minutes:?} minutes off");
+    }
 }

@@ -35,6 +35,6 @@ fn a_late_record_takes_its_weight_with_it() {
         r#"{"t": 1800000000, "n": 3, "other": 9}"#,
     ];
     let mut decoded = decode(&decoder, &lines);
-    decoded.drop_late(1_800_000_000_000, 30_000);
+    decoded.drop_late([1_800_000_000_000; 2], 30_000);
     assert_eq!((decoded.batch.weights, decoded.flaws.late, decoded.flaws.rejected), (vec![3], 1, 1));
 }

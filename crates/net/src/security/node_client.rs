@@ -89,7 +89,8 @@ impl Trust {
         verifier.cloned().ok_or_else(|| rustls::Error::General("the credentials for etcd are gone".into()))
     }
 
-    fn check(&self, (chain, name): &Shown, now: UnixTime) -> Result<ServerCertVerified, rustls::Error> {
+    fn check(&self, (chain, name): &Shown) -> Result<ServerCertVerified, rustls::Error> {
+        let now = self.following.borrow().clock.now();
         self.verifier()?.verify_server_cert(&chain[0], &chain[1..], name, &[], now)
     }
 
@@ -97,8 +98,8 @@ impl Trust {
     fn take_back(&self) -> bool {
         let (checked, accepted) = &mut *lock(&self.accepted);
         let before = std::mem::replace(checked, self.following.borrow().clone());
-        let is_refused = !Arc::ptr_eq(&before, checked)
-            && accepted.iter().any(|shown| self.check(shown, UnixTime::now()).is_err());
+        let is_refused =
+            !Arc::ptr_eq(&before, checked) && accepted.iter().any(|shown| self.check(shown).is_err());
         if is_refused {
             accepted.clear();
         }
@@ -119,12 +120,12 @@ impl ServerCertVerifier for Trust {
         intermediates: &[CertificateDer<'_>],
         name: &ServerName<'_>,
         _ocsp: &[u8],
-        now: UnixTime,
+        _now: UnixTime,
     ) -> Result<ServerCertVerified, rustls::Error> {
         let chain = [own].into_iter().chain(intermediates).map(|it| it.clone().into_owned());
         let shown: Shown = (chain.collect(), name.to_owned());
         let (_, accepted) = &mut *lock(&self.accepted);
-        let verified = self.check(&shown, now)?;
+        let verified = self.check(&shown)?;
         if !accepted.iter().any(|known| known.0[0] == shown.0[0]) {
             accepted.push(shown);
         }

@@ -11,7 +11,7 @@ use axum::{Router, middleware};
 use base64::Engine;
 use base64::prelude::BASE64_URL_SAFE_NO_PAD as BASE64;
 use rustls::client::danger::ServerCertVerifier;
-use rustls::pki_types::{CertificateDer, UnixTime};
+use rustls::pki_types::CertificateDer;
 
 use super::tls::{has_identity, provider};
 use super::{COORDINATOR_DNS_NAME, Credentials, Scope, Security, guard};
@@ -73,7 +73,7 @@ impl Credentials {
         let chain: Vec<CertificateDer> = parts.map(|part| part.map(Into::into)).collect::<Option<_>>()?;
         let (signer, intermediates) = chain.split_first()?;
         let role = COORDINATOR_DNS_NAME.try_into().ok()?;
-        self.server_verifier.verify_server_cert(signer, intermediates, &role, &[], UnixTime::now()).ok()?;
+        self.server_verifier.verify_server_cert(signer, intermediates, &role, &[], self.clock.now()).ok()?;
         let (_, certificate) = x509_parser::parse_x509_certificate(signer).ok()?;
         let key = &certificate.public_key().subject_public_key.data;
         let mut algorithms = provider().signature_verification_algorithms.all.iter();

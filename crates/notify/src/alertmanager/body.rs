@@ -66,15 +66,20 @@ pub(crate) fn body(
         Posted {
             labels: labels_of(alert),
             annotations: annotations(alert, storms, links, (dashboard.clone(), mirrors)),
-            starts_at: timestamp(alert.starts_at_unix_ms),
-            ends_at: timestamp(alert.ends_at_unix_ms.unwrap_or(now_ms + ALERT_LIFETIME_MS)),
+            // It may have been dated by a clock that was ahead. Alertmanager would hold it open until that time.
+            starts_at: timestamp(alert.starts_at_unix_ms.min(now_ms)),
+            ends_at: timestamp(alert.ends_at_unix_ms.map_or(now_ms + ALERT_LIFETIME_MS, |ms| ms.min(now_ms))),
             generator_url: dashboard,
         }
     });
     let restated = forgotten.iter().map(|held| Posted {
         labels: texts(&held.labels).collect(),
         annotations: texts(&held.annotations).collect(),
-        starts_at: held.starts_at.clone(),
+        starts_at: if held.ends_before_its_start(now_ms) {
+            timestamp(now_ms)
+        } else {
+            held.starts_at.clone()
+        },
         ends_at: timestamp(held.end_ms(now_ms)),
         generator_url: held.generator_url.clone(),
     });

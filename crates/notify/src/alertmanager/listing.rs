@@ -51,7 +51,12 @@ impl Held {
         if self.goes_on {
             return now_ms + ALERT_LIFETIME_MS;
         }
-        now_ms.saturating_sub(CLOCK_BEHIND_MS).max(unix_ms(&self.starts_at))
+        now_ms.saturating_sub(CLOCK_BEHIND_MS).max(unix_ms(&self.starts_at).min(now_ms))
+    }
+
+    /// Whether it is over, although a clock that was ahead gave it a later start.
+    pub fn ends_before_its_start(&self, now_ms: u64) -> bool {
+        !self.goes_on && unix_ms(&self.starts_at) > now_ms
     }
 }
 

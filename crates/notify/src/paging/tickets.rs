@@ -72,7 +72,7 @@ impl Tickets {
         before != (book.last_page, self.waits())
     }
 
-    /// Whatever the last leader knew of counts as possible until now.
+    /// Whatever the last leader knew of counts as possible until now, and began no later, whatever its clock said.
     fn take_over(&mut self, book: &Book, now_ms: u64) {
         for alert in book.alerts.open_tickets() {
             let ticket = self.all.entry(subject_of_ticket(&alert.labels)).or_default();
@@ -80,9 +80,12 @@ impl Tickets {
                 let wait = Wait { since_ms: alert.starts_at_unix_ms, seen_ms: None, possible_ms: 0 };
                 ticket.waits.insert(Cause::Lasting, wait);
             }
-            ticket.open = Some(alert.clone());
+            let starts_at_unix_ms = alert.starts_at_unix_ms.min(now_ms);
+            ticket.open = Some(Arc::new(Alert { starts_at_unix_ms, ..Alert::clone(alert) }));
         }
-        self.all.values_mut().flat_map(|it| it.waits.values_mut()).for_each(|it| it.possible_ms = now_ms);
+        for wait in self.all.values_mut().flat_map(|it| it.waits.values_mut()) {
+            (wait.since_ms, wait.possible_ms) = (wait.since_ms.min(now_ms), now_ms);
+        }
     }
 }
 

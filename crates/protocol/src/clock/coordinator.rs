@@ -81,7 +81,7 @@ pub(crate) struct CoordinatorClock {
     is_set: bool,
     /// Whether it goes by the word of a minority until more are heard. It leads on that time, but tells it to nobody.
     is_borrowed: bool,
-    /// Whether it goes by its own wall clock, having heard nobody. It leads on that time too, and tells it to nobody.
+    /// Whether it goes by its own wall clock, which no other node has confirmed. It leads on that time too, and tells it to nobody.
     /// It goes on leading while sites correct it, which takes seconds over a slow link.
     is_presumed: bool,
     /// The time of the only site, if its own was preferred with nothing to tell which is right.
@@ -274,8 +274,8 @@ impl CoordinatorClock {
         }
     }
 
-    /// Only one node of a larger fleet has been heard, and it disagrees. It may be a liar, and a time that is too late can
-    /// never be taken back once sites follow it. See `the_only_site_that_is_heard_corrects_a_coordinator_but_sets_no_clock`.
+    /// Only one node of a larger fleet has been heard, and it disagrees. Either clock may be the wrong one, and sites that
+    /// follow a time no longer vote against it. So it may lead on one of the two, but sets no clock until a third agrees.
     fn break_tie(&mut self, machine: Now, last_ms: u64) {
         let Some(vote @ Vote { time, is_set, .. }) = self.votes.values().next().copied() else { return };
         let (wall_ms, floor_ms) =
@@ -285,7 +285,7 @@ impl CoordinatorClock {
             // A time that it has presumed is no better than a guess once the wall clock has stepped away from it.
             let goes_by_wall =
                 !self.is_borrowed && Bounds::exact(wall_ms).agrees_with(self.clock.offset_ms(machine));
-            self.is_set = is_wall_plausible && goes_by_wall && time.ahead_of(wall_ms).is_some();
+            self.is_presumed |= is_wall_plausible && goes_by_wall && time.ahead_of(wall_ms).is_some();
         } else if time.ahead_of(floor_ms).is_some()
             && !(is_wall_plausible && time.ahead_of(wall_ms + BORROW_AHEAD_MS).is_some())
         {

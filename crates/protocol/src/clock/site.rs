@@ -61,6 +61,11 @@ impl SiteClock {
         self.is_set || self.is_seconded
     }
 
+    /// Whether the time rests on nothing but this machine's word.
+    pub fn is_guess(&self) -> bool {
+        !self.is_confirmed() && !self.is_kept
+    }
+
     /// A link has come up or gone down.
     pub fn handle_link(&mut self, coordinator: CoordinatorId) {
         self.due_ms.remove(&coordinator);

@@ -113,6 +113,26 @@ fn a_node_that_starts_far_off_takes_the_time_of_the_others() {
 }
 
 #[test]
+fn one_wrong_clock_is_outvoted_whenever_its_node_joins_a_new_fleet() {
+    for (wrong, by_ms) in (0..4).flat_map(|node| [HOUR_MS, -HOUR_MS].map(|ms| (node, ms))) {
+        let mut fleet = Fleet::start(&[0; 6]);
+        // The store's last time is then behind every clock, and rules none out.
+        fleet.ms += 2 * HOUR_MS.unsigned_abs();
+        fleet.machines[wrong].wall_error_ms = by_ms;
+        (fleet.coordinator, fleet.sites) =
+            (CoordinatorClock::new(fleet.machines[0].read(fleet.ms)), Vec::new());
+        for site in 1..6 {
+            fleet.sites.push(SiteClock::guess(Clock::from_wall(fleet.machines[site].read(fleet.ms))));
+            (0..8).for_each(|_| fleet.pass(ASK_AGAIN_MS));
+        }
+        assert!(
+            fleet.worst_error_ms() <= 100 && fleet.sites.iter().all(SiteClock::is_set),
+            "{wrong}: {by_ms}"
+        );
+    }
+}
+
+#[test]
 fn in_a_fleet_of_two_the_node_that_was_running_knows_the_time() {
     let mut fleet = Fleet::start(&[0, HOUR_MS]);
     assert_eq!(fleet.worst_error_ms(), 0);

@@ -68,7 +68,10 @@ impl Leader {
             self.publisher.set_fleet(fleet);
         }
         if self.edits.rules.is_none() && !self.sites.is_store_behind() {
-            if let Some(set) = self.overlaps.switch(now, &self.rules.set, &self.running, &self.scopes) {
+            // A switch cannot be taken back if the time proves wrong.
+            if !self.is_time_presumed
+                && let Some(set) = self.overlaps.switch(now, &self.rules.set, &self.running, &self.scopes)
+            {
                 self.edits.version += 1;
                 self.store_rules(now, Rules { version: self.edits.version, set });
             }

@@ -9,11 +9,15 @@ use std::sync::Arc;
 use safezone_coordinator::json::{RuleStatus, State};
 use safezone_lab::bench::{Fault, Signal, Trial};
 use safezone_lab::clock;
-use safezone_lab::cluster::{Cluster, Node, Role, Spec};
+use safezone_lab::cluster::{Cluster, Node, Role, Spec, wait_until};
 use safezone_lab::load::Format;
 use safezone_lab::scenario::Traffic;
+use serde_json::{Value, json};
 
-use crate::harness::{crossing_ms, is_certain, judge, lasting_crossings, lone, next_cut, replicated};
+use crate::harness::{
+    BINARY, client, crossing_ms, is_certain, judge, lasting_crossings, lone, next_cut, replicated, safezone,
+};
+use crate::pages::chain::PATIENCE;
 
 const HOUR_MS: i64 = 3_600_000;
 const YEAR_MS: i64 = 365 * 24 * HOUR_MS;
@@ -21,19 +25,24 @@ const YEAR_MS: i64 = 365 * 24 * HOUR_MS;
 /// Lays out a cluster whose sites and coordinators each have a wall clock that [`set_clock`] can move.
 pub fn lay_out(spec: Spec) -> Cluster {
     let mut cluster = Cluster::lay_out(spec).unwrap();
+    give_clocks(&mut cluster);
+    cluster
+}
+
+/// The same for a cluster that has been laid out. It takes effect at each node's next start.
+pub fn give_clocks(cluster: &mut Cluster) {
     let (source, library) =
         (concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fleet/clock.c"), cluster.dir().join("clock.so"));
     let compiled = Command::new("cc").args([source, "-shared", "-fPIC", "-ldl", "-o"]).arg(&library).status();
     assert!(compiled.unwrap().success());
     for node in [Role::Site, Role::Coordinator].map(|role| cluster.nodes(role)).concat() {
-        set_clock(&cluster, node, 0);
+        set_clock(cluster, node, 0);
         let offset = format!("CLOCK_OFFSET={}", cluster[node].entry.data.with_extension("clock").display());
         cluster[node]
             .entry
             .argv
             .splice(..0, ["env".into(), format!("LD_PRELOAD={}", library.display()), offset]);
     }
-    cluster
 }
 
 pub fn set_clock(cluster: &Cluster, node: Node, offset_ms: i64) {
@@ -102,4 +111,66 @@ async fn nodes_that_start_a_year_off_take_the_time_of_the_others() {
         next_cut(&trial, "the node is back", |status: &RuleStatus| status.status == State::Firing).await;
     }
     judge(trial).await;
+}
+
+const MEAN_OF_X: &str = "lease = '2s'\nwindow = '5m'\n[fields]\nx = { type = 'number' }\n\
+                         [[rule]]\nname = 'r'\nvalue = 'mean(x)'\nabove = 100\n";
+const LONE: Node = Node::Coordinator(0);
+
+async fn until(cluster: &Cluster, path: &str, wanted: impl Fn(&Value) -> bool) -> Value {
+    wait_until(path, PATIENCE, async || cluster.get(LONE, path).await.filter(&wanted)).await.unwrap()
+}
+
+/// Three sites with right clocks, and a rule that is SAFE.
+async fn calm_fleet() -> Cluster {
+    let mut cluster = lay_out(Spec::new(BINARY, MEAN_OF_X, 3));
+    cluster.launch().await.unwrap();
+    let records = cluster.http().post(format!("{}/v1/records", cluster.url(Node::Site(0))));
+    records.json(&json!([{"x": 1}])).send().await.unwrap();
+    until(&cluster, "/v1/rules/r", |it| it["status"] == "SAFE").await;
+    cluster
+}
+
+#[tokio::test]
+async fn a_maintenance_lasts_as_long_as_was_asked_whatever_the_leaders_wall_clock_says() {
+    let mut cluster = calm_fleet().await;
+    for (site, offset_ms, for_ms) in [(1, HOUR_MS, 1000), (2, -HOUR_MS, 600_000)] {
+        set_clock(&cluster, LONE, offset_ms);
+        let change = json!({"maintenance": {format!("site-{site}"): {"for_ms": for_ms, "reason": ""}}});
+        let change = serde_json::from_value(change).unwrap();
+        client(&cluster.urls(Role::Coordinator)).change_fleet(&change).await.unwrap();
+        cluster[Node::Site(site)].kill();
+    }
+    until(&cluster, "/v1/rules/r", |it| {
+        it["missing_sites"] == json!(["site-1"]) && it["excluded_sites"] == json!(["site-2"])
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_lone_coordinator_that_starts_days_ahead_makes_no_switch_and_keeps_its_charts() {
+    let mut cluster = calm_fleet().await;
+    let file = cluster.dir().join("edited.toml");
+    std::fs::write(&file, MEAN_OF_X.replace('x', "y")).unwrap();
+    safezone(&["rules", "apply", file.to_str().unwrap(), "--url", cluster.url(LONE)]);
+    let has_switch = |config: &Value| config.to_string().contains("at_unix_ms");
+    let version = until(&cluster, "/v1/config", has_switch).await["version"].take();
+    // The leader saves its charts every 5 s.
+    let spans_two_saves = |series: &Value| {
+        let ticks = Vec::from_iter(
+            series["estimates"].as_array().unwrap().iter().filter_map(|it| it["tick"].as_u64()),
+        );
+        ticks.first().is_some_and(|first| ticks[ticks.len() - 1] > first + 100)
+    };
+    let first = until(&cluster, "/v1/rules/r/series", spans_two_saves).await["estimates"][0].take();
+
+    let sites = cluster.nodes(Role::Site);
+    sites.iter().for_each(|site| cluster[*site].pause());
+    set_clock(&cluster, LONE, 48 * HOUR_MS);
+    cluster.restart(LONE).await.unwrap();
+    until(&cluster, "/v1/rules/r", |it| it["missing_sites"][2].is_string()).await;
+    sites.iter().for_each(|site| cluster[*site].resume());
+    until(&cluster, "/v1/rules/r", |it| it["missing_sites"] == json!([])).await;
+    assert_eq!(until(&cluster, "/v1/config", |_| true).await["version"], version, "the switch was made");
+    until(&cluster, "/v1/rules/r/series", |it| it["estimates"][0]["tick"] == first["tick"]).await;
 }

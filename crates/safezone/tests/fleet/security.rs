@@ -130,6 +130,18 @@ impl Secured {
 const INGEST: Option<&str> = Some("nodes/site-0/ingest.token");
 const SLOW_RECORD: &[&str] = &["-d", r#"{"ms": 500}"#];
 
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn a_site_restarts_although_its_wall_clock_is_behind_the_start_of_its_certificate() -> Result<()> {
+    let (mut fleet, site) = (Secured::start(1).await?, Node::Site(1));
+    fleet.cluster[site].kill();
+    fleet.until_missing(&["site-1"]).await?;
+    crate::clocks::give_clocks(&mut fleet.cluster);
+    crate::clocks::set_clock(&fleet.cluster, site, -86_400_000);
+    fleet.cluster.spawn(site)?;
+    fleet.until_missing(&[]).await
+}
+
 #[tokio::test]
 async fn a_secured_fleet_alerts_and_only_its_coordinators_reach_etcd() -> Result<()> {
     let fleet = Secured::start(3).await?;

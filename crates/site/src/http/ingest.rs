@@ -278,10 +278,9 @@ impl Api {
             DecodeError::NoRoom => self.unread(Unread::NoRoom),
             error => undecodable(error),
         })?;
-        // A shipper shares either this machine's clock or the fleet's time. When those two differ, one clock is
-        // wrong, and a record is late only if it is late by both.
-        let now_unix_ms = now.unix_ms.min(safezone_net::now().unix_ms);
-        decoded.drop_late(now_unix_ms.cast_signed(), decoders.max_age_ms);
+        // A shipper shares either this machine's clock or the fleet's time.
+        let clocks_unix_ms = [now, safezone_net::machine_now()].map(|it| it.unix_ms.cast_signed());
+        decoded.drop_late(clocks_unix_ms, decoders.max_age_ms);
         if upload.is_backlog {
             decoded.drop_all_as_late();
         }

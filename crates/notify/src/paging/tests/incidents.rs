@@ -173,3 +173,17 @@ fn an_edit_of_a_rules_labels_does_not_close_its_ticket() {
     story.reason = None;
     story.expect(2, "", &["-SafezoneUncertain"]);
 }
+
+#[test]
+fn a_ticket_that_a_clock_dated_in_the_future_opens_and_ends_by_the_right_time() {
+    for seen_s in [&[86_400][..], &[86_400, 86_410]] {
+        let mut story = Story::new("");
+        story.oslo.present = false;
+        seen_s.iter().for_each(|at_s| story.catch_up(*at_s));
+        story = story.successor(86_410);
+        [20, 25].into_iter().for_each(|at_s| story.catch_up(at_s));
+        story.oslo.present = true;
+        story.expect(30, "", &["+SafezoneSiteMissing oslo", "-SafezoneSiteMissing oslo"]);
+        assert_eq!(story.first_alert().ends_at_unix_ms, Some(30_000));
+    }
+}

@@ -141,3 +141,44 @@ fn a_log_in_the_future_is_set_aside_and_only_the_last_such_log_is_kept() {
         assert_eq!(contents(site.dir.path().join("log.set-aside")), old);
     }
 }
+
+#[test]
+fn input_that_was_stamped_after_the_machines_clocks_had_stood_still_counts_as_lost() {
+    for (stood_ms, caveat) in [(5000, None), (40_000, Some(Caveat::LostInput))] {
+        let (mut site, _) = site();
+        correct(&mut site, stood_ms);
+        assert_eq!(site.window().1, caveat);
+    }
+}
+
+#[cfg(target_os = "linux")]
+#[test]
+fn a_restart_does_not_hide_that_input_was_stamped_on_a_guess_that_was_behind() {
+    for (reboots, has_stamped) in [(false, true), (true, true), (false, false), (true, false)] {
+        let (mut site, _) = site();
+        site.restart();
+        doubt(&site);
+        site.pass(10_000);
+        if has_stamped {
+            site.take_x(1);
+        }
+        if reboots {
+            step(&site, 3_600_000);
+            reboot(&mut site);
+        } else {
+            site.restart_on_a_guess();
+            correct(&mut site, 3_600_000);
+        }
+        assert_eq!(site.window().1, has_stamped.then_some(Caveat::LostInput), "it reboots: {reboots}");
+    }
+}
+
+#[test]
+fn input_that_piles_up_in_one_tick_after_a_guess_that_was_ahead_is_not_taken_for_true() {
+    let (mut site, _) = site();
+    doubt(&site);
+    correct(&mut site, -60_000);
+    site.take_x(1);
+    site.pass(61_000);
+    assert_eq!(site.window().1, Some(Caveat::LostInput));
+}

@@ -19,7 +19,7 @@ use std::path::PathBuf;
 use std::sync::{Arc, Mutex};
 
 use safezone_ingest::{Decoded, Decoder, Encoding, Format, Limits};
-use safezone_protocol::clock::SiteClock;
+use safezone_protocol::clock::{Clock, SiteClock};
 use safezone_protocol::message::Predecessor;
 use safezone_protocol::{Caveat, Now, SealedTick, Tick};
 use safezone_rules::RuleSet;
@@ -52,10 +52,14 @@ impl Site {
     }
 
     fn open(config: &str, dir: Arc<TempDir>, now: Arc<Mutex<Now>>) -> Self {
+        Self::open_by(config, dir, now, SiteClock::set)
+    }
+
+    fn open_by(config: &str, dir: Arc<TempDir>, now: Arc<Mutex<Now>>, clock: fn(Clock) -> SiteClock) -> Self {
         let retention = Retention { audit_ticks: 1200, max_log_bytes: u64::MAX, max_keys: 100 };
         let (rules, metrics) = (RuleSet::parse(config).unwrap(), Metrics::register(&mut Default::default()));
         let state = StateFile::open(&dir.path().join(STATE_FILE)).unwrap();
-        let clock = SiteClock::set(crate::clock::guess(state.get(), *lock(&now)).0);
+        let clock = clock(crate::clock::guess(state.get(), *lock(&now)).0);
         let machine = Arc::clone(&now);
         let writer =
             Writer::open(dir.path(), rules, retention, metrics, Arc::new(move || *lock(&machine)), clock);
@@ -65,6 +69,11 @@ impl Site {
     /// As after `kill -9`.
     fn restart(&mut self) {
         *self = Self::open(MEAN_OF_X, Arc::clone(&self.dir), Arc::clone(&self.now));
+    }
+
+    /// The same, with no coordinator to ask for the time.
+    fn restart_on_a_guess(&mut self) {
+        *self = Self::open_by(MEAN_OF_X, Arc::clone(&self.dir), Arc::clone(&self.now), SiteClock::kept);
     }
 
     fn pass(&mut self, ms: u64) {
