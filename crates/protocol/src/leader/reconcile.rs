@@ -200,7 +200,7 @@ impl Reconciler<'_> {
         if let Some((plain, _)) = former.plain_mut() {
             plain.tuner.note_sites_changed();
             if change.stay.iter().any(is_lost) {
-                plain.monitor.sites_changed(new_scope);
+                plain.monitor.sites_changed(now, new_scope);
             }
         }
         former

@@ -7,7 +7,7 @@ use super::Scope;
 use super::prover::Source;
 use crate::{Caveat, Cut, Inputs, Now, Reason, SiteId, Tick};
 
-/// The answers that have come for one tick. It is a cut once every site that is present has sent its part.
+/// The answers that have come for one tick. It is a cut once every present site but the latecomers has sent its part.
 #[derive(Clone, Debug)]
 pub(crate) struct PendingCut<Part> {
     parts: BTreeMap<SiteId, Part>,
@@ -77,13 +77,21 @@ impl<Part> PendingCut<Part> {
     }
 
     /// Whether it will be complete once the sites that are awaited have answered.
-    pub fn expects_all(&self, present: &[SiteId]) -> bool {
-        self.parts.len() + self.awaited.len() >= present.len()
-            && present.iter().all(|site| self.expects(*site))
+    pub fn expects_all(&self, tick: Tick, scope: &Scope) -> bool {
+        let expected = self.parts.len() + self.awaited.len();
+        2 * expected >= scope.present.len() && {
+            let others = scope.present.len() - self.latecomers(tick, scope).len();
+            expected >= others && scope.present.iter().filter(|site| self.expects(**site)).count() == others
+        }
     }
 
-    pub(super) fn is_complete(&self, present: &[SiteId]) -> bool {
-        !self.is_waiting() && self.expects_all(present)
+    /// See [`Scope::latecomers`].
+    pub(super) fn latecomers(&self, tick: Tick, scope: &Scope) -> Vec<SiteId> {
+        scope.latecomers(tick, |site| self.expects(site))
+    }
+
+    pub(super) fn is_complete(&self, tick: Tick, scope: &Scope) -> bool {
+        !self.is_waiting() && self.expects_all(tick, scope)
     }
 
     /// The parts of the sites that are present.

@@ -14,6 +14,7 @@ use crate::{Cut, Now, Tick};
 impl<P: Prover + ?Sized> Monitor<P> {
     pub(super) fn find_needs(&self, scope: &Scope) -> Vec<Need> {
         let Some(cover) = &self.cover else { return vec![Need::Whole(Tick(0))] };
+        let scope = &*scope.without(self.prover.latecomers());
         if self.subject.limits.lacks_table() {
             return Vec::from_iter(self.keys.is_any_due_at(cover.tick).then_some(Need::Open(cover.tick)));
         }

@@ -87,6 +87,10 @@ impl<P: Prover + ?Sized> Monitor<P> {
         // Only a cut says which sites it leaves out.
         let lacks_sites = matches!(round.source, Source::Past) && lacks_sums(&round.flaw);
         let is_void = lacks_part || lacks_sites || is_put_off;
+        // One that is back from maintenance is in past ticks at which it did not count. A slow rule takes those all the
+        // same, or else each return would put its alerts off by all of `for`.
+        let changed = scope.away_since.max(if subject.cadence.is_slow { Tick(0) } else { scope.returned() });
+        let has_its_sites = self.turnover.lets_wait_start(tick, changed, subject.cadence);
         let basis = Basis {
             tick,
             cut: if let (Source::Cut(cut), false) = (&round.source, is_void) {
@@ -101,10 +105,8 @@ impl<P: Prover + ?Sized> Monitor<P> {
             // A finding that is put off pages nobody, but a wait counts from it. See the plan `healing-links-put-off-a-wait`.
             may_start_wait: !lacks_part
                 && round.flaw != Some(Reason::MissingSites)
-                && tick >= subject.watched_since.max(scope.away_since)
-                // One that is back from maintenance is in past ticks at which it did not count. A slow rule takes those all
-                // the same, or else each return would put its alerts off by all of `for`.
-                && (tick >= scope.returned() || subject.cadence.is_slow),
+                && tick >= subject.watched_since
+                && has_its_sites,
             unjudged: self.past.cause(),
             unheard: self.past.unheard(scope),
             crowded: Vec::new(),
@@ -214,6 +216,7 @@ impl<P: Prover + ?Sized> Monitor<P> {
             came_ms: old.as_ref().filter(|_| !is_news).map_or(now.steady_ms, |cover| cover.came_ms),
             flaw,
             crowded_site: round.unwatched,
+            leans_on_lost_sites: round.leans_on_lost_sites,
             first: old.map_or(Some(round.tick), |cover| cover.first),
         });
     }

@@ -93,6 +93,9 @@ struct Generator {
     /// Give every seed five minutes in which some site is always missing, and one failure follows another
     #[arg(long, conflicts_with_all = ["large", "crowded"])]
     never_whole: bool,
+    /// Give every seed a rolling restart that never ends, and one failure after another
+    #[arg(long, conflicts_with_all = ["large", "crowded", "never_whole", "tables", "successions", "dense", "like"])]
+    rolling: bool,
     /// Give every seed customers with limits of their own, and edits of their rows
     #[arg(long, conflicts_with = "never_whole")]
     tables: bool,
@@ -138,6 +141,7 @@ impl Generator {
             is_large: self.large,
             is_crowded: self.crowded,
             is_never_whole: self.never_whole,
+            is_rolling: self.rolling,
             has_tables: self.tables,
             has_successions: self.successions,
             is_dense: self.dense,
@@ -167,6 +171,8 @@ impl Generator {
             "-tables"
         } else if self.never_whole {
             "-never-whole"
+        } else if self.rolling {
+            "-rolling"
         } else {
             ""
         };

@@ -31,7 +31,7 @@ pub struct Churn {
 
 impl Churn {
     /// Gives `config` its rules and the plan its requests. Returns the sites' absences.
-    pub fn add(mut dice: Dice, plan: &mut Plan, config: &mut Config, has_options: bool) -> Vec<Episode> {
+    pub fn add(mut dice: Dice, plan: &mut Plan, config: &mut Config, has_options: bool, is_rolling: bool) -> Vec<Episode> {
         let mut churn = Self {
             sizes: (0..plan.members).map(|_| dice.pick(&[4, 4, 8, 20])).collect(),
             window_ms: dice.pick(&[5000, 10_000, 20_000]),
@@ -48,7 +48,7 @@ impl Churn {
         }
         customers::declare_fields(config);
         churn.add_traffic(is_outage);
-        (0..churn.dice.pick(&[1, 1, 2])).for_each(|_| churn.add_absences());
+if is_rolling { churn.add_rolling_restart(); } else {        (0..churn.dice.pick(&[1, 1, 2])).for_each(|_| churn.add_absences());}
         plan.flows = churn.flows;
         churn.episodes
     }
@@ -139,6 +139,19 @@ impl Churn {
         while at_ms < self.story_ms.end - 2 * self.lease_ms {
             site = (site + self.dice.within(1..self.sizes.len())) % self.sizes.len();
             at_ms = self.add_absence(site, at_ms) - self.lease_ms;
+        }
+    }
+
+    /// Each site in turn is away for a few seconds, and up to a quarter of them at once.
+    fn add_rolling_restart(&mut self) {
+        let (for_ms, sites) = (self.dice.span(1000, 8000), self.sizes.len());
+        let every_ms = for_ms / self.dice.within(2..sites as u64 / 4 + 1);
+        for turn in 0..(self.story_ms.end - self.story_ms.start) / every_ms {
+            let site = Target::Site(turn as usize % sites);
+            let kill = Fault::Kill(site, Disk::Intact);
+            let fault = self.dice.pick(&[kill.clone(), kill, Fault::Pause(site)]);
+            let at_ms = self.story_ms.start + turn * every_ms + self.dice.within(0..every_ms);
+            self.episodes.push(Episode { at_ms, cue: None, for_ms, fault });
         }
     }
 

@@ -61,6 +61,8 @@ pub struct Generator {
     pub is_crowded: bool,
     /// Whether every seed has [`Feature::Churn`].
     pub is_never_whole: bool,
+    /// The same, with short absences that overlap without end.
+    pub is_rolling: bool,
     /// Whether every seed has customers with limits of their own, and edits of their rows.
     pub has_tables: bool,
     /// Whether every seed has customers, and standbys that lag, restart empty and take over in a row.
@@ -108,7 +110,7 @@ impl Generator {
             && !self.is_dense
             && allows(Feature::Churn)
             && allows(Feature::Customers);
-        if self.is_never_whole || may_churn && Dice::new(seed.rotate_left(32)).one_in(CHURN_ONE_IN) {
+        if self.is_never_whole || self.is_rolling || may_churn && Dice::new(seed.rotate_left(32)).one_in(CHURN_ONE_IN) {
             return self.never_whole(dice, seed, has_options, has_edits);
         }
         let (has_customers, has_bounds) = (
@@ -175,9 +177,9 @@ impl Generator {
     fn never_whole(&self, mut dice: Dice, seed: u64, has_options: bool, has_edits: bool) -> Plan {
         let options = Options {
             seed,
-            sites: Some(dice.pick(&[4, 5, 8, 12])),
+            sites: Some(dice.pick(if self.is_rolling { &[12, 24] } else { &[4, 5, 8, 12] })),
             rate: Some(20.0),
-            duration: Some(Duration::from_secs(300)),
+            duration: Some(Duration::from_secs(if self.is_rolling { 120 } else { 300 })),
             window: Some(Duration::from_secs(10)),
             lease: Some(Duration::from_secs(dice.pick(&[3, 5, 10, 10]))),
             ..Options::default()
@@ -187,7 +189,7 @@ impl Generator {
         plan.labels = options::labels(&mut dice, plan.members);
         plan.draw_network(seed);
         let mut config = Config::of(&plan.rules);
-        let absences = Churn::add(dice.fork(), &mut plan, &mut config, has_options);
+        let absences = Churn::add(dice.fork(), &mut plan, &mut config, has_options, self.is_rolling);
         plan.rules = config.parse().expect("the drawn rules are valid");
 
         let crossings = scout::customers(&plan);

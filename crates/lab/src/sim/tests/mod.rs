@@ -5,6 +5,7 @@ mod hand_overs;
 mod incidents;
 mod overload;
 mod planted;
+mod rolling;
 mod saved;
 mod shrinking;
 mod sites;

@@ -157,18 +157,15 @@ impl LedgerProver {
             self.known_across =
                 self.known_across.ones().filter(|slot| keys.has_alert(*slot) || is_listed(*slot)).collect();
         }
-        let tick = self.tick;
         Some(Round {
-            tick,
-            source,
             is_of_all_keys: true,
             is_fresh,
             has_other_sites,
             flaw,
             unwatched,
             returned,
-            findings,
             still_across: listed.still_across,
+            ..Round::new(self.tick, source, findings)
         })
     }
 

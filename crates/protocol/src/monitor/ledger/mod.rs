@@ -8,6 +8,7 @@ mod book;
 mod copy;
 mod credit;
 mod deferral;
+mod departures;
 mod excuse;
 mod explain;
 mod feed;
@@ -146,6 +147,9 @@ pub(crate) struct LedgerProver {
     /// What the round's last survey found to be lacking, if that was of a storm.
     surveyed: Option<steps::Lacks>,
     deferral: deferral::Deferral,
+    departures: departures::Departures,
+    /// See [`Scope::latecomers`].
+    latecomers: Vec<SiteId>,
     /// How many fresh rounds have closed.
     rounds: u64,
     counts: progress::Counts,
@@ -225,6 +229,8 @@ impl LedgerProver {
             survey: None,
             surveyed: None,
             deferral: deferral::Deferral::default(),
+            departures: departures::Departures::default(),
+            latecomers: Vec::new(),
             rounds: 0,
             counts: progress::Counts::default(),
             panel,
@@ -275,7 +281,7 @@ impl LedgerProver {
         let since_ms = now.steady_ms + tick.end_ms().saturating_sub(now.unix_ms);
         self.give_up_deferral();
         (self.tick, self.phase) = (tick, Phase::Gathering(Attempt::new(since_ms, true)));
-        (self.survey, self.surveyed) = (None, None);
+        (self.survey, self.surveyed, self.departures) = Default::default();
         self.at_hand.forget_round();
         self.unsent = Unsent::default();
         for feed in self.feeds.values_mut() {
@@ -305,10 +311,9 @@ impl LedgerProver {
         self.answered_with.clone_from(&scope.present);
         self.at_hand.note_answers(answers, self.answered.back().map(|round| &round.source));
     }
-}
 
-impl Prover for LedgerProver {
-    fn round(&mut self, now: Now, scope: &Scope, keys: &Keys) -> Option<Round> {
+    /// Goes on with the round, whose sites are those of `scope`.
+    fn go_on(&mut self, now: Now, scope: &Scope, keys: &Keys) -> Option<Round> {
         self.hold.note_load(now, self.has_work_left());
         self.is_out_of_time = false;
         if self.inbox.has_any() || self.unsent.holds_up_round() {
@@ -339,10 +344,15 @@ impl Prover for LedgerProver {
             // Keys that are due get one query before the next round, or else a leader that is always late would never cut them.
             let is_held_up =
                 self.query.is_some() || (keys.is_any_due_at(self.tick) && self.queries.1 < self.tick);
-            if self.news.revises_round() {
+            // A reply to advice only states the same sums in another way.
+            if self.news.has_updates || (self.news.has_other_sites && !self.departures.are_too_many()) {
                 self.phase = Phase::Gathering(Attempt::new(now.steady_ms, false));
             } else if next <= latest && !is_held_up {
                 self.open_next_round(now, latest, keys);
+                if !self.latecomers.is_empty() {
+                    // They join it first.
+                    return None;
+                }
             } else if !is_held_up {
                 self.release_sites(now);
             }
@@ -365,10 +375,22 @@ impl Prover for LedgerProver {
         }
         None
     }
+}
+
+impl Prover for LedgerProver {
+    fn round(&mut self, now: Now, scope: &Scope, keys: &Keys) -> Option<Round> {
+        self.latecomers = scope.latecomers(self.tick, |site| self.feeds.get(&site).is_none_or(|it| it.is_present));
+        let round = self.go_on(now, &scope.without(&self.latecomers), keys)?;
+        Some(Round { latecomers: self.latecomers.clone(), ..round })
+    }
+
+    fn latecomers(&self) -> &[SiteId] {
+        &self.latecomers
+    }
 
     fn restart(&mut self, now: Now, scope: &Scope, _: &Keys) {
         self.open_round(now, self.cadence.judged_at(now.tick() - 1));
-        self.query = None;
+        (self.query, self.latecomers) = Default::default();
         self.release_sites(now);
         // At the very start every site begins a new stream, which is an answer too.
         let known =
@@ -430,7 +452,7 @@ impl Prover for LedgerProver {
         };
         self.queries.0 += 1;
         let wanted = Vec::from_iter(wanted.into_iter().map(with_past));
-        self.query = Some(Query::new(self.queries.0, (tick, interval), &wanted, &scope.present));
+        self.query = Some(Query::new(self.queries.0, (tick, interval), &wanted, &scope.without(&self.latecomers).present));
         self.go_on_with_query(now);
     }
 

@@ -119,6 +119,7 @@ impl LedgerProver {
         let lacks = Lacks { needs_cut, ..lacks };
         self.surveyed = (self.notable.len() > STORM_KEYS).then(|| lacks.clone());
         let mut lacks = self.with_open_buckets(lacks);
+        let leans_on_lost_sites = self.leave_to_next_round(&mut lacks);
         if matches!(attendance, Attendance::Whole | Attendance::Partial) {
             lacks.pressing = self.pressing(now, &lacks, keys);
         }
@@ -136,7 +137,8 @@ impl LedgerProver {
         self.note_closing(needs_step);
         self.unsent.is_awaited = false;
         self.ask_for_stale_keys(lacks.stale);
-        self.close(now, attempt.is_fresh, (listed, &lacks.names), scope, keys)
+        let round = self.close(now, attempt.is_fresh, (listed, &lacks.names), scope, keys)?;
+        Some(Round { leans_on_lost_sites, ..round })
     }
 
     fn attendance(&self, scope: &Scope) -> Attendance {

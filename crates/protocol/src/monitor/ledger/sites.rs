@@ -21,13 +21,6 @@ pub(super) struct News {
     pub has_other_sites: bool,
 }
 
-impl News {
-    /// A reply to advice only states the same sums in another way.
-    pub fn revises_round(self) -> bool {
-        self.has_updates || self.has_other_sites
-    }
-}
-
 impl LedgerProver {
     /// The terms of a stream that begins now.
     pub(super) fn terms_for(&self, site: SiteId) -> Terms {
@@ -83,10 +76,12 @@ impl LedgerProver {
         self.news.has_other_sites = true;
         let mut attempt = match self.phase {
             Phase::Gathering(attempt) | Phase::Directing(attempt, _) => attempt,
+            Phase::Closed if returned.is_empty() && self.departures.are_too_many() => return,
             Phase::Closed => Attempt::new(now.steady_ms, false),
         };
         if !returned.is_empty() {
-            // A site that returns speaks of the round's tick, so that the statuses need not wait for the next.
+            self.departures.note_news();
+            // A site that is no latecomer speaks of the round's tick, so that the statuses need not wait for the next.
             // But sites that keep returning must not have each round given up.
             attempt = Attempt {
                 passed: attempt.passed,
@@ -211,6 +206,9 @@ impl LedgerProver {
                     changes_left = changes_left.saturating_sub(self.cost_of_last_word(*site));
                 }
                 if feed.is_present {
+                    if step.is_news {
+ self.departures.note_news();
+}
                     self.news.has_updates |= step.is_news;
                     self.news.has_other_sites |=
                         step.start.is_some() || old.is_some_and(|old| !old.window.is_like(&step.window));
@@ -284,6 +282,9 @@ impl LedgerProver {
             let left =
                 self.panel.sites().iter().filter(|site| !panel.has(**site) && !self.notable.is_empty());
             self.deserted.extend(Vec::from_iter(left.flat_map(|site| self.kept_firing_by(*site))));
+            if self.panel.sites().iter().any(|site| !panel.has(*site)) {
+                self.departures.note();
+            }
             (self.panel, self.news.has_other_sites) = (panel, true);
         }
     }

@@ -181,6 +181,7 @@ impl LedgerProver {
             .into_iter()
             .for_each(|(sites, wish)| unsent.add(sites, Wish { except: except.clone(), ..wish }));
         if !is_cheap {
+            self.departures.note_full_step(&lacks.open);
             if !self.cadence.is_slow && lacks.directives >= WORTH_A_LATE_STEP.end {
                 self.hold_sites(now);
             }

@@ -34,7 +34,7 @@ impl Tuner {
 
         let is_needless = tick.since(self.extra_cuts[0]) < tuning::EXTRA_CUT_TICKS
             || (monitor.cadence().judged_at(tick + 1) >= tick && tick >= now.tick())
-            || monitor.pending().values().any(|cut| cut.is_waiting() && cut.expects_all(&scope.present));
+            || monitor.pending().iter().any(|(tick, cut)| cut.is_waiting() && cut.expects_all(*tick, scope));
         if is_needless || !funds.affords(tick, &scope.present, Expense::Optional) {
             return None;
         }
