@@ -55,7 +55,7 @@ pub use ids::{CoordinatorId, Epoch, LogId, Now, SiteId, TICK_MS, Term, Tick};
 pub use incident::{Incident, Phase};
 pub use key_set::KeySet;
 pub use lineage::{Edition, Lineage};
-pub use progress::{Progress, Wait};
+pub use progress::{Progress, Wait, Work};
 pub use scope_status::{Crowding, ScopeStatus};
 pub use sealed::{InputHealth, NoKeys, RecentInput, SealedTick, Span, Uncounted};
 pub use status::{

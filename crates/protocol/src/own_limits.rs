@@ -1,6 +1,6 @@
 //! The keys of one rule that have limits of their own, by their ids. The leader and each site keep the same.
 
-use std::collections::BTreeMap;
+use std::hash::BuildHasher;
 use std::sync::{Arc, OnceLock};
 
 use foldhash::fast::FixedState;
@@ -14,9 +14,40 @@ use crate::message::ledger::KeyId;
 pub(crate) struct OwnLimits {
     condition: Condition,
     /// Nothing that is sent depends on its order.
-    by_id: hashbrown::HashMap<KeyId, Arc<Tier>, FixedState>,
-    tiers: BTreeMap<(u64, Option<u64>), Arc<Tier>>,
+    by_id: Tiers,
+    /// By a hash of their limits.
+    tiers: Tiers,
     digest: u64,
+}
+
+/// Tiers by a hash. A copy shares the parts that neither changes, so the edit of one row does not copy a large table.
+#[derive(Clone, Debug, Default)]
+struct Tiers {
+    /// One for each value of a hash's last byte, or none at all.
+    parts: Vec<Arc<hashbrown::HashMap<u64, Arc<Tier>, FixedState>>>,
+    len: usize,
+}
+
+impl Tiers {
+    #[inline]
+    fn get(&self, hash: u64) -> Option<&Arc<Tier>> {
+        self.parts.get(usize::from(hash.to_le_bytes()[0]))?.get(&hash)
+    }
+
+    fn replace(&mut self, hash: u64, tier: Option<Arc<Tier>>) -> Option<Arc<Tier>> {
+        if self.parts.is_empty() {
+            self.parts = std::iter::repeat_n(Arc::default(), 1 << u8::BITS).collect();
+        }
+        let part = Arc::make_mut(&mut self.parts[usize::from(hash.to_le_bytes()[0])]);
+        let old = part.remove(&hash);
+        self.len = self.len + usize::from(tier.is_some()) - usize::from(old.is_some());
+        part.extend(tier.map(|tier| (hash, tier)));
+        old
+    }
+
+    fn iter(&self) -> impl Iterator<Item = (&u64, &Arc<Tier>)> {
+        self.parts.iter().flat_map(|part| part.iter())
+    }
 }
 
 /// What the keys with one limit share. Its zones are made once one of them has records.
@@ -29,12 +60,7 @@ struct Tier {
 impl OwnLimits {
     /// For a rule with this condition, none of whose keys has a limit of its own.
     pub fn new(condition: &Condition) -> Self {
-        Self {
-            condition: condition.clone(),
-            by_id: hashbrown::HashMap::default(),
-            tiers: BTreeMap::new(),
-            digest: 0,
-        }
+        Self { condition: condition.clone(), by_id: Tiers::default(), tiers: Tiers::default(), digest: 0 }
     }
 
     /// The same numbers for another condition.
@@ -53,8 +79,8 @@ impl OwnLimits {
     }
 
     /// In no useful order.
-    pub fn ids(&self) -> impl ExactSizeIterator<Item = KeyId> {
-        self.by_id.keys().copied()
+    pub fn ids(&self) -> impl Iterator<Item = KeyId> {
+        self.by_id.iter().map(|(id, _)| *id)
     }
 
     pub fn set_number(&mut self, id: KeyId, number: Option<f64>) {
@@ -66,23 +92,26 @@ impl OwnLimits {
 
     pub fn set(&mut self, id: KeyId, own: Option<OwnLimit>) {
         let part = |own: OwnLimit| xxh3_64_with_seed(&own.limit.threshold().to_le_bytes(), id);
-        self.digest ^= self.by_id.remove(&id).map_or(0, |old| part(old.own)) ^ own.map_or(0, part);
-        if let Some(own) = own {
-            let tier = self
-                .tiers
-                .entry(own.bits())
-                .or_insert_with(|| Arc::new(Tier { own, zones: OnceLock::new() }));
-            self.by_id.insert(id, tier.clone());
-        }
+        let tier = own.map(|own| self.tier_of(own));
+        self.digest ^= self.by_id.replace(id, tier).map_or(0, |old| part(old.own)) ^ own.map_or(0, part);
         // Keys keep the tiers that they have.
-        if self.tiers.len() > 2 * self.by_id.len() + 100 {
-            self.tiers.clear();
+        if self.tiers.len > 2 * self.by_id.len + 100 {
+            self.tiers = Tiers::default();
         }
+    }
+
+    fn tier_of(&mut self, own: OwnLimit) -> Arc<Tier> {
+        let hash = FixedState::default().hash_one(own.bits());
+        self.tiers.get(hash).filter(|tier| tier.own.bits() == own.bits()).cloned().unwrap_or_else(|| {
+            let tier = Arc::new(Tier { own, zones: OnceLock::new() });
+            self.tiers.replace(hash, Some(tier.clone()));
+            tier
+        })
     }
 
     #[inline]
     pub fn get(&self, id: KeyId) -> Option<OwnLimit> {
-        self.by_id.get(&id).map(|tier| tier.own)
+        self.by_id.get(id).map(|tier| tier.own)
     }
 
     /// The zones that a key's floors are in, given the rule's. With none it must be pushed.
@@ -90,7 +119,7 @@ impl OwnLimits {
     /// A site's silence means one thing for all keys of a rule, so a key cannot differ from it in needing a witness.
     #[inline]
     pub fn zones_of<'a>(&'a self, id: KeyId, usual: &'a KeyZones) -> Option<&'a KeyZones> {
-        let Some(tier) = self.by_id.get(&id) else { return Some(usual) };
+        let Some(tier) = self.by_id.get(id) else { return Some(usual) };
         let make = || Condition { limit: tier.own.limit, ..self.condition.clone() }.key_zones().map(Box::new);
         tier.zones.get_or_init(make).as_deref().filter(|zones| zones.needs_witness() == usual.needs_witness())
     }

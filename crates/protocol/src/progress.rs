@@ -38,6 +38,18 @@ impl Wait {
     }
 }
 
+/// The work of a leader that grows with keys, rows or sites, as far as its running rules have done it. No input adds to it,
+/// and one step adds about as much as its [bounds](crate::Bounds) allow.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Work {
+    /// The sites' statements that it has decoded.
+    pub statements: usize,
+    /// The looks that it has taken at keys, to judge and publish them.
+    pub looks: usize,
+    /// The rows of tables that it has gone through.
+    pub rows: usize,
+}
+
 /// One keyed rule at the leader. Of a rule with several regions, it is the one that is furthest behind.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Progress {

@@ -3,6 +3,7 @@
 //! Bytes have offsets, so a chunk may take any route, and nothing that has arrived is ever needed again.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
 
 /// A message that may be a repeat brings the last chunk again if that had at most this many bytes. Most losses then cost
 /// no round trip, and probes on every route cannot multiply the load of a line that is only slow.
@@ -41,6 +42,8 @@ pub(crate) struct Malformed;
 pub(crate) struct Stream {
     /// What has been written, from the offset `acked` on.
     outgoing: VecDeque<u8>,
+    /// What has been written after those.
+    shared: Shared,
     acked: u64,
     /// `acked <= sent <= written()`.
     sent: u64,
@@ -58,10 +61,52 @@ pub(crate) struct Stream {
     owes_resend: bool,
 }
 
+/// Written bytes that are copied only as they are sent, so that a large frame which goes to every site is held once.
+#[derive(Clone, Debug, Default)]
+struct Shared {
+    /// Each with how many of its bytes have been copied.
+    pieces: VecDeque<(Arc<[u8]>, usize)>,
+    /// How many have not.
+    bytes: usize,
+}
+
+impl Shared {
+    fn push(&mut self, piece: Arc<[u8]>) {
+        self.bytes += piece.len();
+        self.pieces.push_back((piece, 0));
+    }
+
+    /// Moves bytes to `outgoing` until that has so many.
+    fn fill(&mut self, length: usize, outgoing: &mut VecDeque<u8>) {
+        while outgoing.len() < length
+            && let Some((piece, copied)) = self.pieces.front_mut()
+        {
+            let count = (piece.len() - *copied).min(length - outgoing.len());
+            outgoing.extend(&piece[*copied..][..count]);
+            (*copied, self.bytes) = (*copied + count, self.bytes - count);
+            self.pieces.pop_front_if(|(piece, copied)| *copied == piece.len());
+        }
+    }
+}
+
+fn length_of(frame: &[u8]) -> Vec<u8> {
+    postcard::to_extend(&frame.len(), Vec::new()).expect("a Vec takes any number")
+}
+
 impl Stream {
     pub fn write(&mut self, frame: &[u8]) {
-        self.outgoing.extend(postcard::to_extend(&frame.len(), Vec::new()).expect("a Vec takes any number"));
-        self.outgoing.extend(frame);
+        self.append_outgoing(&length_of(frame));
+        self.append_outgoing(frame);
+    }
+
+    /// The same for a frame that other streams get too.
+    pub fn write_shared(&mut self, frame: &Arc<[u8]>) {
+        self.append_outgoing(&length_of(frame));
+        self.shared.push(frame.clone());
+    }
+
+    fn append_outgoing(&mut self, bytes: &[u8]) {
+        if self.shared.bytes == 0 { self.outgoing.extend(bytes) } else { self.shared.push(bytes.into()) }
     }
 
     /// The next frame, if all of it has come.
@@ -91,6 +136,7 @@ impl Stream {
         if end > self.sent {
             (self.last_bytes, self.sent) = (end - self.sent, end);
         }
+        self.shared.fill(self.place_of(end), &mut self.outgoing);
         Chunk {
             offset,
             bytes: self.outgoing.range(self.place_of(offset)..self.place_of(end)).copied().collect(),
@@ -117,6 +163,7 @@ impl Stream {
             return Err(Malformed);
         }
         if chunk.received >= self.acked {
+            self.shared.fill(self.place_of(chunk.received), &mut self.outgoing);
             self.outgoing.drain(..self.place_of(chunk.received));
             self.acked = chunk.received;
             self.sent = if chunk.resend { self.acked } else { self.sent.max(self.acked) };
@@ -182,7 +229,7 @@ impl Stream {
 
     /// How many bytes have been written and not acknowledged.
     pub fn unacked(&self) -> u64 {
-        self.outgoing.len() as u64
+        (self.outgoing.len() + self.shared.bytes) as u64
     }
 
     /// How many bytes have been acknowledged.

@@ -226,8 +226,11 @@ impl Coverage {
             |state: &&Sometimes| !state.needs().iter().any(|feature| generator.without.contains(feature));
         let mut missed =
             Sometimes::value_variants().iter().filter(is_drawn).filter(|state| self.count(**state) == 0);
-        let is_of_one_kind =
-            generator.is_large || generator.is_crowded || generator.is_never_whole || generator.is_rolling || generator.has_tables;
+        let is_of_one_kind = generator.is_large
+            || generator.is_crowded
+            || generator.is_never_whole
+            || generator.is_rolling
+            || generator.has_tables;
         match missed.next().filter(|_| self.runs >= SEEDS_TO_REACH_ALL && !is_of_one_kind) {
             Some(state) => anyhow::bail!(
                 "in none of {} seeds did it happen that {state}. Either the generator has lost its reach, or the state no longer exists",

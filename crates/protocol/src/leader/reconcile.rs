@@ -11,7 +11,7 @@ use super::rules::{Keyed, Kind, Monitored, Plain, RunningRule};
 use super::stopwatch::Stopwatch;
 use crate::cadence::Cadence;
 use crate::message::RuleIndex;
-use crate::monitor::ledger::LedgerProver;
+use crate::monitor::ledger::{LedgerProver, Lister};
 use crate::monitor::plain::PlainProver;
 use crate::monitor::{Changes, LastSums, Monitor, Names, Regrouping, Scope, Subject};
 use crate::policy::Tuner;
@@ -133,10 +133,17 @@ impl Reconciler<'_> {
         }
         let mut running = RunningRule::new(rule, monitored, &self.after.scopes);
         match old.filter(|_| is_same) {
-            Some(old) => (running.own, running.blindness) = (old.own, old.blindness),
+            Some(old) => {
+                (running.own, running.blindness, running.lister) = (old.own, old.blindness, old.lister)
+            }
             None => self.after.changed.extend((!running.rule.is_incoming).then_some(index)),
         }
         running.blindness.renumber(&self.places);
+        let Setting { fleet, bounds, tables, .. } = self.setting;
+        let hashing = LedgerProver::hashing_in(fleet, bounds);
+        if running.rule.lists_limits() && running.lister.as_ref().is_none_or(|it| it.hashing() != hashing) {
+            running.lister = Some(Lister::new(Limits::new(running.rule.clone(), tables), hashing));
+        }
         self.after.running.push(running);
     }
 

@@ -8,7 +8,7 @@ use safezone_rules::Rule;
 use super::grouped::{GroupedRule, Part};
 use super::stopwatch::Stopwatch;
 use crate::message::{Aim, RuleIndex};
-use crate::monitor::ledger::LedgerMonitor;
+use crate::monitor::ledger::{LedgerMonitor, Lister};
 use crate::monitor::plain::PlainMonitor;
 use crate::monitor::{Monitor, Prover, Scope};
 use crate::policy::Tuner;
@@ -93,6 +93,8 @@ pub(super) struct RunningRule {
     pub own: Option<GroupedRule>,
     /// That of all its regions together. See [`Self::share_blindness`].
     pub blindness: Blindness,
+    /// It has one if it lists limits.
+    pub lister: Option<Lister>,
 }
 
 impl RunningRule {
@@ -101,7 +103,7 @@ impl RunningRule {
         let places =
             regions.flat_map(|(place, it)| scopes[it.scope].members.iter().map(move |site| (*site, place)));
         let own = rule.is_grouped().then(GroupedRule::default);
-        Self { rule, places: places.collect(), monitored, own, blindness: Blindness::default() }
+        Self { rule, places: places.collect(), monitored, own, blindness: Blindness::default(), lister: None }
     }
 
     /// The place of the monitor that a site counts for, if any.

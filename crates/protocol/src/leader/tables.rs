@@ -6,6 +6,7 @@ use std::sync::Arc;
 use safezone_rules::table::{Limits, Shard, Tables};
 
 use super::Leader;
+use super::rules::{Monitored, RunningRule};
 use crate::Now;
 use crate::monitor::{Monitor, Prover};
 use crate::store::Stored;
@@ -18,6 +19,8 @@ const COMMIT_BYTES: usize = 96 << 10;
 #[derive(Clone, Debug)]
 pub(super) struct TableEdits {
     pub running: Tables,
+    /// See [`crate::Work::rows`].
+    pub listed_rows: usize,
     /// The latest that were asked for, unless they are being written.
     wanted: Option<Tables>,
     /// With the shards that have yet to be sent.
@@ -26,7 +29,7 @@ pub(super) struct TableEdits {
 
 impl TableEdits {
     pub fn new(stored: &Stored) -> Self {
-        Self { running: stored.tables.clone(), wanted: None, writing: None }
+        Self { running: stored.tables.clone(), listed_rows: 0, wanted: None, writing: None }
     }
 
     /// The store may lack some shards, so all are written again.
@@ -80,16 +83,41 @@ impl Leader {
 
     /// The store holds these tables.
     pub(super) fn follow_tables(&mut self, now: Now, tables: Tables) {
-        if self.running.iter().any(|running| running.rule.table.is_some() && running.is_interrupted()) {
-            self.finish_steps(now);
-        }
         for running in self.running.iter_mut().filter(|running| running.rule.table.is_some()) {
             let limits = Limits::new(running.rule.clone(), &tables);
+            if !limits.has_table_of(&Limits::new(running.rule.clone(), &self.tables.running)) {
+                running.lister.iter_mut().for_each(|lister| lister.follow(limits.clone(), now.tick()));
+            }
             for monitored in &mut running.monitored {
                 let scope = &self.scopes[monitored.scope];
                 monitored.monitor_mut().follow_limits(now, limits.clone(), scope);
             }
         }
         self.tables.running = tables;
+    }
+
+    /// Goes through a slice of the tables' rows, for the rules that have waited longest, and hands out what is ready.
+    pub(super) fn list_limits(&mut self, now: Now) {
+        let mut due = Vec::from_iter(self.running.iter_mut().filter_map(
+            |RunningRule { lister, monitored, .. }| {
+                let lister = lister.as_mut()?;
+                let lacking = monitored.iter().find_map(|it| it.keyed()?.monitor.lacking_edition());
+                Some((lister.begin(lacking)?, lister))
+            },
+        ));
+        due.sort_by_key(|(_, lister)| lister.behind_since());
+        let (each, mut rows) = (self.bounds.changes_per_step.max(1), 0);
+        due.retain(|(left, _)| {
+            let has_room = rows < each.saturating_mul(self.bounds.lanes.max(1));
+            rows += each.min(*left);
+            has_room
+        });
+        let listed = self.workers.for_statements(rows).map(due, |(_, lister)| lister.go_on(each));
+        self.tables.listed_rows += listed.into_iter().sum::<usize>();
+        for RunningRule { lister, monitored, .. } in &mut self.running {
+            let Some(lister) = lister else { continue };
+            let keyed = monitored.iter_mut().filter_map(Monitored::keyed_mut);
+            keyed.for_each(|it| it.monitor.follow_lister(now, lister));
+        }
     }
 }

@@ -45,14 +45,17 @@ impl<P: Prover + ?Sized> Monitor<P> {
     }
 
     /// Its rule's table has been edited. An alert whose limit has changed goes on as after any edit of a limit, and no
-    /// other key is touched.
+    /// other key is touched. An interrupted step ends under the limits that it began with.
     pub fn follow_limits(&mut self, now: Now, limits: Limits, scope: &Scope) {
+        if let Some(rest) = &mut self.interrupted {
+            rest.next_limits = Some(limits);
+            return;
+        }
         if limits.has_table_of(&self.subject.limits) {
             return;
         }
         // A restart or an heir looks back, and would judge those ticks by the new limits.
         self.start_no_wait_before(self.watermark().unwrap_or_default().min(now.tick() - 1));
-        self.prover.follow_limits(&limits);
         self.keys.rules.limits = limits.clone();
         self.subject.limits = limits;
         for slot in Vec::from_iter(self.keys.watches().map(|(slot, _)| slot)) {

@@ -5,6 +5,8 @@
 
 use std::vec;
 
+use safezone_rules::table::Limits;
+
 use super::KEY_COST;
 use super::prover::{Finding, Round, Slot};
 use super::seeds::Seeds;
@@ -40,6 +42,8 @@ pub(super) struct Interrupted {
     scope: Scope,
     /// Whether the monitor is to restart afterward.
     pub must_restart: bool,
+    /// The limits that it is to follow afterward.
+    pub next_limits: Option<Limits>,
 }
 
 impl Work {
@@ -124,12 +128,15 @@ impl<P: Prover + ?Sized> Monitor<P> {
         }
         if !is_done {
             self.interrupted = Some(rest);
-        } else if rest.must_restart {
+            return false;
+        }
+        rest.next_limits.into_iter().for_each(|limits| self.follow_limits(now, limits, scope));
+        if rest.must_restart {
             self.restart(now, scope);
         } else {
             self.needs = self.find_needs(scope);
         }
-        is_done
+        true
     }
 
     fn interrupt(&mut self, work: Work, scope: &Scope) {
@@ -137,7 +144,12 @@ impl<P: Prover + ?Sized> Monitor<P> {
         if !scope.missing.is_empty() && self.summary.as_ref().is_some_and(|it| it.is_whole) {
             self.validity = None;
         }
-        self.interrupted = Some(Box::new(Interrupted { work, scope: scope.clone(), must_restart: false }));
+        self.interrupted = Some(Box::new(Interrupted {
+            work,
+            scope: scope.clone(),
+            must_restart: false,
+            next_limits: None,
+        }));
     }
 
     /// What all monitors together may cost in one step.
@@ -149,7 +161,19 @@ impl<P: Prover + ?Sized> Monitor<P> {
         (self.room() / LEAST_PART).max(1)
     }
 
+    /// See [`crate::Work::looks`].
+    pub fn looks(&self) -> usize {
+        self.looks
+    }
+
     fn work_on(&mut self, now: Now, work: &mut Work, scope: &Scope, changes: &mut Changes) -> bool {
+        let before = changes.cost;
+        let is_done = self.do_slice(now, work, scope, changes);
+        self.looks += changes.cost - before;
+        is_done
+    }
+
+    fn do_slice(&mut self, now: Now, work: &mut Work, scope: &Scope, changes: &mut Changes) -> bool {
         let end = self.room().max(changes.cost.saturating_add(self.least_room()));
         if let Some((saved, seeds)) = &mut work.seeds {
             return self.seed(saved, seeds, &mut changes.cost, end);

@@ -109,7 +109,9 @@ impl<P: Prover + ?Sized> Monitor<P> {
             let calm = self.summary.as_ref().filter(|old| flaw.is_none() && !old.firing);
             let cut = cut.filter(is_known).or_else(|| calm?.cut.clone().filter(|_| !is_settled && !firing));
             let cut = cut.filter(|cut| scope.can_date(cut));
-            let lacks_keys = self.crowded_site(scope).is_some() || self.cover.as_ref().is_some_and(|it| it.leans_on_lost_sites) || self.keys.any(Mark::Undecided);
+            let lacks_keys = self.crowded_site(scope).is_some()
+                || self.cover.as_ref().is_some_and(|it| it.leans_on_lost_sites)
+                || self.keys.any(Mark::Undecided);
             let is_whole = flaw.is_none();
             let has_unknown_alerts = self.keys.any(Mark::Unknown);
             self.summary = Some(Summary {

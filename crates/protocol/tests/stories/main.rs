@@ -44,6 +44,7 @@ mod tell;
 mod unknowns;
 mod waits;
 mod witnesses;
+mod work;
 
 use insta::assert_snapshot;
 use safezone_protocol::store::{Fleet, Maintenance};

@@ -13,7 +13,7 @@ use safezone_protocol::store::{AlertState, Fleet, Reply, Request, Rules, Stored}
 use safezone_protocol::wire::{Codec, Message};
 use safezone_protocol::{
     AlertId, Bounds, Caveat, Change, CoordinatorId, Edition, Epoch, Gap, GapKind, Gaps, Group, GroupSums,
-    KeySet, LogId, Now, SealedTick, SiteId, Status, Term, Tick, Uncounted,
+    KeySet, LogId, Now, SealedTick, SiteId, Status, Term, Tick, Uncounted, Work,
 };
 use safezone_rules::{GroupKey, Rule, RuleSet};
 use safezone_store::Leased;
@@ -21,6 +21,7 @@ use safezone_store::json::{RuleStatus, State};
 
 use crate::records::Records;
 use crate::tell;
+use crate::work::measure;
 
 const CONFIG: &str = r#"
 [fields]
@@ -180,6 +181,9 @@ pub struct Stage {
     editions: [Option<Edition>; 3],
     /// The name of each site's log.
     pub logs: [LogId; 3],
+    /// The most that a coordinator has done for one report, and in one step.
+    pub work_of_report: Work,
+    pub work_of_step: Work,
     last_probe: Option<(u8, usize, ToSite)>,
     advice: Arc<Mutex<Option<Advice>>>,
     transcript: String,
@@ -279,6 +283,8 @@ impl Stage {
             witnessed: Default::default(),
             editions: Default::default(),
             logs: [LogId(7); 3],
+            work_of_report: Work::default(),
+            work_of_step: Work::default(),
             last_probe: None,
             advice: Arc::default(),
             transcript: String::new(),
@@ -594,11 +600,9 @@ impl Stage {
             Packet::Up(site, to, mut report) => {
                 self.longest_report = self.longest_report.max(encode(&report).len());
                 self.forgery.filter(|_| site == 2).into_iter().for_each(|forge| forge(&mut report));
-                _ = self.coordinators[usize::from(to)].handle_message(
-                    now,
-                    SiteId(site as u32),
-                    over_the_wire(&FromSite::Report(report)),
-                );
+                measure(&mut self.coordinators[usize::from(to)], &mut self.work_of_report, |it| {
+                    _ = it.handle_message(now, SiteId(site as u32), over_the_wire(&FromSite::Report(report)));
+                });
             }
             Packet::Found(site, to, found) => {
                 _ = self.coordinators[usize::from(to)].handle_message(
@@ -633,7 +637,11 @@ impl Stage {
                     over_the_wire(&message),
                 );
             }
-            Packet::Store(to, reply) => self.coordinators[usize::from(to)].handle_reply(now, reply),
+            Packet::Store(to, reply) => {
+                measure(&mut self.coordinators[usize::from(to)], &mut self.work_of_step, |it| {
+                    it.handle_reply(now, reply)
+                })
+            }
         }
     }
 
@@ -671,7 +679,9 @@ impl Stage {
     fn drive_coordinators(&mut self, now: Now) {
         let (dead, are_busy) = (self.dead, self.are_busy);
         for id in (0..self.coordinators.len() as u8).filter(|id| Some(*id) != dead && !are_busy) {
-            self.coordinators[usize::from(id)].handle_step(now);
+            measure(&mut self.coordinators[usize::from(id)], &mut self.work_of_step, |it| {
+                it.handle_step(now)
+            });
             if let Some(lease) = self.coordinators[usize::from(id)].view(now) {
                 self.records.note_lease(id, lease);
             }

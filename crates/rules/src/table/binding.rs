@@ -1,10 +1,13 @@
 //! What a rule takes from its table.
 
+mod changes;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use safezone_zones::Limit;
 
+pub use self::changes::LimitChanges;
 use super::{Row, Table, Tables, column_name, number};
 use crate::table_use::{Column, OwnLimit, TableUse};
 use crate::{GroupKey, Rule};
@@ -82,36 +85,6 @@ impl Limits {
     pub fn of(&self, key: &GroupKey) -> Option<OwnLimit> {
         self.used()?;
         self.of_row(self.bound.as_ref().and_then(|it| it.table.row(key.values().nth(it.places.in_key)?)))
-    }
-
-    /// The keys that have a limit of their own, in no useful order. There are none if a key has several fields.
-    pub fn listed(&self) -> impl Iterator<Item = (GroupKey, OwnLimit)> {
-        let rows = self.listing().into_iter().flat_map(|bound| bound.table.rows());
-        rows.filter_map(|row| self.of_row(Some(row)).map(|own| (GroupKey::new([row.key()]), own)))
-    }
-
-    /// The keys that [`Self::listed`] gives another limit than it did under `old`, or gives only under one of the two.
-    pub fn changed_since(&self, old: &Self) -> BTreeMap<GroupKey, Option<OwnLimit>> {
-        let (new_bound, old_bound) = (self.listing(), old.listing());
-        let are_alike = new_bound.map(|it| it.places) == old_bound.map(|it| it.places)
-            && self.rule.fingerprint == old.rule.fingerprint;
-        let mut changed = BTreeMap::new();
-        for (one, bound, other, other_bound) in
-            [(self, new_bound, old, old_bound), (old, old_bound, self, new_bound)]
-        {
-            let shared = other_bound.filter(|_| are_alike).map(|it| &*it.table);
-            for row in bound.into_iter().flat_map(|it| it.table.rows_beyond(shared)) {
-                let Some(own) = one.of_row(Some(row)) else { continue };
-                let theirs = other.of_row(other_bound.and_then(|it| it.table.row(row.key())));
-                if theirs != Some(own) {
-                    changed.insert(
-                        GroupKey::new([row.key()]),
-                        if std::ptr::eq(one, self) { Some(own) } else { theirs },
-                    );
-                }
-            }
-        }
-        changed
     }
 
     /// Whether it has the very table that `other` has.

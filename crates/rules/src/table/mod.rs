@@ -16,7 +16,7 @@ use std::sync::Arc;
 pub use safezone_zones::Limit;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-pub use self::binding::Limits;
+pub use self::binding::{LimitChanges, Limits};
 pub use self::number::read as read_number;
 pub use self::shard::{Row, Shard};
 pub use crate::table_use::{Column, OwnLimit, TableUse, column_name};

@@ -186,12 +186,12 @@ proptest! {
             let (old, new) = (limits(&rule, table), limits(&rule, next.clone()));
             let is_changed = model.insert(key.clone(), own).flatten() != own;
             let key = GroupKey::new([key]);
-            prop_assert_eq!(new.changed_since(&old), BTreeMap::from_iter(is_changed.then(|| (key.clone(), new.of(&key)))));
+            prop_assert_eq!(Vec::from_iter(new.changes_since(Some(&old)).flatten()), Vec::from_iter(is_changed.then(|| (key.clone(), new.of(&key)))));
             table = next;
         }
         prop_assert!(table.shards().len() > 1);
         let limits = limits(&rule, table);
-        prop_assert_eq!(limits.listed().count(), model.values().flatten().count());
+        prop_assert_eq!(limits.changes_since(None).flatten().count(), model.values().flatten().count());
         for (key, own) in model {
             prop_assert_eq!(numbers(&limits, &[&key]).0, Some(f64::from(own.unwrap_or(5)) / 100.0));
         }

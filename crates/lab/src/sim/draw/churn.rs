@@ -31,7 +31,13 @@ pub struct Churn {
 
 impl Churn {
     /// Gives `config` its rules and the plan its requests. Returns the sites' absences.
-    pub fn add(mut dice: Dice, plan: &mut Plan, config: &mut Config, has_options: bool, is_rolling: bool) -> Vec<Episode> {
+    pub fn add(
+        mut dice: Dice,
+        plan: &mut Plan,
+        config: &mut Config,
+        has_options: bool,
+        is_rolling: bool,
+    ) -> Vec<Episode> {
         let mut churn = Self {
             sizes: (0..plan.members).map(|_| dice.pick(&[4, 4, 8, 20])).collect(),
             window_ms: dice.pick(&[5000, 10_000, 20_000]),
@@ -48,7 +54,11 @@ impl Churn {
         }
         customers::declare_fields(config);
         churn.add_traffic(is_outage);
-if is_rolling { churn.add_rolling_restart(); } else {        (0..churn.dice.pick(&[1, 1, 2])).for_each(|_| churn.add_absences());}
+        if is_rolling {
+            churn.add_rolling_restart();
+        } else {
+            (0..churn.dice.pick(&[1, 1, 2])).for_each(|_| churn.add_absences());
+        }
         plan.flows = churn.flows;
         churn.episodes
     }

@@ -110,7 +110,10 @@ impl Generator {
             && !self.is_dense
             && allows(Feature::Churn)
             && allows(Feature::Customers);
-        if self.is_never_whole || self.is_rolling || may_churn && Dice::new(seed.rotate_left(32)).one_in(CHURN_ONE_IN) {
+        if self.is_never_whole
+            || self.is_rolling
+            || may_churn && Dice::new(seed.rotate_left(32)).one_in(CHURN_ONE_IN)
+        {
             return self.never_whole(dice, seed, has_options, has_edits);
         }
         let (has_customers, has_bounds) = (

@@ -10,15 +10,15 @@ use crate::stream::Malformed;
 /// Makes the next edition of the limits. Its bytes are the same for every site, so they are worked out once.
 #[derive(Clone, Debug, PartialEq)]
 pub(crate) struct LimitsChange {
-    /// The number that the stream's monitor has for that edition.
+    /// The number that the leader has for that edition.
     pub edition: u64,
     /// The digest of the limits that it changes. With none it replaces whatever the site has.
     pub base: Option<u64>,
-    /// In order. A key with no number has the rule's limit again.
+    /// A key with no number has the rule's limit again.
     pub keys: Vec<(GroupKey, Option<f64>)>,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Deserialize)]
 struct Packed<'a> {
     edition: u64,
     base: Option<[u8; 8]>,
@@ -28,24 +28,45 @@ struct Packed<'a> {
     keys: Vec<(u8, &'a [u8], usize)>,
 }
 
-impl LimitsChange {
-    pub fn encode(&self) -> Vec<u8> {
-        let (mut places, mut numbers, mut keys, mut last) =
-            (BTreeMap::new(), Vec::new(), Vec::new(), &[][..]);
-        for (key, number) in &self.keys {
-            let place = *places.entry(number.map(f64::to_bits)).or_insert_with(|| {
-                numbers.push(*number);
-                numbers.len() - 1
-            });
-            let shared = key.as_bytes().iter().zip(last).take_while(|(a, b)| a == b).count();
-            let shared = u8::try_from(shared).unwrap_or(u8::MAX);
-            last = key.as_bytes();
-            keys.push((shared, &last[shared.into()..], place));
+/// Makes the bytes of a [`LimitsChange`] key by key, so that a large one can take many steps. They are those of [`Packed`].
+#[derive(Clone, Debug, Default)]
+pub(crate) struct LimitsWriter {
+    places: BTreeMap<Option<u64>, usize>,
+    numbers: Vec<u8>,
+    count: usize,
+    keys: Vec<u8>,
+    last: Vec<u8>,
+}
+
+fn append(value: &impl Serialize, bytes: &mut Vec<u8>) {
+    *bytes = postcard::to_extend(value, std::mem::take(bytes)).expect("a Vec takes any number");
+}
+
+impl LimitsWriter {
+    pub fn add(&mut self, key: &GroupKey, number: Option<f64>) {
+        let (key, next) = (key.as_bytes(), self.places.len());
+        let place = *self.places.entry(number.map(f64::to_bits)).or_insert(next);
+        if place == next {
+            append(&number, &mut self.numbers);
         }
-        let packed = Packed { edition: self.edition, base: self.base.map(u64::to_le_bytes), numbers, keys };
-        postcard::to_extend(&packed, Vec::new()).expect("a Vec takes any number")
+        let shared = key.iter().zip(&self.last).take_while(|(a, b)| a == b).count();
+        let shared = u8::try_from(shared).unwrap_or(u8::MAX);
+        append(&(shared, &key[shared.into()..], place), &mut self.keys);
+        key.clone_into(&mut self.last);
+        self.count += 1;
     }
 
+    pub fn finish(self, edition: u64, base: Option<u64>) -> Vec<u8> {
+        let mut bytes = Vec::new();
+        append(&(edition, base.map(u64::to_le_bytes), self.places.len()), &mut bytes);
+        bytes.extend(self.numbers);
+        append(&self.count, &mut bytes);
+        bytes.extend(self.keys);
+        bytes
+    }
+}
+
+impl LimitsChange {
     pub fn decode(bytes: &[u8]) -> Result<Self, Malformed> {
         let Packed { edition, base, numbers, keys } = postcard::from_bytes(bytes).map_err(|_| Malformed)?;
         let mut last = Vec::new();
@@ -72,7 +93,9 @@ mod tests {
         fn a_change_comes_back_the_same(edition: u64, base: Option<u64>, keys in vec(("[aé]{0,300}", prop::option::of(-2..2)), 0..20)) {
             let keys = keys.into_iter().map(|(key, number)| (GroupKey::new([key]), number.map(f64::from))).collect();
             let change = LimitsChange { edition, base, keys };
-            prop_assert_eq!(LimitsChange::decode(&change.encode()), Ok(change));
+            let mut writer = LimitsWriter::default();
+            change.keys.iter().for_each(|(key, number)| writer.add(key, *number));
+            prop_assert_eq!(LimitsChange::decode(&writer.finish(edition, base)), Ok(change));
         }
     }
 }

@@ -13,7 +13,7 @@ mod window;
 
 use safezone_rules::GroupKey;
 
-pub(crate) use self::limits::LimitsChange;
+pub(crate) use self::limits::{LimitsChange, LimitsWriter};
 pub use self::packed::Packed;
 pub use self::rows::{KeyId, Rows, Sums};
 pub use self::statement::{Bucket, Hashing, Mode, Statement};

@@ -1,6 +1,7 @@
 //! One site's stream, as the leader sees it: what it has been asked, what it has said, and how far that is in the book.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
 
 use super::copy::StreamCopy;
 use super::excuse::Excuse;
@@ -336,16 +337,16 @@ impl Feed {
     }
 
     /// A stream of a rule whose keys have limits of their own begins with a digest of those.
-    pub(super) fn open_limits(&mut self, opening: Option<(u64, Vec<u8>)>) {
+    pub(super) fn open_limits(&mut self, opening: Option<(u64, Arc<[u8]>)>) {
         if let Some((edition, digest)) = opening {
             self.line.edition = edition;
             self.write_limits(&digest);
         }
     }
 
-    pub(super) fn write_limits(&mut self, change: &[u8]) {
+    pub(super) fn write_limits(&mut self, change: &Arc<[u8]>) {
         self.write(&Request::Limits);
-        self.line.stream.write(change);
+        self.line.stream.write_shared(change);
     }
 
     pub(super) fn chunk(&mut self, window: u64, most: usize, repeats: bool) -> Chunk {

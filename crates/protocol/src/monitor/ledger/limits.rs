@@ -4,103 +4,162 @@
 //! statements are under. Its floors count for a key only if that key's limit has not changed since, so a site that is behind
 //! can cost traffic and time, and never a wrong status.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
-use safezone_rules::GroupKey;
-use safezone_rules::table::{Limits, OwnLimit};
+use safezone_rules::Rule;
 use safezone_zones::KeyZones;
 
-use super::LedgerProver;
+use super::listing::{Lister, Listing, MAX_DOUBTED};
 use super::proof::{Proof, Tally};
-use crate::message::ledger::{Bucket, Hashing, KeyId, LimitsChange};
+use super::{LedgerMonitor, LedgerProver};
+use crate::message::ledger::{Bucket, KeyId, LimitsWriter, StreamId};
 use crate::own_limits::OwnLimits;
-use crate::{Now, SiteId};
-
-/// While a site is behind by no more than this many keys, all sites push those. Beyond that, the round goes without it.
-const MAX_DOUBTED: usize = 2_000;
+use crate::{Now, SiteId, Tick};
 
 #[derive(Clone, Debug)]
 pub(super) struct Editions {
     pub own: OwnLimits,
-    in_force: Limits,
-    /// Those of the next round.
-    next: Option<Limits>,
-    edition: u64,
+    /// There is none until the first has been worked out, or if the rule lists no limits.
+    in_force: Option<Arc<Listing>>,
+    /// Those that come into force at the next round, in order.
+    next: Vec<Arc<Listing>>,
+    /// See [`Lister::behind_since`].
+    behind_since: Option<Tick>,
+    /// Whether the round waits for the limits of its tick to be worked out. No site is late meanwhile.
+    pub hold_up_round: bool,
     /// The last editions, each with the buckets that it changed.
     recent: VecDeque<(u64, Vec<Bucket>)>,
     /// The buckets in which some site of the round may have floors under other limits.
     doubted: BTreeSet<Bucket>,
-    /// All of this edition, once a site has needed that.
-    whole: Option<Arc<[u8]>>,
+    lacking: Option<Lacking>,
+}
+
+/// The streams that wait for all of an edition.
+#[derive(Clone, Debug)]
+struct Lacking {
+    /// That one, and those that have come into force since.
+    editions: Vec<Arc<Listing>>,
+    /// Each with when it asked, on the steady clock.
+    streams: BTreeMap<SiteId, (StreamId, u64)>,
 }
 
 impl Editions {
-    pub fn new(limits: &Limits, hashing: Hashing) -> Self {
-        let mut own = OwnLimits::new(&limits.rule().condition);
-        limits.listed().for_each(|(key, limit)| own.set(hashing.id(key.as_bytes()), Some(limit)));
-        let (next, edition, recent, doubted, whole) = Default::default();
-        Self { own, in_force: limits.clone(), next, edition, recent, doubted, whole }
-    }
-
-    pub fn follow(&mut self, limits: &Limits) {
-        self.next = Some(limits.clone());
+    pub fn new(rule: &Rule) -> Self {
+        let (in_force, next, hold_up_round, recent, doubted, lacking) = Default::default();
+        let (own, behind_since) = (OwnLimits::new(&rule.condition), rule.lists_limits().then_some(Tick(0)));
+        Self { own, in_force, next, behind_since, hold_up_round, recent, doubted, lacking }
     }
 
     /// The edition that a new stream begins under, and what tells its site whether it has that already.
-    pub fn opening(&self) -> Option<(u64, Vec<u8>)> {
-        let change = LimitsChange { edition: self.edition, base: Some(self.own.digest()), keys: Vec::new() };
-        self.in_force.rule().lists_limits().then(|| (self.edition, change.encode()))
+    pub fn opening(&self) -> Option<(u64, Arc<[u8]>)> {
+        let edition = self.in_force.as_ref()?.edition;
+        Some((edition, LimitsWriter::default().finish(edition, Some(self.own.digest())).into()))
     }
 
-    /// For a site that has not.
-    pub fn whole(&mut self) -> Arc<[u8]> {
-        let encode = || {
-            let mut keys =
-                Vec::from_iter(self.in_force.listed().map(|(key, own)| with_number(key, Some(own))));
-            keys.sort_unstable_by(|a, b| a.0.cmp(&b.0));
-            LimitsChange { edition: self.edition, base: None, keys }.encode().into()
-        };
-        self.whole.get_or_insert_with(encode).clone()
+    /// A site has not, and is to be sent all of them.
+    pub fn note_lack(&mut self, now: Now, site: SiteId, stream: StreamId) {
+        let Some(listing) = &self.in_force else { return };
+        let first = || Lacking { editions: vec![listing.clone()], streams: BTreeMap::new() };
+        self.lacking.get_or_insert_with(first).streams.insert(site, (stream, now.steady_ms));
     }
 
-    /// Brings the next limits into force. If they differ, it gives the change for the sites, and the buckets that it touches.
-    fn advance(&mut self, hashing: Hashing) -> Option<(Vec<u8>, Vec<Bucket>)> {
-        let old = std::mem::replace(&mut self.in_force, self.next.take()?);
-        let changed = Some(self.in_force.changed_since(&old)).filter(|it| !it.is_empty())?;
-        let (base, mut buckets) = (Some(self.own.digest()), Vec::new());
-        for (key, own) in &changed {
-            let id = hashing.id(key.as_bytes());
-            self.own.set(id, *own);
-            buckets.push(hashing.bucket(id));
+    fn advance(&mut self, listing: Arc<Listing>) {
+        match &listing.buckets {
+            Some(buckets) => self.recent.push_back((listing.edition, buckets.clone())),
+            None => self.recent.clear(),
         }
-        (self.edition, self.whole) = (self.edition + 1, None);
-        self.recent.push_back((self.edition, buckets.clone()));
         while self.recent.iter().map(|(_, buckets)| buckets.len()).sum::<usize>() > MAX_DOUBTED {
             self.recent.pop_front();
         }
-        let keys = changed.into_iter().map(|(key, own)| with_number(key, own)).collect();
-        Some((LimitsChange { edition: self.edition, base, keys }.encode(), buckets))
+        self.lacking.iter_mut().for_each(|lacking| lacking.editions.push(listing.clone()));
+        (self.own, self.in_force) = (listing.own.clone(), Some(listing));
     }
 
     /// The oldest edition whose statements still count.
     fn oldest(&self) -> u64 {
-        self.recent.front().map_or(self.edition, |(edition, _)| edition - 1)
+        let in_force = self.in_force.as_ref().map_or(0, |it| it.edition);
+        self.recent.front().map_or(in_force, |(edition, _)| edition - 1)
     }
 }
 
-fn with_number(key: GroupKey, own: Option<OwnLimit>) -> (GroupKey, Option<f64>) {
-    (key, own.map(|own| own.limit.threshold()))
+impl LedgerMonitor {
+    /// The edition that some site waits for all of, while that has yet to be worked out.
+    pub fn lacking_edition(&self) -> Option<&Arc<Listing>> {
+        self.prover.limits.lacking.as_ref()?.editions.first().filter(|it| it.whole.get().is_none())
+    }
+
+    /// Call it at each step, so that it misses no edition.
+    pub fn follow_lister(&mut self, now: Now, lister: &Lister) {
+        let prover = &mut self.prover;
+        let Editions { in_force, next, behind_since, .. } = &mut prover.limits;
+        *behind_since = lister.behind_since();
+        match (lister.latest(), next.last().or(in_force.as_ref())) {
+            (Some(latest), None) => prover.begin_limits(latest),
+            (Some(latest), Some(known)) if latest.edition > known.edition => next.push(latest.clone()),
+            _ => {}
+        }
+        prover.send_lacking_limits(now);
+        if prover.limits.hold_up_round && !prover.lacks_limits() {
+            // Edits in a row must not put the round off for good, so it is of no tick that a later edit bears on.
+            let latest = lister.behind_since().unwrap_or(now.tick()).min(now.tick()) - 1;
+            prover.open_round(now, prover.cadence.judged_at(latest).max(prover.tick));
+            prover.release_sites(now);
+        }
+    }
 }
 
 impl LedgerProver {
+    fn lacks_limits(&self) -> bool {
+        self.limits.behind_since.is_some_and(|since| since <= self.tick)
+    }
+
+    /// Sites state nothing until they have had this.
+    fn begin_limits(&mut self, first: &Arc<Listing>) {
+        (self.limits.own, self.limits.in_force) = (first.own.clone(), Some(first.clone()));
+        for (site, feed) in &mut self.feeds {
+            feed.open_limits(self.limits.opening());
+            self.orders.post_upkeep(*site);
+        }
+    }
+
+    /// A site is not late while the leader works out what it lacks.
+    fn send_lacking_limits(&mut self, now: Now) {
+        let Some(Lacking { editions, streams }) = &self.limits.lacking else { return };
+        let whole = editions[0].whole.get();
+        for (site, (stream, since_ms)) in streams {
+            let Some(feed) = self.feeds.get_mut(site).filter(|feed| feed.id() == *stream) else { continue };
+            let Some(whole) = whole else {
+                feed.excuse.extend(*since_ms..now.steady_ms);
+                continue;
+            };
+            feed.write_limits(whole);
+            editions[1..].iter().for_each(|later| feed.write_limits(&later.change));
+            self.orders.post_upkeep(*site);
+        }
+        if whole.is_some() {
+            self.limits.lacking = None;
+        }
+    }
+
     /// A round has just opened. If the limits have changed, it waits until the sites have restated the keys concerned.
     pub(super) fn switch_limits(&mut self, now: Now) {
-        let Some((change, buckets)) = self.limits.advance(self.hashing) else { return };
-        buckets.into_iter().for_each(|bucket| self.book.change(bucket));
+        let is_held_up = self.lacks_limits();
+        // A round that has waited may be that of a restart, which needs every site's answer.
+        let has_waited = std::mem::replace(&mut self.limits.hold_up_round, is_held_up) && self.rounds > 0;
+        if is_held_up || (self.limits.next.is_empty() && !has_waited) {
+            return;
+        }
+        for listing in std::mem::take(&mut self.limits.next) {
+            match &listing.buckets {
+                Some(buckets) => buckets.iter().for_each(|bucket| self.book.change(*bucket)),
+                None => self.book.change_all(),
+            }
+            self.feeds.values_mut().for_each(|feed| feed.write_limits(&listing.change));
+            self.limits.advance(listing);
+        }
         let mut present = Vec::new();
         for (site, feed) in &mut self.feeds {
-            feed.write_limits(&change);
             feed.oldest_edition = self.limits.oldest();
             present.extend(feed.is_present.then_some(*site));
         }

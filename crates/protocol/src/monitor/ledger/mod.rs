@@ -18,6 +18,7 @@ mod hold;
 mod inbox;
 mod last_words;
 mod limits;
+mod listing;
 mod lockstep;
 mod mirrored;
 mod named;
@@ -42,7 +43,6 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use fixedbitset::FixedBitSet;
-use safezone_rules::table::Limits;
 use safezone_rules::{GroupKey, Rule};
 use safezone_zones::KeyZones;
 
@@ -52,6 +52,7 @@ use self::explain::AtHand;
 use self::feed::Feed;
 pub(crate) use self::grant::Allowance;
 use self::limits::Editions;
+pub(crate) use self::listing::Lister;
 use self::named::Named;
 pub(crate) use self::orders::{Backlog, Posting, Route};
 pub(crate) use self::panel::Panel;
@@ -65,7 +66,7 @@ use super::stand_ins::{KeyId, LastWord, Rows};
 use super::{Keys, Monitor, Regrouping, Scope, Subject};
 use crate::cadence::Cadence;
 use crate::message::ledger::{self, Bucket, Hashing};
-use crate::store::Blame;
+use crate::store::{Blame, Fleet};
 use crate::timing::{MAX_ROUND_TRIP_MS, MAX_SKEW_MS, Schedule};
 use crate::workers::Crew;
 use crate::{Bounds, Cut, Decision, Now, Reason, SiteId, Tick, Workers};
@@ -201,18 +202,21 @@ pub(crate) struct LedgerProver {
 }
 
 impl LedgerProver {
+    /// Sites keep their modes by bucket, and share ids among rules, so every monitor must come to the same ones.
+    pub fn hashing_in(fleet: &Fleet, bounds: Bounds) -> Hashing {
+        let first_site = fleet.sites.first().map_or("", |site| &site.name);
+        Hashing { secret: xxhash_rust::xxh3::xxh3_64(first_site.as_bytes()), bits: bounds.bucket_bits }
+    }
+
     pub fn new(subject: &Subject, schedule: Schedule, session: u64, scope: &Scope, bounds: Bounds) -> Self {
         let rule = subject.names.rule().clone();
-        // Sites keep their modes by bucket, and share ids among rules, so every monitor must come to the same ones.
-        let first_site = scope.fleet.sites.first().map_or("", |site| &site.name);
-        let secret = xxhash_rust::xxh3::xxh3_64(first_site.as_bytes());
-        let hashing = Hashing { secret, bits: bounds.bucket_bits };
+        let hashing = Self::hashing_in(&scope.fleet, bounds);
         let (feeds, panel, open, notable, pushed, news, answered, at_hand, last_words, left_out) =
             Default::default();
         Self {
             // A floor cannot be under a limit that goes by a name which the leader does not know.
             zones: rule.condition.key_zones().filter(|_| rule.lists_limits() || !rule.has_own_limits()),
-            limits: Editions::new(&subject.limits, hashing),
+            limits: Editions::new(&rule),
             book: Book::new(hashing, rule.condition.dims()),
             rule,
             schedule,
@@ -295,8 +299,10 @@ impl LedgerProver {
     /// The sites that the round waits for, and since when.
     fn owing(&self) -> impl Iterator<Item = (SiteId, u64)> {
         let attempt = if let Phase::Gathering(attempt) = self.phase { Some(attempt) } else { None };
-        let present =
-            attempt.into_iter().flat_map(|it| self.feeds.iter().map(move |feed| (it.since_ms, feed)));
+        let present = attempt
+            .filter(|_| !self.limits.hold_up_round)
+            .into_iter()
+            .flat_map(|it| self.feeds.iter().map(move |feed| (it.since_ms, feed)));
         present.filter(|(_, (_, feed))| feed.is_present).filter_map(|(since_ms, (site, feed))| {
             let since_ms = since_ms.max(self.hold.lifted_ms);
             Some((*site, feed.owes_update(self.tick).then_some(since_ms).or(feed.owes_reply())?))
@@ -359,6 +365,7 @@ impl LedgerProver {
         }
         // Each turn but the last goes on to a later tick, or sets out for one.
         while let Phase::Gathering(attempt) = self.phase
+            && !self.limits.hold_up_round
             && self.apply_steps(scope)
         {
             let before = (self.tick, self.counts.passed);
@@ -379,7 +386,8 @@ impl LedgerProver {
 
 impl Prover for LedgerProver {
     fn round(&mut self, now: Now, scope: &Scope, keys: &Keys) -> Option<Round> {
-        self.latecomers = scope.latecomers(self.tick, |site| self.feeds.get(&site).is_none_or(|it| it.is_present));
+        self.latecomers =
+            scope.latecomers(self.tick, |site| self.feeds.get(&site).is_none_or(|it| it.is_present));
         let round = self.go_on(now, &scope.without(&self.latecomers), keys)?;
         Some(Round { latecomers: self.latecomers.clone(), ..round })
     }
@@ -408,10 +416,6 @@ impl Prover for LedgerProver {
             || self.inbox.has_any()
             || self.survey.is_some()
             || !self.unsent.directions.is_empty()
-    }
-
-    fn follow_limits(&mut self, limits: &Limits) {
-        self.limits.follow(limits);
     }
 
     fn can_regroup(&self, change: &Regrouping) -> bool {
@@ -452,7 +456,12 @@ impl Prover for LedgerProver {
         };
         self.queries.0 += 1;
         let wanted = Vec::from_iter(wanted.into_iter().map(with_past));
-        self.query = Some(Query::new(self.queries.0, (tick, interval), &wanted, &scope.without(&self.latecomers).present));
+        self.query = Some(Query::new(
+            self.queries.0,
+            (tick, interval),
+            &wanted,
+            &scope.without(&self.latecomers).present,
+        ));
         self.go_on_with_query(now);
     }
 

@@ -215,10 +215,11 @@ impl LedgerMonitor {
             }
             return;
         };
+        prover.counts.decoded += brought.statements;
         prover.untrimmed.grow_and_insert(site.index());
         prover.inbox.note_rest(now, site, feed);
         if brought.lacks_limits {
-            feed.write_limits(&prover.limits.whole());
+            prover.limits.note_lack(now, site, feed.id());
         }
         let window = RELAYED_BYTES as u64;
         let stream = feed.stream();

@@ -13,6 +13,7 @@ pub(super) struct Counts {
     pub passed: u64,
     /// The keys that lacked a name when the round was last judged.
     pub nameless: usize,
+    pub decoded: usize,
 }
 
 impl LedgerProver {
@@ -30,6 +31,11 @@ impl LedgerProver {
 }
 
 impl LedgerMonitor {
+    /// See [`crate::Work::statements`].
+    pub fn decoded(&self) -> usize {
+        self.prover.counts.decoded
+    }
+
     pub fn progress(&self, now: Now) -> Progress {
         let prover = &self.prover;
         let present = || prover.feeds.values().filter(|feed| feed.is_present);

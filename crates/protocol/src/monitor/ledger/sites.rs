@@ -207,8 +207,8 @@ impl LedgerProver {
                 }
                 if feed.is_present {
                     if step.is_news {
- self.departures.note_news();
-}
+                        self.departures.note_news();
+                    }
                     self.news.has_updates |= step.is_news;
                     self.news.has_other_sites |=
                         step.start.is_some() || old.is_some_and(|old| !old.window.is_like(&step.window));

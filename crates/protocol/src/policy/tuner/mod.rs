@@ -174,7 +174,8 @@ impl Tuner {
         }
         let is_first = self.stage == Stage::Unplanned;
         self.stage = self.stage.max(Stage::Planned);
-        let is_cut = || monitor.pending().range(tick..).any(|(tick, cut)| cut.expects_all(*tick, facts.scope));
+        let is_cut =
+            || monitor.pending().range(tick..).any(|(tick, cut)| cut.expects_all(*tick, facts.scope));
         match monitor.method() {
             _ if monitor.is_settled_at(tick) => None,
             Method::Unset if self.always_pushes => Some(Advice::Push { tick, why: Why::Heartbeats }),

@@ -56,7 +56,7 @@ impl KnownLimits {
         if is_of_use {
             (self.own, self.watched) = (earlier.own.under(condition), earlier.watched.clone());
         }
-        is_of_use || earlier.own.ids().len() == 0
+        is_of_use || earlier.own.ids().next().is_none()
     }
 
     /// Whether the site may make statements.

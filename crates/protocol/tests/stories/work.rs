@@ -1,0 +1,87 @@
+//! No input and no step of the leader does work without a bound, however large the storm or the table is.
+
+use safezone_protocol::coordinator::Coordinator;
+use safezone_protocol::{Bounds, Status, Work};
+use safezone_rules::table::{Table, Tables};
+
+use crate::mass_changes::{OTHER, config_with};
+use crate::stage::{SKEWED, Stage};
+
+/// Raises `most` to what a coordinator does in one call.
+pub fn measure(coordinator: &mut Coordinator, most: &mut Work, call: impl FnOnce(&mut Coordinator)) {
+    let before = coordinator.work();
+    call(coordinator);
+    let after = coordinator.work();
+    let greater = |of: fn(&Work) -> usize| of(most).max(of(&after).saturating_sub(of(&before)));
+    *most = Work {
+        statements: greater(|it| it.statements),
+        looks: greater(|it| it.looks),
+        rows: greater(|it| it.rows),
+    };
+}
+
+const OWN_LIMITS: &str =
+    "value = 'mean(status >= 500)'\ntable = 'limits'\nabove = { column = 'limit', default = 0.5 }\n";
+const ROWS: usize = 20_000;
+
+/// Its shards have under 200 rows each. It gives acme a limit of 1%.
+fn large_table() -> Table {
+    let rows = String::from_iter((0..ROWS).map(|nth| format!("customer-{nth},2%,{:400}.\n", "note")));
+    Table::from_csv(format!("customer,limit,note\nacme,1%,\n{rows}").as_bytes(), &[]).unwrap()
+}
+
+fn apply(stage: &mut Stage, table: Table) {
+    let tables = Tables::with(&stage.back_up().tables, "limits", Some(table)).unwrap();
+    stage.first().0.apply_tables(tables.clone()).unwrap();
+    assert!((0..1_000).any(|_| (stage.run(10), stage.back_up().tables == tables).1));
+}
+
+/// A tenth of acme's requests fail.
+fn with_own_limits() -> Stage {
+    let mut stage = Stage::with_config(3, &config_with(&format!("{OWN_LIMITS}{OTHER}")));
+    stage.set_bounds(Bounds { changes_per_step: 100, ..Bounds::default() });
+    (0..3).for_each(|site| stage.set(site, "acme", [1_000, 100]));
+    stage.run(5_000);
+    stage
+}
+
+fn fires(stage: &Stage, rule: &str) -> bool {
+    let last = stage.changes.iter().rfind(|it| it.rule == rule && it.group.is_empty());
+    last.is_some_and(|it| matches!(it.status, Status::Firing(_)))
+}
+
+#[test]
+fn a_large_table_is_gone_through_in_slices_at_its_edit_and_at_a_takeover() {
+    let mut stage = with_own_limits();
+    apply(&mut stage, large_table());
+    stage.second_windows[0] = SKEWED;
+    stage.run(4_000);
+    assert!(fires(&stage, "other") && fires(&stage, "by-customer"));
+    stage.copy_store();
+    stage.dead = Some(0);
+    (0..3).for_each(|site| stage.set(site, "acme", [1_000, 1]));
+    stage.run(6_000);
+    assert!(!fires(&stage, "by-customer") && !stage.was_uncertain_since(5.0));
+    assert!((1..300).contains(&stage.work_of_step.rows), "{:?}", stage.work_of_step);
+}
+
+#[test]
+fn a_site_that_restarts_gets_all_of_a_large_table_while_its_rows_are_being_edited() {
+    let (mut stage, mut table) = (with_own_limits(), large_table());
+    apply(&mut stage, table.clone());
+    stage.run(4_000);
+    let listed = stage.first().0.work().rows;
+    for nth in 0..30 {
+        table = table.with_row("acme", Some(&[("limit".into(), format!("{}%", nth + 2))].into())).unwrap();
+        apply(&mut stage, table.clone());
+        if nth == 10 {
+            stage.restart_with(2, true);
+        }
+        stage.run(200);
+    }
+    stage.run(4_000);
+    assert_eq!(stage.answer_for("acme"), Some("SAFE"));
+    assert!(!stage.was_uncertain_since(5.0));
+    assert!(stage.first().0.work().rows - listed < 2 * ROWS, "an edit of one row costs the whole table");
+    assert!(stage.work_of_step.rows < 300, "{:?}", stage.work_of_step);
+}
