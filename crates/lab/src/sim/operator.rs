@@ -64,7 +64,9 @@ impl World<'_> {
             Edit::Relabel(site, ref labels) => member(site).is_some_and(|it| it.labels == *labels),
             Edit::Add(site) => member(site).is_some_and(|it| !it.retired),
             Edit::Retire(site) => member(site).is_some_and(|it| it.retired),
-            Edit::Excuse(site, _) => member(site).is_some_and(|it| it.maintenance.is_some()),
+            Edit::Excuse(site, until_ms) => member(site)
+                .and_then(|it| it.maintenance.as_ref())
+                .is_some_and(|it| it.until_unix_ms == until_ms),
         };
         if is_done {
             self.finish_edit(edit, asked_ms, &stored);

@@ -85,9 +85,11 @@ impl<Part> PendingCut<Part> {
         }
     }
 
-    /// See [`Scope::latecomers`].
+    /// See [`Scope::latecomers`]. There are none if they are the last to return, since a whole cut is then asked for at once.
     pub(super) fn latecomers(&self, tick: Tick, scope: &Scope) -> Vec<SiteId> {
-        scope.latecomers(tick, |site| self.expects(site))
+        Some(scope.latecomers(tick, |site| self.expects(site)))
+            .filter(|late| !scope.is_mended_by(late))
+            .unwrap_or_default()
     }
 
     pub(super) fn is_complete(&self, tick: Tick, scope: &Scope) -> bool {

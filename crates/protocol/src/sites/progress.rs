@@ -77,6 +77,8 @@ pub(super) struct SiteProgress {
     pub confirmed: Confirmations,
     pub route: Route,
     pub probed_ms: Option<u64>,
+    /// When its link closed in what seems to be a rolling restart, unless it has been heard since.
+    pub unlinked_ms: Option<u64>,
     /// Whether it has spoken since it was last probed, and not in time.
     pub was_late: bool,
     /// Whether it is on probation and the leader lacks some of its keyed updates. It cannot become present meanwhile.
@@ -133,7 +135,7 @@ impl SiteProgress {
         self.edition = report.edition;
         self.follows_term |= expected.term == Some(report.term);
         self.lost_edition = report.edition.filter(|edition| expected.lineage.lacks(*edition));
-        (self.spoke_ms, self.input) = (now.steady_ms, Some(report.input));
+        (self.spoke_ms, self.input, self.unlinked_ms) = (now.steady_ms, Some(report.input), None);
         // A site also sends routine reports through standbys, to test those links. That is no reason to reroute.
         if via.is_none() || report.standing.as_ref().is_none_or(|sent| sent.complete || sent.wants_ack) {
             self.route.heard(now, via);
@@ -253,7 +255,9 @@ impl SiteProgress {
             }
             // A site whose confirmation came too late to count believes that it is back.
             Presence::Joining => is_owed || self.was_late || self.is_held_back,
-            Presence::Present => is_owed,
+            Presence::Present => {
+                is_owed || self.unlinked_ms.is_some_and(|ms| now.steady_ms < ms + 2 * PATIENCE_MS)
+            }
         }
     }
 

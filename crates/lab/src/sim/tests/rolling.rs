@@ -46,9 +46,13 @@ fn page_delays_ms(options: &str, absence: fn(usize, u64) -> Vec<Episode>) -> Opt
     let starts_ms = (40_000..125_000).step_by(370).enumerate();
     let episodes = starts_ms.flat_map(|(turn, at_ms)| absence(turn % SITES, at_ms)).collect();
     let rules = RuleSet::parse(&rules).unwrap().into();
-    let outcome = run(&Plan { rules, flows, episodes, ..plan(1, SITES, FLOOD).0 });
+    let plan = Plan { rules, flows, episodes, ..plan(1, SITES, FLOOD).0 };
+    let outcome = run(&plan);
     assert_eq!(outcome.verdict.broken, [], "{options}");
-    let [fired, resolved] = &outcome.record.pages?[..] else { return None };
+    let mut pages = outcome.record.pages?;
+    // A calm customer's errors may be all that the sites at hand have of it. The checker has judged those pages.
+    pages.retain(|page| page.group.values().all(|name| name == "acme0"));
+    let [fired, resolved] = &pages[..] else { return None };
     let since = |page: &promises::Page, ms| (page.at_ms - outcome.start_ms).saturating_sub(ms);
     Some([since(fired, FAILURE_MS.start), since(resolved, FAILURE_MS.end + 10_000)])
 }
@@ -64,7 +68,6 @@ fn assert_pages_and_resolves(absence: fn(usize, u64) -> Vec<Episode>) {
     let late = cases.into_par_iter().filter_map(|(by, (waits, deadlines_ms))| {
         let delays_ms = page_delays_ms(&format!("{by}{waits}"), absence);
         let is_in_time = delays_ms.is_some_and(|ms| (0..2).all(|nth| ms[nth] < deadlines_ms[nth] + LEASE_MS));
-        eprintln!("DELAYS {by}{waits} {delays_ms:?}");
         (!is_in_time).then_some((by, waits, delays_ms))
     });
     assert_eq!(late.collect::<Vec<_>>(), []);

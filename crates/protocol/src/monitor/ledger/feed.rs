@@ -114,6 +114,8 @@ pub(crate) struct Feed {
     pub(super) stated: Option<Stated>,
     /// Whether the round counts on it.
     pub(super) is_present: bool,
+    /// When that last changed, on the steady clock.
+    pub(super) joined_ms: u64,
     /// The last tick of the input that the site was known to have lost when the stream in the book began.
     pub(super) lost_through: Option<Tick>,
     /// A round that has had to do without it.
@@ -171,6 +173,7 @@ impl Feed {
             steps,
             stated,
             is_present,
+            joined_ms: 0,
             lost_through: None,
             skipped,
             starts_paid_ms,

@@ -283,6 +283,7 @@ impl LedgerProver {
 
     fn open_round(&mut self, now: Now, tick: Tick) {
         let since_ms = now.steady_ms + tick.end_ms().saturating_sub(now.unix_ms);
+        let since_ms = since_ms.saturating_sub(self.departures.head_start_ms(now, tick));
         self.give_up_deferral();
         (self.tick, self.phase) = (tick, Phase::Gathering(Attempt::new(since_ms, true)));
         (self.survey, self.surveyed, self.departures) = Default::default();
@@ -304,7 +305,7 @@ impl LedgerProver {
             .into_iter()
             .flat_map(|it| self.feeds.iter().map(move |feed| (it.since_ms, feed)));
         present.filter(|(_, (_, feed))| feed.is_present).filter_map(|(since_ms, (site, feed))| {
-            let since_ms = since_ms.max(self.hold.lifted_ms);
+            let since_ms = since_ms.max(self.hold.lifted_ms).max(feed.joined_ms);
             Some((*site, feed.owes_update(self.tick).then_some(since_ms).or(feed.owes_reply())?))
         })
     }
@@ -386,8 +387,7 @@ impl LedgerProver {
 
 impl Prover for LedgerProver {
     fn round(&mut self, now: Now, scope: &Scope, keys: &Keys) -> Option<Round> {
-        self.latecomers =
-            scope.latecomers(self.tick, |site| self.feeds.get(&site).is_none_or(|it| it.is_present));
+        self.find_latecomers(now, scope);
         let round = self.go_on(now, &scope.without(&self.latecomers), keys)?;
         Some(Round { latecomers: self.latecomers.clone(), ..round })
     }

@@ -69,7 +69,7 @@ impl LedgerProver {
         self.take_down_last_words(self.crew.statements);
         for site in lost.iter().chain(&returned) {
             self.feeds.entry(*site).and_modify(|feed| {
-                feed.is_present = !feed.is_present;
+                (feed.is_present, feed.joined_ms) = (!feed.is_present, now.steady_ms);
                 feed.lost_through = feed.lost_through.max(scope.lost_through(*site));
             });
         }
@@ -87,7 +87,7 @@ impl LedgerProver {
                 passed: attempt.passed,
                 bound_for: attempt.bound_for,
                 is_judged: attempt.is_judged && (attempt.passed > 0 || self.has_lapsed(now)),
-                ..Attempt::new(attempt.since_ms.max(now.steady_ms), true)
+                ..Attempt::new(attempt.since_ms, true)
             };
         }
         self.phase = Phase::Gathering(attempt);

@@ -304,9 +304,11 @@ impl LedgerProver {
             } else {
                 holders().find(|site| directions.contains_key(site) && will_do(site))
             };
+            // Sites are often restarted in the order of their ids, so once some have left, the steps ask at each end in turn.
+            let from_last = self.departures.are_any() && steps % 2 == 0;
+            let any = || if from_last { holders().filter(will_do).last() } else { holders().find(will_do) };
             // Under a long `for` it can wait for a later step, in which its site may get an order.
-            let first =
-                asked.or_else(|| holders().find(will_do).filter(|_| !is_cheap || !self.cadence.is_slow));
+            let first = asked.or_else(|| any().filter(|_| !is_cheap || !self.cadence.is_slow));
             // One that has failed to give it must not be the only one to be asked again.
             let all =
                 if steps > self.cheap_steps() + 1 { holders().filter(will_do).collect() } else { Vec::new() };

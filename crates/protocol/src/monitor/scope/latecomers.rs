@@ -1,7 +1,7 @@
-//! Sites that return while others are away.
+//! Sites that return while a cut is under way.
 //!
 //! The sites of a cut or a round are fixed as its tick ends, and one that returns later joins the next. Otherwise sites that
-//! keep coming and going would keep every cut from ending. The last site to return joins at once, since that ends the doubt.
+//! keep coming and going would keep every cut from ending.
 
 use std::borrow::Cow;
 
@@ -31,10 +31,8 @@ impl Scope {
     pub(super) fn admit_latecomers(&mut self, now: Now) {
         let is_healing = self.is_healing(now);
         self.came_back.retain(|site, absence| {
-            let are_others_away =
-                !self.missing.is_empty() || (absence.missing.is_none() && !self.excluded.is_empty());
             let is_recent = (absence.returned..absence.returned + ABSENCE_TICKS).contains(&now.tick());
-            are_others_away && is_recent && !is_healing && self.present.binary_search(site).is_ok()
+            is_recent && !is_healing && self.present.binary_search(site).is_ok()
         });
     }
 
@@ -45,7 +43,13 @@ impl Scope {
         if 2 * late.len() <= self.present.len() { late } else { Vec::new() }
     }
 
-    /// The sites that have returned in this tick, while others are away.
+    /// Whether a cut with these would be whole and one without would not, or else no site at all is away any more.
+    pub fn is_mended_by(&self, latecomers: &[SiteId]) -> bool {
+        let was_missing = |site| self.came_back.get(site).is_some_and(|absence| absence.missing.is_some());
+        self.missing.is_empty() && (self.excluded.is_empty() || latecomers.iter().any(was_missing))
+    }
+
+    /// The sites that have returned in this tick.
     pub fn returned_at(&self, tick: Tick) -> Vec<SiteId> {
         self.came_back.iter().filter(|(_, it)| it.returned == tick).map(|(site, _)| *site).collect()
     }
@@ -62,6 +66,7 @@ impl Scope {
             };
             let place = scope.missing.partition_point(|other| other < site);
             scope.missing.insert(place, *site);
+            scope.doubts.missing.push(*site);
             scope.missing_since.insert(place, since);
             scope.departures.insert(place, departure);
             scope.away_since = scope.away_since.max(since);
