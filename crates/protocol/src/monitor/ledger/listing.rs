@@ -36,7 +36,7 @@ struct Pass {
 #[derive(Clone, Debug)]
 enum Aim {
     /// The next edition, as far as it has come.
-    Edition { limits: Limits, own: OwnLimits, buckets: Vec<Bucket>, since: Tick },
+    Edition { limits: Limits, own: Box<OwnLimits>, buckets: Vec<Bucket>, since: Tick },
     /// The [whole](Listing::whole) of this one.
     Whole(Arc<Listing>),
 }
@@ -91,7 +91,7 @@ impl Lister {
                     let own =
                         old.map_or_else(|| OwnLimits::new(&limits.rule().condition), |it| it.own.clone());
                     let changes = limits.changes_since(old.map(|it| &it.limits));
-                    (changes, Aim::Edition { limits, own, buckets: Vec::new(), since })
+                    (changes, Aim::Edition { limits, own: Box::new(own), buckets: Vec::new(), since })
                 }
             };
             self.pass = Some(Pass { changes, writer: LimitsWriter::default(), aim });
@@ -127,7 +127,7 @@ impl Lister {
             Aim::Whole(listing) => {
                 return drop(listing.whole.set(writer.finish(listing.edition, None).into()));
             }
-            Aim::Edition { limits, own, buckets, .. } => (limits, own, buckets),
+            Aim::Edition { limits, own, buckets, .. } => (limits, *own, buckets),
         };
         let old = self.latest.take();
         let edition = old.as_ref().map_or(0, |old| old.edition + u64::from(!buckets.is_empty()));

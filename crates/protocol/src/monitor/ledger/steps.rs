@@ -305,7 +305,7 @@ impl LedgerProver {
                 holders().find(|site| directions.contains_key(site) && will_do(site))
             };
             // Sites are often restarted in the order of their ids, so once some have left, the steps ask at each end in turn.
-            let from_last = self.departures.are_any() && steps % 2 == 0;
+            let from_last = self.departures.are_any() && steps.is_multiple_of(2);
             let any = || if from_last { holders().filter(will_do).last() } else { holders().find(will_do) };
             // Under a long `for` it can wait for a later step, in which its site may get an order.
             let first = asked.or_else(|| any().filter(|_| !is_cheap || !self.cadence.is_slow));
