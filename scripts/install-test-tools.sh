@@ -23,6 +23,9 @@ tools=(
     curl:curl
     openssl:openssl
     jq:jq
+    bzip2:bzip2
+    xz:xz-utils
+    zstd:zstd
     useradd:passwd
     dpkg-deb:dpkg
     python3:python3

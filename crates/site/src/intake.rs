@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use safezone_protocol::{Caveat, Gap, Gaps, InputHealth, RecentInput, SealedTick, TICK_MS};
+use safezone_protocol::{Caveat, Gap, Gaps, InputHealth, RecentInput, SealedTick, TICK_MS, Tick};
 
 use crate::metrics::Metrics;
 use crate::sources::Sources;
@@ -32,6 +32,8 @@ pub struct Intake {
     /// The stretches in which every batch was refused, apart from brief ones, and those that a source has missed.
     pub gaps: Gaps,
     pub sources: Sources,
+    /// The last gap that a shipper has reported. It counts as growing for a lease, so that somebody hears of it.
+    shippers_gap: Option<Gap>,
     /// The counters of [`RecentInput`] as they stood within its span, oldest first, and as they stood before that.
     readings: VecDeque<(u64, [u64; 4])>,
     old_counts: [u64; 4],
@@ -79,6 +81,15 @@ impl Intake {
             Some(Refusals { batches, earlier_ms, first_ms, last_ms: now_ms, reason: reason.to_owned() });
     }
 
+    /// A shipper lacks records of these ticks.
+    pub fn note_shippers_gap(&mut self, from: Tick, through: Tick) {
+        let gap = Gap { cause: Caveat::SourceDown, from, through, is_growing: false };
+        if self.shippers_gap.replace(gap.clone()).is_none() {
+            tracing::warn!(from_tick = %from, "a shipper has lost records or cannot read them; its log says why");
+        }
+        self.gaps.add(gap);
+    }
+
     /// Why the site takes no input, if it has taken none for a lease in spite of being offered some.
     pub fn blockage(&self) -> Option<&str> {
         self.refusals.as_ref().filter(|_| self.blocked).map(|refusals| &*refusals.reason)
@@ -106,6 +117,8 @@ impl Intake {
         self.gaps.extend(current.clone().filter(|_| self.refused_ms > Some(BRIEF_MS)));
         let mut lasting = self.sources.gaps(tick, &mut self.gaps);
         lasting.extend(current.map(|gap| Gap { through: tick, is_growing: self.blocked, ..gap }));
+        self.shippers_gap.take_if(|gap| tick > gap.through + rules.lease_ms() / TICK_MS);
+        lasting.extend(self.shippers_gap.clone().map(|gap| Gap { is_growing: true, ..gap }));
         if lasting.is_empty() && self.gaps.is_empty() {
             return;
         }

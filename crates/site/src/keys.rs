@@ -5,7 +5,7 @@
 //! however long the window is.
 
 use std::cmp::Ordering;
-use std::collections::{HashMap, VecDeque};
+use std::collections::VecDeque;
 use std::hash::{BuildHasher, RandomState};
 
 use bytes::Bytes;
@@ -14,6 +14,7 @@ use safezone_protocol::Tick;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_128, xxh3_128_with_seed};
 
+use crate::shippers::Shippers;
 use crate::varint;
 
 /// Entries that newer batches of their streams have replaced are cleared away once they outnumber the rest by this.
@@ -85,8 +86,7 @@ pub struct Keys {
     index: HashTable<u32>,
     forgotten: u32,
     hasher: RandomState,
-    /// The newest batch of each stream whose shipper gives digests.
-    digests: HashMap<u128, (Key, u64)>,
+    pub shippers: Shippers,
 }
 
 /// Keys as a checkpoint holds them, in half the room. Each is followed by its receipt as varints, with the tick
@@ -112,20 +112,12 @@ impl PackedKeys {
     }
 }
 
-impl Keys {
-    pub fn count(&self) -> usize {
-        self.index.len()
-    }
-
-    /// The keys of the batches up to this position.
-    pub fn pack_through(&self, last: u64) -> PackedKeys {
-        const USUAL_BYTES: usize = 24;
-        let (mut bytes, mut before) = (Vec::with_capacity(self.entries.len() * USUAL_BYTES), (Tick(0), 0));
-        for &(key, Receipt { accepted, flaws, tick, position }) in
-            self.entries.iter().take_while(|it| it.1.position <= last)
-        {
+impl FromIterator<(Key, Receipt, Option<u64>)> for PackedKeys {
+    /// They must come in the order of the log.
+    fn from_iter<T: IntoIterator<Item = (Key, Receipt, Option<u64>)>>(entries: T) -> Self {
+        let (mut bytes, mut before) = (Vec::new(), (Tick(0), 0));
+        for (key, Receipt { accepted, flaws, tick, position }, digest) in entries {
             bytes.extend_from_slice(&key.0);
-            let digest = self.digest_of(key);
             let mut counts = [accepted, flaws.rejected, flaws.late, flaws.unreadable].map(u64::from);
             counts[0] |= digest.map_or(0, |_| HAS_DIGEST);
             for number in [tick.since(before.0), position - before.1].into_iter().chain(counts).chain(digest)
@@ -134,12 +126,25 @@ impl Keys {
             }
             before = (tick, position);
         }
-        PackedKeys(bytes.into())
+        Self(bytes.into())
+    }
+}
+
+impl Keys {
+    pub fn count(&self) -> usize {
+        self.index.len()
+    }
+
+    /// The keys of the batches up to this position.
+    pub fn pack_through(&self, last: u64) -> PackedKeys {
+        let entries = self.entries.iter().take_while(|it| it.1.position <= last);
+        entries.map(|&(key, receipt)| (key, receipt, self.digest_of(key))).collect()
     }
 
     /// What is known of a batch. It is a repeat only if its digest, where both have one, is that of the first.
     pub fn look_up(&self, key: Key, digest: Option<u64>) -> Seen {
-        let Some((newest, receipt)) = self.newest(key) else { return Seen::Unknown };
+        let of_shipper = || self.shippers.last_of(key).map(|last| (last.key, last.receipt));
+        let Some((newest, receipt)) = self.newest(key).or_else(of_shipper) else { return Seen::Unknown };
         match key.number().cmp(&newest.number()) {
             Ordering::Less => Seen::Overtaken,
             Ordering::Equal if digest.zip(self.digest_of(key)).is_some_and(|(own, first)| own != first) => {
@@ -151,11 +156,7 @@ impl Keys {
     }
 
     fn digest_of(&self, key: Key) -> Option<u64> {
-        self.digests.get(&key.stream()).filter(|(newest, _)| *newest == key).map(|(_, digest)| *digest)
-    }
-
-    pub fn note_digest(&mut self, key: Key, digest: Option<u64>) {
-        self.digests.extend(digest.map(|digest| (key.stream(), (key, digest))));
+        self.shippers.last_of(key).filter(|last| last.key == key).map(|last| last.digest)
     }
 
     fn newest(&self, key: Key) -> Option<(Key, Receipt)> {
@@ -184,7 +185,7 @@ impl Keys {
 
     fn drop_replaced(&mut self) {
         let mut old = std::mem::take(self);
-        self.digests = std::mem::take(&mut old.digests);
+        self.shippers = std::mem::take(&mut old.shippers);
         for &(key, receipt) in old.entries.iter().filter(|entry| old.newest(entry.0) == Some(**entry)) {
             self.insert(key, receipt);
         }
@@ -202,7 +203,6 @@ impl Keys {
             let hash = self.hasher.hash_one(key.stream());
             if let Ok(entry) = self.index.find_entry(hash, |&n| n == self.forgotten) {
                 entry.remove();
-                self.digests.remove(&key.stream());
             }
             self.forgotten = self.forgotten.wrapping_add(1);
         }
@@ -226,7 +226,7 @@ mod tests {
         let mut keys = Keys::default();
         entries.into_iter().for_each(|(key, receipt)| keys.insert(key, receipt));
         let digests = [None, Some(u64::MAX), None];
-        keys.note_digest(entries[1].0, digests[1]);
+        keys.shippers.note(entries[1].0, entries[1].1, digests[1]);
         let expected =
             entries.into_iter().zip(digests).map(|((key, receipt), digest)| (key, receipt, digest));
         assert_eq!(Vec::from_iter(keys.pack_through(900).iter()), Vec::from_iter(expected));

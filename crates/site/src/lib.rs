@@ -29,6 +29,7 @@ mod recovery;
 pub mod scrape;
 pub mod sequencer;
 mod shared;
+mod shippers;
 mod silent_keys;
 mod sources;
 mod state;

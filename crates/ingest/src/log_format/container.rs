@@ -140,3 +140,20 @@ pub fn whole_records_len(log: &[u8]) -> usize {
     }
     whole
 }
+
+/// Parts some lines of a log into the whole records, each with its pieces together, and the pieces of unfinished ones.
+pub fn gather_records(log: &[u8]) -> (Vec<u8>, Vec<u8>) {
+    let (mut whole, mut pieces) = (Vec::with_capacity(log.len()), [Vec::new(), Vec::new()]);
+    for line in lines(log) {
+        let Some(envelope) = Envelope::around(content(line)) else {
+            whole.extend_from_slice(line);
+            continue;
+        };
+        let pieces = &mut pieces[envelope.stream as usize];
+        pieces.extend_from_slice(line);
+        if envelope.ends_line {
+            whole.append(pieces);
+        }
+    }
+    (whole, pieces.concat())
+}

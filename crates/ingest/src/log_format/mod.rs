@@ -12,7 +12,7 @@ mod template;
 use std::str::FromStr;
 use std::sync::LazyLock;
 
-pub use self::container::whole_records_len;
+pub use self::container::{gather_records, whole_records_len};
 pub(crate) use self::decode::decode;
 use self::kind::{Item, Kind};
 use self::reading::{Reader, Unread};

@@ -10,7 +10,7 @@ use axum::http::{HeaderMap, HeaderName, StatusCode};
 use axum::response::IntoResponse;
 use safezone_ingest::{DecodeError, Decoded, Encoding, Flaws, Format, LogFormat, Problem};
 use safezone_net::http::ApiError;
-use safezone_protocol::{LogId, Now, Tick};
+use safezone_protocol::{LogId, Now, TICK_MS, Tick};
 use serde::{Deserialize, Serialize};
 use tokio::sync::{OwnedSemaphorePermit, oneshot};
 use utoipa::{IntoParams, ToSchema};
@@ -98,6 +98,8 @@ struct Options {
     log_format: Option<String>,
     /// The field in which each record says how many records it counts as, in place of the rule file's `weight_field`.
     weight_field: Option<String>,
+    /// The shipper has lost records of the last so many milliseconds, or cannot read them. The site's rules get a gap.
+    gap_ms: Option<u64>,
 }
 
 #[derive(Deserialize, ToSchema)]
@@ -184,7 +186,7 @@ impl Api {
         let format = format.map_err(undecodable)?;
         let encoding = Encoding::of(text(&head.headers, CONTENT_ENCODING)).map_err(undecodable)?;
         let options = Query::<Options>::try_from_uri(&head.uri);
-        let Options { key, check_age, log_format, weight_field } =
+        let Options { key, check_age, log_format, weight_field, gap_ms } =
             options.map_err(|error| ApiError::bad_request(error.body_text()))?.0;
         if weight_field.as_ref().is_some_and(|path| !(1..=MAX_PATH_BYTES).contains(&path.len())) {
             return Err(ApiError::bad_request(format!(
@@ -227,6 +229,10 @@ impl Api {
             match outcome.await.map_err(|_| ApiError::unavailable("the site is stopping"))? {
                 Ok((log, receipt)) => {
                     source.into_iter().for_each(|source| self.hear(source));
+                    if let Some(gap_ms) = gap_ms {
+                        let tick = self.now().tick();
+                        lock(&self.shared.intake).note_shippers_gap(tick - gap_ms / TICK_MS, tick);
+                    }
                     return Ok((format, Answer::new(log, receipt, problems)));
                 }
                 Err(Refusal::RulesChanged) => {}

@@ -42,6 +42,10 @@ impl Recent {
         self.lines.drain(..self.lines.len().saturating_sub(KNOWN_LINES));
     }
 
+    pub fn has_times(&self) -> bool {
+        self.unix_ms.is_some()
+    }
+
     /// Whether these lines end later than any that has been sent.
     pub fn is_before(&self, lines: &[u8], format: &LogFormat) -> bool {
         time_at_end(lines, format) > self.unix_ms
@@ -82,11 +86,18 @@ impl Recent {
         repeated
     }
 
+    /// Whether a file begins with a line that is dated before the last one sent, as an edited log does.
+    pub fn is_repeated_at_start_of(&self, head: &[u8], format: &LogFormat) -> bool {
+        self.begins_old(head, DATING_LINES, format)
+    }
+
+    fn begins_old(&self, lines: &[u8], among: usize, format: &LogFormat) -> bool {
+        let first = split(lines).take(among).find_map(|line| format.unix_ms_of(line));
+        first.is_some() && first < self.unix_ms
+    }
+
     fn is_repeated_in(&self, lines: &[u8], doubt: Doubt, format: &LogFormat) -> bool {
-        let is_old = |among| {
-            let first = split(lines).take(among).find_map(|line| format.unix_ms_of(line));
-            first.is_some() && first < self.unix_ms
-        };
+        let is_old = |among| self.begins_old(lines, among, format);
         match doubt {
             Doubt::AfterRotation(first_line) => first_line == Fingerprint::of_first_line(lines) && is_old(1),
             Doubt::AfterBreak(first_line) => {
@@ -97,7 +108,7 @@ impl Recent {
     }
 }
 
-fn time_at_end(lines: &[u8], format: &LogFormat) -> Option<i64> {
+pub fn time_at_end(lines: &[u8], format: &LogFormat) -> Option<i64> {
     split(lines).rev().take(DATING_LINES).filter_map(|line| format.unix_ms_of(line)).max()
 }
 

@@ -19,6 +19,8 @@ use crate::http::retries::{BATCH_DIGEST, BATCH_NUMBER, FIRST_ATTEMPT_AGE_MS, IDE
 const RETRY: Duration = Duration::from_millis(500);
 const MAX_ANSWER_BYTES: usize = 1 << 20;
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(30);
+/// A body of this size is not split for being slow.
+const SMALL_BYTES: usize = 16 << 10;
 const WILL_NOT_TAKE: &str = "the site will not take the records; none has been skipped";
 
 pub enum Delivery {
@@ -33,6 +35,8 @@ enum Reply {
     Taken(Answer),
     Skipped,
     TooLarge(ClientError),
+    /// No answer came in time, and the line may be too narrow for a body of this size.
+    TooSlow,
     Overtaken,
 }
 
@@ -45,9 +49,16 @@ pub fn path_for(format: &LogFormat) -> String {
     format!("/v1/records?check_age=true&log_format={format}")
 }
 
+/// Tells the site that it lacks lines from so long ago until now.
+pub async fn report_gap(client: &Client, length: Duration) -> anyhow::Result<()> {
+    let batch = Batch { stream: 0, number: 0, lines: Bytes::new(), chosen_earlier: None };
+    let (path, mut max_bytes) = (format!("/v1/records?gap_ms={}", length.as_millis()), usize::MAX);
+    deliver(client, &path, &batch, &mut max_bytes).await.map(drop)
+}
+
 /// Sends the batch's lines until the site has answered for good.
 ///
-/// What is larger than `max_bytes`, which falls with each 413, goes in halves with keys of their own. First an empty body
+/// What is larger than `max_bytes`, which falls with each 413, or than the line carries in time, goes in halves with keys of their own. First an empty body
 /// goes under the key of the whole. The site answers a key as it did the first time, so that tells whether it has the whole
 /// already, and tells any later run that the halves stand for it.
 pub async fn deliver(
@@ -59,12 +70,13 @@ pub async fn deliver(
     let (mut parts, mut answers) =
         (vec![(format!("tail-{:x}", batch.stream), batch.lines.clone())], Vec::new());
     let digest = Fingerprint::of(&batch.lines);
+    let mut line_bytes = usize::MAX;
     while let Some((key, records)) = parts.pop() {
         let halves = LazyCell::new(|| halves(&records));
         let mut in_doubt =
             batch.chosen_earlier.map(|chosen| (Instant::now(), chosen.elapsed().unwrap_or_default()));
         let reply = loop {
-            let is_split = records.len() > *max_bytes && halves.is_some();
+            let is_split = records.len() > line_bytes.min(*max_bytes) && halves.is_some();
             let body = if is_split { Bytes::new() } else { records.clone() };
             match send(client, path, &key, batch.number, digest, body, &mut in_doubt).await? {
                 Reply::TooLarge(error) if is_split => return Err(error).context(WILL_NOT_TAKE),
@@ -72,11 +84,13 @@ pub async fn deliver(
                     *max_bytes = records.len() / 4 * 3;
                     tracing::info!(max_bytes, "a batch is too large for the site; sending smaller ones");
                 }
+                Reply::TooSlow => line_bytes = records.len() / 8,
                 reply => break reply,
             }
         };
         match reply {
-            Reply::Taken(Answer { accepted: 0, rejected: 0, late: 0, .. }) => {
+            Reply::Taken(answer @ Answer { accepted: 0, rejected: 0, late: 0, .. }) => {
+                answers.push(answer);
                 if let Some([first, second]) = halves.clone().filter(|_| !records.trim_ascii().is_empty()) {
                     parts.extend([(format!("{key}-2"), second), (format!("{key}-1"), first)]);
                 }
@@ -85,7 +99,7 @@ pub async fn deliver(
             Reply::TooLarge(error) => {
                 tracing::error!(%error, bytes = records.len(), "skipping a line that is too large for the site");
             }
-            Reply::Skipped => {}
+            Reply::Skipped | Reply::TooSlow => {}
             Reply::Overtaken => return Ok(Delivery::Overtaken),
         }
     }
@@ -161,6 +175,9 @@ async fn send(
             _ => *in_doubt = in_doubt.or(Some((sent, Duration::ZERO))),
         }
         complain(error.to_string());
+        if sent.elapsed() >= ANSWER_TIMEOUT && records.len() > SMALL_BYTES {
+            return Ok(Reply::TooSlow);
+        }
         sleep(RETRY).await;
     }
 }

@@ -11,6 +11,8 @@ use std::sync::Arc;
 
 use flate2::bufread::GzDecoder;
 
+use super::archive::{Archive, MAGIC_BYTES};
+
 const CHUNK_BYTES: u64 = 64 << 10;
 const HEADER_BYTES: usize = 10;
 /// How much text there is at least between two places that inflating can start again from.
@@ -24,6 +26,8 @@ pub struct Inflater {
     /// Where the current member begins, in the file and in the text.
     member_offsets: (u64, u64),
     member: Option<Member>,
+    /// In place of members, if the file is an [`Archive`]: its text, and how far that has been read.
+    archive: Option<(Box<dyn Read + Send>, u64)>,
     /// The same for some earlier members, in order. Without them, a step back in a large log would inflate all of it again.
     /// See `a_rotation_does_not_inflate_a_compressed_log_from_its_start_again`.
     restarts: Vec<(u64, u64)>,
@@ -97,20 +101,46 @@ impl Inflater {
         usize::try_from(offset.saturating_sub(self.text_offset)).unwrap_or(usize::MAX).min(self.text.len())
     }
 
+    /// Reads on from a decoder that has come to `offset` in the whole text, and keeps what is new.
+    fn take_text(&mut self, decoder: impl Read, offset: &mut u64) -> io::Result<usize> {
+        let mut more = Vec::new();
+        let outcome = decoder.take(CHUNK_BYTES).read_to_end(&mut more);
+        let known = usize::try_from(self.text_end() - *offset).unwrap_or(usize::MAX);
+        self.text.extend(more.iter().skip(known));
+        *offset += more.len() as u64;
+        outcome
+    }
+
+    /// False at the end of the file. One that is still being written is begun again when it has grown.
+    fn unpack_some(&mut self, archive: Archive, file: Part) -> io::Result<bool> {
+        let (mut text, mut offset) = match self.archive.take() {
+            Some(begun) => begun,
+            None => (archive.text(Part { end: u64::MAX, ..file })?, 0),
+        };
+        match self.take_text(&mut text, &mut offset) {
+            Ok(0) => {}
+            Ok(_) => self.archive = Some((text, offset)),
+            Err(error) if error.raw_os_error().is_some() => return Err(error),
+            Err(_) => self.damaged_at = Some(0),
+        }
+        Ok(self.archive.is_some())
+    }
+
     /// False at the end of the file. A member that is cut short there is begun again when the file has grown.
     fn inflate_some(&mut self, file: &Arc<File>) -> io::Result<bool> {
         let (start, text_start) = self.member_offsets;
         let rest = Part { file: Arc::clone(file), start, end: self.file_bytes };
+        let mut magic = Vec::new();
+        Part { start: 0, ..rest.clone() }.take(MAGIC_BYTES).read_to_end(&mut magic)?;
+        if let Some(archive) = Archive::of(&magic) {
+            return self.unpack_some(archive, rest);
+        }
         let mut member = match self.member.take() {
             Some(member) => member,
             None if start >= rest.end => return Ok(false),
             None => Member::begin(rest.clone(), text_start)?,
         };
-        let mut more = Vec::new();
-        let outcome = (&mut member.decoder).take(CHUNK_BYTES).read_to_end(&mut more);
-        let known = usize::try_from(self.text_end() - member.text_offset).unwrap_or(usize::MAX);
-        self.text.extend(more.iter().skip(known));
-        member.text_offset += more.len() as u64;
+        let outcome = self.take_text(&mut member.decoder, &mut member.text_offset);
         match (outcome, member.next) {
             (Ok(0), _) => {
                 let reader = member.decoder.into_inner();

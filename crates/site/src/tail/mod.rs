@@ -3,12 +3,14 @@
 //! A batch's extent and number are saved before it is sent. So after a crash the very same batch goes again under the
 //! very same number, and the site counts it once.
 
+mod archive;
 mod breaks;
 mod chain;
 mod cursor;
 mod deliver;
 mod follower;
 mod gzip;
+mod naming;
 mod rotations;
 mod source;
 #[cfg(test)]
@@ -22,13 +24,15 @@ use safezone_ingest::{LogFormat, Problem};
 use safezone_net::ClientArgs;
 use tokio::time::sleep;
 
-use self::deliver::path_for;
 pub(crate) use self::deliver::{Delivery, deliver};
+use self::deliver::{path_for, report_gap};
 pub(crate) use self::follower::Batch;
 use self::follower::Follower;
 use crate::{Answer, files};
 
 const POLL: Duration = Duration::from_millis(100);
+/// A log may be unreadable for a moment of its rotation. After this long the site is told that it lacks input.
+const PATIENCE: Duration = Duration::from_secs(2);
 /// A log with a flaw in every batch would otherwise cause ten warnings a second.
 const WARNING_INTERVAL: Duration = Duration::from_secs(10);
 
@@ -50,6 +54,9 @@ pub struct TailArgs {
     /// On the first run, also send the lines that are there already; the site takes those that are not late
     #[arg(long)]
     pub from_start: bool,
+    /// Logrotate's olddir, if that is neither in the log's directory nor beside it
+    #[arg(long = "olddir", value_name = "DIR")]
+    pub old_dirs: Vec<PathBuf>,
     #[command(flatten)]
     #[expect(missing_docs, reason = "clap would print it as the command's help")]
     pub site: ClientArgs,
@@ -65,15 +72,40 @@ pub async fn run(args: &TailArgs) -> anyhow::Result<()> {
         .with_context(cannot_keep)?;
     let (path, mut flaws, mut max_bytes) = (path_for(&args.log_format), Flaws::default(), usize::MAX);
     tracing::info!(file = %args.file.display(), site = client.url(), "following");
+    follower.search_in(&args.old_dirs);
+    let mut failing_since = None;
     while !stop.is_cancelled() {
         flaws.warn();
-        let batch = follower.next().with_context(|| format!("cannot follow {}", args.file.display()))?;
+        let batch = match follower.next() {
+            Ok(batch) => batch,
+            Err(error) => {
+                let since = *failing_since.get_or_insert_with(|| {
+                    tracing::error!(%error, "cannot read the log or save --state; will keep trying");
+                    Instant::now()
+                });
+                if since.elapsed() >= PATIENCE {
+                    stop.run_until_cancelled(report_gap(&client, since.elapsed())).await.transpose()?;
+                }
+                sleep(PATIENCE / 4).await;
+                continue;
+            }
+        };
+        if failing_since.take().is_some() {
+            tracing::info!("following the log again");
+        }
+        if let Some(since) = follower.lost_since() {
+            let report = report_gap(&client, since.elapsed().unwrap_or_default());
+            if stop.run_until_cancelled(report).await.transpose()?.is_some() {
+                follower.forget_loss();
+            }
+        }
         let Some(batch) = batch else {
             sleep(POLL).await;
             continue;
         };
         let delivery = deliver(&client, &path, &batch, &mut max_bytes);
         match stop.run_until_cancelled(delivery).await.transpose()? {
+            Some(Delivery::Done(answers)) if answers.is_empty() => follower.give_up_batch(),
             Some(Delivery::Done(answers)) => {
                 follower.advance();
                 answers.into_iter().for_each(|answer| flaws.add(answer));

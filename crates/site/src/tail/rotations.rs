@@ -1,13 +1,13 @@
 //! The files that lie beside a log under the names that rotation gives.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
-use std::ffi::OsStr;
+use std::collections::{BTreeMap, HashSet};
 use std::os::unix::fs::DirEntryExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 use std::{fs, io, iter, thread};
 
+use super::naming::is_usual;
 use super::source::{HEAD_BYTES, Source};
 use crate::files;
 
@@ -18,7 +18,7 @@ const LISTING_PAUSE: Duration = Duration::from_millis(5);
 const MAX_LINKS: usize = 40;
 
 /// The inode of each name.
-type Names = BTreeMap<PathBuf, u64>;
+pub type Names = BTreeMap<PathBuf, u64>;
 
 pub struct Rotation {
     pub source: Source,
@@ -58,27 +58,38 @@ pub fn list_by(
     open(&read_names()?, since)
 }
 
-/// If the log is a link, it may be the link that is rotated, or the file that it leads to, which may be missing just now.
+/// The log and, if it is a link, each path that it leads to. Any of them may be the one that is rotated, or be missing just now.
+pub fn paths_of(log: &Path) -> impl Iterator<Item = PathBuf> {
+    let target = |link: &PathBuf| Some(files::parent(link).join(fs::read_link(link).ok()?));
+    iter::successors(Some(log.to_owned()), target).take(1 + MAX_LINKS)
+}
+
+/// The rotations under the usual names.
 pub fn names(log: &Path) -> io::Result<Names> {
     let mut names = names_beside(log)?;
-    let target = |link: &Path| Some(files::parent(link).join(fs::read_link(link).ok()?));
-    for path in iter::successors(target(log), |link| target(link)).take(MAX_LINKS) {
+    for path in paths_of(log).skip(1) {
         // A directory that is gone, or that this user may not list, must not stop the log itself from being sent.
         names.extend(names_beside(&path).unwrap_or_default());
     }
     Ok(names)
 }
 
-fn names_beside(log: &Path) -> io::Result<Names> {
+pub fn names_in(dir: &Path, is_wanted: impl Fn(&[u8]) -> bool) -> io::Result<Names> {
     let mut names = Names::new();
-    for entry in fs::read_dir(files::parent(log))? {
+    for entry in fs::read_dir(dir)? {
         let entry = entry?;
-        if is_rotation(&entry.file_name(), log) {
+        if is_wanted(entry.file_name().as_encoded_bytes()) {
             names.insert(entry.path(), entry.ino());
         }
     }
+    Ok(names)
+}
+
+fn names_beside(log: &Path) -> io::Result<Names> {
+    let mut names = names_in(files::parent(log), |name| is_usual(name, log))?;
     // `access.log.443` is another log if it has rotations of its own.
-    let is_rotation_of = |path: &Path, other: &Path| is_rotation(path.file_name().unwrap_or_default(), other);
+    let is_rotation_of =
+        |path: &Path, other: &Path| is_usual(path.file_name().unwrap_or_default().as_encoded_bytes(), other);
     let is_port =
         |path: &&PathBuf| path.extension().and_then(|it| it.to_str()?.parse::<u16>().ok()) >= Some(80);
     for other in Vec::from_iter(names.keys().filter(is_port).cloned()) {
@@ -90,7 +101,7 @@ fn names_beside(log: &Path) -> io::Result<Names> {
 }
 
 fn open(names: &Names, since: SystemTime) -> io::Result<Vec<Rotation>> {
-    let mut found = Vec::new();
+    let (mut found, mut listed) = (Vec::new(), HashSet::new());
     for path in names.keys() {
         // One that has just been renamed, or that this user may not read, must not stop the log itself from being sent.
         let Ok(metadata) = fs::metadata(path) else { continue };
@@ -102,18 +113,12 @@ fn open(names: &Names, since: SystemTime) -> io::Result<Vec<Rotation>> {
             Err(error) if error.kind() == io::ErrorKind::PermissionDenied => None,
             opened => opened?,
         };
-        let Some(source) = source else { continue };
+        // One file may be listed under two paths.
+        let Some(source) = source.filter(|it| listed.insert(it.identity)) else { continue };
         let (head, made) = (source.head()?, metadata.created().map_or(modified, |born| born.min(modified)));
         let order = (source.is_compressed()?, Reverse(metadata.len()));
         found.push((order, Rotation { source, head, modified, made }));
     }
     found.sort_by_key(|(order, _)| *order);
     Ok(found.into_iter().map(|(_, rotation)| rotation).collect())
-}
-
-/// `access.log.1`, `access.log-20270104` and `access.log.2.gz` are rotations of `access.log`.
-fn is_rotation(name: &OsStr, log: &Path) -> bool {
-    let suffix = name.as_encoded_bytes().strip_prefix(log.file_name().unwrap_or_default().as_encoded_bytes());
-    let suffix = suffix.map(|suffix| suffix.strip_suffix(b".gz").unwrap_or(suffix));
-    matches!(suffix, Some([b'.' | b'-', rest @ ..]) if rest.iter().all(|b| b.is_ascii_digit() || b"-_.".contains(b)))
 }

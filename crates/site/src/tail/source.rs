@@ -1,15 +1,17 @@
 //! One open file of a log, read as text whether or not it is compressed.
 
-use std::fs::{File, Metadata};
+use std::fs::{self, File, Metadata};
 use std::io;
+use std::os::fd::AsRawFd;
 use std::os::unix::fs::{FileExt, MetadataExt};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::SystemTime;
 
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
+use super::archive::{Archive, MAGIC_BYTES};
 use super::gzip::Inflater;
 
 pub const BATCH_BYTES: u64 = 1 << 20;
@@ -77,13 +79,19 @@ impl Source {
         self.file.metadata()
     }
 
+    /// Where the file is by now, if the system tells.
+    pub fn path(&self) -> Option<PathBuf> {
+        fs::read_link(format!("/proc/self/fd/{}", self.file.as_raw_fd())).ok()
+    }
+
     /// The same file, with nothing of it read yet.
     pub fn reopen(&self) -> Self {
         Self { identity: self.identity, file: Arc::clone(&self.file), inflater: Inflater::default() }
     }
 
     pub fn is_compressed(&self) -> io::Result<bool> {
-        Ok(self.read_raw(0, 2)? == GZIP_MAGIC)
+        let magic = self.read_raw(0, MAGIC_BYTES)?;
+        Ok(magic.starts_with(&GZIP_MAGIC) || Archive::of(&magic).is_some())
     }
 
     /// Whether its text is known to be shorter than this. That of a compressed file is not known without reading it,

@@ -24,7 +24,7 @@ use crate::inbox::{Inquiry, Outcome, Refusal, Submission};
 use crate::keys::{Keys, Receipt, Seen};
 use crate::log::format::Logged;
 use crate::log::{Log, Segment};
-use crate::sequencer::{Ack, Unsynced};
+use crate::sequencer::{Ack, CATCH_UP_TICKS, Unsynced};
 use crate::shared::Shared;
 use crate::state::StateFile;
 use crate::{files, lock};
@@ -111,6 +111,13 @@ impl Writer {
         }
     }
 
+    /// Whether an earlier attempt at a batch whose key is unknown may have been taken.
+    fn may_have_taken(&self, batch: &Submission) -> bool {
+        let Some(first_sent) = batch.first_sent else { return false };
+        let forgotten = self.keys.shippers.forgotten().map(|tick| tick + CATCH_UP_TICKS);
+        self.may_have_forgotten(first_sent) && (batch.digest.is_none() || Some(first_sent) <= forgotten)
+    }
+
     fn commit_all(&mut self, mut batches: Vec<Submission>) {
         while !batches.is_empty() {
             batches = self.commit(batches);
@@ -130,7 +137,7 @@ impl Writer {
                     let is_new = known == Seen::Unknown;
                     if let Some(outcome) = self.settled(known) {
                         batch.answer(outcome);
-                    } else if is_new && batch.first_sent.is_some_and(|tick| self.may_have_forgotten(tick)) {
+                    } else if is_new && self.may_have_taken(&batch) {
                         batch.answer(Err(Refusal::Forgotten));
                     } else if is_new && self.keys.count() + seen.len() >= self.retention.max_keys {
                         batch.answer(Err(Refusal::TooManyKeys));
@@ -192,7 +199,7 @@ impl Writer {
             let receipt = Receipt { accepted: batch.accepted, flaws: batch.flaws, tick: ack.tick, position };
             if let Some(key) = batch.key {
                 self.keys.insert(key, receipt);
-                self.keys.note_digest(key, batch.digest);
+                self.keys.shippers.note(key, receipt, batch.digest);
             }
             metrics.batches.inc();
             metrics.records_accepted.inc_by(batch.accepted.into());

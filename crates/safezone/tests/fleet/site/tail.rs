@@ -208,6 +208,37 @@ async fn a_clone_that_sends_under_the_same_name_and_number_costs_no_line() {
     assert_eq!(window_after_line(&cluster, 10_000).await, [12, 10_110]);
 }
 
+#[tokio::test]
+async fn a_rule_is_not_safe_when_lines_are_gone_or_the_log_cannot_be_read() {
+    let cluster = Cluster::start(Spec::new(BINARY, format!("lease = '3s'\n{CONFIG}"), 1)).await.unwrap();
+    let log = cluster.dir().join("access.log");
+    let until = async |word: &str| {
+        let shows_it = async || {
+            cluster
+                .get(Node::Coordinator(0), "/v1/rules/r")
+                .await
+                .filter(|it| it["status"] == word || it["reason_code"] == word)
+        };
+        wait_until(word, PATIENCE, shows_it).await.unwrap();
+    };
+    fs::write(&log, "{\"x\": 1}\n").unwrap();
+    let tail = start_tail(&cluster);
+    until("SAFE").await;
+    kill(tail);
+    fs::remove_file(&log).unwrap();
+    let tail = start_tail(&cluster);
+    until("source_down").await;
+    until("SAFE").await;
+
+    // Not even root can open a link to itself.
+    std::os::unix::fs::symlink(&log, &log).unwrap();
+    until("source_down").await;
+    fs::remove_file(&log).unwrap();
+    fs::write(&log, "{\"x\": 100000}\n").unwrap();
+    until("FIRING").await;
+    kill(tail);
+}
+
 async fn await_metric(cluster: &Cluster, line: &str) {
     let is_there = async || {
         let metrics = cluster.http().get(format!("{}/metrics", cluster.url(SITE))).send().await.ok()?;

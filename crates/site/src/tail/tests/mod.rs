@@ -2,6 +2,8 @@
 
 mod beside;
 mod breaks;
+mod elsewhere;
+mod parts;
 mod random;
 mod released;
 
@@ -28,11 +30,14 @@ struct Bench {
 
 impl Bench {
     fn new() -> Self {
-        Self { dir: tempfile::tempdir().unwrap(), taken: BTreeMap::new() }
+        // A `tail` searches the directories beside its log's, so those must not be other tests'.
+        let dir = tempfile::tempdir().unwrap();
+        fs::create_dir(dir.path().join("logs")).unwrap();
+        Self { dir, taken: BTreeMap::new() }
     }
 
     fn path(&self, name: &str) -> PathBuf {
-        self.dir.path().join(name)
+        self.dir.path().join("logs").join(name)
     }
 
     fn write(&self, name: &str, text: impl AsRef<[u8]>) {

@@ -126,7 +126,9 @@ fn counts_each_line_once(seed: u64) -> bool {
     };
     run.reopen();
     let story = Vec::from_iter((0..100).map(|_| run.step()));
-    let counted = run.bench.drain(&mut run.follower.unwrap_or_else(|| run.bench.start()));
+    let mut follower = run.follower.unwrap_or_else(|| run.bench.start());
+    let counted = run.bench.drain(&mut follower);
+    assert_eq!(follower.lost_since(), None, "seed {seed}");
     let counted = Vec::from_iter(counted.split_whitespace().filter(|line| *line != "#"));
     if counted != run.written {
         println!(

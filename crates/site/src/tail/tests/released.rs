@@ -6,11 +6,19 @@ fn lines(numbers: std::ops::Range<u32>) -> String {
     numbers.map(|nth| format!("{{\"nth\":{nth}}}\n")).collect()
 }
 
-/// That run began after 500 lines, of which ten had been rotated, and was killed while it sent the next 20.
 #[test]
 fn a_state_of_1a9b12ab_keeps_its_batch_in_flight_its_place_and_its_finished_files() {
+    goes_on_from(include_str!("state-1a9b12ab.json"));
+}
+
+#[test]
+fn so_does_a_state_of_ff81bee6() {
+    goes_on_from(include_str!("state-ff81bee6.json"));
+}
+
+/// That run began after 500 lines, of which ten had been rotated, and was killed while it sent the next 20.
+fn goes_on_from(state: &str) {
     let mut bench = Bench::new();
-    let state = include_str!("state-1a9b12ab.json");
     bench.write("state", state);
     bench.write("log.2", lines(0..10));
     bench.write("log.1", lines(10..530));

@@ -98,3 +98,26 @@ fn a_retry_does_not_count_twice_after_the_window_is_lengthened() {
     site.restart();
     assert!(site.writer.may_have_forgotten(sent));
 }
+
+#[test]
+fn a_shipper_that_gives_digests_learns_what_became_of_its_last_batch_however_long_ago_that_seems() {
+    let offer = |site: &mut Site, name: &[u8], number, first_sent| {
+        let (mut batch, mut outcome) = site.submission(None, RECORD);
+        (batch.key, batch.digest, batch.first_sent) =
+            (Some(Key::numbered(name, number)), Some(7), first_sent);
+        site.writer.commit_all(vec![batch]);
+        outcome.try_recv().unwrap().map(|(_, receipt)| receipt.position).ok()
+    };
+    let mut site = Site::new(MEAN_OF_X);
+    offer(&mut site, b"a", 1, None);
+    site.pass(60 * MINUTE_MS);
+    site.restart();
+    assert_eq!(site.segments().len(), 0);
+    let retries =
+        [(b"a", 1), (b"a", 2), (b"b", 1)].map(|(name, number)| offer(&mut site, name, number, Some(Tick(1))));
+    assert_eq!(retries, [Some(1), Some(2), Some(3)]);
+
+    std::fs::remove_file(site.dir.path().join("shippers")).unwrap();
+    site.restart();
+    assert_eq!(offer(&mut site, b"c", 1, Some(Tick(1))), None);
+}

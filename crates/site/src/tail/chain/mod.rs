@@ -4,6 +4,10 @@
 //! Another file beside the log is read only if it was the log for a while in which nobody looked.
 //! If the log's cursor goes on nowhere, that is a break.
 
+mod batches;
+mod missed;
+mod search;
+
 use std::cmp::Reverse;
 use std::collections::VecDeque;
 use std::os::unix::fs::MetadataExt;
@@ -16,12 +20,15 @@ use serde::{Deserialize, Serialize};
 
 use super::breaks::{Doubt, Recent};
 use super::cursor::Cursor;
+use super::naming::Naming;
 use super::rotations::{self, Rotation};
 use super::source::{Fingerprint, Identity, Source};
 
 /// A server writes to the old file until it is told to reopen, so a rotated file is followed until it has been quiet
 /// for this long, and has been deleted or is no longer among the newest few.
 const LINGER: Duration = Duration::from_secs(60);
+/// A log that is emptied sooner than this after a look loses no more than `copytruncate` itself may drop.
+const UNWATCHED: Duration = Duration::from_secs(2);
 const NEWEST_FILES: usize = 4;
 const MAX_FINISHED: usize = 512;
 
@@ -36,6 +43,21 @@ pub struct Place {
     finished: VecDeque<Fingerprint>,
     #[serde(default)]
     recent: Recent,
+    /// The unusual names under which the log has been found rotated.
+    #[serde(default)]
+    namings: VecDeque<Naming>,
+    /// The file that the log's path last led to.
+    #[serde(default)]
+    target: Option<String>,
+    /// What has been read of lines whose ends have not come yet.
+    #[serde(default)]
+    unfinished: Vec<u8>,
+    /// What was unfinished before the last batch was chosen.
+    #[serde(default)]
+    carried: Vec<u8>,
+    /// Lines that were written since then may be gone, and the site has not been told.
+    #[serde(default)]
+    pub lost_since: Option<SystemTime>,
 }
 
 pub struct Chain {
@@ -44,6 +66,10 @@ pub struct Chain {
     /// Its cursors are in `links`.
     place: Place,
     links: Vec<Link>,
+    /// Further directories in which to look for a file that has gone.
+    pub old_dirs: Vec<PathBuf>,
+    /// When the cursors were last matched with the files.
+    surveyed: Option<Instant>,
 }
 
 struct Link {
@@ -65,8 +91,10 @@ impl Place {
     /// After what the log holds, or with `from_start` before it.
     pub fn first(log: &Path, from_start: bool, format: &LogFormat) -> io::Result<Self> {
         let looked = SystemTime::UNIX_EPOCH;
+        let (cursors, finished, recent, namings, unfinished, carried, lost_since) = Default::default();
+        let target = search::target_of(log);
         let mut place =
-            Self { looked, cursors: Vec::new(), finished: VecDeque::new(), recent: Recent::default() };
+            Self { looked, cursors, finished, recent, namings, target, unfinished, carried, lost_since };
         let mut rotations = rotations::list(log, looked)?;
         rotations.sort_by_key(|rotation| rotation.modified);
         for rotation in rotations {
@@ -102,42 +130,22 @@ impl Place {
 
 impl Chain {
     pub fn new(log: &Path, format: LogFormat, mut place: Place) -> Self {
-        let link = |cursor| Link { cursor, source: None, quiet_since: None };
+        let link = |cursor| Link::new(cursor, None);
         let links = std::mem::take(&mut place.cursors).into_iter().map(link).collect();
-        Self { log: log.into(), format, place, links }
+        Self { log: log.into(), format, place, links, old_dirs: Vec::new(), surveyed: None }
     }
 
     pub fn place(&self) -> Place {
         Place { cursors: self.links.iter().map(|link| link.cursor.clone()).collect(), ..self.place.clone() }
     }
 
-    /// The batch in flight, if its file is still there.
-    pub fn sending(&mut self) -> io::Result<Option<Vec<u8>>> {
-        let mut sending =
-            self.links.iter_mut().filter_map(|it| it.cursor.sending(it.source.as_mut()?).transpose());
-        sending.next().transpose()
+    /// Lines that were written since then may never be sent.
+    pub fn note_loss(&mut self, since: SystemTime) {
+        self.place.lost_since = Some(self.place.lost_since.map_or(since, |known| known.min(since)));
     }
 
-    /// Chooses a batch from the oldest file that has new lines.
-    pub fn choose(&mut self) -> io::Result<Option<Vec<u8>>> {
-        for Link { cursor, source, quiet_since } in &mut self.links {
-            // A file's first lines wait for a survey, since it may have been rotated unseen while it seemed empty.
-            if let Some(source) = source.as_mut().filter(|_| !cursor.is_blank()) {
-                let lines = cursor.choose(source, &self.place.recent, &self.format)?;
-                if !lines.is_empty() {
-                    source.sync();
-                    self.place.recent.note(&lines, &self.format);
-                    *quiet_since = None;
-                    return Ok(Some(lines));
-                }
-            }
-            quiet_since.get_or_insert_with(Instant::now);
-        }
-        Ok(None)
-    }
-
-    pub fn advance(&mut self) {
-        self.links.iter_mut().for_each(|link| link.cursor.advance());
+    pub fn forget_loss(&mut self) {
+        self.place.lost_since = None;
     }
 
     /// Matches the cursors with the files that are there now.
@@ -155,7 +163,8 @@ impl Chain {
                 self.links.iter().any(|it| Some(it.cursor.identity) == identity && it.cursor.is_telling());
             if !(is_whole && is_unrotated) {
                 let since = if is_whole { self.place.looked } else { SystemTime::UNIX_EPOCH };
-                let rotations = rotations::list(&self.log, since.checked_sub(LINGER).unwrap_or(since))?;
+                let rotations =
+                    self.list_rotations(live.as_ref(), since.checked_sub(LINGER).unwrap_or(since))?;
                 let live_head = read_head()?;
                 if !live_head.starts_with(&earlier_head)
                     || self.live_identity() != identity
@@ -164,7 +173,9 @@ impl Chain {
                     continue;
                 }
                 self.follow(Listing { live, live_head, rotations })?;
+                self.place.target = search::target_of(&self.log).or(self.place.target.take());
             }
+            self.surveyed = Some(Instant::now());
             self.place.looked = looked.unwrap_or(self.place.looked);
             return Ok(());
         }
@@ -189,11 +200,17 @@ impl Chain {
         listing.rotations.iter_mut().filter(was_log).for_each(|it| it.made = it.modified);
         self.find_own_files(&mut listing)?;
         self.find_copies(&mut listing)?;
+        let has_lost_lines = self.has_lost_lines();
         let doubt = self.doubt_after_log(&listing)?;
         let live = listing.live.take().filter(|live| !self.is_followed(live));
         let live = live.map(|live| self.link_for_new_log(live, doubt, &listing.live_head)).transpose()?;
+        let is_edited = self.place.recent.is_repeated_at_start_of(&listing.live_head, &self.format);
         self.adopt_missed(listing, doubt)?;
         let is_unbroken = live.as_ref().is_some_and(|live| live.cursor.doubt.is_none());
+        if has_lost_lines && !is_unbroken && !is_edited {
+            self.note_loss(self.place.looked);
+            self.place.unfinished.clear();
+        }
         for Link { cursor, .. } in self.links.extract_if(.., |link| link.source.is_none()) {
             if !cursor.is_blank() && !is_unbroken {
                 tracing::warn!(
@@ -210,6 +227,14 @@ impl Chain {
         }
         self.links.extend(live);
         Ok(())
+    }
+
+    /// Whether a file that was found nowhere may have had unread lines. The log may have, if it has gone unwatched.
+    fn has_lost_lines(&self) -> bool {
+        let is_gone = |link: &&Link| link.source.is_none() && !link.cursor.is_blank();
+        let is_unwatched = self.surveyed.is_none_or(|at| at.elapsed() >= UNWATCHED);
+        is_unwatched && self.links.last().filter(is_gone).is_some()
+            || self.links.iter().filter(is_gone).any(|link| link.cursor.is_behind)
     }
 
     fn find_own_files(&mut self, listing: &mut Listing) -> io::Result<()> {
@@ -248,6 +273,9 @@ impl Chain {
                 if !is_anothers
                     || rotation.modified >= self.place.looked && cursor.head_len() == rotation.head.len()
                 {
+                    let was_emptied =
+                        listing.live.as_ref().is_some_and(|live| live.identity == cursor.identity);
+                    self.links[index].cursor.is_continued |= was_emptied;
                     self.links[index].cursor.identity = copy.identity;
                     self.links[index].cursor.note_head(&rotation.head);
                     self.links[index].source = Some(copy);
@@ -285,54 +313,7 @@ impl Chain {
             cursor = shared;
             (cursor.identity, cursor.doubt) = (live.identity, None);
         }
-        Ok(Link { cursor, source: Some(live), quiet_since: None })
-    }
-
-    /// Follows the files that were the log since it was last looked at: those that were made since, and copy no other.
-    fn adopt_missed(&mut self, listing: Listing, doubt: Option<Doubt>) -> io::Result<()> {
-        let mut heads = self.heads(&listing)?;
-        let mut may_be_edited = false;
-        for (age, link) in self.links.iter().rev().enumerate() {
-            may_be_edited |= age < 2 && link.has_vanished(&listing, self.place.looked)?;
-        }
-        let log_born = fs::metadata(&self.log).ok().map(|log| log.created().ok());
-        let mut missed = Vec::new();
-        for mut rotation in listing.rotations {
-            if rotation.made < self.place.looked || self.is_followed(&rotation.source) {
-                continue;
-            } else if self.place.is_finished(&rotation) || is_copy(&rotation, &heads) {
-                // A log that was rotated with no more than its banner may yet be written to. A copy that has just been
-                // begun looks the same, but is younger than the log.
-                if rotation.is_short() && log_born.is_none_or(|born| Some(rotation.made) < born) {
-                    missed.push((Cursor::at_end(&mut rotation.source)?, rotation));
-                }
-                continue;
-            }
-            heads.push(rotation.head.clone());
-            if self.links.iter().any(|it| it.source.is_none() && it.cursor.may_be_copied_as(&rotation.head)) {
-                self.place.finish(&rotation.head);
-            } else if may_be_edited
-                && !self.place.recent.is_before(&rotation.source.last_lines()?.0, &self.format)
-            {
-                tracing::warn!(
-                    "a break: a file has been replaced by a rotated one with no later line; skipping that"
-                );
-                self.place.finish(&rotation.head);
-            } else {
-                let doubt = if may_be_edited { Some(Doubt::AfterBreak(None)) } else { doubt };
-                missed.push((Cursor::new(&rotation.source, &rotation.head, doubt), rotation));
-            }
-        }
-        missed.sort_by_key(|(_, rotation)| rotation.modified);
-        let live = self.live_identity();
-        let live = self
-            .links
-            .pop_if(|link| link.source.as_ref().map(|it| it.identity).is_some_and(|it| Some(it) == live));
-        for (cursor, Rotation { source, .. }) in missed {
-            self.links.push(Link { cursor, source: Some(source), quiet_since: None });
-        }
-        self.links.extend(live);
-        Ok(())
+        Ok(Link::new(cursor, Some(live)))
     }
 
     fn is_followed(&self, file: &Source) -> bool {
@@ -365,6 +346,10 @@ fn is_copy(rotation: &Rotation, heads: &[Vec<u8>]) -> bool {
 }
 
 impl Link {
+    fn new(cursor: Cursor, source: Option<Source>) -> Self {
+        Self { cursor, source, quiet_since: None }
+    }
+
     /// Whether its file has been deleted or truncated, and no rotation has a copy that was made about then.
     fn has_vanished(&self, listing: &Listing, looked: SystemTime) -> io::Result<bool> {
         let is_copy =
@@ -378,10 +363,15 @@ impl Link {
         let Some(own) = &mut self.source else {
             return Ok(self.cursor.is_held_by(copy)?.then(|| self.cursor.clone()));
         };
-        let (own_end, copys_end) = (Cursor::at_end(own)?, Cursor::at_end(copy)?);
-        Ok(match own_end.is_held_by(copy)? {
-            true => Some(own_end),
-            false => copys_end.is_held_by(own)?.then_some(copys_end),
-        })
+        shared_end(own, copy)
     }
+}
+
+/// If two files are the same but for the end of one, a cursor after what they share.
+fn shared_end(own: &mut Source, copy: &mut Source) -> io::Result<Option<Cursor>> {
+    let (own_end, copys_end) = (Cursor::at_end(own)?, Cursor::at_end(copy)?);
+    Ok(match own_end.is_held_by(copy)? {
+        true => Some(own_end),
+        false => copys_end.is_held_by(own)?.then_some(copys_end),
+    })
 }

@@ -1,0 +1,104 @@
+//! The last batch of each shipper that gives digests, as `tail` does, for longer than its key and its records are kept.
+//!
+//! So a shipper that was killed during a batch learns whether that was taken, however long it stayed down.
+
+use std::collections::HashMap;
+use std::io;
+use std::path::Path;
+
+use safezone_protocol::{LogId, Tick};
+use serde::{Deserialize, Serialize};
+
+use crate::files;
+use crate::keys::{Key, PackedKeys, Receipt};
+use crate::log::frame;
+use crate::state::State;
+
+const FILE: &str = "shippers";
+/// Beyond this many shippers, those whose keys have been forgotten are forgotten too.
+const MAX_SHIPPERS: usize = 1 << 16;
+
+#[derive(Debug, Default)]
+pub struct Shippers {
+    by_stream: HashMap<u128, LastBatch>,
+    /// A shipper whose last batch is of this tick, or an earlier one, may be unknown.
+    forgotten: Option<Tick>,
+    /// The log and the position up to which the file has them all.
+    saved: Option<(LogId, u64)>,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct LastBatch {
+    pub key: Key,
+    pub receipt: Receipt,
+    pub digest: u64,
+}
+
+/// The file is one frame of this, in postcard's encoding.
+#[derive(Serialize, Deserialize)]
+struct Saved {
+    log: LogId,
+    position: u64,
+    forgotten: Option<Tick>,
+    batches: PackedKeys,
+}
+
+impl Shippers {
+    /// Those that were saved in a data directory. The batches that the log still has must be noted next.
+    pub fn load(data: &Path, state: &State) -> Self {
+        let bytes = files::read_if_present(&data.join(FILE)).ok().flatten().unwrap_or_default();
+        let saved = frame::take(&mut &bytes[..]).and_then(|body| postcard::from_bytes::<Saved>(body).ok());
+        let mut shippers = Self::default();
+        if let Some(Saved { log, position, forgotten, batches }) = saved.filter(|it| it.log == state.log) {
+            batches.iter().for_each(|(key, receipt, digest)| shippers.note(key, receipt, digest));
+            (shippers.forgotten, shippers.saved) = (forgotten, Some((log, position)));
+        }
+        let unsaved = state.removed.filter(|removed| !shippers.is_saved_through(state.log, removed.position));
+        shippers.forgotten = shippers.forgotten.max(unsaved.map(|removed| removed.tick));
+        shippers
+    }
+
+    pub fn is_saved_through(&self, log: LogId, position: u64) -> bool {
+        self.saved.is_some_and(|saved| saved.0 == log && saved.1 >= position)
+    }
+
+    /// Saves them, as of the batch at this position.
+    pub fn save(&mut self, data: &Path, log: LogId, position: u64) -> io::Result<()> {
+        let mut batches = Vec::from_iter(self.by_stream.values());
+        batches.sort_by_key(|last| last.receipt.position);
+        let batches = batches.iter().map(|last| (last.key, last.receipt, Some(last.digest))).collect();
+        let body = postcard::to_stdvec(&Saved { log, position, forgotten: self.forgotten, batches });
+        let (body, mut bytes) = (body.map_err(io::Error::other)?, Vec::new());
+        frame::put(&mut bytes, |out| out.extend_from_slice(&body));
+        files::replace(&data.join(FILE), &bytes)?;
+        self.saved = Some((log, position));
+        Ok(())
+    }
+
+    pub fn note(&mut self, key: Key, receipt: Receipt, digest: Option<u64>) {
+        if self.last_of(key).is_some_and(|last| last.receipt.position > receipt.position) {
+            return;
+        }
+        match digest {
+            Some(digest) => self.by_stream.insert(key.stream(), LastBatch { key, receipt, digest }),
+            None => self.by_stream.remove(&key.stream()),
+        };
+    }
+
+    /// The last batch in a key's stream.
+    pub fn last_of(&self, key: Key) -> Option<&LastBatch> {
+        self.by_stream.get(&key.stream())
+    }
+
+    pub fn forgotten(&self) -> Option<Tick> {
+        self.forgotten
+    }
+
+    /// If there are too many, forgets those whose last batch is of this tick or an earlier one.
+    pub fn trim_through(&mut self, tick: Tick) {
+        if self.by_stream.len() > MAX_SHIPPERS {
+            self.by_stream.retain(|_, last| last.receipt.tick > tick);
+            self.forgotten = self.forgotten.max(Some(tick));
+        }
+    }
+}

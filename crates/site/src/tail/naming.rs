@@ -1,0 +1,67 @@
+//! What a log's rotations are called, and where they are put.
+//!
+//! `access.2.log` and `old/access.log.2` may be rotations of `access.log`, or other logs. So beyond the usual names, a
+//! way of naming counts only once the log's own content has been found under it.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use serde::{Deserialize, Serialize};
+
+use crate::files;
+
+const COMPRESSED: [&str; 5] = [".gz", ".bz2", ".xz", ".zst", ".zstd"];
+
+/// The files of one directory whose names differ only in a number or a date, and in their compression.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Naming {
+    pub dir: String,
+    before: String,
+    after: String,
+}
+
+impl Naming {
+    /// That of a file that may be a rotation of `log`, whose name has the log's stem and then a number.
+    pub fn of(path: &Path, log: &Path) -> Option<Self> {
+        let (name, stem) = (path.file_name()?.to_str()?, log.file_stem()?.to_str()?);
+        let name = &name[..uncompressed(name.as_bytes()).len()];
+        let start = stem.len() + name.strip_prefix(stem)?.find(|it: char| it.is_ascii_digit())?;
+        let end = name.rfind(|it: char| it.is_ascii_digit())? + 1;
+        let dir = fs::canonicalize(files::parent(path)).ok()?.to_str()?.to_owned();
+        let naming = Self { dir, before: name[..start].into(), after: name[end..].into() };
+        is_stamp(&name.as_bytes()[start..end]).then_some(naming)
+    }
+
+    pub fn has(&self, name: &[u8]) -> bool {
+        let rest = uncompressed(name).strip_prefix(self.before.as_bytes());
+        rest.and_then(|rest| rest.strip_suffix(self.after.as_bytes())).is_some_and(is_stamp)
+    }
+}
+
+/// `access.log.1`, `access.log-20270104` and `access.log.2.gz` are the usual names for rotations of `access.log`.
+pub fn is_usual(name: &[u8], log: &Path) -> bool {
+    let suffix = name.strip_prefix(log.file_name().unwrap_or_default().as_encoded_bytes());
+    matches!(suffix.map(uncompressed), Some([b'.' | b'-', stamp @ ..]) if is_stamp(stamp))
+}
+
+/// The files that may be rotations of `log`: in its directory, in those within and beside that one, and in `old_dirs`.
+pub fn candidates(log: &Path, old_dirs: &[PathBuf]) -> Vec<(PathBuf, Naming)> {
+    let entries = |dir: &Path| fs::read_dir(dir).into_iter().flatten().flatten().map(|entry| entry.path());
+    let near = [files::parent(log).to_owned(), files::parent(log).join("..")];
+    let within = near.iter().flat_map(|dir| entries(dir)).filter(|path| path.is_dir());
+    // A directory that has a log of the same name has that one's rotations.
+    let is_free = |dir: &PathBuf| log.file_name().is_some_and(|name| !dir.join(name).exists());
+    let others = within.chain([near[1].clone()]).filter(is_free);
+    let dirs = old_dirs.iter().chain(&near[..1]).cloned().chain(others);
+    dirs.flat_map(|dir| entries(&dir))
+        .filter_map(|path| Naming::of(&path, log).map(|naming| (path, naming)))
+        .collect()
+}
+
+fn uncompressed(name: &[u8]) -> &[u8] {
+    COMPRESSED.iter().find_map(|ending| name.strip_suffix(ending.as_bytes())).unwrap_or(name)
+}
+
+fn is_stamp(text: &[u8]) -> bool {
+    text.iter().all(|byte| byte.is_ascii_digit() || b"-_.:T".contains(byte))
+}

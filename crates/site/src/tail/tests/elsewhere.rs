@@ -1,0 +1,94 @@
+//! Rotations under other names and in other places, and lines that are gone.
+
+use std::fs;
+use std::os::unix::fs::symlink;
+use std::process::Command;
+
+use super::{Bench, numbered};
+
+impl Bench {
+    /// Moves the log to a name, and compresses it if the name says so.
+    fn rotate_to(&self, name: &str) {
+        fs::create_dir_all(self.path(name).parent().unwrap()).unwrap();
+        let programs = [(".gz", "gzip"), (".bz2", "bzip2"), (".xz", "xz"), (".zst", "zstd")];
+        let Some((ending, program)) = programs.into_iter().find(|(ending, _)| name.ends_with(ending)) else {
+            return self.rename("log", name);
+        };
+        let packed = Command::new(program).arg("-c").arg(self.path("log")).output().expect(ending);
+        self.write(name, packed.stdout);
+        fs::remove_file(self.path("log")).unwrap();
+    }
+}
+
+#[test]
+fn two_rotations_during_a_stop_lose_nothing_wherever_logrotate_puts_them() {
+    for name in
+        ["old/log.N", "log.N.txt", "log_2027010N", "log.N.xz", "log.N.zst", "log.N.bz2", "old/log-N.txt.gz"]
+    {
+        let (mut bench, _) = Bench::having_sent(numbered(0..100));
+        for turn in 1..3 {
+            bench.write("log", numbered(100 * turn..100 * turn + 100));
+            bench.rotate_to(&name.replace('N', &turn.to_string()));
+        }
+        bench.write("log", numbered(300..400));
+        bench.write("log-api.2", "another log\n");
+        let mut follower = bench.start();
+        bench.assert_counts(&mut follower, 0..400);
+        assert_eq!(follower.lost_since(), None, "{name}");
+    }
+}
+
+#[test]
+fn a_distant_directory_is_known_from_one_rotation_that_was_seen_or_from_the_flag() {
+    for is_seen in [true, false] {
+        let (mut bench, mut follower) = Bench::having_sent(numbered(0..100));
+        if is_seen {
+            bench.rotate_to("a/b/log.1");
+        }
+        bench.write("log", numbered(100..200));
+        bench.drain(&mut follower);
+        bench.write("log", numbered(200..300));
+        bench.rotate_to("a/b/log.2.gz");
+        let mut follower = bench.start();
+        follower.search_in((!is_seen).then(|| bench.path("a/b")).as_slice());
+        bench.assert_counts(&mut follower, 0..300);
+    }
+}
+
+#[test]
+fn a_link_that_is_pointed_elsewhere_during_a_stop_loses_nothing() {
+    let mut bench = Bench::new();
+    symlink("blue", bench.path("log")).unwrap();
+    let mut follower = bench.start();
+    bench.write("blue", numbered(0..100));
+    bench.drain(&mut follower);
+    bench.write("blue", numbered(100..200));
+    symlink("green", bench.path("link")).unwrap();
+    bench.rename("link", "log");
+    bench.write("green", numbered(200..300));
+    bench.assert_counts(&mut bench.start(), 0..300);
+}
+
+#[test]
+fn a_log_that_is_deleted_during_a_stop_is_a_loss_until_the_site_has_been_told() {
+    let (mut bench, _) = Bench::having_sent(numbered(0..100));
+    fs::remove_file(bench.path("log")).unwrap();
+    bench.write("log", numbered(200..300));
+    bench.drain(&mut bench.start());
+    let mut follower = bench.start();
+    assert!(follower.lost_since().is_some());
+    follower.forget_loss();
+    bench.drain(&mut follower);
+    assert_eq!(bench.start().lost_since(), None);
+}
+
+#[test]
+fn a_file_that_only_begins_as_another_does_is_no_copy() {
+    let probes = "#\n".repeat(3000);
+    let (mut bench, _) = Bench::having_sent(format!("{probes}a\n"));
+    bench.rename("log", "log.2");
+    bench.write("log.1", format!("{probes}b\n"));
+    bench.copy("log.1", "log-20270104");
+    bench.write("log", format!("{probes}c\n"));
+    assert_eq!(bench.drain(&mut bench.start()).replace("# ", ""), "a b c");
+}
