@@ -11,7 +11,7 @@ use std::sync::Arc;
 
 use flate2::bufread::GzDecoder;
 
-use super::archive::{Archive, MAGIC_BYTES};
+use super::archive::{self, Text};
 
 const CHUNK_BYTES: u64 = 64 << 10;
 const HEADER_BYTES: usize = 10;
@@ -26,8 +26,8 @@ pub struct Inflater {
     /// Where the current member begins, in the file and in the text.
     member_offsets: (u64, u64),
     member: Option<Member>,
-    /// In place of members, if the file is an [`Archive`]: its text, and how far that has been read.
-    archive: Option<(Box<dyn Read + Send>, u64)>,
+    /// In place of members, if the file is an [`archive`]: its text, and how far that has been read.
+    archive: Option<(Text, u64)>,
     /// The same for some earlier members, in order. Without them, a step back in a large log would inflate all of it again.
     /// See `a_rotation_does_not_inflate_a_compressed_log_from_its_start_again`.
     restarts: Vec<(u64, u64)>,
@@ -112,11 +112,7 @@ impl Inflater {
     }
 
     /// False at the end of the file. One that is still being written is begun again when it has grown.
-    fn unpack_some(&mut self, archive: Archive, file: Part) -> io::Result<bool> {
-        let (mut text, mut offset) = match self.archive.take() {
-            Some(begun) => begun,
-            None => (archive.text(Part { end: u64::MAX, ..file })?, 0),
-        };
+    fn unpack_some(&mut self, mut text: Text, mut offset: u64) -> io::Result<bool> {
         match self.take_text(&mut text, &mut offset) {
             Ok(0) => {}
             Ok(_) => self.archive = Some((text, offset)),
@@ -130,10 +126,11 @@ impl Inflater {
     fn inflate_some(&mut self, file: &Arc<File>) -> io::Result<bool> {
         let (start, text_start) = self.member_offsets;
         let rest = Part { file: Arc::clone(file), start, end: self.file_bytes };
-        let mut magic = Vec::new();
-        Part { start: 0, ..rest.clone() }.take(MAGIC_BYTES).read_to_end(&mut magic)?;
-        if let Some(archive) = Archive::of(&magic) {
-            return self.unpack_some(archive, rest);
+        if start == 0 && self.member.is_none() && self.archive.is_none() {
+            self.archive = archive::text(Part { end: u64::MAX, ..rest.clone() })?.map(|text| (text, 0));
+        }
+        if let Some((text, offset)) = self.archive.take() {
+            return self.unpack_some(text, offset);
         }
         let mut member = match self.member.take() {
             Some(member) => member,

@@ -16,6 +16,7 @@ const MAX_LISTINGS: usize = 50;
 const LISTING_PAUSE: Duration = Duration::from_millis(5);
 /// As many links in a row as Linux follows.
 const MAX_LINKS: usize = 40;
+const LOWEST_PORT: u16 = 80;
 
 /// The inode of each name.
 pub type Names = BTreeMap<PathBuf, u64>;
@@ -26,6 +27,8 @@ pub struct Rotation {
     pub modified: SystemTime,
     /// The earliest time at which it is known to have been there.
     pub made: SystemTime,
+    /// Whether its name ends in a number that may be a port, since rotations have not counted up to it.
+    pub may_be_port: bool,
 }
 
 impl Rotation {
@@ -90,14 +93,16 @@ fn names_beside(log: &Path) -> io::Result<Names> {
     // `access.log.443` is another log if it has rotations of its own.
     let is_rotation_of =
         |path: &Path, other: &Path| is_usual(path.file_name().unwrap_or_default().as_encoded_bytes(), other);
-    let is_port =
-        |path: &&PathBuf| path.extension().and_then(|it| it.to_str()?.parse::<u16>().ok()) >= Some(80);
-    for other in Vec::from_iter(names.keys().filter(is_port).cloned()) {
+    for other in Vec::from_iter(names.keys().filter(|path| port(path).is_some()).cloned()) {
         if names.extract_if(.., |path, _| is_rotation_of(path, &other)).count() > 0 {
             names.remove(&other);
         }
     }
     Ok(names)
+}
+
+fn port(path: &Path) -> Option<u16> {
+    path.extension()?.to_str()?.parse().ok().filter(|number| *number >= LOWEST_PORT)
 }
 
 fn open(names: &Names, since: SystemTime) -> io::Result<Vec<Rotation>> {
@@ -117,7 +122,9 @@ fn open(names: &Names, since: SystemTime) -> io::Result<Vec<Rotation>> {
         let Some(source) = source.filter(|it| listed.insert(it.identity)) else { continue };
         let (head, made) = (source.head()?, metadata.created().map_or(modified, |born| born.min(modified)));
         let order = (source.is_compressed()?, Reverse(metadata.len()));
-        found.push((order, Rotation { source, head, modified, made }));
+        let is_listed = |number: u16| names.contains_key(&path.with_extension(number.to_string()));
+        let may_be_port = port(path).is_some_and(|port| !(LOWEST_PORT - 1..port).all(is_listed));
+        found.push((order, Rotation { source, head, modified, made, may_be_port }));
     }
     found.sort_by_key(|(order, _)| *order);
     Ok(found.into_iter().map(|(_, rotation)| rotation).collect())

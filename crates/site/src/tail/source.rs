@@ -11,13 +11,12 @@ use std::time::SystemTime;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use super::archive::{Archive, MAGIC_BYTES};
+use super::archive::{Compressor, MAGIC_BYTES};
 use super::gzip::Inflater;
 
 pub const BATCH_BYTES: u64 = 1 << 20;
 /// How much of a file's beginning stands for its content.
 pub const HEAD_BYTES: u64 = 4096;
-const GZIP_MAGIC: [u8; 2] = [0x1f, 0x8b];
 
 /// Tells files apart across renames. The time of birth is there because inodes are used again.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -90,8 +89,7 @@ impl Source {
     }
 
     pub fn is_compressed(&self) -> io::Result<bool> {
-        let magic = self.read_raw(0, MAGIC_BYTES)?;
-        Ok(magic.starts_with(&GZIP_MAGIC) || Archive::of(&magic).is_some())
+        Ok(Compressor::of(&self.read_raw(0, MAGIC_BYTES)?).is_some())
     }
 
     /// Whether its text is known to be shorter than this. That of a compressed file is not known without reading it,

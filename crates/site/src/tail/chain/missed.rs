@@ -18,7 +18,9 @@ impl Chain {
         }
         let log_born = fs::metadata(&self.log).ok().map(|log| log.created().ok());
         let mut missed = Vec::new();
-        for mut rotation in listing.rotations {
+        // `access.log.443` is another log, unless this one has been rotated to such a name.
+        let takes_ports = listing.rotations.iter().any(|it| it.may_be_port && self.is_followed(&it.source));
+        for mut rotation in listing.rotations.into_iter().filter(|it| takes_ports || !it.may_be_port) {
             if rotation.made < self.place.looked || self.is_followed(&rotation.source) {
                 continue;
             }

@@ -262,27 +262,39 @@ impl Chain {
         let mut surest_first = Vec::from_iter((0..self.links.len()).rev());
         surest_first.sort_by_key(|&index| Reverse(self.links[index].cursor.head_len()));
         for index in surest_first {
-            for rotation in &listing.rotations {
-                let Link { cursor, source: None, .. } = &self.links[index] else { break };
-                let mut copy = rotation.source.reopen();
-                if cursor.is_blank() || self.is_followed(&copy) || !cursor.is_held_by(&mut copy)? {
-                    continue;
-                }
-                let is_anothers =
-                    self.place.is_finished(rotation) || is_copy(rotation, &self.heads(listing)?);
-                if !is_anothers
-                    || rotation.modified >= self.place.looked && cursor.head_len() == rotation.head.len()
-                {
-                    let was_emptied =
-                        listing.live.as_ref().is_some_and(|live| live.identity == cursor.identity);
-                    self.links[index].cursor.is_continued |= was_emptied;
-                    self.links[index].cursor.identity = copy.identity;
-                    self.links[index].cursor.note_head(&rotation.head);
-                    self.links[index].source = Some(copy);
-                }
+            if let Some((rotation, copy)) = self.fullest_copy(&self.links[index], listing)? {
+                let Link { cursor, source, .. } = &mut self.links[index];
+                cursor.is_continued |=
+                    listing.live.as_ref().is_some_and(|live| live.identity == cursor.identity);
+                cursor.identity = copy.identity;
+                cursor.note_head(&rotation.head);
+                *source = Some(copy);
             }
         }
         Ok(())
+    }
+
+    /// The rotation in which a link that has lost its file goes on. A backup may hold its cursor too, and lack later lines.
+    fn fullest_copy<'a>(
+        &self,
+        link: &Link,
+        listing: &'a Listing,
+    ) -> io::Result<Option<(&'a Rotation, Source)>> {
+        let Link { cursor, source: None, .. } = link else { return Ok(None) };
+        let mut fullest: Option<(&Rotation, Source)> = None;
+        for rotation in &listing.rotations {
+            let mut copy = rotation.source.reopen();
+            if cursor.is_blank() || self.is_followed(&copy) || !cursor.is_held_by(&mut copy)? {
+                continue;
+            }
+            let is_anothers = self.place.is_finished(rotation) || is_copy(rotation, &self.heads(listing)?);
+            let is_own = !is_anothers
+                || rotation.modified >= self.place.looked && cursor.head_len() == rotation.head.len();
+            if is_own && fullest.as_ref().map_or(Ok(true), |(_, known)| goes_further(&copy, known))? {
+                fullest = Some((rotation, copy));
+            }
+        }
+        Ok(fullest)
     }
 
     fn heads(&self, listing: &Listing) -> io::Result<Vec<Vec<u8>>> {
@@ -374,4 +386,10 @@ fn shared_end(own: &mut Source, copy: &mut Source) -> io::Result<Option<Cursor>>
         true => Some(own_end),
         false => copys_end.is_held_by(own)?.then_some(copys_end),
     })
+}
+
+/// Whether a file has all the lines of another, which are more than a banner, and then some more.
+fn goes_further(file: &Source, other: &Source) -> io::Result<bool> {
+    let (mut file, end) = (file.reopen(), Cursor::at_end(&mut other.reopen())?);
+    Ok(end.is_telling() && end.is_held_by(&mut file)? && !file.read_lines(end.seen_bytes())?.is_empty())
 }

@@ -4,7 +4,7 @@ use std::fs;
 use std::os::unix::fs::symlink;
 use std::time::SystemTime;
 
-use super::{Bench, numbered};
+use super::{Bench, gzip, numbered};
 use crate::tail::rotations;
 
 #[test]
@@ -106,4 +106,35 @@ fn files_that_begin_with_the_same_banner_are_all_read_after_a_stop() {
     bench.write("log.1", "#\nb\n");
     bench.write("log", "#\nc\n");
     assert_eq!(bench.drain(&mut bench.start()), "# # # a b c");
+}
+
+#[test]
+fn another_log_whose_name_ends_in_a_port_is_not_sent_although_it_is_new() {
+    for is_running in [true, false] {
+        let (mut bench, running) = Bench::having_sent("a\n");
+        bench.write("log.443", "other\n");
+        bench.rename("log", "log.1");
+        bench.write("log", "b\n");
+        assert_eq!(bench.drain(&mut if is_running { running } else { bench.start() }), "a b");
+    }
+}
+
+#[test]
+fn the_compressed_log_is_read_and_not_an_earlier_backup() {
+    let (mut bench, _) = Bench::having_sent(numbered(0..100));
+    bench.write("log", numbered(100..400));
+    bench.copy("log", "log.20270109");
+    bench.write("log", numbered(400..500));
+    bench.compress("log", "log.1.gz");
+    bench.assert_counts(&mut bench.start(), 0..500);
+}
+
+#[test]
+fn a_gzip_log_that_is_compressed_again_is_read_on() {
+    for name in ["log.1.gz", "log.1.xz"] {
+        let (mut bench, _) = Bench::having_sent(gzip(&numbered(0..100)));
+        bench.write("log", gzip(&numbered(100..200)));
+        bench.rotate_to(name);
+        bench.assert_counts(&mut bench.start(), 0..200);
+    }
 }

@@ -8,7 +8,7 @@ use super::{Bench, numbered};
 
 impl Bench {
     /// Moves the log to a name, and compresses it if the name says so.
-    fn rotate_to(&self, name: &str) {
+    pub fn rotate_to(&self, name: &str) {
         fs::create_dir_all(self.path(name).parent().unwrap()).unwrap();
         let programs = [(".gz", "gzip"), (".bz2", "bzip2"), (".xz", "xz"), (".zst", "zstd")];
         let Some((ending, program)) = programs.into_iter().find(|(ending, _)| name.ends_with(ending)) else {
