@@ -10,6 +10,8 @@ use crate::slot::Slot;
 pub(crate) struct Place {
     /// The columns that take the value found here.
     pub slots: Vec<usize>,
+    /// If fields lie under it, its number among the places of which that is so.
+    pub parent: Option<usize>,
     /// The keys that lead further, and to which place.
     keys: Vec<(Box<[u8]>, PlaceId)>,
 }
@@ -59,6 +61,8 @@ impl Paths {
         for (index, slot) in slots.iter().enumerate() {
             places[numbers[slot.path()]].slots.push(index);
         }
+        let parents = places.iter_mut().filter(|place| place.leads_further());
+        parents.enumerate().for_each(|(number, place)| place.parent = Some(number));
         Self { places }
     }
 

@@ -21,6 +21,18 @@ pub(crate) struct Row<'a> {
     cells: Vec<Cell>,
 }
 
+/// What has been read under those keys of one object that have fields under them.
+#[derive(Default)]
+pub(crate) struct Parents(Vec<Change>);
+
+struct Change {
+    /// See [`Place::parent`].
+    parent: usize,
+    slot: usize,
+    before: Cell,
+    after: Cell,
+}
+
 impl<'a> Row<'a> {
     pub fn new(decoder: &'a Decoder, texts: &'a Dictionaries) -> Self {
         Self { decoder, texts, cells: vec![ABSENT; decoder.slots.len()] }
@@ -57,6 +69,46 @@ impl<'a> Row<'a> {
     pub fn lacks_instant(&self) -> bool {
         let is_instant = |slot: usize| matches!(self.cells[slot].map(Time::unpack), Ok(Time::Unix(_)));
         self.decoder.time_slot().is_some_and(|slot| self.lacks(slot) || !is_instant(slot))
+    }
+
+    /// Has `read` read the value of one of an object's keys. If the key has come before, what lay under it then is taken back.
+    #[inline(always)]
+    pub fn read_member<E>(
+        &mut self,
+        parents: &mut Parents,
+        place: &Place,
+        read: impl FnOnce(&mut Self) -> Result<(), E>,
+    ) -> Result<(), E> {
+        let Some(parent) = place.parent else { return read(self) };
+        for change in parents.0.extract_if(.., |change| change.parent == parent) {
+            if self.cells[change.slot] == change.after {
+                self.cells[change.slot] = change.before;
+            }
+        }
+        let before = self.cells.clone();
+        read(self)?;
+        let cells = before.into_iter().zip(&self.cells).enumerate();
+        let changed = cells.filter(|(_, (before, after))| before != *after);
+        parents.0.extend(changed.map(|(slot, (before, &after))| Change { parent, slot, before, after }));
+        Ok(())
+    }
+
+    /// Has `read` read a list at `place`. Its elements are merged with each other, and replace what the record had before.
+    pub fn read_list<E>(
+        &mut self,
+        place: &Place,
+        read: impl FnOnce(&mut Self) -> Result<(), E>,
+    ) -> Result<(), E> {
+        self.set(place, |_| ABSENT);
+        if !place.leads_further() {
+            return read(self);
+        }
+        let before = self.cells.clone();
+        self.cells.fill(ABSENT);
+        read(self)?;
+        let unset = self.cells.iter_mut().zip(before).filter(|(cell, _)| **cell == ABSENT);
+        unset.for_each(|(cell, before)| *cell = before);
+        Ok(())
     }
 
     /// Has `read` read an element of a list, and merges it with the earlier ones.

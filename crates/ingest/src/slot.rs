@@ -287,7 +287,7 @@ fn without_exponent(units: i128, scale: i32) -> Option<String> {
 }
 
 /// A number's text with no exponent and no zeros at the end of its fraction. Any other text stays as it is.
-fn shortest(text: &[u8]) -> Cow<'_, [u8]> {
+pub(crate) fn shortest(text: &[u8]) -> Cow<'_, [u8]> {
     let has = |bytes: &[u8]| text.iter().any(|byte| bytes.contains(byte));
     if !has(b".eE") || Decimal::round(text, 0) == Err(NumberError::Malformed) {
         return text.into();

@@ -5,22 +5,25 @@
 
 mod array;
 mod nested;
+mod rows;
 mod schema;
 
 use arrow_ipc::{DictionaryBatch, Message, MessageHeader, RecordBatch};
 use flatbuffers::VerifierOptions;
 use safezone_rules::Batch;
 
-use self::array::{Array, arrays};
-use self::nested::Owners;
-use self::schema::{Column, Source};
-use crate::slot::{self, ABSENT, Cell, Converter};
+use self::array::arrays;
+use self::rows::{Input, Rows};
+use self::schema::Column;
+use crate::slot::Cell;
 use crate::texts::Dictionaries;
 use crate::{DecodeError, Decoded, Decoder, Flaws};
 
 pub(crate) const CONTINUATION: [u8; 4] = [0xff; 4];
 /// How much larger than its bytes a message may look, with each part counted as often as it is referred to.
 const MAX_SHARING: usize = 16;
+/// Each column that holds a field is read in full, and a few bytes can claim a column of a million nulls.
+const MAX_INPUTS: usize = 32;
 pub(crate) const FILE_MAGIC: &[u8] = b"ARROW1";
 
 pub(crate) fn decode(
@@ -37,7 +40,7 @@ pub(crate) fn decode(
     let schema = take_message(&mut body)?.and_then(|(message, _)| message.header_as_schema());
     let columns =
         schema::flatten(decoder, schema.ok_or_else(|| malformed("it does not start with a schema"))?)?;
-    let mut table = Table::new(decoder, texts, &columns);
+    let mut table = Table::new(decoder, texts, &columns)?;
     while let Some((message, data)) = take_message(&mut body)? {
         match (message.header_as_record_batch(), message.header_as_dictionary_batch()) {
             (Some(batch), _) => table.append(batch, data)?,
@@ -81,10 +84,8 @@ struct Table<'a> {
     decoder: &'a Decoder,
     texts: &'a Dictionaries,
     columns: &'a [Column],
-    /// For each slot, the last column that holds its field. A column of its own goes before a map that may have it.
-    sources: Vec<Option<&'a Source>>,
-    /// For each slot whose column has a dictionary, the cell for each of its entries.
-    dictionaries: Vec<Vec<Cell>>,
+    /// For each slot, the columns that hold its field. Of those that have a value for a record, the last wins.
+    inputs: Vec<Vec<Input<'a>>>,
     batch: Batch,
     flaws: Flaws,
     /// For each slot, the entries of all its dictionaries so far, replaced ones included. A few bytes can define
@@ -93,35 +94,46 @@ struct Table<'a> {
 }
 
 impl<'a> Table<'a> {
-    fn new(decoder: &'a Decoder, texts: &'a Dictionaries, columns: &'a [Column]) -> Self {
+    fn new(
+        decoder: &'a Decoder,
+        texts: &'a Dictionaries,
+        columns: &'a [Column],
+    ) -> Result<Self, DecodeError> {
         let slots = decoder.slots.len();
-        let mut sources = vec![None; slots];
+        let mut inputs = vec![Vec::new(); slots];
         let (flat, nested): (Vec<_>, Vec<_>) =
             columns.iter().flat_map(|column| &column.sources).partition(|source| source.is_flat());
         for source in nested.into_iter().chain(flat) {
-            source.slots.iter().for_each(|&slot| sources[slot] = Some(source));
+            source.slots.iter().for_each(|&slot| inputs[slot].push(Input { source, dictionary: Vec::new() }));
+        }
+        if inputs.iter().any(|inputs| inputs.len() > MAX_INPUTS) {
+            return Err(DecodeError::TooLarge { limit: MAX_INPUTS, unit: "columns for one field" });
         }
         let batch = Batch { records: 0, columns: vec![Vec::new(); slots], ..Batch::default() };
-        Self {
+        Ok(Self {
             decoder,
             texts,
             columns,
-            sources,
-            dictionaries: vec![Vec::new(); slots],
+            inputs,
             batch,
             flaws: Flaws::default(),
             entries_defined: vec![0; slots],
-        }
+        })
     }
 
     /// Converts a dictionary's entries once, so that each record costs only a look-up.
     fn define(&mut self, dictionary: DictionaryBatch, data: &[u8]) -> Result<(), DecodeError> {
         let batch = dictionary.data().ok_or_else(|| malformed("a dictionary has no data"))?;
-        for (slot, source) in self.sources.iter().enumerate() {
-            let uses_it = |source: &&Source| source.dictionary.is_some_and(|(id, _)| id == dictionary.id());
-            let Some(source) = source.filter(uses_it) else { continue };
+        let inputs = self
+            .inputs
+            .iter_mut()
+            .enumerate()
+            .flat_map(|(slot, all)| all.iter_mut().map(move |it| (slot, it)));
+        for (slot, Input { source, dictionary: cells }) in inputs {
+            if source.dictionary.is_none_or(|(id, _)| id != dictionary.id()) {
+                continue;
+            }
             let entries = arrays(&[source.values.buffers()], batch, data)?.remove(0);
-            let cells = &mut self.dictionaries[slot];
             if !dictionary.isDelta() {
                 cells.clear();
             }
@@ -147,66 +159,27 @@ impl<'a> Table<'a> {
         self.texts.charge_records(length)?;
         let arrays =
             arrays(&self.columns.iter().map(|column| column.buffers).collect::<Vec<_>>(), batch, data)?;
-        for slot in 0..self.sources.len() {
-            if let Some(source) = self.sources[slot] {
-                // An element takes a byte or more, unless it is a null or a boolean, of which a few bytes can claim any number.
-                self.append_column(slot, source, &arrays, length, data.len() + length)?;
-                self.texts.charge_records(0)?;
+        // An element takes a byte or more, unless it is a null or a boolean, of which a few bytes can claim any number.
+        let rows =
+            Rows { arrays, records: length, max_elements: data.len() + length, charge: &self.texts.charge };
+        for (slot, (inputs, column)) in self.inputs.iter().zip(&mut self.batch.columns).enumerate() {
+            column.reserve(length);
+            let push = |cell| column.push(self.decoder.settle(slot, cell, column.len() + 1, &mut self.flaws));
+            let converter = self.decoder.slots[slot].converter(self.texts.of(slot));
+            match &inputs[..] {
+                [] => {}
+                [only] => rows.read(only, converter, push)?,
+                several => rows.read_last_of(several, converter, push)?,
             }
-            self.batch.columns[slot].resize(records, Batch::ABSENT);
+            column.resize(records, Batch::ABSENT);
+            self.texts.charge_records(0)?;
         }
         self.batch.records = records;
         Ok(())
     }
 
-    fn append_column(
-        &mut self,
-        slot: usize,
-        source: &Source,
-        arrays: &[Array],
-        records: usize,
-        max_elements: usize,
-    ) -> Result<(), DecodeError> {
-        let (column, flaws) = (&mut self.batch.columns[slot], &mut self.flaws);
-        column.reserve(records);
-        let push = |cell| column.push(self.decoder.settle(slot, cell, column.len() + 1, flaws));
-        let converter = self.decoder.slots[slot].converter(self.texts.of(slot));
-        let (values, dictionary) = (&arrays[source.column], &self.dictionaries[slot]);
-        if source.is_flat() {
-            let values =
-                values.within(source.parents.iter().map(|parent| &arrays[parent.column]), records)?;
-            return read(source, &values, converter, dictionary, push);
-        }
-        let scratch_bytes =
-            Owners::bytes_to_find(source, arrays, max_elements)? + records * size_of::<Cell>();
-        self.texts.charge.add(scratch_bytes)?;
-        let owners = Owners::of(source, arrays, records)?;
-        let (mut cells, mut records) = (vec![ABSENT; records], owners.records());
-        read(source, &values.masked(&owners.mask()), converter, dictionary, |cell| {
-            if let Some(record) = records.next().flatten() {
-                cells[record] = slot::merge(cells[record], cell);
-            }
-        })?;
-        cells.into_iter().for_each(push);
-        self.texts.charge.release(scratch_bytes);
-        Ok(())
-    }
-
     fn finish(self) -> Decoded {
         Decoded { batch: self.batch, flaws: self.flaws, ..Decoded::default() }
-    }
-}
-
-fn read(
-    source: &Source,
-    values: &Array,
-    converter: Converter,
-    dictionary: &[Cell],
-    push: impl FnMut(Cell),
-) -> Result<(), DecodeError> {
-    match source.dictionary {
-        Some((_, indexes)) => values.look_up(indexes, dictionary, push),
-        None => values.read(source.values, converter, push),
     }
 }
 

@@ -10,7 +10,7 @@ use foldhash::HashMap;
 use jiter::Jiter;
 
 use super::general;
-use super::link::{self, Leads, Nest};
+use super::link::{self, Leads, Nest, ParentBits};
 use super::scalar::Scalar;
 use crate::paths::Paths;
 use crate::records::Row;
@@ -37,6 +37,7 @@ struct Familiar {
 struct Link {
     spelling: Literal,
     leads: Leads,
+    parents: ParentBits,
     /// The nest in which it ends.
     nest: usize,
     /// The two links that have last come after it, the later first.
@@ -53,7 +54,8 @@ struct Found {
 
 impl Familiar {
     fn new() -> Self {
-        let start = Link { spelling: Literal::new(b""), leads: Leads::Out, nest: 0, next: [NO_LINK; 2] };
+        let start =
+            Link { spelling: Literal::new(b""), leads: Leads::Out, parents: 0, nest: 0, next: [NO_LINK; 2] };
         Self { links: vec![start], nests: vec![(Nest::new(), Vec::new())], indexes: HashMap::default() }
     }
 
@@ -66,12 +68,15 @@ impl Familiar {
     /// the record's validity, and leaves `row` half filled.
     fn read<'a>(&mut self, text: &'a [u8], row: &mut Row) -> Option<&'a [u8]> {
         let (mut previous, mut at, paths) = (0, 0, &row.decoder.paths);
+        let mut parents = 0;
         loop {
             (previous, at) = self.pass_undeclared(previous, text, at);
             let Found { link, start, scalar } = match self.confirm(self.links[previous].next[0], text, at) {
                 Some(found) => found,
                 None => self.search(previous, text, at, paths)?,
             };
+            // A parent's key that comes again takes back what lay under the first.
+            parents |= Some(self.links[link].parents).filter(|more| parents & more == 0)?;
             at = match (self.links[link].leads, scalar) {
                 (Leads::Nowhere, Some((_, end))) => end,
                 (Leads::To(place), Some((scalar, end))) => {
@@ -98,7 +103,7 @@ impl Familiar {
     #[inline(never)]
     fn pass_undeclared(&self, mut previous: usize, text: &[u8], mut at: usize) -> (usize, usize) {
         let mut guess = self.links[previous].next[0];
-        while let Some(Link { spelling, leads: Leads::Nowhere, next, .. }) = self.links.get(guess)
+        while let Some(Link { spelling, leads: Leads::Nowhere, parents: 0, next, .. }) = self.links.get(guess)
             && let Some(start) = spelling.end_in(text, at)
             && let Some((_, end)) = Scalar::at(text, start)
         {
@@ -136,7 +141,7 @@ impl Familiar {
     #[cold]
     fn learn(&mut self, from: usize, text: &[u8], at: usize, paths: &Paths) -> Option<usize> {
         let mut nest = self.nests[from].0.clone();
-        let (length, leads) = link::parse(&text[at..], &mut nest, paths)?;
+        let (length, leads, parents) = link::parse(&text[at..], &mut nest, paths)?;
         let (key, link) = ((from, text[at..at + length].into(), leads), self.links.len());
         if self.is_full() || self.indexes.contains_key(&key) {
             return self.indexes.get(&key).copied();
@@ -149,6 +154,7 @@ impl Familiar {
         self.links.push(Link {
             spelling: Literal::new(&text[at..at + length]),
             leads,
+            parents,
             nest,
             next: [NO_LINK; 2],
         });

@@ -6,7 +6,7 @@ use jiter::{Jiter, JiterError, Peek};
 
 use super::scalar;
 use crate::paths::Place;
-use crate::records::Row;
+use crate::records::{Parents, Row};
 use crate::slot::{ABSENT, Flaw};
 
 /// Reads a text that is one object and nothing else.
@@ -19,10 +19,10 @@ pub(crate) fn read_record(text: &[u8], row: &mut Row) -> Result<(), JiterError> 
 pub(super) fn read_object(json: &mut Jiter, object: &Place, row: &mut Row) -> Result<(), JiterError> {
     let paths = &row.decoder.paths;
     let follow = |key: &str| paths.follow(object, key.as_bytes());
-    let mut next = json.next_object()?.map(follow);
+    let (mut next, mut parents) = (json.next_object()?.map(follow), Parents::default());
     while let Some(place) = next {
         match place {
-            Some(place) => read_value(json, place, row)?,
+            Some(place) => row.read_member(&mut parents, place, |row| read_value(json, place, row))?,
             None => json.next_skip()?,
         }
         next = json.next_key()?.map(follow);
@@ -36,9 +36,8 @@ pub(super) fn read_value(json: &mut Jiter, place: &Place, row: &mut Row) -> Resu
             row.set(place, |_| ABSENT);
             json.known_null()
         }
-        Peek::Array => {
+        Peek::Array => row.read_list(place, |row| {
             let (mut next, mut is_first) = (json.known_array()?, true);
-            row.set(place, |_| ABSENT);
             while let Some(peek) = next {
                 row.read_element(is_first, |row| match peek {
                     Peek::Array => read_compound(json, peek, place, row),
@@ -47,7 +46,7 @@ pub(super) fn read_value(json: &mut Jiter, place: &Place, row: &mut Row) -> Resu
                 (next, is_first) = (json.array_step()?, false);
             }
             Ok(())
-        }
+        }),
         Peek::Object => read_compound(json, Peek::Object, place, row),
         peek if peek.is_num() => text_of(json, peek).map(|text| row.set(place, |slot| slot.number(&text))),
         peek => text_of(json, peek).map(|text| row.set(place, |slot| slot.text(&text))),

@@ -19,6 +19,9 @@ pub(super) enum Open {
     List,
 }
 
+/// A bit for each key in a link that has fields under it. Two such keys may share one.
+pub(super) type ParentBits = u64;
+
 /// What follows a link.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(super) enum Leads {
@@ -43,9 +46,10 @@ enum Expected {
 
 /// The length of the link that `text` starts with, which takes `nest` to where it ends. An empty nest is the start of a
 /// record. `None` if the link is not valid, has a newline, is beyond the bounds, or leads to a scalar that is not plain.
-pub(super) fn parse(text: &[u8], nest: &mut Nest, paths: &Paths) -> Option<(usize, Leads)> {
+/// Nor does it parse one that may have a parent's key twice.
+pub(super) fn parse(text: &[u8], nest: &mut Nest, paths: &Paths) -> Option<(usize, Leads, ParentBits)> {
     let past_blanks = |at: usize| at + text[at..].iter().take_while(|byte| b" \t".contains(byte)).count();
-    let (mut at, mut expected) = (0, Expected::CommaOrEnd);
+    let (mut at, mut expected, mut parents) = (0, Expected::CommaOrEnd, 0);
     if nest.is_empty() {
         expected = text.starts_with(b"{").then_some(Expected::Value(Some(Paths::ROOT)))?;
     }
@@ -55,20 +59,20 @@ pub(super) fn parse(text: &[u8], nest: &mut Nest, paths: &Paths) -> Option<(usiz
             (Expected::Value(Some(place)), byte @ (b'[' | b'{'), _)
                 if byte == b'[' || !paths[place].slots.is_empty() =>
             {
-                return Some((at, Leads::Whole(place)));
+                return Some((at, Leads::Whole(place), parents));
             }
             (Expected::Value(place), byte @ (b'[' | b'{'), _) => {
                 nest.push(if byte == b'[' { Open::List } else { Open::Object(place) });
                 Expected::First
             }
             (Expected::Value(place), ..) => {
-                return Scalar::at(text, at).map(|_| (at, place.map_or(Leads::Nowhere, Leads::To)));
+                return Scalar::at(text, at).map(|_| (at, place.map_or(Leads::Nowhere, Leads::To), parents));
             }
             (Expected::First | Expected::CommaOrEnd, b'}', Some(Open::Object(_)))
             | (Expected::First | Expected::CommaOrEnd, b']', Some(Open::List)) => {
                 nest.pop();
                 if nest.is_empty() {
-                    return Some((at + 1, Leads::Out));
+                    return Some((at + 1, Leads::Out, parents));
                 }
                 Expected::CommaOrEnd
             }
@@ -81,6 +85,10 @@ pub(super) fn parse(text: &[u8], nest: &mut Nest, paths: &Paths) -> Option<(usiz
                 let mut json = Jiter::new(&text[at..]);
                 let key = json.next_str().ok()?.as_bytes();
                 let place = object.and_then(|object| paths[object].follow(key));
+                let bit = place
+                    .and_then(|place| paths[place].parent)
+                    .map_or(0, |number| 1 << (number % ParentBits::BITS as usize));
+                parents = (parents & bit == 0).then_some(parents | bit)?;
                 at =
                     Some(past_blanks(at + json.current_index())).filter(|&at| text.get(at) == Some(&b':'))?;
                 Expected::Value(place)

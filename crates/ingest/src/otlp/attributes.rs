@@ -2,8 +2,8 @@
 
 use super::syntax::*;
 use crate::paths::Place;
-use crate::records::Row;
-use crate::slot::{ABSENT, Flaw};
+use crate::records::{Parents, Row};
+use crate::slot::Flaw;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Within {
@@ -14,13 +14,20 @@ enum Within {
 
 /// Reads a key and its value, as a member of an object at `object`.
 #[inline(always)]
-pub(super) fn entry<'a, C: Cursor<'a>>(entry: &mut C, object: &Place, row: &mut Row) -> Walk {
+pub(super) fn entry<'a, C: Cursor<'a>>(
+    entry: &mut C,
+    object: &Place,
+    parents: &mut Parents,
+    row: &mut Row,
+) -> Walk {
     let paths = &row.decoder.paths;
     let (place, value) = match entry.usual_entry() {
         Some((key, value)) => (paths.follow(object, key), Some(value)),
         None => any_entry(entry, |key| paths.follow(object, key))?,
     };
-    place.zip(value).map_or(Ok(()), |(place, mut value)| any_value(&mut value, place, row, Within::Map))
+    place.zip(value).map_or(Ok(()), |(place, mut value)| {
+        row.read_member(parents, place, |row| any_value(&mut value, place, row, Within::Map))
+    })
 }
 
 #[inline(never)]
@@ -44,17 +51,19 @@ fn any_value<'a, C: Cursor<'a>>(value: &mut C, place: &Place, row: &mut Row, wit
         let is = |(wanted, _): Member| number == wanted;
         if is(ARRAY) && within == Within::Map {
             let mut is_first = true;
-            row.set(place, |_| ABSENT);
-            return value.members([ELEMENTS], |_, element| {
-                row.read_element(std::mem::take(&mut is_first), |row| {
-                    any_value(element, place, row, Within::List)
+            return row.read_list(place, |row| {
+                value.members([ELEMENTS], |_, element| {
+                    row.read_element(std::mem::take(&mut is_first), |row| {
+                        any_value(element, place, row, Within::List)
+                    })
                 })
             });
         }
         if is(ARRAY) || is(MAP) || is(BYTES) {
             row.set(place, |_| Err(Flaw::Compound));
+            let parents = &mut Parents::default();
             return match is(MAP) && place.leads_further() {
-                true => value.members([MAP_ENTRIES], |_, inner| entry(inner, place, row)),
+                true => value.members([MAP_ENTRIES], |_, inner| entry(inner, place, parents, row)),
                 false => value.skip(),
             };
         }

@@ -15,7 +15,7 @@ pub(crate) use self::json::Json;
 pub(crate) use self::protobuf::Protobuf;
 use self::record::RecordReader;
 use self::syntax::*;
-use crate::records::{Records, Row};
+use crate::records::{Parents, Records, Row};
 use crate::texts::Dictionaries;
 use crate::{DecodeError, Decoded, Decoder};
 
@@ -59,10 +59,11 @@ fn level<'a, 'd, C: Cursor<'a>>(
 ) -> Walk {
     let (mut start, mark, mut row, root) =
         (*message, records.mark(), inherited.clone(), inherited.decoder.paths.root());
-    let mut given_to_first = None;
+    let (mut given_to_first, mut parents) = (None, Parents::default());
     message.members([head, children], |member, value| {
         if member == head {
-            return value.members([attributes], |_, entry| attributes::entry(entry, root, &mut row));
+            return value
+                .members([attributes], |_, entry| attributes::entry(entry, root, &mut parents, &mut row));
         }
         read_child(value, given_to_first.get_or_insert_with(|| row.clone()), records)
     })?;

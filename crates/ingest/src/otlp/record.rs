@@ -8,7 +8,7 @@ use super::syntax::*;
 use crate::DecodeError;
 use crate::json::{self, Lent};
 use crate::paths::Place;
-use crate::records::{Records, Row};
+use crate::records::{Parents, Records, Row};
 use crate::slot::ABSENT;
 
 /// The members that may have fields. The later wins, and has the higher number.
@@ -17,6 +17,7 @@ const SOURCES: [Member; 3] = [SEVERITY_TEXT, BODY, LOG_ATTRIBUTES];
 pub(super) struct RecordReader<'d> {
     row: Row<'d>,
     before_body: Row<'d>,
+    attributes: Parents,
     familiar: Lent<'d>,
     severity: Option<&'d Place>,
     broken_body: Option<BrokenJson>,
@@ -26,7 +27,14 @@ impl<'d> RecordReader<'d> {
     pub fn new(blank: &Row<'d>) -> Self {
         let (paths, familiar) = (&blank.decoder.paths, blank.decoder.familiar.lend());
         let severity = paths.follow(paths.root(), b"severity_text");
-        Self { row: blank.clone(), before_body: blank.clone(), familiar, severity, broken_body: None }
+        Self {
+            row: blank.clone(),
+            before_body: blank.clone(),
+            attributes: Parents::default(),
+            familiar,
+            severity,
+            broken_body: None,
+        }
     }
 
     /// A record that cannot be read is rejected alone, as long as its end can be found.
@@ -89,7 +97,7 @@ impl<'d> RecordReader<'d> {
     fn begin(&mut self, inherited: &Row<'d>) {
         self.row.reset(inherited);
         self.row.set_time(|_| ABSENT);
-        self.broken_body = None;
+        (self.attributes, self.broken_body) = Default::default();
     }
 
     #[cold]
@@ -104,7 +112,8 @@ impl<'d> RecordReader<'d> {
     #[inline(always)]
     fn read_source<'a, C: Cursor<'a>>(&mut self, number: u64, value: &mut C) -> Walk<bool> {
         if number == LOG_ATTRIBUTES.0 {
-            return entry(value, self.row.decoder.paths.root(), &mut self.row).map(|()| true);
+            return entry(value, self.row.decoder.paths.root(), &mut self.attributes, &mut self.row)
+                .map(|()| true);
         }
         if number == BODY.0 {
             return self.read_body(value);
@@ -121,7 +130,8 @@ impl<'d> RecordReader<'d> {
         body.members([STRING, MAP], |(number, _), value| {
             if number == MAP.0 {
                 has_fields = true;
-                return value.members([MAP_ENTRIES], |_, inner| entry(inner, root, &mut self.row));
+                let parents = &mut Parents::default();
+                return value.members([MAP_ENTRIES], |_, inner| entry(inner, root, parents, &mut self.row));
             }
             let text = value.text()?;
             if text.trim_ascii_start().starts_with(b"{") {

@@ -2,6 +2,7 @@
 //!
 //! A value is carried over only if taking the original record again would give exactly that value.
 
+use safezone_ingest::{Kept, Retyping};
 use safezone_rules::{Batch, Dictionary, Field, FieldKind, RuleSet};
 
 /// Turns batches with the columns of one list of fields into batches with those of another.
@@ -22,18 +23,17 @@ enum Conversion {
     TooCoarse,
     /// The new index for each old one. "Other" has none once the list has gained a value.
     Reindex(Vec<Option<i64>>),
-    /// A category with these values has become a string. What "other" stood for is not known.
-    ToString(Dictionary),
-    /// A string has become a category with these values.
-    ToCategory(Vec<String>),
+    /// A category with these values has become a string. An index stays if its value stood for just one text.
+    ToString(Dictionary, Vec<Option<i64>>),
+    /// A string has become a category.
+    ToCategory(Box<Retyping>),
 }
 
 impl Translation {
     pub fn new(old: &RuleSet, new: &RuleSet) -> Self {
         let source = |field: &Field| {
             let named = old.fields().iter().enumerate().filter(|(_, old)| old.name == field.name);
-            let able = named
-                .filter_map(|(column, old)| Some((column, Conversion::between(&old.kind, &field.kind)?)));
+            let able = named.filter_map(|(column, old)| Some((column, Conversion::between(old, field)?)));
             able.min_by_key(|(_, conversion)| !conversion.is_always_exact())
         };
         Self { columns: new.fields().iter().map(source).collect() }
@@ -67,9 +67,10 @@ impl Translation {
 }
 
 impl Conversion {
-    fn between(old: &FieldKind, new: &FieldKind) -> Option<Self> {
-        match (old, new) {
-            _ if old == new => Some(Self::Same),
+    fn between(old: &Field, new: &Field) -> Option<Self> {
+        let retyping = || Retyping::new(old, new);
+        match (&old.kind, &new.kind) {
+            _ if old.kind == new.kind => Some(Self::Same),
             (FieldKind::Number { decimals: old }, FieldKind::Number { decimals: new }) => {
                 Some(match 10i64.checked_pow(old.abs_diff(*new).into()) {
                     Some(divisor) if old > new => Self::Round { divisor },
@@ -81,23 +82,26 @@ impl Conversion {
                     .iter()
                     .all(|value| old.contains(value))
                     .then_some(i64::try_from(new.len()).expect("a length fits 63 bits"));
+                let retyping = retyping();
                 Some(Self::Reindex(
-                    old.iter().map(|value| Some(index_of(value, new))).chain([other]).collect(),
+                    old.iter().map(|value| index_of(value, &retyping)).chain([other]).collect(),
                 ))
             }
             (FieldKind::Category { values }, FieldKind::String) => {
-                Some(Self::ToString(values.iter().collect()))
+                let retyping = retyping();
+                let known = values.iter().zip(0..).map(|(value, index)| retyping.of(value).map(|_| index));
+                Some(Self::ToString(values.iter().collect(), known.collect()))
             }
-            (FieldKind::String, FieldKind::Category { values }) => Some(Self::ToCategory(values.clone())),
+            (FieldKind::String, FieldKind::Category { .. }) => Some(Self::ToCategory(retyping().into())),
             _ => None,
         }
     }
 
     fn is_always_exact(&self) -> bool {
         match self {
-            Self::Same | Self::ToCategory(_) => true,
+            Self::Same => true,
             Self::Reindex(indexes) => indexes.iter().all(Option::is_some),
-            Self::Round { .. } | Self::TooCoarse | Self::ToString(_) => false,
+            Self::Round { .. } | Self::TooCoarse | Self::ToString(..) | Self::ToCategory(_) => false,
         }
     }
 
@@ -114,17 +118,20 @@ impl Conversion {
                 let (quotient, remainder) = (value.div_euclid(*divisor), value.rem_euclid(*divisor));
                 (2 * remainder != *divisor).then_some(quotient + i64::from(2 * remainder > *divisor))
             }),
-            Self::Reindex(indexes) => convert(column, |value| *indexes.get(usize::try_from(value).ok()?)?),
-            Self::ToString(values) => {
+            Self::Reindex(indexes) => look_up(column, indexes),
+            Self::ToString(values, indexes) => {
                 texts.clone_from(values);
-                convert(column, |value| values.get(value).map(|_| value))
+                look_up(column, indexes)
             }
-            Self::ToCategory(values) => {
-                let indexes: Vec<i64> = old_texts.iter().map(|text| index_of(text, values)).collect();
-                convert(column, |value| indexes.get(usize::try_from(value).ok()?).copied())
+            Self::ToCategory(retyping) => {
+                look_up(column, &Vec::from_iter(old_texts.iter().map(|text| index_of(text, retyping))))
             }
         }
     }
+}
+
+fn look_up(column: &mut [i64], indexes: &[Option<i64>]) -> bool {
+    convert(column, |value| *indexes.get(usize::try_from(value).ok()?)?)
 }
 
 /// Replaces each value that is present. Says whether all had a replacement; the others become absent.
@@ -138,8 +145,10 @@ fn convert(column: &mut [i64], replacement: impl Fn(i64) -> Option<i64>) -> bool
     is_known
 }
 
-/// What a category's column holds for a text.
-fn index_of(text: &str, values: &[String]) -> i64 {
-    let index = values.iter().position(|known| known == text).unwrap_or(values.len());
-    i64::try_from(index).expect("an index fits 63 bits")
+/// What the new category's column holds for a text of the old field, if that is known.
+fn index_of(text: &str, retyping: &Retyping) -> Option<i64> {
+    match retyping.of(text)? {
+        Kept::Index(index) => Some(index),
+        Kept::Text(_) => None,
+    }
 }

@@ -86,3 +86,30 @@ fn listing_one_more_value_does_not_make_steady_traffic_diverge() {
     let new = old.replace("other: 1", "images: 1, other: 0.01");
     assert!(!Site::after_listing_images("5m", old, &new).is_across(), "steady traffic is across");
 }
+
+#[test]
+fn a_field_of_another_type_is_read_from_the_log_as_on_arrival_or_is_a_gap() {
+    let config = |kind: &str, value: &str| {
+        format!("[fields]\ns = {{ type = {kind} }}\n[[rule]]\nname = 'r'\nvalue = \"{value}\"\nabove = 1\n")
+    };
+    let (string, category) = ("'string'", "'category', values = ['502', '2.0', 'east']");
+    let cases = [
+        (string, category, r#""504, 502""#, "502", true),
+        (string, category, "2.0", "2.0", false),
+        (category, string, r#""504, 502""#, "502", false),
+        (category, string, "2.0", "2.0", false),
+        (category, string, r#""east""#, "east", true),
+        (category, "'category', values = ['2', '502']", "2.0", "2", false),
+    ];
+    for (old, new, sent, counted, is_known) in cases {
+        let (record, edited) =
+            (format!("{{\"s\": {sent}}}"), config(new, &format!("mean(s == '{counted}')")));
+        let (mut site, mut fresh) = (Site::new(&config(old, "count()")), Site::new(&edited));
+        site.take(&record);
+        fresh.take(&record);
+        install(&mut site, &edited);
+        let expected =
+            if is_known { fresh.window() } else { (vec![0, 0], Some(Caveat::LacksField("s".into()))) };
+        assert_eq!(site.window(), expected, "{sent} from {old} to {new}");
+    }
+}
