@@ -199,3 +199,21 @@ fn a_key_that_was_too_long_is_not_safe_when_the_leader_that_raised_the_bound_in_
         assert!(!answers.contains(&Some("SAFE")), "it is SAFE, and a flood is {is_flooded}");
     }
 }
+
+#[test]
+fn a_customer_that_moves_to_a_full_site_gets_room_after_an_earlier_flood() {
+    let mut stage = Stage::keyed(1, &format!("{ERRORS}max_groups = 10\n"));
+    stage.customers.iter_mut().for_each(|customers| customers.clear());
+    (stage.crowded, stage.turned_away) = (Some(2), KeySet::ALL);
+    for wave in 0..5 {
+        (0..5).for_each(|nth| stage.set(0, &format!("made-up-{wave}-{nth}"), FAILING));
+        stage.run(5_000);
+        stage.customers[0].clear();
+        (stage.crowded, stage.turned_away) = (None, KeySet::empty());
+        stage.run(30_000);
+        (stage.crowded, stage.turned_away) = (Some(2), KeySet::ALL);
+    }
+    stage.set(0, "acme", FAILING);
+    stage.run(10_000);
+    assert!(stage.reserved.iter().any(|key| key.values().eq(["acme"])));
+}

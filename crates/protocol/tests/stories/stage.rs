@@ -143,6 +143,8 @@ pub struct Stage {
     arrivals: [BTreeMap<String, Tick>; 3],
     /// A site that has more customers than it watches.
     pub crowded: Option<usize>,
+    /// The keys that a site was last told to keep room for.
+    pub reserved: Arc<[GroupKey]>,
     /// The customers that it has turned away.
     pub turned_away: KeySet,
     /// The bytes of the longest message so far, each way.
@@ -263,6 +265,7 @@ impl Stage {
             customers: [(); 3].map(|()| ["acme", "bolt"].map(|name| (name.into(), [1_000, 0])).into()),
             arrivals: Default::default(),
             crowded: None,
+            reserved: Arc::default(),
             turned_away: KeySet::ALL,
             longest_report: 0,
             longest_order: 0,
@@ -657,6 +660,9 @@ impl Stage {
                 }
                 if let site::Output::SaveEdition(edition) = output {
                     self.editions[site] = Some(edition);
+                }
+                if let site::Output::Reserve(_, keys) = &output {
+                    self.reserved = Arc::clone(keys);
                 }
                 if let site::Output::Send(CoordinatorId(to), report) = output {
                     let words = self.tap.report(site, &report, &keys_in(&self.customers));

@@ -27,6 +27,9 @@ const SPEAKING_ROUNDS: u64 = 4;
 /// A full site has let a key in by this many rounds after it was asked to.
 const ROOM_ROUNDS: u64 = 2;
 
+/// A sweep of a reserve walks all of its keys, so there are this many rounds between two.
+const SWEEP_ROUNDS: u64 = 4;
+
 /// No correct site has more statements, whatever it has been asked for. One that does gets a new stream.
 const MOST_HELD: usize = 1 << 24;
 
@@ -78,6 +81,8 @@ pub(super) struct Orders {
     credit: usize,
     /// The keys that each stream has been asked to keep room for, and after which round.
     reserved: BTreeMap<SiteId, BTreeMap<GroupKey, Tick>>,
+    /// When those may next be swept.
+    next_sweep: Tick,
     /// The sites that may have bytes to send, and what has come from them promptly, each with when it was asked for.
     backlogged: BTreeSet<SiteId>,
     delivered: Vec<(u64, u64)>,
@@ -96,6 +101,7 @@ impl Orders {
             budget,
             credit,
             reserved,
+            next_sweep: Tick(0),
             backlogged,
             delivered,
         }
@@ -152,9 +158,16 @@ impl LedgerProver {
         // Without room for it, a key whose traffic moved to a full site could never be seen to recover.
         let mut lacking = BTreeMap::<SiteId, Vec<GroupKey>>::new();
         let full = Vec::from_iter(crowded.into_iter().map(|(site, _)| site));
-        for (slot, site) in findings.iter().flat_map(|(slot, _)| full.iter().map(|site| (*slot, *site))) {
-            let (key, reserved) = (self.named.key(slot), self.orders.reserved.entry(site).or_default());
-            let has_room = reserved.len() < self.rule.key_limits.max_groups;
+        let most = self.rule.key_limits.max_groups;
+        self.give_back_room(&full);
+        for ((slot, finding), &site) in
+            findings.iter().flat_map(|found| full.iter().map(move |site| (found, site)))
+        {
+            let (key, reserved) = (self.named.key(*slot), self.orders.reserved.entry(site).or_default());
+            // The keys that the site has already must not use up the room of those that it has turned away.
+            let is_turned_away =
+                || matches!(finding, Finding::Exact(_, without_room) if without_room.contains(&site));
+            let has_room = reserved.len() < most || reserved.len() < 2 * most && is_turned_away();
             if has_room && !reserved.contains_key(key) {
                 reserved.insert(key.clone(), self.tick);
                 lacking.entry(site).or_default().push(key.clone());
@@ -163,6 +176,19 @@ impl LedgerProver {
         for (site, keys) in lacking {
             self.feeds.entry(site).and_modify(|feed| feed.write(&Request::Reserve(keys)));
             self.orders.post(site, Posting::Upkeep);
+        }
+    }
+
+    /// Takes the keys that are no longer named out of these sites' reserves, where those are used up.
+    fn give_back_room(&mut self, sites: &[SiteId]) {
+        let Orders { reserved, next_sweep, .. } = &mut self.orders;
+        if self.tick < *next_sweep {
+            return;
+        }
+        let used_up = reserved.iter_mut().filter(|(_, keys)| keys.len() >= self.rule.key_limits.max_groups);
+        for (_, keys) in used_up.filter(|(site, _)| sites.contains(site)) {
+            keys.retain(|key, _| self.named.slot(self.hashing.id(key.as_bytes())).is_some());
+            *next_sweep = self.tick + SWEEP_ROUNDS * self.cadence.interval;
         }
     }
 
