@@ -22,7 +22,7 @@ use tokio_util::sync::CancellationToken;
 use crate::metrics::Metrics;
 use crate::state::StateFile;
 use crate::writer::{Retention, STATE_FILE, Writer, own_rules};
-use crate::{clock, files, http, uplink};
+use crate::{clock, files, http, owner, uplink};
 
 /// The flags of `safezone site`.
 #[derive(Clone, Debug, clap::Args)]
@@ -106,6 +106,8 @@ pub fn run(args: &SiteArgs) -> anyhow::Result<()> {
     )
     .with_context(cannot_open)?;
     let shared = Arc::clone(&writer.shared);
+    let has_records = crate::lock(&shared.core).sequencer.position() > 0;
+    owner::claim(&args.data, &args.name, has_records).with_context(cannot_open)?;
 
     let server = Server::bind(args.listen, &security)?.with_threads(threads);
     let url = args.advertise_url.clone().unwrap_or_else(|| default_url(&server));

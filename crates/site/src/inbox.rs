@@ -25,6 +25,8 @@ pub struct Submission {
     pub flaws: FlawCounts,
     pub columns: Vec<u8>,
     pub pane: Pane,
+    /// See [`RuleSet::excess_weight`].
+    pub excess_weight: u64,
     pub reply: oneshot::Sender<Outcome>,
     /// Its share of the memory for requests, which is what bounds the inbox. A client that hangs up does not free it.
     pub _room: Box<dyn Send>,
@@ -53,6 +55,10 @@ pub enum Refusal {
         "this batch was first sent more than a window ago, and may have been counted then; do not send it again"
     )]
     Forgotten,
+    #[error(
+        "these records' weights and numbers are so large that a sum could overflow; check weight_field, or use a larger unit"
+    )]
+    TooHeavy,
     #[error("the site's disk is full; free some space and send the batch again")]
     DiskFull,
     #[error("the site cannot write its log ({0}); send the batch again with the same key")]

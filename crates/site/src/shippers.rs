@@ -9,7 +9,6 @@ use std::path::Path;
 use safezone_protocol::{LogId, Tick};
 use serde::{Deserialize, Serialize};
 
-use crate::files;
 use crate::keys::{Key, PackedKeys, Receipt};
 use crate::log::frame;
 use crate::state::State;
@@ -46,8 +45,7 @@ struct Saved {
 impl Shippers {
     /// Those that were saved in a data directory. The batches that the log still has must be noted next.
     pub fn load(data: &Path, state: &State) -> Self {
-        let bytes = files::read_if_present(&data.join(FILE)).ok().flatten().unwrap_or_default();
-        let saved = frame::take(&mut &bytes[..]).and_then(|body| postcard::from_bytes::<Saved>(body).ok());
+        let saved = frame::read_file::<Saved>(&data.join(FILE));
         let mut shippers = Self::default();
         if let Some(Saved { log, position, forgotten, batches }) = saved.filter(|it| it.log == state.log) {
             batches.iter().for_each(|(key, receipt, digest)| shippers.note(key, receipt, digest));
@@ -67,10 +65,7 @@ impl Shippers {
         let mut batches = Vec::from_iter(self.by_stream.values());
         batches.sort_by_key(|last| last.receipt.position);
         let batches = batches.iter().map(|last| (last.key, last.receipt, Some(last.digest))).collect();
-        let body = postcard::to_stdvec(&Saved { log, position, forgotten: self.forgotten, batches });
-        let (body, mut bytes) = (body.map_err(io::Error::other)?, Vec::new());
-        frame::put(&mut bytes, |out| out.extend_from_slice(&body));
-        files::replace(&data.join(FILE), &bytes)?;
+        frame::write_file(&data.join(FILE), &Saved { log, position, forgotten: self.forgotten, batches })?;
         self.saved = Some((log, position));
         Ok(())
     }

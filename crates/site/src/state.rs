@@ -2,6 +2,7 @@
 
 use std::fs::File;
 use std::io;
+use std::ops::RangeInclusive;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 
@@ -9,6 +10,7 @@ use safezone_protocol::message::{Predecessor, Start};
 use safezone_protocol::{Edition, Epoch, Gaps, LogId, Term, Tick};
 use serde::{Deserialize, Serialize};
 
+use crate::excess::Excess;
 use crate::files;
 use crate::log::{Place, frame};
 use crate::sequencer::Horizon;
@@ -48,6 +50,9 @@ pub struct State {
     pub removed: Option<Place>,
     /// Input up to here may have been lost, and that has been made known.
     pub lost: Option<Place>,
+    /// The positions that the log was found to lack, as far as [`Self::lost`] stands for them. A release that did not
+    /// list them meant all up to that one.
+    pub holes: Option<Vec<RangeInclusive<u64>>>,
     /// An operator has given up the input that was lost up to this tick.
     pub accepted_loss: Option<Tick>,
     /// The first start since a leader last acknowledged a report.
@@ -68,6 +73,9 @@ pub struct State {
     /// The stretches in which it did so, and which may still be in a window.
     #[serde(default)]
     pub refused_gaps: Gaps,
+    /// It is saved before the batches that add to it.
+    #[serde(default)]
+    pub excess: Excess,
 }
 
 impl State {

@@ -14,7 +14,7 @@ pub struct Grouping {
     members: Vec<Member>,
     /// One for each member.
     counted: Vec<Counted>,
-    merged: MergedRecipe,
+    pub(super) merged: MergedRecipe,
     /// Their sums, end to end, are a row.
     tallies: Vec<Tally>,
     /// The nodes that are needed, each after its inputs.

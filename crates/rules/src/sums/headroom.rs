@@ -1,11 +1,14 @@
 //! How large a field may be before a sum could overflow.
 //!
 //! A window over the whole fleet is taken to hold at most 2⁴⁵ records: 3.5 billion at each of 10,000 sites.
-//! A record with a weight counts as that many.
+//! Weights could reach that in one batch, so each site bounds what they add: see [`MAX_EXCESS_WEIGHT`].
 //! With every term within 2⁸¹, a sum stays within 2¹²⁶, and even the difference of two fits in an `i128`.
 
-use super::Term;
+use std::ops::Range;
+
 use super::graph::{Arithmetic, Graph, Node, NodeId};
+use super::{MergedRecipe, Tally, Term};
+use crate::{Batch, RuleSet};
 
 /// The most that one record may add to one sum.
 pub(super) const MAX_TERM: i128 = 1 << 81;
@@ -81,5 +84,54 @@ impl<'a> Headroom<'a> {
             };
         }
         self.steps.iter().copied().filter(|&id| reads[id]).collect()
+    }
+}
+
+/// The most [excess weight](RuleSet::excess_weight) that one site's window may hold. At 10,000 sites, that and the records
+/// themselves still fit.
+pub const MAX_EXCESS_WEIGHT: u64 = 1 << 31;
+
+impl RuleSet {
+    /// How much more a batch can add to some sum than its lines could without their weights, in records that add the most.
+    /// It is 0 unless large numbers have large weights.
+    pub fn excess_weight(&self, batch: &Batch) -> u64 {
+        if batch.weights.is_empty() {
+            return 0;
+        }
+        let recipes = self.groupings.iter().map(|grouping| &grouping.merged).chain([&self.merged]);
+        recipes.map(|recipe| recipe.excess_weight(batch)).max().unwrap_or(0)
+    }
+}
+
+impl MergedRecipe {
+    fn excess_weight(&self, batch: &Batch) -> u64 {
+        let terms = Vec::from_iter(self.tallies.keys().filter_map(|tally| match tally {
+            Tally::Total(_, term) => Some(term.id()),
+            Tally::Count(_) | Tally::Histogram(..) => None,
+        }));
+        let (steps, filled) = (self.graph.needed_by(terms.iter().copied()), self.graph.fill(batch));
+        let most_added = |records: Range<usize>| {
+            let largest = |field| {
+                let cells = filled.column(field).get(records.clone()).unwrap_or_default().iter();
+                cells
+                    .filter(|&&cell| cell != Batch::ABSENT)
+                    .map(|cell| cell.unsigned_abs())
+                    .max()
+                    .unwrap_or(0)
+            };
+            let magnitudes = self.graph.magnitudes(&steps, largest);
+            let term = terms.iter().map(|&id| magnitudes[id]).max().unwrap_or(0).min(MAX_TERM.unsigned_abs());
+            term.saturating_mul(batch.weights[records].iter().map(|&weight| u128::from(weight)).sum())
+        };
+        let excess = |added: u128| {
+            u64::try_from(added / MAX_TERM.unsigned_abs())
+                .unwrap_or(u64::MAX)
+                .saturating_sub(batch.records as u64)
+        };
+        // One bound for the whole batch settles nearly all of them.
+        match excess(most_added(0..batch.records)) {
+            0 => 0,
+            _ => excess((0..batch.records).map(|at| most_added(at..at + 1)).fold(0, u128::saturating_add)),
+        }
     }
 }

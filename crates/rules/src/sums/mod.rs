@@ -21,6 +21,7 @@ use self::graph::key_of;
 pub use self::graph::{Arithmetic, Node, NodeId, Term, Test};
 pub use self::grouping::{Grouping, Member};
 pub(crate) use self::headroom::Headroom;
+pub use self::headroom::MAX_EXCESS_WEIGHT;
 pub use self::meaning::{Derivation, KeyTranslation};
 pub(crate) use self::merged::MergedRecipe;
 pub(crate) use self::recipe::Recipe;

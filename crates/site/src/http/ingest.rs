@@ -296,6 +296,7 @@ impl Api {
         let pane =
             pane.ok_or_else(|| undecodable(DecodeError::TooLarge { limit, unit: "bytes of sums by key" }))?;
         let (accepted, columns) = (count(batch.records), columns::pack(&batch));
+        let excess_weight = rules.excess_weight(&batch);
         drop((batch, charge));
         // A compressed body can be smaller than its columns and sums.
         let (bytes, limit) = (columns.len() + pane.keyed_bytes(), self.room.most_for_one());
@@ -318,6 +319,7 @@ impl Api {
             flaws: FlawCounts { rejected: count(rejected), late: count(late), unreadable: count(unreadable) },
             columns,
             pane: pane.with_late(count(late)),
+            excess_weight,
             reply,
             _room: Box::new((Arc::clone(&upload.room), more_room)),
         };
@@ -345,6 +347,7 @@ impl Api {
         match refusal {
             Refusal::Overtaken => ApiError::new(StatusCode::CONFLICT, reason),
             Refusal::Forgotten => ApiError::new(StatusCode::GONE, reason),
+            Refusal::TooHeavy => ApiError::new(StatusCode::PAYLOAD_TOO_LARGE, reason),
             Refusal::TooManyKeys => self.unable(StatusCode::TOO_MANY_REQUESTS, reason),
             Refusal::DiskFull => self.unable(StatusCode::INSUFFICIENT_STORAGE, reason),
             Refusal::RulesChanged | Refusal::Disk(_) => self.unable(StatusCode::SERVICE_UNAVAILABLE, reason),

@@ -1,5 +1,13 @@
 //! Checksummed frames: a mark, the payload's length, a CRC-32 of both of those, and the payload.
 
+use std::io;
+use std::path::Path;
+
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use crate::files;
+
 /// Lets a reader find the next frame after a damaged one.
 const MARK: [u8; 4] = *b"\xf5SZ1";
 const HEAD_BYTES: usize = 12;
@@ -53,4 +61,16 @@ fn checksum(head: &[u8], payload: &[u8]) -> u32 {
     crc.update(head);
     crc.update(payload);
     crc.finalize()
+}
+
+/// Durably replaces a file by one frame, which holds a value in postcard's encoding.
+pub fn write_file(path: &Path, value: &impl Serialize) -> io::Result<()> {
+    let (payload, mut bytes) = (postcard::to_stdvec(value).map_err(io::Error::other)?, Vec::new());
+    put(&mut bytes, |out| out.extend_from_slice(&payload));
+    files::replace(path, &bytes)
+}
+
+/// The value in such a file, if that is there and intact.
+pub fn read_file<T: DeserializeOwned>(path: &Path) -> Option<T> {
+    postcard::from_bytes(take(&mut &std::fs::read(path).ok()?[..])?).ok()
 }

@@ -11,6 +11,7 @@ use safezone_rules::{Batch, RuleSet};
 use super::format::{BatchGroup, Contents};
 use super::translate::Translation;
 use super::{Catalog, Segment, columns};
+use crate::excess::Excess;
 use crate::window::{Fill, Pane, UnseenGaps};
 
 /// What is done with the logged batches.
@@ -88,6 +89,7 @@ pub fn visit<'a>(
         gaps: UnseenGaps::default(),
         logged: Batch::default(),
         translated: Batch::default(),
+        excess: Excess::default(),
     };
     let mut buffer = Vec::new();
     for segment in segments {
@@ -129,6 +131,7 @@ struct Reader<'a, V> {
     gaps: UnseenGaps,
     logged: Batch,
     translated: Batch,
+    excess: Excess,
 }
 
 impl<V: Visitor> Reader<'_, V> {
@@ -172,7 +175,7 @@ impl<V: Visitor> Reader<'_, V> {
                     |field| self.visitor.needs(field),
                     &mut self.logged,
                 )?;
-                self.visitor.batch(group.tick, &self.logged);
+                self.give(group.tick, false);
                 continue;
             };
             columns::unpack(batch.columns, records, fields, &mut self.logged)?;
@@ -181,9 +184,22 @@ impl<V: Visitor> Reader<'_, V> {
                     self.gaps.note(Caveat::LacksField(self.rules.fields()[field].name.clone()), group.tick);
                 }
             });
-            self.visitor.batch(group.tick, &self.translated);
+            self.give(group.tick, true);
         }
         Some(())
+    }
+
+    /// Hands the batch on, unless it was taken under other rules and its weights could overflow the sums of these.
+    fn give(&mut self, tick: Tick, is_translated: bool) {
+        let batch = if is_translated { &self.translated } else { &self.logged };
+        let weight = self.rules.excess_weight(batch);
+        if weight > 0 {
+            let Some(excess) = self.excess.with(weight, tick, self.rules.longest_window_ticks()) else {
+                return self.gaps.note(Caveat::ShortLog, tick);
+            };
+            self.excess = excess;
+        }
+        self.visitor.batch(tick, batch);
     }
 
     fn note_damage(&mut self, segment: &Segment, through: Tick) {

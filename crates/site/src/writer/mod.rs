@@ -27,7 +27,7 @@ use crate::log::{Log, Segment};
 use crate::sequencer::{Ack, CATCH_UP_TICKS, Unsynced};
 use crate::shared::Shared;
 use crate::state::StateFile;
-use crate::{files, lock};
+use crate::{files, lock, reserve_file};
 
 /// How often an idle writer does its maintenance, and how often a task that failed is tried again.
 const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(1);
@@ -42,6 +42,7 @@ pub struct Writer {
     log: Log,
     keys: Keys,
     checkpoints: Checkpoints,
+    reserves: reserve_file::Saver,
     /// The segments that the start did not read, until they are handed over to be checked.
     unread: Vec<Segment>,
     /// The newest rules, which may not be running yet.
@@ -148,12 +149,32 @@ impl Writer {
                 }
             }
         }
+        let fresh = Vec::from_iter(fresh.into_iter().filter_map(|batch| self.weigh(batch)));
         if let Err(error) = self.repair() {
             self.refuse(fresh, &error, false);
         } else if let Some(group) = self.stamp(fresh) {
             self.write(group);
         }
         repeats
+    }
+
+    /// Gives a batch back if the window has room for its weight, and else refuses it.
+    fn weigh(&mut self, batch: Submission) -> Option<Submission> {
+        if batch.excess_weight == 0 {
+            return Some(batch);
+        }
+        let (tick, window_ticks) = (lock(&self.shared.core).now().tick(), batch.rules.longest_window_ticks());
+        let Some(excess) =
+            self.state.get().excess.with(batch.excess_weight, tick, window_ticks + CATCH_UP_TICKS)
+        else {
+            batch.answer(Err(Refusal::TooHeavy));
+            return None;
+        };
+        if let Err(error) = self.state.save(|state| state.excess = excess) {
+            self.refuse(vec![batch], &error, false);
+            return None;
+        }
+        Some(batch)
     }
 
     fn stamp(&self, mut batches: Vec<Submission>) -> Option<BatchGroup> {

@@ -176,3 +176,19 @@ fn a_batch_that_cannot_be_cut_off_the_log_is_not_said_to_be_refused() {
     assert_eq!(site.window().0, [2, 101]);
     assert!(matches!(first, Err(Refusal::InDoubt(_))), "it counts, and the answer was {first:?}");
 }
+
+#[test]
+fn an_accepted_loss_does_not_hide_later_damage_to_older_batches() {
+    let mut site = site();
+    for segment in site.segments()[..2].iter().rev() {
+        let before = log(&site);
+        fs::remove_file(segment).unwrap();
+        site.restart();
+        let (after, accepted_loss) = (log(&site), site.writer.state.get().lost.map(|lost| lost.tick));
+        assert_eq!(site.window().1, Some(Caveat::LostInput));
+        assert_ne!(after, before);
+        site.writer.keep_state(&super::Requests { accepted_loss, ..Default::default() });
+        site.restart();
+        assert_eq!((site.window().1, log(&site)), (None, after));
+    }
+}

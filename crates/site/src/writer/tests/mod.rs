@@ -11,9 +11,11 @@ mod keys;
 mod long_windows;
 mod random;
 mod refused;
+mod reserve;
 mod rules;
 mod seed;
 mod silent_keys;
+mod weights;
 
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex};
@@ -92,6 +94,7 @@ impl Site {
         let Decoded { batch, .. } =
             decoder.decode(Format::Ndjson, Encoding::Identity, ndjson.as_bytes()).unwrap();
         let pane = Pane::of(&rules, &batch);
+        let excess_weight = rules.excess_weight(&batch);
         let _room = Box::new(());
         let (key, columns) = (key.map(|key| Key::of(key.as_bytes())), columns::pack(&batch));
         let accepted = batch.records as u32;
@@ -105,6 +108,7 @@ impl Site {
                 flaws: Default::default(),
                 columns,
                 pane,
+                excess_weight,
                 reply,
                 _room,
             },

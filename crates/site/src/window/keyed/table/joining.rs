@@ -30,6 +30,13 @@ impl Table {
         }
         // Only a waiting room that all of them came with has the sums of all.
         let is_shared = twins.iter().all(|twin| Arc::ptr_eq(&twin.waiting, &first.waiting));
+        let mut reserve = Arc::clone(&first.reserve);
+        for twin in twins
+            .iter()
+            .filter(|twin| !twin.reserve.is_empty() && !Arc::ptr_eq(&twin.reserve, &first.reserve))
+        {
+            Arc::make_mut(&mut reserve).extend(twin.reserve.iter().map(|(key, from)| (key.clone(), *from)));
+        }
         Self {
             shape,
             keys: first.keys.clone(),
@@ -41,7 +48,7 @@ impl Table {
             turned_away: first.turned_away.clone(),
             waiting: if is_shared { Arc::clone(&first.waiting) } else { Arc::default() },
             busy: first.busy,
-            reserve: Arc::clone(&first.reserve),
+            reserve,
             swept: first.swept,
         }
     }
