@@ -105,3 +105,10 @@ fn an_otlp_record_counts_if_its_body_is_text_or_its_attributes_have_what_its_bro
         assert_eq!(sizes(Format::OtlpJson, &otlp(log.as_bytes())), (vec![1, 2, 3], 0), "{line}");
     }
 }
+
+#[test]
+fn the_first_of_several_indented_records_is_rejected_alone() {
+    let body = b"{\n  \"size\": NaN\n}\n{\n  \"size\": 1\n}\n";
+    let decoded = decoder(Limits::default()).decode(Format::Json, Encoding::Identity, body).unwrap();
+    assert_eq!((decoded.batch.records, decoded.flaws.rejected), (1, 1));
+}

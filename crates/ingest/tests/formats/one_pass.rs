@@ -10,12 +10,24 @@ const KEYS: [&str; 8] =
 const TEXTS: [&str; 7] =
     ["", "east", "503", "-", "a\"b\\c/\n\u{1}", "é😀", "a text that is longer than one step of a search"];
 
+/// Each field's path and type.
+const FIELDS: [(&str, &str); 4] = [
+    ("a.b", "type = 'string'"),
+    ("a.b.n", "type = 'number', decimals = 1"),
+    ("n", "type = 'category', values = ['east', '503', 'true']"),
+    ("b.n", "type = 'string'"),
+];
+
 fn decoder() -> Decoder {
-    let fields = "fields.p = { type = 'string', path = 'a.b' }
-        fields.q = { type = 'number', path = 'a.b.n', decimals = 1 }
-        fields.r = { type = 'category', path = 'n', values = ['east', '503', 'true'] }
-        fields.s = { type = 'string', path = 'b.n' }";
-    Decoder::new(&RuleSet::parse(fields).unwrap(), Limits::default())
+    decoder_of(&FIELDS)
+}
+
+fn decoder_of(fields: &[(&str, &str)]) -> Decoder {
+    let declare = |((path, kind), name): (&(&str, &str), char)| {
+        format!("fields.{name} = {{ path = '{path}', {kind} }}\n")
+    };
+    let fields = String::from_iter(fields.iter().zip('p'..).map(declare));
+    Decoder::new(&RuleSet::parse(&fields).unwrap(), Limits::default())
 }
 
 /// Each column's values, and how many records were rejected and how many fields unreadable.
@@ -188,17 +200,30 @@ impl Message {
     }
 }
 
+/// Whether an object's members settle the decoder's only field, whatever the record had there before.
+fn sets_field(decoder: &Decoder, path: &str, object: &Map<String, Value>) -> bool {
+    let members = String::from_iter(object.iter().map(|(key, value)| format!(",{}:{value}", json!(key))));
+    let after = |before: &str| {
+        read(decoder, Format::Ndjson, format!(r#" {{"{path}":"{before}"{members}}}"#).as_bytes())
+    };
+    after("503") == after("east")
+}
+
 #[test]
-fn otlp_in_any_order_gives_what_a_line_with_its_resource_scope_body_and_attributes_gives() {
+fn otlp_in_any_order_gives_each_field_as_a_line_of_the_last_source_that_has_it_does() {
+    let alone = FIELDS.map(|field| decoder_of(&[field]));
     let (decoder, random) = (decoder(), &mut StdRng::seed_from_u64(2));
     for _ in 0..1000 {
-        let (resource, mut lines, mut scopes) = (object(2, random), String::new(), Vec::new());
+        let (resource, mut lines, mut scopes) =
+            (object(2, random), FIELDS.map(|_| String::new()), Vec::new());
         for scope in [(); 2].map(|()| object(2, random)) {
             let logs = [(); 3].map(|()| {
                 let (body, attributes) = (object(3, random), object(3, random));
-                let members = [&resource, &scope, &body, &attributes].into_iter().flatten();
-                let members = Vec::from_iter(members.map(|(key, value)| format!("{}:{value}", json!(key))));
-                lines += &format!(" {{{}}}\n", members.join(","));
+                for (((path, _), decoder), lines) in FIELDS.iter().zip(&alone).zip(&mut lines) {
+                    let mut sources = [&attributes, &body, &scope, &resource].into_iter();
+                    let last = sources.find(|source| sets_field(decoder, path, source));
+                    *lines += &format!(" {}\n", json!(last.unwrap_or(&Map::new())));
+                }
                 let body = if random.random() { json!(body) } else { json!(body).to_string().into() };
                 Message::of_entries(6, "attributes", &attributes).with_one(
                     5,
@@ -215,11 +240,17 @@ fn otlp_in_any_order_gives_what_a_line_with_its_resource_scope_body_and_attribut
             Message::default().with_all(1, "resourceLogs", [resource.with_all(2, "scopeLogs", scopes)]);
         let json = write(&request.0.into(), ["", " ", "\n"].choose(random).unwrap(), random);
 
-        let expected = read(&decoder, Format::Ndjson, lines.as_bytes());
+        let (mut columns, mut unreadable) = (Vec::new(), 0);
+        for (decoder, lines) in alone.iter().zip(&lines) {
+            let (column, [_, flaws]) = read(decoder, Format::Ndjson, lines.as_bytes()).unwrap();
+            columns.extend(column);
+            unreadable += flaws;
+        }
+        let expected = Some((columns, [0, unreadable]));
         for (format, mut body) in
             [(Format::OtlpJson, json.into_bytes()), (Format::OtlpProtobuf, request.1.concat())]
         {
-            assert_eq!(read(&decoder, format, &body), expected, "{format:?}\n{lines}");
+            assert_eq!(read(&decoder, format, &body), expected, "{format:?}\n{lines:?}");
             damage(&mut body, random);
             let columns = read(&decoder, format, &body).unwrap_or_default().0;
             assert!(columns.iter().all(|column| column.len() == columns[0].len()));
