@@ -20,7 +20,7 @@ const EDITIONS_MAX: usize = 256;
 const SKIPPED_MAX: usize = 64;
 
 /// The rules, the tables, and the members with their labels and accepted losses, as one edit left them.
-/// Cutting a maintenance short makes a new one too.
+/// A switch makes a new one too, and so does cutting a maintenance short.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Edition {
     /// When that edit was made, or 0 for what a store began with. It tells an edit from one that it took back.
@@ -84,7 +84,8 @@ pub struct Lineage {
     pub known_before: Tick,
     /// The latest edition that sites run and the store lacks, with one such site. While there is one, the store is behind.
     pub lost: Option<(SiteId, Edition)>,
-    /// The ticks over which sites are on maintenance. An unknown edit from among them may have ended one.
+    /// The ticks over which sites are on maintenance, or a switch is due. An unknown edition from among them may have ended the
+    /// one or made the other, although its digest is the same.
     pub maintenance: Range<Tick>,
     /// Whether the store was restored or has lost an edit, and no leader has judged every alert since. Any of them may have been firing.
     pub has_unknown_past: bool,
@@ -141,7 +142,8 @@ impl Lineage {
         !self.current().is_some_and(|current| current.has_tables_of(lost))
     }
 
-    /// A maintenance has been cut short. Were the store to lose that, it would say SAFE without a site that is missing.
+    /// A maintenance has been cut short, or a rule's earlier version has ceased to decide. Were the store to lose that, it would
+    /// say SAFE without a site that is missing, or by that version.
     pub(crate) fn note_early_end(&mut self, edition: Edition) {
         self.editions.push(edition);
     }

@@ -182,10 +182,11 @@ impl RuleSet {
     /// For how long `rule` must be watched before it replaces `old`, since records may have other keys under it. The key that
     /// takes over a failure must be ready to fire when the old one's page is resolved.
     fn key_wait_ticks(&self, rule: &Rule, old: &Rule) -> u64 {
-        let has_other_keys = rule.is_keyed()
-            && rule.by_names == old.by_names
-            && rule.translate_keys_of(old).is_none_or(|keys| keys.can_split() || keys.can_merge());
-        if has_other_keys && rule.for_ms > 0 { (rule.for_ms + self.lease_ms).div_ceil(TICK_MS) } else { 0 }
+        if rule.has_other_keys_than(old) && rule.for_ms > 0 {
+            (rule.for_ms + self.lease_ms).div_ceil(TICK_MS)
+        } else {
+            0
+        }
     }
 
     /// Whether a log with these fields says exactly what one of this set's rules reads.
@@ -198,6 +199,15 @@ impl RuleSet {
 
     fn outgoing(&self) -> Vec<Outgoing> {
         self.overlap.as_ref().map(|overlap| overlap.outgoing.clone()).unwrap_or_default()
+    }
+}
+
+impl Rule {
+    /// Whether a record may have another key under it than under an `old` version with the same `by`.
+    pub fn has_other_keys_than(&self, old: &Self) -> bool {
+        self.is_keyed()
+            && self.by_names == old.by_names
+            && self.translate_keys_of(old).is_none_or(|keys| keys.can_split() || keys.can_merge())
     }
 }
 

@@ -29,7 +29,7 @@ pub struct RunningConfig {
 pub struct Switch {
     /// Its name.
     pub rule: String,
-    /// When the new version takes over. A failover can put that off by the rule's `for` and a lease.
+    /// When the new version takes over. If its keys change, a failover can put that off by the rule's `for` and a lease.
     pub at_unix_ms: u64,
 }
 

@@ -67,7 +67,10 @@ impl Leader {
             self.edits.fleet_sent_ms = now.steady_ms;
             self.publisher.set_fleet(fleet);
         }
-        if self.edits.rules.is_none() && !self.sites.is_store_behind() {
+        if self.edits.rules.is_none() && !self.sites.has_lost_a_configuration() {
+            if self.sites.lost_edition().is_some() {
+                self.overlaps.put_nothing_off();
+            }
             // A switch cannot be taken back if the time proves wrong.
             if !self.is_time_presumed
                 && let Some(set) = self.overlaps.switch(now, &self.rules.set, &self.running, &self.scopes)

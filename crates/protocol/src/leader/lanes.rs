@@ -118,7 +118,8 @@ impl Leader {
                 self.publisher.save_marks_now();
             }
             events.into_iter().for_each(|event| outbox.event(event));
-            self.overlaps.note(unseen);
+            let waits = self.overlaps.note(unseen);
+            self.queue(now, waits);
             self.queue(now, published);
         }
     }

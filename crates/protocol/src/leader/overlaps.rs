@@ -6,9 +6,10 @@ use std::sync::Arc;
 
 use safezone_rules::RuleSet;
 
+use super::incoming_waits;
 use super::rules::RunningRule;
 use crate::monitor::{Changes, Scope};
-use crate::store::{AlertState, Alerts, StateRow, Wait};
+use crate::store::{AlertState, Alerts, StateRow, Stored, Wait};
 use crate::{Caveat, Gap, Now, TICK_MS, Tick};
 
 /// The rules whose statuses are published.
@@ -29,28 +30,43 @@ fn has_lost_a_field(now: Now, running: &RunningRule, scopes: &[Scope]) -> bool {
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Overlaps {
-    /// The alerts of the incoming versions. They are not stored.
+    /// The alerts of the incoming versions.
     states: Alerts,
-    /// So a new leader begins their waits again, and puts each of these switches off until they could be over.
+    /// A new leader may have to begin their waits again, as after a long stop. Where records get other keys, a page would then
+    /// end before its successor opens, so it puts each of these switches off until the waits could be over.
     not_before: BTreeMap<String, Tick>,
 }
 
 impl Overlaps {
     /// For a new leader.
-    pub fn new(now: Now, rules: &Arc<RuleSet>) -> Self {
+    pub fn new(now: Now, stored: &Stored) -> Self {
+        let rules = &stored.rules.set;
         let waiting = rules.with_incoming().rules().iter().filter(|rule| rule.is_incoming && rule.for_ms > 0);
+        let states =
+            waiting.clone().flat_map(|rule| incoming_waits::recall(&stored.alerts, &rule.name)).collect();
+        let regrouping = waiting.filter(|new| {
+            rules.rules().iter().any(|old| old.name == new.name && new.has_other_keys_than(old))
+        });
         let end = |for_ms: u64| now.tick() + (for_ms + rules.lease_ms()).div_ceil(TICK_MS);
-        let not_before = waiting.map(|rule| (rule.name.clone(), end(rule.for_ms))).collect();
-        Self { states: Alerts::default(), not_before }
+        Self { states, not_before: regrouping.map(|rule| (rule.name.clone(), end(rule.for_ms))).collect() }
     }
 
     pub fn states(&self) -> &Alerts {
         &self.states
     }
 
-    /// Takes what the incoming versions' monitors have found.
-    pub fn note(&mut self, mut changes: Changes) {
+    /// Takes what the incoming versions' monitors have found, and gives what to store of that.
+    pub fn note(&mut self, mut changes: Changes) -> Changes {
         self.states.update(&mut changes.states);
+        Changes {
+            states: changes.states.iter().map(incoming_waits::to_store).collect(),
+            ..Changes::default()
+        }
+    }
+
+    /// The sites have made switches that the store has lost, so there is nothing to wait for.
+    pub fn put_nothing_off(&mut self) {
+        self.not_before.clear();
     }
 
     /// The rules that are to replace these, if a switch is due. An outgoing version that can see nothing is not waited for.

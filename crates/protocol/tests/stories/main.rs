@@ -39,6 +39,7 @@ mod shorter_beat;
 mod slices;
 mod stage;
 mod storms;
+mod switches;
 mod tap;
 mod tell;
 mod unknowns;

@@ -1,0 +1,50 @@
+//! A rule's new version takes over when that was announced, whatever happens to the leader or the store.
+
+use safezone_protocol::Status;
+
+use crate::groups::{ERRORS, FAILING};
+use crate::stage::{KEYED_CONFIG, Stage};
+
+/// The old version cannot fire. The new one reads a new field, so it takes over at 53 s.
+fn edited(coordinators: u8) -> Stage {
+    let rule = format!("{ERRORS}window = '40s'\nfor = '30s'");
+    let mut stage = Stage::keyed(coordinators, &rule.replace("0.1", "0.9"));
+    stage.keeps_marks = true;
+    stage.run_to(10.0);
+    stage.apply_rules(&format!("{KEYED_CONFIG}{rule}").replace("status", "code"));
+    stage
+}
+
+#[test]
+fn a_takeover_puts_off_neither_a_switch_nor_the_page_of_the_new_version() {
+    for (fails_at, pages_at) in [(14.0, 53.0), (30.0, 60.0)] {
+        let mut stage = edited(3);
+        stage.run_to(fails_at);
+        stage.set(1, "acme", FAILING);
+        stage.run_to(50.0);
+        stage.dead = Some(0);
+        stage.run_to(pages_at - 1.0);
+        assert!(!stage.has_paged());
+        let transcript = stage.run_to(pages_at + 13.0);
+        assert_eq!(stage.answer_for("acme"), Some("FIRING"), "{transcript}");
+        assert_eq!(stage.stored_alerts(), 1);
+    }
+}
+
+#[test]
+fn a_backup_from_before_a_switch_does_not_make_the_old_version_decide_again() {
+    let mut stage = edited(1);
+    stage.set(1, "acme", FAILING);
+    stage.run_to(15.0);
+    let backup = stage.back_up();
+    stage.run_to(70.0);
+    stage.restore(backup);
+    stage.changes.clear();
+    stage.installs = 0;
+    let transcript = stage.run_to(76.0);
+    assert_eq!((stage.rules().switches().count(), stage.installs), (0, 0), "{transcript}");
+    assert_eq!(stage.back_up().lineage.lost, None);
+    assert!(!stage.changes.iter().any(|change| matches!(change.status, Status::Safe(_))), "{transcript}");
+    stage.run_to(120.0);
+    assert_eq!(stage.answer_for("acme"), Some("FIRING"));
+}
