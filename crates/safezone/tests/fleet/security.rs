@@ -158,6 +158,12 @@ async fn a_secured_fleet_alerts_and_only_its_coordinators_reach_etcd() -> Result
         (ends() == 3).then_some(())
     })
     .await?;
+    let of_members = || {
+        Vec::from_iter(metrics().lines().filter(|it| it.starts_with("safezone_etcd_cert")).map(String::from))
+    };
+    let before = of_members();
+    fleet.certs(&["renew", "etcd-0", "--days", "400"]);
+    wait_until("a renewal shows", PATIENCE, async || (of_members() != before).then_some(())).await?;
     let etcd = |args| fleet.curl(Node::Etcd(0), "/version", None, args).0;
     assert_eq!(etcd(&["--cert", "nodes/coordinator-1/etcd-node.pem"]), 200);
     assert_eq!([etcd(&[]), etcd(&["--cert", "nodes/site-0/node.pem"])], [0, 0]);

@@ -38,9 +38,14 @@ pub(super) const REQUEST_BYTES_MAX: usize = 1536 << 10;
 const PING_GAP: Duration = Duration::from_millis(50);
 const PING_PATIENCE: Duration = Duration::from_millis(250);
 
+/// How often each member's certificate is looked at.
+const PROBES_APART: Duration = Duration::from_secs(10);
+
 /// An etcd cluster.
 pub struct Etcd {
     members: Members,
+    /// The same, with a new connection for each call. One that stays open goes on naming a certificate that has been renewed.
+    probes: Vec<Member>,
     keys: Keys,
     stable_at_append_since_ms: AtomicU64,
 }
@@ -86,8 +91,11 @@ impl Etcd {
         urls.iter().try_for_each(|url| security.allow_etcd(url))?;
         let http = security.etcd_client(grpc::settings).context("cannot make a client for etcd")?;
         let members = urls.iter().map(|url| Member::new(url, http.clone())).collect();
+        let fresh = security.etcd_client(|builder| grpc::settings(builder).pool_max_idle_per_host(0))?;
+        let secured = urls.iter().filter(|url| url.starts_with("https:"));
         Ok(Self {
             members: Members::new(members),
+            probes: secured.map(|url| Member::new(url, fresh.clone())).collect(),
             keys: Keys(prefix.to_owned()),
             stable_at_append_since_ms: AtomicU64::new(0),
         })
@@ -102,6 +110,13 @@ impl Etcd {
                 RangeRequest::of(self.keys.head()),
                 unity.clone(),
             ));
+        }
+        for probe in self.probes.clone() {
+            tokio::spawn(async move {
+                loop {
+                    sleep(if probe.ping().await.is_ok() { PROBES_APART } else { PROBES_APART / 10 }).await;
+                }
+            });
         }
         for member in all {
             tokio::spawn(follow::follow(member.clone(), self.keys.clone(), copy.clone(), unity.clone()));
@@ -268,7 +283,7 @@ impl Backend for Etcd {
     }
 
     fn certificate_ends(&self) -> Vec<(String, i64)> {
-        self.members.all.iter().filter_map(|it| Some((it.url.clone(), it.certificate_end()?))).collect()
+        self.probes.iter().filter_map(|it| Some((it.url.clone(), it.certificate_end()?))).collect()
     }
 
     async fn note(&self, name: &str) -> Option<Vec<u8>> {

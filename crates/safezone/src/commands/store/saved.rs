@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, bail, ensure};
 use safezone_coordinator::client::{Client, with_doubt};
-use safezone_coordinator::json::{RunningConfig, Sites, TableList};
+use safezone_coordinator::json::{Applied, RunningConfig, Sites, TableList};
 use safezone_net::ClientArgs;
 use safezone_rules::RuleSet;
 use safezone_rules::namespace::{DEFAULT_NAMESPACE, check_name, namespaces_in};
@@ -66,15 +66,13 @@ impl Args {
         }
         let mut warnings = client.apply(&source, false).await.map_err(with_doubt)?.warnings;
         let running: RunningConfig = client.get("/v1/config").await?;
+        let mut version = running.version;
         for name in (&namespaces_in(&running.source) - &namespaces_in(&source))
             .into_iter()
             .filter(|it| *it != DEFAULT_NAMESPACE)
         {
-            warnings = client
-                .apply_to(Some(name), "# Removed.", Some(running.version))
-                .await
-                .map_err(with_doubt)?
-                .warnings;
+            Applied { version, warnings, .. } =
+                client.apply_to(Some(name), "# Removed.", Some(version)).await.map_err(with_doubt)?;
         }
         let TableList { tables: stored, .. } = client.get("/v1/tables").await?;
         for table in stored.iter().filter(|table| !tables.contains_key(&table.name)) {
