@@ -29,3 +29,4 @@ or a restart of the coordinator that then leads, since it cannot tell its store 
 
 **An outage of over 15 minutes** still lost resolutions, as the outside review of ff81bee6 pointed out: they were kept for 15 minutes from the incident's end, and a new leader kept 100 for each rule.
 Now those times run only while Alertmanager answers and has every resolution. The test is `resolutions_wait_through_takeovers_for_an_alertmanager_that_is_away_for_hours`. Checkpoints are larger during such an outage, within each rule's room for resolved alerts.
+That also mends `alertmanager_keeps_pages_whose_labels_were_edited`, which a tester of the connectors found: resolutions beyond those 100 were left to the listing, which does not know a page whose rule has other labels by now.

@@ -75,15 +75,20 @@ impl Evidence {
             Status::Firing(_) => ("FIRING", &[][..]),
             Status::Uncertain { missing, .. } => ("UNCERTAIN", &missing[..]),
         };
+        let has_ended = change.incident.is_some_and(|incident| !incident.is_live());
         // A phone shows only the start of a page. So a partial finding comes first, and why it is partial comes last.
-        let (state, caveat) = match (reason.clone(), decision.and_then(|decision| finding(rule, decision))) {
-            (Some(reason), Some(finding)) => {
-                let side = if decision.is_some_and(|it| it.across) { "FIRING" } else { "not firing" };
-                (format!("{side} on incomplete data: {finding}"), format!(". Incomplete because {reason}"))
-            }
-            (Some(detail), None) | (None, Some(detail)) => (format!("{status}: {detail}"), String::new()),
-            (None, None) => (status.to_owned(), String::new()),
-        };
+        let (state, caveat) =
+            match (reason.clone(), decision.and_then(|decision| finding(rule, decision, has_ended))) {
+                (Some(reason), Some(finding)) => {
+                    let side = if decision.is_some_and(|it| it.across) { "FIRING" } else { "not firing" };
+                    (
+                        format!("{side} on incomplete data: {finding}"),
+                        format!(". Incomplete because {reason}"),
+                    )
+                }
+                (Some(detail), None) | (None, Some(detail)) => (format!("{status}: {detail}"), String::new()),
+                (None, None) => (status.to_owned(), String::new()),
+            };
         let is_waiting = change.incident.is_some_and(|incident| match incident.phase {
             Phase::Open | Phase::Unknown => decision.is_some_and(|it| !it.across),
             Phase::Held => true,
@@ -178,7 +183,7 @@ fn waiting(reason: &str, fleet: &Fleet, holders: &[SiteId], missing: &[SiteId]) 
     format!("The data at hand no longer show the failure, but this stays open {until}.{remedy}")
 }
 
-fn finding(rule: &Rule, decision: &Decision) -> Option<String> {
+fn finding(rule: &Rule, decision: &Decision, has_ended: bool) -> Option<String> {
     let value = decision.value?;
     let (side, limit) = match rule.condition.limit {
         Limit::Above(limit) => ("above", limit),
@@ -187,6 +192,8 @@ fn finding(rule: &Rule, decision: &Decision) -> Option<String> {
     let verdict = match (rule.condition.limit.is_across(value), decision.across) {
         _ if rule.own_limit().threshold().is_none() => "and it has no limit".into(),
         (true, true) => format!("{side} {limit}"),
+        // The key has been forgotten.
+        (true, false) if has_ended => format!("{side} {limit}, but it is no longer watched"),
         (true, false) => format!("{side} {limit}, but not yet for long enough"),
         (false, true) => format!("no longer {side} {limit}, but not yet recovered"),
         (false, false) => format!("not {side} {limit}"),

@@ -11,6 +11,7 @@ use crate::paging::{Notes, Saved};
 pub(crate) const CHECKPOINT: &str = "pages";
 pub(crate) const RECENT: &str = "pages/recent";
 pub(crate) const HEARD: &str = "heard/alertmanager";
+pub(crate) const UNPAGED_TERM: &str = "unpaged-term";
 
 pub(crate) fn progress_of(receiver: &str) -> String {
     format!("delivered/{receiver}/rules")
@@ -36,8 +37,13 @@ pub(crate) async fn load(source: &impl Source, webhooks: &[Url], may_do: bool) -
     };
     // Nearly always an outbox is named for its webhook's URL, and all the notes can be read at once.
     let expected = Address::all(webhooks, &[]);
-    let (mut checkpoint, recent, heard, receivers) =
-        tokio::join!(checkpoint, read(source, RECENT), read(source, HEARD), progress(&expected));
+    let (mut checkpoint, recent, heard, unpaged_term, receivers) = tokio::join!(
+        checkpoint,
+        read(source, RECENT),
+        read(source, HEARD),
+        read(source, UNPAGED_TERM),
+        progress(&expected)
+    );
     let addresses = Address::all(webhooks, checkpoint.addresses());
     let receivers = if addresses == expected { receivers } else { progress(&addresses).await };
     if checkpoint.has_no_lineage() {
@@ -45,7 +51,7 @@ pub(crate) async fn load(source: &impl Source, webhooks: &[Url], may_do: bool) -
             checkpoint.drop_delivered(receiver, read(source, &format!("delivered/{receiver}")).await);
         }
     }
-    Notes { checkpoint, recent, heard, receivers: receivers.into_iter().collect(), addresses }
+    Notes { checkpoint, recent, heard, receivers: receivers.into_iter().collect(), addresses, unpaged_term }
 }
 
 pub(crate) async fn load_checkpoint(source: &impl Source) -> Saved {

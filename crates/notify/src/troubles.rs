@@ -100,6 +100,15 @@ pub(crate) struct Inspector {
     late_while_flowing: HashMap<SiteId, u64>,
     /// Where each site's log ended when its input was last seen to be stopped.
     stopped_at: HashMap<SiteId, (Option<LogId>, u64)>,
+    rejecting: HashMap<SiteId, Rejecting>,
+}
+
+/// When a site was last seen to turn away too many records, and how many it had turned away by then.
+struct Rejecting {
+    seen_ms: u64,
+    count: u64,
+    /// Whether it has restarted since, and so no longer counts those.
+    is_forgotten: bool,
 }
 
 impl Inspector {
@@ -110,6 +119,7 @@ impl Inspector {
             input_stopped_after_ms: ms(args.input_stopped_after),
             late_while_flowing: HashMap::new(),
             stopped_at: HashMap::new(),
+            rejecting: HashMap::new(),
         }
     }
 
@@ -172,6 +182,7 @@ impl Inspector {
             let fault = view.duplicate.then_some(Reason::DuplicateSite(view.site)).or(view.input_fault());
             of_sites.extend(fault.map(|reason| (view.site, Kind::SiteFaulty, explain(&reason, &[]))));
             let found = self.inspect_site(view, member);
+            self.note_rejections(now_ms, view, found.iter().any(|(kind, _)| *kind == Kind::RecordsRejected));
             of_sites.extend(found.into_iter().map(|(kind, summary)| (view.site, kind, summary)));
         }
         // These come first, so that what is known replaces them.
@@ -179,6 +190,11 @@ impl Inspector {
             .sites
             .iter()
             .flat_map(|view| self.unseen(view).iter().map(|kind| (view.site, *kind, None)));
+        let forgetful = self
+            .rejecting
+            .iter()
+            .filter(|(_, it)| it.is_forgotten && now_ms < it.seen_ms + RecentInput::SPAN_MS);
+        let unseen = unseen.chain(forgetful.map(|(site, _)| (*site, Kind::RecordsRejected, None)));
         let seen = of_sites.into_iter().map(|(site, kind, summary)| (site, kind, Some(summary)));
         for (site, kind, summary) in unseen.chain(seen) {
             let is_watched = |member: &&Member| !member.retired && member.maintenance_at(now_ms).is_none();
@@ -199,6 +215,15 @@ impl Inspector {
                 .add(Trouble::seen(Alert::new(kind, labels::of_kind(kind), now_ms, evidence), MEASURING_MS));
         }
         troubles
+    }
+
+    fn note_rejections(&mut self, now_ms: u64, view: &SiteView, are_too_many: bool) {
+        let Some(count) = view.input.map(|input| input.rejected.saturating_add(input.late)) else { return };
+        if are_too_many {
+            self.rejecting.insert(view.site, Rejecting { seen_ms: now_ms, count, is_forgotten: false });
+        } else if let Some(last) = self.rejecting.get_mut(&view.site) {
+            last.is_forgotten |= count < last.count;
+        }
     }
 
     /// The troubles of which it cannot be told whether a site still has them.

@@ -1200,3 +1200,38 @@ async fn alerts_that_alertmanager_drops_beyond_its_limit_for_a_name_count_as_fai
     };
     timeout(10 * PATIENCE, counted).await.expect("the dropped alerts are counted");
 }
+
+#[tokio::test]
+async fn a_webhook_that_one_leader_lacked_gets_the_end_of_its_open_page_and_no_incident_from_meanwhile() {
+    for is_paging_off in [false, true] {
+        let store = Arc::new(Store { epochs_after: Epoch::start_of(Term(1)).0, ..Store::default() });
+        let (mut webhook, mut other) = (Receiver::start().await, Receiver::start().await);
+        let only = |url: &Url| NotifyArgs { webhook: vec![url.clone()], ..NotifyArgs::default() };
+        store.commit("slow", None, true);
+        store.elect(&only(&webhook.url));
+        webhook.hear_of("slow", 1).await;
+
+        store.elect(&if is_paging_off { NotifyArgs::default() } else { only(&other.url) });
+        store.commit("slow", None, false);
+        [(0, true), (0, false), (1, true)]
+            .into_iter()
+            .for_each(|(key, is)| store.commit("keyed", Some(key), is));
+        if is_paging_off {
+            while !store.saved.lock().unwrap().contains_key("unpaged-term") {
+                tokio::time::sleep(Duration::from_millis(10)).await;
+            }
+        } else {
+            other.hear_of("keyed", 1).await;
+        }
+
+        store.elect(&only(&webhook.url));
+        let mut heard = Vec::new();
+        while heard.len() < 2 {
+            let page = timeout(10 * PATIENCE, webhook.bodies.recv()).await.expect("a page comes").unwrap();
+            heard.push(format!("{} {}", page["state"], page["alert"]["labels"]["key"]));
+        }
+        heard.sort();
+        assert_eq!(heard, [r#""firing" "1""#, r#""resolved" null"#]);
+        assert!(timeout(Duration::from_millis(200), webhook.bodies.recv()).await.is_err());
+    }
+}

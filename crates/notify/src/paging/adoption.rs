@@ -6,7 +6,6 @@
 //! is judged again can have been going on.
 
 use std::collections::{HashMap, HashSet};
-use std::ops::Range;
 
 use safezone_protocol::timing::PROMISE_MS;
 use safezone_protocol::{Change, Epoch, Incident, Phase};
@@ -26,8 +25,10 @@ pub(super) enum Former {
 /// Which pages may adopt which ids. It lasts for one term.
 #[derive(Clone, Debug, Default)]
 pub(super) struct Adoptions {
-    /// The epochs between the store's last and this term, if the store may have lost some.
-    lost: Option<Range<Epoch>>,
+    /// The start of this term, if the store may have lost earlier changes.
+    lost_before: Option<Epoch>,
+    /// Whether it is known to have. A page that it has as held may then have been open ever since.
+    pub is_loss_proved: bool,
     /// When each rule had its first finding since.
     judged_ms: HashMap<String, u64>,
     /// The incidents that can have been going on, each with the id in Alertmanager of the stored page that it replaced.
@@ -41,17 +42,17 @@ pub(super) struct Adoptions {
 }
 
 impl Adoptions {
-    pub fn after_losing(epochs: Range<Epoch>) -> Self {
-        Self { lost: Some(epochs), ..Self::default() }
+    pub fn after_a_loss_before(start: Epoch) -> Self {
+        Self { lost_before: Some(start), ..Self::default() }
     }
 
     pub fn are_possible(&self) -> bool {
-        self.lost.is_some()
+        self.lost_before.is_some()
     }
 
     /// Takes in any change.
     pub fn note(&mut self, change: &Change) {
-        let is_since = self.lost.as_ref().is_some_and(|lost| change.epoch >= lost.end);
+        let is_since = self.lost_before.is_some_and(|start| change.epoch >= start);
         let has_finding = || change.status.decision().is_some_and(|it| !it.cut.inputs.is_empty());
         if is_since && has_finding() && !self.judged_ms.contains_key(&change.rule) {
             self.judged_ms.insert(change.rule.clone(), change.at_unix_ms);
@@ -60,19 +61,19 @@ impl Adoptions {
 
     /// A page has opened, perhaps in place of another.
     pub fn note_opened(&mut self, page: &Alert, replaced: Option<&Alert>, rule: &Rule, lease_ms: u64) {
-        let (Some(lost), Some(id)) = (&self.lost, page.incident_id()) else { return };
+        let (Some(start), Some(id)) = (self.lost_before, page.incident_id()) else { return };
         let longest_wait_ms = rule.for_ms + rule.for_ms.min(lease_ms).max(PROMISE_MS);
         let is_prompt =
             self.judged_ms.get(&rule.name).is_none_or(|ms| page.starts_at_unix_ms <= ms + longest_wait_ms);
         let is_elsewhere = replaced.and_then(|it| it.incident).is_some_and(|it| it.phase == Phase::Held);
-        if id >= lost.end && is_prompt && !is_elsewhere {
+        if id >= start && is_prompt && (!is_elsewhere || self.is_loss_proved) {
             self.heirs.insert(id, replaced.and_then(Alert::id_in_alertmanager));
         }
     }
 
     /// Alertmanager lists a page that the store has.
     pub fn note_listed(&mut self, id: Epoch) {
-        self.listed.extend(self.lost.as_ref().filter(|lost| id < lost.end).map(|_| id));
+        self.listed.extend(self.lost_before.filter(|start| id < *start).map(|_| id));
     }
 
     /// It lists a page under an adopted id, which the notes may have lost.
@@ -85,9 +86,9 @@ impl Adoptions {
         page.former_incident.is_none() && page.incident_id().is_some_and(|id| self.adopted.contains_key(&id))
     }
 
-    /// It lists one that the store lacks. `others` are its labels but for the id.
+    /// It lists one that the store has lost. `others` are its labels but for the id.
     pub fn note_stray(&mut self, stray: Incident, others: Labels, may_go_on: bool) {
-        if may_go_on && self.lost.as_ref().is_some_and(|lost| lost.contains(&stray.id)) {
+        if may_go_on && self.are_possible() {
             self.strays.insert(others, stray);
         } else if self.strays.get(&others) == Some(&stray) {
             self.strays.remove(&others);

@@ -39,6 +39,12 @@ impl Alerts {
         was_firing
     }
 
+    /// Whether one with this alert's labels fires.
+    pub fn fires(&self, alert: &Alert) -> bool {
+        self.open_for(alert.rule(), &alert.group).iter().any(|page| page.labels == alert.labels)
+            || self.0.get(alert.rule()).is_some_and(|rule| rule.tickets.contains_key(&alert.labels))
+    }
+
     pub fn open_for(&self, rule: &str, group: &Labels) -> &[Arc<Alert>] {
         self.0.get(rule).and_then(|rule| rule.pages.get(group)).map_or(&[], Vec::as_slice)
     }

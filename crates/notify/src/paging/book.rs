@@ -7,6 +7,7 @@ use std::sync::Arc;
 use safezone_protocol::{Epoch, Incident};
 
 use super::Bounds;
+use super::absent::Absent;
 use super::adoption::{Adoptions, Former};
 use super::alerts::Alerts;
 use super::feed::Feed;
@@ -28,6 +29,7 @@ pub(super) struct Book {
     pub last_page: u64,
     /// By receiver.
     pub outboxes: BTreeMap<String, Outbox>,
+    pub absent: Absent,
     pub feed: Feed,
     pub adoptions: Adoptions,
     /// For each id in Alertmanager that a page has adopted, the last incident to have done so.
@@ -57,6 +59,7 @@ impl Book {
     /// Takes in the book of the crowded rules, which was restored from the same notes.
     pub fn absorb(&mut self, other: Self) {
         self.alerts.absorb(other.alerts);
+        self.absent.absorb(other.absent);
         self.feed.absorb(other.feed);
         self.adoptions.absorb(other.adoptions);
         self.adopted.extend(other.adopted);
@@ -162,6 +165,7 @@ impl Book {
     }
 
     pub fn forget_lapsed(&mut self, now_ms: u64) {
+        self.absent.forget_old(now_ms);
         if self.feed.has_all_resolutions() {
             self.resolutions_told_ms = now_ms;
             self.resolved.take_lapsed(now_ms).iter().for_each(|alert| self.feed.forget(alert));
@@ -183,11 +187,36 @@ impl Book {
                 self.repeat_firing(receiver);
             }
         }
-        for pages in known.values().map(|outbox| outbox.counts().0).filter(|pages| *pages > 0) {
-            tracing::warn!(
-                pages,
-                "pages were dropped that waited for a webhook which no --webhook names now"
-            );
+    }
+
+    /// Stops keeping pages for the receivers that are not `named`, and remembers what each may hold open.
+    pub fn dismiss_receivers(&mut self, now_ms: u64, named: impl Fn(&str) -> bool) {
+        for (receiver, outbox) in self.outboxes.extract_if(.., |receiver, _| !named(receiver)) {
+            let waiting = outbox.pages();
+            if !waiting.is_empty() {
+                tracing::warn!(
+                    pages = waiting.len(),
+                    "pages were dropped that waited for a webhook which no --webhook names now"
+                );
+            }
+            let ended = waiting.into_iter().map(|page| page.alert).filter(|alert| !alert.is_firing());
+            self.absent.note(receiver, now_ms, ended.chain(self.alerts.all().cloned()));
+        }
+    }
+
+    /// Gives a receiver that is back the end of each alert that it may hold open, and that no longer fires.
+    pub fn welcome_back(&mut self, receiver: &str, now_ms: u64) {
+        for alert in self.absent.take(receiver) {
+            if self.alerts.fires(&alert) {
+                continue;
+            }
+            let over = Evidence {
+                epoch: self.epoch,
+                ..Evidence::in_words(format!("This is over: {}", alert.evidence.summary))
+            };
+            let page =
+                self.page(if alert.is_firing() { Arc::new(alert.resolved(now_ms, over)) } else { alert });
+            self.outboxes.entry(receiver.to_owned()).or_default().push(page, None);
         }
     }
 

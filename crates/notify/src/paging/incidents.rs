@@ -96,6 +96,7 @@ impl Incidents {
         if has_gap || has_missed_edit || has_new_term || self.rules.is_none() {
             self.unchecked.extend(set.rules().iter().map(|it| it.name.clone()).filter(|it| rules(it)));
         }
+        book.adoptions.is_loss_proved |= news.stored.lineage.has_unknown_past;
         self.tables.clone_from(&news.stored.tables);
         let has_new_rules = self.rules.as_ref().is_none_or(|(known, _)| !Arc::ptr_eq(known, set));
         if has_new_rules {
@@ -184,9 +185,12 @@ impl Incidents {
     ) {
         let is_across =
             change.status.decision().is_some_and(|it| it.across) && incident.phase != Phase::Unknown;
-        let (waiting, incomplete) = (new.waiting.clone(), new.incomplete.clone());
-        let evidence =
-            if is_across { new.clone() } else { Evidence { waiting, incomplete, ..page.evidence.clone() } };
+        let Evidence { waiting, incomplete, missing_sites, .. } = new.clone();
+        let evidence = if is_across {
+            new.clone()
+        } else {
+            Evidence { waiting, incomplete, missing_sites, ..page.evidence.clone() }
+        };
         let next = Alert { incident: Some(incident), evidence, ..page.clone() }.worded_by(rule, &self.tables);
         // A receiver may have had its resolution from a store that is gone, so it is told now that the incident is found to
         // go on. Unless the store is known to have gone backward, that is a repeat, which any other receiver drops by its id.

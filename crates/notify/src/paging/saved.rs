@@ -6,6 +6,7 @@ use std::sync::Arc;
 use safezone_protocol::{Epoch, Reason, SiteId, Term};
 use serde::{Deserialize, Serialize};
 
+use super::absent::Absent;
 use super::adoption::Adoptions;
 use super::blanks::Blanks;
 use super::book::Book;
@@ -51,6 +52,8 @@ pub(crate) struct Saved {
     /// The last number that a page or an entry of the log was given.
     last_page: u64,
     outboxes: BTreeMap<String, SavedOutbox>,
+    #[serde(skip_serializing_if = "Absent::is_empty")]
+    absent: Absent,
     #[serde(skip_serializing_if = "Vec::is_empty")]
     addresses: Vec<Address>,
     waits: Vec<SavedWait>,
@@ -127,6 +130,7 @@ impl Saved {
             alerts: self.alerts.iter().filter(|alert| rules(alert.rule())).cloned().collect(),
             outboxes: self.outboxes.iter().map(outbox).collect(),
             addresses: self.addresses.clone(),
+            absent: self.absent.of(&rules),
             waits: self.waits.clone(),
             blanks: self.blanks.clone(),
             unshown: self.unshown.iter().filter(|[alert, _]| rules(alert.rule())).cloned().collect(),
@@ -184,6 +188,8 @@ pub(crate) struct Notes {
     pub receivers: BTreeMap<String, Progress>,
     /// Those receivers' addresses, in the order of the flags.
     pub addresses: Vec<Address>,
+    /// The last term whose leader had no receiver at all.
+    pub unpaged_term: Term,
 }
 
 /// What a new leader knows of how its term began.
@@ -213,7 +219,7 @@ impl PagingState {
         rules: impl Fn(&str) -> bool,
         explain: impl Fn(&Reason, &[SiteId]) -> String,
     ) -> Self {
-        let Notes { checkpoint, mut recent, heard, receivers, addresses } = notes;
+        let Notes { checkpoint, mut recent, heard, receivers, addresses, unpaged_term } = notes;
         // A write that was given up may land late and put an earlier note back. The other notes are then ahead of it.
         let (lineage, mut last_page) = (checkpoint.lineage, checkpoint.last_page);
         let written_in = checkpoint.written_in();
@@ -226,25 +232,31 @@ impl PagingState {
         }
         is_old |= receivers.values().any(|it| it.lineage == lineage && it.last_page() > last_page);
         let changed = Vec::from_iter(addresses.iter().filter(|it| it.has_changed(&checkpoint.addresses)));
-        let has_same_receivers = checkpoint.outboxes.keys().eq(receivers.keys()) && changed.is_empty();
+        // If paging has been off since the notes were written, every receiver is new.
+        let was_off = unpaged_term > written_in;
+        let has_same_receivers =
+            checkpoint.outboxes.keys().eq(receivers.keys()) && changed.is_empty() && !was_off;
         recent.rules.retain(|rule, _| rules(rule));
         recent.early.retain(|page| rules(page.alert.rule()));
-        let is_hearing_unknown = heard.is_none() || is_old;
+        let is_hearing_unknown = heard.is_none() || is_old || was_off;
         let feed = Feed::new(takeover.alertmanagers, heard.unwrap_or_default(), takeover.now_ms);
         let book = Book { bounds, feed, fleet: takeover.fleet.clone(), ..Book::default() };
         let mut paging = Self::restore(book, checkpoint, recent, &receivers, &rules);
         paging.book.last_page += skipped;
+        paging.book.dismiss_receivers(takeover.now_ms, |name| receivers.contains_key(name) && !was_off);
         paging.book.feed.note_inherited(is_old || is_cold);
         if is_old || !has_same_receivers || paging.book.log.lineage == 0 {
             paging.book.log = Log::starting(takeover.lineage);
         }
+        let start = Epoch::start_of(takeover.term);
+        // Mending a restore can take several terms.
+        if is_old || is_cold || news.stored.lineage.has_unknown_past {
+            paging.book.adoptions = Adoptions::after_a_loss_before(start);
+        }
         if is_old || is_cold {
-            let start = Epoch::start_of(takeover.term);
             paging.doubt_before(start);
             let read =
                 news.changes.iter().map(|it| it.epoch).filter(|it| (paging.book.epoch..start).contains(it));
-            let last = read.clone().next_back().unwrap_or(paging.book.epoch);
-            paging.book.adoptions = Adoptions::after_losing(Epoch(last.0 + 1)..start);
             paging.blanks.add_between(paging.book.epoch, read.chain([start]));
         }
         // The history that is replayed on an old note has incidents that were paged long ago. Only the last page of each
@@ -263,6 +275,7 @@ impl PagingState {
         // With another query it may be another receiver, which has heard of nothing.
         changed.into_iter().for_each(|address| paging.book.repeat_firing(&address.receiver));
         paging.set_receivers(receivers.keys().map(String::as_str));
+        receivers.keys().for_each(|receiver| paging.book.welcome_back(receiver, takeover.now_ms));
         (paging.term, paging.addresses) = (takeover.term, addresses);
         paging
     }
@@ -347,6 +360,7 @@ impl PagingState {
             alerts: self.book.alerts.all().chain(resolved).cloned().collect(),
             last_page: self.book.last_page,
             outboxes: self.book.outboxes.iter().map(outbox).collect(),
+            absent: self.book.absent.of(|_| true),
             addresses: self.addresses.clone(),
             waits: self.tickets.waits(),
             doubted_before: self.incidents.doubted_before,
@@ -356,6 +370,7 @@ impl PagingState {
             .alerts
             .counts()
             .chain(self.book.resolved.counts())
+            .chain(self.book.absent.sizes())
             .chain(self.book.outboxes.values().flat_map(Outbox::sizes));
         Snapshot { saved, crowded: largest(sizes, self.book.bounds.slice) }
     }

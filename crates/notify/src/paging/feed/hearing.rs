@@ -53,6 +53,13 @@ impl Heard {
 struct Showing {
     firing: Arc<Alert>,
     resolved: Option<Arc<Alert>>,
+    ended_unheard: bool,
+}
+
+impl Showing {
+    fn of(firing: &Arc<Alert>) -> Self {
+        Self { firing: firing.clone(), resolved: None, ended_unheard: false }
+    }
 }
 
 /// One rule's incidents that no replica has taken.
@@ -86,15 +93,15 @@ impl Hearing {
         if alert.may_have_ended() {
             unheard.incidents.remove(&id);
         } else if alert.is_firing() && !was_firing && !self.saved.has(alert.rule(), id) {
-            unheard.incidents.entry(id).or_insert(Showing { firing: alert.clone(), resolved: None });
+            unheard.incidents.entry(id).or_insert(Showing::of(alert));
         }
         let is_unheard = unheard.incidents.contains_key(&id);
         let Some(showing) = unheard.incidents.get_mut(&id).or(self.shown.get_mut(&id)) else { return true };
         unheard.finished -= usize::from(is_unheard && showing.resolved.is_some());
         if alert.is_firing() {
-            *showing = Showing { firing: alert.clone(), resolved: None };
+            *showing = Showing::of(alert);
         } else {
-            showing.resolved = Some(alert.clone());
+            (showing.resolved, showing.ended_unheard) = (Some(alert.clone()), is_unheard);
             unheard.finished += usize::from(is_unheard);
         }
         alert.is_firing()
@@ -141,14 +148,15 @@ impl Hearing {
         heard
     }
 
-    /// The resolutions that have waited for long enough.
-    pub fn release(&mut self, now_ms: u64) -> Vec<Arc<Alert>> {
+    /// The resolutions that have waited for long enough, each with whether its incident was over before it was first taken.
+    pub fn release(&mut self, now_ms: u64) -> Vec<(Arc<Alert>, bool)> {
         let due = self.due.extract_if(..=(now_ms, Epoch(u64::MAX)), |_| true).take(RELEASED_MAX);
         let (recorded, unrecorded): (Vec<_>, Vec<_>) = due.map(|(_, id)| id).partition(|id| {
             self.shown.get(id).is_none_or(|showing| self.saved.has(showing.firing.rule(), *id))
         });
         self.due.extend(unrecorded.into_iter().map(|id| (now_ms + RECHECK_MS, id)));
-        recorded.into_iter().filter_map(|id| self.shown.remove(&id)?.resolved).collect()
+        let released = recorded.into_iter().filter_map(|id| self.shown.remove(&id));
+        released.filter_map(|it| Some((it.resolved?, it.ended_unheard))).collect()
     }
 
     /// The resolutions of all finished incidents that are unheard of, which then stay so.

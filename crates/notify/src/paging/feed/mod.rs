@@ -39,8 +39,10 @@ impl Feed {
     /// The next request to a replica, if one is due.
     pub(super) fn next(&mut self, nth: usize, now_ms: u64) -> Option<Vec<Arc<Alert>>> {
         if self.replicas[nth].duty.is_trusted(now_ms) {
-            for resolved in self.hearing.release(now_ms) {
-                self.replicas.iter_mut().for_each(|replica| replica.push(&resolved, false));
+            for (resolved, is_overdue) in self.hearing.release(now_ms) {
+                for replica in &mut self.replicas {
+                    if is_overdue { replica.push_overdue(&resolved) } else { replica.push(&resolved, false) }
+                }
             }
         }
         self.replicas[nth].next(now_ms)

@@ -35,7 +35,7 @@ pub(super) struct Pace {
     ebb: Direction,
     is_large: bool,
     /// Whether a change has come that may not be held back, and so takes the others along.
-    is_overruled: bool,
+    pub is_overruled: bool,
     released_ms: Option<u64>,
 }
 

@@ -111,6 +111,10 @@ impl Queue {
         }
     }
 
+    pub fn overrule_pace(&mut self) {
+        self.pace.is_overruled = true;
+    }
+
     /// Lets go of what its pace no longer holds back.
     pub fn keep_pace(&mut self, now_ms: u64) {
         let open = self.count(&[Stage::Changed, Stage::Reworded, Stage::Open]);

@@ -40,6 +40,12 @@ impl Replica {
         self.queues.entry(alert.rule().to_owned()).or_default().push(alert, is_old);
     }
 
+    /// Takes in a resolution that has waited as long as its page did, and that no pace may hold back again.
+    pub(super) fn push_overdue(&mut self, resolved: &Arc<Alert>) {
+        self.push(resolved, false);
+        self.with_queue(&resolved.labels, Queue::overrule_pace);
+    }
+
     /// The news, the updates, and once a second what has gone longest without a repeat. In each, the rules take turns.
     pub(super) fn next(&mut self, now_ms: u64) -> Option<Vec<Arc<Alert>>> {
         self.queues.retain(|_, queue| {

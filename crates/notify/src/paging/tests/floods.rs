@@ -413,3 +413,26 @@ fn a_storms_checkpoint_has_each_alert_once() {
     world.land(world.checkpoint());
     assert_eq!(String::from_utf8_lossy(&world.store["pages"]).matches("summary").count(), 1500);
 }
+
+/// See journal/bugs/backlogs-drop-pages.md.
+#[test]
+#[should_panic(expected = "incidents were never paged")]
+fn every_incident_is_paged_however_long_its_webhook_was_away() {
+    let mut world = World::new(TIGHT);
+    (0..400).for_each(|nth| world.turn("keyed", nth / 2..nth / 2 + 1));
+    world.settle();
+    world.assert_right();
+    assert_eq!(world.heard.len(), 400, "incidents were never paged");
+}
+
+/// See journal/bugs/incident-that-opens-with-a-storm-waits-in-it.md.
+#[test]
+#[should_panic(expected = "they leave one at a time")]
+fn the_groups_of_a_storm_are_paged_side_by_side() {
+    let mut world = World::new(Bounds::default());
+    world.commit_together("keyed", 0..200);
+    world.catch_up();
+    world.land(world.checkpoint());
+    world.begin_to_deliver();
+    assert!(world.deliver(|_| Answer::Takes), "they leave one at a time");
+}

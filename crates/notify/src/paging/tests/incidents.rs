@@ -187,3 +187,33 @@ fn a_ticket_that_a_clock_dated_in_the_future_opens_and_ends_by_the_right_time() 
         assert_eq!(story.first_alert().ends_at_unix_ms, Some(30_000));
     }
 }
+
+#[test]
+fn a_restart_that_forgets_rejected_records_does_not_close_their_ticket() {
+    let mut story = Story::new("");
+    let recent = RecentInput { rejected: 100_000, ..RecentInput::default() };
+    story.oslo.input = Some(InputHealth { rejected: 100_000, recent, ..InputHealth::default() });
+    story.expect(0, "", &["+SafezoneRecordsRejected oslo"]);
+    story.oslo.input = Some(InputHealth::default());
+    [1, 10, 299].into_iter().for_each(|at_s| story.expect(at_s, "", &[]));
+    story.expect(303, "", &["-SafezoneRecordsRejected oslo"]);
+}
+
+#[test]
+fn a_page_that_is_not_across_names_the_sites_that_are_missing_now() {
+    let mut story = Story::new("");
+    story.expect(0, "partly-across", &["+narrow"]);
+    let reason = Reason::Undefined(Undefined::TooFewRecords);
+    story.store_change(1, Group::default(), Status::Uncertain { reason, missing: Vec::new(), partial: None });
+    story.expect(1, "", &[]);
+    assert_eq!(story.first_alert().evidence.missing_sites, [""; 0]);
+}
+
+#[test]
+fn the_resolution_of_a_forgotten_key_speaks_of_no_wait() {
+    let mut story = Story::new("by = ['key']");
+    story.store_group(0, "acme", "firing");
+    story.store_change(1, key("acme"), Status::Safe(Decision { across: false, ..decision(true) }));
+    story.expect(1, "", &["+narrow acme", "-narrow acme"]);
+    assert!(story.first_alert().evidence.summary.ends_with("but it is no longer watched"));
+}

@@ -149,3 +149,26 @@ fn a_group_that_relapses_while_its_recovery_is_held_back_is_never_without_a_page
     assert_eq!([storm.step(22, 1..2, 0..0), storm.step(100, 0..0, 0..0)], [599, 599]);
     assert_eq!(storm.step(101, 0..0, 1..2), 598);
 }
+
+#[test]
+fn an_incident_that_ends_while_it_is_held_back_is_not_held_back_twice() {
+    let (mut storm, bounds) = (Storm::of(0..600), Bounds::default());
+    let short = Alert {
+        incident: Some(Incident { id: Epoch(1), ..Incident::opening_at(Tick(0)) }),
+        ..Alert::clone(&firing("r", 9999, 10, true))
+    };
+    let mut was_shown = false;
+    // Groups fire and recover all the time, so each update waits its whole minute.
+    for (at_s, key) in (1..=76).zip(0..) {
+        match at_s {
+            10 => storm.feed.push(&Arc::new(short.clone()), false, &bounds),
+            16 => storm.feed.push(&Arc::new(short.resolved(16_000, Evidence::default())), true, &bounds),
+            _ => {}
+        }
+        storm.step(at_s, 600 + key..601 + key, key..key + 1);
+        was_shown |= storm.open.contains(&short.labels);
+        let heard = storm.feed.heard(Epoch(was_shown.into()), [].into_iter()).unwrap();
+        storm.feed.note_saved(heard);
+    }
+    assert!(was_shown && !storm.open.contains(&short.labels), "it is open a minute after its end");
+}

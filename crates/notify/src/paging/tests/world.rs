@@ -294,12 +294,17 @@ impl World {
             recent: read(store, "recent"),
             heard: read(store, "heard"),
             receivers,
-            addresses: Vec::new(),
+            ..Notes::default()
         };
         (self.paging, self.crowded) =
             PagingState::take_over_uncrowded(notes, self.takeover.clone(), self.bounds, news, |_, _| {
                 String::new()
             });
+    }
+
+    /// The sites have shown that the store was restored.
+    pub fn prove_restore(&mut self) {
+        Arc::make_mut(&mut self.stored.lineage).has_unknown_past = true;
     }
 
     pub fn takeovers(&self) -> u64 {

@@ -1,0 +1,8 @@
+# A page whose request failed can come again after more than 1,000 others
+
+**Open.** Known as "Repeats past 1,000 ids". Found by the outside review of ff81bee6, by reading.
+
+**How it shows.** A receiver takes a page, and its answer is lost. If it remembers only the last 1,000 ids of all alerts, it can take the next try for a new page.
+
+**Why the sender cannot mend it.** It must try that page until it is answered, and must not hold back other groups' pages for it. If answers to that one page keep being lost, any number of others pass, however often progress is recorded.
+A receiver that keeps each alert's last id, as [the reference](../../docs/reference/webhooks.md) asks, is not affected.
