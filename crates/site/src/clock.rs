@@ -22,6 +22,9 @@ const AGREEMENT_MS: u64 = 1_000;
 /// Batches that were stamped more than this too early leave the window so soon that they count as lost.
 const HARMLESS_STEP_MS: i64 = 10_000;
 
+/// A quick reboot puts the open tick up to this far ahead. Any further, and the batches that pile up in it falsify the sums.
+pub const PILES_UP_TICKS: u64 = AHEAD_TICKS + 10;
+
 /// The [`guess`] of a site that starts. Certificates are judged by it too, since a link is needed to ask for the time.
 pub fn first_guess(state_file: &Path) -> std::io::Result<(Clock, bool)> {
     let (guess, is_sure) = guess(StateFile::open(state_file)?.get(), machine_now());
@@ -119,6 +122,13 @@ impl Core {
     /// Whether the time is still a guess that could be taken back at no cost.
     pub fn may_rewind(&self) -> bool {
         !self.clock.is_confirmed() && !self.has_stamped()
+    }
+
+    /// Whether a batch would get a tick so far ahead that it should have left every window by then.
+    pub fn would_stamp_too_late(&mut self) -> bool {
+        let now = self.now();
+        let reach = self.sequencer.rules(now).longest_window_ticks().max(PILES_UP_TICKS);
+        self.clock.is_set() && self.sequencer.open_tick() > now.tick() + reach
     }
 
     /// What is to follow the `saved` [`State::guessed_after`].

@@ -287,7 +287,7 @@ impl Api {
         // A shipper shares either this machine's clock or the fleet's time.
         let clocks_unix_ms = [now, safezone_net::machine_now()].map(|it| it.unix_ms.cast_signed());
         decoded.drop_late(clocks_unix_ms, decoders.max_age_ms);
-        if upload.is_backlog {
+        if upload.is_backlog || lock(&self.shared.core).would_stamp_too_late() {
             decoded.drop_all_as_late();
         }
         let Decoded { batch, flaws, .. } = decoded;

@@ -7,11 +7,11 @@ use safezone_protocol::Tick;
 
 use super::Writer;
 use super::room::LOG_DIR;
+use crate::clock::PILES_UP_TICKS;
 use crate::inbox::Requests;
 use crate::log::{Log, Place};
 use crate::recovery::{self, Recovered};
 use crate::sequencer::Horizon;
-use crate::sequencer::horizon::AHEAD_TICKS;
 use crate::state::State;
 use crate::{files, lock};
 
@@ -36,7 +36,7 @@ impl Writer {
             self.unseal_after(sealed_at_start).context("cannot take back the ticks that were sealed too soon")
         } else if now + self.rules.longest_window_ticks().max(MAX_WAIT_TICKS) < open {
             self.begin_new_log(now).context("cannot begin a new log")
-        } else if open > now + AHEAD_TICKS + UNHEARD_TICKS {
+        } else if open > now + PILES_UP_TICKS {
             self.doubt_through(open);
             Ok(())
         } else {

@@ -182,3 +182,26 @@ fn input_that_piles_up_in_one_tick_after_a_guess_that_was_ahead_is_not_taken_for
     site.pass(61_000);
     assert_eq!(site.window().1, Some(Caveat::LostInput));
 }
+
+#[test]
+fn no_more_than_a_window_of_input_piles_up_after_a_guess_that_was_ahead() {
+    let (mut site, _) = site();
+    doubt(&site);
+    correct(&mut site, -9 * MINUTE_MS.cast_signed());
+    for (minutes, is_turned_away) in [(0, true), (3, true), (2, false)] {
+        site.pass(minutes * MINUTE_MS);
+        assert_eq!(lock(&site.writer.shared.core).would_stamp_too_late(), is_turned_away);
+    }
+}
+
+/// See journal/bugs/start-on-a-fast-clock-piles-records-into-one-tick.md.
+#[test]
+#[should_panic(expected = "they share a tick")]
+fn batches_keep_their_distance_after_a_guess_that_was_ahead() {
+    let (mut site, _) = site();
+    doubt(&site);
+    correct(&mut site, -60_000);
+    let first = site.take_x(1).tick;
+    site.pass(30_000);
+    assert_ne!(site.take_x(1).tick, first, "they share a tick");
+}
