@@ -13,3 +13,12 @@ eight runs of 40 s did not fail. The product did not change.
 
 **`a_small_fleet_meets_the_traffic_targets…`** was stopped by the test runner after ten minutes, in a run on twelve busy cores. It is deterministic, and had not hung: in a release build its runs take 871 s of processor time at `1551cbac`,
 and 905 s at `8f27b89c`. The runner now starts it first, and gives it 25 minutes. Its targets and its workload are the same.
+
+**Four tests were then mended or tried together.** Each passed 50 runs of 50 at `f175f06d`, on four cores that they shared with each other, with builds and with other tests. No limit changed.
+
+| Test | Cause | Change |
+|---|---|---|
+| `a_new_leader_pages_for_another_rule_while_it_waits_for_a_floods_checkpoint` | [A storm took the whole window](bugs/fresh-storm-blocks-a-webhook.md) | The product keeps room |
+| `crowds_that_wait_for_no_turn_delay_no_alert…` | By reading: a status waited for many pipelined requests of each of 400 connections | Pipelined requests take turns. `a_crowd_that_pipelines_its_requests_holds_up_no_client_that_asks_one_at_a_time` counts them |
+| `epochs_rise_though_a_lone_coordinator…`, and its twins on etcd | The test wiped the store while its clients were still fetching a cut | It waits for those cuts |
+| `a_day_with_a_gradual_storm…` | Not traced. It failed once on a starved machine, and did not fail here | None |

@@ -11,8 +11,11 @@ A replica is at work while it takes alerts and its own notifications succeed. On
 
 **Tests.** `pages::replicas` runs real clusters of two and three: an ordinary incident; either replica lost in it, also with the leader; and a short incident while the first replica is dead or cannot reach on-call.
 
-**Cost.** An existing Alertmanager needs the new inhibition and route. Each clustered replica gets two more small requests a second. While any receiver of the first replica keeps failing, both notify, and pages may repeat.
-If that receiver hangs, its failure shows only after 10 s, and an incident that is shorter than that reaches on-call through neither replica.
+**Cost.** An existing Alertmanager needs the new inhibition and route. Each clustered replica gets two more small requests a second. For a minute after the first replica has left any notification undelivered, both notify, and pages may repeat.
+Its metrics cannot tell that from a resolution which a receiver skips, so on a shared Alertmanager this can happen with no fault.
+
+**What failed.** At first a replica was relieved only once its count of failed requests kept rising. A tester of that fix lost a page of 15 s with `standby_alertmanager_loses_a_page_while_the_first_hangs`: a request that hangs fails only after 10 s or more.
+Now a replica must show that it has delivered what it began, and a short incident's resolution waits for that.
 
 **Weighed, and not built.**
 

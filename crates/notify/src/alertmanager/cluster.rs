@@ -6,7 +6,6 @@
 //! It still gets them all, and has them at hand when it takes over.
 
 use std::collections::HashMap;
-use std::ops::RangeInclusive;
 use std::sync::{Mutex, PoisonError};
 
 use reqwest::header::HeaderMap;
@@ -14,7 +13,7 @@ use safezone_net::now;
 use tokio::time::sleep;
 
 use super::body::standby_body;
-use super::status::{Status, failed_notifications};
+use super::status::{Status, undelivered_notifications};
 use super::{Informer, TIMEOUT};
 use crate::Source;
 
@@ -28,14 +27,11 @@ const AT_WORK_MS: u64 = 8000;
 /// A new leader has heard from every replica that is at work within this long.
 const ROLL_CALL_MS: u64 = 3000;
 
-/// A replica whose own notifications have kept failing for this long is not at work.
-const FAILING_MS: u64 = 3000;
+/// A replica that has left a notification undelivered for this long is not at work.
+const STUCK_MS: u64 = 3000;
 
-/// If they do keep failing, a peer has taken over by this long after the first, however Alertmanager spaces its tries.
-const RELIEVED_WITHIN_MS: u64 = 12_000;
-
-/// Alertmanager gives a notification 10 s, so failures that go on are never further apart than this.
-const FAILURES_APART_MS: u64 = 12_000;
+/// It stays so for this long. The example routes have it try again several times by then.
+const RELIEVED_MS: u64 = 60_000;
 
 /// Until when each replica counts as at work, by its name in its cluster.
 #[derive(Default)]
@@ -49,22 +45,27 @@ pub(super) enum Role {
     Undecided,
 }
 
-/// A replica's failed notifications.
+/// Whether a replica delivers the notifications that it begins. A request that hangs counts as failed only much later.
 #[derive(Default)]
-pub(super) struct Failures {
-    count: Option<f64>,
-    /// The first and the last time that the count rose, while it keeps doing so.
-    spell_ms: Option<RangeInclusive<u64>>,
+pub(super) struct Deliveries {
+    /// How many were undelivered when it last had none under way, and when that was.
+    settled: Option<(f64, u64)>,
+    relieved_until_ms: u64,
 }
 
-impl Failures {
-    fn note(&mut self, now_ms: u64, count: Option<f64>) -> Option<RangeInclusive<u64>> {
-        self.spell_ms.take_if(|spell| now_ms > spell.end() + FAILURES_APART_MS);
-        if self.count.is_some() && count > self.count {
-            self.spell_ms = Some(self.spell_ms.as_ref().map_or(now_ms, |spell| *spell.start())..=now_ms);
+impl Deliveries {
+    /// Gives the time up to which its notifications have been delivered, or been left to a peer.
+    fn note(&mut self, now_ms: u64, undelivered: f64) -> u64 {
+        let (count, since_ms) = self.settled.get_or_insert((undelivered, now_ms));
+        let is_under_way = undelivered > *count;
+        if is_under_way && now_ms >= *since_ms + STUCK_MS {
+            self.relieved_until_ms = now_ms + RELIEVED_MS;
         }
-        self.count = count.or(self.count);
-        self.spell_ms.clone()
+        // The peer has as long again to take over.
+        if !is_under_way || now_ms >= *since_ms + 2 * STUCK_MS {
+            (*count, *since_ms) = (undelivered, now_ms);
+        }
+        *since_ms
     }
 }
 
@@ -82,7 +83,7 @@ impl Roster {
 
 impl<S: Source> Informer<'_, S> {
     /// Decides whether this replica is to notify, and tells it and the feed.
-    pub(super) async fn take_role(&self, status: &Status, failures: &mut Failures) -> Role {
+    pub(super) async fn take_role(&self, status: &Status, deliveries: &mut Deliveries) -> Role {
         let (now_ms, earlier, is_alone) =
             (self.now_ms(), &status.earlier_peers, self.session.args.alertmanager.len() == 1);
         let is_roll_call = !is_alone && !earlier.is_empty() && now_ms < ROLL_CALL_MS;
@@ -113,21 +114,21 @@ impl<S: Source> Informer<'_, S> {
             });
         }
         if !is_alone {
-            self.note_work(name, failures).await;
+            self.note_work(name, deliveries).await;
         }
         role
     }
 
-    async fn note_work(&self, name: &str, failures: &mut Failures) {
-        let (count, now_ms) = (failed_notifications(self.to).await, self.now_ms());
-        let spell = failures.note(now_ms, count);
-        if let Some(spell) = &spell {
-            // A short incident must still be open when a peer takes over.
-            self.with_replica(|replica| replica.duty.doubt_until(spell.start() + RELIEVED_WITHIN_MS));
-        }
-        if spell.is_some_and(|spell| spell.end() - spell.start() >= FAILING_MS) {
+    /// A replica is at work only for as long as it shows that it is.
+    async fn note_work(&self, name: &str, deliveries: &mut Deliveries) {
+        let now_ms = self.now_ms();
+        let proved_ms = undelivered_notifications(self.to).await.map(|count| deliveries.note(now_ms, count));
+        self.with_replica(|replica| replica.duty.proved_through_ms = proved_ms);
+        if now_ms < deliveries.relieved_until_ms {
             self.roster.note(name, now_ms);
-        } else if !self.with_replica(|replica| replica.duty.is_failing()) {
+            // A short incident must stay open until the peer has waited for this one.
+            self.with_replica(|replica| replica.duty.note_busy_until(now_ms + PEER_TIMEOUT_MS));
+        } else if proved_ms.is_some() && !self.with_replica(|replica| replica.duty.is_failing()) {
             self.roster.note(name, now_ms + AT_WORK_MS);
         }
     }

@@ -113,8 +113,10 @@ impl Comparison {
         // One that was repeated lately may be another fleet's, or may have resolved since it was listed.
         let left_ms = unix_ms(&held.ends_at).saturating_sub(asked_unix_ms);
         let is_overdue = left_ms < ALERT_LIFETIME_MS - ABANDONED_MS / 2;
-        let is_abandoned = held.labels.get(FLEET) == Some(fleet)
-            && (ABANDONED_MS..ALERT_LIFETIME_MS - ABANDONED_MS).contains(&left_ms);
+        let epoch = held.annotations.get("epoch").and_then(|epoch| epoch.parse().ok()).map(Epoch);
+        let is_ours = held.labels.get(FLEET) == Some(fleet)
+            || epoch.is_some_and(|it| paging.may_have_lost(&held.labels, it, stored));
+        let is_abandoned = is_ours && (ABANDONED_MS..ALERT_LIFETIME_MS - ABANDONED_MS).contains(&left_ms);
         match fate {
             Fate::Over => self.forgotten.push(held),
             // Its rule or its site is gone from the store, and it would otherwise fire for the rest of its lifetime.

@@ -9,7 +9,7 @@ use safezone_net::now;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout};
 
-use super::cluster::{Failures, Role};
+use super::cluster::{Deliveries, Role};
 use super::status::Status;
 use super::{ASK_EVERY, Informer, RETRY};
 use crate::Source;
@@ -44,12 +44,12 @@ impl<S: Source> Informer<'_, S> {
         let note = timeout(RETRY, read::<Option<Repeated>>(&**self.session.source, &name));
         let (note, mut fresh) = tokio::join!(note, Status::of(self.to));
         let (mut note, mut known, mut mending) = (note.unwrap_or_default(), None::<Status>, Mending::Done);
-        let (mut failures, mut was_silent) = (Failures::default(), note.is_some_and(|it| it.stands_by));
+        let (mut deliveries, mut was_silent) = (Deliveries::default(), note.is_some_and(|it| it.stands_by));
         loop {
             let last_start = known.as_ref().map(|status| status.started);
             known = fresh.or(known);
             if let Some(status @ &Status { started, .. }) = known.as_ref() {
-                let role = self.take_role(status, &mut failures).await;
+                let role = self.take_role(status, &mut deliveries).await;
                 let repeated = Repeated { started, stands_by: role == Role::StandsBy };
                 let is_silent = role != Role::Notifies;
                 if last_start.is_some_and(|last| last != started) || (was_silent && !is_silent) {

@@ -37,12 +37,16 @@ impl Status {
     }
 }
 
-/// How many of its requests to its own receivers have failed since it started.
-pub(super) async fn failed_notifications(to: &Destination) -> Option<f64> {
+/// How many notifications it has begun since it started, and not delivered.
+pub(super) async fn undelivered_notifications(to: &Destination) -> Option<f64> {
     let metrics = String::from_utf8(to.get_beside("../../metrics", TIMEOUT).await?).ok()?;
-    let series =
-        metrics.lines().filter(|it| it.starts_with("alertmanager_notification_requests_failed_total"));
-    Some(series.filter_map(|line| line.rsplit(' ').next()?.parse::<f64>().ok()).sum())
+    let total = |name: &str| {
+        let series = metrics.lines().filter(|line| line.starts_with(name));
+        series.filter_map(|line| line.rsplit(' ').next()?.parse::<f64>().ok()).reduce(|sum, it| sum + it)
+    };
+    let requests = total("alertmanager_notification_requests_total")?;
+    let delivered = requests - total("alertmanager_notification_requests_failed_total")?;
+    Some(total("alertmanager_notifications_total")? - delivered)
 }
 
 /// Alertmanager gives this time in its host's zone, as in `2027-01-06T06:44:50.095+01:00`.

@@ -84,6 +84,13 @@ impl PagingState {
         }
     }
 
+    /// Whether an alert whose last change had this `epoch` looks like one of a store that was lost, with the fleet's name.
+    pub(crate) fn may_have_lost(&self, listed: &Labels, epoch: Epoch, stored: &Stored) -> bool {
+        let is_about_ours = listed.get("rule").is_some_and(|name| self.rule(name).is_some())
+            || stored.fleet.sites.iter().any(|site| listed.get("site") == Some(&site.name));
+        listed.get(FLEET).is_some() && is_about_ours && self.blanks.contain(epoch)
+    }
+
     /// `listed` are its labels in Alertmanager. It `was_superseded` if an earlier call said so.
     pub(crate) fn fate_of(
         &self,

@@ -96,7 +96,9 @@ impl Incidents {
         if has_gap || has_missed_edit || has_new_term || self.rules.is_none() {
             self.unchecked.extend(set.rules().iter().map(|it| it.name.clone()).filter(|it| rules(it)));
         }
-        book.adoptions.is_loss_proved |= news.stored.lineage.has_unknown_past;
+        // Each term adds to the skipped epochs, and a restore that is proved empties them. Its unknown past may be over at once.
+        let lineage = &news.stored.lineage;
+        book.adoptions.is_loss_proved |= lineage.has_unknown_past || lineage.skipped.is_empty();
         self.tables.clone_from(&news.stored.tables);
         let has_new_rules = self.rules.as_ref().is_none_or(|(known, _)| !Arc::ptr_eq(known, set));
         if has_new_rules {

@@ -297,6 +297,7 @@ impl PagingState {
         let blanks = if recent.term > saved.term { recent.blanks.clone() } else { saved.blanks };
         let mut paging = Self { book: Book { epoch, last_page, ..book }, blanks, ..Self::default() };
         let Self { book, incidents, tickets, .. } = &mut paging;
+        book.absent = saved.absent;
         book.load(saved.alerts, saved.unshown);
         incidents.taken_through = saved.ahead.into_iter().filter(|(rule, _)| rules(rule)).collect();
         incidents.gap_after = saved.gap_after;

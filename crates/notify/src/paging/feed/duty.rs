@@ -17,6 +17,8 @@ pub(crate) struct Duty {
     pub is_silent: bool,
     /// It may have lost resolutions that have yet to be sent again.
     pub is_mending: bool,
+    /// The time up to which it is known to have delivered its notifications, if that is being watched.
+    pub proved_through_ms: Option<u64>,
     contact: Contact,
     /// Until then nothing shows that it has notified.
     doubted_until_ms: u64,

@@ -38,8 +38,9 @@ impl Feed {
 
     /// The next request to a replica, if one is due.
     pub(super) fn next(&mut self, nth: usize, now_ms: u64) -> Option<Vec<Arc<Alert>>> {
-        if self.replicas[nth].duty.is_trusted(now_ms) {
-            for (resolved, is_overdue) in self.hearing.release(now_ms) {
+        let duty = &self.replicas[nth].duty;
+        if duty.is_trusted(now_ms) {
+            for (resolved, is_overdue) in self.hearing.release(duty.proved_through_ms.unwrap_or(now_ms)) {
                 for replica in &mut self.replicas {
                     if is_overdue { replica.push_overdue(&resolved) } else { replica.push(&resolved, false) }
                 }

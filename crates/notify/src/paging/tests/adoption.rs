@@ -160,7 +160,7 @@ fn an_incident_that_begins_just_as_the_notes_are_lost_does_not_adopt_the_page_of
 fn an_incident_keeps_its_page_although_another_term_begins_before_it_is_found_again() {
     for next_term in [World::stop_for_long, |world: &mut World| world.fail_over_in_doubt("other")] {
         for (mut alertmanager, mut world, id) in after_each_loss() {
-            world.prove_restore();
+            world.prove_restore(false);
             alertmanager.run(&mut world, 2);
             next_term(&mut world);
             world.publish_as(id, "replaced");
@@ -177,7 +177,7 @@ fn a_page_that_the_store_has_as_held_is_kept_only_if_that_is_a_backup() {
         alertmanager.run(&mut world, 3);
         world.stop_for_long();
         if is_backup {
-            world.prove_restore();
+            world.prove_restore(true);
         }
         world.publish_as(alert_id("plain", 0), "replaced");
         assert_eq!(alertmanager.run(&mut world, 5), told);

@@ -271,15 +271,32 @@ fn a_page_stays_open_for_weeks_after_the_coordinators_are_gone() {
     assert_eq!(alertmanager.run(&mut world, 0).len(), 1);
 }
 
+/// Whether a page that nobody has repeated for so many `minutes` is resolved.
+fn resolves(world: &mut World, rule: &str, fleet: &str, epoch: Epoch, minutes: u64) -> bool {
+    let held = serde_json::json!({
+        "labels": {"alertname": rule, "rule": rule, "safezone_fleet": fleet},
+        "annotations": {"epoch": epoch.to_string()},
+        "startsAt": "1970-01-01T00:00:00Z",
+        "endsAt": "1970-01-31T00:00:00Z",
+    });
+    let (mut comparison, now_ms, stored) = (Comparison::default(), minutes * 60_000, world.stored().clone());
+    comparison.add(serde_json::from_value(held).unwrap(), &mut world.paging, &stored, "ours", now_ms);
+    comparison.forgotten.iter().any(|it| it.end_ms(now_ms) <= now_ms)
+}
+
 #[test]
 fn an_alert_of_ours_whose_rule_is_gone_is_resolved_once_nobody_repeats_it() {
     let mut world = World::new(Bounds::default());
-    let stored = world.stored().clone();
-    for (fleet, minutes, resolved) in [("ours", 14, 0), ("ours", 16, 1), ("theirs", 16, 0)] {
-        let labels = serde_json::json!({"alertname": "gone", "rule": "gone", "safezone_fleet": fleet});
-        let held = serde_json::json!({"labels": labels, "startsAt": "1970-01-01T00:00:00Z", "endsAt": "1970-01-31T00:00:00Z"});
-        let (mut comparison, now_ms) = (Comparison::default(), minutes * 60_000);
-        comparison.add(serde_json::from_value(held).unwrap(), &mut world.paging, &stored, "ours", now_ms);
-        assert_eq!(comparison.forgotten.iter().filter(|it| it.end_ms(now_ms) <= now_ms).count(), resolved);
+    for (fleet, minutes, is_resolved) in [("ours", 14, false), ("ours", 16, true), ("theirs", 16, false)] {
+        assert_eq!(resolves(&mut world, "gone", fleet, Epoch(1), minutes), is_resolved);
     }
+}
+
+#[test]
+fn a_page_under_a_name_that_was_lost_with_the_store_is_resolved_and_a_dead_neighbours_is_not() {
+    let mut world = World::new(Bounds::default());
+    let lost = Epoch(world.stored().epoch.0 + 100);
+    world.start_cold(Default::default(), true);
+    let later = world.stored().epoch;
+    assert_eq!([lost, later].map(|epoch| resolves(&mut world, "plain", "other", epoch, 16)), [true, false]);
 }

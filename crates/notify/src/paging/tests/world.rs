@@ -97,6 +97,7 @@ impl World {
             heard: Vec::new(),
             last_heard: BTreeMap::new(),
         };
+        Arc::make_mut(&mut world.stored.lineage).skipped.push(Epoch(0)..Epoch::start_of(Term(1)));
         world.fail_over();
         world.land(world.checkpoint());
         world.land(world.hearing());
@@ -303,8 +304,9 @@ impl World {
     }
 
     /// The sites have shown that the store was restored.
-    pub fn prove_restore(&mut self) {
-        Arc::make_mut(&mut self.stored.lineage).has_unknown_past = true;
+    pub fn prove_restore(&mut self, is_judged: bool) {
+        let lineage = Arc::make_mut(&mut self.stored.lineage);
+        (lineage.has_unknown_past, lineage.skipped) = (!is_judged, Vec::new());
     }
 
     pub fn takeovers(&self) -> u64 {

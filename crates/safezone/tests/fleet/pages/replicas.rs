@@ -66,24 +66,36 @@ async fn an_incident_pages_once_and_resolves_whichever_alertmanager_is_lost_in_i
     futures::future::try_join_all(cases).await.map(drop)
 }
 
-async fn short_incident(is_first_dead: bool) -> Result<()> {
-    let mut rig = Rig::start(2).await?;
-    if !is_first_dead {
-        let nowhere = format!("http://{}", rig.cluster.free_address()?);
-        rig.route(0, &nowhere)?;
-    }
+/// What is wrong with the first replica.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Trouble {
+    IsDead,
+    IsRefused,
+    Hangs,
+}
+
+async fn short_incident(trouble: Trouble) -> Result<()> {
+    let (mut rig, mute) = (Rig::start(2).await?, std::net::TcpListener::bind("127.0.0.1:0")?);
+    let on_call = if trouble == Trouble::Hangs { mute.local_addr()? } else { rig.cluster.free_address()? };
+    // Its watchdog still gets through, so the page is the first notification that fails.
+    let routes = rig.cluster.dir().join("alertmanager-0.yml");
+    let divert = |line: &str| match line.split_once("http://").filter(|_| line.ends_with("/on-call")) {
+        Some((start, _)) => format!("{start}http://{on_call}/\n"),
+        None => format!("{line}\n"),
+    };
+    std::fs::write(&routes, String::from_iter(std::fs::read_to_string(&routes)?.lines().map(divert)))?;
     let mut running = form_cluster(&rig).await?;
-    if is_first_dead {
+    if trouble == Trouble::IsDead {
         running[0].kill()?;
     }
     rig.turn(1, "FIRING").await?;
     rig.turn(-1, "SAFE").await?;
-    rig.told(1).await?;
-    is_told_once(&rig, &format!("the first replica is dead: {is_first_dead}")).await
+    is_told_once(&rig, &format!("{trouble:?}")).await
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_short_incident_pages_although_the_first_alertmanager_is_dead_or_cannot_reach_on_call() -> Result<()>
 {
-    tokio::try_join!(short_incident(true), short_incident(false)).map(drop)
+    let cases = [Trouble::IsDead, Trouble::IsRefused, Trouble::Hangs].map(short_incident);
+    futures::future::try_join_all(cases).await.map(drop)
 }

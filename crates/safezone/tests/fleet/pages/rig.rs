@@ -37,7 +37,7 @@ impl Rig {
     }
 
     /// Has a replica notify this `receiver` from its next start.
-    pub fn route(&self, nth: usize, receiver: &str) -> Result<()> {
+    fn route(&self, nth: usize, receiver: &str) -> Result<()> {
         let routes = include_str!("../../../../../deploy/alertmanager/alertmanager.yml");
         let file = self.cluster.dir().join(format!("alertmanager-{nth}.yml"));
         Ok(std::fs::write(file, routes.replace("http://pager.example.com", receiver))?)
