@@ -8,10 +8,10 @@
 
 **Cause.** A retired site never hears of the edit that retires it, and the new sites were refused before they could name their edition.
 
-**Fix.** A greeting has the site's edition, in a line that earlier releases skip. A site that is no member counts as a witness. So does one that was turned away and still follows the edition in force. It takes two, as before.
+**Fix.** A greeting has the site's edition, in a line that earlier releases skip. The sites that are no members count as one witness together. So does each member that was turned away and still follows the edition in force. It takes two, as before.
 
-**Test.** `two_sites_that_cannot_link_show_that_the_store_has_lost_them_and_one_does_not` and `a_store_whose_members_have_all_been_replaced_is_behind`.
+**Test.** `strangers_show_that_the_store_has_lost_them_only_beside_a_member_that_was_retired` and `a_store_whose_members_have_all_been_replaced_is_behind`.
 
-**Cost.** Two sites with another fleet's data put the store behind before they are added. Two limits remain. The old members can be judged before the new sites have dialled, which takes them up to half a second. And one new site proves nothing if every retired one has restarted since the restore began.
+**Cost.** Two limits remain. The old members can be judged before the new sites have dialled, which takes them up to half a second. And new sites prove nothing if every old one has been retired and has restarted since it was last turned away.
 
-**Considered.** Believing a single stranger. One retired site could then make every rule UNCERTAIN.
+**Considered.** Believing a single stranger. One retired site could then make every rule UNCERTAIN. Believing two was tried, and [was a bug](two-strangers-stop-every-page-of-a-rule-with-a-table.md).

@@ -82,7 +82,7 @@ pub async fn apply(
     let (bytes, digest) = (file.len(), xxh3_64(&file));
     let call = call.asking(&format!("table {name} {digest}"));
     let edit = Edit { summary: format!("replaced the table {name}"), name, call, bytes };
-    edit.make(api, move |_, readers| Table::from_csv(&file, readers).map(Some)).await
+    edit.make(api, move |last, readers| Table::from_csv_replacing(last, &file, readers).map(Some)).await
 }
 
 /// Removes a table that no rule reads. Needs an admin token or one for the table.

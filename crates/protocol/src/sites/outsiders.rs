@@ -1,34 +1,37 @@
-//! What sites that cannot link show of edits that the store has lost.
+//! What sites that have been turned away show of edits that the store has lost.
 //!
 //! If sites were replaced after a backup, the store's members have not heard of that, and the sites that have are no members.
 
 use std::collections::BTreeMap;
 
-use crate::{Edition, Lineage};
+use crate::{Edition, Lineage, SiteId};
 
-/// Two are proof. More are kept so that the latest edition is likely to be among them.
-const OUTSIDERS_MAX: usize = 64;
-
-/// The editions of sites that coordinators have turned away, by their names.
 #[derive(Clone, Debug, Default)]
-pub(super) struct Outsiders(BTreeMap<String, Edition>);
-
-impl Outsiders {
-    /// True if this is news that tells against the store.
-    pub fn note(&mut self, name: String, edition: Edition, lineage: &Lineage) -> bool {
-        self.0.retain(|_, edition| tells_against(lineage, *edition));
-        tells_against(lineage, edition)
-            && self.0.len() < OUTSIDERS_MAX
-            && self.0.insert(name, edition) != Some(edition)
-    }
-
-    /// One edition for each site that tells against the store.
-    pub fn against<'a>(&'a self, lineage: &'a Lineage) -> impl Iterator<Item = Edition> + Clone + 'a {
-        self.0.values().copied().filter(|edition| tells_against(lineage, *edition))
-    }
+pub(super) struct Outsiders {
+    /// The latest edition that the store lacks, and that a site which is no member has named.
+    of_strangers: Option<Edition>,
+    /// The editions of the members that a coordinator has turned away.
+    of_members: BTreeMap<SiteId, Edition>,
 }
 
-/// Retiring a site makes a new edition. So if it still follows the one in force, the store has lost that edit.
-fn tells_against(lineage: &Lineage, edition: Edition) -> bool {
-    lineage.lacks(edition) || lineage.current() == Some(edition)
+impl Outsiders {
+    /// True if this is news.
+    pub fn note(&mut self, member: Option<SiteId>, edition: Edition, lineage: &Lineage) -> bool {
+        if let Some(site) = member {
+            return self.of_members.insert(site, edition) != Some(edition);
+        }
+        let latest = self.unknown_edition(lineage).max(Some(edition).filter(|it| lineage.lacks(*it)));
+        std::mem::replace(&mut self.of_strangers, latest) != latest
+    }
+
+    /// What the strangers follow. They may all be of another fleet, so together they are only one witness.
+    pub fn unknown_edition(&self, lineage: &Lineage) -> Option<Edition> {
+        self.of_strangers.filter(|edition| lineage.lacks(*edition))
+    }
+
+    /// The members that were turned away and still follow the edition in force. Retiring them made another, which the store lacks.
+    pub fn retired(&self, lineage: &Lineage) -> impl Iterator<Item = SiteId> {
+        let in_force = lineage.current();
+        self.of_members.iter().filter(move |(_, edition)| Some(**edition) == in_force).map(|(site, _)| *site)
+    }
 }

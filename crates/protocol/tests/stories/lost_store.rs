@@ -447,15 +447,17 @@ fn a_store_that_has_lost_a_row_calls_no_key_safe_and_pages_by_no_old_limit() {
 }
 
 #[test]
-fn two_sites_that_cannot_link_show_that_the_store_has_lost_them_and_one_does_not() {
+fn strangers_show_that_the_store_has_lost_them_only_beside_a_member_that_was_retired() {
     let lost = Edition { since: Tick(40), digest: 1, ..Edition::default() };
-    for is_second_retired in [false, true] {
-        let mut stage = Stage::settled(1);
-        (0..2).for_each(|_| assert!(stage.first().0.handle_outsider("new".into(), lost)));
+    for coordinators in [1, 3] {
+        let mut stage = Stage::settled(coordinators);
+        ["new", "other"]
+            .into_iter()
+            .for_each(|name| assert!(stage.first().0.handle_outsider(name.into(), lost)));
         stage.run(3_000);
         assert!(is_safe(&stage));
         let in_force = *stage.back_up().lineage.editions.last().unwrap();
-        stage.first().0.handle_outsider("other".into(), if is_second_retired { in_force } else { lost });
+        stage.first().0.handle_outsider("site-1".into(), in_force);
         assert_held(&mut stage);
     }
 }

@@ -126,7 +126,13 @@ impl Tables {
             check.of(row).map_err(|why| in_table(format!("the row of {:?}: {why}", row.key())))
         };
         table.rows().try_for_each(of_row)?;
-        Ok(table.lacks_for_pages(rule))
+        // A rule may narrow its keys, and a row that it leaves behind does no harm.
+        let unmatched = table.rows().find_map(|row| check.can_match(row).err()).map(in_table);
+        Ok(table
+            .lacks_for_pages(rule)
+            .into_iter()
+            .chain(unmatched)
+            .reduce(|one, other| format!("{one}; {other}")))
     }
 }
 
@@ -134,7 +140,7 @@ impl Table {
     /// Refuses the row of one key, if it does not suit a rule.
     pub fn check_row(&self, key: &str, rule: &Rule) -> Result<(), String> {
         let check = RowCheck::new(rule, self)?;
-        self.row(key).map_or(Ok(()), |row| check.of(row))
+        self.row(key).map_or(Ok(()), |row| check.of(row).and_then(|()| check.can_match(row)))
     }
 
     /// A warning, if a rule's templates read columns that it lacks.
@@ -172,10 +178,15 @@ impl<'a> RowCheck<'a> {
         }
     }
 
+    /// Refuses a row whose key no record can have.
+    pub fn can_match(&self, row: Row<'_>) -> Result<(), String> {
+        self.rule.check_can_match(&self.rule.by[self.places.in_by], row.key())
+    }
+
     pub fn of(&self, row: Row<'_>) -> Result<(), String> {
         let Self { rule, used, places, .. } = *self;
         let (key, name) = (row.key(), &rule.name);
-        rule.check_key(&rule.by[places.in_by], key)?;
+        rule.check_spelling(&rule.by[places.in_by], key)?;
         let read = |place: Option<usize>, column: &Column| {
             let Some(cell) = place.and_then(|place| row.cell(place)) else { return Ok(None) };
             number::read(cell)

@@ -18,6 +18,11 @@ const MAX_ROWS: usize = 10_000_000;
 impl Table {
     /// Reads a file whose first row names the columns. It must suit each of the rules that read it. An error names its line.
     pub fn from_csv(bytes: &[u8], readers: &[&Rule]) -> Result<Self, String> {
+        Self::from_csv_replacing(None, bytes, readers)
+    }
+
+    /// The same for a file that replaces a table. It may keep a row of that one which no key can match any more.
+    pub fn from_csv_replacing(last: Option<&Self>, bytes: &[u8], readers: &[&Rule]) -> Result<Self, String> {
         let text = str::from_utf8(bytes).map_err(|error| {
             let line = line_ends(&bytes[..error.valid_up_to()]) + 1;
             format!("line {line}: this is not UTF-8; save the file as \"CSV UTF-8\"")
@@ -38,6 +43,11 @@ impl Table {
             Row::write(record.used_cells(), &mut rows).map_err(mistake)?;
             for row in Row::all_in(&rows[start..]) {
                 checks.iter().try_for_each(|check| check.of(row)).map_err(mistake)?;
+                let unmatched = checks.iter().find_map(|check| check.can_match(row).err());
+                if let Some(why) = unmatched.filter(|_| last.is_none_or(|last| last.row(row.key()).is_none()))
+                {
+                    return Err(mistake(why));
+                }
             }
             if !keys.insert(xxh3_64(record.cells[0].text.as_bytes())) {
                 check_is_first(&record, from_the_top.clone())?;
@@ -87,7 +97,12 @@ fn check_shape(record: &Record<'_>, header: &Record<'_>, delimiter: char) -> Res
     }
     // One stray quote closes another. Whatever puts its header in quotes is a program, and closes them all.
     let lines = record.text.split(LINE_ENDS).filter(|line| !line.trim().is_empty());
-    let is_like_a_row = |line: &str| (columns..=header.cells.len()).contains(&line.split(delimiter).count());
+    let is_spaced = |line: &str| line.split(delimiter).skip(1).any(|cell| cell.starts_with(' '));
+    // Prose has a space after its commas, and a row only if the header has.
+    let is_like_a_row = |line: &str| {
+        (columns..=header.cells.len()).contains(&line.split(delimiter).count())
+            && (!is_spaced(line) || is_spaced(header.text))
+    };
     if record.cells.iter().any(|cell| cell.is_quoted)
         && !header.cells[0].is_quoted
         && lines.filter(|line| is_like_a_row(line)).count() > 1

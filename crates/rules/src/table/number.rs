@@ -32,9 +32,11 @@ pub(super) fn may_have_dot_for_thousands(cell: &str) -> bool {
     has_thousands(without_percent(cell), '.') && read(cell).is_ok()
 }
 
-/// Whether a cell is a number whose decimals follow a comma.
+/// Whether a cell is a number whose decimals follow a comma, and not a list such as `80,8080`.
 pub(super) fn has_decimal_comma(cell: &str) -> bool {
-    cell.split_once(',').is_some_and(|(_, decimals)| !decimals.contains([',', '.'])) && read(cell).is_ok()
+    let are_decimals =
+        |(whole, rest): (&str, &str)| !rest.contains([',', '.']) && (whole.len() < 2 || rest.len() < 4);
+    without_percent(cell).split_once(',').is_some_and(are_decimals) && read(cell).is_ok()
 }
 
 /// Whether two cells would be one number with a comma between them.

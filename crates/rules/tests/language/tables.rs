@@ -107,6 +107,18 @@ fn a_row_that_no_key_can_match_is_refused() {
     assert!(read("gold").is_ok() && read("other").is_ok());
     assert!(read("Gold").unwrap_err().contains("is not among them"));
     assert!(read(&"x".repeat(4000)).unwrap_err().contains("max_key_bytes"));
+
+    let stored = Table::from_csv(b"tier,most\ntrial,1", &[]).unwrap();
+    assert!(Table::from_csv_replacing(Some(&stored), &stored.to_csv(), &[&set.rules()[0]]).is_ok());
+    let warning = Tables::default().with("t", Some(stored)).unwrap().check(&set.rules()[0]);
+    assert!(warning.unwrap().unwrap().contains("is not among them"));
+}
+
+#[test]
+fn a_note_of_two_lines_and_a_list_of_ports_leave_no_doubt() {
+    for file in ["k,note\na,\"Ring Ann\nor Bob, at night\"\n", "k,slo,ports\na,99.999%,\"80,8080\"\n"] {
+        assert_eq!(Table::from_csv(file.as_bytes(), &[]).unwrap().row_count(), 1);
+    }
 }
 
 proptest! {

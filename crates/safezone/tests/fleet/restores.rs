@@ -153,10 +153,12 @@ async fn a_store_whose_members_have_all_been_replaced_is_behind() {
     run(&cluster, &["sites", "add", "site-1", "site-2"]);
     run(&cluster, &["sites", "retire", "site-0"]);
     witness(&cluster, [1, 2]).await;
-    for node in [COORDINATOR, Node::Site(0)] {
-        cluster.wipe(node).unwrap();
-    }
-    [COORDINATOR, Node::Site(0)].into_iter().for_each(|node| cluster.spawn(node).unwrap());
+    let is_told = async || {
+        fs::read_to_string(&cluster[Node::Site(0)].log).ok()?.contains("is not in the fleet").then_some(())
+    };
+    wait_until("the retired site is turned away", PATIENCE, is_told).await.unwrap();
+    cluster.wipe(COORDINATOR).unwrap();
+    cluster.spawn(COORDINATOR).unwrap();
     until(&cluster, "busy", "reason_code", "store_behind").await;
 }
 
