@@ -25,6 +25,9 @@ use super::Share;
 use crate::Tick;
 pub use crate::stream::Chunk;
 
+/// A site remembers the last so many keys that it was asked to [keep room for](Request::Reserve).
+pub(crate) const MAX_RESERVED: usize = 1 << 17;
+
 /// This many bytes take about one packet. A site may always send them unasked. Of a longer first update it sends nothing
 /// until it has a wider window, since all sites start together and a part is of no use.
 pub(crate) const PACKET_BYTES: usize = 1_400;

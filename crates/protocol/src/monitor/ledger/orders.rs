@@ -8,7 +8,7 @@ use super::feed::Brought;
 use super::unsent::Wish;
 use super::{Allowance, LedgerMonitor, LedgerProver, credit};
 use crate::advice::LedgerAdvice;
-use crate::message::ledger::{LedgerOrder, Mode, Request};
+use crate::message::ledger::{LedgerOrder, MAX_RESERVED, Mode, Request};
 use crate::monitor::prover::{Finding, Slot};
 use crate::{Bounds, Now, SiteId, Tick};
 
@@ -159,7 +159,7 @@ impl LedgerProver {
         let mut lacking = BTreeMap::<SiteId, Vec<GroupKey>>::new();
         let full = Vec::from_iter(crowded.into_iter().map(|(site, _)| site));
         let most = self.rule.key_limits.max_groups;
-        self.give_back_room(&full);
+        self.give_back_room();
         for ((slot, finding), &site) in
             findings.iter().flat_map(|found| full.iter().map(move |site| (found, site)))
         {
@@ -179,14 +179,16 @@ impl LedgerProver {
         }
     }
 
-    /// Takes the keys that are no longer named out of these sites' reserves, where those are used up.
-    fn give_back_room(&mut self, sites: &[SiteId]) {
+    /// Takes the keys that are no longer named out of the reserves that are used up, or that a site no longer has in full.
+    fn give_back_room(&mut self) {
         let Orders { reserved, next_sweep, .. } = &mut self.orders;
         if self.tick < *next_sweep {
             return;
         }
-        let used_up = reserved.iter_mut().filter(|(_, keys)| keys.len() >= self.rule.key_limits.max_groups);
-        for (_, keys) in used_up.filter(|(site, _)| sites.contains(site)) {
+        let used_up = reserved
+            .iter_mut()
+            .filter(|(_, keys)| keys.len() >= self.rule.key_limits.max_groups.min(MAX_RESERVED));
+        for (_, keys) in used_up {
             keys.retain(|key, _| self.named.slot(self.hashing.id(key.as_bytes())).is_some());
             *next_sweep = self.tick + SWEEP_ROUNDS * self.cadence.interval;
         }

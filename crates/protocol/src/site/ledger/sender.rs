@@ -18,7 +18,7 @@ use crate::message::RuleIndex;
 use crate::message::ledger::Window;
 use crate::message::ledger::{
     Answer, Bucket, Chunk, Direction, Entry, Frame, Layout, LedgerOrder, LedgerReport, LimitsChange,
-    PACKET_BYTES, Reply, Request, Resumption, StreamId, Terms, Update,
+    MAX_RESERVED, PACKET_BYTES, Reply, Request, Resumption, StreamId, Terms, Update,
 };
 use crate::site::history::{History, Snapshot};
 use crate::stream::Malformed;
@@ -41,9 +41,6 @@ const SMALL_SIZE: u8 = 24;
 
 /// About what a statement takes in a new stream.
 const STATEMENT_BYTES: usize = 8;
-
-/// Room is kept for no more keys than this. The oldest requests go first.
-const MAX_RESERVED: usize = 1 << 17;
 
 /// What a sender reads its sums from.
 pub(super) struct Source<'a> {
