@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use bytesize::ByteSize;
+use futures::future::join;
 use prometheus_client::registry::Registry;
 use safezone_ingest::Limits;
 use safezone_net::SecurityArgs;
@@ -22,7 +23,7 @@ use tokio_util::sync::CancellationToken;
 use crate::metrics::Metrics;
 use crate::state::StateFile;
 use crate::writer::{Retention, STATE_FILE, Writer, own_rules};
-use crate::{clock, files, http, owner, uplink};
+use crate::{clock, files, http, owner, seed, uplink};
 
 /// The flags of `safezone site`.
 #[derive(Clone, Debug, clap::Args)]
@@ -95,10 +96,12 @@ pub fn run(args: &SiteArgs) -> anyhow::Result<()> {
         args.coordinators.iter().map(dialer).collect()
     };
     let rules = args.rules()?;
-    let clock = runtime.block_on(clock::find_time(guess, dialers("", None)));
+    let seeders = if args.own_rules().is_none() { dialers("", None) } else { Vec::new() };
+    let (clock, running) = runtime
+        .block_on(join(clock::find_time(guess, dialers("", None)), seed::running_rules(&seeders, &rules)));
     let writer = Writer::open(
         &args.data,
-        rules,
+        running.unwrap_or(rules),
         args.retention(),
         metrics,
         Arc::new(safezone_net::machine_now),
@@ -108,6 +111,7 @@ pub fn run(args: &SiteArgs) -> anyhow::Result<()> {
     let shared = Arc::clone(&writer.shared);
     let has_records = crate::lock(&shared.core).sequencer.position() > 0;
     owner::claim(&args.data, &args.name, has_records).with_context(cannot_open)?;
+    runtime.spawn(seed::follow(seeders, membership.clone(), Arc::clone(&shared)));
 
     let server = Server::bind(args.listen, &security)?.with_threads(threads);
     let url = args.advertise_url.clone().unwrap_or_else(|| default_url(&server));
@@ -178,8 +182,7 @@ impl SiteArgs {
     /// Those of `--config`. A mistake there stops only a site that has no rules of its own.
     fn rules(&self) -> anyhow::Result<RuleSet> {
         self.configured_rules().or_else(|error| {
-            let state = StateFile::open(&self.data.join(STATE_FILE)).ok();
-            let Some(own) = state.and_then(|state| own_rules(&self.data, state.get()).ok()?) else {
+            let Some(own) = self.own_rules() else {
                 return Err(error);
             };
             tracing::warn!(
@@ -188,6 +191,10 @@ impl SiteArgs {
             );
             Ok(own)
         })
+    }
+
+    fn own_rules(&self) -> Option<RuleSet> {
+        own_rules(&self.data, StateFile::open(&self.data.join(STATE_FILE)).ok()?.get()).ok()?
     }
 
     fn configured_rules(&self) -> anyhow::Result<RuleSet> {

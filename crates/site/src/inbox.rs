@@ -79,6 +79,8 @@ pub struct Requests {
     pub edition: Option<Edition>,
     pub witnessed: Epoch,
     pub rules: Option<Arc<RuleSet>>,
+    /// Rules that a coordinator has told a site that is no member.
+    pub seed: Option<Arc<RuleSet>>,
     pub auditable: Vec<Arc<RuleSet>>,
     pub renew_log: Option<LogId>,
     pub lost_through: Option<Tick>,

@@ -30,6 +30,7 @@ mod owner;
 mod recovery;
 mod reserve_file;
 pub mod scrape;
+mod seed;
 pub mod sequencer;
 mod shared;
 mod shippers;

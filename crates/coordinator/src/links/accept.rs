@@ -102,6 +102,10 @@ impl Acceptor {
                 Role::Site if !*self.has_read_store.borrow() => {
                     tokio::spawn(incoming.refuse("this coordinator cannot read the store yet"));
                 }
+                Role::Site if incoming.hello.asks_with_rules.is_some() => {
+                    let rules = self.store.stored().rules.set.clone();
+                    tokio::spawn(async move { incoming.tell_rules(rules.digest(), rules.source()).await });
+                }
                 Role::Site => self.greet_site(incoming),
                 Role::Peer => self.greet_peer(incoming),
             }

@@ -5,13 +5,13 @@ use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use safezone_protocol::Edition;
-use safezone_protocol::wire::Message;
+use safezone_protocol::wire::{MAX_MESSAGE_BYTES, Message};
 use tokio::net::TcpStream;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
 use super::frame::Frames;
-use super::greeting::{MAX_GREETING_BYTES, NO_MEMBER, read_answer};
+use super::greeting::{MAX_GREETING_BYTES, NO_MEMBER, RULES, read_answer};
 use super::{GREETING_TIMEOUT, Hello, Link, LinkError, Role, Traffic, WRITE_PATIENCE};
 use crate::{Security, socket};
 
@@ -117,13 +117,36 @@ impl Dialer {
 
     /// Dials once.
     pub async fn try_connect<Out: Message, In: Message>(&self) -> Result<Link<Out, In>, LinkError> {
+        let tcp = self.dial().await?;
+        timeout(GREETING_TIMEOUT, self.greet(tcp)).await?
+    }
+
+    /// Asks once for the text of the running rules, which a site need not be a member for. `None` if they have this digest.
+    pub async fn ask_for_rules(&self, digest: u64) -> Result<Option<String>, LinkError> {
+        let ask = async {
+            let (stream, _) = self.security.connect_link(self.dial().await?).await?;
+            let mut frames = Frames::new(stream);
+            frames
+                .writer
+                .write(&Hello { asks_with_rules: Some(digest), ..self.hello.clone() }.encode())
+                .await?;
+            frames.reader.read(MAX_MESSAGE_BYTES).await
+        };
+        match &timeout(GREETING_TIMEOUT, ask).await??[..] {
+            [RULES] => Ok(None),
+            [RULES, source @ ..] => Ok(Some(String::from_utf8_lossy(source).into())),
+            _ => Err(LinkError::Refused("this coordinator does not tell its rules".into())),
+        }
+    }
+
+    async fn dial(&self) -> Result<TcpStream, LinkError> {
         let tcp = timeout(CONNECT_TIMEOUT, TcpStream::connect(&self.address)).await??;
         socket::tune(&tcp, WRITE_PATIENCE)?;
         socket::probe_when_idle(&tcp, if self.hello.role == Role::Site { SITE_IDLE } else { PEER_IDLE })?;
         if self.hello.role == Role::Peer {
             socket::limit_unsent(&tcp, PEER_UNSENT_BYTES)?;
         }
-        timeout(GREETING_TIMEOUT, self.greet(tcp)).await?
+        Ok(tcp)
     }
 
     async fn greet<Out: Message, In: Message>(&self, tcp: TcpStream) -> Result<Link<Out, In>, LinkError> {

@@ -2,7 +2,7 @@
 //! why they cannot.
 //!
 //! A hello is [`MAGIC`], the dialer's wire version in two bytes, the role in one, and lines of text: the name, the URL,
-//! the incarnation, any labels with tabs between them, and any edition. An answer that admits is a zero byte and the listener's version in two. Any other is the reason
+//! the incarnation, any labels with tabs between them, any edition, and any question for the [`RULES`]. An answer that admits is a zero byte and the listener's version in two. Any other is the reason
 //! for refusing. Further lines of a hello and further bytes of an admission are skipped.
 
 use std::collections::BTreeMap;
@@ -21,6 +21,9 @@ pub(super) const MAX_GREETING_BYTES: usize = 2048;
 
 /// Part of the reason for refusing a site that nobody has added, or that was retired.
 pub(super) const NO_MEMBER: &str = " is not in the fleet; ";
+
+/// The first byte of the answer to a site that asks for the rules. Their text follows, unless the site has them.
+pub(super) const RULES: u8 = 1;
 
 /// The answer that opens a link.
 pub(super) fn admission() -> Vec<u8> {
@@ -80,6 +83,8 @@ pub struct Hello {
     pub edition: Option<Edition>,
     /// Whether a site that has one was last told that it is no member.
     pub was_turned_away: bool,
+    /// The digest of a site's rules, if it wants no link and only asks for the running ones.
+    pub asks_with_rules: Option<u64>,
     /// Which of a coordinator's links to another this is.
     pub lane: Lane,
 }
@@ -95,6 +100,7 @@ impl Hello {
             labels: BTreeMap::new(),
             edition: None,
             was_turned_away: false,
+            asks_with_rules: None,
             lane: Lane::MAIN,
         }
     }
@@ -109,6 +115,7 @@ impl Hello {
             labels: BTreeMap::new(),
             edition: None,
             was_turned_away: false,
+            asks_with_rules: None,
             lane: Lane::MAIN,
         }
     }
@@ -129,8 +136,15 @@ impl Hello {
             None if labels.is_empty() => String::new(),
             None => format!("\n{}", labels.join("\t")),
         };
-        let text =
+        let mut text =
             format!("{}\n{}\n{incarnation}{labels}", self.name, self.url.as_deref().unwrap_or_default());
+        if let Some(digest) = self.asks_with_rules {
+            const EARLIER_LINES: usize = 5;
+            text += &format!(
+                "{}{digest:x}",
+                "\n".repeat(EARLIER_LINES.saturating_sub(text.matches('\n').count()))
+            );
+        }
         [MAGIC, &VERSION.to_be_bytes(), &[self.role as u8 + self.lane.0], text.as_bytes()].concat()
     }
 
@@ -165,6 +179,7 @@ impl Hello {
             labels,
             edition,
             was_turned_away: was_turned_away == Some(true),
+            asks_with_rules: line().and_then(|digest| u64::from_str_radix(digest, 16).ok()),
             lane,
         })
     }
@@ -188,7 +203,8 @@ mod tests {
             Hello { incarnation: Some(u64::MAX), labels, ..Hello::site("site-7", "http://127.0.0.1:9100") };
         let edition = Some(Edition { since: Tick(7), digest: u64::MAX, members: 1, labels: 2 });
         let outsider = Hello { edition, was_turned_away: true, ..Hello::site("a", "b") };
-        for hello in [site, outsider, Hello::peer("coordinator-1")] {
+        let newcomer = Hello { asks_with_rules: Some(7), ..site.clone() };
+        for hello in [site, outsider, newcomer, Hello::peer("coordinator-1")] {
             assert_eq!(Hello::decode(&hello.encode()).unwrap(), hello);
         }
     }

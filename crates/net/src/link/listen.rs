@@ -9,7 +9,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout};
 
 use super::frame::{Frames, frame};
-use super::greeting::{MAX_GREETING_BYTES, NO_MEMBER, admission};
+use super::greeting::{MAX_GREETING_BYTES, NO_MEMBER, RULES, admission};
 use super::{GREETING_TIMEOUT, Hello, Link, LinkError, Role, Traffic, WRITE_PATIENCE};
 use crate::Security;
 use crate::seats::Seat;
@@ -130,6 +130,12 @@ impl Incoming {
         }
         self.frames.writer.write(&admission()).await?;
         Ok(Link::new(self.frames, &self.traffic, self.certified, Some(self.seat)))
+    }
+
+    /// Answers a site that [asks for the rules](Hello::asks_with_rules), which have this digest and text.
+    pub async fn tell_rules(mut self, digest: u64, source: &str) {
+        let source = if self.hello.asks_with_rules == Some(digest) { "" } else { source };
+        let _ = self.frames.writer.write(&[&[RULES], source.as_bytes()].concat()).await;
     }
 
     /// Refuses a site that is not in the fleet, in words by which it knows that.

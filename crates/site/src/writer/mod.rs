@@ -70,6 +70,7 @@ impl Writer {
             let records = requests.batches.iter().map(|batch| u64::from(batch.accepted)).sum();
             self.rewind()?;
             self.keep_state(&requests);
+            requests.seed.map_or(Ok(()), |rules| self.reseed(rules))?;
             self.commit_all(requests.batches);
             requests.inquiries.into_iter().for_each(|inquiry| self.answer(inquiry));
             if requests.stop {

@@ -207,3 +207,34 @@ async fn a_site_at_which_no_upload_finishes_is_not_ready() {
     };
     wait_until("the site is not ready", PATIENCE, is_blocked).await.unwrap();
 }
+
+#[tokio::test]
+async fn a_site_that_waits_to_be_added_reads_records_by_the_running_rules_and_not_by_its_file() {
+    let at = |path: &str| CONFIG.replace("'number'", &format!("'number', path = '{path}'"));
+    let mut cluster = fleet(&at("y"), &[]).await;
+    status(&cluster, "UNCERTAIN").await;
+    let (address, link) = (
+        cluster.free_address().unwrap().to_string(),
+        cluster[SITE].entry.argv.iter().skip_while(|it| *it != "--coordinator").nth(1).unwrap().clone(),
+    );
+    std::fs::write(cluster.dir().join("old.toml"), CONFIG).unwrap();
+    let mut command = std::process::Command::new(BINARY);
+    command.args(["site", "--name", "new", "--config", "old.toml", "--data", "new"]);
+    command.args(["--listen", &address, "--coordinator", &link]).current_dir(cluster.dir());
+    let mut site = cluster.group().spawn(&mut command).unwrap();
+    // The answer names the path at which the site looked.
+    let complaint = async || {
+        let request = cluster.http().post(format!("http://{address}/v1/records"));
+        let answer: Value =
+            request.body(r#"{"x": "?", "y": "?", "z": "?"}"#).send().await.ok()?.json().await.ok()?;
+        answer["errors"][0]["reason"].as_str().map(String::from)
+    };
+    assert_eq!(wait_until("the site answers", PATIENCE, &complaint).await.unwrap(), "`y` is not a number");
+
+    let edit = cluster.http().put(format!("{}/v1/config", cluster.url(COORDINATOR))).body(at("z"));
+    edit.send().await.unwrap().error_for_status().unwrap();
+    let has_followed = async || complaint().await.filter(|it| it == "`z` is not a number");
+    wait_until("the site has the edit", PATIENCE, has_followed).await.unwrap();
+    site.kill().unwrap();
+    site.wait().unwrap();
+}

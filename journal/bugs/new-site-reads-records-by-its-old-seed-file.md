@@ -1,0 +1,17 @@
+# A new site read records by its old seed file
+
+**Fixed.** It asks the coordinators for the running rules first.
+
+Found by the outside review of ff81bee6, as `new_site_reads_records_by_its_old_seed_file`.
+
+**How it showed.** A field's `path` had been edited. A new site with the original file took records for 15 s before `sites add`, and the rule paged at 900 where every record had 20. A seed that lacked a field left its rules UNCERTAIN for a window.
+
+**The cause.** Only a leader sent rules, and only to members, after the site had begun to take records.
+
+**The fix.** A hello can ask for the rules, and any coordinator tells them to a certified site. A site with no rules of its own asks before it listens, and every 2 s while it is refused. A site that has had a leader never does, since its rules are evidence against a store that has lost edits.
+
+**The test.** `a_site_that_waits_to_be_added_reads_records_by_the_running_rules_and_not_by_its_file`.
+
+**The cost.** A site's certificate reads the rules even before the site is added, or after it is retired, until it is revoked.
+
+**What was weighed.** Doubting such records afterward would not do: a rule pages on the sums that it has. Two cases remain. Records that are taken while no coordinator answers are read by `--config`, and a retired site reads by its last rules until it is added again. Both then count like records from before an edit of the `path`.
