@@ -1,6 +1,6 @@
 //! How much of a keyed rule a leader holds, and how much a site may send at once.
 
-/// Keys come from outside, so everything that holds them is bounded. Each bound but that on commits is for one keyed rule.
+/// Keys come from outside, so everything that holds them is bounded. Each bound is for one keyed rule, unless it says otherwise.
 ///
 /// The daemons use the defaults. The simulator makes them tiny, so that small runs reach them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
@@ -8,6 +8,9 @@
 pub struct Bounds {
     /// The statements that all sites together may make unasked. Each takes about 70 bytes at the leader.
     pub statements: usize,
+    /// The statements that one site may have the leader decode in a second, under all rules together, after a burst of twice
+    /// as many. Beyond that it loses the bytes that it sends, and they are asked for again.
+    pub statements_per_second: usize,
     /// Under a rule that fires on silence, a site with no more keys than this pushes them all, until it has twice as many.
     /// That is cheap, and its sums can then stand in for it while it is missing. Any other site only gives witnesses.
     pub few_keys: usize,
@@ -33,6 +36,7 @@ impl Default for Bounds {
     fn default() -> Self {
         Self {
             statements: 32_000_000,
+            statements_per_second: 12_000_000,
             few_keys: 1_000,
             report_bytes: 4 << 20,
             inbox_bytes: 64 << 20,

@@ -34,6 +34,13 @@ pub struct Chunk {
     pub resend: bool,
 }
 
+impl Chunk {
+    /// It then only tells how many there were. They show as a gap, and are asked for again.
+    pub(crate) fn drop_bytes(&mut self) {
+        self.offset = self.offset.saturating_add(std::mem::take(&mut self.bytes).len() as u64);
+    }
+}
+
 /// The other end has sent what no correct one could. The stream is of no more use.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Malformed;

@@ -33,11 +33,19 @@ pub(super) struct Edits {
     fleet_due_ms: u64,
     /// The time in the name of the last session.
     session_ms: u64,
+    /// Since when large rounds have been put off for an edit, and until when none are for the next, on the steady clock.
+    near_since_ms: Option<u64>,
+    rounds_until_ms: u64,
 }
 
 impl Edits {
     pub fn after(version: u64) -> Self {
         Self { version, ..Self::default() }
+    }
+
+    /// See [`Changes::is_edit_near`](crate::monitor::Changes::is_edit_near).
+    pub fn is_near(&self) -> bool {
+        self.near_since_ms.is_some()
     }
 
     /// Nothing is judged while a fleet is being stored, so the next one leaves at least as long for that.
@@ -60,39 +68,55 @@ impl Leader {
 
     /// Sends the store the edits that are due, one commit of them at a time.
     pub(super) fn release_edits(&mut self, now: Now) {
-        if self.publisher.has_edit() {
+        if self.sites.lost_edition().is_some() && !self.sites.has_lost_a_configuration() {
+            self.overlaps.put_nothing_off();
+        }
+        if self.publisher.has_edit() || !self.make_way_for_edit(now) {
             return;
         }
         if let Some(fleet) = self.edits.fleet.take_if(|_| now.steady_ms >= self.edits.fleet_due_ms) {
             self.edits.fleet_sent_ms = now.steady_ms;
             self.publisher.set_fleet(fleet);
         }
-        if self.edits.rules.is_none() && !self.sites.has_lost_a_configuration() {
-            if self.sites.lost_edition().is_some() {
-                self.overlaps.put_nothing_off();
-            }
-            // A switch cannot be taken back if the time proves wrong.
-            if !self.is_time_presumed
-                && let Some(set) = self.overlaps.switch(now, &self.rules.set, &self.running, &self.scopes)
-            {
-                self.edits.version += 1;
-                self.store_rules(now, Rules { version: self.edits.version, set });
-            }
-            return;
+        if let Some(set) = self.due_switch(now) {
+            self.edits.version += 1;
+            return self.store_rules(now, Rules { version: self.edits.version, set });
         }
-        let must_wait = self.edits.rules.as_ref().is_some_and(|next| {
-            now.steady_ms < self.edits.rules_due_ms || self.would_cut_a_start_short(now, &next.set)
-        });
-        if let Some(Rules { version, set }) = self.edits.rules.take_if(|_| !must_wait) {
+        let are_due = self.are_rules_due(now);
+        if let Some(Rules { version, set }) = self.edits.rules.take_if(|_| are_due) {
             // Sites do not run the rules of a store that has lost edits, so those cannot go on deciding.
             let running = if self.sites.is_store_behind() { set.file() } else { &self.rules.set };
             self.store_rules(now, Rules { version, set: set.replacing(running, now.tick().0) });
         }
     }
 
+    /// A switch cannot be taken back if the time proves wrong.
+    fn due_switch(&self, now: Now) -> Option<Arc<RuleSet>> {
+        (self.edits.rules.is_none() && !self.sites.has_lost_a_configuration() && !self.is_time_presumed)
+            .then_some(())?;
+        self.overlaps.switch(now, &self.rules.set, &self.running, &self.scopes)
+    }
+
+    fn are_rules_due(&self, now: Now) -> bool {
+        self.edits.rules.as_ref().is_some_and(|next| {
+            now.steady_ms >= self.edits.rules_due_ms && !self.would_cut_a_start_short(now, &next.set)
+        })
+    }
+
+    /// True if an edit is due, and no round is half judged. An edit cannot be followed in the middle of a round, and to finish
+    /// a storm's at once would stop every other rule. So it waits for the end of those, and no other large one begins.
+    fn make_way_for_edit(&mut self, now: Now) -> bool {
+        let is_fleet_due = self.edits.fleet.is_some() && now.steady_ms >= self.edits.fleet_due_ms;
+        let is_rounds_turn = now.steady_ms < self.edits.rounds_until_ms
+            && self.monitored().any(|it| it.monitor().prover().may_exceed_slice());
+        let is_due =
+            !is_rounds_turn && (is_fleet_due || self.are_rules_due(now) || self.due_switch(now).is_some());
+        self.edits.near_since_ms = self.edits.near_since_ms.or(Some(now.steady_ms)).filter(|_| is_due);
+        is_due && !self.running.iter().any(|it| it.is_interrupted())
+    }
+
     /// Waits that are handed over go into the same commit, so that the next leader would have them.
     fn store_rules(&mut self, now: Now, rules: Rules) {
-        self.finish_steps(now);
         self.queue(now, self.overlaps.hand_over(&self.running, &rules.set, &self.saved));
         self.lengthened = self.lengthened_by(&rules.set);
         self.publisher.set_rules(rules);
@@ -127,6 +151,9 @@ impl Leader {
         may_go_on: bool,
     ) {
         self.finish_steps(now);
+        // Edits in a row leave large rounds as much time as they take from them.
+        let near_ms = self.edits.near_since_ms.take().map_or(0, |since_ms| now.steady_ms - since_ms);
+        self.edits.rounds_until_ms = now.steady_ms + near_ms.min(PATIENCE_MS) + 1;
         if let Some(fleet) = fleet {
             self.edits.note_fleet_stored(now);
             self.sites.set_fleet(now, &fleet);

@@ -3,6 +3,8 @@
 //! A step does only a slice of each rule's work, so the election and the other rules wait no longer than that. The slices
 //! are cut into jobs by site or by shard, which any worker may take, so one busy rule has all of them.
 
+use std::collections::BTreeMap;
+
 use itertools::{Itertools, MinMaxResult};
 
 use super::Leader;
@@ -69,11 +71,16 @@ impl Leader {
         monitors.iter_mut().zip(&crews).for_each(|(it, crew)| it.equip(*crew));
         monitors.iter_mut().for_each(|it| it.excuse_unread(now));
         let read = budget.read(&mut monitors);
+        let mut decoded = BTreeMap::new();
         for ((monitor, crew), read) in monitors.into_iter().zip(crews).zip(read) {
             // The book keeps up with the reading.
             monitor.equip(Crew { statements: crew.statements.max(read.min(budget.all())), ..crew });
             monitor.note_unread(now);
+            for (site, statements) in monitor.take_decoded() {
+                *decoded.entry(site).or_default() += statements;
+            }
         }
+        self.note_decoded(now, decoded);
     }
 
     /// Steps every monitor, and queues what has changed for the store. Keyed rules also follow the policy here.
@@ -94,7 +101,8 @@ impl Leader {
             lanes[lane].push(running);
         }
         let outcomes = workers.map(lanes, |lane| {
-            let mut outcome = Outcome::default();
+            let changes = Changes { is_edit_near: self.edits.is_near(), ..Changes::default() };
+            let mut outcome = Outcome { published: changes.clone(), unseen: changes, ..Outcome::default() };
             for running in lane {
                 outcome.step(now, running, &self.scopes);
                 let keyed = running.monitored.iter_mut().filter_map(Monitored::keyed_mut);

@@ -33,9 +33,6 @@ impl Leader {
         // A keyed rule has a budget of its own.
         let is_only_keyed = report.samples.is_empty() && !report.ledgers.is_empty();
         self.take_streams(now, site, &mut report);
-        if owes_updates {
-            self.sites.hold_back(now, site, self.owes_updates(site));
-        }
         if (accepted.samples || accepted.floors != Floors::Ignore)
             && !(is_only_keyed && accepted.floors == Floors::Add)
         {

@@ -2,7 +2,7 @@
 
 use std::cell::LazyCell;
 use std::cmp::Reverse;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use super::Leader;
@@ -18,8 +18,9 @@ impl Leader {
     pub(super) fn take_streams(&mut self, now: Now, site: SiteId, report: &mut Report) {
         let (mut sections, shared) =
             (std::mem::take(&mut report.ledgers), LazyCell::new(|| Arc::new(report.clone())));
-        // Whether it may come back hangs on what it has just sent.
-        let may_wait = !self.is_distrusted(now, site);
+        if self.sites.has_sent_too_much(now, site) {
+            sections.iter_mut().for_each(|(_, section)| section.chunk.drop_bytes());
+        }
         for (index, running) in self.running.iter_mut().enumerate() {
             let monitored = running.monitored_at(site, &self.scopes);
             let Some(Keyed { monitor, .. }) = monitored.and_then(Monitored::keyed_mut) else {
@@ -27,9 +28,22 @@ impl Leader {
             };
             let own = sections.extract_if(.., |(rule, _)| *rule == index).map(|(_, section)| section);
             let is_urgent = monitor.is_urgent();
-            monitor.receive(now, (site, may_wait), &shared, own, |bytes| {
-                self.line.afford_copy(now, bytes, is_urgent)
-            });
+            monitor.receive(now, site, &shared, own, |bytes| self.line.afford_copy(now, bytes, is_urgent));
+        }
+    }
+
+    /// These sites' reports have just been decoded, to so many statements.
+    pub(super) fn note_decoded(&mut self, now: Now, decoded: BTreeMap<SiteId, usize>) {
+        for (site, statements) in decoded {
+            self.sites.charge_statements(now, site, statements, self.bounds.statements_per_second);
+            for running in self.running.iter_mut().filter(|_| self.sites.has_sent_too_much(now, site)) {
+                let keyed = running.monitored_at(site, &self.scopes).and_then(Monitored::keyed_mut);
+                keyed.into_iter().for_each(|it| it.monitor.drop_unread(site));
+            }
+            // Whether a site on probation may come back hangs on what it has sent.
+            if self.sites.is_on_probation(now, site) && !self.owes_updates(site) {
+                self.sites.hold_back(now, site, false);
+            }
         }
     }
 

@@ -103,7 +103,7 @@ impl<P: Prover + ?Sized> Monitor<P> {
     /// The prover's next round, unless many rules have a storm at once, and this one must wait its turn.
     pub(super) fn next_round(&mut self, now: Now, scope: &Scope, changes: &mut Changes) -> Option<Round> {
         let is_full = changes.cost >= self.room();
-        if is_full && changes.is_overdrawn {
+        if (is_full && changes.is_overdrawn) || (changes.is_edit_near && self.prover.may_exceed_slice()) {
             return None;
         }
         self.prover.round(now, scope, &self.keys).inspect(|_| changes.is_overdrawn |= is_full)

@@ -83,6 +83,8 @@ pub(super) struct SiteProgress {
     pub was_late: bool,
     /// Whether it is on probation and the leader lacks some of its keyed updates. It cannot become present meanwhile.
     pub is_held_back: bool,
+    /// When the statements that it has had the leader decode will have been paid for, in microseconds of the steady clock.
+    pub paid_us: u64,
     /// When it last said anything, however late.
     pub spoke_ms: u64,
     pub lag_ms: Option<i64>,

@@ -246,14 +246,14 @@ fn a_site_that_does_not_answer_is_not_sent_a_large_order_with_every_probe() {
 }
 
 /// Has a report only announce the bytes of its streams.
-fn only_announce(report: &mut Report) {
+pub fn only_announce(report: &mut Report) {
     for (_, section) in &mut report.ledgers {
         section.chunk.backlog += std::mem::take(&mut section.chunk.bytes).len() as u64;
     }
 }
 
 /// Gives site-2 a large update to make.
-fn flood_site_2(stage: &mut Stage) {
+pub fn flood_site_2(stage: &mut Stage) {
     (0..5_000).for_each(|nth| stage.set(2, &junk(nth, 0), [1, 1]));
 }
 

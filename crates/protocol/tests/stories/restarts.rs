@@ -1,7 +1,10 @@
 //! A site restarts while the leader is fetching something large from it.
 
+use safezone_protocol::store::Maintenance;
+
 use crate::floods::{ERRORS, junk};
-use crate::stage::{KEYED_CONFIG, Stage};
+use crate::mass_changes::{OTHER, config_with};
+use crate::stage::{CALM, KEYED_CONFIG, SKEWED, Stage};
 
 /// The next process is asked the same query, and its answer has other bytes: it lacks the older ticks.
 /// In the earlier restarts, it is the query that was on its way.
@@ -75,5 +78,37 @@ fn a_slow_rule_soon_has_a_status_after_a_blackout_although_reports_are_lost() {
             let took_ms = ms_until_served(keys, (site, loss_ms));
             assert!(took_ms.is_some_and(|ms| ms < 2_400), "{took_ms:?} after a loss at {loss_ms} ms");
         }
+    }
+}
+
+/// The last cut still leaves out the first site, and the next waits for the second until the status is about to lapse.
+#[test]
+fn maintenance_that_moves_on_to_the_next_site_makes_nothing_uncertain() {
+    let mut stage = Stage::settled(1);
+    let leave = Maintenance { until_unix_ms: u64::MAX / 2, reason: String::new() };
+    stage.edit_fleet(|fleet| fleet.sites.iter_mut().for_each(|it| it.maintenance = Some(leave.clone())));
+    for (site, window) in [(1, SKEWED), (2, CALM)] {
+        stage.cut_off.insert((site, 0));
+        stage.windows[0] = window;
+        stage.run(8_000);
+        stage.cut_off.clear();
+        stage.redial(site);
+        stage.run(4_000);
+    }
+    assert!(stage.has_paged() && !stage.was_uncertain_since(5.0));
+}
+
+/// Its sites speak at every beat, for the sake of the keyed rule.
+#[test]
+fn a_slow_rule_is_checked_only_through_a_tick_at_which_it_is_judged() {
+    let mut stage = Stage::with_config(1, &config_with(&format!("{ERRORS}{OTHER}for = '10s'")));
+    stage.set(0, "acme", [2_000, 2_000]);
+    stage.run(20_000);
+    for _ in 0..10 {
+        stage.run(1_000);
+        let (leader, now) = stage.first();
+        let checked =
+            leader.view(now).unwrap().rules.iter().find(|it| it.name == "other").unwrap().checked_through;
+        assert_eq!(checked.0 % 90, 0);
     }
 }

@@ -1,10 +1,12 @@
 //! No input and no step of the leader does work without a bound, however large the storm or the table is.
 
 use safezone_protocol::coordinator::Coordinator;
+use safezone_protocol::store::Stored;
 use safezone_protocol::{Bounds, Status, Work};
 use safezone_rules::table::{Table, Tables};
 
-use crate::mass_changes::{OTHER, config_with};
+use crate::floods::{flood_site_2, only_announce, settled};
+use crate::mass_changes::{OTHER, config_with, set_errors};
 use crate::stage::{SKEWED, Stage};
 
 /// Raises `most` to what a coordinator does in one call.
@@ -84,4 +86,58 @@ fn a_site_that_restarts_gets_all_of_a_large_table_while_its_rows_are_being_edite
     assert!(!stage.was_uncertain_since(5.0));
     assert!(stage.first().0.work().rows - listed < 2 * ROWS, "an edit of one row costs the whole table");
     assert!(stage.work_of_step.rows < 300, "{:?}", stage.work_of_step);
+}
+
+#[test]
+fn an_edit_of_the_rules_the_fleet_or_a_table_does_not_finish_a_storms_round_at_once() {
+    let edits: [fn(&mut Stage); 3] = [
+        |stage| stage.apply_rules(&config_with(OWN_LIMITS)),
+        |stage| stage.edit_fleet(|fleet| _ = fleet.sites[0].labels.insert("rack".into(), "7".into())),
+        |stage| apply(stage, Table::from_csv(b"customer,limit\nbolt,1%", &[]).unwrap()),
+    ];
+    for (nth, edit) in edits.into_iter().enumerate() {
+        let mut stage = Stage::with_config(1, &config_with(&format!("{OWN_LIMITS}{OTHER}")));
+        stage.set_bounds(Bounds { slice: 20, ..Bounds::default() });
+        stage.run(5_000);
+        set_errors(&mut stage, 2_000, 200);
+        assert!((0..5_000).any(|_| stage.run(10).contains("} FIRING")));
+        let versions = |it: Stored| it.rules.version + it.fleet.version + it.tables.version;
+        let before = versions(stage.back_up());
+        edit(&mut stage);
+        stage.run(3_000);
+        assert_eq!((versions(stage.back_up()), stage.stored_alerts()), (before + 1, 2_000));
+        assert!((1..400).contains(&stage.work_of_step.looks), "edit {nth}: {:?}", stage.work_of_step);
+        assert_eq!(stage.work_of_report, Work::default());
+    }
+}
+
+#[test]
+fn the_reports_of_a_site_on_probation_wait_for_a_step_like_any_other() {
+    let mut stage = settled("", Bounds::default());
+    stage.forgery = Some(only_announce);
+    flood_site_2(&mut stage);
+    stage.run(14_000);
+    assert_eq!(stage.answer_for("acme"), Some("UNCERTAIN"));
+    stage.forgery = None;
+    stage.run(5_000);
+    assert_eq!(stage.answer_for("acme"), Some("SAFE"));
+    assert!(stage.work_of_step.statements >= 5_000);
+    assert_eq!(stage.work_of_report, Work::default());
+}
+
+#[test]
+fn a_site_that_sends_more_statements_than_it_may_is_missing_and_hides_no_crossing() {
+    let mut stage = settled("", Bounds { statements_per_second: 200, ..Bounds::default() });
+    let before = stage.first().0.work().statements;
+    for wave in 0..20 {
+        (0..1_000).for_each(|nth| stage.set(2, &format!("{wave}-{nth}"), [1, 1]));
+        stage.run(1_500);
+    }
+    let decoded = stage.first().0.work().statements - before;
+    assert!(decoded < 10_000, "{decoded} statements in 30 s");
+    stage.set(0, "acme", [2_000, 1_000]);
+    stage.run(3_000);
+    assert!(stage.has_paged());
+    stage.run(120_000);
+    assert_eq!(stage.answer_for("acme"), Some("FIRING"));
 }

@@ -11,8 +11,8 @@ use super::unread::{Origin, Unread};
 use crate::message::Report;
 use crate::message::ledger::Window;
 use crate::message::ledger::{
-    Answer, Bucket, Chunk, Direction, Frame, KeyId, Layout, LedgerReport, Mode, Reply, Request, Statement,
-    StreamId, Terms, Update,
+    Answer, Bucket, Chunk, Direction, Frame, KeyId, Layout, LedgerReport, MOST_INHERITED, Mode, Reply,
+    Request, Statement, StreamId, Terms, Update,
 };
 use crate::stream::{Malformed, Stream};
 use crate::{LogId, Now, SiteId, Tick};
@@ -20,6 +20,9 @@ use safezone_rules::GroupKey;
 
 /// Fewer bytes than this take no longer than any message.
 const BUSY_BYTES: u64 = crate::message::ledger::PACKET_BYTES as u64;
+
+/// No correct site has more statements, whatever it has been asked for.
+const MOST_HELD: usize = 1 << 24;
 
 /// Bytes that have not moved for this long are lost, and not slow.
 const STUCK_MS: u64 = 2 * crate::timing::CUT_DEADLINE_MS;
@@ -132,6 +135,8 @@ pub(crate) struct Feed {
     keys: Option<u8>,
     /// The most credit that it has been told of.
     credit: usize,
+    /// How many directives it has been given.
+    directed: usize,
 }
 
 /// Those of some sites, which are in order, for workers to take one each.
@@ -183,6 +188,7 @@ impl Feed {
             is_in_inbox: false,
             excuse: Excuse::default(),
             credit: 0,
+            directed: 0,
         }
     }
 
@@ -327,6 +333,7 @@ impl Feed {
         let asked =
             Asked::Direct { tick: direction.tick, directives: direction.directives.clone(), awaited_ms };
         self.line.asked.push_back(asked);
+        self.directed += direction.directives.len();
         self.write(&Request::Direct(direction));
     }
 
@@ -369,6 +376,11 @@ impl Feed {
     pub(super) fn tell_credit(&mut self, credit: usize) -> u64 {
         self.credit = self.credit.max(credit);
         credit as u64
+    }
+
+    /// No correct site has more statements. One that does gets a new stream.
+    pub(super) fn most_held(&self) -> usize {
+        (self.credit + MOST_INHERITED + self.directed).min(MOST_HELD)
     }
 
     /// Whether many bytes have been under way to the site or from it since then, on the steady clock.

@@ -36,11 +36,8 @@ impl Arrival {
         self.section.as_ref().map_or(0, |it| it.chunk.bytes.len())
     }
 
-    /// It then only tells how many there were.
     fn drop_bytes(&mut self) {
-        if let Some(LedgerReport { chunk, .. }) = &mut self.section {
-            chunk.offset = chunk.offset.saturating_add(std::mem::take(&mut chunk.bytes).len() as u64);
-        }
+        self.section.iter_mut().for_each(|section| section.chunk.drop_bytes());
     }
 
     /// True if it can also say all that a later one does.
@@ -121,6 +118,8 @@ pub(super) struct Inbox {
     most_memory: usize,
     /// When the last step was, on the steady clock, if it left some.
     left_ms: Option<u64>,
+    /// The statements that each site's reports have had in this step.
+    decoded: Vec<(SiteId, usize)>,
 }
 
 /// Some sites' queues, in order, which are out of the inbox while they are read. Each has what it has brought.
@@ -128,12 +127,12 @@ pub(crate) struct Reading(Vec<(SiteId, Cost, Queue, Option<Brought>)>);
 
 impl LedgerMonitor {
     /// Takes in any report of a site's, with its sections for this rule. One that adds to the stream waits to be
-    /// [read](Self::begin_reading) if it `may_wait`, and so do all behind it. Until then the site's silence proves nothing.
+    /// [read](Self::begin_reading), and so do all behind it. Until then the site's silence proves nothing.
     /// `affords` says whether the line can carry so many bytes a second time.
     pub fn receive(
         &mut self,
         now: Now,
-        (site, may_wait): (SiteId, bool),
+        site: SiteId,
         report: &Arc<Report>,
         mut sections: impl Iterator<Item = LedgerReport>,
         affords: impl FnOnce(u64) -> bool,
@@ -145,7 +144,7 @@ impl LedgerMonitor {
         let section = sections.find(|section| section.stream == feed.id());
         let adds =
             |it: &LedgerReport| !it.chunk.bytes.is_empty() && it.chunk.offset <= feed.stream().received();
-        if !(feed.is_in_inbox || (may_wait && section.as_ref().is_some_and(adds))) {
+        if !(feed.is_in_inbox || section.as_ref().is_some_and(adds)) {
             feed.take(now, report, section.as_ref(), affords);
             let mut brought = Queue::new(now).read(feed, book, *changes_per_step);
             self.catch_up([(site, &mut brought)]);
@@ -162,6 +161,20 @@ impl LedgerMonitor {
             queue.arrivals.push_back(arrival);
         }
         inbox.put(site, queue, feed);
+    }
+
+    /// Call it after each step's reading.
+    pub fn take_decoded(&mut self) -> Vec<(SiteId, usize)> {
+        std::mem::take(&mut self.prover.inbox.decoded)
+    }
+
+    /// Drops the bytes of a site's reports that wait.
+    pub fn drop_unread(&mut self, site: SiteId) {
+        let LedgerProver { inbox, feeds, .. } = &mut self.prover;
+        if let Some((mut queue, feed)) = inbox.take(site).zip(feeds.get_mut(&site)) {
+            queue.arrivals.iter_mut().for_each(Arrival::drop_bytes);
+            inbox.put(site, Queue { bytes: 0, ..queue }, feed);
+        }
     }
 
     pub fn unread_bytes(&self) -> usize {
@@ -236,7 +249,9 @@ impl LedgerMonitor {
         for (site, _, queue, brought) in reading {
             let (LedgerProver { inbox, feeds, .. }, at) = (&mut self.prover, queue.taken);
             feeds.entry(site).and_modify(|feed| inbox.put(site, queue, feed));
-            statements += brought.as_ref().map_or(0, |it| it.statements) + REPORT_STATEMENTS;
+            let decoded = brought.as_ref().map_or(0, |it| it.statements) + REPORT_STATEMENTS;
+            inbox.decoded.push((site, decoded));
+            statements += decoded;
             self.take_brought(at, site, brought);
         }
         statements

@@ -267,7 +267,11 @@ impl LedgerProver {
                 statements: bounds.changes_per_step.max(1),
                 directives: 1,
             },
-            orders: orders::Orders::new(bounds, scope.members.len()),
+            orders: orders::Orders::new(
+                bounds,
+                subject.names.rule().key_limits.max_groups,
+                scope.members.len(),
+            ),
         }
     }
 
@@ -409,6 +413,10 @@ impl Prover for LedgerProver {
 
     fn slice(&self) -> usize {
         self.slice
+    }
+
+    fn may_exceed_slice(&self) -> bool {
+        self.named.len() > self.slice
     }
 
     fn has_work_left(&self) -> bool {

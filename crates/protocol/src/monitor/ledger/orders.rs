@@ -30,9 +30,6 @@ const ROOM_ROUNDS: u64 = 2;
 /// A sweep of a reserve walks all of its keys, so there are this many rounds between two.
 const SWEEP_ROUNDS: u64 = 4;
 
-/// No correct site has more statements, whatever it has been asked for. One that does gets a new stream.
-const MOST_HELD: usize = 1 << 24;
-
 /// How an order will travel.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Route {
@@ -89,9 +86,9 @@ pub(super) struct Orders {
 }
 
 impl Orders {
-    pub fn new(Bounds { statements: budget, few_keys, .. }: Bounds, sites: usize) -> Self {
+    pub fn new(Bounds { statements: budget, few_keys, .. }: Bounds, max_groups: usize, sites: usize) -> Self {
         let (posted, is_storm, unheard, speak_until, reserved, backlogged, delivered) = Default::default();
-        let credit = credit::level(budget, vec![0; sites]);
+        let credit = credit::level(budget, max_groups, vec![0; sites]);
         Self {
             posted,
             is_storm,
@@ -147,7 +144,11 @@ impl LedgerProver {
             held => held,
         };
         let needs = Vec::from_iter(self.feeds.keys().map(|site| (*site, need(site))));
-        let credit = credit::level(self.orders.budget, needs.iter().map(|(_, need)| *need).collect());
+        let credit = credit::level(
+            self.orders.budget,
+            self.rule.key_limits.max_groups,
+            needs.iter().map(|(_, need)| *need).collect(),
+        );
         for (site, _) in
             needs.into_iter().filter(|(_, need)| credit != old && 2 * (*need).min(old) > credit.min(old))
         {
@@ -236,7 +237,8 @@ impl LedgerMonitor {
     pub(super) fn take_brought(&mut self, now: Now, site: SiteId, brought: Option<Brought>) {
         let prover = &mut self.prover;
         let Some(feed) = prover.feeds.get_mut(&site) else { return };
-        let Some(brought) = brought.filter(|_| prover.book.held_by(site) <= MOST_HELD || feed.lacks_start())
+        let Some(brought) =
+            brought.filter(|_| prover.book.held_by(site) <= feed.most_held() || feed.lacks_start())
         else {
             if feed.afford_start(now) {
                 prover.start_over(now, site);

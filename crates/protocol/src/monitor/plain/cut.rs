@@ -88,6 +88,10 @@ impl CompletedCut {
         let has_moved = condition.judge(&self.total).side() != condition.judge(&narrowed.total).side();
         let lacks_a_site = narrowed.parts.len() < scope.present.len();
         narrowed.inputs.take_if(|_| has_moved || lacks_a_site || self.is_void());
+        // A site that has returned since casts no doubt that the cut did not have. It may have been away on maintenance.
+        if lacks_a_site && scope.missing.is_empty() {
+            narrowed.flaw.clone_from(&self.flaw);
+        }
         Some(narrowed)
     }
 
