@@ -19,8 +19,8 @@ use crate::{AlertId, Now};
 /// However much other monitors have done in a step, each may do this part of a slice.
 const LEAST_PART: usize = 64;
 
-/// Looking for a key's stand-ins at this many missing sites takes as long as a look at the key.
-const MISSING_PER_LOOK: usize = 4;
+/// Looking for a key's sums at this many sites, which are away or hold its incident, takes as long as a look at the key.
+const SITES_PER_LOOK: usize = 4;
 
 type Findings = vec::IntoIter<(Slot, Finding)>;
 
@@ -185,7 +185,9 @@ impl<P: Prover + ?Sized> Monitor<P> {
                 changes.cost += if matches!(finding, Finding::Proved { .. }) {
                     1
                 } else {
-                    KEY_COST + scope.missing.len() / MISSING_PER_LOOK
+                    KEY_COST
+                        + (scope.missing.len() + scope.excluded.len() + self.keys.holders(slot))
+                            / SITES_PER_LOOK
                 };
                 round.findings.push((slot, finding));
             }

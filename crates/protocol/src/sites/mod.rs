@@ -12,6 +12,7 @@ mod identity;
 mod integrity;
 mod lease;
 mod outsiders;
+mod probes;
 mod progress;
 mod screen;
 #[cfg(test)]

@@ -453,3 +453,38 @@ fn the_gaps_in_a_late_report_count_and_those_in_an_overtaken_one_do_not() {
     coordinator.takes(3650, &overtaken);
     assert!(!is_filling(&coordinator, 3650));
 }
+
+/// All messages share one queue, which carries six a second for each site, and stands still for the first 15 s. A probe on every
+/// route and its answers are six messages.
+#[test]
+fn probes_do_not_keep_a_queue_full_that_has_made_every_site_missing() {
+    const SITES: u32 = 500;
+    let mut coordinator = Coordinator::new();
+    coordinator.stored.fleet = Arc::new(Fleet::of((0..SITES).map(|site| format!("site-{site}"))));
+    coordinator.take_over(0);
+    let (mut queue, mut free_ms) =
+        (std::collections::VecDeque::from_iter((0..SITES).map(|site| (0, 0, SiteId(site)))), 15_000);
+    for ms in (0..45_000).step_by(10) {
+        while let Some((_, sent_ms, site)) = queue.pop_front_if(|(due_ms, ..)| *due_ms <= ms) {
+            let (report, arrival) =
+                (coordinator.report(sent_ms, process(1, 0, 0), 0), coordinator.arrival(sent_ms));
+            coordinator.tracker.handle_report(at(ms), site, arrival, &report);
+        }
+        let tracker = &mut coordinator.tracker;
+        tracker.expire_leases(at(ms), at(ms));
+        tracker.pace_probes(at(ms));
+        let probed = tracker.due_probes(at(ms), []);
+        probed.iter().for_each(|site| tracker.probe_sent(at(ms), *site));
+        let heartbeats = (0..SITES).filter(|site| u64::from(*site) * 10 == ms % 9_000).map(SiteId);
+        for (site, cost_ms) in
+            probed.into_iter().map(|site| (site, 2)).chain(heartbeats.map(|site| (site, 0)))
+        {
+            free_ms = free_ms.max(ms) + cost_ms;
+            queue.push_back((free_ms, ms, site));
+        }
+    }
+    assert_eq!(
+        coordinator.tracker.members().filter(|site| !coordinator.tracker.is_present(*site)).count(),
+        0
+    );
+}
