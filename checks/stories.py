@@ -546,7 +546,7 @@ def culprit_from_before_a_takeover_dies_with_the_next_leader(it: Scene) -> None:
     needed_culprit_dies(it, 3, "rate(failed)", 2.5 * RECORDS / BATCH_S / len(CUSTOMERS), it.lose_leader)
 
 
-@story(known_issue="maintenance-is-briefly-uncertain")
+@story()
 def maintenance_moves_on_to_the_next_site(it: Scene) -> None:
     it.apply(errors() + sales(1))
     it.fail(0)

@@ -5,6 +5,7 @@
 
 use std::collections::VecDeque;
 
+use super::MAX_LAG_MS;
 use crate::Now;
 use crate::timing::{CUT_DEADLINE_MS, PATIENCE_MS};
 
@@ -13,6 +14,9 @@ const MAX_PROBES: usize = 1_000;
 
 /// …and this many always may be.
 pub(super) const LEAST_PROBES: usize = 32;
+
+/// Each wait with no sign of a queue allows so many more. Sites that return cause cuts too, so haste fills the queue again.
+const MORE_PROBES: usize = 8;
 
 #[derive(Clone, Debug)]
 pub(super) struct Probes {
@@ -44,24 +48,29 @@ impl Probes {
         self.sent_ms.drain(..self.sent_ms.len().saturating_sub(MAX_PROBES));
     }
 
-    pub fn note_report(&mut self, is_timely: bool) {
-        self.excess_late += if is_timely { -1 } else { 1 };
+    /// Once probes are slowed, a report counts as late if it took long enough to cause one.
+    fn late_ms(&self) -> i64 {
+        if self.are_slowed() { PATIENCE_MS.cast_signed() } else { MAX_LAG_MS }
     }
 
-    /// Call it often. Lateness counts only if it `is_widespread` among the sites, since one slow region shares no queue with
-    /// the others. It must also have lasted, as it does not after a mere pause.
-    pub fn adjust(&mut self, now: Now, is_widespread: impl FnOnce() -> bool) {
+    pub fn note_report(&mut self, lag_ms: i64) {
+        self.excess_late += if lag_ms > self.late_ms() { 1 } else { -1 };
+    }
+
+    /// Call it often. Lateness counts only if it `is_widespread` among the sites, since a few slow ones are no reason to
+    /// ask the others less. It must also have lasted, as it does not after a mere pause.
+    pub fn adjust(&mut self, now: Now, is_widespread: impl FnOnce(i64) -> bool) {
         if now.steady_ms < self.counted_ms + PATIENCE_MS {
             return;
         }
-        let is_congested = std::mem::take(&mut self.excess_late) > 0 && is_widespread();
+        let is_congested = std::mem::take(&mut self.excess_late) > 0 && is_widespread(self.late_ms());
         self.counted_ms = now.steady_ms;
         self.congested_ms = self.congested_ms.or(Some(now.steady_ms)).filter(|_| is_congested);
         self.allowed = match self.congested_ms {
             Some(since_ms) if self.are_slowed() || now.steady_ms >= since_ms + CUT_DEADLINE_MS => {
                 LEAST_PROBES
             }
-            _ => (self.allowed + self.allowed / 4).min(MAX_PROBES),
+            _ => (self.allowed + MORE_PROBES).min(MAX_PROBES),
         };
     }
 
