@@ -27,8 +27,12 @@ pub const PILES_UP_TICKS: u64 = AHEAD_TICKS + 10;
 
 /// The [`guess`] of a site that starts. Certificates are judged by it too, since a link is needed to ask for the time.
 pub fn first_guess(state_file: &Path) -> std::io::Result<(Clock, bool)> {
-    let (guess, is_sure) = guess(StateFile::open(state_file)?.get(), machine_now());
-    safezone_net::keep_time(guess.read(machine_now()));
+    let state = StateFile::open(state_file)?;
+    let (guess, is_sure) = guess(state.get(), machine_now());
+    // After a reboot any time may have passed, and any certificate may have ended.
+    if state.get().is_of_this_boot() {
+        safezone_net::keep_time(guess.read(machine_now()));
+    }
     Ok((guess, is_sure))
 }
 
@@ -147,6 +151,9 @@ impl Core {
         let before = self.clock.clock().read(machine);
         let answer = self.clock.handle_message(machine, from, message);
         let now = self.clock.clock().read(machine);
+        if self.clock.is_set() {
+            safezone_net::keep_time(now);
+        }
         let step_ms = now.offset_ms() - before.offset_ms();
         if step_ms.unsigned_abs() > AGREEMENT_MS {
             tracing::warn!(

@@ -18,6 +18,7 @@ use super::{COORDINATOR_DNS_NAME, Credentials, Scope, Security, guard};
 use crate::http::ApiError;
 use crate::link::Role;
 use crate::now;
+use crate::process::kept_time;
 
 /// A pass is this, and then with dots between them, in base 64: a statement, its signature, and the signer's certificates.
 const PREFIX: &str = "audit.";
@@ -40,7 +41,9 @@ impl Security {
             let credentials = credentials.clone();
             let shown = request.headers().get(AUTHORIZATION).and_then(|it| it.to_str().ok());
             let pass = shown.and_then(|it| it.strip_prefix("Bearer ")).filter(|it| it.starts_with(PREFIX));
-            let is_good = pass.map(|pass| credentials.borrow().end_of_pass(pass) > Some(now().unix_ms));
+            // A pass ends by the fleet's time.
+            let now_ms = kept_time().unwrap_or_else(now).unix_ms;
+            let is_good = pass.map(|pass| credentials.borrow().end_of_pass(pass) > Some(now_ms));
             async move {
                 match is_good {
                     None => guard::guard(credentials, Scope::Read, request, next).await,

@@ -142,6 +142,26 @@ async fn a_site_restarts_although_its_wall_clock_is_behind_the_start_of_its_cert
     fleet.until_missing(&[]).await
 }
 
+#[cfg(target_os = "linux")]
+#[tokio::test(flavor = "multi_thread")]
+async fn a_site_whose_wall_clock_is_ahead_can_be_audited() -> Result<()> {
+    let mut fleet = Secured::lay_out(1, &[])?;
+    crate::clocks::give_clocks(&mut fleet.cluster);
+    crate::clocks::set_clock(&fleet.cluster, Node::Site(0), 120_000);
+    [COORDINATOR, Node::Site(1)].into_iter().try_for_each(|node| fleet.cluster.spawn(node))?;
+    fleet.until_missing(&["site-0"]).await?;
+    fleet.cluster.spawn(Node::Site(0))?;
+    fleet.until_missing(&[]).await?;
+    assert_eq!(fleet.ingest(INGEST, SLOW_RECORD), 200);
+    fleet.until("status", json!("FIRING")).await?;
+    let status: Value =
+        serde_json::from_str(&fleet.curl(COORDINATOR, "/v1/rules/slow", Some("read.token"), &[]).1)?;
+    let [ca, token] = ["ca.pem", "read.token"].map(|name| fleet.pki.join(name).display().to_string());
+    let (epoch, url) = (status["epoch"].to_string(), fleet.cluster.url(COORDINATOR));
+    safezone(&["audit", &epoch, "--url", url, "--ca", &ca, "--token-file", &token]);
+    Ok(())
+}
+
 #[tokio::test]
 async fn a_secured_fleet_alerts_and_only_its_coordinators_reach_etcd() -> Result<()> {
     let fleet = Secured::start(3).await?;
