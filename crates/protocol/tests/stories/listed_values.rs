@@ -148,3 +148,19 @@ fn a_new_version_takes_over_as_soon_as_the_old_ones_field_has_gone_from_every_si
     }
     assert_eq!(open_pages(&stage), ["other"]);
 }
+
+#[test]
+fn a_switch_that_the_store_has_lost_is_not_put_off() {
+    let mut stage = cove_fails(1, TWO, 25);
+    stage.apply_rules(&rules(THREE, 25));
+    stage.run(1_000);
+    let backup = stage.back_up();
+    run_past_the_switch(&mut stage);
+    stage.restore(backup);
+    stage.installs = 0;
+    stage.run(6_000);
+    assert_eq!(
+        (stage.rules().switches().count(), stage.installs, stage.back_up().lineage.lost),
+        (0, 0, None)
+    );
+}

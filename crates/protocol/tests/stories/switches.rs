@@ -5,9 +5,9 @@ use safezone_protocol::Status;
 use crate::groups::{ERRORS, FAILING};
 use crate::stage::{KEYED_CONFIG, Stage};
 
-/// The old version cannot fire. The new one reads a new field, so it takes over at 53 s.
+/// The old version cannot fire. The new one reads a new field, so it takes over at 313 s.
 fn edited(coordinators: u8) -> Stage {
-    let rule = format!("{ERRORS}window = '40s'\nfor = '30s'");
+    let rule = format!("{ERRORS}window = '5m'\nfor = '4m'");
     let mut stage = Stage::keyed(coordinators, &rule.replace("0.1", "0.9"));
     stage.keeps_marks = true;
     stage.run_to(10.0);
@@ -17,11 +17,11 @@ fn edited(coordinators: u8) -> Stage {
 
 #[test]
 fn a_takeover_puts_off_neither_a_switch_nor_the_page_of_the_new_version() {
-    for (fails_at, pages_at) in [(14.0, 53.0), (30.0, 60.0)] {
+    for (fails_at, pages_at) in [(14.0, 313.0), (100.0, 340.0)] {
         let mut stage = edited(3);
         stage.run_to(fails_at);
         stage.set(1, "acme", FAILING);
-        stage.run_to(50.0);
+        stage.run_to(310.0);
         stage.dead = Some(0);
         stage.run_to(pages_at - 1.0);
         assert!(!stage.has_paged());
@@ -37,14 +37,14 @@ fn a_backup_from_before_a_switch_does_not_make_the_old_version_decide_again() {
     stage.set(1, "acme", FAILING);
     stage.run_to(15.0);
     let backup = stage.back_up();
-    stage.run_to(70.0);
+    stage.run_to(330.0);
     stage.restore(backup);
     stage.changes.clear();
     stage.installs = 0;
-    let transcript = stage.run_to(76.0);
+    let transcript = stage.run_to(336.0);
     assert_eq!((stage.rules().switches().count(), stage.installs), (0, 0), "{transcript}");
     assert_eq!(stage.back_up().lineage.lost, None);
     assert!(!stage.changes.iter().any(|change| matches!(change.status, Status::Safe(_))), "{transcript}");
-    stage.run_to(120.0);
+    stage.run_to(600.0);
     assert_eq!(stage.answer_for("acme"), Some("FIRING"));
 }
