@@ -32,6 +32,11 @@ pub fn contains(data: &Path, source: &str) -> io::Result<bool> {
     Ok(read(data)?.chunks(HASH_BYTES).any(|known| known == hash.as_ref()))
 }
 
+/// Whether some rules are known, and this text is none of them.
+pub fn lacks(data: &Path, source: &str) -> io::Result<bool> {
+    Ok(!read(data)?.is_empty() && !contains(data, source)?)
+}
+
 fn read(data: &Path) -> io::Result<Vec<u8>> {
     match files::read_if_present(&data.join(FILE)) {
         Err(error) if files::is_unreadable(&error) => Ok(Vec::new()),

@@ -33,3 +33,14 @@ fn a_site_that_has_never_had_a_leader_goes_by_config() {
     site.restart();
     assert_eq!(site.writer.shared.rules().source(), MEAN_OF_X);
 }
+
+#[test]
+fn saved_rules_that_are_cut_short_give_way_to_those_of_the_log() {
+    let mut site = Site::new(&first_rules());
+    site.writer.keep_state(&Requests { term: Some(Term(1)), ..Requests::default() });
+    site.take(r#"{"first": 1}"#);
+    std::fs::write(site.dir.path().join("rules.toml"), "").unwrap();
+    site.restart();
+    site.idle(3);
+    assert_eq!(site.window(), (vec![1, 1], None));
+}
