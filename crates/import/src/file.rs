@@ -4,7 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use toml::Value;
 
-use crate::formula::{MEAN, NAME, OBSERVED, duration, is_one_of, tested_as};
+use crate::fields::{Field, NAME, Number, is_one_of};
+use crate::formula::duration;
 use crate::promql::Side;
 use crate::threshold::Threshold;
 
@@ -20,42 +21,30 @@ pub struct Rule {
 }
 
 /// A file with these rules, and the fields that they read.
-pub fn text<'a>(
-    rules: impl Iterator<Item = &'a Rule> + Clone,
-    site_labels: &BTreeSet<String>,
-    grouped: &BTreeSet<String>,
-) -> String {
+pub fn text<'a>(rules: impl Iterator<Item = &'a Rule> + Clone, site_labels: &BTreeSet<String>) -> String {
     let mut uses = BTreeMap::<&str, usize>::new();
-    let mut needed_by = BTreeMap::<&str, BTreeSet<String>>::new();
-    let mut optional = BTreeSet::new();
+    let mut needed_by = BTreeMap::<Field, BTreeSet<String>>::new();
     for rule in rules.clone() {
-        let shared = rule.threshold.tests.iter();
-        optional.extend(shared.clone().filter(|test| test.allows_absence).map(|test| &*test.label));
         for total in rule.threshold.value.totals() {
             total.metrics.iter().for_each(|metric| *uses.entry(metric).or_default() += 1);
-            optional.extend(total.tests.iter().filter(|test| test.allows_absence).map(|test| &*test.label));
-            let labels = total.tests.iter().map(|test| &test.label);
-            for field in labels.filter(|it| !site_labels.contains(*it)).map(|it| &**it).chain(total.field) {
+            let numbers = match total.field {
+                Some(Number::Observed) => {
+                    [Number::Observed, Number::Highest].map(|it| it.field_for(rule.threshold.limit)).into()
+                }
+                other => Vec::from_iter(other.map(Number::field)),
+            };
+            let tested = total.tests.iter().map(|test| test.field.clone());
+            for field in tested.chain(numbers).chain(rule.by.iter().cloned().map(Field::Label)) {
                 needed_by.entry(field).or_default().extend(total.metrics.iter().cloned());
             }
         }
     }
+    needed_by.retain(|field, _| !site_labels.contains(&field.to_string()));
     // A record from a log has no metric, and stands for one more of the commonest.
     let commonest = uses.iter().max_by_key(|(_, uses)| **uses).map_or("", |(metric, _)| metric);
     let mut text =
         format!("[fields]\n{NAME} = {{ type = \"string\", default = {} }}\n", Value::from(commonest));
-    for (field, metrics) in needed_by {
-        let kind =
-            if [OBSERVED, MEAN, "le"].contains(&field) { "\"number\", decimals = 6" } else { "\"string\"" };
-        let required = if optional.contains(field) { false.into() } else { Value::from(is_one_of(&metrics)) };
-        let name = tested_as(field, grouped);
-        let path = if name == field { String::new() } else { format!(", path = \"{field}\"") };
-        text += &format!("{name} = {{ type = {kind}{path}, required = {required} }}\n");
-    }
-    // PromQL has a group for the series that lack a label.
-    for label in BTreeSet::from_iter(rules.clone().flat_map(|rule| rule.by.intersection(grouped))) {
-        text += &format!("{label} = {{ type = \"string\", default = \"(none)\" }}\n");
-    }
+    text.extend(needed_by.iter().map(|(field, metrics)| field.declaration(metrics)));
     rules.fold(text, |text, rule| text + "\n" + &rule.text(site_labels))
 }
 

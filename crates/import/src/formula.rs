@@ -3,33 +3,24 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-/// The bounds that Prometheus's client libraries give a histogram by default.
-const USUAL_BOUNDS: [f64; 11] = [0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1.0, 2.5, 5.0, 10.0];
-
-/// The field in which `scrape` gives a value within a histogram's bucket.
-pub const OBSERVED: &str = "__observed__";
-/// The field in which it gives the mean of a histogram's or a summary's observations.
-pub const MEAN: &str = "__mean__";
-/// The field in which it gives a metric's name.
-pub const NAME: &str = "__name__";
+use crate::fields::{Field, Number, is_one_of};
 
 /// A test of one label, in the rule language.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Test {
     pub label: String,
     pub text: String,
-    /// Whether it was written with series in mind that lack the label.
-    pub allows_absence: bool,
+    pub field: Field,
 }
 
 /// The increase of some series over a window.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Total {
-    /// The values of [`NAME`] that its records have.
+    /// The values of `__name__` that its records have.
     pub metrics: BTreeSet<String>,
     pub tests: BTreeSet<Test>,
     /// What each record adds, if not 1.
-    pub field: Option<&'static str>,
+    pub field: Option<Number>,
     pub is_rate: bool,
     pub window: Duration,
     pub offset: Duration,
@@ -58,14 +49,26 @@ impl Formula {
         let (Self::Number(a), Self::Number(b)) = (&left, &right) else {
             return Self::Binary(left.into(), operator, right.into());
         };
-        let exact = match operator {
-            '+' => a + b,
-            '-' => a - b,
-            '*' => a * b,
-            '/' => a / b,
-            _ => a.powf(*b),
-        };
-        Self::Number(tidy(exact))
+        Self::Number(tidy(apply(*a, operator, *b)))
+    }
+
+    /// Its value in PromQL's arithmetic, where `given` has that of some parts. Any other total is 0.
+    pub fn at(&self, given: &dyn Fn(&Self) -> Option<f64>) -> f64 {
+        given(self).unwrap_or_else(|| match self {
+            Self::Number(number) => *number,
+            Self::Total(_) => 0.0,
+            Self::Quantile(..) => f64::NAN,
+            Self::Binary(left, operator, right) => apply(left.at(given), *operator, right.at(given)),
+            Self::Call(name, operands) => match (*name, operands[0].at(given)) {
+                (_, first) if first.is_nan() => first,
+                ("abs", first) => first.abs(),
+                ("sqrt", first) => first.sqrt(),
+                ("exp", first) => first.exp(),
+                ("log", first) => first.ln(),
+                ("min", first) => first.min(operands[1].at(given)),
+                (_, first) => first.max(operands[1].at(given)),
+            },
+        })
     }
 
     pub fn totals(&self) -> Vec<&Total> {
@@ -79,6 +82,7 @@ impl Formula {
 
     pub fn spell(&self, shared: &Shared) -> String {
         match self {
+            Self::Number(number) if *number != 0.0 && number.abs() < 1e-12 => format!("{number:e}"),
             Self::Number(number) => number.to_string(),
             Self::Total(total) => {
                 let statistic = match (total.is_rate, total.term(shared)) {
@@ -89,11 +93,12 @@ impl Formula {
                 statistic + &total.period(shared)
             }
             Self::Quantile(rank, total) => {
-                let mut bounds = [&USUAL_BOUNDS[..], &[shared.limit, shared.limit * 2.0]].concat();
-                bounds.sort_by(f64::total_cmp);
-                bounds.dedup();
-                let bounds = Vec::from_iter(bounds.iter().map(f64::to_string)).join(", ");
-                format!("quantile({OBSERVED}, {rank}, [{bounds}]){}", total.period(shared))
+                let bounds =
+                    Vec::from_iter(bounds_around(shared.limit).iter().map(f64::to_string)).join(", ");
+                // `histogram_quantile` puts what is beyond the highest bound at that bound.
+                let [observed, highest] =
+                    [Number::Observed, Number::Highest].map(|it| it.field_for(shared.limit));
+                format!("quantile(min({observed}, {highest}), {rank}, [{bounds}]){}", total.period(shared))
             }
             Self::Binary(left, operator, right) => self.as_mean(shared).unwrap_or_else(|| {
                 let spell = |operand: &Self, is_left: bool| match operand {
@@ -133,10 +138,10 @@ impl Total {
         let own_metrics = (self.metrics != *shared.metrics).then(|| is_one_of(&self.metrics));
         let own_tests = self.tests.difference(shared.tests).map(|test| test.text.clone());
         let tests = Vec::from_iter(own_metrics.into_iter().chain(own_tests)).join(" and ");
-        match (self.field, tests.is_empty()) {
+        match (self.field.map(Number::field), tests.is_empty()) {
             (None, true) => None,
             (None, false) => Some(tests),
-            (Some(field), true) => Some(field.into()),
+            (Some(field), true) => Some(field.to_string()),
             (Some(field), false) => Some(format!("{field} * ({tests})")),
         }
     }
@@ -148,17 +153,25 @@ impl Total {
     }
 }
 
-/// The field that a label's tests read. The one that alerts group by has a default, which no test must see.
-pub fn tested_as(label: &str, grouped: &BTreeSet<String>) -> String {
-    if grouped.contains(label) { format!("__{label}_as_sent__") } else { label.into() }
+fn apply(a: f64, operator: char, b: f64) -> f64 {
+    match operator {
+        '+' => a + b,
+        '-' => a - b,
+        '*' => a * b,
+        '/' => a / b,
+        _ => a.powf(b),
+    }
 }
 
-/// The test for the records of some metrics.
-pub fn is_one_of(metrics: &BTreeSet<String>) -> String {
-    match &Vec::from_iter(metrics.iter().map(|metric| format!("'{metric}'")))[..] {
-        [only] => format!("{NAME} == {only}"),
-        several => format!("{NAME} in [{}]", several.join(", ")),
-    }
+/// The limit, and the bounds that histograms usually have from a hundredth of it to a thousand times as much.
+fn bounds_around(limit: f64) -> Vec<f64> {
+    let size = if limit == 0.0 { 1.0 } else { limit.abs() };
+    let usual = (-12..=18).flat_map(|power| [1.0, 2.5, 5.0].map(|step| tidy(step * 10_f64.powi(power))));
+    let near = usual.filter(|bound| (size / 100.0..=size * 1000.0).contains(bound));
+    let mut bounds = Vec::from_iter(near.chain([limit]));
+    bounds.sort_by(f64::total_cmp);
+    bounds.dedup();
+    bounds
 }
 
 /// In the largest unit that divides it.

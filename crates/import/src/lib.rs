@@ -2,9 +2,11 @@
 //!
 //! An alert is translated so that it fires for the same series, or it is skipped with the reason. None is approximated.
 
+mod fields;
 mod file;
 mod formula;
 mod promql;
+mod quotients;
 #[cfg(test)]
 mod tests;
 mod threshold;
@@ -16,7 +18,7 @@ use safezone_rules::RuleSet;
 use serde::Deserialize;
 
 use self::file::Rule;
-use self::promql::Translator;
+use self::promql::{Meaning, Recordings};
 use self::threshold::Threshold;
 
 /// What has come of a file.
@@ -72,22 +74,13 @@ pub fn prometheus(yaml: &str, site_labels: &BTreeSet<String>) -> anyhow::Result<
             .map(move |it| Entry { labels: labels.clone().into_iter().chain(it.labels).collect(), ..it })
     };
     let entries = Vec::from_iter(groups.flat_map(with_group_labels));
-    let mut importer = Importer {
-        site_labels,
-        recordings: BTreeMap::new(),
-        grouped: BTreeSet::new(),
-        rules: Vec::new(),
-        notes: Vec::new(),
-    };
-    for Entry { record, expr, .. } in &entries {
-        record
-            .iter()
-            .for_each(|name| importer.recordings.entry(name.clone()).or_default().push(expr.clone()));
+    let mut importer =
+        Importer { site_labels, recordings: BTreeMap::new(), rules: Vec::new(), notes: Vec::new() };
+    for entry in &entries {
+        entry.record.iter().for_each(|name| importer.recordings.entry(name).or_default().push(entry));
     }
     let alerts = Vec::from_iter(entries.iter().filter_map(|entry| Some((entry.alert.as_ref()?, entry))));
     ensure!(!alerts.is_empty(), "it has no alert under `groups`");
-    let by = alerts.iter().flat_map(|(_, entry)| importer.by_of(entry)).flatten();
-    importer.grouped = by.filter(|label| !site_labels.contains(label)).collect();
     for &(name, entry) in &alerts {
         match importer.translate(name, entry) {
             Ok(rule) => importer.rules.push(rule),
@@ -101,23 +94,22 @@ pub fn prometheus(yaml: &str, site_labels: &BTreeSet<String>) -> anyhow::Result<
 
 struct Importer<'a> {
     site_labels: &'a BTreeSet<String>,
-    recordings: BTreeMap<String, Vec<String>>,
-    /// The fields that some alert groups by.
-    grouped: BTreeSet<String>,
+    recordings: Recordings<'a>,
     rules: Vec<Rule>,
     notes: Vec<String>,
 }
 
 impl Importer<'_> {
-    fn by_of(&self, entry: &Entry) -> Option<BTreeSet<String>> {
-        let mut translator = Translator::new(&self.recordings, &self.grouped);
-        translator.condition(&promql::parse(&entry.expr).ok()?).ok()?;
-        translator.by
-    }
-
     fn translate(&mut self, alert: &str, entry: &Entry) -> anyhow::Result<Rule> {
-        let mut translator = Translator::new(&self.recordings, &self.grouped);
-        let threshold = Threshold::of(&translator.condition(&promql::parse(&entry.expr)?)?)?;
+        let Meaning { condition, by, mut labels, has_its_value } =
+            promql::meaning(&entry.expr, &self.recordings)?;
+        let keeps_value = has_its_value && entry.annotations.values().any(|it| shows_value(it));
+        let threshold = Threshold::of(&condition, !by.is_empty(), keeps_value)?;
+        let renamed = |templates: &BTreeMap<String, String>| {
+            BTreeMap::from_iter(templates.iter().map(|(name, it)| (name.clone(), with_group_labels(it, &by))))
+        };
+        labels.extend(renamed(&entry.labels));
+        let annotations = renamed(&entry.annotations);
         let totals = threshold.value.totals();
         let mut own_tests = totals.iter().flat_map(|total| total.tests.difference(&threshold.tests));
         if let Some(test) = own_tests.find(|test| self.site_labels.contains(&test.label)) {
@@ -134,22 +126,25 @@ impl Importer<'_> {
             name: self.free_name(alert),
             expr: entry.expr.clone(),
             threshold,
-            by: translator.by.unwrap_or_default(),
+            by,
             waits,
-            labels: entry.labels.clone(),
+            labels,
             annotations: BTreeMap::new(),
         };
-        let (site_labels, grouped) = (self.site_labels, &self.grouped);
-        let check_alone = |rule: &Rule| check(&file::text([rule].into_iter(), site_labels, grouped));
+        let site_labels = self.site_labels;
+        let check_alone = |rule: &Rule| check(&file::text([rule].into_iter(), site_labels));
         check_alone(&rule)?;
         if rule.name != alert {
             self.notes
                 .push(format!("renamed {alert} to {}: names are unique, and have no spaces", rule.name));
         }
         // Labels route a page, so an alert goes with them or not at all. It is of use without an annotation.
-        for (name, template) in &entry.annotations {
+        for (name, template) in &annotations {
             rule.annotations.insert(name.clone(), template.clone());
-            if let Err(why) = check_alone(&rule) {
+            let is_true = has_its_value || !shows_value(template);
+            let checked =
+                is_true.then(|| check_alone(&rule)).context("the rule's value is not Prometheus's `$value`");
+            if let Err(why) = checked.flatten() {
                 rule.annotations.remove(name);
                 self.notes.push(format!("left out the annotation {name} of {}: {why}", rule.name));
             }
@@ -176,8 +171,27 @@ impl Importer<'_> {
         );
         let comments =
             file::comment(&[head].iter().chain(&self.notes).cloned().collect::<Vec<_>>().join("\n"));
-        comments + "\n" + &file::text(self.rules.iter(), self.site_labels, &self.grouped)
+        comments + "\n" + &file::text(self.rules.iter(), self.site_labels)
     }
+}
+
+/// Makes a template name each label in `by` as a page does, which has some names for itself.
+fn with_group_labels(template: &str, by: &BTreeSet<String>) -> String {
+    let taken = safezone_rules::Rule::TAKEN_LABELS.into_iter().filter(|label| by.contains(*label));
+    let spellings = taken.flat_map(|label| ["$labels.", ".Labels."].map(|labels| (labels, label)));
+    spellings.fold(template.into(), |template, (labels, label)| {
+        let old = format!("{labels}{label}");
+        let mut parts = template.split(&old);
+        let first = parts.next().unwrap_or_default().to_owned();
+        parts.fold(first, |text, rest| {
+            let is_longer = rest.starts_with(|next: char| next.is_ascii_alphanumeric() || next == '_');
+            format!("{text}{labels}{}{label}{rest}", if is_longer { "" } else { "group_" })
+        })
+    })
+}
+
+fn shows_value(template: &str) -> bool {
+    template.contains("$value") || template.contains(".Value")
 }
 
 fn check(text: &str) -> anyhow::Result<()> {

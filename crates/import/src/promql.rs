@@ -7,7 +7,9 @@ use anyhow::{Context, anyhow, bail, ensure};
 use promql_parser::label::{MatchOp, Matcher};
 use promql_parser::parser::{self, BinaryExpr, Expr, LabelModifier, Offset, VectorSelector};
 
-use crate::formula::{Formula, MEAN, NAME, OBSERVED, Test, Total, tested_as};
+use crate::Entry;
+use crate::fields::{Field, NAME, NO_LABEL, Number, as_read};
+use crate::formula::{Formula, Test, Total};
 
 /// Recording rules that use each other in a circle would never end.
 const MAX_RECORDINGS: usize = 64;
@@ -25,15 +27,56 @@ pub enum Condition {
     Either(Box<Self>, Box<Self>),
 }
 
+impl Condition {
+    /// Whether it holds in PromQL, with the values that [`Formula::at`] takes from `given`.
+    pub fn holds(&self, given: &dyn Fn(&Formula) -> Option<f64>) -> bool {
+        match self {
+            Self::Crosses { value, side, limit, is_strict } => {
+                let value = value.at(given);
+                (if *side == Side::Above { value > *limit } else { value < *limit })
+                    || (!is_strict && value == *limit)
+            }
+            Self::Both(first, second) => first.holds(given) && second.holds(given),
+            Self::Either(first, second) => first.holds(given) || second.holds(given),
+        }
+    }
+}
+
+/// The file's recording rules, by name.
+pub type Recordings<'a> = BTreeMap<&'a str, Vec<&'a Entry>>;
+
+/// What an alert's expression means.
+pub struct Meaning {
+    pub condition: Condition,
+    pub by: BTreeSet<String>,
+    /// Those that it inherits from a recording rule.
+    pub labels: BTreeMap<String, String>,
+    /// Whether the first value of the condition is what Prometheus has as `$value`.
+    pub has_its_value: bool,
+}
+
+pub fn meaning(text: &str, recordings: &Recordings) -> anyhow::Result<Meaning> {
+    let expr = parse(text)?;
+    let mut survey = Translator::new(recordings, BTreeSet::new());
+    survey.condition(&expr)?;
+    let mut translator = Translator::new(recordings, survey.histograms);
+    let (condition, has_its_value) = translator.condition(&expr)?;
+    Ok(Meaning { condition, by: translator.by.unwrap_or_default(), labels: translator.labels, has_its_value })
+}
+
 /// Translates one alert's expression.
-pub struct Translator<'a> {
-    /// The expressions of the file's recording rules, by name.
-    recordings: &'a BTreeMap<String, Vec<String>>,
-    /// The labels that some alert groups by, and that are tested under [another name](tested_as).
-    grouped: &'a BTreeSet<String>,
+#[derive(Clone)]
+struct Translator<'a> {
+    recordings: &'a Recordings<'a>,
     expanded: usize,
     /// The labels that every sum keeps, once one has been seen.
-    pub by: Option<BTreeSet<String>>,
+    by: Option<BTreeSet<String>>,
+    /// Those of the recording rules around the first sum.
+    labels: BTreeMap<String, String>,
+    /// The names whose `_count` or `_bucket` it reads, so that their `_sum` is no counter of its own.
+    histograms: BTreeSet<String>,
+    /// Whether to translate for the case that the series are absent, so that each `or vector(0)` applies.
+    are_series_absent: bool,
 }
 
 /// What the uses of recording rules around an expression add to it.
@@ -43,7 +86,7 @@ struct Around {
     offset: Duration,
 }
 
-pub fn parse(text: &str) -> anyhow::Result<Expr> {
+fn parse(text: &str) -> anyhow::Result<Expr> {
     parser::parse(text).map_err(|error| anyhow!("it is not PromQL: {error}"))
 }
 
@@ -52,25 +95,52 @@ fn bare(expr: &Expr) -> &Expr {
 }
 
 impl<'a> Translator<'a> {
-    pub fn new(recordings: &'a BTreeMap<String, Vec<String>>, grouped: &'a BTreeSet<String>) -> Self {
-        Self { recordings, grouped, expanded: 0, by: None }
+    fn new(recordings: &'a Recordings, histograms: BTreeSet<String>) -> Self {
+        Self {
+            recordings,
+            expanded: 0,
+            by: None,
+            labels: BTreeMap::new(),
+            histograms,
+            are_series_absent: false,
+        }
     }
 
-    pub fn condition(&mut self, expr: &Expr) -> anyhow::Result<Condition> {
+    /// Also gives [`Meaning::has_its_value`].
+    fn condition(&mut self, expr: &Expr) -> anyhow::Result<(Condition, bool)> {
         let Expr::Binary(binary @ BinaryExpr { op, lhs, rhs, .. }) = bare(expr) else {
             self.formula(expr, &Around::default())?;
             bail!("it is not compared with a limit");
         };
         let condition = match &*op.to_string() {
-            "and" => Condition::Both(self.condition(lhs)?.into(), self.condition(rhs)?.into()),
-            "or" => Condition::Either(self.condition(lhs)?.into(), self.condition(rhs)?.into()),
-            operator => {
-                let around = Around::default();
-                compare(self.formula(lhs, &around)?, operator, self.formula(rhs, &around)?)?
+            "and" => {
+                let (first, has_its_value) = self.condition(lhs)?;
+                (Condition::Both(first.into(), self.condition(rhs)?.0.into()), has_its_value)
             }
+            "or" => (Condition::Either(self.condition(lhs)?.0.into(), self.condition(rhs)?.0.into()), false),
+            operator => self.comparison(lhs, operator, rhs)?,
         };
         self.check_matching(binary)?;
         Ok(condition)
+    }
+
+    fn comparison(&mut self, lhs: &Expr, operator: &str, rhs: &Expr) -> anyhow::Result<(Condition, bool)> {
+        let sides = |it: &mut Self| {
+            anyhow::Ok([it.formula(lhs, &Around::default())?, it.formula(rhs, &Around::default())?])
+        };
+        let compared = |[left, right]: [Formula; 2]| compare(left, operator, right);
+        let is_constant = |side: &Formula| side.totals().is_empty();
+        let absent = sides(&mut Self { are_series_absent: true, ..self.clone() })?;
+        let present = sides(self)?;
+        let condition = compared(present.clone())?;
+        // Series that are absent have the same sums as series that stand still.
+        ensure!(
+            absent == present
+                || (absent.iter().all(is_constant)
+                    && compared(absent)?.holds(&|_| None) == condition.holds(&|_| None)),
+            "its `or vector(0)` tells series that are absent from series that stand still; put it after each sum instead"
+        );
+        Ok((condition, present.iter().any(is_constant)))
     }
 
     fn formula(&mut self, expr: &Expr, around: &Around) -> anyhow::Result<Formula> {
@@ -81,9 +151,14 @@ impl<'a> Translator<'a> {
             }
             Expr::Aggregate(_) => Formula::Total(self.total(expr, around, false)?),
             Expr::VectorSelector(selector) => self.recorded(selector, around)?,
-            // A sum over no series is 0 here anyway.
             Expr::Binary(it) if it.op.to_string() == "or" && bare(&it.rhs).to_string() == "vector(0)" => {
-                self.formula(&it.lhs, around)?
+                let formula = self.formula(&it.lhs, around)?;
+                // A sum over no series is 0 here anyway.
+                if self.are_series_absent && formula.at(&|_| None) != 0.0 {
+                    Formula::Number(0.0)
+                } else {
+                    formula
+                }
             }
             Expr::Binary(binary @ BinaryExpr { op, lhs, rhs, .. }) => {
                 let operator = op.to_string().parse().ok().filter(|it| "+-*/^".contains(*it));
@@ -139,8 +214,8 @@ impl<'a> Translator<'a> {
         else {
             return Err(only_counters());
         };
-        let (name, Around { tests, offset }) = select(&range.vs, around, self.grouped)?;
-        ensure!(!self.recordings.contains_key(&name), "it takes the rate of the recording rule `{name}`");
+        let (name, Around { tests, offset }) = select(&range.vs, around)?;
+        ensure!(!self.recordings.contains_key(&*name), "it takes the rate of the recording rule `{name}`");
         let has_bound = tests.iter().any(|test| test.label == "le");
         ensure!(
             name.ends_with("_bucket") == (is_histogram != has_bound) && !(is_histogram && has_bound),
@@ -149,23 +224,33 @@ impl<'a> Translator<'a> {
         // `scrape` sends a histogram's count and sum with its buckets, and a summary's sum with its count.
         let observations = |family: &str| [format!("{family}_bucket"), format!("{family}_count")].into();
         let (metrics, field) = match name.rsplit_once('_') {
-            Some((family, "sum")) => (observations(family), Some(MEAN)),
-            Some((family, "count" | "bucket")) => (observations(family), is_histogram.then_some(OBSERVED)),
+            Some((family, "sum")) => {
+                let mut metrics: BTreeSet<String> = observations(family);
+                metrics.extend((!self.histograms.contains(family)).then(|| name.clone()));
+                (metrics, Some(Number::Mean))
+            }
+            Some((family, "count" | "bucket")) => {
+                self.histograms.insert(family.into());
+                (observations(family), is_histogram.then_some(Number::Observed))
+            }
             _ => ([name].into(), None),
         };
         Ok(Total { metrics, tests, field, is_rate: call.func.name == "rate", window: range.range, offset })
     }
 
     fn recorded(&mut self, selector: &VectorSelector, around: &Around) -> anyhow::Result<Formula> {
-        let (name, around) = select(selector, around, self.grouped)?;
-        let text = match self.recordings.get(&name).map(Vec::as_slice) {
-            Some([text]) => text,
+        let (name, around) = select(selector, around)?;
+        let recording = match self.recordings.get(&*name).map(Vec::as_slice) {
+            Some([recording]) => recording,
             Some(_) => bail!("several recording rules make `{name}`"),
             None => bail!("it reads `{name}` as a gauge, and only the increases of counters can be summed"),
         };
         self.expanded += 1;
         ensure!(self.expanded <= MAX_RECORDINGS, "it uses recording rules over {MAX_RECORDINGS} times");
-        self.formula(&parse(text)?, &around)
+        for (label, value) in recording.labels.iter().filter(|_| self.by.is_none()) {
+            self.labels.entry(label.clone()).or_insert_with(|| value.clone());
+        }
+        self.formula(&parse(&recording.expr)?, &around)
     }
 
     /// The two sides must be matched one to one, by all of their labels.
@@ -209,17 +294,13 @@ fn compare(left: Formula, operator: &str, right: Formula) -> anyhow::Result<Cond
 }
 
 /// A selector's metric, and its tests and offset together with those around it.
-fn select(
-    selector: &VectorSelector,
-    around: &Around,
-    grouped: &BTreeSet<String>,
-) -> anyhow::Result<(String, Around)> {
+fn select(selector: &VectorSelector, around: &Around) -> anyhow::Result<(String, Around)> {
     ensure!(selector.at.is_none(), "`@` has no counterpart");
     ensure!(selector.matchers.or_matchers.is_empty(), "`or` between matchers has no counterpart");
     let (mut name, mut around) = (selector.name.clone(), around.clone());
     for matcher in &selector.matchers.matchers {
         if matcher.name != NAME {
-            around.tests.insert(test(matcher, grouped)?);
+            around.tests.insert(test(matcher)?);
         } else if matcher.op == MatchOp::Equal {
             name = Some(matcher.value.clone());
         }
@@ -229,27 +310,30 @@ fn select(
         Some(Offset::Pos(offset)) => offset,
         Some(Offset::Neg(_)) => bail!("a negative offset has no counterpart"),
     };
-    let name = name.filter(|name| !name.contains('\''));
+    let mut of_the_name = selector.matchers.matchers.iter().filter(|matcher| matcher.name == NAME);
+    let name = name.filter(|name| !name.contains('\'') && of_the_name.all(|matcher| matcher.is_match(name)));
     Ok((name.with_context(|| format!("`{selector}` does not name one metric"))?, around))
 }
 
-fn test(matcher: &Matcher, grouped: &BTreeSet<String>) -> anyhow::Result<Test> {
+fn test(matcher: &Matcher) -> anyhow::Result<Test> {
     let Matcher { op, name: label, value } = matcher;
     let is_name = |c: char| c.is_ascii_alphanumeric() || c == '_';
     ensure!(label.chars().all(is_name), "the label `{label}` cannot be a field's name");
     if label == "le" {
         let bound = value.parse::<f64>().ok().filter(|bound| *op == MatchOp::Equal && bound.is_finite());
         let bound = bound.context("`le` must equal a finite bound; use the histogram's `_count` for all")?;
-        return Ok(Test { label: label.clone(), text: format!("le <= {bound}"), allows_absence: false });
+        let field = Number::Bound.field_for(bound);
+        return Ok(Test { label: label.clone(), text: format!("{field} <= {}", as_read(bound)), field });
     }
     let quote = ['\'', '"'].into_iter().find(|quote| !value.contains(*quote));
     let quote = quote.with_context(|| format!("the test of `{label}` has both kinds of quote"))?;
     let operator = if *op == MatchOp::Equal { "==".into() } else { op.to_string() };
-    let field = tested_as(label, grouped);
-    let text = format!("{field} {operator} {quote}{value}{quote}");
-    // In PromQL a series that lacks the label passes `!=` and `!~`. Here that must be said.
-    let passes_absent = matcher.is_match("");
-    let is_negative = matches!(op, MatchOp::NotEqual | MatchOp::NotRe(_));
-    let text = if is_negative && passes_absent { format!("({text} or {field} == '')") } else { text };
-    Ok(Test { label: label.clone(), text, allows_absence: passes_absent || is_negative })
+    let text = format!("{label} {operator} {quote}{value}{quote}");
+    // In PromQL a label that a series lacks is empty.
+    let text = match (matcher.is_match(""), matcher.is_match(NO_LABEL)) {
+        (true, false) => format!("({text} or {label} == '{NO_LABEL}')"),
+        (false, true) => format!("{text} and {label} != '{NO_LABEL}'"),
+        _ => text,
+    };
+    Ok(Test { label: label.clone(), text, field: Field::Label(label.clone()) })
 }

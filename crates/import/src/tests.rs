@@ -40,8 +40,11 @@ fn comparisons_keep_their_meaning_at_the_limit() {
         ("sum(rate(r[10s])) == 0", "rate(), below 0.05"),
         ("sum(rate(r{a='b'}[1m])) / sum(rate(r[1m])) >= 0.5", "mean(a == 'b'), above 0.4999999995"),
         ("sum(rate(r[5m])) > 2 * sum(rate(r[5m] offset 1w))", "rate() - (2 * rate() offset 7d), above 0.0"),
-        ("sum(rate(r[1m])) > 9 or sum(rate(r[1m])) < 1", "max(rate(), 10 - rate()), above 9.0"),
-        ("sum(rate(r[1m])) > 1 and sum(rate(r{a='b'}[1m])) > 5", "rate(a == 'b'), above 5.0, min_records 61"),
+        ("sum(rate(r[1m])) > 9 or sum(rate(r[1m])) < 1", "max(rate(), 9 - ((rate() - 1) * 9)), above 9.0"),
+        (
+            "sum by (c) (rate(r[1m])) > 1 and sum by (c) (rate(r{a='b'}[1m])) > 5",
+            "rate(a == 'b'), above 5.0, min_records 61",
+        ),
     ] {
         assert_eq!(translate(expr), expected, "{expr}");
     }
@@ -54,7 +57,7 @@ fn histograms_and_several_metrics_are_translated() {
         ("sum(rate(h_bucket{le='0.5'}[5m])) / sum(rate(h_count[5m])) < 0.99", "mean(le <= 0.5), below 0.99"),
         (
             "sum(rate(e[5m])) / sum(rate(r[5m])) > 0.1 and sum(rate(r[5m])) > 4",
-            "min(rate(__name__ == 'e') / rate(__name__ == 'r'), rate(__name__ == 'r') * 0.1 / 4), above 0.1",
+            "min(rate(__name__ == 'e') / (rate(__name__ == 'r') + 1e-20), rate(__name__ == 'r') * 0.1 / 4), above 0.1",
         ),
     ] {
         assert_eq!(translate(expr), expected, "{expr}");
@@ -76,6 +79,8 @@ fn what_has_no_counterpart_is_skipped_with_the_reason() {
         ("sum(rate(r{region='eu'}[1m])) / sum(rate(r[1m])) > 1", "different sites"),
         ("sum(rate(h_bucket[1m])) > 1", "a histogram's buckets"),
         ("sum(rate(r[1y])) > 1", "at most 30 days"),
+        ("(sum(rate(r{a='b'}[1m])) / sum(rate(r[1m])) or vector(0)) < 0.9", "series that stand still"),
+        ("sum(rate({__name__='r', __name__!='r'}[1m])) > 1", "does not name one metric"),
         ("sum(", "not PromQL"),
     ] {
         assert!(translate(expr).contains(reason), "{expr}: {}", translate(expr));
@@ -110,6 +115,42 @@ spec:
     );
     assert_eq!(notes.len(), 3);
     insta::assert_snapshot!(text.unwrap());
+}
+
+#[test]
+fn a_page_has_the_labels_and_words_that_prometheus_gives_it() {
+    let Import { text, notes, .. } = import(
+        r#"
+groups:
+- name: g
+  rules:
+  - { record: blocks, expr: "sum by (rule, rules) (rate(b[5m]))", labels: { team: waf, tier: "2" } }
+  - alert: Blocks
+    expr: blocks > 2 * sum by (rule, rules) (rate(r[5m]))
+    labels: { tier: "1" }
+    annotations: { summary: "{{ $labels.rule }} of {{ $labels.rules }}", amount: "{{ $value }}" }
+"#,
+    );
+    let rule = &text.unwrap().parse::<toml::Table>().unwrap()["rule"][0];
+    assert_eq!(rule["labels"].to_string(), r#"{ team = "waf", tier = "1" }"#);
+    assert_eq!(
+        rule["annotations"].to_string(),
+        r#"{ summary = "{{ $labels.group_rule }} of {{ $labels.rules }}" }"#
+    );
+    assert_eq!(
+        notes,
+        ["left out the annotation amount of Blocks: the rule's value is not Prometheus's `$value`"]
+    );
+}
+
+#[test]
+#[should_panic(expected = "every rule needs new sums")]
+fn further_alerts_change_no_field_of_the_earlier_ones() {
+    let fields = |exprs: &[&str]| {
+        import(&alerts(exprs.iter().copied())).text.unwrap().parse::<toml::Table>().unwrap()["fields"].clone()
+    };
+    let exprs = ["sum(rate(r[1m])) > 1", "sum(rate(e[1m])) > 1", "sum(rate(e[1m])) > 2"];
+    assert!(fields(&exprs[..1]) == fields(&exprs), "every rule needs new sums");
 }
 
 #[test]

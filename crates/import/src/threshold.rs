@@ -5,8 +5,15 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 
+use crate::fields::{Number, as_read};
 use crate::formula::{Formula, Shared, Test, Total, tidy};
 use crate::promql::{Condition, Side};
+use crate::quotients::defined;
+
+/// Takes a value that is a little beyond its limit so far beyond that `min` or `max` gives the other.
+const STEEP: f64 = 1e3;
+/// The same for a limit of 0, which says nothing of how large its values are.
+const STEEP_FROM_ZERO: f64 = 1e12;
 
 /// A value that fires when it is strictly beyond a limit.
 pub struct Threshold {
@@ -29,8 +36,9 @@ struct Limited {
 }
 
 impl Threshold {
-    pub fn of(condition: &Condition) -> anyhow::Result<Self> {
-        let all = join(condition);
+    /// With `keeps_value`, the value while it fires is that of the first comparison, as Prometheus's is.
+    pub fn of(condition: &Condition, is_grouped: bool, keeps_value: bool) -> anyhow::Result<Self> {
+        let all = join(condition, false);
         let totals = all.value.totals();
         let window = totals.iter().map(|total| total.window).max().context("it reads no counter")?;
         let metrics = BTreeSet::from_iter(totals.iter().flat_map(|total| total.metrics.clone()));
@@ -40,10 +48,19 @@ impl Threshold {
         let shared = Shared { metrics: &metrics, tests: &tests, window, limit: all.limit };
         let has_offset = totals.iter().any(|total| !total.offset.is_zero());
         let guarded = guard(condition, &shared).filter(|_| !has_offset);
-        let (Limited { value, side, limit }, min_records) =
-            guarded.map_or_else(|| (join(condition), None), |(rest, records)| (join(rest), Some(records)));
+        let has_quantile = totals.iter().any(|total| total.field == Some(Number::Observed));
+        // A group with too few records or no value is SAFE, but a rule without groups would be UNCERTAIN.
+        let (Limited { value, side, limit }, min_records) = match guarded {
+            Some((rest, records)) if is_grouped || has_quantile => {
+                (join(&defined(rest, false), keeps_value), Some(records))
+            }
+            _ => {
+                let is_guarded = !is_grouped && matches!(condition, Condition::Both(..));
+                (join(&defined(condition, is_guarded), keeps_value || guarded.is_some()), None)
+            }
+        };
         ensure!(limit.is_finite(), "its limit is not a number");
-        let quantiles = value.totals().iter().filter(|it| it.field == Some(crate::formula::OBSERVED)).count();
+        let quantiles = value.totals().iter().filter(|it| it.field == Some(Number::Observed)).count();
         ensure!(
             quantiles == 0
                 || matches!(&value, Formula::Quantile(_, it) if it.tests == tests && it.metrics == metrics),
@@ -63,18 +80,23 @@ impl Threshold {
 fn guard<'a>(condition: &'a Condition, shared: &Shared) -> Option<(&'a Condition, u64)> {
     let Condition::Both(first, second) = condition else { return None };
     [(first, second), (second, first)].into_iter().find_map(|(rest, guard)| {
-        let Limited { value: Formula::Total(total), side: Side::Above, limit } = join(guard) else {
+        let Limited { value: Formula::Total(total), side: Side::Above, limit } = join(guard, false) else {
             return None;
         };
         let seconds = if total.is_rate { total.window.as_secs_f64() } else { 1.0 };
-        total.counts_all(shared).then(|| (&**rest, tidy(limit * seconds).floor() as u64 + 1))
+        // `min_records` is about the longest window in the value.
+        let has_its_window = join(rest, false).value.totals().iter().any(|it| it.window == total.window);
+        (has_its_window && limit >= 0.0 && total.counts_all(shared))
+            .then(|| (&**rest, tidy(limit * seconds).floor() as u64 + 1))
     })
 }
 
-fn join(condition: &Condition) -> Limited {
+fn join(condition: &Condition, keeps_value: bool) -> Limited {
+    let join = |condition| join(condition, keeps_value);
     let (first, second, needs_both) = match condition {
         Condition::Crosses { value, side, limit, is_strict } => {
-            let limit = if *is_strict { *limit } else { just_inside(value, *side, *limit) };
+            let limit = if matches!(value, Formula::Quantile(..)) { as_read(*limit) } else { *limit };
+            let limit = if *is_strict { limit } else { just_inside(value, *side, limit) };
             return Limited { value: value.clone(), side: *side, limit };
         }
         Condition::Both(first, second) => (join(first), join(second), true),
@@ -84,12 +106,23 @@ fn join(condition: &Condition) -> Limited {
     // The second value is moved so that it crosses the first one's limit just when it crosses its own.
     let (number, is_alike) = (Formula::Number, second.side == side);
     let moved = match second.limit {
-        own if is_alike && own == limit => second.value,
-        own if is_alike && own > 0.0 && limit > 0.0 => {
+        own if is_alike && !keeps_value && own == limit => second.value,
+        own if is_alike && !keeps_value && own > 0.0 && limit > 0.0 => {
             Formula::binary(Formula::binary(second.value, '*', number(limit)), '/', number(own))
         }
-        own if is_alike => Formula::binary(second.value, '+', number(tidy(limit - own))),
-        own => Formula::binary(number(tidy(limit + own)), '-', second.value),
+        // The two limits are not added here, since the larger would round the smaller away.
+        own => {
+            let excess =
+                if own == 0.0 { second.value } else { Formula::binary(second.value, '-', number(own)) };
+            let steepness = if keeps_value { STEEP } else { 1.0 };
+            let scale = if own == 0.0 || limit == 0.0 {
+                STEEP_FROM_ZERO
+            } else {
+                tidy(steepness * (limit / own).abs())
+            };
+            let excess = Formula::binary(excess, '*', number(scale));
+            Formula::binary(number(limit), if is_alike { '+' } else { '-' }, excess)
+        }
     };
     let function = if needs_both == (side == Side::Above) { "min" } else { "max" };
     Limited { value: Formula::Call(function, vec![value, moved]), side, limit }

@@ -30,7 +30,9 @@ pub struct Notice {
     /// With `source`: how it is.
     #[param(inline, required = false)]
     pub state: State,
-    /// With `source`: the Unix time through which its earlier batches have all of its input. It gives none as it starts.
+    /// With `source`: for how long this batch's input has gathered. It gives none as it starts.
+    pub age_ms: Option<u64>,
+    /// In place of `age_ms`: the Unix time since which it has gathered. The shipper's clock must then be right.
     pub since_ms: Option<u64>,
 }
 
@@ -53,7 +55,7 @@ impl Notice {
 
     /// For how long its input has gathered.
     pub fn age_ms(&self, now_unix_ms: u64) -> Option<u64> {
-        self.since_ms.map(|since_ms| now_unix_ms.saturating_sub(since_ms))
+        self.age_ms.or(self.since_ms.map(|since_ms| now_unix_ms.saturating_sub(since_ms)))
     }
 
     /// Whether input of that age would pass for a surge.
@@ -109,9 +111,11 @@ impl Sources {
         }
         let since = age_ms.map(|age_ms| tick - age_ms / TICK_MS).or(known.map(|it| it.covered));
         let is_up = notice.state == State::Up;
+        // A source that is down may still send a part of its input, which covers no time.
+        let down_since = known.filter(|it| it.state == State::Down).map(|it| it.covered);
         let source = Source {
             state: notice.state,
-            covered: since.filter(|_| !is_up).unwrap_or(tick),
+            covered: down_since.or(since).filter(|_| !is_up).unwrap_or(tick),
             heard: tick,
             patience_ticks: notice.patience_ms() / TICK_MS,
         };
@@ -134,7 +138,7 @@ mod tests {
     use super::*;
 
     fn notice(state: State) -> Notice {
-        Notice { source: "a".into(), every_ms: 1_000, state, since_ms: None }
+        Notice { source: "a".into(), every_ms: 1_000, state, age_ms: None, since_ms: None }
     }
 
     /// The first tick of the gap at `tick`, and whether it grows.
@@ -162,6 +166,20 @@ mod tests {
             sources.hear(Tick(tick), notice(State::Down), Some((tick - 100) * TICK_MS), true);
             assert_eq!(gap_at(&mut sources, tick), Some((100, true)));
         }
+    }
+
+    #[test]
+    fn a_source_that_sends_a_part_of_its_input_is_down_since_it_last_sent_all() {
+        let mut sources = up_at(100);
+        for tick in [110, 120, 130] {
+            sources.hear(Tick(tick), notice(State::Down), Some(1_000), false);
+            assert_eq!(gap_at(&mut sources, tick), Some((100, true)));
+        }
+    }
+
+    #[test]
+    fn a_stated_age_needs_no_clock() {
+        assert_eq!(Notice { age_ms: Some(1_000), ..notice(State::Up) }.age_ms(16_000), Some(1_000));
     }
 
     #[test]

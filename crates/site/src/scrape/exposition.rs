@@ -21,13 +21,11 @@ pub struct Reading {
     pub buckets: Vec<(f64, f64)>,
 }
 
-/// What a page has of the wanted metrics.
-#[derive(Debug, Default)]
-pub struct Page {
-    pub readings: HashMap<Labels, Reading>,
-    /// Those that it neither declares nor has a series of.
-    pub lacking: Vec<String>,
-}
+/// The series of one metric.
+pub type Readings = HashMap<Labels, Reading>;
+
+/// The wanted metrics that a page declares or has a series of, each under the name that its series have in common.
+pub type Page = BTreeMap<String, Readings>;
 
 const PARTS: [&str; 3] = ["_bucket", "_count", "_sum"];
 
@@ -36,24 +34,44 @@ fn family(name: &str) -> &str {
     PARTS.iter().find_map(|part| name.strip_suffix(part)).unwrap_or(name)
 }
 
-/// Reads a page. Any of a histogram's names stands for the whole of it.
+/// The wanted metric that a series belongs to. Any of a histogram's names stands for the whole of it, and OpenMetrics
+/// names a counter without its `_total`.
+fn metric_of<'a>(name: &str, metrics: &'a [String]) -> Option<&'a str> {
+    let families = || metrics.iter().map(|metric| family(metric));
+    families()
+        .find(|it| *it == family(name))
+        .or_else(|| families().find(|it| name.strip_suffix("_total") == Some(it)))
+}
+
+/// The wanted metrics that a page has nothing of.
+pub fn lacking<'a>(page: &Page, metrics: &'a [String]) -> Vec<&'a str> {
+    metrics.iter().map(String::as_str).filter(|metric| !page.contains_key(family(metric))).collect()
+}
+
+/// Reads a page. Of a series that it repeats the first line counts, as in Prometheus.
 pub fn read(text: &str, metrics: &[String]) -> anyhow::Result<Page> {
-    let mut page = Page { lacking: metrics.to_vec(), ..Page::default() };
-    let mut is_wanted = |name: &str| {
-        page.lacking.retain(|metric| family(metric) != family(name));
-        metrics.iter().any(|metric| family(metric) == family(name))
-    };
-    let mut parts = HashMap::<Labels, Parts>::new();
+    let mut page = BTreeMap::<&str, HashMap<Labels, Parts>>::new();
+    let mut kinds = HashMap::new();
     for (number, line) in (1..).zip(text.lines()) {
         let line = line.trim();
         if let Some(comment) = line.strip_prefix('#') {
             if let ["TYPE", name, kind] = *Vec::from_iter(comment.split_whitespace()) {
-                let is_named = is_wanted(name) && metrics.iter().any(|metric| metric == name);
+                let is_named = metrics.iter().any(|metric| metric == name);
                 ensure!(!is_named || kind != "gauge", "{name} is a gauge, and only counters have increases");
+                kinds.insert(name, kind);
+                let metric =
+                    metric_of(name, metrics).or_else(|| metric_of(&format!("{name}_total"), metrics));
+                if let Some(metric) = metric.filter(|_| kind != "gauge") {
+                    page.entry(metric).or_default();
+                }
             }
             continue;
         }
-        if !line.split(['{', ' ', '\t']).next().is_some_and(&mut is_wanted) {
+        let name = line.split(['{', ' ', '\t']).next().unwrap_or_default();
+        let Some(metric) = metric_of(name, metrics) else { continue };
+        let kind = kinds.get(name).copied();
+        // The series that have a summary's own name are its quantiles.
+        if matches!(kind, Some("gauge" | "summary")) {
             continue;
         }
         // The parser passes over a line that it cannot read, so it gets one at a time.
@@ -63,29 +81,35 @@ pub fn read(text: &str, metrics: &[String]) -> anyhow::Result<Page> {
         let labels = sample.labels.iter().filter(|(_, value)| !value.is_empty());
         let mut labels = Labels::from_iter(labels.map(|(name, value)| (name.clone(), value.clone())));
         let (name, part) = sample.metric.split_at(family(&sample.metric).len());
-        if part.is_empty() && labels.contains_key("quantile") {
+        if part.is_empty()
+            && labels.contains_key("quantile")
+            && kind != Some("counter")
+            && !name.ends_with("_total")
+        {
             continue;
         }
         ensure!(part == "_sum" || value >= 0.0, "line {number} has a counter that is negative, or no number");
         ensure!(part == "_sum" || value.is_finite(), "line {number} has a counter that is infinite");
         let bound = (part == "_bucket").then(|| labels.remove("le")).flatten();
         labels.insert(NAME.into(), name.into());
-        let parts = parts.entry(labels).or_default();
-        let earlier = match (part, bound) {
+        let parts = page.entry(metric).or_default().entry(labels).or_default();
+        let place = match (part, bound) {
             (_, Some(bound)) => {
                 let bound = bound.parse().ok().filter(|bound: &f64| !bound.is_nan());
                 parts.buckets.push((bound.with_context(|| format!("line {number} has a bad `le`"))?, value));
-                None
+                continue;
             }
             ("_bucket", None) => bail!("line {number} has a bucket with no `le`"),
-            ("_count", _) => parts.count.replace(value),
-            ("_sum", _) => parts.sum.replace(value),
-            _ => parts.plain.replace(value),
+            ("_count", _) => &mut parts.count,
+            ("_sum", _) => &mut parts.sum,
+            _ => &mut parts.plain,
         };
-        ensure!(earlier.is_none(), "line {number} repeats a series");
+        place.get_or_insert(value);
     }
-    page.readings = parts.into_iter().flat_map(|(labels, parts)| parts.readings(labels)).collect();
-    Ok(page)
+    let readings = |parts: HashMap<Labels, Parts>| {
+        parts.into_iter().flat_map(|(labels, parts)| parts.readings(labels)).collect()
+    };
+    Ok(page.into_iter().map(|(metric, parts)| (metric.into(), readings(parts))).collect())
 }
 
 /// The series that differ only in the end of their name, and in `le`.
@@ -101,6 +125,7 @@ impl Parts {
     fn readings(self, labels: Labels) -> impl Iterator<Item = (Labels, Reading)> {
         let Self { plain, count, sum, mut buckets } = self;
         buckets.sort_by(|a, b| a.0.total_cmp(&b.0));
+        buckets.dedup_by_key(|(bound, _)| *bound);
         if let Some((count, _)) = count.zip(buckets.last().filter(|(bound, _)| bound.is_finite())) {
             buckets.push((f64::INFINITY, count));
         }

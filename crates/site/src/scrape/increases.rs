@@ -1,11 +1,11 @@
-//! From the readings of one scrape after another to records.
+//! From one metric's readings, one scrape after another, to records.
 
 use std::collections::HashMap;
 use std::time::{Duration, Instant};
 
 use serde::Serialize;
 
-use super::exposition::{Labels, Reading};
+use super::exposition::{Labels, NAME, Reading, Readings};
 
 /// A series that has gone is remembered for this long. If it came back as new, all of its past would count again.
 const MEMORY: Duration = Duration::from_secs(6 * 3600);
@@ -27,50 +27,76 @@ pub struct Record<'a> {
     /// A value in its bucket. They are spread evenly, as `histogram_quantile` assumes.
     #[serde(rename = "__observed__", skip_serializing_if = "Option::is_none")]
     pub observed: Option<f64>,
-    /// The mean of what its series has observed since the last scrape.
+    /// In the last bucket: the highest finite bound.
+    #[serde(rename = "__highest__", skip_serializing_if = "Option::is_none")]
+    pub highest: Option<f64>,
+    /// The mean of what its series has observed since the last scrape. It is 1 for a counter whose name ends in `_sum`.
     #[serde(rename = "__mean__", skip_serializing_if = "Option::is_none")]
     pub mean: Option<f64>,
 }
 
 #[derive(Debug)]
 struct Series {
-    reading: Reading,
-    /// How many have been sent from each bucket, or in all. It does not fall when an exporter reads its buckets one by one.
-    sent: Vec<u64>,
+    count: f64,
+    /// Each bucket's bound, with how many have been sent up to it. A counter has one bucket, with no bound.
+    sent: Vec<(f64, u64)>,
     /// The sum as of the last record.
     sum: f64,
     seen: Instant,
+    buckets: Vec<(f64, f64)>,
 }
 
-/// What each series has counted so far. It is nothing before the first scrape, whose counts are of an unknown past.
+/// What each series of one metric has counted so far.
 #[derive(Debug, Default)]
-pub struct Counters(Option<HashMap<Labels, Series>>);
+pub struct Counters(HashMap<Labels, Series>);
 
 impl Counters {
-    /// Gives `send` what has been counted since the last scrape. A series that has appeared or was reset counts from 0.
-    pub fn update(&mut self, now: Instant, readings: HashMap<Labels, Reading>, mut send: impl FnMut(Record)) {
-        let is_first = self.0.is_none();
-        let known = self.0.get_or_insert_default();
+    /// Whether any series has started again.
+    pub fn has_reset(&self, readings: &Readings) -> bool {
+        readings.iter().any(|(labels, reading)| self.0.get(labels).is_some_and(|it| !reading.follows(it)))
+    }
+
+    /// Gives `send` what has been counted since the last readings. A series that has appeared or was reset counts from 0.
+    /// Nothing counts of readings that are `of_unknown_past`.
+    pub fn update(
+        &mut self,
+        now: Instant,
+        readings: Readings,
+        of_unknown_past: bool,
+        mut send: impl FnMut(Record),
+    ) {
         for (labels, reading) in readings {
-            let earlier = known.remove(&labels).filter(|series| reading.follows(&series.reading));
-            let (sent, mut sum) = earlier.map(|series| (series.sent, series.sum)).unwrap_or_default();
-            let sent_from = |bucket: usize| sent.get(bucket).copied().unwrap_or(0);
-            let totals = reading.totals().into_iter().enumerate();
-            let totals = Vec::from_iter(totals.map(|(bucket, total)| total.max(sent_from(bucket))));
-            let count: f64 = totals.iter().enumerate().map(|(at, it)| (it - sent_from(at)) as f64).sum();
-            let mean = reading.sum.map(|total| (total - sum) / count).filter(|mean| mean.is_finite());
-            if count > 0.0 {
+            let earlier = self.0.remove(&labels).filter(|series| reading.follows(series));
+            let (sent, mut sum) = earlier.map(|it| (it.sent, it.sum)).unwrap_or_default();
+            let totals = reading.totals();
+            let sent = if of_unknown_past { totals.clone() } else { reading.share_out(&sent) };
+            // None falls when an exporter reads its buckets one by one.
+            let totals = Vec::from_iter(totals.iter().zip(&sent).map(|(total, sent)| *total.max(sent)));
+            let count: f64 = totals.iter().zip(&sent).map(|(total, sent)| (total - sent) as f64).sum();
+            let mean = match reading.sum {
+                Some(total) => Some((total - sum) / count.max(1.0)).filter(|mean| mean.is_finite()),
+                None => labels[NAME].ends_with("_sum").then_some(1.0),
+            };
+            if count > 0.0 || of_unknown_past {
                 sum = reading.sum.unwrap_or(0.0);
             }
-            for (bucket, &total) in totals.iter().enumerate().filter(|_| !is_first) {
-                for (weight, le, observed) in reading.increases(bucket, sent_from(bucket), total) {
-                    pieces(weight)
-                        .for_each(|weight| send(Record { labels: &labels, weight, le, observed, mean }));
+            for (bucket, (&from, &to)) in sent.iter().zip(&totals).enumerate() {
+                let highest = reading.highest_under(bucket);
+                for (weight, le, observed) in reading.increases(bucket, from, to) {
+                    pieces(weight).for_each(|weight| {
+                        send(Record { labels: &labels, weight, le, observed, highest, mean })
+                    });
                 }
             }
-            known.insert(labels, Series { reading, sent: totals, sum, seen: now });
+            let up_to = totals.iter().scan(0, |under: &mut u64, total| {
+                *under = under.saturating_add(*total);
+                Some(*under)
+            });
+            let sent = reading.bounds().zip(up_to).collect();
+            let Reading { count, buckets, .. } = reading;
+            self.0.insert(labels, Series { count, buckets, sent, sum, seen: now });
         }
-        known.retain(|_, series| now.duration_since(series.seen) < MEMORY);
+        self.0.retain(|_, series| now.duration_since(series.seen) < MEMORY);
     }
 }
 
@@ -83,10 +109,38 @@ fn pieces(weight: u64) -> impl Iterator<Item = u64> {
 
 impl Reading {
     /// Whether it can have counted on from an earlier one, with no reset between.
-    fn follows(&self, earlier: &Self) -> bool {
+    fn follows(&self, earlier: &Series) -> bool {
+        let then = |bound: f64| {
+            earlier.buckets.binary_search_by(|it| it.0.total_cmp(&bound)).map(|at| earlier.buckets[at].1)
+        };
         self.count >= earlier.count
-            && self.buckets.len() == earlier.buckets.len()
-            && self.buckets.iter().zip(&earlier.buckets).all(|(now, then)| now.0 == then.0 && now.1 >= then.1)
+            && self.buckets.iter().all(|&(bound, count)| count >= then(bound).unwrap_or(0.0))
+    }
+
+    fn bounds(&self) -> impl Iterator<Item = f64> {
+        self.buckets.iter().map(|(bound, _)| *bound).chain(self.buckets.is_empty().then_some(f64::INFINITY))
+    }
+
+    fn highest_under(&self, bucket: usize) -> Option<f64> {
+        let under = bucket.checked_sub(1).filter(|_| self.buckets[bucket].0 == f64::INFINITY)?;
+        Some(self.buckets[under].0)
+    }
+
+    /// How many have been sent from each of its buckets alone, given how many were sent up to each earlier bound.
+    /// Buckets come and go, and whatever a new bound has under it is taken to be as recent as it can be.
+    fn share_out(&self, sent: &[(f64, u64)]) -> Vec<u64> {
+        let (bounds, totals) = (Vec::from_iter(self.bounds()), self.totals());
+        let (mut shares, mut first, mut under) = (vec![0; bounds.len()], 0, 0);
+        for &(bound, up_to) in sent {
+            let Ok(last) = bounds.binary_search_by(|it| it.total_cmp(&bound)) else { continue };
+            let mut left = up_to - under;
+            for bucket in (first..=last).rev() {
+                shares[bucket] = if bucket == first { left } else { left.min(totals[bucket]) };
+                left -= shares[bucket];
+            }
+            (first, under) = (last + 1, up_to);
+        }
+        shares
     }
 
     /// The whole count of each bucket alone, or the only count. A fraction waits until it makes a whole.

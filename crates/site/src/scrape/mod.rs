@@ -5,20 +5,24 @@
 
 mod exposition;
 mod increases;
+mod metrics;
+mod target;
 #[cfg(test)]
 mod tests;
 
+use std::collections::BTreeMap;
+use std::fmt;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use reqwest::Url;
 use safezone_net::{Client, ClientArgs};
 use tokio::time::{MissedTickBehavior, interval, timeout};
 use xxhash_rust::xxh3::xxh3_64;
 
 use self::exposition::{Labels, Page};
-use self::increases::Counters;
+use self::metrics::Metrics;
 use crate::Answer;
 use crate::sources::{MAX_NAME_BYTES, Notice, State};
 use crate::tail::{Batch, Delivery, deliver};
@@ -40,9 +44,12 @@ pub struct ScrapeArgs {
     /// How often to read the page
     #[arg(long, value_name = "DURATION", default_value = "1s", value_parser = parse_interval)]
     pub every: u32,
-    /// A label for each series that lacks it, such as job=api. Give it once for each
+    /// A label for each series, such as job=api. Give it once for each
     #[arg(long = "label", value_name = "NAME=VALUE", value_parser = crate::parse_label)]
     pub labels: Vec<(String, String)>,
+    /// Let a series keep its own value of `instance` or a --label. By default that is renamed to exported_NAME, as in Prometheus
+    #[arg(long)]
+    pub honor_labels: bool,
     /// What the site knows this scraper by, across restarts. The default is made of the host's name, the page and the metrics
     #[arg(long)]
     pub name: Option<String>,
@@ -66,7 +73,7 @@ fn parse_interval(text: &str) -> anyhow::Result<u32> {
 pub async fn run(args: &ScrapeArgs) -> anyhow::Result<()> {
     let stop = safezone_net::daemon_shutdown_signal();
     let mut scraper = Scraper::new(args)?;
-    tracing::info!(source = scraper.notice.source, site = scraper.site.url(), "scraping");
+    tracing::info!(source = scraper.source, site = scraper.site.url(), "scraping");
     let mut due = interval(Duration::from_millis(args.every.into()));
     due.set_missed_tick_behavior(MissedTickBehavior::Skip);
     while stop.run_until_cancelled(due.tick()).await.is_some() {
@@ -75,7 +82,9 @@ pub async fn run(args: &ScrapeArgs) -> anyhow::Result<()> {
             () = async { stop.cancelled().await; tokio::time::sleep(FAREWELL).await } => return Ok(()),
         }
     }
-    timeout(FAREWELL, scraper.send(State::Stopping, Vec::new())).await.unwrap_or(Ok(()))
+    timeout(FAREWELL, scraper.send(State::Stopping, scraper.metrics.last_read(), Vec::new()))
+        .await
+        .unwrap_or(Ok(()))
 }
 
 struct Scraper<'a> {
@@ -83,8 +92,12 @@ struct Scraper<'a> {
     exporter: Client,
     site: Client,
     target_labels: Labels,
-    counters: Counters,
-    notice: Notice,
+    metrics: Metrics,
+    source: String,
+    /// The interval, or the time that the last page took if that is longer.
+    every_ms: u32,
+    /// Whether the exporter ends its last line, as the format requires, once it has sent a page.
+    ends_lines: Option<bool>,
     batch: Batch,
     max_bytes: usize,
     /// What was wrong at the last scrape, which is not logged again.
@@ -96,10 +109,11 @@ impl<'a> Scraper<'a> {
         let ScrapeArgs { target, metrics, .. } = args;
         let address = target.host_str().zip(target.port_or_known_default());
         let (host, port) = address.context("write the exporter's page as http://HOST:PORT/metrics")?;
-        let instance = format!("{host}:{port}");
+        let own_name = rustix::system::uname().nodename().to_string_lossy().into_owned();
+        let instance = target::instance(host, port, &own_name);
         let source = args.name.clone().unwrap_or_else(|| {
             let digest = xxh3_64(format!("{target} {}", metrics.join(" ")).as_bytes());
-            format!("{} {instance} {digest:x}", rustix::system::uname().nodename().to_string_lossy())
+            format!("{own_name} {host}:{port} {digest:x}")
         });
         ensure!(source.len() <= MAX_NAME_BYTES, "give a --name of up to {MAX_NAME_BYTES} bytes");
         let (token_file, ca) = (args.exporter_token_file.clone(), args.exporter_ca.clone());
@@ -109,8 +123,10 @@ impl<'a> Scraper<'a> {
             exporter: ClientArgs { token_file, ca, ..origin }.client().context("cannot call the exporter")?,
             site: args.site.client()?,
             target_labels: [("instance".into(), instance)].into_iter().chain(args.labels.clone()).collect(),
-            counters: Counters::default(),
-            notice: Notice { source, every_ms: args.every, state: State::Up, since_ms: None },
+            metrics: Metrics::default(),
+            source,
+            every_ms: args.every,
+            ends_lines: None,
             batch: Batch {
                 stream: rand::random(),
                 number: 0,
@@ -123,45 +139,72 @@ impl<'a> Scraper<'a> {
     }
 
     async fn step(&mut self) -> anyhow::Result<()> {
-        let began_ms = safezone_net::now().unix_ms;
-        let Page { readings, lacking } = match self.fetch().await {
+        let began = Instant::now();
+        let page = match self.fetch().await {
             Ok(page) => page,
             Err(error) => {
                 self.complain(Some(format!("{error:#}")));
-                return self.send(State::Down, Vec::new()).await;
+                return self.send(State::Down, self.metrics.last_read(), Vec::new()).await;
             }
         };
+        let now = Instant::now();
+        self.every_ms = self.args.every.max(u32::try_from((now - began).min(SCRAPE_TIMEOUT).as_millis())?);
+        let lacking = exposition::lacking(&page, &self.args.metrics);
         self.complain((!lacking.is_empty()).then(|| format!("the page has no {}", lacking.join(" or "))));
-        let with_target = |(labels, reading)| {
-            (self.target_labels.clone().into_iter().chain::<Labels>(labels).collect(), reading)
-        };
-        let mut lines = Vec::new();
-        self.counters.update(Instant::now(), readings.into_iter().map(with_target).collect(), |record| {
-            serde_json::to_writer(&mut lines, &record).expect("a record is a map with strings for keys");
+        let with_target =
+            |(labels, reading)| (target::label(labels, &self.target_labels, self.args.honor_labels), reading);
+        let page =
+            page.into_iter().map(|(name, it)| (name, it.into_iter().map(with_target).collect())).collect();
+        // The site judges a batch by its age, so what has gathered for longer goes in a batch of its own.
+        let mut batches = BTreeMap::from([(self.metrics.last_read(), Vec::new())]);
+        self.metrics.update(now, page, |since, record| {
+            let lines = batches.entry(since).or_default();
+            serde_json::to_writer(&mut *lines, &record).expect("a record is a map with strings for keys");
             lines.push(b'\n');
         });
-        // One metric may have no series yet. With none at all, a name is misspelt or this is another page.
-        let state = if lacking.len() < self.args.metrics.len() { State::Up } else { State::Down };
-        self.send(state, lines).await?;
-        self.notice.since_ms = Some(began_ms);
+        let state = if self.metrics.are_all_seen(now) { State::Up } else { State::Down };
+        for (since, lines) in batches.into_iter().rev() {
+            self.send(state, since, lines).await?;
+        }
         Ok(())
     }
 
-    async fn fetch(&self) -> anyhow::Result<Page> {
+    async fn fetch(&mut self) -> anyhow::Result<Page> {
         let target = &self.args.target;
         let path =
             format!("{}{}", target.path(), target.query().map_or(String::new(), |it| format!("?{it}")));
         let request = self.exporter.get(&path).header("Accept", "text/plain;version=0.0.4");
         let response = request.timeout(SCRAPE_TIMEOUT).send().await?.error_for_status()?;
         let page = safezone_net::read_within(response, MAX_PAGE_BYTES).await?;
-        exposition::read(&String::from_utf8_lossy(&page), &self.args.metrics)
+        let text = String::from_utf8_lossy(&page);
+        // A number that is cut short would pass for a reset, and the next page would count the whole past.
+        match (self.ends_lines, text.trim_end_matches([' ', '\t']).ends_with('\n')) {
+            _ if text.is_empty() => {}
+            (Some(true), false) => bail!("the page is cut short"),
+            (Some(false), true) => (self.ends_lines, self.metrics) = (Some(true), Metrics::default()),
+            (_, is_ended) => self.ends_lines = Some(is_ended),
+        }
+        exposition::read(&text, &self.args.metrics)
     }
 
-    async fn send(&mut self, state: State, lines: Vec<u8>) -> anyhow::Result<()> {
-        self.notice.state = state;
+    async fn send(&mut self, state: State, since: Option<Instant>, lines: Vec<u8>) -> anyhow::Result<()> {
         (self.batch.number, self.batch.lines) = (self.batch.number.wrapping_add(1), lines.into());
-        let path =
-            format!("/v1/records?weight_field=__weight__&{}", serde_urlencoded::to_string(&self.notice)?);
+        // Each attempt states the age that the batch has by then.
+        let path = fmt::from_fn(|f| {
+            let age_ms = since.map(|since| u64::try_from(since.elapsed().as_millis()).unwrap_or(u64::MAX));
+            let notice = Notice {
+                source: self.source.clone(),
+                every_ms: self.every_ms,
+                state,
+                age_ms,
+                since_ms: None,
+            };
+            write!(
+                f,
+                "/v1/records?weight_field=__weight__&{}",
+                serde_urlencoded::to_string(notice).or(Err(fmt::Error))?
+            )
+        });
         match deliver(&self.site, &path, &self.batch, &mut self.max_bytes).await? {
             Delivery::Done(answers) => {
                 if let Some(answer) = answers.iter().find(|it| it.rejected + it.late + it.unreadable > 0) {

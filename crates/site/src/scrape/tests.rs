@@ -1,20 +1,34 @@
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use serde_json::{Value, json};
 
-use super::exposition::read;
-use super::increases::Counters;
+use super::exposition::{Labels, lacking, read};
+use super::metrics::Metrics;
+use super::target;
 
-/// The records of each page after the first, in the order of their text.
-fn scrape(metric: &str, pages: &[&str]) -> Vec<Vec<Value>> {
-    let mut counters = Counters::default();
-    let records = pages.iter().map(|page| {
-        let (mut records, readings) = (Vec::new(), read(page, &[metric.into()]).unwrap().readings);
-        counters.update(Instant::now(), readings, |record| records.push(json!(record)));
+/// Reads a page a second. Gives whether all was seen of each, and its records, which have their `age` in seconds.
+fn play(wanted: &str, pages: &[&str]) -> Vec<(bool, Vec<Value>)> {
+    let (mut metrics, start) = (Metrics::default(), Instant::now());
+    let wanted = Vec::from_iter(wanted.split(' ').map(String::from));
+    let step = |(second, page): (u64, &&str)| {
+        let (mut records, now) = (Vec::new(), start + Duration::from_secs(second));
+        metrics.update(now, read(page, &wanted).unwrap(), |since, record| {
+            records.push(json!(record));
+            records.last_mut().unwrap()["age"] = json!(since.map(|since| (now - since).as_secs()));
+        });
         records.sort_by_key(Value::to_string);
+        (metrics.are_all_seen(now), records)
+    };
+    (0..).zip(pages).map(step).collect()
+}
+
+/// The increases of each page after the first, in the order of their text.
+fn scrape(wanted: &str, pages: &[&str]) -> Vec<Vec<Value>> {
+    let increases = play(wanted, pages).into_iter().map(|(_, mut records)| {
+        records.retain_mut(|it| it.as_object_mut().unwrap().remove("age").is_some() && it["__weight__"] != 0);
         records
     });
-    let mut records = Vec::from_iter(records);
+    let mut records = Vec::from_iter(increases);
     assert_eq!(records.remove(0), [Value::Null; 0], "the first page's counts are of an unknown past");
     records
 }
@@ -89,13 +103,106 @@ fn a_summary_gives_its_count_and_mean() {
 fn a_page_that_cannot_be_read_is_refused_whole() {
     let error = |page| read(page, &["r".into()]).unwrap_err().to_string();
     assert_eq!(error("other 1\nr{a=\"x} 1"), "line 2 is not in Prometheus's text format");
-    assert_eq!(error("r 1\nr 2"), "line 2 repeats a series");
     assert_eq!(error("r NaN"), "line 1 has a counter that is negative, or no number");
     assert_eq!(error("# TYPE r gauge\nr 1"), "r is a gauge, and only counters have increases");
 }
 
 #[test]
 fn a_metric_that_is_declared_with_no_series_is_not_lacking() {
-    let page = read("# TYPE a counter\nb 1\n<html>", &["a".into(), "b".into(), "c".into()]).unwrap();
-    assert_eq!(page.lacking, ["c"]);
+    let wanted = ["a", "b", "c", "d_total"].map(String::from);
+    let page = read("# TYPE a counter\nb 1\n# TYPE d counter\n<html>", &wanted).unwrap();
+    assert_eq!(lacking(&page, &wanted), ["c"]);
+}
+
+#[test]
+fn of_a_repeated_series_the_first_line_counts() {
+    assert_eq!(weights("r", &["r 1\nr 50", "r 3\nr 90"]), [2]);
+}
+
+#[test]
+fn a_series_counts_by_its_type_and_not_by_its_name_or_labels() {
+    let page = |n| format!("# TYPE r counter\nr{{quantile=\"0.9\"}} {n}\n# TYPE r_count gauge\nr_count -{n}");
+    assert_eq!(weights("r", &[&page(1), &page(4)]), [3]);
+    assert_eq!(weights("r", &["# TYPE r counter\nr_total 1", "# TYPE r counter\nr_total 6"]), [5]);
+    assert_eq!(
+        scrape("b_sum", &["b_sum 1", "b_sum 8"]),
+        [[json!({"__name__": "b_sum", "__weight__": 7, "__mean__": 1.0})]]
+    );
+}
+
+#[test]
+fn a_metric_that_the_first_page_lacks_does_not_count_its_past() {
+    assert_eq!(weights("r", &["up 0", "r 50000000", "r 50000007"]), [0, 7]);
+    assert_eq!(weights("r e", &["r 1", "r 9\ne 50000000", "r 9\ne 50000007"]), [8, 7]);
+    assert_eq!(weights("r e", &["r 1", "r 9\ne 2"]), [10], "a first error counts");
+}
+
+#[test]
+fn a_metric_that_leaves_the_page_is_a_gap_and_its_gains_have_their_true_age() {
+    let ages = |wanted, pages| {
+        let of = |records: Vec<Value>| Vec::from_iter(records.iter().filter_map(|it| it["age"].as_u64()));
+        Vec::from_iter(
+            play(wanted, pages).into_iter().skip(1).map(|(is_seen, records)| (is_seen, of(records))),
+        )
+    };
+    assert_eq!(
+        ages("r", &["r 1", "up 0", "up 0", "r 9"]),
+        [(false, vec![]), (false, vec![]), (true, vec![3])]
+    );
+    assert_eq!(ages("e r", &["e 1\nr 1", "r 2", "e 5\nr 3"]), [(false, vec![1]), (true, vec![2, 1])]);
+    let restarted = ages("e r", &["e 7\nr 9", "r 1", "r 2", "e 1\nr 3"]);
+    assert_eq!(restarted, [(true, vec![1]), (true, vec![1]), (true, vec![1, 1])]);
+}
+
+#[test]
+fn a_bucket_that_comes_or_goes_counts_nothing_again() {
+    let finer = |n, counts| format!("h_bucket{{le=\"0.1\"}} {n}\n{}", histogram(counts, 1.0));
+    let pages = [
+        histogram([900, 950, 1000], 1.0),
+        finer(1, [901, 953, 1003]),
+        histogram([902, 954, 1005], 1.0),
+        finer(500, [902, 954, 1005]),
+    ];
+    let records = scrape("h", &pages.each_ref().map(String::as_str));
+    assert_eq!(Vec::from_iter(records.iter().map(|it| weight(it.iter()))), [3, 2, 0]);
+    assert_eq!(weight(records[0].iter().filter(|it| it["le"] == 0.1)), 1);
+    assert_eq!(weight(records[1].iter().filter(|it| it["__highest__"] == 5.0)), 1);
+}
+
+#[test]
+#[should_panic(expected = "the site never learns of its key")]
+fn a_series_that_stands_still_is_made_known() {
+    let mut records = play("r", &["r{a=\"x\"} 700"; 21]).into_iter().flat_map(|(_, records)| records);
+    assert!(records.any(|it| it["a"] == "x"), "the site never learns of its key");
+}
+
+#[test]
+fn a_series_has_the_labels_that_prometheus_would_give_it() {
+    let instances =
+        ["127.0.0.1", "[::1]", "localhost", "web-2"].map(|host| target::instance(host, 9113, "edge-0"));
+    assert_eq!(instances, ["edge-0:9113", "edge-0:9113", "edge-0:9113", "web-2:9113"]);
+    let job = |name: &str| Labels::from([("job".into(), name.into())]);
+    assert_eq!(
+        json!(target::label(job("mailer"), &job("api"), false)),
+        json!({"job": "api", "exported_job": "mailer"})
+    );
+    assert_eq!(target::label(job("mailer"), &job("api"), true), job("mailer"));
+}
+
+#[tokio::test]
+async fn a_page_that_is_cut_short_counts_for_nothing() {
+    #[derive(clap::Parser)]
+    struct Command {
+        #[command(flatten)]
+        args: super::ScrapeArgs,
+    }
+    let pages = std::sync::Arc::new(std::sync::Mutex::new(vec!["r 12", "r 1234510\n"]));
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    let exporter = axum::Router::new().fallback(async move || pages.lock().unwrap().pop().unwrap());
+    tokio::spawn(axum::serve(listener, exporter).into_future());
+    let Command { args } = clap::Parser::parse_from(["scrape", &url, "--metric", "r", "--url", &url]);
+    let mut scraper = super::Scraper::new(&args).unwrap();
+    scraper.fetch().await.unwrap();
+    assert_eq!(scraper.fetch().await.unwrap_err().to_string(), "the page is cut short");
 }

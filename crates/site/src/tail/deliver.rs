@@ -1,6 +1,7 @@
 //! Getting one batch to the site.
 
 use std::cell::LazyCell;
+use std::fmt::Display;
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
@@ -63,7 +64,7 @@ pub async fn report_gap(client: &Client, length: Duration) -> anyhow::Result<()>
 /// already, and tells any later run that the halves stand for it.
 pub async fn deliver(
     client: &Client,
-    path: &str,
+    path: &(dyn Display + Sync),
     batch: &Batch,
     max_bytes: &mut usize,
 ) -> anyhow::Result<Delivery> {
@@ -117,7 +118,7 @@ fn halves(records: &Bytes) -> Option<[Bytes; 2]> {
 
 async fn send(
     client: &Client,
-    path: &str,
+    path: &(dyn Display + Sync),
     key: &str,
     number: u32,
     digest: Fingerprint,
@@ -133,7 +134,7 @@ async fn send(
     };
     loop {
         let mut request = client
-            .post(path)
+            .post(&path.to_string())
             .timeout(ANSWER_TIMEOUT)
             .header(CONTENT_TYPE, Format::LOG_TYPE)
             .header(IDEMPOTENCY_KEY, key)

@@ -1,0 +1,100 @@
+//! The fields of the records that `scrape` sends, and how a rule file declares them.
+
+use std::collections::BTreeSet;
+use std::fmt;
+
+use toml::Value;
+
+/// The field in which `scrape` gives a metric's name.
+pub const NAME: &str = "__name__";
+/// What a label is in a series that lacks it. In PromQL such a series counts like any other.
+pub const NO_LABEL: &str = "(none)";
+
+const DECIMALS: usize = 6;
+/// For a limit or a bound under [`SMALL`]. A field with so many holds numbers only up to nine million.
+const FINE_DECIMALS: usize = 12;
+const SMALL: f64 = 1e-3;
+
+/// A number that `scrape` gives of a histogram or a summary.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Number {
+    /// The upper bound of a bucket.
+    Bound,
+    /// A value within it.
+    Observed,
+    /// The highest finite bound, in the bucket beyond it.
+    Highest,
+    /// The mean of the observations.
+    Mean,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Field {
+    Number { number: Number, decimals: usize },
+    Label(String),
+}
+
+impl Number {
+    fn path(self) -> &'static str {
+        match self {
+            Self::Bound => "le",
+            Self::Observed => "__observed__",
+            Self::Highest => "__highest__",
+            Self::Mean => "__mean__",
+        }
+    }
+
+    pub fn field(self) -> Field {
+        Field::Number { number: self, decimals: DECIMALS }
+    }
+
+    /// The field that is fine enough to be compared with `limit`.
+    pub fn field_for(self, limit: f64) -> Field {
+        Field::Number { number: self, decimals: decimals_for(limit) }
+    }
+}
+
+fn decimals_for(limit: f64) -> usize {
+    if limit != 0.0 && limit.abs() < SMALL { FINE_DECIMALS } else { DECIMALS }
+}
+
+/// A bucket's bound as a site reads it from a record.
+pub fn as_read(bound: f64) -> f64 {
+    let decimals = u8::try_from(decimals_for(bound)).expect("there are few decimals");
+    let read = safezone_rules::Decimal::round(bound.to_string().as_bytes(), decimals);
+    read.ok().and_then(|it| it.to_string().parse().ok()).unwrap_or(bound)
+}
+
+impl Field {
+    /// Its line under `[fields]`. `metrics` are those whose records the rules read it of.
+    pub fn declaration(&self, metrics: &BTreeSet<String>) -> String {
+        let Self::Number { number, decimals } = *self else {
+            return format!("{self} = {{ type = \"string\", default = \"{NO_LABEL}\" }}\n");
+        };
+        let path =
+            if decimals == DECIMALS { String::new() } else { format!(", path = \"{}\"", number.path()) };
+        let presence = match number {
+            Number::Highest => format!("default = 9{}", "0".repeat(18 - decimals)),
+            _ => format!("required = {}", Value::from(is_one_of(metrics))),
+        };
+        format!("{self} = {{ type = \"number\", decimals = {decimals}{path}, {presence} }}\n")
+    }
+}
+
+impl fmt::Display for Field {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        match self {
+            Self::Label(label) => f.write_str(label),
+            Self::Number { number, decimals: DECIMALS } => f.write_str(number.path()),
+            Self::Number { number, .. } => write!(f, "__fine_{}__", number.path().trim_matches('_')),
+        }
+    }
+}
+
+/// The test for the records of some metrics.
+pub fn is_one_of(metrics: &BTreeSet<String>) -> String {
+    match &Vec::from_iter(metrics.iter().map(|metric| format!("'{metric}'")))[..] {
+        [only] => format!("{NAME} == {only}"),
+        several => format!("{NAME} in [{}]", several.join(", ")),
+    }
+}

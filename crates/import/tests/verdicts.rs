@@ -1,0 +1,200 @@
+//! Imported alerts, run over the records that `scrape` sends.
+#![expect(clippy::unwrap_used, reason = "these are tests")]
+
+use std::collections::BTreeSet;
+use std::process::Command;
+
+use rand::prelude::*;
+use safezone_backtest::cases::Cases;
+use safezone_rules::RuleSet;
+use serde_json::{Value, json};
+
+/// What does not hold of `expected`, once each record has come so many times a second for three minutes.
+fn failures(alert: &Value, records: &[(Value, u32)], mut expected: Value) -> Vec<String> {
+    let file = json!({ "groups": [{ "name": "g", "rules": [alert] }] }).to_string();
+    let import = safezone_import::prometheus(&file, &BTreeSet::new()).unwrap();
+    let text = import.text.unwrap_or_else(|| panic!("{alert}: {:?}", import.notes));
+    let input = |(record, times): &(Value, u32)| json!({ "every": "10s", "until": "3m", "times": 10 * times, "record": record });
+    (expected["rule"], expected["at"]) = (json!("A"), json!("175s"));
+    let case =
+        json!({ "name": "a", "input": Vec::from_iter(records.iter().map(input)), "expect": [expected] });
+    let cases = Cases::parse(&toml::to_string(&json!({ "rules": "", "test": [case] })).unwrap()).unwrap();
+    cases.run(&RuleSet::parse_new(&text).unwrap(), &Default::default()).unwrap().remove(0).failures
+}
+
+fn alert(expr: &str) -> Value {
+    json!({ "alert": "A", "expr": expr })
+}
+
+#[track_caller]
+fn expect(expr: &str, records: &[(Value, u32)], expected: Value) {
+    assert_eq!(failures(&alert(expr), records, expected), [""; 0], "{expr}");
+}
+
+fn of(metric: &str) -> Value {
+    json!({ "__name__": metric })
+}
+
+fn observed(le: f64, value: f64) -> Value {
+    json!({ "__name__": "h_bucket", "le": le, "__observed__": value, "__mean__": value })
+}
+
+#[test]
+fn a_series_that_lacks_a_label_counts_and_leaves_no_doubt() {
+    let records = [(of("r"), 99), (json!({ "__name__": "r", "error": "timeout" }), 1)];
+    let errors = "sum(rate(r{error='timeout'}[1m]))";
+    expect(
+        &format!("{errors} / sum(rate(r[1m])) > 0.05"),
+        &records,
+        json!({ "status": "SAFE", "value": 0.01 }),
+    );
+    expect(&format!("{errors} > 1"), &records[..1], json!({ "status": "SAFE" }));
+}
+
+#[test]
+fn a_label_in_one_comparison_does_not_narrow_the_other() {
+    let mut tagged = observed(1.0, 0.1);
+    tagged["kind"] = json!("a");
+    let expr = "sum(rate(h_sum[1m])) / sum(rate(h_count[1m])) > 0.5 and sum(rate(h_count{kind='a'}[1m])) > 1";
+    expect(expr, &[(observed(1.0, 0.9), 50), (tagged, 5)], json!({ "status": "FIRING" }));
+}
+
+#[test]
+fn a_least_count_keeps_its_own_window() {
+    let expr = "sum by (c) (rate(r{a='b'}[20s])) / sum by (c) (rate(r[20s])) > 0.05 and sum by (c) (increase(r[1m])) >= 500";
+    expect(expr, &[(json!({ "__name__": "r", "a": "b" }), 10)], json!({ "status": "FIRING" }));
+}
+
+#[test]
+fn a_rule_is_safe_under_its_least_count() {
+    let expr = "sum(rate(r{a='b'}[1m])) / sum(rate(r[1m])) > 0.05 and sum(rate(r[1m])) > 20";
+    for rate in [0, 5] {
+        expect(expr, &[(of("r"), rate)], json!({ "status": "SAFE" }));
+    }
+}
+
+#[test]
+#[should_panic(expected = "pages for want of a past")]
+fn a_comparison_with_the_past_does_not_fire_before_there_is_one() {
+    let alert = alert("sum(rate(r[1m])) > 2 * sum(rate(r[1m] offset 5m))");
+    let failures = failures(&alert, &[(of("r"), 5)], json!({ "status": "FIRING" }));
+    assert!(!failures.is_empty(), "steady traffic pages for want of a past");
+}
+
+#[test]
+fn division_by_zero_fires_as_it_does_in_prometheus() {
+    let fires = |expr| failures(&alert(expr), &[(of("bad"), 5)], json!({ "status": "FIRING" })).is_empty();
+    assert!(fires("sum(rate(bad[1m])) / sum(rate(good[1m])) > 0.1"));
+    assert!(fires("sum(rate(bad[1m])) > 1 or sum(rate(g{a='b'}[1m])) / sum(rate(g[1m])) > 0.1"));
+    assert!(!fires("sum(rate(bad[1m])) > 9 or sum(rate(g{a='b'}[1m])) / sum(rate(g[1m])) < 0.9"));
+}
+
+#[test]
+fn a_small_limit_is_kept_beside_a_large_one() {
+    let expr = "sum(rate(r[1m])) * 1e12 > 1e11 and sum(rate(r{a='b'}[1m])) / sum(rate(r[1m])) < 0.4";
+    expect(expr, &[(json!({ "__name__": "r", "a": "c" }), 9)], json!({ "status": "FIRING" }));
+}
+
+#[test]
+fn a_counter_whose_name_ends_in_sum_counts() {
+    let records = [(json!({ "__name__": "bytes_sum", "__mean__": 1.0 }), 7)];
+    expect("sum(rate(bytes_sum[1m])) > 5", &records, json!({ "status": "FIRING", "value": 7.0 }));
+}
+
+#[test]
+fn a_bucket_counts_whatever_its_bound() {
+    for (bound, next) in [(0.357_913_941, 0.4), (0.799_999_999_999_999_9, 0.9), (1e-7, 2e-7)] {
+        let expr = format!("sum(rate(h_bucket{{le='{bound}'}}[1m])) / sum(rate(h_count[1m])) < 0.1");
+        let records = [(observed(bound, bound), 3), (observed(next, next), 1)];
+        expect(&expr, &records, json!({ "status": "SAFE", "value": 0.75 }));
+    }
+}
+
+#[test]
+fn a_quantile_ends_at_the_histograms_highest_bound_and_no_sooner() {
+    let mut beyond = observed(2.0, 2.0);
+    beyond["__highest__"] = json!(1.0);
+    let (quantile, records) = ("histogram_quantile(0.5, sum by (le) (rate(h_bucket[1m])))", [(beyond, 5)]);
+    expect(&format!("{quantile} > 1"), &records, json!({ "status": "SAFE" }));
+    expect(&format!("{quantile} >= 1"), &records, json!({ "status": "FIRING" }));
+    let slow = [(observed(5000.0, 3750.0), 5)];
+    expect(&format!("{quantile} > 100"), &slow, json!({ "status": "FIRING", "value": 3750.0 }));
+    expect(&format!("{quantile} > 1e-7"), &[(observed(3e-7, 2e-7), 5)], json!({ "status": "FIRING" }));
+}
+
+#[test]
+fn an_alert_that_shows_its_value_has_that_of_its_first_comparison() {
+    let mut alert = alert("sum(rate(e[1m])) / sum(rate(r[1m])) > 0.1 and sum(rate(r[1m])) > 9");
+    alert["annotations"] = json!({ "summary": "{{ $value }}" });
+    let expected = json!({ "status": "FIRING", "value": 0.8 });
+    assert_eq!(failures(&alert, &[(of("e"), 8), (of("r"), 10)], expected), [""; 0]);
+}
+
+fn draw_total(random: &mut StdRng) -> String {
+    let mut any = |choices: &[&'static str]| *choices.choose(random).unwrap();
+    let matcher =
+        any(&["", "", "", "a='x'", "a!='x'", "a=''", "a!=''", "a=~'x|'", "a=~'.+'", "a!~'y'", "a!~'.*'"]);
+    let (function, metric) = (any(&["rate", "rate", "increase"]), any(&["r", "r", "e"]));
+    format!(
+        "sum({function}({metric}{{{matcher}}}[{}]{}))",
+        any(&["1m", "1m", "30s"]),
+        any(&["", "", "", " offset 1m"])
+    )
+}
+
+fn draw_comparison(random: &mut StdRng) -> String {
+    let [a, b, c] = [(); 3].map(|()| draw_total(random));
+    let values = [
+        a.clone(),
+        format!("({a} or vector(0))"),
+        format!("{a} / {b}"),
+        format!("{a} / {b}"),
+        format!("100 * {a} / {b}"),
+        format!("1 - {a} / {b}"),
+        format!("{a} / ({a} + {b})"),
+        format!("({a} - {b}) / {c}"),
+        format!("{a} / clamp_min({b}, 1)"),
+        format!("abs({a} - {b})"),
+    ];
+    // No value is near any of these limits, where rounding would decide.
+    let limit = [0.0517, 0.5317, 0.9713, 4.3117, 217.13].choose(random).unwrap();
+    format!(
+        "{} {} {limit}",
+        values.choose(random).unwrap(),
+        [">", ">", ">=", "<", "<="].choose(random).unwrap()
+    )
+}
+
+/// The counters are steady or stand still, and some lack the label. `IMPORT_SEEDS=A..B` draws other alerts.
+#[test]
+fn drawn_alerts_give_the_verdict_of_promtool() {
+    let seeds = std::env::var("IMPORT_SEEDS").unwrap_or("0..200".into());
+    let (first, end) = seeds.split_once("..").unwrap();
+    let test = |seed: u64| {
+        let random = &mut StdRng::seed_from_u64(seed);
+        let mut expr = draw_comparison(random);
+        for _ in 0..random.random_range(0..3) {
+            expr = format!("{expr} {} {}", ["and", "or"].choose(random).unwrap(), draw_comparison(random));
+        }
+        let (mut records, mut series) = (Vec::new(), Vec::new());
+        for (metric, label) in [("r", ""), ("r", "x"), ("r", "y"), ("e", ""), ("e", "x"), ("e", "y")] {
+            let rate = *[0, 0, 0, 1, 3, 20].choose(random).unwrap();
+            records.push((json!({ "__name__": metric, "a": label }), rate));
+            series.push(json!({ "series": format!("{metric}{{a='{label}'}}"), "values": format!("9000+{}x20", 10 * rate) }));
+        }
+        let fires = failures(&alert(&expr), &records, json!({ "status": "FIRING" })).is_empty();
+        // The guide lists this difference: a sum over no series is 0.
+        let expr = expr
+            .replace("sum(", "(sum(")
+            .replace("]))", "])) or vector(0))")
+            .replace("1m))", "1m)) or vector(0))");
+        let samples = [json!({ "labels": "{}", "value": u8::from(fires) })];
+        let query = json!({ "expr": format!("count({expr}) or vector(0 * {seed})"), "eval_time": "3m", "exp_samples": samples });
+        json!({ "interval": "10s", "input_series": series, "promql_expr_test": [query] })
+    };
+    let tests = Vec::from_iter((first.parse().unwrap()..end.parse().unwrap()).map(test));
+    let file = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(&file, json!({ "tests": tests }).to_string()).unwrap();
+    let output = Command::new("promtool").args(["test", "rules"]).arg(file.path()).output().unwrap();
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&[output.stdout, output.stderr].concat()));
+}

@@ -1,0 +1,29 @@
+//! The labels that Prometheus would give each series of an exporter.
+
+use std::net::IpAddr;
+
+use super::exposition::Labels;
+
+/// An exporter's `instance`. Every host has the same loopback address, so there the host's name stands for it.
+pub fn instance(host: &str, port: u16, own_name: &str) -> String {
+    let address = host.trim_matches(['[', ']']).parse::<IpAddr>();
+    let is_own = host == "localhost" || address.is_ok_and(|it| it.is_loopback() || it.is_unspecified());
+    format!("{}:{port}", if is_own { own_name } else { host })
+}
+
+/// Adds the target's labels to a series'. One that it has already gets `exported_` in front, unless it is honoured.
+pub fn label(mut series: Labels, target: &Labels, honours_series: bool) -> Labels {
+    for (name, value) in target {
+        if honours_series && series.contains_key(name) {
+            continue;
+        }
+        if let Some(own) = series.insert(name.clone(), value.clone()) {
+            let mut exported = format!("exported_{name}");
+            while series.contains_key(&exported) || target.contains_key(&exported) {
+                exported.insert_str(0, "exported_");
+            }
+            series.insert(exported, own);
+        }
+    }
+    series
+}
