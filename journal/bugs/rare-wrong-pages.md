@@ -4,15 +4,11 @@
 
 | Plan | What happens | What is known |
 |---|---|---|
-| `7701008330-tables` | A new leader pages again for a key whose incident is open | The store had gone backward 18 s before |
-| `7701004259-tables` | A total that fires `below` pages falsely for 1 s while a site is missing | It follows a new site and several second processes |
-| `7700010812`, `7701005756-tables` | A page resolves, and comes again within 0.3 s | A lone coordinator's store has gone backward more than once |
+| `7700010812` | A page resolves, and comes again within 0.3 s | A lone coordinator's store has gone backward more than once |
 | `7701007414-tables` | A rule says for 8 s too long that input was lost | Two more processes had its site's name, across a takeover |
 | `7704016222-successions` | Keys fire 1.1 s late, a lease after a takeover | The round waits for one site. The leader's inbox has only 102 bytes |
-| `total-falls-with-a-site-that-has-left` | A total that fires `below` pages falsely | A large site falls silent and then goes missing. Its fall still shrinks another missing site's last sums |
 | `small-part-of-a-wide-failure-holds-its-page` | A page stays open 3.8 s too long | A missing site had 9% of the failure, which is over a tenth of the limit |
 | `absence-replaces-the-sums-before-a-refusal` | A page resolves while refused records may hide its failure | The site's later absence replaced its sums from before the refusal |
-| `refusal-leaves-a-ratio-with-no-value` | The same, as a ratio with an offset loses its value | |
 | `held-incident-ends-after-a-time-with-no-value` | Under some timings a held incident ends without its `keep_firing_for` | A recovery stays complete through whole cuts that have no value |
 
 [Others](state-outgrows-the-line.md) are late past a lease on a full line. Seed 7700010338, in which 1,008 changes are up to 175 ms late under loss, took its sweep over the 1% that may be. It was not traced.
@@ -23,6 +19,10 @@ What earlier sweeps left had these causes, and [those](../wrong-seeds.md#causes-
 
 | Plan | The cause | The rule now |
 |---|---|---|
+| `7701008330-tables`, `7701005756-tables`, `5509101885-dense` | One site's word of a restore is never stored, so each later leader doubted incidents that had opened since | Such a restore has a date: the end of its lost epochs |
+| `total-falls-with-a-site-that-has-left`, `7701004259-tables` | The fall of a site that had since left shrank another missing site's last sums | Without keys, a site leaves those totals with what it had when the other left |
+| `refusal-leaves-a-ratio-with-no-value`, `5509100317-dense` | A key with no value counted as back while a site refused records | That site holds the page |
+| `5509100962-dense` | A silent key was forgotten while a site that had a record of it was dark | Any site that left during the incident holds a forgotten key's page |
 | `stand-in-lacks-records-that-were-refused`, `refusing-site-stops-holding-a-page` | The stand-in of a site that refuses records is a guess built on a guess, and a rounding took the value back | A site with a tenth of the blame holds for as long as it refuses |
 | `refused-records-keep-a-wait-going` | That guess counted toward a wait of `for` once its site went missing | It only ever holds an incident |
 | `new-disk-is-stretched-over-a-new-key` | Four records on a new disk were stretched to 706, and hid a failure | What is left of a window that was mostly lost is never stretched |

@@ -29,7 +29,8 @@ const GAP_MS: u64 = 1_000;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Restore {
     /// One site of several says so. That counts only for the alerts that rest on its word alone anyway.
-    Claimed(SiteId),
+    /// The epochs that it says were lost end at this one. The store has no record of that, so every later leader hears it afresh.
+    Claimed(SiteId, Epoch),
     /// Enough sites say so.
     Proved,
 }
@@ -38,8 +39,16 @@ impl Restore {
     /// Whether the alerts over these sites must go by it.
     pub fn counts_for(self, members: &[SiteId]) -> bool {
         match self {
-            Self::Claimed(site) => members == [site],
+            Self::Claimed(site, _) => members == [site],
             Self::Proved => true,
+        }
+    }
+
+    /// The first epoch that is known to be from after it. An incident that has opened since is not in doubt.
+    pub fn date(self) -> Epoch {
+        match self {
+            Self::Claimed(_, end) => end,
+            Self::Proved => Epoch(u64::MAX),
         }
     }
 }
@@ -133,7 +142,9 @@ impl Witnesses {
 
     fn restore(&self, sites: &SiteTracker) -> Option<Restore> {
         let is_proved = self.witnesses.len() >= sites.members().take(WITNESSES).count();
-        self.witnesses.first().map(|site| if is_proved { Restore::Proved } else { Restore::Claimed(*site) })
+        let site = *self.witnesses.first()?;
+        let lost = self.skipped.iter().find(|epochs| epochs.contains(&self.named[&site]))?;
+        Some(if is_proved { Restore::Proved } else { Restore::Claimed(site, lost.end) })
     }
 }
 

@@ -121,10 +121,7 @@ impl Leader {
             outcome
         });
         for Outcome { published, unseen, events, has_new_stand_ins } in outcomes {
-            if has_new_stand_ins {
-                self.last_sums_due_ms = 0;
-                self.publisher.save_marks_now();
-            }
+            self.has_news_of_sums |= has_new_stand_ins;
             events.into_iter().for_each(|event| outbox.event(event));
             let waits = self.overlaps.note(unseen);
             self.queue(now, waits);

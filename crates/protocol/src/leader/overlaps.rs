@@ -104,8 +104,9 @@ impl Overlaps {
                 let state = saved.get(&id).unwrap_or_default().under(rule);
                 let opening = unseen.incident.map(|_| over).or(unseen.opening)?;
                 let has_none = rule.for_ms > 0 && state.incident.is_none() && state.opening.is_none();
-                has_none
-                    .then_some((id, Some(AlertState { opening: Some(opening), keeps_up: false, ..state })))
+                // The incoming version has stamped the wait with the limit of this very key.
+                let (opening, fingerprint) = (Some(opening), unseen.fingerprint);
+                has_none.then_some((id, Some(AlertState { opening, fingerprint, keeps_up: false, ..state })))
             };
             let own = self.states.rows().filter(|row| monitor.names().include(row));
             changes.states.extend(own.filter_map(with_wait));

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use super::Leader;
 use super::rules::{Monitored, RunningRule};
-use crate::monitor::{LastSums, Monitor, Prover, Scope};
+use crate::monitor::{LastSums, Monitor, Prover, Scope, may_fire_on_silence};
 use crate::store::Stored;
 use crate::timing::READ_LEASE_MS;
 use crate::witnesses::Restore;
@@ -42,7 +42,7 @@ impl Leader {
             self.publisher.edit_lineage(Lineage::note_restore);
         }
         let monitors = self.monitors_mut().filter(|(_, scope)| restore.counts_for(&scope.members));
-        monitors.for_each(|(monitor, scope)| monitor.note_restore(now, scope));
+        monitors.for_each(|(monitor, scope)| monitor.note_restore(now, restore.date(), scope));
         self.orders.announce();
     }
 
@@ -84,10 +84,10 @@ impl Leader {
 /// What the monitors know of the sites' sums, for those that may follow them.
 pub(super) fn last_sums(now: Now, running: &[RunningRule]) -> LastSums {
     let mut all = LastSums::default();
-    let plain_first = [false, true]
-        .into_iter()
-        .flat_map(|keyed| running.iter().filter(move |it| it.rule.is_keyed() == keyed));
-    for monitored in plain_first.flat_map(|it| &it.monitored) {
+    // The room goes first to the rules that cannot page without last sums, and then to those that need the least of it.
+    let mut rules = Vec::from_iter(running);
+    rules.sort_by_cached_key(|it| (!may_fire_on_silence(&it.rule), it.rule.is_keyed()));
+    for monitored in rules.into_iter().flat_map(|it| &it.monitored) {
         monitored.monitor().note_last_sums(now, &mut all);
         monitored.keyed().into_iter().for_each(|it| it.monitor.note_small_sites(now, &mut all));
     }

@@ -19,6 +19,7 @@ impl Reading<'_> {
         if is_back || phase == Phase::Held {
             let named = state.holders.iter().copied().chain(state.movers.iter().map(|it| it.site));
             hold.complete = named.filter(|site| self.is_complete(*site)).collect();
+            hold.complete.sort_unstable();
         }
         if self.unheard_in_it().next().is_some() {
             hold.holders = Some(self.unheard_in_it().collect());
@@ -29,7 +30,8 @@ impl Reading<'_> {
             let lacks_holders = || {
                 (rest.is_empty() && sides.waits_for_sites())
                     || !self.is_over_without(&rest)
-                    || (self.absences.sites.iter().any(|it| !rest.contains(&it.site))
+                    || self.unknown_sites().any(|site| rest.binary_search(&site).is_err())
+                    || (self.absences.sites.iter().any(|it| rest.binary_search(&it.site).is_err())
                         && self.awaits_records())
             };
             // With no site at hand, one that has failed anew would be among them.
@@ -70,17 +72,17 @@ impl Reading<'_> {
     fn find_holders(&self, hold: &mut Hold) {
         let (moves, suspects) = (self.moves(), self.suspects(GapKind::Refused));
         let chief = moves.iter().take_while(|(_, moved)| *moved >= moves[0].1 / 10.0).count();
-        let others = self.absences.sites.iter().map(|it| it.site).filter(|_| !self.absences.fires_on_silence);
+        let may_be_hidden = self.may_more_records_fail();
+        let others = self.absences.sites.iter().map(|it| it.site).filter(|_| may_be_hidden);
         let tries = [(chief, Vec::new()), (moves.len(), Vec::new()), (moves.len(), others.collect())];
         hold.failing =
             moves[..chief].iter().take_while(|(site, moved)| self.was_failing(*site, *moved)).count();
         let first = if self.awaits_records() || self.has_no_site() { tries.len() - 1 } else { 0 };
         hold.holders = tries.into_iter().skip(first).find_map(|(count, others)| {
             let mut holders = Vec::from_iter(moves[..count].iter().map(|(site, _)| *site));
-            for site in suspects.iter().chain(&others) {
-                holders.extend((!holders.contains(site)).then_some(*site));
-            }
-            self.is_over_without(&holders).then_some(holders)
+            let mut sorted = BTreeSet::from_iter(holders.iter().copied());
+            holders.extend(suspects.iter().chain(&others).filter(|site| sorted.insert(**site)));
+            self.is_over_without(&Vec::from_iter(sorted)).then_some(holders)
         });
     }
 

@@ -1,23 +1,27 @@
-//! What a leader has last heard of each site's part of the totals that fire on silence, for the next leader or an edited rule.
+//! What a leader has last heard of each site's sums, for the next leader or an edited rule.
 //!
-//! Without it, a missing site might have any part of such a total, and no outage could page until that site counted as dead.
-//! It is only ever a stand-in, so no status is wrong if it is old or lost.
+//! Without it, a missing site might have any part of a value. Its absence could then page, it would hold every incident, and no
+//! outage could page until it counted as dead. It is only ever a stand-in, so no status is wrong if it is old or lost.
 
-use std::collections::BTreeMap;
+use std::cell::LazyCell;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use super::stand_ins::{LastWord, Rows, fires_on_silence};
+use super::stand_ins::{LastWord, Rows, may_fire_on_silence};
 use super::{Monitor, Prover};
 use crate::timing::ABSENCE_TICKS;
-use crate::{LogId, Now, SiteId, Tick};
+use crate::{Gaps, LogId, Now, SiteId, Tick};
 
 /// What all rules together may take in the store. A site takes about 20 bytes, or as many for each key.
 const STORED_BYTES: usize = 256 << 10;
 
 /// No stand-in is of more rows of sums than this, nor are the sites at hand of all rules together.
 const ROWS_MAX: usize = 10_000;
+
+/// The store has room for no more rows than this, so no more of the absent sites' are taken down.
+const ABSENT_ROWS_MAX: usize = STORED_BYTES / 8;
 
 /// One site's sums.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -32,54 +36,100 @@ struct Word {
     may_lack_keys: bool,
 }
 
+/// The rest of a [`LastWord`].
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+struct Details {
+    floors: Rows<f64>,
+    with_refused: Option<Rows>,
+    earlier: Rows,
+    may_be_outdated: bool,
+}
+
+/// The store holds it by the place of its variant, so new ones go at the end.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 enum Entry {
-    /// The stand-in of a site that has been absent since that tick.
-    Absent(Tick, Word),
-    /// The newest sums of all the sites that were at hand at that tick. Any of them may be lost with the leader.
-    AtHand(Tick, Vec<Word>),
+    /// An [`Entry::Absent`] with no details, as an earlier release has stored it.
+    BareAbsent(Tick, Word),
+    /// The same for an [`Entry::AtHand`].
+    BareAtHand(Tick, Vec<Word>),
     /// The sites that had so few keys at that tick that they pushed them all.
     Small(Tick, Vec<SiteId>),
+    /// The stand-in of a site that has been absent since that tick.
+    Absent(Tick, Box<(Word, Details)>),
+    /// The newest sums of the sites that were at hand at that tick. Any of them may be lost with the leader.
+    AtHand(Tick, Vec<(Word, Details)>),
+}
+
+impl Entry {
+    fn with_details(self) -> Self {
+        let plain = |word| (word, Details::default());
+        match self {
+            Self::BareAbsent(since, word) => Self::Absent(since, Box::new(plain(word))),
+            Self::BareAtHand(tick, words) => Self::AtHand(tick, words.into_iter().map(plain).collect()),
+            other => other,
+        }
+    }
 }
 
 /// The entries of some monitors, by their [digests](Monitor::digest_of_sums).
 #[derive(Clone, Debug, Default)]
 pub(crate) struct LastSums {
     entries: BTreeMap<u64, Vec<Entry>>,
+    /// The monitors that may fire on silence. They cannot page in time without their entries.
+    first: BTreeSet<u64>,
     rows_at_hand: usize,
+    absent_rows: usize,
 }
 
 impl Word {
-    fn new(site: SiteId, word: &LastWord, tick: Tick) -> Self {
-        Self {
-            site,
-            age: tick.since(word.tick),
-            sums: word.sums.clone(),
-            totals: word.totals.clone(),
-            totals_after: word.totals_tick.since(word.tick),
-            may_lack_keys: word.may_lack_keys,
-        }
+    fn of(site: SiteId, word: &LastWord, tick: Tick) -> (Self, Details) {
+        let (age, totals_after) = (tick.since(word.tick), word.totals_tick.since(word.tick));
+        let LastWord { sums, totals, may_lack_keys, floors, with_refused, earlier, may_be_outdated, .. } =
+            word.clone();
+        (
+            Self { site, age, sums, totals, totals_after, may_lack_keys },
+            Details { floors, with_refused, earlier, may_be_outdated },
+        )
     }
 
-    fn recall(&self, tick: Tick, log: LogId) -> LastWord {
+    fn recall(&self, details: &Details, tick: Tick, log: LogId) -> LastWord {
         let Self { age, sums, totals, totals_after, may_lack_keys, .. } = self.clone();
-        let tick = tick - age;
+        let Details { floors, with_refused, earlier, may_be_outdated } = details.clone();
+        let (tick, gaps) = (tick - age, Gaps::default());
         let totals_tick = Tick(tick.0.saturating_add(totals_after));
-        LastWord { tick, log, sums, totals, totals_tick, may_lack_keys, ..LastWord::default() }
+        LastWord {
+            tick,
+            log,
+            gaps,
+            sums,
+            with_refused,
+            totals,
+            totals_tick,
+            may_lack_keys,
+            floors,
+            earlier,
+            may_be_outdated,
+        }
     }
 }
 
+fn rows_in(word: &LastWord) -> usize {
+    (word.sums.len() + word.floors.len()).max(1)
+}
+
 impl LastSums {
-    /// As many entries as the store has room for: those of absent sites first, and the smallest first.
-    /// A change to this encoding needs another tag in the store's schema.
+    /// As many entries as the store has room for: those of totals that fire on silence first, then those of absent sites,
+    /// and then the smallest.
     pub fn encode(&self) -> Arc<[u8]> {
         let entries =
             self.entries.iter().flat_map(|(digest, entries)| entries.iter().map(move |it| (digest, it)));
-        let mut encoded =
-            Vec::from_iter(entries.filter_map(|it| {
-                Some((!matches!(it.1, Entry::Absent(..)), postcard::to_allocvec(&it).ok()?))
-            }));
-        encoded.sort_by_key(|(is_at_hand, bytes)| (*is_at_hand, bytes.len()));
+        let mut encoded = Vec::from_iter(entries.filter_map(|it| {
+            Some((
+                (!self.first.contains(it.0), !matches!(it.1, Entry::Absent(..))),
+                postcard::to_allocvec(&it).ok()?,
+            ))
+        }));
+        encoded.sort_by_key(|(rank, bytes)| (*rank, bytes.len()));
         let mut all = Vec::new();
         for (_, bytes) in encoded {
             if all.len() + bytes.len() <= STORED_BYTES {
@@ -106,7 +156,7 @@ impl LastSums {
     pub fn decode(mut bytes: &[u8]) -> Self {
         let mut all = Self::default();
         while let Ok(((digest, entry), rest)) = postcard::take_from_bytes(bytes) {
-            all.entries.entry(digest).or_default().push(entry);
+            all.entries.entry(digest).or_default().push(Entry::with_details(entry));
             bytes = rest;
         }
         all
@@ -121,47 +171,53 @@ impl<P: Prover + ?Sized> Monitor<P> {
 
     /// Whether what the store has is outdated, since this was last asked.
     pub fn take_news_of_sums(&mut self) -> bool {
-        self.stand_ins.take_news() && fires_on_silence(self.rule())
+        self.stand_ins.take_news()
     }
 
     /// Adds what it knows to `all`.
     pub fn note_last_sums(&self, now: Now, all: &mut LastSums) {
         let (rule, tick) = (&**self.rule(), now.tick());
-        if !fires_on_silence(rule) {
-            return;
-        }
+        all.first.extend(may_fire_on_silence(rule).then(|| self.digest_of_sums()));
         let entries = all.entries.entry(self.digest_of_sums()).or_default();
+        // A stand-in does not age during an incident.
+        let has_incident = LazyCell::new(|| self.keys.alerts().any(|(_, it)| it.alert.must_recover()));
         for (site, it) in self.stand_ins.iter() {
-            if it.counts_at(rule, tick) && it.word.sums.len() <= ROWS_MAX {
-                entries.push(Entry::Absent(it.since, Word::new(site, &it.word, it.since)));
+            let rows = rows_in(&it.word);
+            if rows <= ROWS_MAX.min(ABSENT_ROWS_MAX - all.absent_rows)
+                && (it.counts_at(rule, tick) || *has_incident)
+            {
+                all.absent_rows += rows;
+                entries.push(Entry::Absent(it.since, Box::new(Word::of(site, &it.word, it.since))));
             }
         }
-        let recalled = self.stand_ins.recalled().map(|(site, word)| (site, Word::new(site, word, tick)));
+        let recalled = self.stand_ins.recalled().map(|(site, word)| (site, word.clone()));
         let newest = self.prover.newest_words(ROWS_MAX.saturating_sub(all.rows_at_hand)).into_iter();
-        let newest = newest.filter_map(|(site, word)| {
-            Some((site, Word::new(site, &self.stand_ins.to_store(rule, site, word, tick)?, tick)))
-        });
+        let newest =
+            newest.filter_map(|(site, word)| Some((site, self.stand_ins.to_store(rule, site, word, tick)?)));
         let by_site = BTreeMap::from_iter(recalled.chain(newest));
-        all.rows_at_hand += by_site.values().map(|word| word.sums.len()).sum::<usize>();
-        entries.push(Entry::AtHand(tick, by_site.into_values().collect()));
+        all.rows_at_hand += by_site.values().map(rows_in).sum::<usize>();
+        entries.push(Entry::AtHand(
+            tick,
+            by_site.iter().map(|(site, word)| Word::of(*site, word, tick)).collect(),
+        ));
     }
 
     /// Goes on from what was known of its sums before it started. `log_of` gives the log that a site last had.
     pub fn recall_last_sums(&mut self, now: Now, all: &LastSums, log_of: impl Fn(SiteId) -> LogId) {
         for entry in all.entries.get(&self.digest_of_sums()).into_iter().flatten() {
             match entry {
-                Entry::Absent(since, word) => {
-                    let since = (*since).min(now.tick());
-                    let last = word.recall(since, log_of(word.site));
+                Entry::Absent(since, both) => {
+                    let (since, (word, details)) = ((*since).min(now.tick()), &**both);
+                    let last = word.recall(details, since, log_of(word.site));
                     self.stand_ins.add(self.subject.names.rule(), word.site, last, since);
                 }
-                Entry::Small(..) => {}
+                Entry::Small(..) | Entry::BareAbsent(..) | Entry::BareAtHand(..) => {}
                 // After a long stop, or in a backup, these say too little of what a site has now.
                 Entry::AtHand(tick, _) if now.tick().0.abs_diff(tick.0) >= ABSENCE_TICKS => {}
                 Entry::AtHand(tick, words) => {
-                    for word in words {
-                        self.stand_ins
-                            .recall(word.site, word.recall((*tick).min(now.tick()), log_of(word.site)));
+                    for (word, details) in words {
+                        let last = word.recall(details, (*tick).min(now.tick()), log_of(word.site));
+                        self.stand_ins.recall(word.site, LastWord { may_be_outdated: true, ..last });
                     }
                 }
             }
@@ -177,10 +233,10 @@ mod tests {
     fn a_full_store_keeps_the_absent_sites_and_the_small_rules() {
         let word = |keys: u64| {
             let sums = (0..keys).map(|key| (!key, [1])).collect();
-            Word::new(SiteId(0), &LastWord { sums, ..LastWord::default() }, Tick(0))
+            Word::of(SiteId(0), &LastWord { sums, ..LastWord::default() }, Tick(0))
         };
         let at_hand = |keys| vec![Entry::AtHand(Tick(0), vec![word(keys)])];
-        let absent = Entry::Absent(Tick(0), word(10_000));
+        let absent = Entry::Absent(Tick(0), Box::new(word(10_000)));
         let large = (0..10).map(|digest| (digest, at_hand(9_000)));
         let entries = large.chain([(10, at_hand(1)), (11, vec![absent])]).collect();
         let bytes = LastSums { entries, ..LastSums::default() }.encode();

@@ -65,6 +65,11 @@ impl<'a> Absent<'a> {
         matches!(self.lack, Lack::Missing(_))
     }
 
+    /// Whether it is missing, and no leader has heard it since `tick`. Marks are stored with every cut.
+    pub fn had_left_by(&self, tick: Tick) -> bool {
+        self.is_missing() && self.departure.is_none_or(|it| it.heard < tick)
+    }
+
     /// The worse kind of gap that it has.
     pub fn kind(&self) -> GapKind {
         if self.uncovered.iter().any(|it| it.unseen > 0.0) { GapKind::Unseen } else { GapKind::Refused }
@@ -88,7 +93,7 @@ impl<'a> Absent<'a> {
 /// Which gaps to fill, and with what.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Filling<'a> {
-    /// Stand-ins are as old as they were at this tick.
+    /// Stand-ins are as old as they were at this tick, unless their sites had left by then.
     pub aged_at: Tick,
     /// But not those of these movers, which may have left during the incident that this one has replaced.
     pub movers: &'a [Blame],
@@ -96,7 +101,7 @@ pub(super) struct Filling<'a> {
     pub up_to: GapKind,
     /// Whether it is to tell if an incident is over, and not if one opens.
     pub holds: bool,
-    /// These sites get nothing.
+    /// These sites, which are in order, get nothing.
     pub except: &'a [SiteId],
 }
 
@@ -112,6 +117,8 @@ pub(super) struct Absences<'a> {
     pub fires_on_silence: bool,
     /// Whether every site at hand has been away within its window, so that none shows how a total has fallen.
     pub are_all_refilling: bool,
+    /// The sites at hand whose processes have only just started, each with its stand-in from before.
+    pub restarted: Rc<[(SiteId, &'a StandIn)]>,
     zone: OnceCell<Option<DefaultZone>>,
     /// The sites in the cut, in order, each with its own sums once they have been asked for.
     parts: Rc<[(SiteId, OnceCell<Rows>)]>,
@@ -143,6 +150,7 @@ impl<'a> Absences<'a> {
             young: are_young.then(|| short[short.len() / 2]),
             fires_on_silence: fires_on_silence(rule),
             are_all_refilling: false,
+            restarted: Rc::default(),
             sites: sites.into(),
             zone: OnceCell::new(),
             parts: at_hand.iter().map(|site| (*site, OnceCell::new())).collect(),
@@ -160,6 +168,7 @@ impl<'a> Absences<'a> {
             rule,
             sites,
             parts,
+            restarted: self.restarted.clone(),
             zone: OnceCell::new(),
             fires_on_silence: fires_on_silence(rule),
             ..*self
@@ -189,10 +198,23 @@ impl<'a> Absences<'a> {
         at_hand.try_fold(sums.to_vec(), |rest, site| Some(super::difference(&rest, self.part(*site, key)?)))
     }
 
+    /// A key's sums with the sites that have just restarted as they were before, if any of those had the key. Their
+    /// shippers may have yet to send what they have kept meanwhile.
+    pub fn before_restarts(&self, key: KeyId, sums: &[i128]) -> Option<Vec<i128>> {
+        let mut before = None;
+        for (site, stand_in) in self.restarted.iter().filter(|(_, it)| it.is_fresh_at(self.tick)) {
+            let Some((old, new)) = stand_in.word.sums.get(key).zip(self.part(*site, key)) else { continue };
+            let rest = super::difference(before.as_deref().unwrap_or(sums), new);
+            before = Some(super::add_up(sums.len(), [&rest[..], old]));
+        }
+        before
+    }
+
     /// What stands in for one site's gaps, unless it has no stand-in for the key, or that has run out.
     pub fn stand_in(&self, absent: &Absent<'_>, key: KeyId, filling: Filling<'_>) -> Option<Vec<i128>> {
         let is_at_fault = filling.movers.iter().any(|it| it.site == absent.site && it.part > 0);
-        let (rule, aged_at) = (self.rule, if is_at_fault { absent.stand_in?.since } else { filling.aged_at });
+        let aged_at = if absent.had_left_by(filling.aged_at) { self.tick } else { filling.aged_at };
+        let (rule, aged_at) = (self.rule, if is_at_fault { absent.stand_in?.since } else { aged_at });
         let stand_in = absent.stand_in.filter(|stand_in| stand_in.counts_at(rule, aged_at))?;
         let row = if filling.holds { stand_in.word.holding() } else { &stand_in.word.sums }.get(key)?;
         let refused = |it: &Uncovered, window| match &absent.lack {
@@ -251,7 +273,7 @@ impl<'a> Absences<'a> {
         }
         let mut filled = vec![0; sums.len()];
         let is_filled = |it: &&Absent<'_>| {
-            !filling.except.contains(&it.site) && (it.is_missing() || self.young.is_none())
+            filling.except.binary_search(&it.site).is_err() && (it.is_missing() || self.young.is_none())
         };
         for absent in self.sites.iter().filter(is_filled) {
             if let Some(stand_in) = self.stand_in(absent, key, filling) {
@@ -263,6 +285,25 @@ impl<'a> Absences<'a> {
         let falls = self.falls(key, &sums, filling.aged_at).unwrap_or_default();
         add_scaled(rule, &mut sums, &filled, falls.into_iter().chain(repeat(1.0)));
         sums
+    }
+
+    /// The `seen` sums of a new rule if nothing has changed between its windows: each sum is like the same one in the window
+    /// that is covered best. A formula for a change either way is across with too few records and with too many, but not with these.
+    pub fn as_if_steady(&self, seen: &[i128]) -> Option<Vec<i128>> {
+        let (uncovered, windows) = (&self.sites[self.young?].uncovered, &self.rule.windows);
+        windows.iter().any(|window| *window != windows[0]).then_some(())?;
+        let keys = self.rule.sum_keys();
+        let like = |nth: usize| {
+            let twins = (0..seen.len()).filter(|it| keys.get(*it) == keys.get(nth));
+            let best =
+                twins.min_by(|a, b| uncovered[*a].unseen.total_cmp(&uncovered[*b].unseen)).unwrap_or(nth);
+            let lengths = windows[nth].ticks as f64 / windows[best].ticks as f64;
+            (seen[best], lengths * (1.0 + stretch(uncovered[best].unseen)))
+        };
+        let (best, times): (Vec<_>, Vec<_>) = (0..seen.len()).map(like).unzip();
+        let mut sums = vec![0; seen.len()];
+        add_scaled(self.rule, &mut sums, &best, times.into_iter());
+        Some(sums.into_iter().zip(seen).map(|(guess, seen)| guess.max(*seen)).collect())
     }
 
     fn stretch_young(&self, sums: &mut [i128], typical: &Absent<'_>) {
@@ -296,8 +337,9 @@ impl<'a> Absences<'a> {
         let is_blank = |absent: &Absent<'_>| absent.uncovered.iter().any(|it| it.unseen > 0.5);
         self.at_hand().find(|site| self.young.is_some() || !self.get(*site).is_some_and(is_blank))?;
         let unseen = self.sites.iter().filter(|absent| absent.kind() == GapKind::Unseen);
-        let stand_ins = unseen
-            .filter_map(|absent| Some((absent, absent.stand_in?, absent.stand_in?.word.sums.get(key)?)));
+        let stand_ins = unseen.filter_map(|absent| {
+            Some((absent, absent.stand_in?, absent.stand_in?.word.part_of_totals(key)?))
+        });
         let counted =
             stand_ins.clone().map(|(_, stand_in, _)| stand_in).filter(|it| it.counts_at(self.rule, aged_at));
         let first = counted.min_by_key(|stand_in| stand_in.word.tick)?;
@@ -330,15 +372,12 @@ impl<'a> Absences<'a> {
     /// Whether the floors that absent sites last kept under a key, whose sums they never sent, make up for these sums.
     pub fn do_floors_cover(&self, key: KeyId, sums: &[i128], except: &[SiteId]) -> bool {
         let floor = |absent: &Absent<'_>| {
-            let stand_in = absent.stand_in.filter(|_| !except.contains(&absent.site))?;
+            let stand_in = absent.stand_in.filter(|_| except.binary_search(&absent.site).is_err())?;
             let weight = stand_in.weights_at(self.rule, self.tick).fold(absent.uncovered[0].unseen, f64::min);
             Some(stand_in.word.floors.get(key)?[0] * weight)
         };
         let floors = self.sites.iter().filter_map(floor).sum::<f64>();
-        // A floor under a total only hands back the site's share of the limit.
-        let zone = || {
-            self.rule.condition.default_zone().filter(|zone| zone.margin(1.0, &vec![0; sums.len()]) <= 0.0)
-        };
+        let zone = || self.rule.condition.default_zone();
         floors > 0.0
             && self.zone.get_or_init(zone).as_ref().is_some_and(|zone| zone.margin(1.0, sums) + floors >= 0.0)
     }

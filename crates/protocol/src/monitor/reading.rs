@@ -133,9 +133,9 @@ impl Reading<'_> {
         unheard.iter().copied().filter(|site| !self.absences.get(*site).is_some_and(|it| self.had_left(it)))
     }
 
-    /// Whether a site is missing, and no leader has heard it since its incident opened. Marks are stored with every cut.
+    /// Whether a site is missing, and no leader has heard it since its incident opened.
     pub fn had_left(&self, absent: &Absent<'_>) -> bool {
-        absent.is_missing() && absent.departure.is_none_or(|it| it.heard < self.start())
+        absent.had_left_by(self.start())
     }
 
     /// Whether the presumed value without the holders is across, if that can be told.
@@ -143,10 +143,10 @@ impl Reading<'_> {
         let holders = &self.state.holders[..];
         // A key that only its holders knew of is silent everywhere else, and that is no new failure.
         let is_held = self.phase() == Some(Phase::Held) && !holders.is_empty();
-        // The last sums of the only sites that know of a key keep its wait going.
+        // The last sums of the only sites that know of a key keep its wait going, even if they are all 0.
         let knows = |it: &Absent<'_>| {
-            let sums = self.absences.stand_in(it, self.key, self.as_at_start(GapKind::Unseen));
-            self.is_forgotten() && sums.is_some_and(|sums| sums.iter().any(|sum| *sum != 0))
+            self.is_forgotten()
+                && self.absences.stand_in(it, self.key, self.as_at_start(GapKind::Unseen)).is_some()
         };
         let is_presumed = !is_held
             && (self.absences.sites.iter().any(knows)
@@ -165,6 +165,10 @@ impl Reading<'_> {
         let holders = if is_held { holders } else { &[] };
         let sums = self.elsewhere(holders)?;
         let opens = self.level(&sums) == Some(Level::Across)
+            && self
+                .absences
+                .as_if_steady(self.sums)
+                .is_none_or(|sums| self.level(&sums) == Some(Level::Across))
             && !self.absences.do_floors_cover(self.key, &sums, holders);
         (opens || !self.has_lost_sight()).then_some(opens)
     }
@@ -186,11 +190,14 @@ impl Reading<'_> {
         self.sufficed.is_some_and(|most| presumed().is_some_and(|now| now.abs() <= most / 2.0))
     }
 
-    /// Whether a site has gone missing during the wait of `for`, and left nothing to go by.
+    /// Whether a site has gone missing during the wait of `for`, and left nothing to go by. One without which the value
+    /// has been across explains no dip.
     fn has_lost_sight(&self) -> bool {
         let Some(since) = self.state.pending_since() else { return false };
         let is_lost = |it: &Absent<'_>| {
-            matches!(it.lack, Lack::Missing(left) if left > since) && !self.has_stand_in(it)
+            matches!(it.lack, Lack::Missing(left) if left > since)
+                && !self.has_stand_in(it)
+                && self.last.is_none_or(|cut| self.was_back || cut.covers(it.site))
         };
         self.absences.sites.iter().any(is_lost)
     }
@@ -228,8 +235,43 @@ impl Reading<'_> {
             && self.suspects(up_to).is_empty()
     }
 
+    /// Whether records that cannot be seen could take the value across. They only add to a total that is already enough.
+    pub fn may_more_records_fail(&self) -> bool {
+        let fails_with_more = |nth: usize| {
+            let mut sums = self.sums.to_vec();
+            sums[nth] = sums[nth].saturating_add(i64::MAX.into());
+            self.level(&sums) > Some(Level::Back)
+        };
+        !self.absences.fires_on_silence
+            || self.has_too_few_records()
+            || (0..self.sums.len()).any(fails_with_more)
+    }
+
+    /// The sites that have gone missing during its incident, and may be at fault for all that is known. Either it has no sums
+    /// of theirs, or its key is only forgotten, which a single record of theirs would undo.
+    pub fn unknown_sites(&self) -> impl Iterator<Item = SiteId> {
+        let may_fail = LazyCell::new(|| self.may_more_records_fail());
+        let has_left =
+            |it: &&Absent<'_>| self.state.incident.is_some() && it.is_missing() && !self.had_left(it);
+        let is_unknown = move |it: &&Absent<'_>| self.is_forgotten() || (it.stand_in.is_none() && *may_fail);
+        self.absences.sites.iter().filter(has_left).filter(is_unknown).map(|it| it.site)
+    }
+
     /// The absent sites that hold its incident whatever the presumed value is.
     pub fn suspects(&self, up_to: GapKind) -> Vec<SiteId> {
+        // To have no value is no sign of health while refused records might have given it one.
+        let lacks_value =
+            up_to == GapKind::Refused && self.state.incident.is_some() && self.finding.value().is_none();
+        let refusing = self.absences.sites.iter().filter(|it| lacks_value && it.kind() == GapKind::Refused);
+        self.blamed_sites(up_to)
+            .into_iter()
+            .chain(self.unknown_sites())
+            .chain(refusing.map(|it| it.site))
+            .collect()
+    }
+
+    /// Those that had a part in it, and whose last sums may say too little of that.
+    fn blamed_sites(&self, up_to: GapKind) -> Vec<SiteId> {
         let (state, start) = (self.state, self.start());
         let counts = |it: &&Absent<'_>| it.kind() == GapKind::Unseen || up_to == GapKind::Refused;
         let hiding = self
@@ -251,7 +293,7 @@ impl Reading<'_> {
             };
             names_nobody || may_be_unnamed || self.blame_of(it.site) > 0
         };
-        if self.absences.fires_on_silence {
+        if self.is_forgotten() || !self.may_more_records_fail() {
             // Absence cannot bring such a value back, but it can take away all the sites that know of a key.
             let may_know = |it: &&Absent<'_>| {
                 let word = it.stand_in.map(|stand_in| &stand_in.word);
@@ -264,10 +306,11 @@ impl Reading<'_> {
         let crowded = || self.crowded.iter().copied().filter(|_| state.incident.is_some());
         // What a site last counted says little of the records that it still refuses.
         let is_refusing = |it: &Absent<'_>| matches!(&it.lack, Lack::Gaps(gaps) if gaps.is_growing());
+        let is_outdated =
+            |it: &Absent<'_>| is_refusing(it) || it.stand_in.is_some_and(|it| it.word.may_be_outdated);
         let unheard =
-            hiding.clone().filter(|it| was_in_it(it) && (is_refusing(it) || !self.has_stand_in(it)));
+            hiding.clone().filter(|it| was_in_it(it) && (is_outdated(it) || !self.has_stand_in(it)));
         let unheard = Vec::from_iter(unheard.map(|it| it.site).chain(crowded()));
-        let refusing = hiding.clone().filter(|it| it.kind() == GapKind::Refused).map(|it| it.site);
         let movers = Vec::from_iter(hiding.map(|it| it.site).filter(|site| self.blame_of(*site) > 0));
         // A key's few records may have moved to any site since the movers were found.
         let sees_nothing = self.has_too_few_records()
@@ -280,10 +323,8 @@ impl Reading<'_> {
         } else if self.part_of(&movers) >= CHIEF_PART {
             movers
         } else {
-            // A site turns a key away only if it has records of it. And any refused record may be one that a key lacks.
-            let presumed = || self.absences.presume(self.key, self.sums, self.as_at_start(up_to));
-            let lacks_records = LazyCell::new(|| self.lacks_only_records(&presumed()));
-            refusing.filter(|_| *lacks_records).chain(crowded()).collect()
+            // A site turns a key away only if it has records of it.
+            crowded().collect()
         }
     }
 

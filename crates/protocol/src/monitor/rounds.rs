@@ -51,6 +51,9 @@ impl<P: Prover + ?Sized> Monitor<P> {
                 self.keys.watch(slot, None).reconsider(|_| {});
             }
         }
+        if doubt == Some(Reason::NoSites) && scope.fleet.has_retired_sites_of(self.rule()) {
+            self.keys.change_all(|_, watch| watch.alert.end());
+        }
         if doubt.is_some() {
             self.cover.iter_mut().for_each(|cover| cover.flaw.clone_from(&doubt));
             self.latest.iter_mut().for_each(|latest| latest.flaw.clone_from(&doubt));
@@ -114,6 +117,7 @@ impl<P: Prover + ?Sized> Monitor<P> {
             store_lacks: self.store_lacks(scope),
         };
         if round.is_of_all_keys {
+            self.stand_ins.note_round(tick);
             self.extend_cover(now, &round, basis.flaw.clone());
         }
         if !matches!(round.source, Source::Past) {
@@ -163,9 +167,20 @@ impl<P: Prover + ?Sized> Monitor<P> {
         };
         stand_ins.use_recalled(rule, lacks.iter().filter_map(lost_since).collect());
         // A site that is back may leave again before it has sent any sums. See the plan `brief-return-loses-a-stand-in`.
-        if basis.cut.is_some() || (rule.is_keyed() && !basis.is_void && !lacks_sums(&round.flaw)) {
-            stand_ins
-                .retain(rule, tick, |site, stand_in| lacks.contains_key(&site) || tick <= stand_in.word.tick);
+        // A keyed rule's prover keeps a site's sums only from a round of all keys.
+        let has_sums = basis.cut.is_some() || (rule.is_keyed() && !basis.is_void && !lacks_sums(&round.flaw));
+        if has_sums && (round.is_of_all_keys || !rule.is_keyed()) {
+            let is_returning = |site| basis.returning.binary_search_by_key(&site, |it| it.site).is_ok();
+            stand_ins.retain(
+                rule,
+                tick,
+                |site, stand_in| {
+                    lacks.contains_key(&site)
+                        || tick <= stand_in.word.tick
+                        || (at_hand.binary_search(&site).is_ok() && !prover.has_sums_of(site))
+                },
+                is_returning,
+            );
         }
         let absent =
             |(site, lack)| Absent::new(rule, tick, site, lack, scope.departure(site), stand_ins.of(site));
@@ -175,6 +190,9 @@ impl<P: Prover + ?Sized> Monitor<P> {
         let (sites, lease_ticks) =
             (lacks.into_iter().filter_map(absent).collect(), subject.lease_ms / TICK_MS);
         let mut absences = Absences::new(rule, (tick, lease_ticks), sites, &at_hand, &part_of);
+        let restarted = basis.returning.iter().filter(|it| it.has_restarted);
+        absences.restarted =
+            restarted.filter_map(|it| Some((it.site, stand_ins.before_return(it.site)?))).collect();
         absences.are_all_refilling = at_hand.iter().all(|site| stand_ins.is_refilling(*site, tick));
         for (slot, _) in round.findings.iter().filter(|_| rule.has_own_limits()) {
             if !keys.has_alert(*slot) {

@@ -52,6 +52,7 @@ impl<P: Prover + ?Sized> Monitor<P> {
         }
         watch.judged = watch.judged.min(seeds.ended);
         watch.alert.end_future_waits(seeds.ended);
+        watch.alert.resume_at(seeds.ended, self.subject.cadence.is_slow);
         if seeds.are_waits_doubted {
             watch.alert.doubt_waits(self.subject.cadence.is_slow);
         }

@@ -72,11 +72,20 @@ pub(crate) struct LastWord {
     pub totals: Rows,
     /// Those sites include all whose last words came at this tick or later, or together with this one.
     pub totals_tick: Tick,
-    /// The positive floors under the margins of other keys.
+    /// What it had when other sites left before it, if that is known. The totals of their words have that much of it.
+    pub earlier: Rows,
+    /// The least that the site's sums added to the margins of other keys, where that is positive.
     pub floors: Rows<f64>,
+    /// Whether it was stored while the site was at hand, so that the leader of that time may have heard more.
+    pub may_be_outdated: bool,
 }
 
 impl LastWord {
+    /// Its part of the totals in the words of sites that left before it. Its own fall since then is none of the sites at hand.
+    pub fn part_of_totals(&self, key: KeyId) -> Option<&[i128]> {
+        self.earlier.get(key).max(self.sums.get(key))
+    }
+
     /// The sums that count toward keeping an incident open.
     pub fn holding(&self) -> &Rows {
         self.with_refused.as_ref().unwrap_or(&self.sums)
@@ -111,7 +120,7 @@ impl StandIn {
         }
         let dims = numbers.len() / keys.len();
         for (key, total) in keys.iter().zip(numbers.chunks_exact_mut(dims)) {
-            let sums = other.word.sums.get(*key).unwrap_or_default();
+            let sums = other.word.part_of_totals(*key).unwrap_or_default();
             total.iter_mut().zip(sums).for_each(|(total, sum)| *total = total.saturating_sub(*sum));
         }
     }
@@ -144,7 +153,11 @@ pub(super) struct StandIns {
     recalled: BTreeMap<SiteId, LastWord>,
     /// For a total that fires on silence, the stand-ins of the sites that have returned, each until its window has filled.
     returned: BTreeMap<SiteId, (Tick, LastWord)>,
+    /// Those of the sites that returned so lately that their shippers may not have found them.
+    returning: BTreeMap<SiteId, StandIn>,
     has_news: bool,
+    /// See [`Self::note_change`].
+    unsettled_through: Tick,
 }
 
 impl StandIns {
@@ -156,14 +169,24 @@ impl StandIns {
         self.by_site.iter().map(|(site, stand_in)| (*site, stand_in))
     }
 
+    /// What a site that has only just returned had said before it left.
+    pub fn before_return(&self, site: SiteId) -> Option<&StandIn> {
+        self.of(site).or(self.returning.get(&site))
+    }
+
     /// Whether the store should have the sites' sums again, since this was last asked.
     pub fn take_news(&mut self) -> bool {
         std::mem::take(&mut self.has_news)
     }
 
-    /// An alert has come back, so the sums that the store has may be across.
-    pub fn note_recovery(&mut self) {
-        self.has_news = true;
+    /// An alert has changed, so the sums that the store has may be on the other side. Sites go on to push a key's sums
+    /// until the round at `settled`.
+    pub fn note_change(&mut self, settled: Tick) {
+        (self.has_news, self.unsettled_through) = (true, settled);
+    }
+
+    pub fn note_round(&mut self, tick: Tick) {
+        self.has_news |= tick <= self.unsettled_through;
     }
 
     /// Whether a site's sums at `tick` may still be low since it was away.
@@ -253,7 +276,14 @@ impl StandIns {
 
     /// A round has had every site's sums but those that pass a test. The others leave the totals: a site that has been
     /// away has few records for that reason, and shows nothing of how a total has fallen.
-    pub fn retain(&mut self, rule: &Rule, tick: Tick, keep: impl Fn(SiteId, &StandIn) -> bool) {
+    pub fn retain(
+        &mut self,
+        rule: &Rule,
+        tick: Tick,
+        keep: impl Fn(SiteId, &StandIn) -> bool,
+        is_returning: impl Fn(SiteId) -> bool,
+    ) {
+        self.returning.retain(|site, _| is_returning(*site));
         self.recalled.clear();
         self.returned.retain(|_, (until, _)| tick < *until);
         for (site, dropped) in
@@ -261,7 +291,8 @@ impl StandIns {
         {
             self.by_site.values_mut().for_each(|kept| kept.leave_out(&dropped));
             self.has_news = true;
-            if fires_on_silence(rule) {
+            self.returning.extend(is_returning(site).then(|| (site, dropped.clone())));
+            if may_fire_on_silence(rule) {
                 self.returned.insert(site, (tick + rule.span_ticks().min(ABSENCE_TICKS), dropped.word));
             }
         }
@@ -276,7 +307,11 @@ fn fill(
     uncovered: impl Iterator<Item = f64> + Clone,
     mostly_lost: bool,
 ) -> Rows {
-    let (mut filled, dims) = (sums.clone(), rule.condition.dims());
+    // A key whose records are all in the gap has no row.
+    let (dims, none) = (rule.condition.dims(), vec![0; rule.condition.dims()]);
+    let lacking = old.into_iter().flat_map(Rows::iter).filter(|(key, _)| sums.get(*key).is_none());
+    let sums = Rows::from_iter(sums.iter().chain(lacking.map(|(key, _)| (key, &none[..]))));
+    let mut filled = sums.clone();
     for ((key, covered), row) in sums.iter().zip(filled.numbers.chunks_exact_mut(dims)) {
         match old.and_then(|old| old.get(key)) {
             Some(old) => {
@@ -302,6 +337,11 @@ pub(crate) fn fires_on_silence(rule: &Rule) -> bool {
     matches!(condition.judge(&vec![0; condition.dims()]), Finding::Across(_))
 }
 
+/// Whether that is so of any of a rule's keys, whatever limits they have.
+pub(crate) fn may_fire_on_silence(rule: &Rule) -> bool {
+    rule.key_limits.forget_after_ticks > 0 || fires_on_silence(rule)
+}
+
 /// How many times the covered part of a window goes into the `uncovered` part. With nothing covered there is no telling.
 pub(super) fn stretch(uncovered: f64) -> f64 {
     if uncovered < 1.0 { uncovered / (1.0 - uncovered) } else { 0.0 }
@@ -316,5 +356,20 @@ pub(super) fn add_scaled(rule: &Rule, sums: &mut [i128], more: &[i128], times: i
     for ((sum, more), times) in sums.iter_mut().zip(more).zip(times) {
         let times = if is_per_record { (count * times).round() / count } else { times };
         *sum = sum.saturating_add((*more as f64 * times).round() as i128);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use safezone_rules::RuleSet;
+
+    use super::may_fire_on_silence;
+
+    #[test]
+    fn a_default_of_zero_does_not_keep_rows_from_firing_on_silence() {
+        let rule =
+            "fields.key.type = 'string'\n[[rule]]\nname = 'r'\nvalue = 'count()'\nby = ['key']\ntable = 't'";
+        let rules = RuleSet::parse(&format!("{rule}\nbelow = {{ column = 'least', default = 0 }}")).unwrap();
+        assert!(may_fire_on_silence(&rules.rules()[0]));
     }
 }

@@ -140,8 +140,13 @@ impl<P: Prover + ?Sized> Monitor<P> {
             if !is_held(&watch)
                 && let Some(state) = watch.take_state(names.rule(), round, kept_up_at)
             {
-                if state.as_ref().is_none_or(|it| it.incident.is_none() && it.opening.is_none()) {
-                    self.stand_ins.note_recovery();
+                // A wait that only goes on is no news.
+                if state
+                    .as_ref()
+                    .is_none_or(|it| it.waits_through().is_none() || it.pending_since() >= Some(round))
+                {
+                    let rounds = if names.rule().is_keyed() { 2 } else { 0 };
+                    self.stand_ins.note_change(round + rounds * self.subject.cadence.interval);
                 }
                 changes.states.extend(Option::clone(&id).map(|id| (id, state)));
             }

@@ -3,6 +3,7 @@
 
 #![allow(clippy::cast_possible_truncation, clippy::unwrap_used, reason = "a test makes its own data")]
 
+mod absences;
 mod deferred_replies;
 mod edit_costs;
 mod edits_during_faults;

@@ -73,10 +73,24 @@ fn a_wait_ends_once_no_finding_has_been_across_for_a_lease() {
     for mut stage in pending(1) {
         stage.run_to(25.0);
         stage.cut_off.insert((1, 0));
-        stage.restore(stage.back_up());
+        let mut backup = stage.back_up();
+        backup.last_sums = Default::default();
+        stage.restore(backup);
         stage.run_to(50.0);
         stage.cut_off.clear();
         assert_first(&stage.run_to(130.0), "FIRING", 110.0..=130.0);
+    }
+}
+
+#[test]
+fn a_wait_goes_on_by_the_last_sums_that_the_last_leader_has_stored() {
+    for mut stage in pending(1) {
+        stage.run_to(25.0);
+        stage.cut_off.insert((1, 0));
+        stage.restore(stage.back_up());
+        stage.run_to(50.0);
+        stage.cut_off.clear();
+        assert_first(&stage.run_to(130.0), "FIRING", ON_TIME);
     }
 }
 

@@ -89,7 +89,7 @@ pub(crate) fn parse(source: &str, dialect: Dialect) -> Result<RuleSet, Vec<Mista
     let freshness = freshness::check(&file).map_err(|m| vec![m])?;
     file.weight_field.iter().try_for_each(fields::check_path).map_err(|m| vec![m])?;
 
-    let mut compiled = Rules::new(source, &fields, window_ticks, dialect);
+    let mut compiled = Rules::new(source, &fields, window_ticks, dialect).with_lease(lease_ms);
     let rules = all(file.rule.iter().map(|entry| compiled.add(entry)))?;
     Ok(RuleSet {
         coordinators_apart_ms,

@@ -89,18 +89,24 @@ pub(super) struct Rules<'a> {
     fields: &'a [Field],
     default_window_ticks: u64,
     dialect: Dialect,
+    lease_ms: u64,
     names: BTreeSet<String>,
     sums: usize,
     keyed_rules: usize,
 }
 
 impl<'a> Rules<'a> {
+    pub fn with_lease(self, lease_ms: u64) -> Self {
+        Self { lease_ms, ..self }
+    }
+
     pub fn new(source: &'a str, fields: &'a [Field], default_window_ticks: u64, dialect: Dialect) -> Self {
         Self {
             source,
             fields,
             default_window_ticks,
             dialect,
+            lease_ms: super::DEFAULT_LEASE_MS,
             names: BTreeSet::new(),
             sums: 0,
             keyed_rules: 0,
@@ -150,7 +156,7 @@ impl<'a> Rules<'a> {
             filter: entry.r#where.as_ref().map(|filter| filter.get_ref().clone()),
             recover_at,
             table: None,
-            key_limits: entry.key_limits(&by, &condition, table.as_ref())?,
+            key_limits: entry.key_limits(&by, &condition, table.as_ref(), self.lease_ms)?,
             condition,
             by,
             by_names: entry.by.iter().map(|name| name.get_ref().clone()).collect(),
@@ -203,7 +209,8 @@ impl<'a> Rules<'a> {
             _ => field.clone(),
         };
         let fields: Vec<Field> = self.fields.iter().map(as_string).collect();
-        let twin = Rules::new(self.source, &fields, self.default_window_ticks, self.dialect);
+        let twin = Rules::new(self.source, &fields, self.default_window_ticks, self.dialect)
+            .with_lease(self.lease_ms);
         let recipe = twin.compile(entry, &rule.by, Window::new(rule.window_ticks, 0)).ok()?.recipe;
         (recipe.meanings.digest() == rule.recipe.meanings.digest())
             .then(|| wait_fingerprints(rule, &recipe.keys))
@@ -284,6 +291,7 @@ impl RuleEntry {
         by: &[GroupBy],
         condition: &Condition,
         table: Option<&TableUse>,
+        lease_ms: u64,
     ) -> Result<KeyLimits, Mistake> {
         let is_keyed = by.iter().any(|entry| entry.field().is_some());
         let bound = self.max_groups.as_ref().or(self.max_key_bytes.as_ref());
@@ -310,6 +318,11 @@ impl RuleEntry {
             None if silence_fires => DEFAULT_FORGET_AFTER_MS,
             None => 0,
         };
+        // A key must be remembered until its page is due. If it would not be, `forget_after` counts from then.
+        let for_ms = self.r#for.as_ref().map_or(Ok(0), duration_ms)?;
+        let due_ms = for_ms.saturating_add(for_ms.min(lease_ms).saturating_mul(2));
+        let forget_after_ms =
+            forget_after_ms.saturating_add(if (1..due_ms).contains(&forget_after_ms) { due_ms } else { 0 });
         Ok(KeyLimits {
             max_groups: MAX_GROUPS
                 .by_default_at_most(DEFAULT_MAX_KEYED_SUMS / condition.dims())

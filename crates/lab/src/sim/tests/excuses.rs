@@ -71,13 +71,14 @@ fn a_clone_hides_a_loss_for_only_a_lease_after_it_has_stopped() {
 fn the_doubt_after_a_new_log_id_is_no_longer_than_it_has_to_be() {
     let is_doubt = |kind: &FaultKind| matches!(kind, FaultKind::InputLost { .. });
     let saved = Saved::load(&saved::folder().join("checker-doubt-runs-from-the-new-log-id.toml")).unwrap();
-    // Only some timings delay the new id.
+    // Clients hold UNCERTAIN for longest if the doubt ends just after a beat. Few timings give such a run, and any change to
+    // the messages picks others, so it is searched for.
     let is_caught = |timing| {
         let plan = saved.plan.with_timing(timing);
         let verdict = judge(World::new(&plan, None), |record| end_sooner(record, 4000, is_doubt)).verdict;
         verdict.broken.iter().any(|it| it.evidence.contains("clients hold UNCERTAIN (Some(LostInput)"))
     };
-    assert!((0..saved.timings).any(is_caught));
+    assert!((0..300).any(is_caught));
 }
 
 #[test]

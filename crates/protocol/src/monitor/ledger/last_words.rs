@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use super::LedgerProver;
 use crate::message::ledger::{KeyId, Statement, Sums};
-use crate::monitor::stand_ins::{LastWord, add_scaled, fires_on_silence};
+use crate::monitor::stand_ins::{LastWord, add_scaled, may_fire_on_silence};
 use crate::{Caveat, SiteId, Tick};
 
 /// The rows of one last word.
@@ -30,6 +30,23 @@ impl LedgerProver {
         self.last_words.extend(words.into_iter().flatten());
         self.is_out_of_time |= !self.leaving.is_empty();
         self.leaving.is_empty()
+    }
+
+    /// The words of as many sites at hand as have about so many `rows` in all, the shortest first.
+    pub(super) fn words_at_hand(&self, mut rows: usize) -> Vec<(SiteId, LastWord)> {
+        let size = |site: &SiteId| {
+            let keys =
+                self.feeds.get(site).and_then(|feed| feed.keys()).filter(|_| may_fire_on_silence(&self.rule));
+            (keys.unwrap_or_else(|| self.cost_of_last_word(*site)), *site)
+        };
+        let mut sizes = Vec::from_iter(self.panel.sites().iter().map(size));
+        sizes.sort_unstable();
+        let mut sites = Vec::from_iter(sizes.into_iter().map_while(|(size, site)| {
+            rows = rows.checked_sub(size)?;
+            Some(site)
+        }));
+        sites.sort_unstable();
+        self.last_words_of(&sites)
     }
 
     /// In statements.
@@ -67,7 +84,7 @@ impl LedgerProver {
             return Vec::new();
         }
         let (dims, no_sums, with_totals) =
-            (self.dims(), Sums::from_elem(0, self.dims()), fires_on_silence(&self.rule));
+            (self.dims(), Sums::from_elem(0, self.dims()), may_fire_on_silence(&self.rule));
         for (site, draft) in &mut drafts {
             for (bucket, statement) in self.book.cells_of(*site) {
                 match statement {
@@ -82,8 +99,12 @@ impl LedgerProver {
                         draft.sums.extend(self.sums_behind(*site, key, floor).map(|sums| (key, sums)));
                     }
                     Statement::Lends { key, floor } if floor > 0 => {
-                        let unit = self.zones_of(key).map_or(0.0, |zones| zones.unit());
-                        draft.floors.push((key, [floor as f64 * unit]));
+                        // A floor under a total includes the site's share of the limit, which none of its records made.
+                        let share = stated(site).map_or(0.0, |it| it.terms.share.fraction());
+                        let own = self
+                            .zones_of(key)
+                            .map(|it| (floor as f64 - it.calm(share, &no_sums).max(0.0)) * it.unit());
+                        draft.floors.extend(own.filter(|own| *own > 0.0).map(|own| (key, [own])));
                     }
                     _ => {}
                 }
@@ -114,12 +135,12 @@ impl LedgerProver {
                 log: stated.log,
                 gaps,
                 sums: draft.sums.into_iter().chain(without).collect(),
-                with_refused: None,
                 may_lack_keys: !stated.terms.pushes_all
                     && self.zones.as_ref().is_some_and(|it| it.needs_witness()),
                 totals: draft.totals.drain(..).collect(),
                 totals_tick: Tick(u64::MAX),
                 floors: draft.floors.into_iter().collect(),
+                ..LastWord::default()
             };
             Some((site, word))
         };

@@ -507,9 +507,11 @@ impl Prover for LedgerProver {
     }
 
     fn newest_words(&self, rows: usize) -> Vec<(SiteId, LastWord)> {
-        let sites = self.panel.sites();
-        let keys: Option<usize> = sites.iter().map(|site| self.feeds.get(site)?.keys()).sum();
-        keys.filter(|keys| *keys <= rows).map(|_| self.last_words_of(sites)).unwrap_or_default()
+        self.words_at_hand(rows)
+    }
+
+    fn has_sums_of(&self, site: SiteId) -> bool {
+        self.panel.has(site)
     }
 
     fn part_of(&self, cut: &Arc<Cut>, site: SiteId, slots: &[Slot]) -> Rows {

@@ -11,6 +11,7 @@ use crate::monitor::prover::Parts;
 use crate::monitor::stand_ins::{LastWord, fires_on_silence};
 use crate::monitor::{add_up, difference};
 use crate::store::Blame;
+use crate::timing::ABSENCE_TICKS;
 use crate::{SiteId, TICK_MS, Tick};
 
 /// A rise that began longer ago than this is a site's usual traffic.
@@ -21,6 +22,8 @@ struct Newest {
     part: Part,
     /// The total of all sites' newest sums when it came.
     total: Option<Vec<i128>>,
+    /// Its largest part at the times when other sites have lately left.
+    earlier: Option<Part>,
 }
 
 impl Newest {
@@ -32,6 +35,7 @@ impl Newest {
             gaps: sample.gaps.clone(),
             sums: [(KEY_ID, &sample.sums)].into_iter().collect(),
             totals: self.total.iter().map(|total| (KEY_ID, total)).collect(),
+            earlier: self.earlier.iter().map(|it| (KEY_ID, &it.sample.sums)).collect(),
             totals_tick: sample.tick + 1,
             ..LastWord::default()
         }
@@ -83,9 +87,11 @@ impl Heard {
         let is_outlived = old.is_some_and(|old| {
             LastWord::is_outlived((old.log, &old.sample.gaps), (part.log, &part.sample.gaps))
         });
+        let earlier = self.by_site.get_mut(&site).and_then(|old| old.earlier.clone());
+        let earlier = earlier.filter(|it| part.sample.tick < it.sample.tick + ABSENCE_TICKS);
         self.remove(site, is_outlived);
         self.total = self.total.take().map(|total| add_up(total.len(), [&total[..], &part.sample.sums]));
-        self.by_site.insert(site, Newest { part: part.clone(), total: self.total.clone() });
+        self.by_site.insert(site, Newest { part: part.clone(), total: self.total.clone(), earlier });
     }
 
     /// The parts of a cut come one by one, so only now is the total known that each was a part of.
@@ -103,6 +109,11 @@ impl Heard {
         let Some(newest) = self.by_site.remove(&site) else { return };
         self.total = self.total.take().map(|total| difference(&total, &newest.part.sample.sums));
         self.last_words.extend(is_last_word.then(|| (site, newest.word())));
+        for other in self.by_site.values_mut().take_while(|_| is_last_word && self.total.is_some()) {
+            if other.earlier.as_ref().is_none_or(|it| it.sample.sums <= other.part.sample.sums) {
+                other.earlier = Some(other.part.clone());
+            }
+        }
     }
 
     /// What each site's last word would be now, unless there are more than so many.

@@ -1,0 +1,248 @@
+//! Input that cannot be seen neither opens nor ends a page.
+
+use safezone_protocol::store::Maintenance;
+use safezone_protocol::{Caveat, Gaps};
+
+use crate::groups::ERRORS;
+use crate::incidents::{bring_back, set_failing, told};
+use crate::pages::configs;
+use crate::stage::{KEYED_CONFIG, Stage};
+
+/// A total with this limit, with and without keys.
+fn totals(limit: &str) -> [String; 2] {
+    let plain = "fields.x.type = 'number'\n[[rule]]\nname = 'r'\nvalue = 'sum(x)'";
+    [plain.to_owned(), format!("{KEYED_CONFIG}value = 'sum(status)'")]
+        .map(|it| format!("{it}\nwindow = '10s'\n{limit}"))
+}
+
+fn set_totals(stage: &mut Stage, totals: [i128; 3]) {
+    for (site, total) in totals.into_iter().enumerate() {
+        stage.windows[site] = [1_000, total];
+        stage.set(site, "acme", [1_000, total]);
+    }
+}
+
+/// At 30 s, with nothing told yet. The stage begins with a past in which every total was 0.
+fn staged(config: &str, totals: [i128; 3]) -> Stage {
+    let mut stage = Stage::with_config(1, config);
+    stage.keeps_marks = true;
+    stage.customers.iter_mut().for_each(|customers| customers.clear());
+    set_totals(&mut stage, totals);
+    stage.run_to(30.0);
+    stage.changes.clear();
+    stage
+}
+
+#[test]
+fn neither_an_absence_nor_a_takeover_during_it_pages() {
+    let [plain, keyed] = totals("above = 10");
+    let mean = format!("{KEYED_CONFIG}value = 'mean(status >= 500)'\nabove = 0.05");
+    for (config, totals) in [(plain, [-500, 100, 0]), (keyed, [-500, 100, 0]), (mean, [0, 60, 60])] {
+        let mut stage = staged(&config, totals);
+        stage.cut_off.insert((0, 0));
+        stage.run(15_000);
+        stage.restore(stage.back_up());
+        stage.run(15_000);
+        bring_back(&mut stage, 0);
+        stage.run(5_000);
+        assert_eq!(told(&stage), [""; 0], "{config}");
+    }
+}
+
+#[test]
+fn a_site_that_restarts_twice_between_two_heartbeats_pages_nobody() {
+    for offset_ms in [0, 3_000, 6_000] {
+        let config = format!("{KEYED_CONFIG}value = 'mean(status >= 500)'\nabove = 0.05\nfor = '10s'");
+        let mut stage = staged(&config, [0, 60, 60]);
+        stage.run(offset_ms);
+        for down_ms in [9_000, 34_000] {
+            stage.stop(0);
+            stage.run(down_ms);
+            stage.restart(0);
+            stage.run(2_000);
+        }
+        assert_eq!(told(&stage), [""; 0], "{offset_ms}");
+    }
+}
+
+#[test]
+fn a_restarted_site_neither_pages_nor_resolves_before_its_shippers_have_found_it() {
+    for (limit, pages) in [("below = 270", &[][..]), ("above = 270", &["firing"])] {
+        for config in totals(limit) {
+            let mut stage = staged(&config, [if pages.is_empty() { 100 } else { 0 }, 100, 100]);
+            set_totals(&mut stage, [100; 3]);
+            stage.run_to(45.0);
+            stage.stop(0);
+            set_totals(&mut stage, [50, 100, 100]);
+            stage.run_to(60.0);
+            stage.restart_with(0, true);
+            stage.run(700);
+            set_totals(&mut stage, [100; 3]);
+            stage.run(5_000);
+            assert_eq!(told(&stage), pages, "{config}");
+        }
+    }
+}
+
+#[test]
+fn a_page_stays_open_for_a_site_of_which_an_edit_has_left_no_sums() {
+    for config in totals("above = 270") {
+        let mut stage = staged(&config, [20, 0, 0]);
+        set_totals(&mut stage, [20, 260, 0]);
+        stage.run_to(40.0);
+        stage.cut_off.insert((0, 0));
+        stage.run_to(55.0);
+        stage.apply_rules(&config.replace("window = '10s'", "window = '9s'"));
+        stage.run_to(70.0);
+        assert_eq!(told(&stage), ["firing"], "{config}");
+    }
+}
+
+#[test]
+fn a_site_that_died_before_an_incident_does_not_hold_it_for_good() {
+    let [config, _] = totals("above = 1500");
+    let mut stage = staged(&config, [400; 3]);
+    stage.stop(2);
+    for (seconds, first) in [(45.0, 600), (55.0, 1_800), (180.0, 600)] {
+        set_totals(&mut stage, [first, 600, 0]);
+        stage.run_to(seconds);
+    }
+    assert_eq!(told(&stage), ["firing", "resolved"]);
+}
+
+#[test]
+fn a_wait_does_not_run_through_a_pause_of_the_leader() {
+    for config in configs("for = '9s'") {
+        let mut stage = Stage::with_config(1, &config);
+        stage.run_to(10.0);
+        for (is_failing, is_paused, ms) in
+            [(true, false, 3_700), (false, true, 4_000), (true, true, 5_000), (true, false, 2_000)]
+        {
+            set_failing(&mut stage, 1, is_failing);
+            stage.are_busy = is_paused;
+            stage.run(ms);
+        }
+        assert_eq!(told(&stage), [""; 0], "{config}");
+        stage.run(10_000);
+        assert_eq!(told(&stage), ["firing"], "{config}");
+    }
+}
+
+#[test]
+fn a_wait_does_not_run_through_a_dip_beside_a_site_that_was_lost_with_the_leader() {
+    for config in configs("for = '8s'") {
+        let mut stage = Stage::with_config(3, &config);
+        stage.keeps_marks = true;
+        stage.run_to(15.0);
+        set_failing(&mut stage, 1, true);
+        stage.run(3_500);
+        stage.cut_off.extend((0..3).map(|coordinator| (2, coordinator)));
+        stage.dead = Some(0);
+        for (is_failing, ms) in [(false, 5_000), (true, 3_000), (false, 6_000)] {
+            set_failing(&mut stage, 1, is_failing);
+            stage.run(ms);
+        }
+        assert_eq!(told(&stage), [""; 0], "{config}");
+    }
+}
+
+#[test]
+fn a_relapse_within_a_lease_is_the_same_incident() {
+    for config in totals("above = 270") {
+        let mut stage = staged(&config, [0; 3]);
+        set_totals(&mut stage, [1_000, 0, 0]);
+        stage.run_to(40.0);
+        stage.stop(0);
+        stage.run(4_000);
+        set_totals(&mut stage, [1_000, 300, 0]);
+        stage.run(4_000);
+        assert_eq!(told(&stage), ["firing"], "{config}");
+    }
+}
+
+#[test]
+fn a_rule_for_a_change_either_way_does_not_page_for_a_window_that_the_log_lacks() {
+    let rule = "[[rule]]\nname = 'r'\nvalue = 'abs(count()[10s] - count()[10s] offset 5m)'\nabove = 30";
+    let mut stage = Stage::with_config(1, rule);
+    stage.windows = [[100, 100]; 3];
+    stage.run_to(5.0);
+    stage.changes.clear();
+    stage.gaps = [(); 3].map(|()| Gaps::up_to(Caveat::ShortLog, Stage::tick_ending(1.0) - 1_200));
+    stage.run_to(8.0);
+    let windows = &stage.rules().rules()[0].windows;
+    let is_latest = |nth: usize| windows[nth].ticks_at(10_000).end > windows[1 - nth].ticks_at(10_000).end;
+    stage.windows = [[0, 1].map(|nth| if is_latest(nth) { 100 } else { 0 }); 3];
+    stage.run_to(14.0);
+    assert_eq!(told(&stage), [""; 0]);
+    stage.gaps = Default::default();
+    stage.run_to(25.0);
+    assert_eq!(told(&stage), ["firing"]);
+}
+
+/// At 30 s, with a customer that only site 0 knows.
+fn with_a_customer_of_one_site(options: &str) -> Stage {
+    let [_, config] = totals(&format!("below = 5\n{options}"));
+    let mut stage = staged(&config, [100; 3]);
+    stage.customers[1..].iter_mut().for_each(|customers| customers.clear());
+    stage
+}
+
+#[test]
+fn a_silent_keys_wait_goes_on_while_its_only_site_is_away() {
+    let mut stage = with_a_customer_of_one_site("for = '60s'");
+    stage.set(0, "acme", [0, 0]);
+    stage.run_to(60.0);
+    stage.cut_off.insert((0, 0));
+    stage.run_to(85.0);
+    bring_back(&mut stage, 0);
+    stage.run_to(110.0);
+    assert_eq!(told(&stage), ["firing"]);
+}
+
+#[test]
+fn a_silent_key_is_remembered_until_its_page_is_due() {
+    let ticks =
+        |options| with_a_customer_of_one_site(options).rules().rules()[0].key_limits.forget_after_ticks;
+    assert_eq!(["for = '1h'", "for = '30m'"].map(ticks), [72_200, 36_000]);
+}
+
+#[test]
+fn a_page_ends_when_its_rules_last_site_is_retired() {
+    for config in configs("sites = \"region == 'eu'\"") {
+        let mut stage = Stage::with_config(1, &config);
+        stage.run(3_000);
+        stage.edit_fleet(|fleet| _ = fleet.sites[1].labels.insert("region".into(), "eu".into()));
+        set_failing(&mut stage, 1, true);
+        stage.run(10_000);
+        stage.edit_fleet(|fleet| fleet.sites[1].retired = true);
+        stage.run(3_000);
+        assert_eq!(told(&stage), ["firing", "resolved"], "{config}");
+    }
+}
+
+/// See journal/bugs/customer-of-a-dead-site-never-pages.md.
+#[test]
+#[should_panic(expected = "the customer has not paged")]
+fn a_customer_whose_only_site_dies_pages() {
+    let mut stage = with_a_customer_of_one_site("");
+    stage.run_to(70.0);
+    stage.stop(0);
+    stage.run_to(220.0);
+    assert_eq!(told(&stage), ["firing"], "the customer has not paged");
+}
+
+/// See journal/bugs/restart-on-maintenance-resolves-and-pages-again.md.
+#[test]
+#[should_panic(expected = "the page has resolved")]
+fn a_page_stays_open_while_its_site_restarts_on_maintenance() {
+    let mut stage = Stage::keyed(1, ERRORS);
+    stage.run(3_000);
+    stage.edit_fleet(|fleet| {
+        fleet.sites[1].maintenance = Some(Maintenance { until_unix_ms: u64::MAX, reason: String::new() })
+    });
+    set_failing(&mut stage, 1, true);
+    stage.run(10_000);
+    stage.stop(1);
+    stage.run(5_000);
+    assert_eq!(told(&stage), ["firing"], "the page has resolved");
+}

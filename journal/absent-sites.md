@@ -1,0 +1,18 @@
+# What is not known of an absent site
+
+On data that never changed, absences and takeovers resolved 24 of 378 open pages in 100 s, and opened 226 more. The incident machine took what it did not know for healthy.
+
+## The choice
+
+To hold a page for every site that goes dark would break promise 7 for bystanders. So the leader judges by a site's last sums wherever it has them, holds the page where it has none, and stores the sums so that this is rare.
+With that, four such runs ended no page and opened none: with absences alone, and with takeovers, restarts or edits of the window. They excuse openings after a new window, and those of keys after a lone coordinator's restart.
+The changes were measured only together.
+
+## What is left
+
+- Blame still decides where sums are known but may be old: for a site that was lost with the leader, one that refuses records, and one that stated only a floor. Only the share that told a relapse from a new failure is gone.
+- [A site on maintenance](bugs/restart-on-maintenance-resolves-and-pages-again.md) and [a key that only a dead site knew](bugs/customer-of-a-dead-site-never-pages.md) are not yet gaps.
+- A keyed total still counts the fall of a site that has since left. Its prover keeps no earlier sums for each site.
+- The plan `absence-replaces-the-sums-before-a-refusal` still fails. A stand-in now keeps the keys whose records all lie in a gap, and that was not enough.
+- Whether more records could take a low total across is tried with positive ones only. After new sums, a site whose records are negative holds no such page.
+- The simulator does not yet check that no page opens or ends on data that stand still.
