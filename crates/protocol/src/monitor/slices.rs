@@ -46,6 +46,20 @@ pub(super) struct Interrupted {
     pub next_limits: Option<Limits>,
 }
 
+impl Interrupted {
+    /// A round that lacks most sites takes far longer to judge than a whole one. So once it is overdue and they are all
+    /// back, the rest of its keys are left open, for the next round.
+    fn give_way_to_whole_round(&mut self, now: Now, scope: &Scope, deadline_ms: u64) {
+        if let Some((round, _, findings)) = &mut self.work.round
+            && (scope.missing.is_empty() && self.scope.missing.len() > self.scope.present.len())
+            && now.unix_ms >= round.tick.end_ms() + deadline_ms
+            && !matches!(findings.as_slice().last(), Some((_, Finding::Open)))
+        {
+            findings.as_mut_slice().iter_mut().for_each(|(_, finding)| *finding = Finding::Open);
+        }
+    }
+}
+
 impl Work {
     pub fn judging(mut round: Round, basis: Basis) -> Self {
         let findings = std::mem::take(&mut round.findings).into_iter();
@@ -121,6 +135,7 @@ impl<P: Prover + ?Sized> Monitor<P> {
     /// Goes on with an interrupted step. True if there is none any more.
     pub(super) fn resume(&mut self, now: Now, scope: &Scope, changes: &mut Changes) -> bool {
         let Some(mut rest) = self.interrupted.take() else { return true };
+        rest.give_way_to_whole_round(now, scope, self.subject.cadence.deadline_ms);
         let is_done = self.work_on(now, &mut rest.work, &rest.scope, changes);
         // Its statuses should have changed by now, and cannot until the next step.
         if self.doubts_in(now.tick() - 1, scope) != (self.doubt.clone(), self.blindness.clone()) {
@@ -182,7 +197,7 @@ impl<P: Prover + ?Sized> Monitor<P> {
             while changes.cost < end
                 && let Some((slot, finding)) = findings.next()
             {
-                changes.cost += if matches!(finding, Finding::Proved { .. }) {
+                changes.cost += if matches!(finding, Finding::Proved { .. } | Finding::Open) {
                     1
                 } else {
                     KEY_COST

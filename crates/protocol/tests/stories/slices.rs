@@ -99,3 +99,20 @@ fn a_new_leader_serves_another_rule_while_it_takes_over_a_storm_of_which_it_rest
     assert!(matches!(own_status(&stage), Status::Firing(_)));
     assert_eq!((keys_fired(&stage), stage.stored_alerts()), (0, CUSTOMERS));
 }
+
+#[test]
+fn a_storms_round_that_lacks_most_sites_is_not_judged_to_its_end_once_they_are_back() {
+    let mut stage = Stage::keyed(1, ERRORS);
+    stage.set_bounds(Bounds { slice: 2, ..Bounds::default() });
+    stage.run(5_000);
+    stage.cut_off.extend([(1, 0), (2, 0)]);
+    set_errors(&mut stage, CUSTOMERS, 100);
+    assert!((0..3_000).any(|_| (stage.run(10), stage.first().0.work().looks > 0).1));
+    stage.cut_off.clear();
+    (1..3).for_each(|site| stage.redial(site));
+    stage.run(60_000);
+    let of_keys = stage.changes.iter().filter(|it| !it.group.is_empty());
+    let partial = of_keys.filter(|it| matches!(it.status, Status::Uncertain { .. })).count();
+    assert!(partial < CUSTOMERS / 2, "{partial} keys were judged without the sites that were back");
+    assert!(keys_fired(&stage) == CUSTOMERS && matches!(own_status(&stage), Status::Firing(_)));
+}
