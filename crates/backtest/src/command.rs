@@ -150,7 +150,7 @@ impl Replay {
         let progress = ProgressBar::new(trace.shape().ticks);
         let outcome = replay(trace, &options, |ticks| progress.inc(ticks));
         progress.finish_and_clear();
-        let outcome = outcome?;
+        let mut outcome = outcome?;
         trace.warnings().iter().for_each(|warning| eprintln!("warning: {warning}"));
         for report in outcome.reports.iter().filter(|_| self.timing) {
             let Work { total, longest, long } = report.work;
@@ -168,6 +168,7 @@ impl Replay {
             std::fs::write(path, plot::svg(&outcome))
                 .with_context(|| format!("cannot write {}", path.display()))?;
         }
+        outcome.add_early_changes(trace, &options)?;
         if self.json {
             return outcome
                 .reports

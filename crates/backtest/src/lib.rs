@@ -27,6 +27,7 @@ pub mod trace;
 mod truth;
 mod world;
 
+use std::collections::BTreeSet;
 use std::fmt;
 use std::sync::Arc;
 
@@ -215,6 +216,27 @@ impl Outcome {
     /// What these changes would have got wrong, had a protocol made them in this replay.
     pub fn broken_promises(&mut self, changes: &[Change]) -> Vec<String> {
         self.truth.judge(changes).broken_promises
+    }
+
+    /// A replay begins once the longest window is full. This gives each rule the changes of one that begins once its own
+    /// is, so that no other rule hides its early incidents. The costs and delays stay as they are.
+    pub(crate) fn add_early_changes(&mut self, trace: &dyn Trace, options: &Options) -> Result<()> {
+        let spans = BTreeSet::from_iter(self.rules.rules().iter().map(Rule::span_ticks));
+        let options = Options { tape: None, traces_rounds: false, ..options.clone() };
+        for &span in spans.range(..self.shape.fill_ticks) {
+            let Some(mut trace) = trace.again(span)? else { break };
+            let rules = self.rules.rules().iter().filter(|rule| rule.span_ticks() == span);
+            let names = BTreeSet::from_iter(rules.map(|rule| &rule.name));
+            for (report, early) in self.reports.iter_mut().zip(replay(&mut *trace, &options, drop)?.reports) {
+                report.changes.retain(|change| !names.contains(&change.rule));
+                report
+                    .changes
+                    .extend(early.changes.into_iter().filter(|change| names.contains(&change.rule)));
+                report.changes.sort_by_key(|change| change.at_ms);
+                report.changes.iter_mut().zip(1..).for_each(|(change, epoch)| change.epoch = epoch);
+            }
+        }
+        Ok(())
     }
 
     fn report(

@@ -10,7 +10,7 @@ use super::input::{Arrivals, GroupValues};
 
 type Labels = BTreeMap<String, String>;
 
-/// What each site's own code makes of the fields that come and go, at each tick that a case asks about.
+/// What each site's own code makes of the fields that come and go, after each tick at which it takes records.
 pub(super) struct Fields<'a> {
     rules: &'a RuleSet,
     sites: BTreeMap<&'a Labels, BTreeMap<u64, Absences>>,
@@ -31,7 +31,7 @@ struct Keys {
 }
 
 impl<'a> Fields<'a> {
-    pub fn new(rules: &'a RuleSet, all: &'a [Arrivals], asked: &BTreeSet<u64>) -> Self {
+    pub fn new(rules: &'a RuleSet, all: &'a [Arrivals]) -> Self {
         let mut inputs = BTreeMap::<_, Vec<_>>::new();
         for arrivals in all {
             let panes = arrivals.ticks().iter().map(|&tick| (tick, &arrivals.fields));
@@ -41,15 +41,12 @@ impl<'a> Fields<'a> {
         for (site, mut panes) in inputs {
             panes.sort_by_key(|(tick, _)| *tick);
             // The records of one tick are one batch, so that the order of the inputs does not matter.
-            let mut batches = panes.chunk_by(|a, b| a.0 == b.0).peekable();
             let mut absences = Absences::new(rules);
-            for &now in asked {
-                while let Some([(tick, first), others @ ..]) = batches.next_if(|batch| batch[0].0 <= now) {
-                    let mut pane = (*first).clone();
-                    others.iter().for_each(|(_, other)| pane.add(other));
-                    absences.push(Tick(*tick), rules, &pane);
-                }
-                sites.entry(site).or_default().insert(now, absences.clone());
+            for batch in panes.chunk_by(|a, b| a.0 == b.0) {
+                let (tick, mut pane) = (batch[0].0, batch[0].1.clone());
+                batch[1..].iter().for_each(|(_, other)| pane.add(other));
+                absences.push(Tick(tick), rules, &pane);
+                sites.entry(site).or_default().insert(tick, absences.clone());
             }
         }
         Self { rules, sites }
@@ -96,8 +93,8 @@ impl<'a> Blindness<'a> {
         let (Fields { rules, sites: absences }, first) = (self.fields, self.rule.span_at(now).start);
         let holds = |ticks: &BTreeSet<u64>| ticks.range(first..).next().is_some_and(|tick| *tick <= now);
         scopes.find_map(|(_, sites)| {
-            let mut gaps =
-                sites.keys().flat_map(|site| absences[site][&now].gaps(rules, self.rule, Tick(now)));
+            let latest = sites.keys().filter_map(|site| absences.get(site)?.range(..=now).next_back());
+            let mut gaps = latest.flat_map(|(_, it)| it.gaps(rules, self.rule, Tick(now)));
             if let Some(gap) = gaps.find(|gap| gap.is_growing) {
                 return Some(format!("records lack the required field `{}`", gap.cause.field()?));
             }

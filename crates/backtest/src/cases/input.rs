@@ -125,7 +125,7 @@ impl Arrivals<'_> {
     /// Whether the record has the fields in a keyed rule's `by`. `None` if it would not count even with them.
     pub fn has_key(&self, rule: &Rule) -> Option<bool> {
         let mut has_key = false;
-        let is_keyless = rule.accumulate_groups(&self.batch, |_, _| has_key = true);
+        let is_keyless = rule.accumulate_groups(&self.batch, |_, sums| has_key = counts(sums));
         (has_key || is_keyless).then_some(has_key)
     }
 
@@ -139,7 +139,7 @@ impl Arrivals<'_> {
         }
         let mut found = None;
         rule.accumulate_groups(&self.batch, |key, sums| found = Some((key.to_key(), sums.to_vec())));
-        found
+        found.filter(|(_, sums)| counts(sums))
     }
 
     /// `None` if the site lacks a label that the rule is grouped by.
@@ -151,4 +151,9 @@ impl Arrivals<'_> {
         };
         rule.by.iter().map(value).collect()
     }
+}
+
+/// A site takes a record of the weight 0 for none, so that makes no key known.
+fn counts(sums: &[i128]) -> bool {
+    sums.iter().any(|sum| *sum != 0)
 }

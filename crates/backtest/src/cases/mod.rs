@@ -96,8 +96,7 @@ impl Case {
         ensure!(!self.expect.is_empty(), "it expects nothing, so it cannot fail");
         let arrivals = self.input.iter().map(|input| input.decode(rules, decoder));
         let arrivals = arrivals.collect::<anyhow::Result<Vec<_>>>()?;
-        let ticks = self.expect.iter().map(Expectation::tick).collect::<anyhow::Result<_>>()?;
-        let fields = Fields::new(rules, &arrivals, &ticks);
+        let fields = Fields::new(rules, &arrivals);
         let mut failures = Vec::new();
         for expectation in &self.expect {
             let rule = rules.rules().iter().find(|rule| rule.name == expectation.rule);

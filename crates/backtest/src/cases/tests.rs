@@ -2,6 +2,7 @@ use super::*;
 
 const RULES: &str = r#"
 window = "10s"
+weight_field = "w"
 fields.customer = { type = "string", required = false }
 fields.path = { type = "string", default = "none" }
 fields.x = { type = "number", required = "path != '/'" }
@@ -9,6 +10,7 @@ rule = [
     { name = "damped", value = "mean(x)", above = 10, recover_at = 5, for = "20s", keep_firing_for = "30s" },
     { name = "silent", value = "count()", below = 1, by = ["customer"], forget_after = "1m" },
     { name = "failing", value = "ratio(x > 10, x == 0)", above = 1, by = ["customer"] },
+    { name = "sticky", value = "mean(x)", above = 50, recover_at = 20, by = ["customer"] },
     { name = "each-site", value = "mean(x)", above = 10, by = ["site.name"] },
     { name = "eu-outage", value = "count()", below = 1, sites = "region == 'eu'" },
     { name = "regions", value = "sum(x)", above = 10, by = ["site.region"] },
@@ -149,4 +151,29 @@ fn a_rule_is_safe_once_a_field_that_only_errors_have_has_ended() {
         { at = '5s', every = '1s', until = '15s', times = 10, site.region = 'eu', record = { path = '/', x = 1 } }";
     let expect = "{ at = '14s', rule = 'regions', status = 'FIRING' }, { at = '30s', rule = 'regions', status = 'SAFE' }";
     assert_eq!(failures(input, expect).unwrap(), [""; 0]);
+}
+
+#[test]
+fn a_key_does_not_recover_while_its_rule_is_blind() {
+    for (times, during, after) in [(10, "UNCERTAIN", "FIRING"), (0, "SAFE", "SAFE")] {
+        let input = format!(
+            "{{ every = '1s', until = '5s', times = 10, record = {{ customer = 'a', x = 100 }} }},
+            {{ at = '5s', every = '1s', until = '30s', times = {times}, record.x = 100 }},
+            {{ at = '30s', every = '1s', until = '1m', times = 10, record = {{ customer = 'a', x = 30 }} }}"
+        );
+        let expect = format!(
+            "{{ at = '25s', rule = 'sticky', status = '{during}' }}, {{ at = '55s', rule = 'sticky', status = '{after}' }},
+            {{ at = '2m', rule = 'sticky', status = 'SAFE' }}"
+        );
+        assert_eq!(failures(&input, &expect).unwrap(), [""; 0]);
+    }
+}
+
+#[test]
+fn a_record_of_no_weight_makes_no_key_known() {
+    for (weight, status) in [(0, "SAFE"), (1, "FIRING")] {
+        let input = format!("{{ record = {{ customer = 'a', x = 1, w = {weight} }} }}");
+        let expect = format!("{{ at = '20s', rule = 'silent', status = '{status}' }}");
+        assert_eq!(failures(&input, &expect).unwrap(), [""; 0]);
+    }
 }

@@ -24,6 +24,8 @@ pub struct Logs {
     rules: Arc<RuleSet>,
     shape: Shape,
     first: Tick,
+    paths: Vec<PathBuf>,
+    layout: Layout,
     logs: Vec<LogFile>,
     /// One for each rule.
     keys: Vec<Keys>,
@@ -81,6 +83,8 @@ impl Logs {
             keys: vec![Keys::default(); rules.rules().len()],
             rows: HashMap::new(),
             batches: HashMap::new(),
+            paths: paths.into(),
+            layout: layout.clone(),
             logs,
             rules,
         })
@@ -94,6 +98,11 @@ impl Trace for Logs {
 
     fn shape(&self) -> Shape {
         self.shape
+    }
+
+    fn again(&self, fill_ticks: u64) -> Result<Option<Box<dyn Trace>>> {
+        let logs = Self::open(self.rules.clone(), &self.paths, &self.layout)?;
+        Ok(Some(Box::new(Self { shape: Shape { fill_ticks, ..logs.shape }, ..logs })))
     }
 
     fn read(&mut self, ticks: Range<u64>, panes: &mut [i128]) -> Result<()> {

@@ -80,6 +80,11 @@ pub trait Trace: Send + Sync {
     /// Its size.
     fn shape(&self) -> Shape;
 
+    /// The same input afresh, of which only so many ticks fill the window. `None` if it can be read only once.
+    fn again(&self, _fill_ticks: u64) -> anyhow::Result<Option<Box<dyn Trace>>> {
+        Ok(None)
+    }
+
     /// Overwrites `panes` with these ticks of the first site, then of the second, and so on.
     /// Ticks are read once each, in order.
     fn read(&mut self, ticks: Range<u64>, panes: &mut [i128]) -> anyhow::Result<()>;

@@ -47,6 +47,8 @@ impl Bodies {
                 match body.trim_ascii() {
                     [] => return Ok(Some((Format::Ndjson, body))),
                     [.., b'}'] => {}
+                    // It was cut short, and is not the first line of an indented request.
+                    _ if self.file.fill_buf()?.starts_with(b"{") => {}
                     _ => drop(self.file.read_to_end(&mut body)?),
                 }
             }

@@ -12,7 +12,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
-use safezone_ingest::{Decoded, Decoder, Encoding, Format, LogFormat, USUAL_TIME_FIELD};
+use safezone_ingest::{Decoded, Decoder, Encoding, Format, LogFormat, Problem, USUAL_TIME_FIELD};
 use safezone_protocol::{TICK_MS, Tick};
 use safezone_rules::{Batch, RuleSet};
 
@@ -62,6 +62,10 @@ struct Reader {
 struct Survey {
     /// The earliest tick and the latest.
     span: Option<(Tick, Tick)>,
+    /// The earliest tick of each body.
+    earliest: VecDeque<Tick>,
+    /// Whether nothing tells in which of two like hours it begins.
+    fits_both_hours: bool,
     skipped: usize,
     unreadable: usize,
     first_problem: Option<String>,
@@ -73,13 +77,18 @@ struct Survey {
 impl LogFile {
     /// A file of which nothing can be read is refused, or it would pass for a quiet site.
     pub fn open(path: &Path, layout: &Layout, rules: &RuleSet, decoder: &Arc<Decoder>) -> Result<Self> {
-        let (mut reader, mut survey) = (Reader::open(path, layout, decoder)?, Survey::default());
         let max_age_ms = rules.freshness().map_or(u64::MAX, |freshness| freshness.max_age_ms);
-        let mut earliest = VecDeque::new();
-        while let Some((decoded, ticks)) = reader.next()? {
-            earliest.push_back(ticks.iter().flatten().copied().min().unwrap_or(Tick(u64::MAX)));
-            survey.add(decoded, &ticks, max_age_ms);
+        let open = |near_unix_ms| Reader::open(path, layout, decoder, near_unix_ms);
+        let (mut near_unix_ms, mut survey) = (0, Survey::of(open(0)?, max_age_ms)?);
+        // A first time with no zone may be in the hour that comes twice. Read wrongly, the log jumps back or has a hole.
+        if open(i64::MAX)?.first_tick()? != open(0)?.first_tick()? {
+            let later = Survey::of(open(i64::MAX)?, max_age_ms)?;
+            survey.fits_both_hours = later.misfit() == survey.misfit();
+            if later.misfit() < survey.misfit() {
+                (near_unix_ms, survey) = (i64::MAX, later);
+            }
         }
+        let mut earliest = std::mem::take(&mut survey.earliest);
         for body in (1..earliest.len()).rev() {
             earliest[body - 1] = earliest[body - 1].min(earliest[body]);
         }
@@ -90,7 +99,7 @@ impl LogFile {
             layout.time_field(rules),
             survey.example()
         );
-        Ok(Self { reader: Reader::open(path, layout, decoder)?, earliest, waiting: BTreeMap::new(), survey })
+        Ok(Self { reader: open(near_unix_ms)?, earliest, waiting: BTreeMap::new(), survey })
     }
 
     /// The earliest record's tick and the latest's.
@@ -131,12 +140,18 @@ impl LogFile {
             (unreadable, format!("fields could not be read, and were taken as absent{example}")),
         ];
         let counts = counts.into_iter().filter(|(count, _)| *count > 0);
-        counts.map(|(count, what)| format!("{}: {count} {what}", self.reader.path.display()))
+        let hours =
+            "its times have no zone, and lie in an hour that came twice; they were taken to be of the first";
+        let all = counts
+            .map(|(count, what)| format!("{count} {what}"))
+            .chain(self.survey.fits_both_hours.then(|| hours.into()));
+        all.map(|what| format!("{}: {what}", self.reader.path.display()))
     }
 }
 
 impl Reader {
-    fn open(path: &Path, layout: &Layout, decoder: &Arc<Decoder>) -> Result<Self> {
+    /// The first time is taken to be near `near_unix_ms`.
+    fn open(path: &Path, layout: &Layout, decoder: &Arc<Decoder>, near_unix_ms: i64) -> Result<Self> {
         let cannot_read = || format!("cannot read {}", path.display());
         let is_file = path.metadata().with_context(cannot_read)?.is_file();
         ensure!(is_file, "{} is read twice, so it must be a plain file", path.display());
@@ -146,8 +161,17 @@ impl Reader {
             bodies,
             log_format: layout.log_format.clone(),
             decoder: Arc::clone(decoder),
-            last_unix_ms: 0,
+            last_unix_ms: near_unix_ms,
         })
+    }
+
+    fn first_tick(mut self) -> Result<Option<Tick>> {
+        while let Some((_, ticks)) = self.next()? {
+            if let Some(first) = ticks.into_iter().flatten().next() {
+                return Ok(Some(first));
+            }
+        }
+        Ok(None)
     }
 
     /// The next body's records, and the tick of each that has one.
@@ -158,7 +182,16 @@ impl Reader {
             Format::Log => self.decoder.decode_log(&self.log_format, Encoding::Identity, &body),
             _ => self.decoder.decode(format, Encoding::Identity, &body),
         };
-        let decoded = decoded.with_context(cannot_read)?;
+        let decoded = match decoded {
+            // A collector that is killed leaves a part of a line, which is one bad line like any other.
+            Err(error) if format == Format::OtlpJson && !body.trim_ascii().contains(&b'\n') => {
+                let mut nothing = self.decoder.decode(Format::Ndjson, Encoding::Identity, b"")?;
+                nothing.flaws.rejected = 1;
+                nothing.flaws.problems.push(Problem { line: 1, reason: error.to_string() });
+                nothing
+            }
+            decoded => decoded.with_context(cannot_read)?,
+        };
         let ticks = decoded.times_unix_ms(self.last_unix_ms).map(|unix_ms| {
             self.last_unix_ms =
                 unix_ms.filter(|&unix_ms| jiff::Timestamp::from_millisecond(unix_ms).is_ok())?;
@@ -170,6 +203,20 @@ impl Reader {
 }
 
 impl Survey {
+    fn of(mut reader: Reader, max_age_ms: u64) -> Result<Self> {
+        let mut survey = Self::default();
+        while let Some((decoded, ticks)) = reader.next()? {
+            survey.earliest.push_back(ticks.iter().flatten().copied().min().unwrap_or(Tick(u64::MAX)));
+            survey.add(decoded, &ticks, max_age_ms);
+        }
+        Ok(survey)
+    }
+
+    /// Of two readings of one log, the one with less of this is the right one.
+    fn misfit(&self) -> (u64, u64) {
+        (self.worst_disorder_ms, self.span.map_or(0, |(first, last)| last.since(first)))
+    }
+
     fn add(&mut self, Decoded { flaws, .. }: Decoded, ticks: &[Option<Tick>], max_age_ms: u64) {
         self.skipped += flaws.rejected + ticks.iter().filter(|tick| tick.is_none()).count();
         self.unreadable += flaws.unreadable;

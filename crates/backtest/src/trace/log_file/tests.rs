@@ -80,3 +80,17 @@ fn whatever_a_site_or_tail_reads_is_replayed_without_a_warning() {
         assert_eq!(replay(format, &log), (expected, String::new()), "{log:.300}");
     }
 }
+
+#[test]
+fn a_cut_line_of_a_collectors_file_costs_only_itself() {
+    let record = json!({"time": START_S, "status": 200}).to_string();
+    let line =
+        json!({"resourceLogs": [{"scopeLogs": [{"logRecords": [{"body": {"stringValue": record}}]}]}]})
+            .to_string();
+    for length in [30, line.len() - 2] {
+        let cut = &line[..length];
+        let (records, warnings) = replay("combined", format!("{line}\n{cut}\n{line}\n{cut}"));
+        assert_eq!(records.len(), 2);
+        assert!(warnings.contains("2 lines were malformed"), "{warnings}");
+    }
+}
