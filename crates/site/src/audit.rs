@@ -89,6 +89,8 @@ pub struct Witness {
     pub first: Option<u64>,
     /// The newest batch.
     pub last: Option<u64>,
+    /// The last tick of its window, if that is not the question's. Each region of a rule has a cut of its own.
+    pub tick: Option<u64>,
 }
 
 /// How an audit came out. A later one is graver.
@@ -149,7 +151,8 @@ async fn ask(
 ) -> anyhow::Result<Testimony> {
     let url = witness.url.as_deref().context("the leader does not know its address")?;
     let site = client.at_advertised(url, pass)?;
-    let answer = site.send(site.post("/v1/audit").json(question).timeout(ANSWER_TIMEOUT)).await?;
+    let question = Question { tick: witness.tick.unwrap_or(question.tick), ..question.clone() };
+    let answer = site.send(site.post("/v1/audit").json(&question).timeout(ANSWER_TIMEOUT)).await?;
     Ok(serde_json::from_slice(&safezone_net::read_within(answer, MAX_TESTIMONY_BYTES).await?)?)
 }
 
@@ -303,7 +306,14 @@ mod tests {
             value: Some(value),
             is_of_group: false,
             across: true,
-            witnesses: vec![Witness { site: "a".into(), url: None, log: log.clone(), first, last }],
+            witnesses: vec![Witness {
+                site: "a".into(),
+                url: None,
+                log: log.clone(),
+                first,
+                last,
+                tick: None,
+            }],
         };
         let mut said = Testimony {
             log,
@@ -354,7 +364,14 @@ mod tests {
                 value: Some(count.into()),
                 is_of_group: true,
                 across: false,
-                witnesses: vec![Witness { site: "a".into(), url: None, log: log.clone(), first, last }],
+                witnesses: vec![Witness {
+                    site: "a".into(),
+                    url: None,
+                    log: log.clone(),
+                    first,
+                    last,
+                    tick: None,
+                }],
             };
             let said =
                 Testimony { log, first, last, sums: vec![count.to_string()], caveat: None, remembered };

@@ -65,6 +65,7 @@ async fn audit(args: &Args) -> anyhow::Result<(Cut, Report)> {
         log: inputs.log,
         first: inputs.first,
         last: inputs.last,
+        tick: inputs.tick,
     });
     let question = Question::new(config.source, &cut.rule, &cut.group, cut.tick)?;
     let claim = Claim {

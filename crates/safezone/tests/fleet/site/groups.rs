@@ -85,6 +85,7 @@ async fn an_audit_of_a_group_sums_that_groups_records_alone() {
                 log: sent.log.clone(),
                 first: batch,
                 last: batch,
+                tick: None,
             }],
         };
         assert_eq!(
