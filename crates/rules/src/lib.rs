@@ -188,6 +188,11 @@ impl RuleSet {
         self.rules().iter().map(Rule::span_ticks).max().unwrap_or(0)
     }
 
+    /// The length of the shortest window that any sum is over; 0 if there are no rules.
+    pub fn shortest_window_ticks(&self) -> u64 {
+        self.rules().iter().flat_map(|rule| &rule.windows).map(|window| window.ticks).min().unwrap_or(0)
+    }
+
     /// The declared fields, by name.
     pub fn fields(&self) -> &[Field] {
         &self.fields

@@ -115,7 +115,7 @@ impl Intake {
         });
         self.gaps.retain(|gap| tick.since(gap.through) < rules.longest_window_ticks());
         self.gaps.extend(current.clone().filter(|_| self.refused_ms > Some(BRIEF_MS)));
-        let mut lasting = self.sources.gaps(tick, &mut self.gaps);
+        let mut lasting = self.sources.gaps(tick);
         lasting.extend(current.map(|gap| Gap { through: tick, is_growing: self.blocked, ..gap }));
         self.shippers_gap.take_if(|gap| tick > gap.through + rules.lease_ms() / TICK_MS);
         lasting.extend(self.shippers_gap.clone().map(|gap| Gap { is_growing: true, ..gap }));

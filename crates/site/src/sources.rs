@@ -1,19 +1,28 @@
 //! Shippers that say how often they send, so that their silence is a gap and does not pass for calm.
+//!
+//! A source is waited for until it is retired, however long it is silent and however often the site restarts.
 
 use std::collections::BTreeMap;
+use std::path::Path;
 
 use safezone_protocol::{Caveat, Gap, Gaps, TICK_MS, Tick};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
-/// A source that has said nothing for this long is forgotten. It may have been taken out of service.
-const FORGET_TICKS: u64 = 600_000 / TICK_MS;
-/// One that was stopped in good order is waited for as long as a site that restarts.
+use crate::files;
+
+/// The file of the data directory that lists them.
+pub const FILE: &str = "sources.json";
+/// A source that was stopped in good order may be restarting for this long, as a site may. After that it is down.
 const RESTART_TICKS: u64 = 120_000 / TICK_MS;
 /// A batch may be this late, or one more interval if that is longer.
 const GRACE_MS: u64 = 2_000;
 /// A batch counts in one tick, so it must not stand for more than this part of the shortest window.
 const PARTS_OF_A_WINDOW: u64 = 5;
+/// A window holds one batch more or less as it slides. With so many in it, that moves a steady total by 2% at most.
+const BATCHES_IN_A_WINDOW: u64 = 50;
+/// No source is asked to send more often.
+const SHORTEST_INTERVAL_MS: u64 = 1_000;
 const MAX_SOURCES: usize = 65_536;
 pub const MAX_NAME_BYTES: usize = 256;
 
@@ -64,48 +73,80 @@ impl Notice {
     }
 }
 
-#[derive(Debug)]
+/// The longest interval at which a source's batches give a steady value for steady input.
+pub fn longest_interval_ms(shortest_window_ms: u64) -> u32 {
+    (shortest_window_ms / BATCHES_IN_A_WINDOW).max(SHORTEST_INTERVAL_MS).try_into().unwrap_or(u32::MAX)
+}
+
+#[derive(Debug, Serialize, Deserialize)]
 struct Source {
+    /// It is down if it says so, or has been silent for too long.
     state: State,
     /// The site has its input through this tick.
     covered: Tick,
-    heard: Tick,
+    /// The tick of its last batch, or else that at which this process began to wait for it.
+    #[serde(skip)]
+    heard: Option<Tick>,
     patience_ticks: u64,
-}
-
-impl Source {
-    fn gap(&self, tick: Tick) -> Option<Gap> {
-        let is_growing = match self.state {
-            State::Up if tick <= self.heard + self.patience_ticks => return None,
-            State::Up | State::Down => true,
-            State::Stopping => false,
-        };
-        (self.covered < tick).then(|| Gap { is_growing, ..gap(self.covered, tick) })
-    }
-
-    fn is_forgotten(&self, tick: Tick) -> bool {
-        let ticks = if self.state == State::Stopping { RESTART_TICKS } else { FORGET_TICKS };
-        tick > self.heard + self.patience_ticks + ticks
-    }
 }
 
 fn gap(from: Tick, through: Tick) -> Gap {
     Gap { cause: Caveat::SourceDown, from, through, is_growing: false }
 }
 
-/// The sources that this process has heard of.
+/// The sources that the site waits for.
 #[derive(Debug, Default)]
-pub struct Sources(BTreeMap<String, Source>);
+pub struct Sources {
+    by_name: BTreeMap<String, Source>,
+    /// Whether one has come, gone or changed its state since [`FILE`] was written.
+    pub has_news: bool,
+}
 
 impl Sources {
+    /// Those of a data directory whose last process was still running at the tick `ran`.
+    pub fn load(data: &Path, ran: Tick) -> Self {
+        let read = || match files::read_if_present(&data.join(FILE))? {
+            Some(json) => anyhow::Ok(serde_json::from_slice(&json)?),
+            None => Ok(BTreeMap::<String, Source>::new()),
+        };
+        let mut by_name = read().unwrap_or_else(|error| {
+            tracing::error!(%error, "cannot read {FILE}, so each source is waited for only from its next batch");
+            BTreeMap::new()
+        });
+        for source in by_name.values_mut().filter(|it| it.state == State::Up) {
+            source.covered = source.covered.max(ran - source.patience_ticks);
+        }
+        Self { by_name, has_news: false }
+    }
+
+    /// What [`FILE`] is to hold, if that has changed.
+    pub fn take_news(&mut self) -> Option<Vec<u8>> {
+        std::mem::take(&mut self.has_news)
+            .then(|| serde_json::to_vec(&self.by_name).expect("the map has strings for keys"))
+    }
+
+    /// How each is.
+    pub fn states(&self) -> BTreeMap<String, State> {
+        self.by_name.iter().map(|(name, source)| (name.clone(), source.state)).collect()
+    }
+
+    /// Stops waiting for a source. False if there is none of that name.
+    pub fn retire(&mut self, tick: Tick, name: &str, ended: &mut Gaps) -> bool {
+        let Some(source) = self.by_name.remove(name) else { return false };
+        tracing::info!(source = name, "a source has been retired");
+        ended.extend((source.state != State::Up).then(|| gap(source.covered, tick)));
+        self.has_news = true;
+        true
+    }
+
     /// Whether there is room for a source.
     pub fn admits(&self, name: &str) -> bool {
-        self.0.len() < MAX_SOURCES || self.0.contains_key(name)
+        self.by_name.len() < MAX_SOURCES || self.by_name.contains_key(name)
     }
 
     /// Notes a batch that is durable, and gives the stretch whose input will now never come.
     pub fn hear(&mut self, tick: Tick, notice: Notice, age_ms: Option<u64>, is_backlog: bool) -> Option<Gap> {
-        let known = self.0.get(&notice.source);
+        let known = self.by_name.get(&notice.source);
         if notice.state == State::Down && known.is_none_or(|it| it.state != State::Down) {
             tracing::warn!(source = notice.source, "a source is down, so this site's rules are not SAFE");
         }
@@ -116,20 +157,38 @@ impl Sources {
         let source = Source {
             state: notice.state,
             covered: down_since.or(since).filter(|_| !is_up).unwrap_or(tick),
-            heard: tick,
+            heard: Some(tick),
             patience_ticks: notice.patience_ms() / TICK_MS,
         };
-        self.0.insert(notice.source, source);
+        self.has_news |= known.is_none_or(|it| it.state != source.state);
+        self.by_name.insert(notice.source, source);
         since.filter(|_| is_up && (is_backlog || age_ms.is_none())).map(|since| gap(since, tick))
     }
 
-    /// The gaps of the sources that lack input at `tick`. Those of the sources that are forgotten go to `ended`.
-    pub fn gaps(&mut self, tick: Tick, ended: &mut Gaps) -> Gaps {
-        for (name, source) in self.0.extract_if(.., |_, source| source.is_forgotten(tick)) {
-            tracing::warn!(source = name, "a source has not come back, and is no longer waited for");
-            ended.add(gap(source.covered, tick));
+    /// The gaps of the sources that lack input at `tick`.
+    pub fn gaps(&mut self, tick: Tick) -> Gaps {
+        let mut gaps = Gaps::default();
+        for (name, source) in &mut self.by_name {
+            // The site's time may have been set back.
+            let heard = *source
+                .heard
+                .insert(source.heard.map_or(tick, |heard| heard.min(tick + source.patience_ticks)));
+            let restart_ticks = if source.state == State::Stopping { RESTART_TICKS } else { 0 };
+            if source.state != State::Down && tick > heard + source.patience_ticks + restart_ticks {
+                tracing::warn!(
+                    source = name,
+                    "a source is silent, so this site's rules are not SAFE until it is back or retired"
+                );
+                (source.state, self.has_news) = (State::Down, true);
+            }
+            if source.state != State::Up {
+                gaps.add(Gap {
+                    is_growing: source.state == State::Down,
+                    ..gap(source.covered.min(tick), tick)
+                });
+            }
         }
-        self.0.values().filter_map(|source| source.gap(tick)).collect()
+        gaps
     }
 }
 
@@ -143,7 +202,7 @@ mod tests {
 
     /// The first tick of the gap at `tick`, and whether it grows.
     fn gap_at(sources: &mut Sources, tick: u64) -> Option<(u64, bool)> {
-        sources.gaps(Tick(tick), &mut Gaps::default()).iter().next().map(|gap| (gap.from.0, gap.is_growing))
+        sources.gaps(Tick(tick)).iter().next().map(|gap| (gap.from.0, gap.is_growing))
     }
 
     fn up_at(tick: u64) -> Sources {
@@ -153,10 +212,36 @@ mod tests {
     }
 
     #[test]
-    fn a_silent_source_is_a_growing_gap_until_it_is_forgotten() {
+    fn a_silent_source_is_a_growing_gap_until_it_is_retired() {
+        let (mut sources, mut ended) = (up_at(100), Gaps::default());
+        let gaps = [130, 131, 1_000_000].map(|tick| gap_at(&mut sources, tick));
+        assert_eq!(gaps, [None, Some((100, true)), Some((100, true))]);
+        assert!(sources.retire(Tick(1_000_000), "a", &mut ended));
+        assert_eq!(gap_at(&mut sources, 1_000_001), None);
+        assert_eq!(ended, Gaps::from_iter([gap(Tick(100), Tick(1_000_000))]));
+    }
+
+    #[test]
+    fn a_stopped_source_that_does_not_return_is_down() {
         let mut sources = up_at(100);
-        let gaps = [130, 131, 6130, 6131].map(|tick| gap_at(&mut sources, tick));
-        assert_eq!(gaps, [None, Some((100, true)), Some((100, true)), None]);
+        sources.hear(Tick(105), notice(State::Stopping), Some(500), false);
+        assert_eq!(
+            [1335, 1336].map(|tick| gap_at(&mut sources, tick)),
+            [Some((100, false)), Some((100, true))]
+        );
+    }
+
+    #[test]
+    fn a_restarted_site_waits_for_the_same_sources() {
+        let restarted = |mut sources: Sources, ran| {
+            let data = tempfile::tempdir().unwrap();
+            gap_at(&mut sources, ran);
+            std::fs::write(data.path().join(FILE), sources.take_news().unwrap()).unwrap();
+            Sources::load(data.path(), Tick(ran))
+        };
+        assert_eq!(gap_at(&mut restarted(up_at(100), 200), 300), Some((100, true)));
+        let mut was_well = restarted(up_at(100), 110);
+        assert_eq!([300, 330, 331].map(|tick| gap_at(&mut was_well, tick)), [None, None, Some((100, true))]);
     }
 
     #[test]

@@ -26,7 +26,7 @@ pub struct Decoders {
 
 impl Decoders {
     pub fn new(rules: Arc<RuleSet>, limits: Limits) -> Self {
-        let shortest_ms = rules.rules().iter().map(|rule| rule.window_ticks * TICK_MS).min().unwrap_or(0);
+        let shortest_ms = rules.shortest_window_ticks() * TICK_MS;
         Self {
             limits,
             plain: Decoder::new(&rules, limits).into(),
@@ -48,5 +48,18 @@ impl Decoders {
         let new = if check_age { Decoder::assuming_time } else { Decoder::new };
         let known = weighted.entry((check_age, path.to_owned()));
         Arc::clone(known.or_insert_with(|| new(&self.rules, self.limits).weighted_by(path).into()))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_default_age_is_that_of_the_shortest_window_in_brackets() {
+        for (value, minutes) in [("min(count()[1h], count()[5m])", 5), ("count()[1h]", 60), ("count()", 10)] {
+            let rules = RuleSet::parse(&format!("rule = [{{ name = 'r', value = '{value}', above = 1 }}]"));
+            assert_eq!(Decoders::new(rules.unwrap().into(), Limits::default()).max_age_ms, minutes * 60_000);
+        }
     }
 }

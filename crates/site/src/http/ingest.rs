@@ -51,6 +51,10 @@ pub struct Answer {
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     #[schema(value_type = Vec<Object>)]
     pub errors: Vec<Problem>,
+    /// With `source`: the longest interval at which it should send. With a longer one, steady input would not look steady
+    /// in the rules' shortest window.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub longest_interval_ms: Option<u32>,
 }
 
 impl Answer {
@@ -58,7 +62,17 @@ impl Answer {
     fn new(log: LogId, receipt: Receipt, mut errors: Vec<Problem>) -> Self {
         let Receipt { accepted, flaws: FlawCounts { rejected, late, unreadable }, tick, position } = receipt;
         errors.truncate(rejected as usize + unreadable as usize);
-        Self { accepted, rejected, late, unreadable, tick: tick.0, log: log.to_string(), position, errors }
+        Self {
+            accepted,
+            rejected,
+            late,
+            unreadable,
+            tick: tick.0,
+            log: log.to_string(),
+            position,
+            errors,
+            longest_interval_ms: None,
+        }
     }
 }
 
@@ -207,6 +221,7 @@ impl Api {
         let digest = retries::digest(&head.headers)?;
         let first_attempt_age_ms = retries::first_attempt_age_ms(&head.headers)?;
         let source = self.source_of(&head.uri)?;
+        let longest_interval_ms = source.as_ref().map(|source| source.longest_interval_ms);
         let upload = Upload {
             format,
             encoding,
@@ -233,7 +248,10 @@ impl Api {
                         let tick = self.now().tick();
                         lock(&self.shared.intake).note_shippers_gap(tick - gap_ms / TICK_MS, tick);
                     }
-                    return Ok((format, Answer::new(log, receipt, problems)));
+                    return Ok((
+                        format,
+                        Answer { longest_interval_ms, ..Answer::new(log, receipt, problems) },
+                    ));
                 }
                 Err(Refusal::RulesChanged) => {}
                 Err(refusal) => return Err(self.refused(&refusal)),

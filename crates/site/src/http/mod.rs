@@ -12,7 +12,7 @@ mod sums;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
 
-use axum::routing::{get, post};
+use axum::routing::{delete, get, post};
 use axum::{Router, middleware};
 use prometheus_client::registry::Registry;
 use safezone_ingest::{Budget, Limits};
@@ -28,7 +28,15 @@ use crate::shared::Shared;
 #[derive(OpenApi)]
 #[openapi(
     info(title = "safezone site", description = "Takes records, and answers for the ones it has taken."),
-    paths(ingest::records, ingest::logs, sums::sums, sums::group_sums, audit::audit)
+    paths(
+        ingest::records,
+        ingest::logs,
+        sums::sums,
+        sums::group_sums,
+        audit::audit,
+        sources::list,
+        sources::retire
+    )
 )]
 struct Document;
 
@@ -62,9 +70,13 @@ pub fn router(
         auditing: Arc::new(Semaphore::new(1)),
     });
     let for_real = || middleware::map_request(safezone_net::http::refuse_dry_run);
-    let records = Router::new().route("/v1/records", post(ingest::records)).route_layer(for_real());
+    let records = Router::new()
+        .route("/v1/records", post(ingest::records))
+        .route("/v1/sources", delete(sources::retire))
+        .route_layer(for_real());
     let logs = Router::new().route("/v1/logs", post(ingest::logs)).route_layer(for_real());
     let read = Router::new()
+        .route("/v1/sources", get(sources::list))
         .route("/v1/sums", get(sums::sums).layer(CompressionLayer::new()))
         .route("/v1/sums/{rule}", get(sums::group_sums).layer(CompressionLayer::new()));
     let ready = move || {

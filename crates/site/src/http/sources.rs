@@ -1,19 +1,57 @@
-//! What a request says of its [source](crate::sources).
+//! What a request says of its [source](crate::sources), and the calls that list and retire sources.
 
-use axum::extract::Query;
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use axum::Json;
+use axum::extract::{Query, State};
 use axum::http::{StatusCode, Uri};
 use safezone_net::http::ApiError;
 use safezone_protocol::TICK_MS;
+use serde::Deserialize;
+use utoipa::IntoParams;
 
 use super::Api;
 use crate::lock;
-use crate::sources::{MAX_NAME_BYTES, Notice};
+use crate::sources::{self, MAX_NAME_BYTES, Notice};
+
+/// The sources that the site waits for, by name. Its rules are not SAFE while one is `down`.
+#[utoipa::path(get, path = "/v1/sources", operation_id = "list_sources",
+    responses((status = 200, body = BTreeMap<String, sources::State>)),
+)]
+pub(super) async fn list(State(api): State<Arc<Api>>) -> Json<BTreeMap<String, sources::State>> {
+    Json(lock(&api.shared.intake).sources.states())
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(super) struct Named {
+    /// Its name.
+    source: String,
+}
+
+/// Retires a source that has been taken out of service. It is waited for again if it sends another batch.
+#[utoipa::path(delete, path = "/v1/sources", operation_id = "retire_source", params(Named),
+    responses((status = 204, description = "It is retired"), (status = 404, description = "No source has that name")),
+)]
+pub(super) async fn retire(State(api): State<Arc<Api>>, uri: Uri) -> Result<StatusCode, ApiError> {
+    let Named { source } =
+        Query::try_from_uri(&uri).map_err(|error| ApiError::bad_request(error.body_text()))?.0;
+    let tick = api.now().tick();
+    let intake = &mut *lock(&api.shared.intake);
+    let is_known = intake.sources.retire(tick, &source, &mut intake.gaps);
+    let unknown =
+        || ApiError::not_found(format!("no source is named {source:?}; GET /v1/sources lists them"));
+    is_known.then_some(StatusCode::NO_CONTENT).ok_or_else(unknown)
+}
 
 pub struct Source {
     notice: Notice,
     age_ms: Option<u64>,
     /// Whether its records stand for too long a time to count in one tick.
     pub is_backlog: bool,
+    /// How often it should send, at the least.
+    pub longest_interval_ms: u32,
 }
 
 impl Api {
@@ -33,13 +71,18 @@ impl Api {
         }
         // As for late records, a shipper may have either this machine's clock or the fleet's time.
         let age_ms = notice.age_ms(self.now().unix_ms.min(safezone_net::now().unix_ms));
-        let shortest_ticks = self.decoders().rules.rules().iter().map(|rule| rule.window_ticks).min();
-        let is_backlog = notice.is_backlog(age_ms, shortest_ticks.unwrap_or(0) * TICK_MS);
-        Ok(Some(Source { notice, age_ms, is_backlog }))
+        let shortest_ms = self.decoders().rules.shortest_window_ticks() * TICK_MS;
+        let is_backlog = notice.is_backlog(age_ms, shortest_ms);
+        Ok(Some(Source {
+            notice,
+            age_ms,
+            is_backlog,
+            longest_interval_ms: sources::longest_interval_ms(shortest_ms),
+        }))
     }
 
     /// Its batch is durable.
-    pub(super) fn hear(&self, Source { notice, age_ms, is_backlog }: Source) {
+    pub(super) fn hear(&self, Source { notice, age_ms, is_backlog, .. }: Source) {
         let tick = self.now().tick();
         let mut intake = lock(&self.shared.intake);
         let missed = intake.sources.hear(tick, notice, age_ms, is_backlog);

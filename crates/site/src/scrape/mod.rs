@@ -18,7 +18,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, bail, ensure};
 use reqwest::Url;
 use safezone_net::{Client, ClientArgs};
-use tokio::time::{MissedTickBehavior, interval, timeout};
+use tokio::time::{sleep_until, timeout};
 use xxhash_rust::xxh3::xxh3_64;
 
 use self::exposition::{Labels, Page};
@@ -41,7 +41,7 @@ pub struct ScrapeArgs {
     /// A counter, histogram or summary to read. Give it once for each
     #[arg(long = "metric", value_name = "NAME", required = true)]
     pub metrics: Vec<String>,
-    /// How often to read the page
+    /// How often to read the page. It is read more often if the rules' shortest window needs that, up to once a second
     #[arg(long, value_name = "DURATION", default_value = "1s", value_parser = parse_interval)]
     pub every: u32,
     /// A label for each series, such as job=api. Give it once for each
@@ -53,6 +53,9 @@ pub struct ScrapeArgs {
     /// What the site knows this scraper by, across restarts. The default is made of the host's name, the page and the metrics
     #[arg(long)]
     pub name: Option<String>,
+    /// On SIGTERM, have the site stop waiting for this scraper. Use it for a server that does not come back, as under an autoscaler
+    #[arg(long)]
+    pub retire_on_stop: bool,
     /// The certificate of the authority that signed the exporter's
     #[arg(long, value_name = "FILE")]
     pub exporter_ca: Option<PathBuf>,
@@ -74,17 +77,27 @@ pub async fn run(args: &ScrapeArgs) -> anyhow::Result<()> {
     let stop = safezone_net::daemon_shutdown_signal();
     let mut scraper = Scraper::new(args)?;
     tracing::info!(source = scraper.source, site = scraper.site.url(), "scraping");
-    let mut due = interval(Duration::from_millis(args.every.into()));
-    due.set_missed_tick_behavior(MissedTickBehavior::Skip);
-    while stop.run_until_cancelled(due.tick()).await.is_some() {
+    let mut due = Instant::now();
+    while stop.run_until_cancelled(sleep_until(due.into())).await.is_some() {
+        // The site waits for the interval that a batch states, so a longer one begins with the batch after.
+        let stated_ms = scraper.interval_ms;
         tokio::select! {
             done = scraper.step() => done?,
-            () = async { stop.cancelled().await; tokio::time::sleep(FAREWELL).await } => return Ok(()),
+            () = async { stop.cancelled().await; tokio::time::sleep(FAREWELL).await } => match args.retire_on_stop {
+                true => break,
+                false => return Ok(()),
+            },
         }
+        due = Instant::now().max(due + Duration::from_millis(stated_ms.min(scraper.interval_ms).into()));
     }
-    timeout(FAREWELL, scraper.send(State::Stopping, scraper.metrics.last_read(), Vec::new()))
-        .await
-        .unwrap_or(Ok(()))
+    let farewell = timeout(FAREWELL, scraper.send(State::Stopping, scraper.metrics.last_read(), Vec::new()));
+    farewell.await.unwrap_or(Ok(()))?;
+    if args.retire_on_stop {
+        let path = format!("/v1/sources?{}", serde_urlencoded::to_string([("source", &scraper.source)])?);
+        let retired = scraper.site.send(scraper.site.delete(&path).timeout(FAREWELL)).await;
+        retired.context("cannot retire this source, so the site still waits for it")?;
+    }
+    Ok(())
 }
 
 struct Scraper<'a> {
@@ -94,6 +107,8 @@ struct Scraper<'a> {
     target_labels: Labels,
     metrics: Metrics,
     source: String,
+    /// `--every`, or the interval that the site asks for if that is shorter.
+    interval_ms: u32,
     /// The interval, or the time that the last page took if that is longer.
     every_ms: u32,
     /// Whether the exporter ends its last line, as the format requires, once it has sent a page.
@@ -125,6 +140,7 @@ impl<'a> Scraper<'a> {
             target_labels: [("instance".into(), instance)].into_iter().chain(args.labels.clone()).collect(),
             metrics: Metrics::default(),
             source,
+            interval_ms: args.every,
             every_ms: args.every,
             ends_lines: None,
             batch: Batch {
@@ -148,7 +164,7 @@ impl<'a> Scraper<'a> {
             }
         };
         let now = Instant::now();
-        self.every_ms = self.args.every.max(u32::try_from((now - began).min(SCRAPE_TIMEOUT).as_millis())?);
+        self.every_ms = self.interval_ms.max(u32::try_from((now - began).min(SCRAPE_TIMEOUT).as_millis())?);
         let lacking = exposition::lacking(&page, &self.args.metrics);
         self.complain((!lacking.is_empty()).then(|| format!("the page has no {}", lacking.join(" or "))));
         let with_target =
@@ -207,6 +223,15 @@ impl<'a> Scraper<'a> {
         });
         match deliver(&self.site, &path, &self.batch, &mut self.max_bytes).await? {
             Delivery::Done(answers) => {
+                if let Some(longest_ms) = answers.iter().find_map(|it| it.longest_interval_ms) {
+                    let interval_ms = self.args.every.min(longest_ms);
+                    if std::mem::replace(&mut self.interval_ms, interval_ms) != interval_ms {
+                        tracing::info!(
+                            interval_ms,
+                            "the rules' shortest window sets how often the page is read"
+                        );
+                    }
+                }
                 if let Some(answer) = answers.iter().find(|it| it.rejected + it.late + it.unreadable > 0) {
                     let first = answer.errors.first().map(|problem| &*problem.reason);
                     let Answer { rejected, late, unreadable, .. } = answer;

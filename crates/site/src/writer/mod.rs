@@ -74,6 +74,7 @@ impl Writer {
             self.commit_all(requests.batches);
             requests.inquiries.into_iter().for_each(|inquiry| self.answer(inquiry));
             if requests.stop {
+                self.save_sources();
                 self.save_last_checkpoint();
                 return Ok(self.save_position()?);
             }
