@@ -66,7 +66,8 @@ impl SiteViews {
     pub fn input_state(&self, view: &SiteView) -> InputState {
         let idle =
             Duration::from_millis(view.input.map_or(0, |input| input.idle_ticks.saturating_mul(TICK_MS)));
-        if self.late.borrow().get(&view.site).is_some_and(|late| late.until > Some(Instant::now())) {
+        let is_late = |late: &Lateness| late.until > Some(Instant::now());
+        if self.late.borrow().get(&view.site).map_or_else(|| shows_lateness(view, None), is_late) {
             InputState::Late
         } else if idle >= self.input_stopped_after {
             InputState::Stopped
@@ -100,18 +101,24 @@ impl SiteViews {
         self.late.send_modify(|late| {
             let before = std::mem::take(late);
             for (view, input) in sites.iter().filter_map(|view| Some((view, view.input?))) {
-                let (count, until) =
-                    before.get(&view.site).map_or((input.late, None), |it| (it.count, it.until));
-                // A count that has fallen began again from zero, because its site restarted.
-                let rise = input.late.checked_sub(count).unwrap_or(input.late) as f64;
-                // `records_per_s` has only the records that some rule counts, so the site's own counts must agree.
-                let [recently_late, accepted] =
-                    [input.recent.late, input.recent.accepted].map(|it| it as f64);
-                let is_late = rise > LATE_SHARE_MIN * (rise + view.records_per_s * lease.as_secs_f64())
-                    && recently_late > LATE_SHARE_MIN * (recently_late + accepted);
-                let until = is_late.then(|| Instant::now() + LATE_LEASES * lease).or(until);
+                let before = before.get(&view.site);
+                let is_late = shows_lateness(view, before.map(|it| (it.count, lease)));
+                let until =
+                    is_late.then(|| Instant::now() + LATE_LEASES * lease).or(before.and_then(|it| it.until));
                 late.insert(view.site, Lateness { count: input.late, until });
             }
         });
     }
+}
+
+/// Whether a site's last report shows late input since an `earlier` count of its late records, which is at most so
+/// old. With none, any of its recent ones may have come just now.
+fn shows_lateness(view: &SiteView, earlier: Option<(u64, Duration)>) -> bool {
+    let Some(input) = view.input else { return false };
+    let is_much = |late: u64, accepted: f64| late as f64 > LATE_SHARE_MIN * (late as f64 + accepted);
+    // A count that has fallen began again from zero, because its site restarted.
+    let rise = |count| input.late.checked_sub(count).unwrap_or(input.late);
+    // `records_per_s` has only the records that some rule counts, so the site's own counts must agree.
+    earlier.is_none_or(|(count, age)| is_much(rise(count), view.records_per_s * age.as_secs_f64()))
+        && is_much(input.recent.late, input.recent.accepted as f64)
 }

@@ -188,6 +188,11 @@ impl LocalCopy {
         self.history.change(epoch).or_else(|| self.statuses.all().find(|last| last.epoch() == epoch))
     }
 
+    /// A rule's own last change, under any leader.
+    pub fn last_of_rule(&self, rule: &str) -> Option<&Published> {
+        self.statuses.of_rule(rule)
+    }
+
     /// The changes that a client may be given as the latest. One of an earlier term is among them only if it is not SAFE,
     /// and the store is known to have lost none that came after it. A term's first commit says whether it is.
     pub fn in_force(&self) -> impl Iterator<Item = &Published> {

@@ -1,6 +1,7 @@
 //! What a reader searches a list of groups or incidents for.
 
 use safezone_protocol::Group;
+use safezone_rules::Rule;
 
 /// The parameters `search`, `search.NAME` and `group.NAME` of a query. A group must pass them all.
 #[derive(Clone, Debug, Default)]
@@ -10,15 +11,28 @@ pub struct GroupFilter(Vec<Test>);
 #[derive(Clone, Debug)]
 enum Test {
     AnyContains(String),
-    Contains { name: String, text: String },
-    Is { name: String, value: String },
+    Contains {
+        name: String,
+        text: String,
+    },
+    /// The value as it was given, and as a key has it: `1.5` and `1.50`.
+    Is {
+        name: String,
+        spellings: Vec<String>,
+    },
 }
 
 impl GroupFilter {
-    /// Takes its parameters out of a query, and ignores the others.
-    pub fn of_query(query: Vec<(String, String)>) -> Self {
+    /// Takes its parameters out of a query, and ignores the others. The groups are those of these `rules`.
+    pub fn of_query(query: Vec<(String, String)>, rules: &[Rule]) -> Self {
         let test = |(key, value): (String, String)| match key.split_once('.') {
-            Some(("group", name)) => Some(Test::Is { name: name.into(), value }),
+            Some(("group", name)) => {
+                let in_key = rules.iter().find_map(|rule| {
+                    let nth = rule.by_names.iter().position(|it| it == name)?;
+                    rule.group_value(&rule.by[nth], &value)
+                });
+                Some(Test::Is { name: name.into(), spellings: in_key.into_iter().chain([value]).collect() })
+            }
             _ if value.is_empty() => None,
             Some(("search", name)) => Some(Test::Contains { name: name.into(), text: value.to_lowercase() }),
             _ => (key == "search").then(|| Test::AnyContains(value.to_lowercase())),
@@ -35,7 +49,7 @@ impl GroupFilter {
                 group.0.iter().map(|(_, value)| &**value).chain(rule).any(|it| contains(it, text))
             }
             Test::Contains { name, text } => value_of(name).is_some_and(|value| contains(value, text)),
-            Test::Is { name, value } => value_of(name) == Some(value),
+            Test::Is { name, spellings } => value_of(name).is_some_and(|value| spellings.contains(value)),
         })
     }
 }

@@ -62,7 +62,8 @@ pub async fn list(
 ) -> Answer<Groups> {
     let rule = api.detach(&name, query.show).await?;
     let served = rule.served();
-    let mut tiers = select(&served, query.show, &GroupFilter::of_query(all));
+    let mut tiers =
+        select(&served, query.show, &GroupFilter::of_query(all, std::slice::from_ref(served.rule)));
     tiers[0].sort_by_cached_key(|group| {
         Reverse(served.last_of(group).map_or(0, |last| Counts::damage_of(served.rule, &last)))
     });
@@ -88,7 +89,7 @@ pub async fn worst(
 ) -> Answer<WorstGroups> {
     let rule = api.detach(&name, query.show).await?;
     let served = rule.served();
-    let tiers = select(&served, query.show, &GroupFilter::of_query(all));
+    let tiers = select(&served, query.show, &GroupFilter::of_query(all, std::slice::from_ref(served.rule)));
     let mut groups = Vec::new();
     for tier in &tiers {
         let room = query.limit.unwrap_or(usize::MAX) - groups.len();

@@ -48,6 +48,6 @@ pub async fn list(
     }
     let incidents = api.replica.read_linearizable(|leased| Some(leased.copy.incidents())).await?;
     let (rule, before) = (query.rule.as_deref(), query.cursor.map(Epoch));
-    let filter = GroupFilter::of_query(all);
+    let filter = GroupFilter::of_query(all, api.replica.store.stored().rules.set.rules());
     Ok(Json(incidents.list(IncidentQuery { rule, groups: Some(&filter), state: query.state, before, limit })))
 }

@@ -6,10 +6,10 @@ use axum::Json;
 use axum::extract::{Path, Query, State};
 use safezone_net::http::ApiError;
 use safezone_net::now;
-use safezone_protocol::store::{Fleet, Stored};
+use safezone_protocol::store::Stored;
 use safezone_protocol::{Mode, TICK_MS, Tick};
 use safezone_rules::Rule;
-use safezone_store::{Leased, Published, ServedRule, render};
+use safezone_store::{Leased, LocalCopy, Published, ServedRule, render};
 use safezone_zones::Limit;
 use serde::Deserialize;
 use utoipa::IntoParams;
@@ -31,7 +31,6 @@ pub async fn list(State(api): Shared) -> Answer<json::Rules> {
     let list = |leased: &Leased| {
         let running = &leased.copy.stored.rules;
         let served: HashMap<_, _> = leased.rules().map(|served| (&served.rule.name, served)).collect();
-        let fleet = &leased.copy.stored.fleet;
         Some(json::Rules {
             version: running.version,
             lease_ms: running.set.lease_ms(),
@@ -42,7 +41,7 @@ pub async fn list(State(api): Shared) -> Answer<json::Rules> {
                 .set
                 .rules()
                 .iter()
-                .map(|rule| describe(rule, fleet, served.get(&rule.name)))
+                .map(|rule| describe(rule, leased.copy, served.get(&rule.name)))
                 .collect(),
         })
     };
@@ -68,16 +67,17 @@ pub struct SeriesQuery {
 
 /// A rule's value over the last day. Beyond the last hour, it has each minute's lowest and highest points.
 #[utoipa::path(get, path = "/v1/rules/{name}/series", params(("name" = String, Path), SeriesQuery), responses(
-    (status = 200, body = json::Series), (status = 404, description = "No such rule is running"),
+    (status = 200, body = json::RuleSeries), (status = 404, description = "No such rule is running"),
 ))]
 pub async fn series(
     State(api): Shared,
     Path(name): Path<String>,
     Query(query): Query<SeriesQuery>,
-) -> Answer<json::Series> {
+) -> Answer<json::RuleSeries> {
     let fingerprint = find(&api.replica.store.stored(), &name)?.fingerprint;
     api.charts.loaded().await;
-    Ok(Json(api.charts.series(fingerprint, Tick(query.since_tick.unwrap_or(0)))))
+    let series = api.charts.series(fingerprint, Tick(query.since_tick.unwrap_or(0)));
+    Ok(Json(json::RuleSeries { partial_ticks: api.partial_ticks(&name, &series.exact), series }))
 }
 
 /// A rough line of every rule's value over the last ten minutes.
@@ -170,7 +170,8 @@ pub fn find<'a>(stored: &'a Stored, name: &str) -> Result<&'a Rule, ApiError> {
     rule.ok_or_else(|| ApiError::not_found(format!("no rule is named {name:?}; GET /v1/rules lists them")))
 }
 
-fn describe(rule: &Rule, fleet: &Fleet, served: Option<&ServedRule>) -> json::Rule {
+fn describe(rule: &Rule, copy: &LocalCopy, served: Option<&ServedRule>) -> json::Rule {
+    let (fleet, last) = (&copy.stored.fleet, copy.last_of_rule(&rule.name).filter(|_| served.is_none()));
     let live = served.map(|served| served.live);
     let (is_above, usual) = (matches!(rule.condition.limit, Limit::Above(_)), rule.default_limit());
     let (above, below) = (usual.threshold().filter(|_| is_above), usual.threshold().filter(|_| !is_above));
@@ -197,6 +198,7 @@ fn describe(rule: &Rule, fleet: &Fleet, served: Option<&ServedRule>) -> json::Ru
         labels: rule.labels.clone(),
         annotations: rule.annotations.clone(),
         current: served.map(ServedRule::status),
+        last_change: last.map(|last| render::change(&last.change(), fleet)),
         groups: served.filter(|_| rule.is_grouped()).map(ServedRule::group_counts),
         mode: live.map(|live| match live.mode {
             Mode::Zone => json::Mode::Zone,

@@ -26,8 +26,11 @@ pub const FRESH_TICKS: u64 = 20;
 
 const SAVE_EVERY: Duration = Duration::from_secs(5);
 
-/// A replica that has had no view for this long reads from the store what it has missed.
+/// A replica that has had no view for this long reads all the charts from the store again.
 const GAP_WORTH_LOADING: Duration = Duration::from_secs(10);
+
+/// After this long it may have missed a cut, and reads the minutes around that.
+const GAP_WORTH_MENDING: Duration = Duration::from_secs(1);
 
 /// How long a request waits for the first load, before it is answered with what there is.
 const LOAD_PATIENCE: Duration = Duration::from_secs(2);
@@ -41,6 +44,8 @@ pub struct Charts {
     lines: watch::Sender<HashMap<u64, Line>>,
     /// Whether the lines hold all that the store does. Saving without that would overwrite it.
     is_loaded: watch::Sender<bool>,
+    /// When the gaps began and ended that the store may have yet to fill.
+    missed: watch::Sender<Option<(Instant, Instant)>>,
 }
 
 impl Charts {
@@ -76,9 +81,15 @@ impl Charts {
             sleep(Duration::from_millis(TICK_MS)).await;
             let tick = now().tick();
             if replica.read_local(|leased| self.sample(leased, tick)).is_some()
-                && sampled.replace(Instant::now()).is_some_and(|last| last.elapsed() > GAP_WORTH_LOADING)
+                && let Some(last) = sampled.replace(Instant::now())
             {
-                self.is_loaded.send_replace(false);
+                if last.elapsed() > GAP_WORTH_LOADING {
+                    self.is_loaded.send_replace(false);
+                }
+                if last.elapsed() > GAP_WORTH_MENDING {
+                    self.missed
+                        .send_modify(|it| *it = Some((it.map_or(last, |(began, _)| began), Instant::now())));
+                }
             }
         }
     }
@@ -105,21 +116,34 @@ impl Charts {
 
     async fn keep_loading(&self, store: &Store) {
         while self.is_loaded.subscribe().wait_for(|is_loaded| !is_loaded).await.is_ok() {
-            let (tick, mut found) = (now().tick(), HashMap::<u64, Series>::new());
-            for (name, _) in [MINUTES, HOURS].into_iter().flat_map(|ring| ring.notes_between(Tick(0), tick)) {
-                for (fingerprint, series) in saved::decode(&store.note(&name).await.unwrap_or_default()) {
-                    let all = found.entry(fingerprint).or_default();
-                    all.exact.extend(series.exact);
-                    all.estimates.extend(series.estimates);
-                }
-            }
-            self.lines.send_modify(|lines| {
-                for (fingerprint, series) in found {
-                    lines.entry(fingerprint).or_default().merge(series);
-                }
-            });
+            self.load(store, Tick(0)).await;
             self.is_loaded.send_replace(true);
         }
+    }
+
+    async fn load(&self, store: &Store, since: Tick) {
+        let (tick, mut found) = (now().tick(), HashMap::<u64, Series>::new());
+        for (name, _) in [MINUTES, HOURS].into_iter().flat_map(|ring| ring.notes_between(since, tick)) {
+            for (fingerprint, series) in saved::decode(&store.note(&name).await.unwrap_or_default()) {
+                let all = found.entry(fingerprint).or_default();
+                all.exact.extend(series.exact);
+                all.estimates.extend(series.estimates);
+            }
+        }
+        self.lines.send_modify(|lines| {
+            for (fingerprint, series) in found {
+                lines.entry(fingerprint).or_default().merge(series);
+            }
+        });
+    }
+
+    /// Reads what it has missed, until the leader has had time to save the end of that.
+    async fn mend(&self, store: &Store) {
+        let Some(gap @ (began, ended)) = *self.missed.borrow() else { return };
+        let (is_saved, ticks) =
+            (ended.elapsed() > 2 * SAVE_EVERY, (began.elapsed().as_secs() + 1) * 1000 / TICK_MS);
+        self.load(store, now().tick() - ticks - FRESH_TICKS).await;
+        self.missed.send_if_modified(|missed| missed.take_if(|it| is_saved && *it == gap).is_some());
     }
 
     async fn keep_saving(&self, replica: &Replica) {
@@ -127,6 +151,7 @@ impl Charts {
         let (mut minutes_saved, mut hours_saved) = (None, None);
         loop {
             sleep(SAVE_EVERY).await;
+            self.mend(&replica.store).await;
             let leading =
                 replica.read_local(|leased| (leased.view.leader == replica.id).then_some(leased.view.term));
             let Some(term) = leading.flatten().filter(|_| *self.is_loaded.borrow()) else {

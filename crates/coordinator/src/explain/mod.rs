@@ -3,6 +3,7 @@
 //! One runs at a time, from a budget that all who ask share. The driver's thread only carries their bytes.
 
 mod budget;
+mod rates;
 mod rounds;
 mod subject;
 mod words;

@@ -80,7 +80,8 @@ impl Subject {
     pub(super) fn describe(&self, views: &[SiteView], now: Now, findings: Findings) -> Explanation {
         let Findings { tick, since, outcome, mut missing, mut flaws } = findings;
         // A row is no alert, so it has a value however few its records are.
-        let condition = Condition { min_records: 0, ..self.rule.condition.clone() };
+        let statistic = super::rates::over(&self.rule, since.unwrap_or_default()..=tick);
+        let condition = Condition { min_records: 0, statistic, ..self.rule.condition };
         let records = |sums: &[i128]| u64::try_from(condition.count(sums)).unwrap_or(0);
         let without = |row: &Row| {
             Vec::from_iter(outcome.total.iter().zip(&row.sums).map(|(all, own)| all.saturating_sub(*own)))

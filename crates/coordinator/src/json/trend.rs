@@ -74,8 +74,11 @@ pub struct Rule {
     pub labels: BTreeMap<String, String>,
     /// Passed on to pages.
     pub annotations: BTreeMap<String, String>,
-    /// Its status. Null for a new rule, until its first cut.
+    /// Its status. Null for a new rule until its first cut, and while the leader cannot vouch for one, as after a takeover.
     pub current: Option<RuleStatus>,
+    /// While that is null, its last change, if it has had one. That says nothing of the present.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub last_change: Option<RuleStatus>,
     /// How it is being watched.
     pub mode: Option<Mode>,
     /// The value at the latest cut, which may leave missing sites out.
@@ -114,6 +117,16 @@ pub struct Series {
     pub estimates: Vec<Point>,
 }
 
+/// The same, and which of its cuts may leave input out.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct RuleSeries {
+    /// The values.
+    #[serde(flatten)]
+    pub series: Series,
+    /// The ticks of the points in `exact` at which the rule was UNCERTAIN. Those are over the data at hand.
+    pub partial_ticks: Vec<u64>,
+}
+
 /// A few of a rule's recent values, exact or not.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Sparkline {
@@ -130,6 +143,9 @@ pub struct Exact {
     pub exact: Option<Point>,
     /// Whether that cut is at most 2 s old. If not, the budget did not allow for another yet.
     pub fresh: bool,
+    /// Whether the rule was UNCERTAIN then, so that the value is only over the data at hand.
+    #[serde(default)]
+    pub partial: bool,
 }
 
 /// The traffic between the sites and all coordinators, both ways, over a recent stretch.

@@ -1,7 +1,7 @@
 //! The one form that every failed call takes.
 
 use axum::http::StatusCode;
-use axum::http::header::RETRY_AFTER;
+use axum::http::header::{ALLOW, CONTENT_TYPE, RETRY_AFTER};
 use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json};
 use serde::{Deserialize, Serialize};
@@ -62,4 +62,17 @@ impl IntoResponse for ApiError {
         let withheld = self.is_withheld.then_some(Extension(Withheld));
         (self.status, retry, withheld, Json(ErrorBody { error: self.message })).into_response()
     }
+}
+
+/// Gives that form to the router's own refusals, which have no body.
+pub(super) async fn explain_unrouted(response: Response) -> Response {
+    let what = match response.status() {
+        _ if response.headers().contains_key(CONTENT_TYPE) => return response,
+        StatusCode::NOT_FOUND => "there is no such path",
+        StatusCode::METHOD_NOT_ALLOWED => "this path does not take that method",
+        _ => return response,
+    };
+    let allowed = response.headers().get(ALLOW).map(|methods| [(ALLOW, methods.clone())]);
+    (allowed, ApiError::new(response.status(), format!("{what}; /openapi.json lists the calls")))
+        .into_response()
 }

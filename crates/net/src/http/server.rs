@@ -76,6 +76,7 @@ impl Server {
         let has_certificate = self.security.scheme() == "https";
         let check_origin = move |request| std::future::ready(origin::check(request, has_certificate));
         let router = router.layer(map_request(bound_stalls)).layer(map_request(check_origin));
+        let router = router.layer(map_response(super::error::explain_unrouted));
         let answers = Unread::new(ANSWERS_BYTES);
         let router = router.layer(map_response(move |response| unread::bound(answers.clone(), response)));
         let (connections, pipelined) = (TaskTracker::new(), Arc::new(Mutex::new(())));

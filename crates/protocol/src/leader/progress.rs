@@ -44,6 +44,8 @@ impl Leader {
 }
 
 fn of_rule(now: Now, running: &RunningRule) -> Option<Progress> {
+    // The version that decides has the same name.
+    (!running.rule.is_incoming).then_some(())?;
     let regions = running.monitored.iter().filter_map(Monitored::keyed).map(|it| it.monitor.progress(now));
     regions.max_by_key(|it| (!it.is_served, it.closed_age_ms))
 }

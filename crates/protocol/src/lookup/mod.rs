@@ -172,7 +172,14 @@ impl Setting<'_> {
         let ticks: Vec<_> = (0..MAX_TICKS as u64).rev().map(|back| latest - back * interval).collect();
         let (key, labels) = group.split(rule);
         let sites = self.sites_of(now, rule, |own| *own == labels);
-        let tally = SumsTally::new(&ticks, rule.condition.dims(), &sites);
+        // A site on an old disk takes its sums for whole until it has been told of its loss.
+        let first = rule.span_at(latest.0).start;
+        let doubted = self
+            .sites
+            .iter()
+            .filter(|view| view.duplicate || view.lost_through.is_some_and(|lost| lost.0 >= first));
+        let tally =
+            SumsTally::new(&ticks, rule.condition.dims(), &sites, doubted.map(|view| view.site).collect());
         Some((Question::Sums { rule: fingerprint, key, ticks }, sites, Tally::Sums(tally)))
     }
 
