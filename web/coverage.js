@@ -10,6 +10,9 @@ const RECOUNT_MS = 300_000;
 /** It tries this often while some rule has no keys yet. */
 const RETRY_MS = 31_000;
 
+/** Three standard errors of an estimate of keys. */
+const KEYS_ERROR = 0.19;
+
 /** The answer of `GET /v1/coverage`, with `of(rule)` added. It is null while that is not known. */
 export function useCoverage(rules) {
   const { data, problem } = usePoll("coverage", 2000);
@@ -29,7 +32,7 @@ export const sitesWatched = ({ sites, sites_with_input: fed }) =>
   `${fed < sites ? `${plain(fed)} of ` : ""}${count(sites, "site")}`;
 
 export const keysWatched = ({ keys }) =>
-  keys && (keys.exact ? count(keys.count, "key") : `about ${plain(keys.count, 2)} keys`);
+  keys && (keys.exact ? count(keys.count, "key") : `${[1 - KEYS_ERROR, 1 + KEYS_ERROR].map((by) => plain(keys.count * by, 2)).join(" to ")} keys`);
 
 /** Whether a SAFE of this rule says less than it seems to. */
 export const lacksInput = (covered) => covered.sites === 0 || covered.sites_without_input > 0;

@@ -52,7 +52,7 @@ export const timeZone = () => Intl.DateTimeFormat().resolvedOptions().timeZone;
  */
 export function printable(key) {
   const spelled = (character) => `\\u{${character.codePointAt(0).toString(16)}}`;
-  return key === "" ? "(empty)" : key.replace(/[\p{C}\p{Zl}\p{Zp}]|^\s|\s$/gu, spelled);
+  return key === "" ? "(empty)" : key.replace(/[\p{C}\p{Zl}\p{Zp}]|^\s|\s$|(?<=\s)\s|[^\S ]/gu, spelled);
 }
 
 export const percent = (share) => `${(100 * share).toFixed(1)}%`;

@@ -19,6 +19,7 @@ const TROUBLES = {
   FIRING: "firing",
   ACROSS: "firing on incomplete data",
   OPEN: "still open",
+  UNKNOWN: "unknown",
   PENDING: "pending",
   UNCERTAIN: "uncertain",
   NEW: "new",

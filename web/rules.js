@@ -42,7 +42,7 @@ function mayLack(rule) {
 
 /** A grouped rule is UNCERTAIN if one region is, and that must not hide another region that fires. */
 function lookOfRule(rule) {
-  const own = lookOf(rule.current, rule, rule.groups);
+  const own = lookOf(rule.current ?? rule.last_change, rule, rule.groups);
   if (rule.groups?.firing) return "FIRING";
   if (rule.groups?.pending && LOOKS.indexOf(own) > LOOKS.indexOf("PENDING")) return "PENDING";
   return own === "CALM" && rule.groups?.out_of_domain ? "UNCERTAIN" : own;
@@ -57,16 +57,17 @@ function limitOf({ above, below, table }) {
   return { limit, condition, above: side === "above" ? limit : null };
 }
 
-/** A rule as it is for a key with this limit. One with none keeps its rule's words. */
+/** A rule with the limit of a key, or that which a cut was judged by. A key that has none can never fire. */
 export function withOwnLimit(rule, own) {
-  if (!rule.table || (own?.limit ?? null) === null) return rule;
+  if (!own || (own.limit === null && !rule.table)) return rule;
+  if (own.limit === null) return { ...rule, limit: NaN, condition: "never", recover_at: null, hasNoLimit: true };
   const side = rule.above === null ? "below" : "above";
-  return { ...rule, ...limitOf({ [side]: own.limit }), recover_at: own.recover_at ?? null };
+  return { ...rule, ...limitOf({ [side]: own.limit }), recover_at: own.recover_at ?? null, hasNoLimit: false };
 }
 
 /**
  * The rules of `GET /v1/rules`, the worst first. Without contact each is UNKNOWN, and keeps only a bad
- * last look, as `was`.
+ * last look, as `was`. So is one that has had a status and has none now, as after a takeover.
  */
 export function judge(answer, inContact) {
   return answer.rules
@@ -74,7 +75,7 @@ export function judge(answer, inContact) {
     .map((rule) => {
       const look = lookOfRule(rule);
       const was = ["SAFE", "CALM"].includes(look) ? null : look;
-      const known = inContact
+      const known = inContact && !rule.last_change
         ? { look, reading: reading(rule, answer.now_unix_ms) }
         : { look: "UNKNOWN", current: null, groups: null, reading: null, was };
       return {

@@ -62,12 +62,15 @@ function IncidentRow({ incident, rule, namesRule, isChosen, nowMs }) {
   const context = [namesRule && names.length > 0 && incident.rule, isChosen && "on the chart"];
   return html`
     <${Row} href=${hasPage ? ruleLink(incident.rule, group, id) : null}
-      badge=${endMs === null ? html`<${Badge} look="OPEN" />` : html`<${Badge} look="NOTE">ENDED<//>`}
+      badge=${endMs === null ? html`<${OpenBadge} phase=${incident.phase} />` : html`<${Badge} look="NOTE">ENDED<//>`}
       name=${name} context=${context.filter(Boolean).join(" · ")} value=${value !== null && number(value, rule?.limit)}>
       ${endMs === null ? openSince(incident, nowMs) : `${moment(startMs)} · for ${duration(endMs - startMs)}`}
     <//>
   `;
 }
+
+const OpenBadge = ({ phase }) =>
+  phase === "open" ? html`<${Badge} look="FIRING">ONGOING<//>` : html`<${Badge} look="OPEN" />`;
 
 const Pages = ({ page: { incidents, next, total }, cursors, onTurn }) => html`
   <p class="more pages">

@@ -6,7 +6,7 @@ import { count, plain } from "../format.js";
 import { Badge, Card, Value } from "../parts.js";
 import { groupQuery, ruleLink } from "../routes.js";
 import { openIncidentOf, rulePath } from "../rules.js";
-import { GroupRow, Row, openSince } from "./row.js";
+import { Caveats, GroupRow, Row, openSince } from "./row.js";
 
 /** The rules that have incidents share this many rows, so that one rule's storm hides no other. */
 const ROWS = 8;
@@ -16,7 +16,8 @@ const openIn = ({ groups, current }) =>
 
 export function OpenIncidents({ rules, nowMs }) {
   const troubled = rules.filter(openIn);
-  if (troubled.length === 0) return null;
+  const unknown = rules.filter((rule) => rule.last_change).length;
+  if (troubled.length + unknown === 0) return null;
   const shown = troubled.slice(0, ROWS);
   const rows = Math.floor(ROWS / shown.length);
   const list = (rule) => html`<${rule.isGrouped ? OfGroups : OfRule} key=${rule.name} rule=${rule} rows=${rows} nowMs=${nowMs} />`;
@@ -24,13 +25,14 @@ export function OpenIncidents({ rules, nowMs }) {
     <${Card} title="Open incidents">
       <ol class="rows open">${shown.map(list)}</ol>
       ${troubled.length > ROWS && html`<p class="note">And those of ${count(troubled.length - ROWS, "more rule")}, below.</p>`}
+      ${unknown > 0 && html`<p class="note">Those of ${count(unknown, "rule")} are not known now, since the leader has yet to judge them.</p>`}
     <//>
   `;
 }
 
 const OfRule = ({ rule, nowMs }) => html`
   <${Row} href=${ruleLink(rule.name)} badge=${html`<${Badge} look=${rule.look} />`} name=${rule.name}
-    value=${html`<${Value} rule=${rule} />`}>${openSince(rule.current.incident, nowMs)}<//>
+    value=${html`<${Value} rule=${rule} /><${Caveats} status=${rule.current} />`}>${openSince(rule.current.incident, nowMs)}<//>
 `;
 
 function OfGroups({ rule, rows, nowMs }) {

@@ -5,6 +5,7 @@ import { useAnswer } from "../api.js";
 import { count, endOfTickMs, moment, number, percent, plain, signed } from "../format.js";
 import { Absent, Card, Command, SiteNames } from "../parts.js";
 import { ruleLink, siteLink } from "../routes.js";
+import { withOwnLimit } from "../rules.js";
 
 const ONLY_OUTLIERS =
   "Only sites that differ from the rest in this direction are listed, even if by chance. The others may be across the limit too.";
@@ -13,14 +14,19 @@ const ONLY_OUTLIERS =
 export function CutCard({ rule, status, epoch }) {
   const isLatest = epoch === null || epoch === status.epoch;
   const exists = !isLatest || status.cut_tick !== null;
-  const { data: cut, problem } = useAnswer(exists ? `cuts/${epoch ?? status.epoch}` : null);
+  const answer = useAnswer(exists ? `cuts/${epoch ?? status.epoch}` : null);
+  // The epoch comes from the address, and may be any alert's.
+  const nameOf = (it) => JSON.stringify([it.rule, it.group]);
+  const isForeign = answer.data && nameOf(answer.data) !== nameOf(status);
+  const { data: cut, problem } = isForeign ? { problem: "the change in this address is that of another rule or group" } : answer;
+  const judged = withOwnLimit(rule, cut);
   const tools =
     !isLatest &&
     html`<span>An earlier change · <a href=${ruleLink(rule.name, status.group)}>back to the latest</a></span>`;
   return html`
     <${Card} title=${cut?.across ? "What broke" : "What moved the value"} tools=${tools}>
       ${!exists && html`<p class="empty">No value was computed for this status.</p>`}
-      ${exists && (cut ? html`<${Causes} cut=${cut} rule=${rule} /><${Inputs} cut=${cut} rule=${rule} />` : html`<${Absent} problem=${problem} />`)}
+      ${exists && (cut ? html`<${Causes} cut=${cut} rule=${judged} /><${Inputs} cut=${cut} rule=${judged} />` : html`<${Absent} problem=${problem} />`)}
     <//>
   `;
 }
@@ -29,7 +35,7 @@ function Causes({ cut: { categories, regions, movers, moved_since_tick: since, t
   // Only to put each site's region beside it, so the rest is shown without waiting.
   const sites = useAnswer(movers.length > 0 ? "sites" : null).data?.sites ?? [];
   if (categories.length + movers.length === 0)
-    return html`<p class="empty">No site is singled out for this change.</p>`;
+    return html`<p class="empty">No site is singled out: either the value is much the same at all of them, or too many groups changed at once to tell. Split the window by site.name to see each.</p>`;
   const site = ({ site: name }) =>
     html`<a href=${siteLink(name)}>${name}</a> <small>${sites.find((it) => it.name === name)?.labels.region}</small>`;
   const span =

@@ -18,7 +18,7 @@ import { GroupTrend, ValueFact, ValueNotices, useGroupValue } from "./value.js";
 export function GroupView({ rule: shared, group, epoch, nowMs, leaseMs }) {
   const [path, query] = [`${rulePath(shared.name)}/group`, groupQuery(group)];
   const value = useGroupValue(`${path}/value?${query}`);
-  const rule = withOwnLimit(shared, value.data);
+  const rule = { ...withOwnLimit(shared, value.data), labels: filled(shared.labels, value.data?.row) };
   const { data, problem } = usePoll(`${path}?${query}`, 1000);
   const status = rule.current && !problem ? data : null;
   const history = useAnswer(`${path}/history?${query}`, status?.epoch);
@@ -33,7 +33,7 @@ export function GroupView({ rule: shared, group, epoch, nowMs, leaseMs }) {
   const [lastIncident, chosen] = [useLastIncident(rule, status), useChosenIncident(rule, status, epoch)];
   const silent = useSilentCulprits(rule, lastIncident, nowMs);
   const badge =
-    look === "SAFE" ? html`<${SafeBadge} latest=${latest} covered=${covered} silent=${silent} />` : html`<${Badge} look=${look} />`;
+    look === "SAFE" ? html`<${SafeBadge} rule=${rule} latest=${latest} covered=${covered} silent=${silent} />` : html`<${Badge} look=${look} />`;
   const heading = html`
     <div class="heading">
       <div>
@@ -54,6 +54,7 @@ export function GroupView({ rule: shared, group, epoch, nowMs, leaseMs }) {
   return html`
     ${heading}
     <${Notices} status=${status} look=${look} rule=${rule} nowMs=${nowMs} />
+    ${rule.hasNoLimit && html`<${NoLimit} table=${rule.table.name} />`}
     <${SilentCulprits} names=${silent} />
     ${covered && lacksInput(covered) && html`<${InputNotices} coverage=${coverage} />`}
     ${silence?.silenced && html`<${Notice} look="NOTE" title="Silenced in Alertmanager, so on-call is not notified of it" />`}
@@ -77,14 +78,27 @@ export function GroupView({ rule: shared, group, epoch, nowMs, leaseMs }) {
   `;
 }
 
+/** A rule's labels with a row's cells in them, once those are known. */
+function filled(labels, row) {
+  const fill = (text) => text.replace(/{{\s*\$row\.(\w+)\s*}}/g, (all, column) => (row ? (row[column] ?? "") : all));
+  return Object.fromEntries(Object.entries(labels).map(([name, text]) => [name, fill(text)]));
+}
+
+const NoLimit = ({ table }) => html`
+  <${Notice} look="UNCERTAIN" title="This key can never fire">
+    <p>The table ${table} gives it no limit, and the rule has no default.</p>
+  <//>
+`;
+
 function Row({ table, cells }) {
   const text = Object.entries(cells).map(([column, cell]) => `${column}: ${cell}`).join(" · ");
   return html`<${Fact} name="Its row" note=${text}>${text ? `in ${table}` : `none in ${table}`}<//>`;
 }
 
 /** A name that was mistyped is SAFE too, and so is a group whose failures no longer arrive. Neither may look healthy. */
-function SafeBadge({ latest, covered, silent }) {
+function SafeBadge({ rule, latest, covered, silent }) {
   if (latest?.seen === false) return html`<${Badge} look="NOTE">NOT SEEN<//>`;
+  if (rule.hasNoLimit) return html`<${Badge} look="UNCERTAIN">NO LIMIT<//>`;
   if (silent?.length > 0 || (covered && lacksInput(covered))) return html`<${Badge} look="UNCERTAIN">INPUT MISSING<//>`;
   return latest && covered && silent ? html`<${Badge} look="SAFE" />` : html`<${Badge} look="NOTE">NOT FIRING<//>`;
 }

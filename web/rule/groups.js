@@ -23,14 +23,16 @@ export function Groups({ rule, nowMs }) {
   const texts = Object.fromEntries(rule.by.map((name) => [name, (typed[name] ?? "").trim()]));
   const named = Object.values(texts).every(Boolean) && texts;
   const path = `${rulePath(rule.name)}/groups/worst?${groupQuery({ show, ...withPrefix("search", texts) })}`;
-  // The list on the screen may still be that of the text before the last key.
+  // The list leaves calm groups out, so one that merely contains the text may not be the one that is meant.
   const open = async () => {
-    const found = await call(`${path}&limit=${FIRST_ROWS}`).then(
-      ({ groups }) => groups.map((status) => status.group),
-      () => [],
-    );
-    const isMeant = named && (found.length === 0 || found.some((group) => isSame(group, named)));
-    if (isMeant || found.length === 1) location.hash = ruleLink(rule.name, isMeant ? named : found[0]);
+    const typed = Object.fromEntries(Object.entries(texts).filter(([, text]) => text));
+    const listed = () =>
+      call(`${path}&${groupQuery(withPrefix("group", typed))}&limit=2`).then(
+        ({ groups }) => groups.map((status) => status.group),
+        () => [],
+      );
+    const found = named ? [named] : await listed();
+    if (found.length === 1) location.hash = ruleLink(rule.name, found[0]);
   };
   const choice = ([value, words]) =>
     html`<button aria-pressed=${`${value === show}`} onClick=${() => keep({ show: value, typed })}>${words}</button>`;

@@ -1,10 +1,10 @@
 // The card around the chart: its data, its range, and "exact value now".
 
 import { html, useEffect, useRef, useState } from "../vendor/preact-htm.js";
-import { call, usePoll } from "../api.js";
+import { call, useAnswer, usePoll } from "../api.js";
 import { TICK_MS, clock, duration, endOfTickMs, moment, number } from "../format.js";
 import { Absent, Card } from "../parts.js";
-import { rulePath } from "../rules.js";
+import { rulePath, withOwnLimit } from "../rules.js";
 import { Chart } from "./chart.js";
 
 export const RANGES_MS = [60_000, 600_000, 3_600_000, 86_400_000];
@@ -52,6 +52,9 @@ export function TrendCard({ rule, series, problem, ranges, incident, changes, no
     if (incident) buttons.current.closest(".card").scrollIntoView({ block: "nearest" });
   }, [incident?.id]);
   const rangeMs = pickedMs ?? (incident ? null : ranges[1]);
+  // The limit may have changed since an incident, so its chart has the one that paged, or else none.
+  const cut = useAnswer(incident ? `cuts/${incident.id}` : null).data;
+  const drawn = rangeMs ? rule : cut ? withOwnLimit(rule, cut) : { ...rule, limit: NaN };
   const firsts = [series?.exact[0], series?.partial?.[0], series?.estimates[0]];
   const firstMs = Math.min(...firsts.map((point) => (point?.tick ?? Infinity) * TICK_MS));
   const spanMs = rangeMs
@@ -68,7 +71,7 @@ export function TrendCard({ rule, series, problem, ranges, incident, changes, no
     <${Card} title=${rule.look === "UNKNOWN" ? "Value until contact was lost" : subject} tools=${html`${tools}${choice}`}>
       ${
         series
-          ? html`<${Chart} rule=${rule} series=${series} changes=${changes} incident=${incident} ticks=${ticks} nowMs=${nowMs} />`
+          ? html`<${Chart} rule=${drawn} series=${series} changes=${changes} incident=${incident} ticks=${ticks} nowMs=${nowMs} />`
           : html`<${Absent} problem=${problem} />`
       }
       ${children}
@@ -94,9 +97,9 @@ function ExactNow({ rule }) {
   `;
 }
 
-function tell({ exact, fresh }, rule) {
+function tell({ exact, fresh, partial }, rule) {
   if (!exact) return "It has no value now.";
-  const cover = rule.current.status === "UNCERTAIN" ? ", on incomplete data" : "";
+  const cover = partial || rule.current.status === "UNCERTAIN" ? ", on incomplete data" : "";
   const found = `${number(exact.value, rule.limit)} at ${clock(endOfTickMs(exact.tick))}${cover}`;
   return fresh ? `Exactly ${found}.` : `The sites were asked a moment ago, so try again in 10 s. The last exact value was ${found}.`;
 }

@@ -56,7 +56,7 @@ export function ValueNotices({ latest, status, rule }) {
   const who = latest.partial ? "No site that answered" : "No site";
   return html`
     <${Notice} look="UNCERTAIN" title="${who} has seen this key in the last ${duration(rule.window_ms)}">
-      <p>Check the spelling: capitals matter.${rule.where && html` Only records where <code>${rule.where}</code> count.`}</p>
+      <p>${latest.partial ? "Its records may all be at the other sites." : "Check the spelling: capitals matter."}${rule.where && html` Only records where <code>${rule.where}</code> count.`}</p>
     <//>
     ${lacking}
   `;

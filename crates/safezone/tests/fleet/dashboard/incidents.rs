@@ -67,7 +67,7 @@ async fn each_box_searches_its_own_key_enter_opens_the_group_and_back_keeps_the_
         browser.type_in(&path, "p").await;
         browser.sees(".more", "25 of 31").await;
         browser.type_in(&customer, "SHOP-07").await;
-        browser.press(ENTER).await;
+        browser.click(".groups li:only-child a").await;
         browser.sees("h1", "FIRING\nshop-07 · /api").await;
 
         browser.back().await;

@@ -6,6 +6,7 @@ mod coverage;
 mod explain;
 mod full_size;
 mod incidents;
+mod own_limits;
 mod storm;
 mod truth;
 

@@ -29,7 +29,7 @@ async fn start(settings: &str) -> (Cluster, Browser) {
     (cluster, browser)
 }
 
-async fn open(cluster: &Cluster, browser: &Browser, view: &str) {
+pub async fn open(cluster: &Cluster, browser: &Browser, view: &str) {
     browser.open("about:blank").await;
     browser.open(&format!("{}/#/{view}", cluster.url(COORDINATOR))).await;
 }
@@ -76,9 +76,32 @@ async fn nothing_looks_calm_while_a_page_waits_for_its_failing_site() {
     for (view, selector) in [("", ".open"), ("rules/each", ".groups"), ("sites/site-1", ".history")] {
         open(&cluster, &browser, view).await;
         browser.sees(selector, "OPEN").await;
+        if selector != ".history" {
+            browser.sees(&format!("{selector} a[href*=acme] .value"), "10.00 partial").await;
+        }
         assert_eq!(browser.count(".CALM").await, 0, "{view}");
     }
     assert_eq!(browser.errors().await, [""; 0]);
+}
+
+/// A real takeover is over too soon for a test to be sure of seeing it, so the page is given the answer of that time.
+#[tokio::test]
+async fn a_firing_rule_that_a_new_leader_has_yet_to_judge_is_unknown_and_not_new() {
+    let (cluster, browser) = start("").await;
+    post(&cluster, 1, record(5000)).await;
+    open(&cluster, &browser, "").await;
+    browser.sees("h1", "2 firing").await;
+    let unjudged = "void (window.fetch = ((real) => async (path, options) => {
+        const response = await real(path, options);
+        if (path !== 'v1/rules' || !response.ok) return response;
+        const answer = await response.json();
+        const rules = answer.rules.map((it) => ({ ...it, current: null, groups: null, last_change: it.current }));
+        return Response.json({ ...answer, rules });
+    })(window.fetch))";
+    browser.evaluate(unjudged).await;
+    browser.sees("h1", "2 unknown").await;
+    browser.sees("a.rule", "UNKNOWN\nwas firing").await;
+    browser.sees("main", "Those of 2 rules are not known now").await;
 }
 
 /// A calm rule has no cut for as long as its proof holds, and the change that a lost site causes names that old cut.
