@@ -4,6 +4,7 @@
 #![allow(clippy::cast_sign_loss, clippy::unwrap_used, reason = "a test makes its own data")]
 
 mod api;
+mod backtest_logs;
 mod basics;
 mod blind;
 mod changes;
@@ -39,8 +40,10 @@ mod rule_files;
 mod rule_language;
 mod scrape;
 mod security;
+mod shown;
 mod site;
 mod small_fleet;
+mod sources;
 mod stores;
 mod stragglers;
 mod testbed;

@@ -1,0 +1,91 @@
+//! A scraper that stops or dies, or that would read too seldom, beside one that does not.
+
+use std::process::{Child, Command, Stdio};
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use rustix::process::{Pid, Signal, kill_process};
+use safezone_lab::cluster::{Cluster, Node, Spec, wait_until};
+use serde_json::{Value, json};
+
+use crate::harness::BINARY;
+use crate::shown::until;
+
+const SITE: Node = Node::Site(0);
+const RULE: &str = "/v1/rules/r";
+
+async fn start(limit: &str) -> Result<Cluster> {
+    let config = format!(
+        "window = '8s'\nfields.c.type = 'string'\nrule = [{{ name = 'r', value = 'rate()', {limit} }}]"
+    );
+    Cluster::start(Spec::new(BINARY, config, 1)).await
+}
+
+/// Scrapes a new exporter that counts 100 a second.
+async fn scrape(cluster: &Cluster, flags: &[&str]) -> Result<Child> {
+    let (began, listener) = (Instant::now(), tokio::net::TcpListener::bind("127.0.0.1:0").await?);
+    let page = format!("http://{}/", listener.local_addr()?);
+    let count = async move || format!("n_total{{c=\"a\"}} {}\n", began.elapsed().as_millis() / 10);
+    tokio::spawn(axum::serve(listener, axum::Router::new().fallback(count)).into_future());
+    let mut command = Command::new(BINARY);
+    command.args(["scrape", &page, "--metric", "n_total", "--name", "a", "--url", cluster.url(SITE)]);
+    cluster.group().spawn(command.args(flags).stderr(Stdio::null()))
+}
+
+async fn until_listed(cluster: &Cluster, expected: Value) -> Result<Value> {
+    let listed = async || cluster.get(SITE, "/v1/sources").await.filter(|it| *it == expected);
+    wait_until(&format!("the sources are {expected}"), Duration::from_secs(60), listed).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_dead_scraper_is_waited_for_through_a_restart_until_it_is_retired() -> Result<()> {
+    let mut cluster = start("above = 1e6").await?;
+    let mut scraper = scrape(&cluster, &[]).await?;
+    until_listed(&cluster, json!({"a": "up"})).await?;
+    scraper.kill()?;
+    let file = cluster[SITE].entry.data.join("sources.json");
+    let is_saved = async || std::fs::read_to_string(&file).ok().filter(|it| it.contains("down"));
+    wait_until("the site has saved that it is down", Duration::from_secs(60), is_saved).await?;
+    cluster.restart(SITE).await?;
+    until_listed(&cluster, json!({"a": "down"})).await?;
+    until(&cluster, RULE, "/reason_code", "source_down").await?;
+
+    let retire = cluster.http().delete(format!("{}/v1/sources?source=a", cluster.url(SITE)));
+    retire.send().await?.error_for_status()?;
+    until(&cluster, RULE, "/status", "SAFE").await.map(drop)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_scraper_reads_as_often_as_the_window_needs_and_can_retire_itself() -> Result<()> {
+    let cluster = start("above = 50").await?;
+    let scraper = scrape(&cluster, &["--every", "5m", "--retire-on-stop"]).await?;
+    until(&cluster, RULE, "/status", "FIRING").await?;
+    kill_process(Pid::from_child(&scraper), Signal::TERM)?;
+    until_listed(&cluster, json!({})).await.map(drop)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_scraper_that_is_stopped_for_a_while_pages_for_no_low_total() -> Result<()> {
+    let try_with = async |by: &str, path: &str| {
+        // It is well once a tenth of its window has filled.
+        let cluster = start(&format!("below = 10, by = [{by}]")).await?;
+        let mut scraper = scrape(&cluster, &[]).await?;
+        let is_fed = async || {
+            cluster
+                .get(Node::Coordinator(0), "/v1/sites/site-0")
+                .await
+                .filter(|it| it["position"].as_u64() > Some(4))
+        };
+        wait_until("the site has had some batches", Duration::from_secs(60), is_fed).await?;
+        until(&cluster, path, "/status", "SAFE").await?;
+        let before = until(&cluster, "/v1/incidents", "/next", Value::Null).await?;
+        kill_process(Pid::from_child(&scraper), Signal::TERM)?;
+        until(&cluster, path, "/reason_code", "source_down").await?;
+        scraper.wait()?;
+        scrape(&cluster, &[]).await?;
+        until(&cluster, path, "/status", "SAFE").await?;
+        assert_eq!(until(&cluster, "/v1/incidents", "/next", Value::Null).await?["total"], before["total"]);
+        anyhow::Ok(())
+    };
+    tokio::try_join!(try_with("", RULE), try_with("'c'", "/v1/rules/r/group?c=a")).map(drop)
+}
