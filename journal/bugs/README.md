@@ -2,27 +2,44 @@
 
 One file for each: how it showed, its cause, the fix and its test. [What the fixes cost in all](../cost-of-the-fixes.md) has the traffic before and after. They were checked
 [from outside](../outside-check-of-every-promise.md) (again [after the redesigns](../outside-check-of-the-redesigns.md)) and by [sweeps](../sweeps-after-the-fixes.md) under [a stricter checker](../review-of-the-stricter-checker.md). A few [tests failed by chance](../tests-that-failed-by-chance.md).
-[Testers](../testers.md) then attacked the programs, and each fix that came of that.
-A name such as `bad_sector_stops_site`, given as a bug's reproduction or with how it showed, is that of a script of the outside review of `010f926`. Those scripts are not in this repository. Each file ends with the tests that are.
+[Testers](../testers.md) then attacked the programs, and each fix that came of that. [Others](../testers-of-ff81bee6.md) did so with `ff81bee6`.
+A name such as `bad_sector_stops_site`, given as a bug's reproduction or with how it showed, is that of a script of a tester or an outside review. Those scripts are not in this repository. Each file names the tests that are.
 
 ## Open
 
-- [A keyed rule has no status while its leader cannot keep up](keyed-rules-fall-behind-at-the-target.md)
-- [A large flood puts every calm customer in doubt while it lasts](flood-at-several-sites-doubts-all.md)
-- [A rule can be UNCERTAIN for a moment as a site on maintenance goes away](maintenance-is-briefly-uncertain.md)
+- [A backlog beyond its bounds drops pages](backlogs-drop-pages.md)
+- [A total that fires below a large limit outgrows the leader's book](count-below-a-large-limit-outgrows-the-book.md)
+- [A customer whose only site dies never pages](customer-of-a-dead-site-never-pages.md)
+- [The cut of a window with an offset names batches that did not count](cut-of-an-offset-window-names-batches-that-did-not-count.md)
 - [The page of a total can resolve while one of its culprits is dark](early-culprit-of-a-total-holds-no-page.md)
+- [A large flood puts every calm customer in doubt while it lasts](flood-at-several-sites-doubts-all.md)
+- [Held incidents of many sites stall the leader](held-incidents-of-many-sites-stall-the-leader.md)
+- [Importing one more alert can restart every wait](import-of-another-alert-restarts-every-wait.md)
+- [An imported `== 0` misses a counter that has always stood still](imported-alert-misses-a-counter-that-stands-still.md)
+- [An imported comparison with the past pages until there is a past](imported-surge-pages-everyone-for-a-whole-offset.md)
+- [An incident that opens with a storm waits in its backlog](incident-that-opens-with-a-storm-waits-in-it.md)
+- [A keyed rule has no status while its leader cannot keep up](keyed-rules-fall-behind-at-the-target.md)
+- [A body that ff81bee6 took gets 413](large-body-of-the-last-release-gets-413.md)
 - [On saturated cores with a slow disk, alerts and pages are late](late-on-saturated-cores.md)
 - [A rule whose keys change by tens of thousands at once is late, and has no status meanwhile](mass-change-is-slow-to-store.md)
+- [After a restore is mended, a key that `keep_firing_for` held is SAFE](mended-store-drops-a-key-that-keeps-firing.md)
+- [A new rule on a new field pages healthy customers](new-rule-on-a-new-field-pages-healthy-customers.md)
+- [No event ends an incident that is displaced](no-event-ends-a-displaced-incident.md)
 - [Rare seeds give a wrong page or status](rare-wrong-pages.md)
+- [A page whose request failed can come again after more than 1,000 others](repeats-past-a-thousand-ids.md)
+- [A restart on maintenance resolves a page, and pages again](restart-on-maintenance-resolves-and-pages-again.md)
+- [A rollback to a copy that was made while the site was unheard goes unnoticed](rollback-to-a-copy-made-while-unheard-is-safe.md)
+- [A clock that NTP slews quickly makes a site missing, or moves the fleet's time](slewing-clock-makes-a-healthy-site-missing.md)
+- [The second Alertmanager pages an ended incident again, and never resolves it](standby-alertmanager-pages-again-and-never-resolves.md)
+- [A start on a fast clock piles a site's records into one tick](start-on-a-fast-clock-piles-records-into-one-tick.md)
 - [On a narrow line, statuses are late after a takeover or a site's return](state-outgrows-the-line.md)
 - [A storm that meets a failover is late](storm-across-a-failover-is-late.md)
+- [An upgrade from 1a9b12ab restarts the wait of a rule with an `or`](upgrade-restarts-the-wait-of-a-rule-with-or.md)
 
 ## Limits
 
-Each has two worlds that look the same to the product, and need opposite answers.
+Each file argues that the product cannot tell two cases apart. They still harm users, so [the known issues](../../docs/known-issues.md) list those that give a wrong or late answer.
 
-- [A total that fires below a large limit outgrows the leader's book](count-below-a-large-limit-outgrows-the-book.md)
-- [A silent key waits two minutes for a missing site that has many keys](silent-key-waits-for-a-large-site.md)
 - [After a clone was believed, its site can be doubted for longer than is promised](doubt-after-a-duplicate-lasts-too-long.md)
 - [A window that is shortened to finer steps is UNCERTAIN for its new length](finer-steps-are-in-doubt.md)
 - [An alert that a restored store has forgotten can be SAFE if the sites do not remember it](forgotten-alert-that-no-site-remembers-is-safe.md)
@@ -30,44 +47,48 @@ Each has two worlds that look the same to the product, and need opposite answers
 - [A leader whose `POST` alone fails at a webhook is replaced late](leader-whose-posts-fail-is-replaced-late.md)
 - [A log format's last variable took in the rest of the line](log-format-last-variable-takes-the-rest.md)
 - [After a long outage of the coordinators, a value that crossed meanwhile is UNCERTAIN, and not pending](long-outage-doubts-a-new-wait.md)
+- [A silent key waits two minutes for a missing site that has many keys](silent-key-waits-for-a-large-site.md)
 - [A webhook that takes over a second no longer gets one page at a time](slow-webhook-gets-several-requests.md)
 - [`tail` sends a log again if an edit has left nothing of its lines](tail-resends-a-rewritten-log.md)
 - [After a flood and two quick edits, a rule is UNCERTAIN for too long](two-edits-prolong-the-doubt-after-a-flood.md)
 
 ## Fixed
 
-- [A partial finding can be 0.1 s late after most sites return](partial-finding-is-late-after-a-return.md)
-- [A key can be late just after another rule is edited](key-is-late-after-an-edit.md)
-- [Single keys are late after a failover under packet loss](keys-are-late-after-a-failover-under-loss.md)
-- [Thousands of sites overload the simulated leader](thousands-of-sites-overload-the-leader.md)
-- [After a cold start in a flood, a watched key that crosses is UNCERTAIN until it fires](cold-start-in-a-flood-doubts-watched-keys.md)
-- [After every coordinator restarts with a long history, the first answers can be late](cold-start-with-a-long-history-is-late.md)
-- [A takeover soon after a flood puts old keys in doubt](takeover-after-a-flood-doubts-old-keys.md)
-- [An outage that began around a takeover or an edit was not paged while a site was missing](outage-around-a-takeover-is-not-paged.md)
-- [A failure elsewhere can page nobody while an incident waits for its site](failure-elsewhere-is-swallowed.md)
-- [One frame of a site's stream could take a gigabyte at the leader](frame-can-claim-much-memory.md)
+Where a fix left a case open, the known issues list that too.
+
+- [An accepted loss hid later damage to older segments](accepted-loss-hides-later-damage.md)
 - [An incident pages Alertmanager again if etcd is lost a second time](adopted-id-is-lost-with-etcd.md)
-- [An edit and then a takeover can page a webhook again](edit-and-takeover-repeat-a-page.md)
+- [A cluster of Alertmanagers pages again after each resolution](alertmanager-replicas-page-again-after-each-resolution.md)
+- [Alertmanager calls a live page resolved 15 minutes after the coordinators are lost](alertmanager-resolves-pages-of-lost-coordinators.md)
+- [A page that Alertmanager takes just before it stops reaches nobody](alertmanager-restart-loses-a-fresh-page.md)
 - [A restart of Alertmanager just after a resolution swallowed it, and the next page too](alertmanager-restart-swallows-next-page.md)
 - [After Alertmanager had stalled, a finished alert stayed firing there and hid the next incident](alertmanager-stall-stops-corrections.md)
 - [A customer's page resolved when the last of its requests began to fail](all-failing-customer-is-safe.md)
+- [Some answers hid what they lacked](answers-hide-what-they-lack.md)
 - [An Arrow decimal matched no category, and made a key of its own](arrow-decimal-is-other.md)
+- [Arrow dropped a nested field beside a dotted one](arrow-drops-a-nested-field-beside-a-dotted-one.md)
 - [`audit` vouched for the SAFE of a silent key that may have been forgotten too soon](audit-accepts-a-key-forgotten-too-soon.md)
 - [`audit` called a true alert forged if a site had lost an old segment](audit-accuses-a-true-alert-over-a-lost-segment.md)
+- [`audit` called a true cut of regions false](audit-calls-a-true-cut-of-regions-false.md)
 - [`audit` could neither confirm nor contradict the SAFE of a forgotten key](audit-cannot-judge-a-forgotten-key.md)
 - [`audit` called the recovery of a forgotten key forged](audit-contradicts-a-forgotten-key.md)
 - [`audit` called the end of a region's alert forged](audit-contradicts-ended-group.md)
 - [`audit` could be refused while the store lacked an edit](audit-is-refused-while-the-store-is-behind.md)
+- [A site with a fast clock cannot be audited](audit-pass-fails-at-a-site-with-a-fast-clock.md)
+- [A backlog counted in a burn rate's short window](backlog-counts-in-the-short-window-of-a-burn-rate.md)
 - [A backtest reported broken promises for a rule that is grouped by site](backtest-accuses-a-rule-by-site.md)
 - [`backtest` called a rule SAFE that could see nothing](backtest-blind-rule-is-safe.md)
 - [One site without keys excused any doubt in `backtest`'s checker](backtest-checker-excuses-too-much.md)
 - [In `backtest`'s checker, the right reason in one region excused a wrong one in another](backtest-checker-mixes-regions.md)
+- [`backtest` refused a file for one cut line, and hid early incidents](backtest-loses-a-file-or-an-early-incident.md)
+- [`backtest` misdated a log that begins in the repeated hour](backtest-misdates-a-log-that-begins-in-the-repeated-hour.md)
 - [One line from the future made `backtest` leave out the rest of a log](backtest-one-future-line-drops-the-rest.md)
 - [In `backtest`, the rivals forgot that a rule fires when it had no value for a moment](backtest-rivals-forget-an-alert-in-a-lull.md)
 - [A backup from before a rollback passed for intact, and resolved a later incident](backup-from-before-a-rollback.md)
 - [A resolution that was waiting in a backup ended a later incident](backup-repeats-a-resolution.md)
 - [A resolution that was waiting in a backup closed a page while its rule was UNCERTAIN](backup-resolves-while-uncertain.md)
 - [A mistake in one file of the credentials kept a revoked site in](bad-file-blocks-revocation.md)
+- [A bad first record lost every indented one after it](bad-first-record-rejects-all-indented-ones.md)
 - [A site never starts again after a bad sector](bad-sector-stops-site.md)
 - [A site stamps a batch with a tick that had ended](batch-stamped-early.md)
 - [A page resolved when its rule went blind while a site was missing](blind-partial-page-resolves.md)
@@ -78,6 +99,7 @@ Each has two worlds that look the same to the product, and need opposite answers
 - [While one site took no records, a second incident paged nobody](blocked-site-swallows-next-page.md)
 - [Two edits in a row forget a silent key that had no room](borrowed-table-forgets-a-silent-key.md)
 - [A clone that ran just after a link was reset leaves its rules in doubt](brief-clone-is-doubted-for-a-window.md)
+- [Some bulk work was done outside the budget of the leader's step](bulk-work-escapes-the-steps-budget.md)
 - [A burn rate paged nobody while part of its window was unknown](burn-rate-is-mute-over-part-of-its-window.md)
 - [Calm keys were UNCERTAIN for a moment when a flooded rule stopped firing](calm-key-is-doubted-as-its-rule-stops-firing.md)
 - [A calm key kept a reason that was over, or was another region's](calm-key-keeps-a-stale-reason.md)
@@ -86,6 +108,7 @@ Each has two worlds that look the same to the product, and need opposite answers
 - [The warning that a certificate would end resolved when it did](certificate-alert-ends-too.md)
 - [The outside check takes the end of a joined alert for the end of the next incident](check-confuses-a-joined-alert-with-the-next.md)
 - [The outside check missed a partial finding that was paged beside its open alert](check-misses-a-joined-partial-finding.md)
+- [`checked_through_tick` named a tick at which nobody had checked the rule](checked-through-tick-overstates-the-evidence.md)
 - [The simulator's checker failed runs that kept every promise](checker-asks-too-much.md)
 - [The simulator's checker passed runs in which clients got a wrong answer](checker-excuses-wrong-answers.md)
 - [The checker forbade a resolution for a new `by` that had since been undone](checker-misses-a-new-by-that-was-undone.md)
@@ -98,33 +121,46 @@ Each has two worlds that look the same to the product, and need opposite answers
 - [A clone keeps a site on an old disk from getting its new log id, which prolongs the doubt](clone-delays-a-new-log-id.md)
 - [A clone's records are left out in silence once the real site restarts](clone-forks-the-log.md)
 - [A key that had not been watched was SAFE after a cold start](cold-start-calls-unwatched-key-safe.md)
+- [After a cold start in a flood, a watched key that crosses is UNCERTAIN until it fires](cold-start-in-a-flood-doubts-watched-keys.md)
+- [After every coordinator restarts with a long history, the first answers can be late](cold-start-with-a-long-history-is-late.md)
 - [A token that was commented out stayed good](commented-out-token-stays-good.md)
 - [A commoner name passes for a rename, and made-up names hide one](commoner-name-passes-for-a-rename.md)
 - [A batch that could never be taken was told to try again](compressed-batch-gets-429-for-ever.md)
+- [A clean restart of the coordinators pages a webhook again](coordinator-restart-pages-a-webhook-again.md)
 - [A keyed rule is UNCERTAIN for a moment when the leader loses its direct links as a site is added](crowd-is-doubted-on-dead-links.md)
 - [Crowds on the calls that take no turns delayed statuses and pages](crowds-that-take-no-turn.md)
+- [The cure for a full etcd freed nothing](cure-for-a-full-etcd-does-not-last.md)
 - [A formula that is not linear blamed the wrong sites](curved-formula-blames-wrongly.md)
 - [A keyed rule's cut lacks batches after an upgrade and three edits](cut-lacks-batches-after-an-upgrade.md)
 - [A key's cut named batches that its value left out](cut-names-uncounted-batches.md)
 - [A cut of no site outlasted the return of most sites](cut-of-no-site-outlasts-a-return.md)
 - [After three edits, a keyed rule's cut left out batches that its value counted](cut-omits-batches-after-edits.md)
+- [A site whose `rules.toml` was cut short deleted its log](cut-rules-file-deletes-the-log.md)
 - [A partial finding waited for a site of which neither process was believed](cut-waits-for-a-site-that-runs-twice.md)
 - [A store that was damaged among its notes aborted the coordinator with a panic](damaged-notes-panic.md)
 - [The test of a store with damaged notes failed now and then](damaged-notes-test-fails-by-chance.md)
 - [Behind a proxy, the dashboard showed no group's value](dashboard-403-behind-proxy.md)
 - [Under `resolve_on_partial`, the dashboard showed CALM while a page was open](dashboard-calm-with-open-page.md)
 - [The dashboard's strip was once measured as green over an outage](dashboard-first-frame-is-green.md)
+- [The dashboard misled in eight ways](dashboard-misleads-in-eight-ways.md)
 - [The dashboard painted a time with no coordinator green](dashboard-paints-outage-safe.md)
+- [A dead bystander holds a page for good](dead-bystander-holds-a-page-for-good.md)
+- [A decimal comma split a number into the next column](decimal-comma-splits-into-the-next-column.md)
+- [A default of 0 holds back a silent key's page](default-of-zero-holds-back-a-silent-keys-page.md)
 - [A rule grouped by a field such as `3ds` never reached Alertmanager](digit-field-never-pages.md)
 - [A page for a drop in traffic resolved when the outage became total](drop-to-nothing-resolves.md)
 - [A dropped field can look just like errors that have ended](dropped-field-looks-like-ended-errors.md)
 - [A page could stay open at a webhook for good, after a long stop, a failover and a flood](dropped-resolution-passes-for-delivered.md)
+- [A dry run removed a table](dry-run-removes-a-table.md)
+- [Dry runs of tables took any amount of memory](dry-runs-of-tables-take-unbounded-memory.md)
+- [An edit and then a takeover can page a webhook again](edit-and-takeover-repeat-a-page.md)
 - [The checker asked for the page of an alert that an edit had ended before anyone could page](edit-at-a-takeover-overtakes-a-page.md)
 - [A harmless edit throws away a day's sums](edit-drops-long-window.md)
 - [An edit of `where` makes a silent customer SAFE](edit-forgets-silent-key.md)
 - [An edit in the last seconds of a key's wait can start that wait again](edit-near-the-end-of-a-wait-restarts-it.md)
 - [Listing the value that fails as "other" resolves its page](edit-of-a-by-field-resolves-page.md)
 - [An edit of a setting put thousands of firing keys in doubt for a moment](edit-of-a-setting-doubts-firing-keys.md)
+- [An edit resolves a page while its site is away](edit-resolves-a-low-total-while-its-site-is-away.md)
 - [An edit of a limit can resolve a page on a cut from before the edit](edit-resolves-on-an-older-cut.md)
 - [An edit resolves a page while a site is missing](edit-resolves-partial-page.md)
 - [Quick edits of labels during a flood make a watched key UNCERTAIN for a moment](edits-in-a-flood-doubt-a-watched-key.md)
@@ -139,12 +175,18 @@ Each has two worlds that look the same to the product, and need opposite answers
 - [Epochs went backward when everything had forgotten the term, and a clock was behind](epoch-goes-back-on-a-slow-clock.md)
 - [The estimate could be stale without bound](estimate-is-stale-for-good.md)
 - [A coordinator with credentials could talk to etcd in the clear](etcd-in-clear-under-credentials.md)
+- [A restore by the runbook split etcd into three stores](etcd-restore-by-the-runbook-splits-the-store.md)
 - [Each coordinator left one more watch open at each member of etcd every 10 s](etcd-watches-pile-up.md)
+- [The metric of etcd's certificate stayed old after a renewal](etcds-expiry-metric-stays-old.md)
+- [A paced storm holds a short incident's end for a second minute](every-minute-holds-a-recovery-past-its-minute.md)
 - [With a whole region missing, the evidence was 57 years old](evidence-is-57-years-old.md)
 - [A site whose certificate has ended takes no records, and its rules stay SAFE](expired-site-stays-safe.md)
+- [`explain` divided a shortened rate by the whole window](explain-divides-a-shortened-rate-by-the-whole-window.md)
 - [After a renewal that failed, `certs list` showed dates that no certificate had](failed-renew-shows-new-dates.md)
 - [A page that failed could be tried again without any pause, and hold up its rule for good](failing-page-is-tried-without-a-pause.md)
+- [A failure elsewhere can page nobody while an incident waits for its site](failure-elsewhere-is-swallowed.md)
 - [One site's large updates could stop each leader in turn](fetched-parts-stop-the-leader.md)
+- [A string that was edited into a category was misread from the log](field-edited-to-a-category-misreads-the-log.md)
 - [A flood of firing keys delayed other rules' pages](firing-flood-delays-other-pages.md)
 - [A flood of one rule's pages made other rules' pages vanish](firing-flood-loses-other-pages.md)
 - [Made-up keys make every site drop its link until a restart](firing-names-cut-every-link.md)
@@ -153,16 +195,22 @@ Each has two worlds that look the same to the product, and need opposite answers
 - [A flood in waves made hundreds of its site's old customers fire late](flood-in-waves-takes-the-names-of-old-keys.md)
 - [A flood that fails in waves kept old customers of its site from firing](flood-in-waves-takes-the-room-of-old-keys.md)
 - [A healthy key is paged for silence when its traffic moves to a full site](flood-pages-a-healthy-key.md)
+- [After a restart or an edit, a flood took the room of listed keys](flood-takes-the-room-of-listed-keys-after-a-restart.md)
 - [After the store went back, an alert could fire before its `for` was over](for-goes-on-over-a-forgotten-dip.md)
+- [A wait runs through a dip beside a site that was lost with the leader](for-runs-through-a-dip-beside-a-site-lost-with-the-leader.md)
 - [A confirmed edit was lost when the store forgot a claim](forgotten-claim-loses-a-leave.md)
 - [A duplicate that had long gone put its site in doubt again after the store went backward](forgotten-duplicate-is-doubted-again.md)
 - [The partial page of a silent key stayed open after the key was forgotten](forgotten-key-keeps-its-partial-page.md)
 - [A page that a restored store had forgotten lapsed in Alertmanager during its incident](forgotten-page-lapses.md)
+- [Four fresh seeds were late](four-untraced-late-seeds.md)
+- [One frame of a site's stream could take a gigabyte at the leader](frame-can-claim-much-memory.md)
 - [Under waves of made-up keys, the coordinator's memory never stopped rising](freed-memory-is-kept.md)
+- [A storm just before a takeover holds back every rule's pages](fresh-storm-blocks-a-webhook.md)
 - [A fresh event stream left out a rule that had just been edited](fresh-stream-after-edit-omits-rule.md)
 - [During a mass change, a fresh stream began with the rule's old SAFE](fresh-stream-begins-with-an-old-safe.md)
 - [A fresh event stream left out groups that fire, just after a takeover](fresh-stream-omits-firing-groups.md)
 - [A site never recovers from a full Btrfs disk](full-btrfs-wedges-site.md)
+- [A full disk and a restart made a site drop its checkpoint](full-disk-and-restart-forget-a-silent-key.md)
 - [A key's page resolves when its failures move to a full site](full-site-resolves-page.md)
 - [The fuzz targets do not compile](fuzz-targets-compile.md)
 - [After a gap in the history, a new leader could tell Alertmanager of a finished incident as new](gap-pages-a-finished-incident.md)
@@ -182,21 +230,42 @@ Each has two worlds that look the same to the product, and need opposite answers
 - [Waiting for links that heal made a partial finding late](healing-links-delay-a-partial-finding.md)
 - [Links that healed one by one paged for what was never across](healing-links-page.md)
 - [A customer with no errors made its rule UNCERTAIN, and paged](healthy-group-with-no-value-pages.md)
+- [Heavy weights made a sum overflow, and a firing rule was SAFE](heavy-weights-wrap-a-sum-and-the-rule-is-safe.md)
 - [Recoveries that the history had forgotten were never paged](history-overtakes-the-pager.md)
+- [Hovering beside a missing culprit pages again and again](hovering-beside-a-missing-culprit-pages-again-and-again.md)
 - [A formula that rises and falls with its failures blamed a site by chance](humped-formula-blames-by-chance.md)
 - [For a moment, a cut trusts the wrong one of two processes of a site](hung-site-is-seen-late-beside-its-clone.md)
 - [Keyed rules that match nothing make another rule's storm late](idle-rules-slow-a-storm.md)
+- [An imported `and` lost its smaller limit](imported-and-rounds-away-its-smaller-limit.md)
+- [A bucket with a long or tiny bound was left out](imported-bucket-with-a-long-bound-is-left-out.md)
+- [A counter named `X_sum` never counted for an imported alert](imported-counter-named-sum-never-counts.md)
+- [An imported least count kept a page open](imported-least-count-keeps-a-page-open.md)
+- [An imported least count moved to the shorter window](imported-least-count-moves-to-the-shorter-window.md)
+- [An alert on `job` missed series that had a `job` of their own](imported-matcher-misses-a-series-with-its-own-job.md)
+- [An alert on a label that only failures have never resolved](imported-matcher-on-an-errors-label-never-resolves.md)
+- [Division by zero kept an imported alert from firing](imported-or-does-not-fire-while-one-side-has-no-data.md)
+- [An imported page had other labels and words](imported-page-has-other-labels-and-words.md)
+- [An imported quantile fired at the histogram's highest bound](imported-quantile-fires-at-the-top-bound.md)
+- [An imported quantile's value was capped](imported-quantile-pages-with-a-capped-value.md)
+- [An imported share left out the series that lacked its label](imported-ratio-leaves-out-series-without-the-label.md)
+- [An imported ratio lost its `or vector(0)`](imported-ratio-loses-its-or-vector-zero.md)
 - [An incident that fell wholly inside a gap in the history was not paged](incident-inside-a-gap-is-not-paged.md)
+- [A jammed site holds up a lone coordinator that starts on a wrong clock](jammed-site-holds-up-the-clock.md)
 - [After the store went back, an alert could recover before its `keep_firing_for` was over](keep-firing-ends-early-after-a-rollback.md)
 - [`resolve_on_partial` skipped `keep_firing_for` when the failing site returned](keep-firing-skipped-on-return.md)
 - [Under `?key=body`, a retry that was compressed anew counted twice](key-body-gzip-retry-counts-twice.md)
 - [A recovered key's epoch goes back once its recovery has left the history](key-epoch-goes-back.md)
 - [A key was UNCERTAIN in one region because another region did not watch it](key-is-doubted-for-another-region.md)
+- [A key can be late just after another rule is edited](key-is-late-after-an-edit.md)
 - [With `forget_after = "0s"`, a silent key fired for ever](key-is-never-forgotten-after-0s.md)
 - [A key that the leader had let go was answered as UNCERTAIN long after its site was back](key-that-was-let-go-stays-uncertain.md)
+- [A key with a row was never shown as pending or recovering](key-with-a-row-is-never-pending.md)
+- [Single keys are late after a failover under packet loss](keys-are-late-after-a-failover-under-loss.md)
 - [A keyed rule was late when the leader had just been cut off from its sites](keys-recovery-is-late-after-an-edit-and-a-stall.md)
 - [Labelling a site that was down resolved its ticket](label-closes-missing-ticket.md)
 - [A large backlog of pages was thrown away at a failover](large-backlog-is-thrown-away.md)
+- [A large table stopped every leader in turn](large-table-stops-every-leader.md)
+- [Shippers with large batches cut each other off for ever](large-uploads-cut-each-other-off-for-ever.md)
 - [What a site said of its sums was lost if the report came late](late-report-loses-its-caveats.md)
 - [After a restore, a site that came back late could make an alert fire again](late-witness-revives-a-judged-alert.md)
 - [A leader that alone could not reach Alertmanager kept its place, and nobody was paged](leader-cannot-reach-receivers.md)
@@ -206,6 +275,7 @@ Each has two worlds that look the same to the product, and need opposite answers
 - [One false report keeps a site missing after it has been mended](liar-locks-out-its-successor.md)
 - [One site holds every rule at 503, and is never named](liar-never-missing.md)
 - [A site that never sends its large updates holds a rule at 503 again and again](liar-returns-to-hold-the-rule-again.md)
+- [A limited token could not audit, and audits showed tokens to sites](limited-token-cannot-audit.md)
 - [Listing the value that was "other" muted a rule for silent keys](listing-other-mutes-silence-rule.md)
 - [A log format that ended in `$server_name` cut a regular expression short](log-format-cuts-regex-server-name.md)
 - [A log format with commas cut nginx's list of upstreams in two](log-format-splits-upstream-list.md)
@@ -225,28 +295,37 @@ Each has two worlds that look the same to the product, and need opposite answers
 - [A longer window paged for every healthy key of a total that fires `below`](longer-window-pages-keys.md)
 - [After the store lost one edit, no rule fired until an administrator acted](lost-edit-doubts-every-rule.md)
 - [A restore that lacked a label left a page open at a webhook](lost-label-strands-webhook-page.md)
+- [A lost store forgot to name an accepted loss](lost-store-forgets-to-name-an-accepted-loss.md)
 - [After the store is lost, the pages that were open stay open at a webhook](lost-store-strands-webhook-pages.md)
 - [A region that was away for maintenance kept its rule from being FIRING](maintenance-hides-rules-firing.md)
+- [A rule can be UNCERTAIN for a moment as a site on maintenance goes away](maintenance-is-briefly-uncertain.md)
+- [A maintenance runs by the leader's wall clock](maintenance-runs-by-the-leaders-wall-clock.md)
 - [The 257th edit of a store that was behind acted as `store confirm`](many-edits-confirm-a-lost-store.md)
 - [While tens of thousands of one rule's keys change at once, no rule has a status](mass-change-holds-up-other-rules.md)
 - [After a mass recovery, tens of thousands of pages stayed open](mass-recovery-stays-open.md)
 - [Mending a renamed field resolves the page](mending-a-rename-resolves-the-page.md)
+- [`/metrics` repeated series during a switch](metrics-repeat-series-during-a-switch.md)
 - [A missing site closed a rule's ticket as over](missing-site-closes-rules-ticket.md)
 - [A missing site kept a blind rule from getting its ticket](missing-site-hides-blind-rule.md)
 - [While a site was missing, keys that were long gone piled up](missing-site-keeps-dead-keys.md)
 - [When the site with the keys is missing, a healthy one is accused of lacking a field](missing-site-with-the-keys-opens-rule-ticket.md)
+- [A rule whose table does not exist is SAFE](missing-table-is-safe.md)
 - [The pager's model of Alertmanager accused an alert that truly fired](model-of-alertmanager-miscounts-incidents.md)
 - [Keeping one more decimal place paged for a short burst](more-decimals-page-falsely.md)
 - [A page resolves if its failure has moved to a site that is lost together with the leader](moved-failure-resolves-with-the-leader.md)
+- [A namespace's token removed another team's rules](namespace-token-removes-another-teams-rules.md)
 - [Listing one more value of a category pages on steady traffic](new-category-value-pages.md)
 - [A site on an empty disk pages for a total that fires `below`](new-disk-pages-a-total-that-fires-below.md)
 - [An everyday edit pages for every customer](new-field-pages-everyone.md)
 - [A new keyed rule that fires `below` paged for every customer](new-keyed-rule-pages-all.md)
 - [A new leader gives up keys that fire, if they do not fit into one query](new-leader-gives-up-keys-that-fire.md)
+- [A new site read records by its old seed file](new-site-reads-records-by-its-old-seed-file.md)
 - [On an empty store, the second leader called a firing alert SAFE and resolved its page](new-store-second-leader-resolves.md)
 - [On an empty or old store, sites dropped their sums, and a forgotten site's page resolved](new-store-wipes-rules.md)
+- [A new rule for a change either way pages on steady traffic](new-two-sided-rule-pages-on-steady-traffic.md)
 - [The repeat of an edit that changed nothing undoes another's edit](no-op-edit-undoes-another.md)
 - [With no rules, a new leader is never ready](no-rules-no-lease.md)
+- [A node without a list of tokens did not start](node-without-token-hashes-does-not-start.md)
 - [A group that an edit had ended stayed on show as SAFE](old-group-stays-safe.md)
 - [Sites of an earlier release follow a store that has lost edits](old-sites-follow-an-old-store.md)
 - [Sites of an earlier release took old rules from a backup of their own term](old-sites-lose-rules-in-their-own-term.md)
@@ -255,20 +334,30 @@ Each has two worlds that look the same to the product, and need opposite answers
 - [Every customer is UNCERTAIN for two minutes after a short flood](one-flood-doubts-for-two-minutes.md)
 - [One record makes a site drop the rest of its batch, and nothing counts it](one-record-drops-a-batch.md)
 - [One site could page on-call with a reminder that it had made up](one-site-forges-a-reminder.md)
+- [One slow clock sets a new fleet's time for good](one-slow-clock-sets-a-new-fleets-time-for-good.md)
 - [Going from one coordinator to three during an incident left its page open at a webhook](one-to-three-strands-webhook-page.md)
+- [Anyone who could reach a port could fill its connections](open-ports.md)
 - [An OTLP backlog counted as new if its records had only an observed time](otlp-backlog-counts-as-new.md)
 - [OTLP in JSON lost or changed records that protobuf did not](otlp-json-differs.md)
+- [An outage that begins around a takeover or an edit is not paged while a site is missing](outage-around-a-takeover-is-not-paged.md)
+- [A short overload of the sites' paths fed itself](overload-feeds-itself.md)
+- [A batch that was too large got another batch's acknowledgement](oversized-batch-of-another-digest-is-acknowledged.md)
 - [Alertmanager did not get a rule's own annotation named `dashboard`](own-annotation-is-overwritten.md)
 - [A grouped rule's own partial finding could be untrue for a moment](own-finding-comes-before-its-keys.md)
 - [A keyed rule's own partial finding left out the keys that are not watched](own-finding-leaves-out-unwatched-keys.md)
 - [For a formula over one test, a page counted the successes as failures](page-counts-successes-as-failures.md)
+- [A page names a site that is back, and a resolution speaks of a wait](page-has-stale-words.md)
+- [A page outlives its rule's last site](page-outlives-its-rules-last-site.md)
 - [A page can resolve with no cut while the store lacks an edit](page-resolves-while-the-store-is-behind.md)
 - [Other rules' pages were late if the leader was lost in a flood](pages-are-late-in-a-flood.md)
 - [A long storm grew each member of etcd by 1 GiB an hour](pages-note-fills-etcds-memory.md)
+- [A partial finding can be a few tenths of a second late after sites return, or after a takeover](partial-finding-is-late-after-a-return.md)
 - [After two failovers in a row, a partial finding paged before its `for` was over](partial-finding-pages-early.md)
+- [A flood that was long over had used up a site's reserve](past-flood-uses-up-the-reserve-for-good.md)
 - [Keys that fit into a query do not fit with their past ticks](past-ticks-overfill-a-query.md)
 - [A coordinator that woke from a pause paged for a rate of 0](pause-pages-for-no-data.md)
 - [A leader whose own reads were slow could page after a pause in which it was replaced](paused-leader-with-slow-reads-pages.md)
+- [A paused standby kept a hole in its charts](paused-standby-keeps-a-hole-in-its-charts.md)
 - [A query that overtook the names of its keys was dropped](query-overtakes-its-names.md)
 - [Raising `max_groups` made a failing key SAFE until the next heartbeat](raised-bound-is-safe-until-the-next-heartbeat.md)
 - [Raising `max_groups` makes silent keys SAFE](raised-bound-loses-silent-keys.md)
@@ -278,12 +367,11 @@ Each has two worlds that look the same to the product, and need opposite answers
 - [Readers that took no answers exhausted the leader's memory](readers-exhaust-memory.md)
 - [A crowd of readers had each leader in turn replaced](readers-stop-the-leader.md)
 - [`/readyz` was 200 while every status got 503](ready-without-the-store.md)
+- [Turning paging on again pages every incident from while it was off](receivers-off-then-on-replay-old-incidents.md)
 - [An alert that a restored store had forgotten could still be SAFE](recent-backup-calls-a-firing-alert-safe.md)
 - [After a takeover, a recovery reached Alertmanager a second later than it could](recovery-waits-for-a-second-listing.md)
 - [A batch that was refused counted after the site's restart](refused-batch-counts-after-restart.md)
 - [One page that a webhook refused held up all others for good](refused-page-blocks-all.md)
-- [After a takeover in a storm, a repeat could come after its id had left the last 1,000](repeats-outrun-the-last-thousand-ids.md)
-- [A customer's resolution waited at a webhook behind a flood of its rule](resolution-waits-behind-a-flood.md)
 - [Short lists of unwatched keys took the room of a long one](regions-lists-crowd-out-a-flood.md)
 - [A site that reported often could reject 0.25% of its records with no ticket](rejected-ticket-needs-more.md)
 - [A site whose disk hangs is not seen to run beside its clone](relay-drops-the-sign-of-life.md)
@@ -296,25 +384,39 @@ Each has two worlds that look the same to the product, and need opposite answers
 - [A renamed rule pages for a key that had long been silent](renamed-rule-pages-for-old-silent-key.md)
 - [A repeat of an acknowledged batch was refused for its body](repeat-is-refused-for-its-body.md)
 - [A repeated `rules apply` silently undid another's edit](repeated-apply-undoes-edit.md)
+- [A repeated edit was refused although it had been made](repeated-edit-is-refused-though-it-was-made.md)
 - [Orders that are sent again jam a narrow line, and healthy sites are then missing](repeated-orders-jam-a-narrow-line.md)
+- [A key that came twice kept the fields under its first value](repeated-parent-key-keeps-its-first-children.md)
+- [After a takeover in a storm, a repeat can come after its id has left the last 1,000](repeats-outrun-the-last-thousand-ids.md)
 - [Several flooded rules make a report that the coordinator must refuse](report-outgrows-its-link.md)
+- [A customer's resolution can wait at a webhook behind a flood of its rule](resolution-waits-behind-a-flood.md)
 - [Made-up keys filled the leader's memory with resolved alerts](resolved-alerts-pile-up.md)
+- [A restart hides that input was stamped on a slow guess](restart-after-a-slow-guess-loses-input-and-is-safe.md)
 - [A restart after a flood leaves every customer UNCERTAIN](restart-after-flood-doubts-all.md)
 - [A restart, or 2 s without a leader, dropped a resolution that was waiting](restart-drops-a-waiting-resolution.md)
 - [A restart on a full disk resolves pages](restart-ends-blocked-input.md)
 - [A customer that is down turns SAFE after a restart that follows an edit](restart-forgets-silent-key.md)
+- [A site forgot a source that was down](restart-forgets-that-an-exporter-is-down.md)
 - [After a restart, a page waits for a healthy site](restart-holds-a-page-for-a-healthy-site.md)
 - [A short restart of one site pages for a total that fires `below`](restart-pages-a-total-that-fires-below.md)
 - [`status --check` passed for a site with no input, after its restart](restart-passes-for-input.md)
 - [A site's restart left a failing customer SAFE for up to a minute past its deadline](restart-puts-off-a-slow-alert.md)
+- [A takeover put off an announced switch by a whole `for`](restart-puts-off-an-announced-switch.md)
 - [A restart of Alertmanager resolved a group whose incident went on](restart-resolves-group-that-fires.md)
 - [A restart of Alertmanager can resolve a group in which a slower fleet still fires](restart-resolves-slower-fleets-group.md)
 - [A restart brings back a key that had been forgotten](restart-revives-forgotten-key.md)
 - [A finding can be late if the majority returns with a coordinator that cannot read the store](restart-without-the-store-delays-the-majority.md)
 - [A site that restarted while nobody led was called missing, and its rule was late](restarted-site-is-missing-under-two-leaders.md)
 - [A site that turns half of its records away can make its rules UNCERTAIN when it restarts](restarted-site-is-mostly-late-at-one-half.md)
+- [A restore made a replaced version of a rule decide again](restore-brings-back-a-replaced-rule.md)
+- [A restore brought back a removed namespace](restore-brings-back-removed-namespace.md)
+- [A restore left out the tables, and nothing noticed](restore-by-the-runbook-leaves-out-tables.md)
 - [After a lost store was mended, a key that had fired was answered as SAFE](restore-calls-firing-key-safe.md)
+- [A restore forgot the retired sites](restore-forgets-retired-sites.md)
+- [A restored store was SAFE over sites that had been replaced](restore-is-safe-over-sites-that-were-replaced.md)
+- [An incident that goes on through a restore gets a second page in Alertmanager](restore-pages-a-continuing-incident-again.md)
 - [After a restore, Alertmanager is told that a long-finished incident fires](restore-pages-alertmanager-for-old-incident.md)
+- [The saved rules and table refused each other after a restore](restore-refuses-saved-files-after-a-column-is-renamed.md)
 - [The saved rules could not mend a store that had `by` in another order](restore-reorders-by.md)
 - [After a restore of the store, an incident that was going on was SAFE, and its page resolved](restore-resolves-a-firing-page.md)
 - [A backup from during an incident makes the finished alert fire again](restore-revives-finished-alert.md)
@@ -326,42 +428,75 @@ Each has two worlds that look the same to the product, and need opposite answers
 - [A new leader leaves out a site that had just come back](returned-site-is-still-marked-silent.md)
 - [A key fired again on an older cut when its region lost its only site and got it back](returned-site-pages-on-an-older-cut.md)
 - [A returning site paged for a key that had been forgotten](returning-site-revives-forgotten-key.md)
+- [Withdrawn credentials came back, and a renewal replaced an ingest token](revocation-has-gaps.md)
 - [A revoked coordinator is shown the new admin token, and a revoked etcd is trusted](revoked-coordinator-gets-new-token.md)
 - [A coordinator trusts a member of etcd that has been revoked](revoked-etcd-is-trusted.md)
+- [A revoked or expired intermediate authority stayed trusted](revoked-intermediate-stays-trusted.md)
 - [Rolling a coordinator back resolved the pages of every rule with `for`](rollback-resolves-pages.md)
+- [A webhook that one leader lacks keeps its page open for good](rolling-in-a-webhook-strands-its-page.md)
+- [A rolling restart hid a crossing for as long as it lasted](rolling-restart-hides-a-crossing.md)
 - [A grouped rule's own FIRING can name a cut on which no key is across](rule-fires-on-a-cut-with-no-key-across.md)
 - [A site that restarted while its answer was being fetched held up a keyed rule for 10 s](rule-is-filling-after-an-edit-and-restarts.md)
 - [A keyed rule's own SAFE can name a cut on which a key is across](rule-is-safe-on-a-cut-with-a-key-across.md)
+- [`rules test` fired a key whose only record had the weight 0](rules-test-fires-a-key-of-weight-zero.md)
 - [`rules test` gave its sites no name](rules-test-has-no-site-name.md)
 - [`rules test` passed a rule that could see nothing](rules-test-passes-blind-rule.md)
+- [`rules test` let a key recover while its rule was blind](rules-test-resolves-a-key-while-its-rule-is-blind.md)
 - [`rules test` took a lull for a recovery](rules-test-restarts-for.md)
 - [In `rules test`, a record that never came made a silent key](rules-test-silent-site-makes-a-key.md)
 - [A SAFE can name the cut of another region](safe-names-another-regions-cut.md)
 - [While a site is missing, the same keys fill every query, and the others wait](same-keys-fill-every-query-while-a-site-is-missing.md)
+- [A long `--every` paged for steady traffic](scrape-at-a-long-interval-pages-for-steady-traffic.md)
+- [A histogram that gained a bucket counted its past again](scrape-counts-a-histogram-again-when-a-bucket-appears.md)
+- [What a metric gained while it was off the page counted as a surge](scrape-counts-an-outage-as-a-surge.md)
+- [`scrape` told series apart by their names and labels, and not by their types](scrape-drops-a-counter-with-a-quantile-label.md)
+- [Every site's exporter had the same `instance`](scrape-gives-every-site-the-same-instance.md)
+- [A slow exporter's increases were all late](scrape-of-a-slow-exporter-counts-nothing.md)
+- [One repeated series blinded `scrape` to a page](scrape-refuses-a-page-with-one-repeated-series.md)
+- [A `scrape` that started in an outage counted the whole past](scrape-started-in-an-outage-counts-the-whole-past.md)
+- [A page that was cut in mid-number passed for a reset](scrape-takes-a-cut-page-for-a-reset.md)
+- [A `scrape` with a slow clock counted nothing](scrape-with-a-slow-clock-counts-nothing.md)
+- [A second `accept-loss` succeeded and did nothing](second-accept-loss-succeeds-and-does-nothing.md)
 - [After a restore, the second leader called a forgotten alert SAFE](second-leader-forgets-a-restore.md)
 - [A second leader could take a backup for a restart, and resolve a page during its incident](second-leader-trusts-a-backup.md)
+- [A second restart loses a site's last sums](second-restart-loses-a-sites-last-sums.md)
 - [A changed `--config` replaces a site's rules at its next start](seed-file-replaces-a-sites-rules.md)
 - [A typo in `sites` resolved every page of a rule by region](selector-typo-resolves-regions.md)
 - [Fleets that shared an Alertmanager hid each other's death](shared-alertmanager-hides-dead-fleet.md)
+- [A short absence pages a failing customer again](short-absence-pages-a-failing-customer-again.md)
+- [A short absence restarts a silent key's wait](short-absence-restarts-the-wait-of-a-silent-key.md)
 - [Alertmanager never hears of an incident that ends before it is sent](short-incident-misses-alertmanager.md)
 - [After an edit of labels, the dashboard's silence missed the open page](silence-misses-page-after-label-edit.md)
+- [A silent key is forgotten before its wait ends](silent-key-is-forgotten-before-its-wait-ends.md)
+- [A site that was cloned under a new name counted its records twice](site-cloned-under-a-new-name-counts-records-twice.md)
 - [One site could end a term every second](site-cuts-coordinators-apart.md)
 - [One site could take all of a standby's memory](site-exhausts-standby-memory.md)
+- [A site's restart closes its ticket for rejected records](site-restart-closes-the-ticket-for-rejected-records.md)
+- [A restart pages a customer under an error budget](site-restart-pages-a-customer-under-a-difference.md)
+- [A restart pages before the shipper has caught up](site-restart-pages-before-its-shipper-catches-up.md)
 - [A field named `rule` or `3ds` spoilt the scrape of a site's sums](site-sums-break-the-scrape.md)
 - [A site that returns still failing after more than a window can page again](site-that-returns-failing-pages-again.md)
 - [The list of sites could lack one that had just been added](sites-list-lacks-added-site.md)
 - [A forgotten page never resolved at an Alertmanager whose clock was behind](skewed-alertmanager-keeps-forgotten-page.md)
 - [A slow Alertmanager never got more than a storm's first 500 groups](slow-alertmanager-never-gets-past-500.md)
 - [A claim that took over 700 ms threw away the candidate's cut](slow-claim-throws-away-a-cut.md)
+- [A slow clock drops records whose times have no zone](slow-clock-drops-records-whose-times-have-no-zone.md)
 - [A lone coordinator that starts on a slow clock sets back sites that have restarted](slow-coordinator-sets-back-restarted-sites.md)
 - [A slow disk under etcd stopped statuses](slow-etcd-disk-stops-statuses.md)
 - [A page that a webhook answered within its 5 s could come twice](slow-page-comes-twice.md)
 - [Slow readers of a site's sums filled its memory](slow-readers-fill-a-site.md)
+- [A slow keyed rule was late to get a status after a loss of power](slow-rule-has-no-status-after-sites-lose-power.md)
 - [A site that sent each large update just in time held its rule up for good](slow-site-holds-a-rule-each-time.md)
+- [Four bodies of 3 KB took a site to over a gigabyte](small-bodies-of-empty-records-take-gigabytes.md)
 - [The first storm after calm is late if the leader's direct links die](small-storm-is-late-on-dead-links.md)
 - [One site's small updates could stop each leader in turn](small-updates-stop-the-leader.md)
 - [Some renamed fields go unnoticed](some-renames-go-unnoticed.md)
+- [A quoted cell with a space before it kept its quotes](space-before-a-quoted-cell-keeps-its-quotes.md)
 - [Nobody led while a standby had started without the store](standby-starts-without-the-store.md)
+- [A start on a wrong clock makes a switch early, and wipes the charts](start-on-a-wrong-clock-makes-a-switch-early.md)
+- [The status of a key showed the rule's default limit](status-of-a-key-shows-the-default-limit.md)
+- [Pages opened and ended while the data stood still](still-data.md)
+- [A stopped `scrape` paged for a drop in traffic](stopped-scrape-raises-a-page.md)
 - [`tail` sent a rotated file again that was masked while it was stopped](stopped-tail-resends-masked-rotation.md)
 - [A storm that begins at a takeover is in doubt until it fires, although its keys fit](storm-at-a-takeover-overfills-a-query.md)
 - [A large storm had a healthy leader replaced](storm-deposes-leader.md)
@@ -370,21 +505,31 @@ Each has two worlds that look the same to the product, and need opposite answers
 - [A stream that resumed from an epoch ahead of the store looked live, and gave no change](stream-from-ahead-is-silent.md)
 - [An event stream goes on after its token is withdrawn](stream-outlives-its-token.md)
 - [Thousands of customers that fail together fire after the 3 s](sudden-storm-is-late.md)
+- [A suspended site acknowledges its backlog into the past](suspended-machine-drops-the-backlog-and-is-safe.md)
+- [A switch restarts the wait of a key with its own limit](switch-restarts-the-wait-of-a-key-with-its-own-limit.md)
+- [A table that was applied before its rule misread thousands](table-applied-first-misreads-thousands.md)
+- [The strict reader refused tables that the last release had saved](tables-of-the-last-release-are-refused.md)
 - [Two servers with copies of one `--state` lost each other's lines](tail-copied-state-loses-lines.md)
 - [`tail` exited for good on a batch that was too large for the site](tail-dies-on-413.md)
 - [`tail` left out the first lines of a new log after a burst of retries](tail-drops-burst-at-rotation.md)
 - [`tail` leaves out a round of requests that is tried again across a rotation](tail-drops-repeated-round-at-rotation.md)
 - [`tail` drops a rotated file that is compressed before its turn](tail-drops-waiting-file.md)
+- [`tail` went on in a backup, and lost the lines after it](tail-goes-on-in-a-backup-and-loses-the-rest.md)
+- [One unfinished line of a container held back, and then lost, all later ones](tail-holds-back-lines-behind-an-unfinished-one.md)
 - [`tail` left out new lines of a log without times that had lost its end](tail-ignores-the-order-of-lines.md)
 - [`tail` leaves out new lines of a damaged log that it cannot tell from old ones](tail-leaves-out-lines-that-are-alike.md)
+- [`tail` lost the end of a gzip log that was compressed again](tail-loses-a-gzip-log-that-logrotate-compresses.md)
 - [`tail` loses its place in a log that is damaged or edited](tail-loses-its-place.md)
+- [`tail` lost the lines that logrotate put elsewhere](tail-loses-lines-that-logrotate-puts-elsewhere.md)
 - [`tail` sent a masked log again if it was stopped, and took a failed round of probes for a masked log](tail-resends-a-masked-log.md)
 - [`tail` sends a log's first lines again if a copy has only those](tail-resends-a-stump.md)
 - [`tail` sent an edited log with times again if a few of its lines were alike](tail-resends-a-thinned-log.md)
 - [`tail` counts a whole log twice after a power loss, or after `sed -i`](tail-resends-log.md)
 - [`tail` sent a rotated file again once it had been masked](tail-resends-masked-rotation.md)
 - [`tail` sent a trimmed log again if its last lines came in pairs](tail-resends-trimmed-log-of-paired-probes.md)
+- [`tail` sent a new `access.log.443`](tail-sends-another-log-that-has-no-rotation-yet.md)
 - [`tail` sends another log that is named like a rotation](tail-sends-sibling-log.md)
+- [`tail` skipped a batch after a long stop, or a file with another's first 4 KiB](tail-skips-a-batch-after-a-long-stop.md)
 - [`tail` left out most of a new log that had the old one's banner and no times](tail-skips-a-new-log-with-a-banner.md)
 - [`tail` left out new lines after a log with a header was emptied or rotated](tail-skips-new-lines-after-a-rotation.md)
 - [`tail` left out the first lines of a new log that began as the old one had](tail-skips-the-first-lines-of-a-new-log.md)
@@ -395,29 +540,34 @@ Each has two worlds that look the same to the product, and need opposite answers
 - [`tail` did not find the rotations of a log that it was given by a symbolic link](tail-symlink-loses-rotated-lines.md)
 - [`tail` took a new line for a masked one, after an edit that also deleted lines](tail-takes-new-line-for-a-masked-one.md)
 - [`tail` takes new lines for ones that it has sent](tail-takes-new-lines-for-old.md)
+- [A takeover soon after a flood puts old keys in doubt, long after the flood](takeover-after-a-flood-doubts-old-keys.md)
+- [A takeover during a restart pages falsely](takeover-during-a-site-restart-pages-falsely.md)
 - [After a takeover, a key that has just recovered fires again on an older cut](takeover-pages-on-an-older-cut.md)
+- [`status --check` passed over late input after a takeover](takeover-passes-the-check-over-late-input.md)
 - [A site that was away at a takeover restarted the wait of `uncertain_for`](takeover-restarts-uncertain-for.md)
 - [After a takeover, a rule that lacked a field did not page for its next incident](takeover-swallows-next-page.md)
 - [Records that are turned away just before a takeover open no ticket](takeover-swallows-rejected-ticket.md)
 - [Leaders that replaced each other on a full line started every wait again](takeovers-on-a-full-line-restart-waits.md)
 - [After one restart of Alertmanager, each takeover sent the same resolutions again](takeovers-repeat-resolution.md)
+- [Thousands of sites overload the simulated leader](thousands-of-sites-overload-the-leader.md)
 - [A client gets a stored change late](three-rare-late-seeds.md)
 - [A site's tickets resolved as "over" when it went missing](ticket-over-when-site-goes-missing.md)
 - [Tickets appear twice in Alertmanager after a rollback](tickets-appear-twice-after-a-rollback.md)
+- [Tickets from a wrong clock never resolve](tickets-from-a-wrong-clock-never-resolve.md)
 - [A forgotten `https://` sends the admin token in the clear](token-sent-in-clear.md)
 - [A total blamed a site that was just like the rest](total-blames-by-stale-cut.md)
 - [A healthy site's return paged after a turn had resolved the page](turn-then-return-pages-falsely.md)
 - [Two dead links keep a restarted site missing](two-dead-links-keep-a-restarted-site-missing.md)
 - [After a restore, two sites that came back late could page for an alert that was over](two-late-witnesses-revive-a-judged-alert.md)
 - [Two more seeds are late when the leader is lost beside a hostile site](two-more-late-seeds.md)
+- [Two sites of another fleet stopped the pages of rules with tables](two-strangers-stop-every-page-of-a-rule-with-a-table.md)
+- [Two seeds with tables were UNCERTAIN for too long](two-untraced-seeds-with-tables.md)
 - [Making a string of a category started every wait again](type-edit-restarts-wait.md)
 - [The input of a process that was not believed could be left out with no doubt](unbelieved-input-after-a-dated-loss.md)
+- [Two unclosed quotes swallowed the rows between them](unclosed-quotes-swallow-rows.md)
 - [A group that was asked for by a value that no key can have was SAFE](undeclared-value-is-safe.md)
 - [A lull counted toward `keep_firing_for`](undefined-spell-ends-keep-firing.md)
-- [A rule whose table does not exist is SAFE](missing-table-is-safe.md)
-- [A jammed site holds up a lone coordinator that starts on a wrong clock](jammed-site-holds-up-the-clock.md)
-- [Two seeds with tables were UNCERTAIN for too long](two-untraced-seeds-with-tables.md)
-- [Four fresh seeds were late](four-untraced-late-seeds.md)
+- [An unknown incident resolves the page that it replaces, and pages nobody](unknown-incident-resolves-the-page-that-it-replaces.md)
 - [Eight fresh seeds failed](untraced-seeds.md)
 - [A mistake in an unused `--config` stops a start](unused-seed-file-stops-a-start.md)
 - [A key that was not watched was answered with a finding that it is not across](unwatched-key-is-answered-as-not-across.md)
@@ -426,9 +576,11 @@ Each has two worlds that look the same to the product, and need opposite answers
 - [A page said `everywhere` if its value had been further across before it fired](value-that-fell-blames-everywhere.md)
 - [A key was SAFE past its deadline after the leader had spent a lease on fetching](wait-lapses-while-fetching.md)
 - [Links that a thief left waiting locked the real site out](waiting-links-lock-out-a-site.md)
+- [Waits run on through ticks that nobody judged](waits-run-on-through-ticks-that-nobody-judged.md)
 - [Behind a proxy, one dead replica ended `watch` and failed `status`](watch-dies-on-502.md)
 - [`watch` printed incidents that were over before it began](watch-replays-old-incidents.md)
 - [Correcting a webhook's password dropped the pages that waited for it](webhook-password-strands-page.md)
+- [A whole configuration with Windows' line ends was refused](whole-configuration-with-crlf-is-refused.md)
 - [A total that was withheld was answered as not across](withheld-total-is-called-not-across.md)
 - [A lone coordinator on a wrong clock named a cut that was days ahead](wrong-clock-dates-a-cut-of-no-site.md)
-- [A slow keyed rule was late to get a status after a loss of power](slow-rule-has-no-status-after-sites-lose-power.md)
+- [A wrong clock keeps a secured site from starting](wrong-clock-keeps-a-secured-site-from-starting.md)

@@ -1,0 +1,9 @@
+# A body that ff81bee6 took gets 413
+
+**Open.** Found by a tester of the fixes, with the script `large_body_of_the_last_release_gets_413`.
+
+**How it shows.** With 30 optional fields and the default settings, 600,000 records of one field each (5.4 MB) get 413, and 400,000 are taken. The refusal is deliberate and documented, but a shipper that does not split a batch on 413 can no longer deliver it. A larger `--max-body-size` lets it in.
+
+**Cause, by reading.** [The bound on decoding](small-bodies-of-empty-records-take-gigabytes.md) charges 8 bytes for each declared field of each record, present or not.
+
+No fix has been tried yet, and no test shows it.
