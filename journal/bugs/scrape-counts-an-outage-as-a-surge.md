@@ -6,8 +6,8 @@
 
 **The cause.** One time stood for all metrics, and moved on with every page.
 
-**The fix.** Each metric has the time when it was last read, and its gains go in a batch of that age. The source is down while a metric that it has had is absent, unless another shows that the exporter has started again.
+**The fix.** Each metric has the time when it was last read, and its gains go in a batch of that age. The source is down while a metric that it has had is absent, unless another shows that the exporter has started again, or it [was idle](scrape-is-down-for-good-once-a-metric-expires.md).
 
-**The cost.** An exporter that drops a whole idle metric, with its `# TYPE`, makes rules UNCERTAIN until it returns or `scrape` restarts.
+**The cost.** A busy metric that is taken off the page for good makes rules UNCERTAIN until it returns or `scrape` restarts.
 
 **The test** is `a_metric_that_leaves_the_page_is_a_gap_and_its_gains_have_their_true_age` (it uses the new modules, so only the script was seen to fail before the fix).

@@ -6,7 +6,7 @@
 
 **The cause.** The first page was the baseline of every metric, even if it had none.
 
-**The fix.** Each metric has its own baseline, in `scrape/metrics.rs`. One that appears undeclared counts from 0 only if it is 1, or at most what the other metrics gained in that interval.
+**The fix.** Each metric has its own baseline, in `scrape/metrics.rs`. One that appears undeclared counts from 0 unless it is over [a thousand times](scrape-drops-a-metrics-first-burst.md) what the other metrics gained in that interval.
 
 **What was tried.** By reasoning only: never counting a new metric would miss the first panic, since many exporters print a metric only once it has counted.
 

@@ -31,12 +31,16 @@ pub fn defined(condition: &Condition, always: bool) -> Condition {
         };
         let fires_if_infinite =
             fires_at(f64::INFINITY) || (!is_count(&dividend) && fires_at(f64::NEG_INFINITY));
-        let is_needed = always || (!is_part_of(&dividend, &divisor) && fires_if_infinite);
+        // A divisor from the past is 0 for every new series, which PromQL does not match.
+        let is_past = divisor.totals().iter().all(|total| !total.offset.is_zero());
+        let is_needed = always || (!is_past && !is_part_of(&dividend, &divisor) && fires_if_infinite);
         if !is_needed {
             return Formula::binary(dividend, '/', divisor);
         }
-        // `0 / 0` becomes 0, which must not fire.
-        if fires_at(0.0) || quotient.totals().len() < value.totals().len() {
+        if is_past {
+            guards.push(size(&divisor));
+        } else if fires_at(0.0) || quotient.totals().len() < value.totals().len() {
+            // `0 / 0` becomes 0, which must not fire.
             guards.push(Formula::binary(size(&dividend), '+', size(&divisor)));
         }
         let divisor = match side {

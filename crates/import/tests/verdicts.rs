@@ -90,6 +90,26 @@ fn division_by_zero_fires_as_it_does_in_prometheus() {
 }
 
 #[test]
+fn a_new_series_is_no_surge_against_its_past() {
+    let surge = "sum(rate(r[1m])) / sum(rate(r[1m] offset 5m)) > 2";
+    for expr in [surge.into(), format!("{surge} and sum(rate(r[1m])) > 1")] {
+        assert_ne!(
+            failures(&alert(&expr), &[(of("r"), 5)], json!({ "status": "FIRING" })),
+            [""; 0],
+            "{expr}"
+        );
+    }
+}
+
+#[test]
+#[should_panic(expected = "a surge from a standstill")]
+fn a_series_that_stood_still_is_a_surge_against_its_past() {
+    let alert = alert("sum(rate(r[1m])) / sum(rate(still[1m] offset 1m)) > 2");
+    let failures = failures(&alert, &[(of("r"), 5), (of("still"), 0)], json!({ "status": "FIRING" }));
+    assert!(failures.is_empty(), "a surge from a standstill does not fire");
+}
+
+#[test]
 fn a_small_limit_is_kept_beside_a_large_one() {
     let expr = "sum(rate(r[1m])) * 1e12 > 1e11 and sum(rate(r{a='b'}[1m])) / sum(rate(r[1m])) < 0.4";
     expect(expr, &[(json!({ "__name__": "r", "a": "c" }), 9)], json!({ "status": "FIRING" }));
@@ -144,6 +164,8 @@ fn draw_total(random: &mut StdRng) -> String {
 
 fn draw_comparison(random: &mut StdRng) -> String {
     let [a, b, c] = [(); 3].map(|()| draw_total(random));
+    // A divisor from the past that is 0 is taken for absent series, and these are always present.
+    let [b, c] = [b, c].map(|divisor| divisor.replace(" offset 1m", ""));
     let values = [
         a.clone(),
         format!("({a} or vector(0))"),

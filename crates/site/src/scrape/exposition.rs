@@ -35,12 +35,14 @@ fn family(name: &str) -> &str {
 }
 
 /// The wanted metric that a series belongs to. Any of a histogram's names stands for the whole of it, and OpenMetrics
-/// names a counter without its `_total`.
-fn metric_of<'a>(name: &str, metrics: &'a [String]) -> Option<&'a str> {
-    let families = || metrics.iter().map(|metric| family(metric));
-    families()
-        .find(|it| *it == family(name))
-        .or_else(|| families().find(|it| name.strip_suffix("_total") == Some(it)))
+/// names a counter without its `_total`. That applies to the `unmatched` metrics, which have no series of their own.
+fn metric_of<'a>(name: &str, metrics: &'a [String], unmatched: &[&'a str]) -> Option<&'a str> {
+    let own = metrics.iter().map(|metric| family(metric)).find(|it| *it == family(name));
+    own.or_else(|| unmatched.iter().copied().find(|it| name.strip_suffix("_total") == Some(it)))
+}
+
+fn series_name(line: &str) -> &str {
+    line.trim_start().split(['{', ' ', '\t']).next().unwrap_or_default()
 }
 
 /// The wanted metrics that a page has nothing of.
@@ -51,6 +53,9 @@ pub fn lacking<'a>(page: &Page, metrics: &'a [String]) -> Vec<&'a str> {
 /// Reads a page. Of a series that it repeats the first line counts, as in Prometheus.
 pub fn read(text: &str, metrics: &[String]) -> anyhow::Result<Page> {
     let mut page = BTreeMap::<&str, HashMap<Labels, Parts>>::new();
+    let families = metrics.iter().map(|metric| family(metric));
+    let unmatched =
+        Vec::from_iter(families.filter(|it| text.lines().all(|line| family(series_name(line)) != *it)));
     let mut kinds = HashMap::new();
     for (number, line) in (1..).zip(text.lines()) {
         let line = line.trim();
@@ -59,16 +64,16 @@ pub fn read(text: &str, metrics: &[String]) -> anyhow::Result<Page> {
                 let is_named = metrics.iter().any(|metric| metric == name);
                 ensure!(!is_named || kind != "gauge", "{name} is a gauge, and only counters have increases");
                 kinds.insert(name, kind);
-                let metric =
-                    metric_of(name, metrics).or_else(|| metric_of(&format!("{name}_total"), metrics));
+                let metric = metric_of(name, metrics, &unmatched)
+                    .or_else(|| metric_of(&format!("{name}_total"), metrics, &[]));
                 if let Some(metric) = metric.filter(|_| kind != "gauge") {
                     page.entry(metric).or_default();
                 }
             }
             continue;
         }
-        let name = line.split(['{', ' ', '\t']).next().unwrap_or_default();
-        let Some(metric) = metric_of(name, metrics) else { continue };
+        let name = series_name(line);
+        let Some(metric) = metric_of(name, metrics, &unmatched) else { continue };
         let kind = kinds.get(name).copied();
         // The series that have a summary's own name are its quantiles.
         if matches!(kind, Some("gauge" | "summary")) {

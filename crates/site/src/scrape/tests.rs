@@ -155,6 +155,24 @@ fn a_metric_that_leaves_the_page_is_a_gap_and_its_gains_have_their_true_age() {
 }
 
 #[test]
+fn the_first_burst_of_a_metric_that_is_printed_late_counts() {
+    assert_eq!(weights("r e", &["r 1", "r 101\ne 500"]), [600]);
+    assert_eq!(weights("e", &["up 1", "e 1"]), [1]);
+}
+
+#[test]
+fn an_idle_metric_that_its_exporter_drops_is_no_gap() {
+    let pages = ["e 1\nr 1", "e 9\nr 2", "e 9\nr 3", "r 4", "r 5", "e 2\nr 6", "e 2\nr 7", "r 8"];
+    assert!(play("e r", &pages).iter().all(|(is_seen, _)| *is_seen));
+    assert_eq!(weights("e r", &pages), [9, 1, 1, 1, 3, 1, 1]);
+}
+
+#[test]
+fn a_name_that_has_series_of_its_own_does_not_stand_for_a_total() {
+    assert_eq!(weights("r", &["r_total 1\nr_count 1", "r_total 5\nr_count 5"]), [4]);
+}
+
+#[test]
 fn a_bucket_that_comes_or_goes_counts_nothing_again() {
     let finer = |n, counts| format!("h_bucket{{le=\"0.1\"}} {n}\n{}", histogram(counts, 1.0));
     let pages = [

@@ -77,6 +77,7 @@ fn the_doubt_after_a_new_log_id_is_no_longer_than_it_has_to_be() {
         let plan = saved.plan.with_timing(timing);
         let verdict = judge(World::new(&plan, None), |record| end_sooner(record, 4000, is_doubt)).verdict;
         verdict.broken.iter().any(|it| it.evidence.contains("clients hold UNCERTAIN (Some(LostInput)"))
+            && judge(World::new(&plan, None), |_| ()).verdict.broken.is_empty()
     };
     assert!((0..300).any(is_caught));
 }
