@@ -10,7 +10,7 @@ The changes were measured only together.
 
 ## What is left
 
-- Blame still decides where sums are known but may be old: for a site that was lost with the leader, one that refuses records, and one that stated only a floor. Only the share that told a relapse from a new failure is gone.
+- Blame still decides where sums are known but may be old: for a site that was lost with the leader, one that refuses records, and one that stated only a floor. No share of blame is gone.
 - [A site on maintenance](bugs/restart-on-maintenance-resolves-and-pages-again.md) and [a key that only a dead site knew](bugs/customer-of-a-dead-site-never-pages.md) are not yet gaps.
 - A keyed total still counts the fall of a site that has since left. Its prover keeps no earlier sums for each site.
 - The plan `absence-replaces-the-sums-before-a-refusal` still fails. A stand-in now keeps the keys whose records all lie in a gap, and that was not enough.
