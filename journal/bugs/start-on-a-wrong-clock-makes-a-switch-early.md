@@ -11,3 +11,5 @@
 **Test.** `a_lone_coordinator_that_starts_days_ahead_makes_no_switch_and_keeps_its_charts`.
 
 **Cost.** A switch waits while a lone coordinator hears no site.
+
+**The test's own race.** It once failed in CI before its fault, while it waited 30 s for estimates that span 10 s. A new fleet pushes for about 20 s, and a chart gets no estimate while its exact points are fresh. So the test mostly passed on one stray estimate from the start. It now counts points of both kinds, and requires all that are older than two saves, and at least three, to outlive the restart, where it required one. These are mostly exact points, and in some runs none is an estimate. It fails if the charts do not wait for a confirmed time.

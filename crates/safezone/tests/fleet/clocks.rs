@@ -147,6 +147,24 @@ async fn a_maintenance_lasts_as_long_as_was_asked_whatever_the_leaders_wall_cloc
     .await;
 }
 
+/// The tick and kind of each point of a chart, oldest first. Which kind a second gets is up to the policy.
+fn points(series: &Value) -> Vec<(u64, &'static str)> {
+    let of_kind = |kind: &'static str| {
+        series[kind].as_array().unwrap().iter().map(move |point| (point["tick"].as_u64().unwrap(), kind))
+    };
+    let mut points = Vec::from_iter(of_kind("exact").chain(of_kind("estimates")));
+    points.sort_unstable();
+    points
+}
+
+/// Those that are older than two saves. The leader saves its charts every 5 s.
+fn saved_points(series: &Value) -> Vec<(u64, &'static str)> {
+    let mut points = points(series);
+    let newest = points.last().map_or(0, |(tick, _)| *tick);
+    points.retain(|(tick, _)| newest > tick + 100);
+    points
+}
+
 #[tokio::test]
 async fn a_lone_coordinator_that_starts_days_ahead_makes_no_switch_and_keeps_its_charts() {
     let mut cluster = calm_fleet().await;
@@ -155,14 +173,7 @@ async fn a_lone_coordinator_that_starts_days_ahead_makes_no_switch_and_keeps_its
     safezone(&["rules", "apply", file.to_str().unwrap(), "--url", cluster.url(LONE)]);
     let has_switch = |config: &Value| config.to_string().contains("at_unix_ms");
     let version = until(&cluster, "/v1/config", has_switch).await["version"].take();
-    // The leader saves its charts every 5 s.
-    let spans_two_saves = |series: &Value| {
-        let ticks = Vec::from_iter(
-            series["estimates"].as_array().unwrap().iter().filter_map(|it| it["tick"].as_u64()),
-        );
-        ticks.first().is_some_and(|first| ticks[ticks.len() - 1] > first + 100)
-    };
-    let first = until(&cluster, "/v1/rules/r/series", spans_two_saves).await["estimates"][0].take();
+    let saved = saved_points(&until(&cluster, "/v1/rules/r/series", |it| saved_points(it).len() >= 3).await);
 
     let sites = cluster.nodes(Role::Site);
     sites.iter().for_each(|site| cluster[*site].pause());
@@ -172,5 +183,5 @@ async fn a_lone_coordinator_that_starts_days_ahead_makes_no_switch_and_keeps_its
     sites.iter().for_each(|site| cluster[*site].resume());
     until(&cluster, "/v1/rules/r", |it| it["missing_sites"] == json!([])).await;
     assert_eq!(until(&cluster, "/v1/config", |_| true).await["version"], version, "the switch was made");
-    until(&cluster, "/v1/rules/r/series", |it| it["estimates"][0]["tick"] == first["tick"]).await;
+    until(&cluster, "/v1/rules/r/series", |it| points(it).starts_with(&saved)).await;
 }
