@@ -6,4 +6,4 @@
 
 **Cause, by reading.** `seal` in `crates/site/src/window/mod.rs` ends a span at the newest batch, whatever the least offset is.
 
-No fix has been tried yet, and no test shows it.
+No fix has been tried yet. `a_window_with_an_offset_names_only_the_batches_that_counted` shows it, and is expected to fail.

@@ -11,3 +11,5 @@
 **The cost.** `__mean__` still has six decimals, so a mean under a microsecond is 0.
 
 **The test** is `a_bucket_counts_whatever_its_bound`.
+
+`a_mean_under_a_microsecond_counts` is expected to fail, and shows that a tiny mean is still 0.

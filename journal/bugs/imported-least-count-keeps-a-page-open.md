@@ -11,3 +11,5 @@
 **The cost.** Under the count, the value that is shown is negative and means nothing.
 
 **The test** is `a_rule_is_safe_under_its_least_count`.
+
+`a_quantile_is_safe_under_its_least_count` is expected to fail, and shows that a quantile is still UNCERTAIN.

@@ -13,3 +13,5 @@
 **The cost.** A strict `<` whose limit is that very bound can still differ.
 
 **The test** is `a_quantile_ends_at_the_histograms_highest_bound_and_no_sooner`.
+
+`a_quantile_beyond_the_highest_bound_is_not_under_it` is expected to fail, and shows that a strict `<` still differs.

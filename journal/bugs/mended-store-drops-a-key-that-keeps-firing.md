@@ -6,4 +6,4 @@
 
 **Cause, by reading.** A site drops the rule's stream, with the keys that the leader had named, when it takes the plan of a store that lacks the rule (`install` in `crates/protocol/src/site/mod.rs`).
 
-No fix has been tried yet, and no test shows it.
+No fix has been tried yet. `a_key_that_keeps_firing_is_not_safe_once_its_lost_rule_is_applied_again` shows it, and is expected to fail.

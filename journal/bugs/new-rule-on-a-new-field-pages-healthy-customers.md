@@ -6,4 +6,4 @@
 
 **Cause, by reading.** While most of the window lacks the field, `stretch_young` in `monitor/presumed.rs` guards only totals against too brief a part. A mean is judged on the few records that have it.
 
-No fix has been tried yet, and no test shows it.
+No fix has been tried yet. `a_new_rule_on_a_new_field_does_not_page_on_a_customers_first_records` shows it, and is expected to fail.

@@ -13,3 +13,5 @@
 **Test.** `a_takeover_puts_off_neither_a_switch_nor_the_page_of_the_new_version`.
 
 **Cost.** During an overlap, the incoming version's pending keys are stored at every round. A switch that gives records other keys is still put off by a takeover: after a long stop the new key's wait may start again, and the old key's page must not end before that is over.
+
+`a_takeover_does_not_put_off_a_switch_that_changes_a_rules_keys` is expected to fail, and shows that a switch to other keys is still put off.

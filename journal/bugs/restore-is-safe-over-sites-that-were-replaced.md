@@ -15,3 +15,7 @@
 **Cost.** Two limits remain. The old members can be judged before the new sites have dialled, which takes them up to half a second. And new sites prove nothing if every old one has been retired and has restarted since it was last turned away.
 
 **Considered.** Believing a single stranger. One retired site could then make every rule UNCERTAIN. Believing two was tried, and [was a bug](two-strangers-stop-every-page-of-a-rule-with-a-table.md).
+
+`a_store_is_not_safe_over_replaced_sites_that_dial_before_the_new_ones` is expected to fail, and shows that it is still SAFE before the new sites are heard.
+
+`a_store_is_not_safe_over_replaced_sites_that_have_all_restarted` is expected to fail, and shows that it stays SAFE if the old ones have restarted.

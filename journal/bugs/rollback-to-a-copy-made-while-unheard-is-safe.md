@@ -6,4 +6,4 @@
 
 **Cause, by reading.** The site's `recovery.rs` keeps the copy's old `unheard_start`. In the leader's `sites/integrity.rs`, `check` leaves that start out as too old, and `has_forked` takes it as an excuse.
 
-No fix has been tried yet, and no test shows it. A fix needs the later unheard starts on the wire.
+No fix has been tried yet. `a_rollback_to_a_copy_that_was_made_while_the_site_was_unheard_is_noticed` shows it, and is expected to fail. A fix needs the later unheard starts on the wire.

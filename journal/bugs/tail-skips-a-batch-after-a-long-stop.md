@@ -15,3 +15,5 @@ Found by the outside review of ff81bee6, as `tail_skips_a_batch_after_a_long_sto
 **The cost.** One small file is written every few minutes. Lines without times that were in flight count when `tail` returns, as the rest of its backlog always did.
 
 **What was weighed.** A file that `tail` is done with is known only by its head. Noting its end too would inflate every archive at the first start, and would take a half-unpacked archive for new lines. So there only a later time tells two files apart.
+
+`a_file_without_times_is_read_although_a_finished_one_began_with_the_same_4_kib` is expected to fail, and shows that a file without times is still skipped.

@@ -150,6 +150,55 @@ fn an_alert_that_shows_its_value_has_that_of_its_first_comparison() {
     assert_eq!(failures(&alert, &[(of("e"), 8), (of("r"), 10)], expected), [""; 0]);
 }
 
+#[test]
+#[should_panic(expected = "it is UNCERTAIN under its least count")]
+fn a_quantile_is_safe_under_its_least_count() {
+    let expr =
+        "histogram_quantile(0.5, sum by (le) (rate(h_bucket[1m]))) > 1 and sum(rate(h_count[1m])) > 20";
+    let slow = |rate| [(observed(5.0, 4.0), rate)];
+    expect(expr, &slow(50), json!({ "status": "FIRING" }));
+    let failures = failures(&alert(expr), &slow(5), json!({ "status": "SAFE" }));
+    assert!(!failures.concat().contains("UNCERTAIN"), "it is UNCERTAIN under its least count: {failures:?}");
+    assert_eq!(failures, [""; 0]);
+}
+
+/// One series has the bound 0.5. The other has 0.25 and 1, so Prometheus has it only in the divisor.
+#[test]
+#[should_panic(expected = "a series that lacks the bound counts")]
+fn a_single_bound_leaves_out_the_series_that_lack_it() {
+    let records = [("with", 0.5), ("without", 0.25)].map(|(series, bound)| {
+        let mut record = observed(bound, 0.2);
+        record["series"] = json!(series);
+        (record, 5)
+    });
+    let expr = "sum(rate(h_bucket{le='0.5'}[1m])) / sum(rate(h_count[1m])) < 0.9";
+    let with_both = failures(&alert(expr), &records, json!({ "status": "SAFE", "value": 1.0 }));
+    assert!(!with_both.is_empty(), "a series that lacks the bound counts");
+    expect(expr, &records, json!({ "status": "FIRING", "value": 0.5 }));
+}
+
+#[test]
+#[should_panic(expected = "the mean is taken for 0")]
+fn a_mean_under_a_microsecond_counts() {
+    let expr = "1e9 * sum(rate(h_sum[1m])) / sum(rate(h_count[1m])) > 100";
+    expect(expr, &[(observed(1.0, 3e-6), 5)], json!({ "status": "FIRING" }));
+    let records = [(observed(1.0, 3e-7), 5)];
+    let as_zero = failures(&alert(expr), &records, json!({ "status": "SAFE", "value": 0.0 }));
+    assert!(!as_zero.is_empty(), "the mean is taken for 0");
+    expect(expr, &records, json!({ "status": "FIRING" }));
+}
+
+#[test]
+#[should_panic(expected = "it fires under the highest bound")]
+fn a_quantile_beyond_the_highest_bound_is_not_under_it() {
+    let mut beyond = observed(2.0, 2.0);
+    beyond["__highest__"] = json!(1.0);
+    let alert = alert("histogram_quantile(0.5, sum by (le) (rate(h_bucket[1m]))) < 1");
+    let failures = failures(&alert, &[(beyond, 5)], json!({ "status": "SAFE" }));
+    assert!(!failures.concat().contains("FIRING"), "it fires under the highest bound: {failures:?}");
+    assert_eq!(failures, [""; 0]);
+}
+
 fn draw_total(random: &mut StdRng) -> String {
     let mut any = |choices: &[&'static str]| *choices.choose(random).unwrap();
     let matcher =

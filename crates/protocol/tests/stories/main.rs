@@ -34,6 +34,7 @@ mod pages;
 mod records;
 mod regions;
 mod restarts;
+mod restores;
 mod room;
 mod scopes;
 mod shorter_beat;

@@ -48,3 +48,23 @@ fn a_backup_from_before_a_switch_does_not_make_the_old_version_decide_again() {
     stage.run_to(600.0);
     assert_eq!(stage.answer_for("acme"), Some("FIRING"));
 }
+
+/// See journal/bugs/restart-puts-off-an-announced-switch.md. The first case is the control.
+#[test]
+#[should_panic(expected = "the switch is put off after a takeover")]
+fn a_takeover_does_not_put_off_a_switch_that_changes_a_rules_keys() {
+    for (dead, when) in [(None, "under one leader"), (Some(0), "after a takeover")] {
+        let config = format!("{KEYED_CONFIG}{ERRORS}window = '1m'\nfor = '30s'");
+        let listed = "customer = { type = 'category', values = ['acme'] }";
+        let mut stage = Stage::with_config(3, &config.replace("customer.type = \"string\"", listed));
+        stage.run_to(10.0);
+        stage.apply_rules(&config);
+        stage.run_to(11.0);
+        let (_, announced) = stage.rules().switches().next().unwrap();
+        stage.run((announced - Stage::tick_ending(11.0).0) * safezone_protocol::TICK_MS - 3_000);
+        assert_eq!(stage.rules().switches().count(), 1);
+        stage.dead = dead;
+        stage.run(20_000);
+        assert_eq!(stage.rules().switches().count(), 0, "the switch is put off {when}");
+    }
+}

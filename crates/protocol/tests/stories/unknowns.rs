@@ -389,3 +389,39 @@ fn pages_for_silence_beside_a_full_site() -> bool {
 fn a_key_that_a_full_site_once_turned_away_is_paged_for_silence() {
     assert!(pages_for_silence_beside_a_full_site());
 }
+
+/// The customer has always failed one request in 50. One of those is among the first six that have the field.
+#[test]
+#[should_panic(expected = "a healthy customer has paged")]
+fn a_new_rule_on_a_new_field_does_not_page_on_a_customers_first_records() {
+    let config = format!("{}{}", crate::stage::KEYED_CONFIG, crate::groups::ERRORS);
+    let mut stage = Stage::with_config(1, &config);
+    stage.run_to(20.0);
+    stage.apply_rules(&config.replace("by-customer", "new").replace("status", "code"));
+    let lacking = safezone_protocol::Gaps::up_to(Caveat::LacksField("code".into()), Stage::tick_ending(20.0));
+    stage.gaps.fill(lacking);
+    stage.run_to(20.2);
+    assert_eq!(stage.rules().rules()[0].name, "new");
+    for requests in (2..=16).step_by(2) {
+        (0..3).for_each(|site| stage.set(site, "acme", [requests, (site == 0).into()]));
+        stage.run(1_000);
+    }
+    assert!(!stage.has_paged(), "a healthy customer has paged");
+}
+
+/// A healthy site's shipper has reported a loss long ago. The customer fails 15% of all records, against a limit of 10%.
+#[test]
+#[should_panic(expected = "the crossing has not paged")]
+fn a_shippers_gap_that_has_ended_hides_no_crossing() {
+    let mut stage = Stage::keyed(1, &format!("{ERRORS}window = '10m'"));
+    stage.run_to(400.0);
+    stage.gaps[0] = safezone_protocol::Gaps::up_to(Caveat::SourceDown, Stage::tick_ending(400.0));
+    stage.run_to(530.0);
+    stage.set(1, "acme", [1_000, 450]);
+    stage.run_to(545.0);
+    let has_paged = stage.has_paged();
+    stage.gaps = Default::default();
+    stage.run_to(560.0);
+    assert!(stage.has_paged());
+    assert!(has_paged, "the crossing has not paged");
+}

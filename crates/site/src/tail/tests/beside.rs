@@ -138,3 +138,23 @@ fn a_gzip_log_that_is_compressed_again_is_read_on() {
         bench.assert_counts(&mut bench.start(), 0..200);
     }
 }
+
+/// See journal/bugs/tail-skips-a-batch-after-a-long-stop.md. The first case is the control.
+#[test]
+#[should_panic(expected = "the file that begins alike is skipped")]
+fn a_file_without_times_is_read_although_a_finished_one_began_with_the_same_4_kib() {
+    for (line, how) in [("other\n", "otherwise"), ("probe\n", "alike")] {
+        let mut bench = Bench::new();
+        bench.write("log.3", "probe\n".repeat(1_000) + "old\n");
+        let mut follower = bench.start();
+        bench.write("log", "a\n");
+        assert_eq!(bench.drain(&mut follower), "a");
+        drop(follower);
+        bench.rename("log", "log.2");
+        bench.write("log.1", line.repeat(1_000) + "missed\n");
+        bench.write("log", "b\n");
+        let counted = bench.drain(&mut bench.start());
+        assert!(counted.starts_with("a b"));
+        assert!(counted.contains("missed"), "the file that begins {how} is skipped");
+    }
+}

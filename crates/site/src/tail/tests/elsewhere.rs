@@ -92,3 +92,23 @@ fn a_file_that_only_begins_as_another_does_is_no_copy() {
     bench.write("log", format!("{probes}c\n"));
     assert_eq!(bench.drain(&mut bench.start()).replace("# ", ""), "a b c");
 }
+
+/// The first case is the control.
+#[test]
+#[should_panic(expected = "access.8080.log is sent too")]
+fn another_log_is_not_sent_after_both_are_rotated_with_their_extension() {
+    for other in ["admin", "access.8080"] {
+        let (mut bench, log) = (Bench::new(), |name| format!("{name}.log"));
+        bench.write(&log(other), "other\n");
+        let (path, state) = (bench.path("access.log"), bench.path("state"));
+        let mut follower = super::Follower::open(&path, &super::format(), &state, false).unwrap();
+        for turn in 0..3 {
+            bench.write("access.log", numbered(100 * turn..100 * turn + 100));
+            bench.write(&log(other), format!("other-{turn}\n"));
+            assert!(!bench.drain(&mut follower).contains("other"), "{other}.log is sent too");
+            for name in ["access", other] {
+                bench.rename(&log(name), &format!("{name}.{}.log", turn + 1));
+            }
+        }
+    }
+}

@@ -46,3 +46,20 @@ fn a_rotated_files_last_record_needs_no_newline_and_half_of_one_waits() {
     bench.write("log.1", "1}");
     assert_eq!(bench.drain(&mut follower), "{\"a\":1} {}");
 }
+
+/// The first case is the control.
+#[test]
+#[should_panic(expected = "a whole line is lost after half a line")]
+fn half_a_line_whose_end_copytruncate_dropped_costs_no_other_line() {
+    for (half, what) in [("", "a whole line"), ("{\"x\":", "half a line")] {
+        let (mut bench, mut follower) = Bench::having_sent(format!("{{\"x\":1}}\n{half}"));
+        bench.copy("log", "log.1");
+        bench.cut(0);
+        bench.write("log", "{\"x\":3}\n{\"x\":4}\n");
+        let counted = bench.drain(&mut follower);
+        assert!(
+            counted.split(' ').any(|it| it == "{\"x\":3}"),
+            "a whole line is lost after {what}: {counted}"
+        );
+    }
+}

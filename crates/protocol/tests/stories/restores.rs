@@ -1,0 +1,106 @@
+//! What a restored store still gets wrong. Each of these is expected to fail.
+
+use safezone_protocol::{Edition, Status, Tick};
+use safezone_rules::table::Table;
+
+use crate::groups::{ERRORS, FAILING, HEALTHY};
+use crate::stage::{KEYED_CONFIG, Stage};
+
+/// A store has just been restored, whose members have all been replaced since the backup. They have not heard of that.
+fn restored_over_replaced_sites() -> Stage {
+    let mut stage = Stage::settled(1);
+    stage.restore(stage.back_up());
+    stage
+}
+
+fn dial_from_the_new_sites(stage: &mut Stage) {
+    for name in ["new-0", "new-1", "new-2"] {
+        stage
+            .first()
+            .0
+            .handle_outsider(name.into(), Edition { since: Tick(40), digest: 1, ..Edition::default() });
+    }
+}
+
+/// See journal/bugs/restore-is-safe-over-sites-that-were-replaced.md. A restart makes a site forget that it was turned away.
+#[test]
+#[should_panic(expected = "it is SAFE over sites that were replaced")]
+fn a_store_is_not_safe_over_replaced_sites_that_have_all_restarted() {
+    let mut stage = restored_over_replaced_sites();
+    (0..3).for_each(|site| stage.restart(site));
+    for _ in 0..20 {
+        stage.run(500);
+        dial_from_the_new_sites(&mut stage);
+    }
+    let status = stage.last_change.unwrap().status;
+    assert!(!matches!(status, Status::Safe(_)), "it is SAFE over sites that were replaced");
+}
+
+/// See the same file. The leader hears of the new sites half a second after the old ones.
+#[test]
+#[should_panic(expected = "it is SAFE before the new sites have dialled")]
+fn a_store_is_not_safe_over_replaced_sites_that_dial_before_the_new_ones() {
+    let mut stage = restored_over_replaced_sites();
+    let in_force = *stage.back_up().lineage.editions.last().unwrap();
+    assert!((0..300).any(|_| stage.run(10).contains("c0 leads")));
+    (0..3).for_each(|site| assert!(stage.first().0.handle_outsider(format!("site-{site}"), in_force)));
+    let transcript = stage.run(490);
+    dial_from_the_new_sites(&mut stage);
+    let later = stage.run(6_000);
+    assert!(later.contains("StoreBehind"), "{transcript}{later}");
+    assert!(!transcript.contains("SAFE"), "it is SAFE before the new sites have dialled: {transcript}");
+}
+
+/// The first case is the control.
+#[test]
+#[should_panic(expected = "the key is SAFE early if the backup lacks its rule")]
+fn a_key_that_keeps_firing_is_not_safe_once_its_lost_rule_is_applied_again() {
+    let other = format!("{}{ERRORS}", KEYED_CONFIG.replace("by-customer", "other")).replace("0.1", "0.9");
+    let applied = format!("{KEYED_CONFIG}{ERRORS}keep_firing_for = '5m'");
+    for (first, how) in [(&applied, "has"), (&other, "lacks")] {
+        let mut stage = Stage::with_config(1, first);
+        stage.keeps_marks = true;
+        stage.run_to(5.0);
+        let backup = stage.back_up();
+        stage.apply_rules(&applied);
+        stage.run_to(10.0);
+        stage.set(1, "acme", FAILING);
+        stage.run_to(16.0);
+        stage.set(1, "acme", HEALTHY);
+        stage.run_to(40.0);
+        assert_eq!(stage.answer_for("acme"), Some("FIRING"));
+        stage.restore(backup);
+        stage.run_to(46.0);
+        stage.apply_rules(&applied);
+        stage.run_to(58.0);
+        assert_ne!(
+            stage.answer_for("acme").unwrap(),
+            "SAFE",
+            "the key is SAFE early if the backup {how} its rule"
+        );
+    }
+}
+
+/// The first case is the control.
+#[test]
+#[should_panic(expected = "the key has not paged with another row lost")]
+fn a_key_whose_row_never_changed_pages_while_the_store_lacks_another_row() {
+    let apply = |stage: &mut Stage, more: &str| {
+        let table = Table::from_csv(format!("customer,most\nacme,0.1\n{more}").as_bytes(), &[]).unwrap();
+        let tables = stage.back_up().tables.with("t", Some(table)).unwrap();
+        stage.first().0.apply_tables(tables).unwrap();
+        stage.run(3_000);
+        stage.back_up()
+    };
+    for (which, how) in [(1, "nothing"), (0, "another row")] {
+        let mut stage =
+            Stage::keyed(1, &ERRORS.replace("0.1", "{ column = 'most', default = 0.3 }\ntable = 't'"));
+        stage.run(5_000);
+        let backups = ["", "gold,0.5"].map(|more| apply(&mut stage, more));
+        stage.restore(backups[which].clone());
+        stage.run(8_000);
+        stage.set(1, "acme", FAILING);
+        stage.run(30_000);
+        assert!(stage.has_paged(), "the key has not paged with {how} lost");
+    }
+}
