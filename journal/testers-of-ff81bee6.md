@@ -52,7 +52,13 @@ One tester took the fixes up to e8315838, and found six bugs that they had cause
 
 That tester also read the changed tests, and found all as strict but one. `a_backup_and_a_copy_of_the_store_have_its_tables` no longer requires keys with unchanged rows to fire before `store confirm`.
 
-A tester of the site's fixes had only minutes, and found [one change](bugs/large-body-of-the-last-release-gets-413.md). Those fixes are almost untested from outside.
+A tester of the site's fixes had only minutes, and found [one change](bugs/large-body-of-the-last-release-gets-413.md).
+
+Another took the connectors at f3ad78f5 and 172c543e, and found eight bugs, of which the fixes had caused seven. Counts were exact in 8 upgrades under kills and logrotate, and in 2 runs of a site that waited to be added.
+The fixes for overload, full and damaged disks, cloned directories, weights, Arrow and OTLP were only read.
+
+The last took the protocol up to 172c543e, and found five bugs that the fixes had caused. Three recorded runs of 5 to 12 sites, two of them upgrades, had 114 faults, 9,851 batches and 1,856 pages.
+They flagged no lost batch, untrue cut, or late or missed page. The fixes that need a large fleet were only read.
 
 ## Leads that are left
 
@@ -61,6 +67,8 @@ None is traced, and none has a test. Most were seen at ff81bee6, and not tried a
 | Where | Seen on real processes |
 |---|---|
 | Absent sites | About 25 pages or resolutions were on the wrong side while a site was down. Those that were read lay near the limit, or had signed sums. As a site returns, a keyed rule can say `filling`, and once dropped its partial finding for 0.7 s |
+| Upgrades | Two runs had 12 false pages, 2 false resolutions and 2 second incidents, all during faults of sites. Which release led was not checked. The worst was a keyed sum that paged at 501 and was truly 27, with a site cut off as the leader died |
+| Clocks | A fleet that restarted with one site up, two hours ahead, still had a site missing 15 s after the other began. ff81bee6 did too |
 | Load | At 10% loss, 8 of 1,003 changes were up to 1.6 s late. At 399 sites on shared cores, 4 were up to 1.4 s late |
 | A lost store | If `--config` has no rules, there is a 503 and no ticket. After `store copy`, pages are doubled. An old page at a webhook was still open 6 s after its incident had paged under a new id |
 | Other operations | A coordinator that was paused through a restore listed the lost edits. Adding two sites from another fleet repeated a page. After 7 damages of a store, the leader did not answer a request. A newer list of revocations after an older one in the same file is ignored |
@@ -74,4 +82,5 @@ None is traced, and none has a test. Most were seen at ff81bee6, and not tried a
 | Clocks | A site may guess ahead and restart before any contact. A wipe on a slow clock dates its loss too early |
 | Receivers | Two webhooks of one origin share one `SafezonePagesUndelivered`. A page that Alertmanager's proxy refuses counts as heard. `SafezoneStandby` under a fleet's former name is not lifted. A lost disk under an older ticket only rewords that |
 | The store | `store save` does not refuse a store that is behind. A coordinator could shun a peer's new process by a stale view |
-| Input | `scrape` reads `--exporter-token-file` only once. The shared budget for decoding may fail `/readyz` under a load that ff81bee6 took |
+| Input | `scrape` reads `--exporter-token-file` only once. The shared budget for decoding may fail `/readyz` under a load that ff81bee6 took. A shipper with digests that begins its numbers again gets 409 for ever. A killed container's unfinished piece may join the next one's first line |
+| `scrape` | `--retire-on-stop` with a slow restart may page a `below` total. A page that only sometimes ends in a newline counts as cut short |

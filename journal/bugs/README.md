@@ -7,15 +7,19 @@ A name such as `bad_sector_stops_site`, given as a bug's reproduction or with ho
 
 ## Open
 
+- [Adding a `--metric` makes a site's rules UNCERTAIN for good](adding-a-metric-to-scrape-blinds-the-site-for-good.md)
 - [A backlog beyond its bounds drops pages](backlogs-drop-pages.md)
 - [A total that fires below a large limit outgrows the leader's book](count-below-a-large-limit-outgrows-the-book.md)
 - [A customer whose only site dies never pages](customer-of-a-dead-site-never-pages.md)
 - [The cut of a window with an offset names batches that did not count](cut-of-an-offset-window-names-batches-that-did-not-count.md)
 - [The page of a total can resolve while one of its culprits is dark](early-culprit-of-a-total-holds-no-page.md)
+- [A shipper's gap that has ended hides a crossing](ended-gap-of-a-shipper-hides-a-crossing.md)
 - [A large flood puts every calm customer in doubt while it lasts](flood-at-several-sites-doubts-all.md)
 - [Held incidents of many sites stall the leader](held-incidents-of-many-sites-stall-the-leader.md)
+- [Hovering beside a missing culprit pages again and again](hovering-beside-a-missing-culprit-pages-again-and-again.md)
 - [Importing one more alert can restart every wait](import-of-another-alert-restarts-every-wait.md)
 - [An imported `== 0` misses a counter that has always stood still](imported-alert-misses-a-counter-that-stands-still.md)
+- [An imported alert on one `le` counts series that lack that bound](imported-single-bound-counts-series-that-lack-it.md)
 - [An imported comparison with the past pages until there is a past](imported-surge-pages-everyone-for-a-whole-offset.md)
 - [An incident that opens with a storm waits in its backlog](incident-that-opens-with-a-storm-waits-in-it.md)
 - [A keyed rule has no status while its leader cannot keep up](keyed-rules-fall-behind-at-the-target.md)
@@ -25,15 +29,20 @@ A name such as `bad_sector_stops_site`, given as a bug's reproduction or with ho
 - [After a restore is mended, a key that `keep_firing_for` held is SAFE](mended-store-drops-a-key-that-keeps-firing.md)
 - [A new rule on a new field pages healthy customers](new-rule-on-a-new-field-pages-healthy-customers.md)
 - [No event ends an incident that is displaced](no-event-ends-a-displaced-incident.md)
+- [The only site that is up never pages if its clock is fast](only-site-up-with-a-fast-clock-never-pages.md)
 - [Rare seeds give a wrong page or status](rare-wrong-pages.md)
 - [A page whose request failed can come again after more than 1,000 others](repeats-past-a-thousand-ids.md)
 - [A restart on maintenance resolves a page, and pages again](restart-on-maintenance-resolves-and-pages-again.md)
 - [A rollback to a copy that was made while the site was unheard goes unnoticed](rollback-to-a-copy-made-while-unheard-is-safe.md)
+- [A short absence pages a failing customer again](short-absence-pages-a-failing-customer-again.md)
 - [A clock that NTP slews quickly makes a site missing, or moves the fleet's time](slewing-clock-makes-a-healthy-site-missing.md)
 - [The second Alertmanager pages an ended incident again, and never resolves it](standby-alertmanager-pages-again-and-never-resolves.md)
 - [A start on a fast clock piles a site's records into one tick](start-on-a-fast-clock-piles-records-into-one-tick.md)
 - [On a narrow line, statuses are late after a takeover or a site's return](state-outgrows-the-line.md)
 - [A storm that meets a failover is late](storm-across-a-failover-is-late.md)
+- [`tail` joins half a line, whose end was dropped, to the next line](tail-glues-a-dropped-half-line-to-the-next-line.md)
+- [`tail` loses a log that was empty when it stopped](tail-loses-a-log-that-was-empty-when-it-stopped.md)
+- [After a rotation with `extension`, `tail` sends another log too](tail-sends-another-log-after-an-extension-rotation.md)
 - [An upgrade from 1a9b12ab restarts the wait of a rule with an `or`](upgrade-restarts-the-wait-of-a-rule-with-or.md)
 
 ## Limits
@@ -232,7 +241,6 @@ Where a fix left a case open, the known issues list that too.
 - [A customer with no errors made its rule UNCERTAIN, and paged](healthy-group-with-no-value-pages.md)
 - [Heavy weights made a sum overflow, and a firing rule was SAFE](heavy-weights-wrap-a-sum-and-the-rule-is-safe.md)
 - [Recoveries that the history had forgotten were never paged](history-overtakes-the-pager.md)
-- [Hovering beside a missing culprit pages again and again](hovering-beside-a-missing-culprit-pages-again-and-again.md)
 - [A formula that rises and falls with its failures blamed a site by chance](humped-formula-blames-by-chance.md)
 - [For a moment, a cut trusts the wrong one of two processes of a site](hung-site-is-seen-late-beside-its-clone.md)
 - [Keyed rules that match nothing make another rule's storm late](idle-rules-slow-a-storm.md)
@@ -249,6 +257,7 @@ Where a fix left a case open, the known issues list that too.
 - [An imported quantile's value was capped](imported-quantile-pages-with-a-capped-value.md)
 - [An imported share left out the series that lacked its label](imported-ratio-leaves-out-series-without-the-label.md)
 - [An imported ratio lost its `or vector(0)`](imported-ratio-loses-its-or-vector-zero.md)
+- [An imported ratio paged for every new customer](imported-ratio-pages-every-new-customer.md)
 - [An incident that fell wholly inside a gap in the history was not paged](incident-inside-a-gap-is-not-paged.md)
 - [A jammed site holds up a lone coordinator that starts on a wrong clock](jammed-site-holds-up-the-clock.md)
 - [After the store went back, an alert could recover before its `keep_firing_for` was over](keep-firing-ends-early-after-a-rollback.md)
@@ -448,9 +457,12 @@ Where a fix left a case open, the known issues list that too.
 - [While a site is missing, the same keys fill every query, and the others wait](same-keys-fill-every-query-while-a-site-is-missing.md)
 - [A long `--every` paged for steady traffic](scrape-at-a-long-interval-pages-for-steady-traffic.md)
 - [A histogram that gained a bucket counted its past again](scrape-counts-a-histogram-again-when-a-bucket-appears.md)
+- [`--metric NAME` also read `NAME_total`](scrape-counts-a-metric-that-was-not-named.md)
 - [What a metric gained while it was off the page counted as a surge](scrape-counts-an-outage-as-a-surge.md)
 - [`scrape` told series apart by their names and labels, and not by their types](scrape-drops-a-counter-with-a-quantile-label.md)
+- [A metric's first burst was dropped](scrape-drops-a-metrics-first-burst.md)
 - [Every site's exporter had the same `instance`](scrape-gives-every-site-the-same-instance.md)
+- [A metric that expired left its source down for good](scrape-is-down-for-good-once-a-metric-expires.md)
 - [A slow exporter's increases were all late](scrape-of-a-slow-exporter-counts-nothing.md)
 - [One repeated series blinded `scrape` to a page](scrape-refuses-a-page-with-one-repeated-series.md)
 - [A `scrape` that started in an outage counted the whole past](scrape-started-in-an-outage-counts-the-whole-past.md)
@@ -463,7 +475,6 @@ Where a fix left a case open, the known issues list that too.
 - [A changed `--config` replaces a site's rules at its next start](seed-file-replaces-a-sites-rules.md)
 - [A typo in `sites` resolved every page of a rule by region](selector-typo-resolves-regions.md)
 - [Fleets that shared an Alertmanager hid each other's death](shared-alertmanager-hides-dead-fleet.md)
-- [A short absence pages a failing customer again](short-absence-pages-a-failing-customer-again.md)
 - [A short absence restarts a silent key's wait](short-absence-restarts-the-wait-of-a-silent-key.md)
 - [Alertmanager never hears of an incident that ends before it is sent](short-incident-misses-alertmanager.md)
 - [After an edit of labels, the dashboard's silence missed the open page](silence-misses-page-after-label-edit.md)
