@@ -10,4 +10,4 @@
 
 **Test.** `a_page_stays_open_for_a_site_of_which_an_edit_has_left_no_sums`.
 
-**Cost.** After new sums, a dead bystander holds such a page until it returns, is excused or is retired.
+**Cost.** After new sums, a dead bystander [may hold such a page](dead-bystander-with-no-sums-holds-a-page.md) until it returns, is excused or is retired.

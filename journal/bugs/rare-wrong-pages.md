@@ -22,7 +22,7 @@ What earlier sweeps left had these causes, and [those](../wrong-seeds.md#causes-
 | `7701008330-tables`, `7701005756-tables`, `5509101885-dense` | One site's word of a restore is never stored, so each later leader doubted incidents that had opened since | Such a restore has a date: the end of its lost epochs |
 | `total-falls-with-a-site-that-has-left`, `7701004259-tables` | The fall of a site that had since left shrank another missing site's last sums | Without keys, a site leaves those totals with what it had when the other left |
 | `refusal-leaves-a-ratio-with-no-value`, `5509100317-dense` | A key with no value counted as back while a site refused records | That site holds the page |
-| `5509100962-dense` | A silent key was forgotten while a site that had a record of it was dark | Any site that left during the incident holds a forgotten key's page |
+| `5509100962-dense` | A silent key was forgotten while a site that had a record of it was dark | Any site that left during the incident holds a forgotten key's page for a lease |
 | `stand-in-lacks-records-that-were-refused`, `refusing-site-stops-holding-a-page` | The stand-in of a site that refuses records is a guess built on a guess, and a rounding took the value back | A site with a tenth of the blame holds for as long as it refuses |
 | `refused-records-keep-a-wait-going` | That guess counted toward a wait of `for` once its site went missing | It only ever holds an incident |
 | `new-disk-is-stretched-over-a-new-key` | Four records on a new disk were stretched to 706, and hid a failure | What is left of a window that was mostly lost is never stretched |

@@ -10,4 +10,4 @@
 
 **Test.** `a_silent_key_is_remembered_until_its_page_is_due`.
 
-**Cost.** Such a rule keeps keys for longer. It also has another fingerprint than before, so it is UNCERTAIN during a rolling upgrade.
+**Cost.** Such a rule keeps keys for longer. An upgrade may therefore [page a forgotten key once more](upgrade-changes-forget-after-and-pages-a-forgotten-key.md).

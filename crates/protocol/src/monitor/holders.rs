@@ -2,6 +2,8 @@
 
 use std::collections::BTreeSet;
 
+use safezone_zones::Statistic;
+
 use super::alert::{ACQUITTED_PART, HOLDING_PART, Hold, Level, Role, Sides};
 use super::evidence::{excess_under, weighed_excess_under};
 use super::presumed::{Absent, Filling};
@@ -54,6 +56,22 @@ impl Reading<'_> {
 
     fn is_complete(&self, site: SiteId) -> bool {
         self.absences.get(site).is_none() && !self.crowded.contains(&site)
+    }
+
+    /// Whether all the sites at fault are named, at hand and well. That can be told only of a value that lies between the
+    /// sites' own. A total or a variance may be across although no site is so by itself.
+    pub fn has_mended_in_sight(&self) -> bool {
+        let (condition, movers) = (&self.rule().condition, &self.state.movers);
+        matches!(
+            condition.statistic,
+            Statistic::Mean { .. } | Statistic::Ratio { .. } | Statistic::Quantile { .. }
+        ) && self.finding.value().is_some()
+            && (1..Blame::NAMED).contains(&movers.len())
+            && movers.iter().all(|it| {
+                self.absences.is_at_hand(it.site)
+                    && self.is_complete(it.site)
+                    && !self.is_seen_failing(it.site)
+            })
     }
 
     fn is_over_without(&self, sites: &[SiteId]) -> bool {

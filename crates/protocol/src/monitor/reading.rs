@@ -250,12 +250,16 @@ impl Reading<'_> {
     }
 
     /// The sites that have gone missing during its incident, and may be at fault for all that is known. Either it has no sums
-    /// of theirs, or its key is only forgotten, which a single record of theirs would undo.
+    /// of theirs, or its key is only forgotten, which a single record of theirs would undo. They get a lease to bring that
+    /// record. After that, only the [blamed sites](Self::blamed_sites) hold such a key.
     pub fn unknown_sites(&self) -> impl Iterator<Item = SiteId> {
-        let may_fail = LazyCell::new(|| self.may_more_records_fail());
+        let may_fail = LazyCell::new(|| self.may_more_records_fail() && !self.has_mended_in_sight());
         let has_left =
             |it: &&Absent<'_>| self.state.incident.is_some() && it.is_missing() && !self.had_left(it);
-        let is_unknown = move |it: &&Absent<'_>| self.is_forgotten() || (it.stand_in.is_none() && *may_fail);
+        let is_unknown = move |it: &&Absent<'_>| match it.stand_in {
+            Some(last) => self.is_forgotten() && self.absences.tick < last.since + self.absences.lease_ticks,
+            None => self.is_forgotten() || *may_fail,
+        };
         self.absences.sites.iter().filter(has_left).filter(is_unknown).map(|it| it.site)
     }
 

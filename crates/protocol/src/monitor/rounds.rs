@@ -51,9 +51,6 @@ impl<P: Prover + ?Sized> Monitor<P> {
                 self.keys.watch(slot, None).reconsider(|_| {});
             }
         }
-        if doubt == Some(Reason::NoSites) && scope.fleet.has_retired_sites_of(self.rule()) {
-            self.keys.change_all(|_, watch| watch.alert.end());
-        }
         if doubt.is_some() {
             self.cover.iter_mut().for_each(|cover| cover.flaw.clone_from(&doubt));
             self.latest.iter_mut().for_each(|latest| latest.flaw.clone_from(&doubt));

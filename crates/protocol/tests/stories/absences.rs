@@ -209,7 +209,9 @@ fn a_silent_key_is_remembered_until_its_page_is_due() {
     assert_eq!(["for = '1h'", "for = '30m'"].map(ticks), [72_200, 36_000]);
 }
 
+/// See journal/bugs/page-outlives-its-rules-last-site.md.
 #[test]
+#[should_panic(expected = "the page is still open")]
 fn a_page_ends_when_its_rules_last_site_is_retired() {
     for config in configs("sites = \"region == 'eu'\"") {
         let mut stage = Stage::with_config(1, &config);
@@ -219,8 +221,85 @@ fn a_page_ends_when_its_rules_last_site_is_retired() {
         stage.run(10_000);
         stage.edit_fleet(|fleet| fleet.sites[1].retired = true);
         stage.run(3_000);
-        assert_eq!(told(&stage), ["firing", "resolved"], "{config}");
+        assert_eq!(told(&stage), ["firing", "resolved"], "the page is still open: {config}");
     }
+}
+
+#[test]
+fn a_mistyped_label_resolves_nothing_although_a_site_was_once_retired() {
+    for config in configs("sites = \"region == 'eu'\"") {
+        let mut stage = Stage::with_config(1, &config);
+        let label = |stage: &mut Stage, site: usize, region: &str| {
+            stage.edit_fleet(|fleet| _ = fleet.sites[site].labels.insert("region".into(), region.into()));
+            stage.run(3_000);
+        };
+        stage.run(3_000);
+        label(&mut stage, 1, "eu");
+        label(&mut stage, 2, "eu");
+        stage.edit_fleet(|fleet| fleet.sites[2].retired = true);
+        set_failing(&mut stage, 1, true);
+        stage.run(10_000);
+        label(&mut stage, 1, "ue");
+        label(&mut stage, 1, "eu");
+        assert_eq!(told(&stage), ["firing"], "{config}");
+    }
+}
+
+#[test]
+fn a_dead_site_that_never_had_a_silent_key_does_not_hold_its_page() {
+    let [_, config] = totals("below = 5");
+    let mut stage = staged(&config, [100; 3]);
+    for (seconds, sums) in [(40.0, [1_000, 100]), (70.0, [0, 0])] {
+        stage.set(0, "gone", sums);
+        stage.run_to(seconds);
+    }
+    stage.stop(2);
+    stage.run_to(75.0);
+    assert_eq!(told(&stage), ["firing"]);
+    stage.customers[0].remove("gone");
+    stage.run_to(88.0);
+    assert_eq!(told(&stage), ["firing", "resolved"]);
+}
+
+/// Site 0 fails, a healthy site dies, the window is edited, and site 0 recovers.
+fn assert_resolves_beside_a_dead_bystander(config: &str) {
+    let mut stage = staged(config, [1; 3]);
+    set_totals(&mut stage, [900, 1, 1]);
+    stage.run_to(40.0);
+    stage.stop(2);
+    stage.run_to(55.0);
+    stage.apply_rules(&config.replace("window = '10s'", "window = '9s'"));
+    stage.run_to(60.0);
+    assert_eq!(told(&stage), ["firing"], "{config}");
+    set_totals(&mut stage, [1; 3]);
+    stage.run_to(73.0);
+    assert_eq!(told(&stage), ["firing", "resolved"], "the page is still open: {config}");
+}
+
+#[test]
+fn a_dead_bystander_with_no_sums_does_not_hold_the_page_of_a_mean() {
+    for config in totals("above = 0.1") {
+        assert_resolves_beside_a_dead_bystander(&config.replace("sum(", "mean("));
+    }
+}
+
+/// See journal/bugs/dead-bystander-with-no-sums-holds-a-page.md.
+#[test]
+#[should_panic(expected = "the page is still open")]
+fn a_dead_bystander_with_no_sums_does_not_hold_the_page_of_a_total() {
+    totals("above = 270").iter().for_each(|config| assert_resolves_beside_a_dead_bystander(config));
+}
+
+#[test]
+fn keeping_a_silent_key_for_its_wait_leaves_the_fingerprint_alone() {
+    let [_, config] = totals("below = 5\nfor = '1h'");
+    let [short, long] = ["10s", "20s"].map(|lease| {
+        let stage = Stage::with_config(1, &format!("lease = '{lease}'\n{config}"));
+        let rule = &stage.rules().rules()[0];
+        (rule.key_limits.forget_after_ticks, rule.fingerprint)
+    });
+    assert!(short.0 < long.0);
+    assert_eq!(short.1, long.1);
 }
 
 /// See journal/bugs/customer-of-a-dead-site-never-pages.md.

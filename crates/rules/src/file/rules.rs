@@ -156,7 +156,7 @@ impl<'a> Rules<'a> {
             filter: entry.r#where.as_ref().map(|filter| filter.get_ref().clone()),
             recover_at,
             table: None,
-            key_limits: entry.key_limits(&by, &condition, table.as_ref(), self.lease_ms)?,
+            key_limits: entry.key_limits(&by, &condition, table.as_ref())?,
             condition,
             by,
             by_names: entry.by.iter().map(|name| name.get_ref().clone()).collect(),
@@ -199,6 +199,8 @@ impl<'a> Rules<'a> {
         };
         rule.table = table.map(|used| Arc::new(TableUse { wait_subject: rule.wait_subject(sums), ..used }));
         (rule.fingerprint, rule.sums_fingerprint) = (fingerprint(&rule), sums_fingerprint(&rule));
+        // The fingerprint is of `forget_after` as written, so that every release agrees on it.
+        remember_keys_until_due(&mut rule, self.lease_ms);
         Ok(rule)
     }
 
@@ -254,6 +256,15 @@ impl<'a> Rules<'a> {
     }
 }
 
+/// A key must be remembered until its page is due. If it would not be, `forget_after` counts from then.
+fn remember_keys_until_due(rule: &mut Rule, lease_ms: u64) {
+    let due_ticks = rule.for_ms.saturating_add(rule.for_ms.min(lease_ms).saturating_mul(2)).div_ceil(TICK_MS);
+    let ticks = &mut rule.key_limits.forget_after_ticks;
+    if (1..due_ticks).contains(ticks) {
+        *ticks = ticks.saturating_add(due_ticks);
+    }
+}
+
 /// Hashes everything that a rule's status depends on. A setting at its default adds nothing, so that a
 /// release with a new setting keeps the fingerprints of the rules that do not use it.
 fn fingerprint(rule: &Rule) -> u64 {
@@ -291,7 +302,6 @@ impl RuleEntry {
         by: &[GroupBy],
         condition: &Condition,
         table: Option<&TableUse>,
-        lease_ms: u64,
     ) -> Result<KeyLimits, Mistake> {
         let is_keyed = by.iter().any(|entry| entry.field().is_some());
         let bound = self.max_groups.as_ref().or(self.max_key_bytes.as_ref());
@@ -318,11 +328,6 @@ impl RuleEntry {
             None if silence_fires => DEFAULT_FORGET_AFTER_MS,
             None => 0,
         };
-        // A key must be remembered until its page is due. If it would not be, `forget_after` counts from then.
-        let for_ms = self.r#for.as_ref().map_or(Ok(0), duration_ms)?;
-        let due_ms = for_ms.saturating_add(for_ms.min(lease_ms).saturating_mul(2));
-        let forget_after_ms =
-            forget_after_ms.saturating_add(if (1..due_ms).contains(&forget_after_ms) { due_ms } else { 0 });
         Ok(KeyLimits {
             max_groups: MAX_GROUPS
                 .by_default_at_most(DEFAULT_MAX_KEYED_SUMS / condition.dims())
