@@ -12,6 +12,7 @@ A name such as `bad_sector_stops_site`, given as a bug's reproduction or with ho
 - [A total that fires below a large limit outgrows the leader's book](count-below-a-large-limit-outgrows-the-book.md)
 - [A customer whose only site dies never pages](customer-of-a-dead-site-never-pages.md)
 - [The cut of a window with an offset names batches that did not count](cut-of-an-offset-window-names-batches-that-did-not-count.md)
+- [A dead bystander with no sums holds a page](dead-bystander-with-no-sums-holds-a-page.md)
 - [The page of a total can resolve while one of its culprits is dark](early-culprit-of-a-total-holds-no-page.md)
 - [A shipper's gap that has ended hides a crossing](ended-gap-of-a-shipper-hides-a-crossing.md)
 - [A large flood puts every calm customer in doubt while it lasts](flood-at-several-sites-doubts-all.md)
@@ -30,6 +31,7 @@ A name such as `bad_sector_stops_site`, given as a bug's reproduction or with ho
 - [A new rule on a new field pages healthy customers](new-rule-on-a-new-field-pages-healthy-customers.md)
 - [No event ends an incident that is displaced](no-event-ends-a-displaced-incident.md)
 - [The only site that is up never pages if its clock is fast](only-site-up-with-a-fast-clock-never-pages.md)
+- [A page outlives its rule's last site](page-outlives-its-rules-last-site.md)
 - [Rare seeds give a wrong page or status](rare-wrong-pages.md)
 - [A page whose request failed can come again after more than 1,000 others](repeats-past-a-thousand-ids.md)
 - [A restart on maintenance resolves a page, and pages again](restart-on-maintenance-resolves-and-pages-again.md)
@@ -43,6 +45,7 @@ A name such as `bad_sector_stops_site`, given as a bug's reproduction or with ho
 - [`tail` joins half a line, whose end was dropped, to the next line](tail-glues-a-dropped-half-line-to-the-next-line.md)
 - [`tail` loses a log that was empty when it stopped](tail-loses-a-log-that-was-empty-when-it-stopped.md)
 - [After a rotation with `extension`, `tail` sends another log too](tail-sends-another-log-after-an-extension-rotation.md)
+- [An upgrade changes `forget_after`, and pages a forgotten key](upgrade-changes-forget-after-and-pages-a-forgotten-key.md)
 - [An upgrade from 1a9b12ab restarts the wait of a rule with an `or`](upgrade-restarts-the-wait-of-a-rule-with-or.md)
 
 ## Limits
@@ -239,6 +242,7 @@ Where a fix left a case open, the known issues list that too.
 - [Waiting for links that heal made a partial finding late](healing-links-delay-a-partial-finding.md)
 - [Links that healed one by one paged for what was never across](healing-links-page.md)
 - [A customer with no errors made its rule UNCERTAIN, and paged](healthy-group-with-no-value-pages.md)
+- [A healthy site that dies in an incident holds it for good](healthy-site-that-dies-in-an-incident-holds-it-for-good.md)
 - [Heavy weights made a sum overflow, and a firing rule was SAFE](heavy-weights-wrap-a-sum-and-the-rule-is-safe.md)
 - [Recoveries that the history had forgotten were never paged](history-overtakes-the-pager.md)
 - [A formula that rises and falls with its failures blamed a site by chance](humped-formula-blames-by-chance.md)
@@ -319,6 +323,7 @@ Where a fix left a case open, the known issues list that too.
 - [While a site was missing, keys that were long gone piled up](missing-site-keeps-dead-keys.md)
 - [When the site with the keys is missing, a healthy one is accused of lacking a field](missing-site-with-the-keys-opens-rule-ticket.md)
 - [A rule whose table does not exist is SAFE](missing-table-is-safe.md)
+- [A mistyped label resolves pages once a site was retired](mistyped-label-resolves-pages-once-a-site-was-retired.md)
 - [The pager's model of Alertmanager accused an alert that truly fired](model-of-alertmanager-miscounts-incidents.md)
 - [Keeping one more decimal place paged for a short burst](more-decimals-page-falsely.md)
 - [A page resolves if its failure has moved to a site that is lost together with the leader](moved-failure-resolves-with-the-leader.md)
@@ -356,7 +361,6 @@ Where a fix left a case open, the known issues list that too.
 - [A keyed rule's own partial finding left out the keys that are not watched](own-finding-leaves-out-unwatched-keys.md)
 - [For a formula over one test, a page counted the successes as failures](page-counts-successes-as-failures.md)
 - [A page names a site that is back, and a resolution speaks of a wait](page-has-stale-words.md)
-- [A page outlives its rule's last site](page-outlives-its-rules-last-site.md)
 - [A page can resolve with no cut while the store lacks an edit](page-resolves-while-the-store-is-behind.md)
 - [Other rules' pages were late if the leader was lost in a flood](pages-are-late-in-a-flood.md)
 - [A long storm grew each member of etcd by 1 GiB an hour](pages-note-fills-etcds-memory.md)
