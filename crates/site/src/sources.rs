@@ -1,6 +1,6 @@
 //! Shippers that say how often they send, so that their silence is a gap and does not pass for calm.
 //!
-//! A source is waited for until it is retired, however long it is silent and however often the site restarts.
+//! A source is waited for until it is retired or replaced, however long it is silent and however often the site restarts.
 
 use std::collections::BTreeMap;
 use std::path::Path;
@@ -94,6 +94,13 @@ fn gap(from: Tick, through: Tick) -> Gap {
     Gap { cause: Caveat::SourceDown, from, through, is_growing: false }
 }
 
+/// The host and the exporter in a `scrape`'s default name, which is `HOST EXPORTER:PORT DIGEST`.
+fn origin(name: &str) -> Option<&str> {
+    let (origin, digest) = name.rsplit_once(' ')?;
+    let (_, port) = origin.split_once(' ')?.1.rsplit_once(':')?;
+    (port.parse::<u16>().is_ok() && u64::from_str_radix(digest, 16).is_ok()).then_some(origin)
+}
+
 /// The sources that the site waits for.
 #[derive(Debug, Default)]
 pub struct Sources {
@@ -144,8 +151,20 @@ impl Sources {
         self.by_name.len() < MAX_SOURCES || self.by_name.contains_key(name)
     }
 
+    /// A `scrape` that restarts with other metrics has a new name. It takes the place of the stopped one, and its gap.
+    fn replace_stopped(&mut self, name: &str) {
+        let Some(own) = origin(name).filter(|_| !self.by_name.contains_key(name)) else { return };
+        let is_former =
+            |name: &String, it: &mut Source| it.state == State::Stopping && origin(name) == Some(own);
+        let Some((former, source)) = self.by_name.extract_if(.., is_former).next() else { return };
+        tracing::info!(source = name, former, "a source has replaced one that was stopped");
+        self.by_name.insert(name.into(), source);
+        self.has_news = true;
+    }
+
     /// Notes a batch that is durable, and gives the stretch whose input will now never come.
     pub fn hear(&mut self, tick: Tick, notice: Notice, age_ms: Option<u64>, is_backlog: bool) -> Option<Gap> {
+        self.replace_stopped(&notice.source);
         let known = self.by_name.get(&notice.source);
         if notice.state == State::Down && known.is_none_or(|it| it.state != State::Down) {
             tracing::warn!(source = notice.source, "a source is down, so this site's rules are not SAFE");
@@ -259,6 +278,26 @@ mod tests {
         for tick in [110, 120, 130] {
             sources.hear(Tick(tick), notice(State::Down), Some(1_000), false);
             assert_eq!(gap_at(&mut sources, tick), Some((100, true)));
+        }
+    }
+
+    #[test]
+    fn a_new_scraper_replaces_only_a_stopped_one_of_its_host_and_exporter() {
+        let named = |name: &str, state| Notice { source: name.into(), ..notice(state) };
+        for (state, next, is_replaced) in [
+            (State::Stopping, "edge web:80 c3", true),
+            (State::Stopping, "edge web:80 b2", false),
+            (State::Stopping, "edge web:81 c3", false),
+            (State::Stopping, "other web:80 c3", false),
+            (State::Up, "edge web:80 c3", false),
+            (State::Down, "edge web:80 c3", false),
+        ] {
+            let mut sources = Sources::default();
+            sources.hear(Tick(100), named("edge web:80 b2", State::Up), None, false);
+            sources.hear(Tick(100), named("edge web:80 a1", state), None, false);
+            let missed = sources.hear(Tick(120), named(next, State::Up), None, false);
+            assert_eq!(!sources.states().contains_key("edge web:80 a1"), is_replaced, "{state:?}, {next}");
+            assert!(!is_replaced || missed == Some(gap(Tick(100), Tick(120))));
         }
     }
 
