@@ -69,11 +69,20 @@ fn assemble(unfinished: &[u8], read: Vec<u8>) -> (Vec<u8>, Vec<u8>) {
     }
     // A server that writes on at its old offset leaves zeros between a line's halves.
     let zeros = read.iter().take_while(|&&byte| byte == 0 && !unfinished.is_empty()).count();
-    let (mut lines, mut unfinished) = gather_records(&[unfinished, &read[zeros..]].concat());
+    let read = &read[zeros..];
+    let between: &[u8] = if has_lost_its_end(unfinished, read) { b"\n" } else { b"" };
+    let (mut lines, mut unfinished) = gather_records(&[unfinished, between, read].concat());
     if unfinished.len() as u64 >= BATCH_BYTES {
         lines.append(&mut unfinished);
     }
     (lines, unfinished)
+}
+
+/// Whether half a line of JSON is followed by a whole one, and not by its own end.
+fn has_lost_its_end(unfinished: &[u8], read: &[u8]) -> bool {
+    let is_newline = |byte: &u8| *byte == b'\n';
+    unfinished.rsplit(is_newline).next().is_some_and(|half| half.starts_with(b"{"))
+        && read.split(is_newline).next().is_some_and(is_whole_json)
 }
 
 fn is_whole_json(text: &[u8]) -> bool {

@@ -49,7 +49,6 @@ fn a_rotated_files_last_record_needs_no_newline_and_half_of_one_waits() {
 
 /// The first case is the control.
 #[test]
-#[should_panic(expected = "a whole line is lost after half a line")]
 fn half_a_line_whose_end_copytruncate_dropped_costs_no_other_line() {
     for (half, what) in [("", "a whole line"), ("{\"x\":", "half a line")] {
         let (mut bench, mut follower) = Bench::having_sent(format!("{{\"x\":1}}\n{half}"));
