@@ -8,6 +8,7 @@ use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
 
+use super::rotations::LOWEST_PORT;
 use crate::files;
 
 const COMPRESSED: [&str; 5] = [".gz", ".bz2", ".xz", ".zst", ".zstd"];
@@ -18,6 +19,9 @@ pub struct Naming {
     pub dir: String,
     before: String,
     after: String,
+    /// The form of the number or date, which tells `access.1.log` from `access.8080.log`.
+    #[serde(default)]
+    shape: Vec<usize>,
 }
 
 impl Naming {
@@ -28,13 +32,14 @@ impl Naming {
         let start = stem.len() + name.strip_prefix(stem)?.find(|it: char| it.is_ascii_digit())?;
         let end = name.rfind(|it: char| it.is_ascii_digit())? + 1;
         let dir = fs::canonicalize(files::parent(path)).ok()?.to_str()?.to_owned();
-        let naming = Self { dir, before: name[..start].into(), after: name[end..].into() };
-        is_stamp(&name.as_bytes()[start..end]).then_some(naming)
+        let shape = shape(&name.as_bytes()[start..end])?;
+        Some(Self { dir, before: name[..start].into(), after: name[end..].into(), shape })
     }
 
     pub fn has(&self, name: &[u8]) -> bool {
         let rest = uncompressed(name).strip_prefix(self.before.as_bytes());
-        rest.and_then(|rest| rest.strip_suffix(self.after.as_bytes())).is_some_and(is_stamp)
+        let stamp = rest.and_then(|rest| rest.strip_suffix(self.after.as_bytes()));
+        stamp.and_then(shape).is_some_and(|shape| shape == self.shape)
     }
 }
 
@@ -60,6 +65,13 @@ pub fn candidates(log: &Path, old_dirs: &[PathBuf]) -> Vec<(PathBuf, Naming)> {
 
 fn uncompressed(name: &[u8]) -> &[u8] {
     COMPRESSED.iter().find_map(|ending| name.strip_suffix(ending.as_bytes())).unwrap_or(name)
+}
+
+/// The width of each number in a stamp. Those that are too low for a port are alike, so that 10 may follow 9.
+fn shape(stamp: &[u8]) -> Option<Vec<usize>> {
+    let is_low = |number: &str| number.len() <= 2 && number.parse().is_ok_and(|it: u16| it < LOWEST_PORT);
+    let numbers = str::from_utf8(stamp).ok()?.split(|it: char| !it.is_ascii_digit());
+    is_stamp(stamp).then(|| numbers.map(|it| if is_low(it) { 1 } else { it.len() }).collect())
 }
 
 fn is_stamp(text: &[u8]) -> bool {

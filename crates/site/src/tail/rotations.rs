@@ -16,7 +16,7 @@ const MAX_LISTINGS: usize = 50;
 const LISTING_PAUSE: Duration = Duration::from_millis(5);
 /// As many links in a row as Linux follows.
 const MAX_LINKS: usize = 40;
-const LOWEST_PORT: u16 = 80;
+pub const LOWEST_PORT: u16 = 80;
 
 /// The inode of each name.
 pub type Names = BTreeMap<PathBuf, u64>;

@@ -95,7 +95,6 @@ fn a_file_that_only_begins_as_another_does_is_no_copy() {
 
 /// The first case is the control.
 #[test]
-#[should_panic(expected = "access.8080.log is sent too")]
 fn another_log_is_not_sent_after_both_are_rotated_with_their_extension() {
     for other in ["admin", "access.8080"] {
         let (mut bench, log) = (Bench::new(), |name| format!("{name}.log"));
