@@ -42,7 +42,6 @@ struct Details {
     floors: Rows<f64>,
     with_refused: Option<Rows>,
     earlier: Rows,
-    may_be_outdated: bool,
 }
 
 /// The store holds it by the place of its variant, so new ones go at the end.
@@ -84,17 +83,16 @@ pub(crate) struct LastSums {
 impl Word {
     fn of(site: SiteId, word: &LastWord, tick: Tick) -> (Self, Details) {
         let (age, totals_after) = (tick.since(word.tick), word.totals_tick.since(word.tick));
-        let LastWord { sums, totals, may_lack_keys, floors, with_refused, earlier, may_be_outdated, .. } =
-            word.clone();
+        let LastWord { sums, totals, may_lack_keys, floors, with_refused, earlier, .. } = word.clone();
         (
             Self { site, age, sums, totals, totals_after, may_lack_keys },
-            Details { floors, with_refused, earlier, may_be_outdated },
+            Details { floors, with_refused, earlier },
         )
     }
 
     fn recall(&self, details: &Details, tick: Tick, log: LogId) -> LastWord {
         let Self { age, sums, totals, totals_after, may_lack_keys, .. } = self.clone();
-        let Details { floors, with_refused, earlier, may_be_outdated } = details.clone();
+        let Details { floors, with_refused, earlier } = details.clone();
         let (tick, gaps) = (tick - age, Gaps::default());
         let totals_tick = Tick(tick.0.saturating_add(totals_after));
         LastWord {
@@ -108,7 +106,7 @@ impl Word {
             may_lack_keys,
             floors,
             earlier,
-            may_be_outdated,
+            may_be_outdated: true,
         }
     }
 }
@@ -217,7 +215,7 @@ impl<P: Prover + ?Sized> Monitor<P> {
                 Entry::AtHand(tick, words) => {
                     for (word, details) in words {
                         let last = word.recall(details, (*tick).min(now.tick()), log_of(word.site));
-                        self.stand_ins.recall(word.site, LastWord { may_be_outdated: true, ..last });
+                        self.stand_ins.recall(word.site, last);
                     }
                 }
             }

@@ -1,7 +1,5 @@
 //! The presumed sums of a cut: those at hand, with stand-ins in their gaps.
 
-mod restarts;
-
 use std::cell::OnceCell;
 use std::iter::repeat;
 use std::rc::Rc;
@@ -114,8 +112,6 @@ pub(super) struct Absences<'a> {
     pub lease_ticks: u64,
     /// In order.
     pub sites: Rc<[Absent<'a>]>,
-    /// The same for [`Self::with_restarts_unseen`].
-    restarts_unseen: Option<Rc<[Absent<'a>]>>,
     /// If the sums of every site at hand begin late, as those of a new rule do: the place of a typical one in `sites`.
     young: Option<usize>,
     pub fires_on_silence: bool,
@@ -155,7 +151,6 @@ impl<'a> Absences<'a> {
             fires_on_silence: fires_on_silence(rule),
             are_all_refilling: false,
             restarted: Rc::default(),
-            restarts_unseen: restarts::as_unseen(rule, tick, &sites),
             sites: sites.into(),
             zone: OnceCell::new(),
             parts: at_hand.iter().map(|site| (*site, OnceCell::new())).collect(),
@@ -174,7 +169,6 @@ impl<'a> Absences<'a> {
             sites,
             parts,
             restarted: self.restarted.clone(),
-            restarts_unseen: self.restarts_unseen.clone(),
             zone: OnceCell::new(),
             fires_on_silence: fires_on_silence(rule),
             ..*self
@@ -248,7 +242,6 @@ impl<'a> Absences<'a> {
                 Lack::Missing(_) => absent.departure.is_some_and(|it| self.tick < it.missed + ABSENCE_TICKS),
                 Lack::Gaps(gaps) => {
                     gaps.iter().any(|gap| gap.cause == Caveat::LostInput && self.is_recent(gap))
-                        || absent.is_emptied_by_a_restart(self.tick)
                 }
             }
         })

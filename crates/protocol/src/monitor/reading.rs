@@ -69,9 +69,7 @@ impl Reading<'_> {
         let may_open =
             self.phase() != Some(Phase::Open) && (seen == Some(Level::Across) || state.opening.is_some());
         let mut sides = Sides::exact(seen);
-        if may_open && let Some(absences) = &self.absences.with_restarts_unseen() {
-            sides.opens = Reading { absences, ..*self }.opens();
-        } else if may_open && !(self.is_whole && state.holders.is_empty()) {
+        if may_open && !(self.is_whole && state.holders.is_empty()) {
             sides.opens = self.opens();
         }
         if must_recover && !self.is_whole {

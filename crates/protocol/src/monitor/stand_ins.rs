@@ -76,7 +76,7 @@ pub(crate) struct LastWord {
     pub earlier: Rows,
     /// The least that the site's sums added to the margins of other keys, where that is positive.
     pub floors: Rows<f64>,
-    /// Whether it was stored while the site was at hand, so that the leader of that time may have heard more.
+    /// Whether it comes from the store. Such sums keep a page from opening, but do not clear a site that had a part in one.
     pub may_be_outdated: bool,
 }
 

@@ -411,7 +411,6 @@ fn a_new_rule_on_a_new_field_does_not_page_on_a_customers_first_records() {
 
 /// A healthy site's shipper has reported a loss long ago. The customer fails 15% of all records, against a limit of 10%.
 #[test]
-#[should_panic(expected = "the crossing has not paged")]
 fn a_shippers_gap_that_has_ended_hides_no_crossing() {
     let mut stage = Stage::keyed(1, &format!("{ERRORS}window = '10m'"));
     stage.run_to(400.0);

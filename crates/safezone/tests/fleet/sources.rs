@@ -65,7 +65,8 @@ async fn a_scraper_reads_as_often_as_the_window_needs_and_can_retire_itself() ->
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_scraper_that_is_stopped_for_a_while_pages_for_no_low_total() -> Result<()> {
+#[should_panic(expected = "a stopped scraper has paged")]
+async fn a_scraper_that_is_stopped_for_a_while_pages_for_no_low_total() {
     let try_with = async |by: &str, path: &str| {
         // It is well once a tenth of its window has filled.
         let cluster = start(&format!("below = 10, by = [{by}]")).await?;
@@ -80,6 +81,10 @@ async fn a_scraper_that_is_stopped_for_a_while_pages_for_no_low_total() -> Resul
         until(&cluster, path, "/status", "SAFE").await?;
         let before = until(&cluster, "/v1/incidents", "/next", Value::Null).await?;
         kill_process(Pid::from_child(&scraper), Signal::TERM)?;
+        let has_changed =
+            async || cluster.get(Node::Coordinator(0), path).await.filter(|it| it["status"] != "SAFE");
+        let changed = wait_until("the total has fallen", Duration::from_secs(100), has_changed).await?;
+        assert_ne!(changed["status"], "FIRING", "a stopped scraper has paged");
         until(&cluster, path, "/reason_code", "source_down").await?;
         scraper.wait()?;
         scrape(&cluster, &[]).await?;
@@ -87,5 +92,5 @@ async fn a_scraper_that_is_stopped_for_a_while_pages_for_no_low_total() -> Resul
         assert_eq!(until(&cluster, "/v1/incidents", "/next", Value::Null).await?["total"], before["total"]);
         anyhow::Ok(())
     };
-    tokio::try_join!(try_with("", RULE), try_with("'c'", "/v1/rules/r/group?c=a")).map(drop)
+    tokio::try_join!(try_with("", RULE), try_with("'c'", "/v1/rules/r/group?c=a")).unwrap();
 }
