@@ -7,14 +7,12 @@ A name such as `bad_sector_stops_site`, given as a bug's reproduction or with ho
 
 ## Open
 
-- [Adding a `--metric` makes a site's rules UNCERTAIN for good](adding-a-metric-to-scrape-blinds-the-site-for-good.md)
 - [A backlog beyond its bounds drops pages](backlogs-drop-pages.md)
 - [A total that fires below a large limit outgrows the leader's book](count-below-a-large-limit-outgrows-the-book.md)
 - [A customer whose only site dies never pages](customer-of-a-dead-site-never-pages.md)
 - [The cut of a window with an offset names batches that did not count](cut-of-an-offset-window-names-batches-that-did-not-count.md)
 - [A dead bystander with no sums holds a page](dead-bystander-with-no-sums-holds-a-page.md)
 - [The page of a total can resolve while one of its culprits is dark](early-culprit-of-a-total-holds-no-page.md)
-- [A shipper's gap that has ended hides a crossing](ended-gap-of-a-shipper-hides-a-crossing.md)
 - [A large flood puts every calm customer in doubt while it lasts](flood-at-several-sites-doubts-all.md)
 - [Held incidents of many sites stall the leader](held-incidents-of-many-sites-stall-the-leader.md)
 - [Hovering beside a missing culprit pages again and again](hovering-beside-a-missing-culprit-pages-again-and-again.md)
@@ -41,10 +39,10 @@ A name such as `bad_sector_stops_site`, given as a bug's reproduction or with ho
 - [The second Alertmanager pages an ended incident again, and never resolves it](standby-alertmanager-pages-again-and-never-resolves.md)
 - [A start on a fast clock piles a site's records into one tick](start-on-a-fast-clock-piles-records-into-one-tick.md)
 - [On a narrow line, statuses are late after a takeover or a site's return](state-outgrows-the-line.md)
+- [A stopped `scrape` paged for a drop in traffic](stopped-scrape-raises-a-page.md)
 - [A storm that meets a failover is late](storm-across-a-failover-is-late.md)
 - [`tail` joins half a line, whose end was dropped, to the next line](tail-glues-a-dropped-half-line-to-the-next-line.md)
 - [`tail` loses a log that was empty when it stopped](tail-loses-a-log-that-was-empty-when-it-stopped.md)
-- [After a rotation with `extension`, `tail` sends another log too](tail-sends-another-log-after-an-extension-rotation.md)
 - [An upgrade changes `forget_after`, and pages a forgotten key](upgrade-changes-forget-after-and-pages-a-forgotten-key.md)
 - [An upgrade from 1a9b12ab restarts the wait of a rule with an `or`](upgrade-restarts-the-wait-of-a-rule-with-or.md)
 
@@ -69,6 +67,7 @@ Each file argues that the product cannot tell two cases apart. They still harm u
 Where a fix left a case open, the known issues list that too.
 
 - [An accepted loss hid later damage to older segments](accepted-loss-hides-later-damage.md)
+- [Adding a `--metric` makes a site's rules UNCERTAIN for good](adding-a-metric-to-scrape-blinds-the-site-for-good.md)
 - [An incident pages Alertmanager again if etcd is lost a second time](adopted-id-is-lost-with-etcd.md)
 - [A cluster of Alertmanagers pages again after each resolution](alertmanager-replicas-page-again-after-each-resolution.md)
 - [Alertmanager calls a live page resolved 15 minutes after the coordinators are lost](alertmanager-resolves-pages-of-lost-coordinators.md)
@@ -183,6 +182,7 @@ Where a fix left a case open, the known issues list that too.
 - [A site that returned on an empty disk delayed the finding of a rule that had been added](empty-disk-delays-an-added-rules-finding.md)
 - [An empty file removed every rule](empty-file-removes-every-rule.md)
 - [An alert with an empty label was never corrected in Alertmanager](empty-label-hides-an-alert.md)
+- [A shipper's ended gap hid a crossing](ended-gap-of-a-shipper-hides-a-crossing.md)
 - [A pause in one kind of log is taken for a renamed field](ended-traffic-is-taken-for-a-renamed-field.md)
 - [Epochs went backward when everything had forgotten the term, and a clock was behind](epoch-goes-back-on-a-slow-clock.md)
 - [The estimate could be stale without bound](estimate-is-stale-for-good.md)
@@ -511,8 +511,8 @@ Where a fix left a case open, the known issues list that too.
 - [A start on a wrong clock makes a switch early, and wipes the charts](start-on-a-wrong-clock-makes-a-switch-early.md)
 - [The status of a key showed the rule's default limit](status-of-a-key-shows-the-default-limit.md)
 - [Pages opened and ended while the data stood still](still-data.md)
-- [A stopped `scrape` paged for a drop in traffic](stopped-scrape-raises-a-page.md)
 - [`tail` sent a rotated file again that was masked while it was stopped](stopped-tail-resends-masked-rotation.md)
+- [Stored sums cleared a culprit that was lost before a takeover](stored-sums-clear-a-lost-culprit.md)
 - [A storm that begins at a takeover is in doubt until it fires, although its keys fit](storm-at-a-takeover-overfills-a-query.md)
 - [A large storm had a healthy leader replaced](storm-deposes-leader.md)
 - [During a growing storm, other alerts lapsed in Alertmanager](storm-lets-other-alerts-lapse.md)
@@ -542,6 +542,7 @@ Where a fix left a case open, the known issues list that too.
 - [`tail` counts a whole log twice after a power loss, or after `sed -i`](tail-resends-log.md)
 - [`tail` sent a rotated file again once it had been masked](tail-resends-masked-rotation.md)
 - [`tail` sent a trimmed log again if its last lines came in pairs](tail-resends-trimmed-log-of-paired-probes.md)
+- [After a rotation with `extension`, `tail` sends another log too](tail-sends-another-log-after-an-extension-rotation.md)
 - [`tail` sent a new `access.log.443`](tail-sends-another-log-that-has-no-rotation-yet.md)
 - [`tail` sends another log that is named like a rotation](tail-sends-sibling-log.md)
 - [`tail` skipped a batch after a long stop, or a file with another's first 4 KiB](tail-skips-a-batch-after-a-long-stop.md)
