@@ -7,6 +7,7 @@ A name such as `bad_sector_stops_site`, given as a bug's reproduction or with ho
 
 ## Open
 
+- [The cut that waited for a lost site is called whole](cut-that-waited-for-a-lost-site-is-called-whole.md)
 - [A backlog beyond its bounds drops pages](backlogs-drop-pages.md)
 - [A total that fires below a large limit outgrows the leader's book](count-below-a-large-limit-outgrows-the-book.md)
 - [A customer whose only site dies never pages](customer-of-a-dead-site-never-pages.md)
