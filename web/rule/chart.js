@@ -62,7 +62,8 @@ function label(series, statuses, changes, [from, to]) {
   const doubts = statuses.filter((stretch) => stretch.status === "UNCERTAIN");
   // A cut comes a moment before its change. Where several changes share one, it was taken for the oldest.
   const atChanges = new Map(changes.map((change) => [change.cut_tick, change.status === "UNCERTAIN"]));
-  const isPartial = ({ tick }) => atChanges.get(tick) ?? doubts.some((doubt) => doubt.from <= tick && tick < doubt.to);
+  const partialTicks = new Set(series.partial_ticks);
+  const isPartial = ({ tick }) => partialTicks.has(tick) || (atChanges.get(tick) ?? doubts.some((doubt) => doubt.from <= tick && tick < doubt.to));
   const cuts = series.exact.map((point) => ({ ...point, kind: isPartial(point) ? "partial" : "exact" }));
   const partial = (series.partial ?? []).map((point) => ({ ...point, kind: "partial" }));
   const estimates = series.estimates.map((point) => ({ ...point, kind: "estimate" }));

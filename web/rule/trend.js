@@ -17,7 +17,7 @@ const OVERLAP_TICKS = 50;
 /** Asks only for the newest points, and adds them to those that are held. */
 async function extend(name, earlier) {
   const isFresh = earlier && Date.now() - earlier.loadedMs < RELOAD_MS;
-  const held = isFresh ? earlier : { exact: [], estimates: [], loadedMs: Date.now() };
+  const held = isFresh ? earlier : { exact: [], estimates: [], partial_ticks: [], loadedMs: Date.now() };
   const newest = Math.max(held.exact.at(-1)?.tick ?? 0, held.estimates.at(-1)?.tick ?? 0);
   const since = Math.max(newest - OVERLAP_TICKS, 0);
   const news = await call(`${rulePath(name)}/series?since_tick=${since}`);
@@ -25,7 +25,7 @@ async function extend(name, earlier) {
     const last = held[kind].at(-1)?.tick ?? 0;
     return [...held[kind], ...news[kind].filter((point) => point.tick > last)];
   };
-  return { ...held, exact: join("exact"), estimates: join("estimates") };
+  return { ...held, exact: join("exact"), estimates: join("estimates"), partial_ticks: [...new Set([...held.partial_ticks, ...(news.partial_ticks ?? [])])] };
 }
 
 export function Trend({ rule, incident, changes, nowMs }) {

@@ -53,6 +53,8 @@ pub struct Point {
     pub tick: Tick,
     /// The value over the sites in that cut.
     pub value: f64,
+    /// Whether that cut may leave out input.
+    pub is_partial: bool,
 }
 
 /// One rule, between changes.

@@ -1,15 +1,14 @@
 //! "The exact value now" of a rule that has no groups: a cut that a viewer asks for.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use axum::Json;
 use axum::extract::{Path, State};
 use safezone_net::now;
-use safezone_protocol::{Point, Status, Tick};
+use safezone_protocol::Point;
 use tokio::time::{Instant, timeout_at};
 
-use super::{Answer, Api, Shared, rules};
+use super::{Answer, Shared, rules};
 use crate::charts::FRESH_TICKS;
 use crate::driver::LastStep;
 use crate::json;
@@ -58,33 +57,10 @@ pub async fn ask(State(api): Shared, Path(name): Path<String>) -> Answer<json::E
     }
     let (exact, fresh) = {
         let last_step = last_step.borrow();
-        (latest(&last_step, &name).map(json::Point::from), is_fresh(&last_step))
+        (latest(&last_step, &name), is_fresh(&last_step))
     };
-    Ok(Json(json::Exact { exact, fresh, partial: !api.partial_ticks(&name, exact.as_slice()).is_empty() }))
-}
-
-impl Api {
-    /// The ticks of those of a rule's `cuts`, which are in order, that were taken while it was UNCERTAIN.
-    pub(super) fn partial_ticks(&self, rule: &str, cuts: &[json::Point]) -> Vec<u64> {
-        let Some(first) = cuts.first() else { return Vec::new() };
-        let (mut by_cut, mut by_time) = (BTreeMap::new(), BTreeMap::new());
-        for past in self.replica.store.copy().newest_first(|it| !it.is_of_a_group() && it.rule() == rule) {
-            let change = past.change();
-            let (tick, is_partial) =
-                (Tick::at(change.at_unix_ms).0, matches!(change.status, Status::Uncertain { .. }));
-            // A cut comes a moment before its change. One that several changes name was taken for the oldest.
-            by_cut.extend(change.status.decision().map(|found| (found.cut.tick.0, is_partial)));
-            by_time.entry(tick).or_insert(is_partial);
-            if tick < first.tick {
-                break;
-            }
-        }
-        let in_force = |tick: &u64| by_time.range(..=tick).next_back().map(|(_, is_partial)| is_partial);
-        cuts.iter()
-            .map(|cut| cut.tick)
-            .filter(|tick| by_cut.get(tick).or(in_force(tick)) == Some(&true))
-            .collect()
-    }
+    let partial = exact.is_some_and(|it| it.is_partial);
+    Ok(Json(json::Exact { exact: exact.map(Into::into), fresh, partial }))
 }
 
 fn latest(last_step: &LastStep, rule: &str) -> Option<Point> {

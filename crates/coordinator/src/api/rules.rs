@@ -67,17 +67,16 @@ pub struct SeriesQuery {
 
 /// A rule's value over the last day. Beyond the last hour, it has each minute's lowest and highest points.
 #[utoipa::path(get, path = "/v1/rules/{name}/series", params(("name" = String, Path), SeriesQuery), responses(
-    (status = 200, body = json::RuleSeries), (status = 404, description = "No such rule is running"),
+    (status = 200, body = json::Series), (status = 404, description = "No such rule is running"),
 ))]
 pub async fn series(
     State(api): Shared,
     Path(name): Path<String>,
     Query(query): Query<SeriesQuery>,
-) -> Answer<json::RuleSeries> {
+) -> Answer<json::Series> {
     let fingerprint = find(&api.replica.store.stored(), &name)?.fingerprint;
     api.charts.loaded().await;
-    let series = api.charts.series(fingerprint, Tick(query.since_tick.unwrap_or(0)));
-    Ok(Json(json::RuleSeries { partial_ticks: api.partial_ticks(&name, &series.exact), series }))
+    Ok(Json(api.charts.series(fingerprint, Tick(query.since_tick.unwrap_or(0)))))
 }
 
 /// A rough line of every rule's value over the last ten minutes.
@@ -85,7 +84,7 @@ pub async fn series(
 pub async fn sparklines(State(api): Shared) -> Json<Vec<json::Sparkline>> {
     let since = now().tick() - SPARKLINE_TICKS;
     let sparkline = |rule: &Rule| {
-        let json::Series { mut exact, estimates } = api.charts.series(rule.fingerprint, since);
+        let json::Series { mut exact, estimates, .. } = api.charts.series(rule.fingerprint, since);
         exact.extend(estimates);
         json::Sparkline { rule: rule.name.clone(), points: thin(exact) }
     };

@@ -21,11 +21,12 @@ pub struct Line(Series);
 impl Line {
     /// Adds what is new in the leader's view.
     pub fn sample(&mut self, live: &RuleView, now: Tick) {
-        let Series { exact, estimates } = &mut self.0;
+        let Series { exact, estimates, partial_ticks } = &mut self.0;
         if let Some(point) = live.exact
             && exact.last().is_none_or(|last| point.tick.0 > last.tick)
         {
             exact.push(point.into());
+            partial_ticks.extend(point.is_partial.then_some(point.tick.0));
         }
         if let Some(value) = live.estimate.filter(|value| value.is_finite())
             && exact.last().is_none_or(|last| now.0 > last.tick + FRESH_TICKS)
@@ -37,6 +38,10 @@ impl Line {
 
     /// Adds points that were saved earlier. Some of them may be here already.
     pub fn merge(&mut self, saved: Series) {
+        let Series { exact, partial_ticks, .. } = &mut self.0;
+        partial_ticks.extend(saved.partial_ticks.into_iter().filter(|tick| !has(exact, *tick)));
+        partial_ticks.sort_unstable();
+        partial_ticks.dedup();
         for (points, saved) in [(&mut self.0.exact, saved.exact), (&mut self.0.estimates, saved.estimates)] {
             points.extend(saved);
             points.sort_by_key(|point| point.tick);
@@ -52,21 +57,26 @@ impl Line {
             let old = points.partition_point(|point| point.tick < detailed_from);
             points.splice(..old, thinned);
         }
+        self.0.partial_ticks.retain(|tick| has(&self.0.exact, *tick));
     }
 
     pub fn points(&self, ticks: &Range<u64>) -> Series {
-        Series {
-            exact: within(&self.0.exact, ticks).to_vec(),
-            estimates: within(&self.0.estimates, ticks).to_vec(),
-        }
+        self.select(|points| within(points, ticks).to_vec())
     }
 
     pub fn thinned_points(&self, ticks: &Range<u64>) -> Series {
-        Series {
-            exact: extremes(within(&self.0.exact, ticks)),
-            estimates: extremes(within(&self.0.estimates, ticks)),
-        }
+        self.select(|points| extremes(within(points, ticks)))
     }
+
+    fn select(&self, of: impl Fn(&[Point]) -> Vec<Point>) -> Series {
+        let exact = of(&self.0.exact);
+        let partial_ticks = self.0.partial_ticks.iter().copied().filter(|tick| has(&exact, *tick)).collect();
+        Series { exact, estimates: of(&self.0.estimates), partial_ticks }
+    }
+}
+
+fn has(points: &[Point], tick: u64) -> bool {
+    points.binary_search_by_key(&tick, |point| point.tick).is_ok()
 }
 
 fn within<'a>(points: &'a [Point], ticks: &Range<u64>) -> &'a [Point] {
@@ -94,7 +104,7 @@ mod tests {
         let (now, spike) = (3 * DAY, 2 * DAY + 12_340);
         let point = |tick| Point { tick, value: if tick == spike { 9.0 } else { (tick % 7) as f64 } };
         let mut line = Line::default();
-        line.merge(Series { exact: Vec::new(), estimates: (DAY..now).step_by(10).map(point).collect() });
+        line.merge(Series { estimates: (DAY..now).step_by(10).map(point).collect(), ..Series::default() });
         line.age(Tick(now));
 
         let points = line.points(&(0..now)).estimates;

@@ -48,6 +48,8 @@ struct NotedLine {
     exact: Points,
     #[prost(message, required, tag = "3")]
     estimates: Points,
+    #[prost(uint64, repeated, tag = "4")]
+    partial_ticks: Vec<u64>,
 }
 
 #[derive(Clone, PartialEq, Message)]
@@ -68,6 +70,7 @@ pub fn encode(lines: impl Iterator<Item = (u64, Series)>) -> Vec<u8> {
         fingerprint,
         exact: columns(series.exact),
         estimates: columns(series.estimates),
+        partial_ticks: series.partial_ticks,
     };
     Note { lines: lines.map(line).collect() }.encode_to_vec()
 }
@@ -79,6 +82,13 @@ pub fn decode(note: &[u8]) -> impl Iterator<Item = (u64, Series)> + use<> {
     };
     let lines = Note::decode(note).unwrap_or_default().lines.into_iter();
     lines.map(move |line| {
-        (line.fingerprint, Series { exact: rows(line.exact), estimates: rows(line.estimates) })
+        (
+            line.fingerprint,
+            Series {
+                exact: rows(line.exact),
+                estimates: rows(line.estimates),
+                partial_ticks: line.partial_ticks,
+            },
+        )
     })
 }

@@ -18,9 +18,7 @@ pub use fleet::{
 };
 pub use safezone_store::json::*;
 pub use tables::{Cells, RuleTable, TableEdit, TableList, TableSummary};
-pub use trend::{
-    Exact, LinkTraffic, Mode, Outage, Point, Rule, RuleSeries, Rules, Series, Sparkline, Traffic,
-};
+pub use trend::{Exact, LinkTraffic, Mode, Outage, Point, Rule, Rules, Series, Sparkline, Traffic};
 
 /// The header of a fresh stream of events, with the epoch at which the statuses that it begins with are current.
 pub const CURRENT_THROUGH: &str = "safezone-current-through";

@@ -115,15 +115,8 @@ pub struct Series {
     pub exact: Vec<Point>,
     /// The leader's guesses between them.
     pub estimates: Vec<Point>,
-}
-
-/// The same, and which of its cuts may leave input out.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
-pub struct RuleSeries {
-    /// The values.
-    #[serde(flatten)]
-    pub series: Series,
-    /// The ticks of the points in `exact` at which the rule was UNCERTAIN. Those are over the data at hand.
+    /// The ticks of the points in `exact` that are only over the data at hand.
+    #[serde(default)]
     pub partial_ticks: Vec<u64>,
 }
 
@@ -143,7 +136,7 @@ pub struct Exact {
     pub exact: Option<Point>,
     /// Whether that cut is at most 2 s old. If not, the budget did not allow for another yet.
     pub fresh: bool,
-    /// Whether the rule was UNCERTAIN then, so that the value is only over the data at hand.
+    /// Whether the value is only over the data at hand.
     #[serde(default)]
     pub partial: bool,
 }

@@ -189,7 +189,7 @@ pub fn between_peers() -> Vec<PeerMessage> {
         unwatched: None,
         unwatched_by_region: Vec::new(),
         doubted: vec![SiteId(2)],
-        exact: Some(Point { tick: START - 15, value: 0.125 }),
+        exact: Some(Point { tick: START - 15, value: 0.125, is_partial: false }),
         estimate: Some(-2.5),
         mode: Mode::Zone,
     };

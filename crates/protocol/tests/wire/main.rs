@@ -80,6 +80,18 @@ fn fields_that_a_later_release_appends_are_skipped_and_spoil_no_later_message() 
 }
 
 #[test]
+fn a_standby_learns_which_cuts_are_partial() {
+    let mut messages = examples::between_peers();
+    for message in &mut messages {
+        if let PeerMessage::LeaderHeartbeat { view: Some(view), .. } = message {
+            std::sync::Arc::make_mut(view).rules.last_mut().unwrap().exact.as_mut().unwrap().is_partial =
+                true;
+        }
+    }
+    assert_ne!(send(messages), send(examples::between_peers()));
+}
+
+#[test]
 fn a_routine_report_takes_four_bytes_besides_its_sums() {
     // A sum that has not moved takes one bit.
     let frames = send((0..20).map(|nth| FromSite::Report(pushed(nth, vec![7; 32]))));

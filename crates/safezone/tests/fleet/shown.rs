@@ -75,18 +75,8 @@ async fn a_cut_that_lacks_a_site_is_called_partial() -> Result<()> {
     until(&cluster, "/v1/rules/r", "/reason_code", "missing_sites").await?;
     send(&cluster, 0, json!([{"x": 99}])).await?;
     let partial = until(&cluster, "/v1/rules/r", "/partial/across", true).await?["cut_tick"].as_u64();
-    let is_of_that_cut = async || {
-        let exact: Value = client(&cluster.urls(Role::Coordinator)).ask("/v1/rules/r/exact").await.unwrap();
-        let is_earlier = exact["exact"]["tick"].as_u64() < partial;
-        if is_earlier && exact["partial"] == false {
-            // See journal/bugs/cut-that-waited-for-a-lost-site-is-called-whole.md.
-            println!("known failure: the cut that waited for the lost site is not called partial");
-        } else {
-            assert_eq!(exact["partial"], true);
-        }
-        (!is_earlier).then_some(())
-    };
-    wait_until("the exact value is that of the partial finding", PATIENCE, is_of_that_cut).await?;
+    let exact: Value = client(&cluster.urls(Role::Coordinator)).ask("/v1/rules/r/exact").await?;
+    assert_eq!(exact["partial"], true);
     let is_charted = async || {
         let ticks =
             cluster.get(COORDINATOR, "/v1/rules/r/series").await?["partial_ticks"].as_array().cloned();

@@ -77,6 +77,13 @@ impl CompletedCut {
         self.inputs.is_none()
     }
 
+    /// Whether it may leave out input, other than that of sites on maintenance.
+    pub fn is_partial(&self, scope: &Scope) -> bool {
+        let lacks =
+            |site| self.inputs.as_ref().is_none_or(|it| !it.covers(site) && !it.excluded.contains(&site));
+        self.flaw.is_some() || scope.present.iter().chain(&scope.missing).copied().any(lacks)
+    }
+
     /// The same cut less the sites that have been lost, if there are any. If that changes the side, or another site has
     /// returned since, it is too old to go by.
     pub(super) fn narrowed(&self, condition: &Condition, scope: &Scope) -> Option<Self> {
