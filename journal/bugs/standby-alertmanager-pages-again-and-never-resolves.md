@@ -1,10 +1,19 @@
 # The second Alertmanager pages an ended incident again, and never resolves it
 
-**Open.** Found by a tester of the fixes, with the script `standby_alertmanager_pages_again_and_never_resolves`.
+**Fixed,** but for a repeat that resolves. Found by a tester of the fixes, with the script `standby_alertmanager_pages_again_and_never_resolves`.
 
-**How it shows.** A clustered pair has the example routes. While a rule fires, the lone coordinator is paused for 9 s, and the rule recovers 4 s later. On-call is told firing, resolved, firing, and nothing more. A pause of the first replica can do the same.
-It came with [the standby's inhibition](alertmanager-replicas-page-again-after-each-resolution.md): at ff81bee6 the repeat came too, but resolved. It was seen at e8315838.
+**How it showed.** A clustered pair had the example routes. While a rule fired, the lone coordinator was paused for 9 s, and the rule recovered 4 s later. On-call was told firing, resolved, firing, and nothing more.
+It came with [the standby's inhibition](alertmanager-replicas-page-again-after-each-resolution.md).
 
-**Cause, by reading.** In `take_role` (`alertmanager/cluster.rs`), the first replica's 8 s run on through the leader's own pause, so the second is told to notify for a moment. When it stands by again, it still sends the copy that had passed the inhibition, and the resolution of that is inhibited.
+**Causes.** The first replica's 8 s ran on through the leader's own pause, so the second was told to notify for a moment. And a copy that has passed the inhibition is still sent 15 s later, while its resolution is inhibited.
 
-No fix of this case has been tried yet, and no test shows it.
+**Fix.** The leader counts the second replica's answers, and not time, so its own pause or partition relieves nobody. And whenever the metrics of a replica that stands by show a delivery, the one that notifies is sent the resolutions of that time again.
+
+**Tests.** `a_pause_of_the_leader_makes_no_second_alertmanager_page` and `an_alertmanager_that_steps_back_leaves_no_page_open`.
+
+**Cost.** Those resolutions may be notified twice.
+
+**What is left.** The stale copy still pages, for about 3 s. A tester of the connectors showed that with `reload_of_the_standby_alertmanager_pages_an_ended_incident`: after three reloads, 99 of 100 incidents that ended paged and resolved twice. Alertmanager has no call that takes one back.
+A first replica that the leader cannot reach, but that still reaches on-call, never hears of a resolution. It pages again until the leader is back, as it would for any sender.
+
+**What failed.** A timer from the moment at which a replica steps back missed the copies that get past the inhibition at a reload.

@@ -5,7 +5,7 @@
 //! holds such a copy. So while an earlier peer is at work, a replica is sent an alert that inhibits the fleet's others there.
 //! It still gets them all, and has them at hand when it takes over.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, VecDeque};
 use std::sync::{Mutex, PoisonError};
 
 use reqwest::header::HeaderMap;
@@ -13,19 +13,20 @@ use safezone_net::now;
 use tokio::time::sleep;
 
 use super::body::standby_body;
-use super::status::{Status, undelivered_notifications};
+use super::status::{Status, notifications};
 use super::{Informer, TIMEOUT};
 use crate::Source;
 
 /// The default of Alertmanager's `--cluster.peer-timeout`.
 const PEER_TIMEOUT_MS: u64 = 15_000;
 
-/// A replica counts as at work for this long after it last took alerts. Its peers notice its death sooner, and the next of
-/// them then notifies without waiting for it.
-const AT_WORK_MS: u64 = 8000;
+/// A replica takes over once it has answered so often, a second apart, with no sign of work from an earlier one. Answers are
+/// counted and not time, since a leader that is paused or cut off learns nothing of any replica. Its peers notice a
+/// replica's death sooner, and the next of them then notifies without waiting for it.
+const PATIENCE: u64 = 8;
 
-/// A new leader has heard from every replica that is at work within this long.
-const ROLL_CALL_MS: u64 = 3000;
+/// The same, if no earlier one has shown this leader any work yet.
+const ROLL_CALL: u64 = 3;
 
 /// A replica that has left a notification undelivered for this long is not at work.
 const STUCK_MS: u64 = 3000;
@@ -33,9 +34,37 @@ const STUCK_MS: u64 = 3000;
 /// It stays so for this long. The example routes have it try again several times by then.
 const RELIEVED_MS: u64 = 60_000;
 
-/// Until when each replica counts as at work, by its name in its cluster.
+/// When each replica last showed that it is at work, by its name in its cluster. One that has been relieved has no time.
 #[derive(Default)]
-pub(super) struct Roster(Mutex<HashMap<String, u64>>);
+pub(super) struct Roster(Mutex<HashMap<String, Option<u64>>>);
+
+/// One replica's wait for a sign of work from those before it.
+#[derive(Default)]
+pub(super) struct Vigil {
+    last_sign_ms: Option<u64>,
+    answers_since: u64,
+}
+
+impl Vigil {
+    pub fn note_answer(&mut self) {
+        self.answers_since += 1;
+    }
+
+    fn role(&mut self, roster: &Roster, earlier: &[String]) -> Role {
+        let roster = roster.0.lock().unwrap_or_else(PoisonError::into_inner);
+        let sign_ms = earlier.iter().filter_map(|name| *roster.get(name)?).max();
+        if sign_ms > self.last_sign_ms {
+            (self.last_sign_ms, self.answers_since) = (sign_ms, 0);
+        }
+        if sign_ms.is_some() && self.answers_since < PATIENCE {
+            Role::StandsBy
+        } else if self.answers_since < ROLL_CALL && earlier.iter().any(|name| !roster.contains_key(name)) {
+            Role::Undecided
+        } else {
+            Role::Notifies
+        }
+    }
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Role {
@@ -51,9 +80,19 @@ pub(super) struct Deliveries {
     /// How many were undelivered when it last had none under way, and when that was.
     settled: Option<(f64, u64)>,
     relieved_until_ms: u64,
+    /// The last few times at which it was asked, each with how many it had delivered.
+    counts: VecDeque<(u64, f64)>,
 }
 
 impl Deliveries {
+    /// Gives a time after which it has delivered some, once its peers have had two turns to learn of that.
+    fn note_delivered(&mut self, now_ms: u64, count: f64) -> Option<u64> {
+        self.counts.push_back((now_ms, count));
+        let is_old = self.counts.len() > 3;
+        let (since_ms, earlier) = self.counts.pop_front_if(|_| is_old)?;
+        (self.counts[0].1 > earlier).then_some(since_ms)
+    }
+
     /// Gives the time up to which its notifications have been delivered, or been left to a peer.
     fn note(&mut self, now_ms: u64, undelivered: f64) -> u64 {
         let (count, since_ms) = self.settled.get_or_insert((undelivered, now_ms));
@@ -69,33 +108,37 @@ impl Deliveries {
     }
 }
 
-impl Roster {
-    fn note(&self, name: &str, at_work_until_ms: u64) {
-        self.0.lock().unwrap_or_else(PoisonError::into_inner).insert(name.to_owned(), at_work_until_ms);
+impl Status {
+    /// How long it holds a copy of a group's alerts before it notifies of them.
+    pub fn wait_ms(&self) -> u64 {
+        PEER_TIMEOUT_MS * self.earlier_peers.len() as u64
     }
+}
 
-    fn has_any_at_work(&self, now_ms: u64, names: &[String]) -> bool {
-        let mut at_work = self.0.lock().unwrap_or_else(PoisonError::into_inner);
-        at_work.retain(|_, until_ms| now_ms < *until_ms);
-        names.iter().any(|name| at_work.contains_key(name))
+impl Roster {
+    fn note(&self, name: &str, sign_ms: Option<u64>) {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner).insert(name.to_owned(), sign_ms);
     }
 }
 
 impl<S: Source> Informer<'_, S> {
     /// Decides whether this replica is to notify, and tells it and the feed.
-    pub(super) async fn take_role(&self, status: &Status, deliveries: &mut Deliveries) -> Role {
+    pub(super) async fn take_role(
+        &self,
+        status: &Status,
+        vigil: &mut Vigil,
+        deliveries: &mut Deliveries,
+    ) -> Role {
         let (now_ms, earlier, is_alone) =
             (self.now_ms(), &status.earlier_peers, self.session.args.alertmanager.len() == 1);
-        let is_roll_call = !is_alone && !earlier.is_empty() && now_ms < ROLL_CALL_MS;
-        let role = match self.roster.has_any_at_work(now_ms, earlier) {
-            true => Role::StandsBy,
-            false if status.is_settling || is_roll_call => Role::Undecided,
-            false => Role::Notifies,
+        let role = match vigil.role(self.roster, if is_alone { &[] } else { earlier }) {
+            Role::Notifies if status.is_settling => Role::Undecided,
+            role => role,
         };
         self.with_replica(|replica| {
             replica.duty.is_silent = role != Role::Notifies;
             if role == Role::Notifies {
-                replica.duty.note_busy_until(now_ms + PEER_TIMEOUT_MS * earlier.len() as u64);
+                replica.duty.note_busy_until(now_ms + status.wait_ms());
             }
         });
         let Some(name) = &status.name else { return role };
@@ -114,22 +157,30 @@ impl<S: Source> Informer<'_, S> {
             });
         }
         if !is_alone {
-            self.note_work(name, deliveries).await;
+            self.note_work(name, status.wait_ms(), deliveries).await;
         }
         role
     }
 
     /// A replica is at work only for as long as it shows that it is.
-    async fn note_work(&self, name: &str, deliveries: &mut Deliveries) {
+    async fn note_work(&self, name: &str, wait_ms: u64, deliveries: &mut Deliveries) {
         let now_ms = self.now_ms();
-        let proved_ms = undelivered_notifications(self.to).await.map(|count| deliveries.note(now_ms, count));
+        let counts = notifications(self.to).await;
+        // A copy can get past the inhibition as a replica steps back or reloads. Its resolution does not, so a peer sends that.
+        if let Some(since_ms) = counts.and_then(|it| deliveries.note_delivered(now_ms, it.delivered))
+            && self.with_replica(|replica| replica.duty.is_silent)
+        {
+            let copied_ms = since_ms.saturating_sub(wait_ms + STUCK_MS);
+            self.session.quietly(|paging| paging.feed().repeat_resolutions_since(copied_ms));
+        }
+        let proved_ms = counts.map(|it| deliveries.note(now_ms, it.undelivered));
         self.with_replica(|replica| replica.duty.proved_through_ms = proved_ms);
         if now_ms < deliveries.relieved_until_ms {
-            self.roster.note(name, now_ms);
+            self.roster.note(name, None);
             // A short incident must stay open until the peer has waited for this one.
             self.with_replica(|replica| replica.duty.note_busy_until(now_ms + PEER_TIMEOUT_MS));
         } else if proved_ms.is_some() && !self.with_replica(|replica| replica.duty.is_failing()) {
-            self.roster.note(name, now_ms + AT_WORK_MS);
+            self.roster.note(name, Some(now_ms));
         }
     }
 }

@@ -9,7 +9,7 @@ use safezone_net::now;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout};
 
-use super::cluster::{Deliveries, Role};
+use super::cluster::{Deliveries, Role, Vigil};
 use super::status::Status;
 use super::{ASK_EVERY, Informer, RETRY};
 use crate::Source;
@@ -45,11 +45,13 @@ impl<S: Source> Informer<'_, S> {
         let (note, mut fresh) = tokio::join!(note, Status::of(self.to));
         let (mut note, mut known, mut mending) = (note.unwrap_or_default(), None::<Status>, Mending::Done);
         let (mut deliveries, mut was_silent) = (Deliveries::default(), note.is_some_and(|it| it.stands_by));
+        let mut vigil = Vigil::default();
         loop {
+            fresh.iter().for_each(|_| vigil.note_answer());
             let last_start = known.as_ref().map(|status| status.started);
             known = fresh.or(known);
             if let Some(status @ &Status { started, .. }) = known.as_ref() {
-                let role = self.take_role(status, &mut deliveries).await;
+                let role = self.take_role(status, &mut vigil, &mut deliveries).await;
                 let repeated = Repeated { started, stands_by: role == Role::StandsBy };
                 let is_silent = role != Role::Notifies;
                 if last_start.is_some_and(|last| last != started) || (was_silent && !is_silent) {
@@ -80,7 +82,7 @@ impl<S: Source> Informer<'_, S> {
                 Mending::Holding(lost, Instant::now())
             }
             Mending::Holding(lost, since) if since.elapsed() >= HOLD => {
-                let has_any = self.with_replica(|replica| replica.repeat_resolutions(lost));
+                let has_any = self.with_replica(|replica| replica.repeat_resolutions(0, lost));
                 if has_any { Mending::SendingResolutions } else { Mending::Done }
             }
             Mending::SendingResolutions if self.with_replica(|it| it.has_all_resolutions()) => Mending::Done,

@@ -37,8 +37,14 @@ impl Status {
     }
 }
 
-/// How many notifications it has begun since it started, and not delivered.
-pub(super) async fn undelivered_notifications(to: &Destination) -> Option<f64> {
+/// The notifications that it has begun since it started.
+#[derive(Clone, Copy)]
+pub(super) struct Notifications {
+    pub delivered: f64,
+    pub undelivered: f64,
+}
+
+pub(super) async fn notifications(to: &Destination) -> Option<Notifications> {
     let metrics = String::from_utf8(to.get_beside("../../metrics", TIMEOUT).await?).ok()?;
     let total = |name: &str| {
         let series = metrics.lines().filter(|line| line.starts_with(name));
@@ -46,7 +52,7 @@ pub(super) async fn undelivered_notifications(to: &Destination) -> Option<f64> {
     };
     let requests = total("alertmanager_notification_requests_total")?;
     let delivered = requests - total("alertmanager_notification_requests_failed_total")?;
-    Some(total("alertmanager_notifications_total")? - delivered)
+    Some(Notifications { delivered, undelivered: total("alertmanager_notifications_total")? - delivered })
 }
 
 /// Alertmanager gives this time in its host's zone, as in `2027-01-06T06:44:50.095+01:00`.

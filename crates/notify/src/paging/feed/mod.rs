@@ -65,6 +65,13 @@ impl Feed {
         self.replicas[nth].note_restart(now_ms);
     }
 
+    /// Has the replicas that notify take once more the resolutions that they have taken since then.
+    pub fn repeat_resolutions_since(&mut self, since_ms: u64) {
+        for replica in self.replicas.iter_mut().filter(|it| !it.duty.is_silent) {
+            replica.repeat_resolutions(since_ms, u64::MAX);
+        }
+    }
+
     /// Whether Alertmanager has every resolution, if there is one.
     pub(super) fn has_all_resolutions(&self) -> bool {
         let has_all = |it: &Replica| !it.duty.is_silent && it.duty.is_intact() && it.has_all_resolutions();

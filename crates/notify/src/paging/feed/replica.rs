@@ -118,11 +118,14 @@ impl Replica {
             .all(|it| it.count(&[Stage::Opening, Stage::Changed, Stage::Reworded]) == 0 && is_fresh(it))
     }
 
-    /// Makes news again of the resolutions up to this time. True if there are any.
-    pub fn repeat_resolutions(&mut self, through_unix_ms: u64) -> bool {
+    /// Makes news again of the resolutions up to a Unix time that it has taken since `since_ms`. True if there are any.
+    pub fn repeat_resolutions(&mut self, since_ms: u64, through_unix_ms: u64) -> bool {
         let mut has_any = false;
         for queue in self.queues.values_mut() {
-            let lost = queue.all_at(Stage::Closed, |alert| alert.ends_at_unix_ms <= Some(through_unix_ms));
+            let taken =
+                queue.at(Stage::Closed).filter(|(at_ms, _)| *at_ms >= since_ms).map(|(_, alert)| alert);
+            let lost =
+                Vec::from_iter(taken.filter(|it| it.ends_at_unix_ms <= Some(through_unix_ms)).cloned());
             lost.iter().for_each(|alert| queue.make_news(alert));
             has_any |= !lost.is_empty();
         }

@@ -254,7 +254,7 @@ fn resolutions_wait_through_takeovers_for_an_alertmanager_that_is_away_for_hours
             world.fail_over();
             fail_for(&mut world, 3_600_000);
         }
-        world.paging.feed().replica(0).repeat_resolutions(u64::MAX);
+        world.paging.feed().replica(0).repeat_resolutions(0, u64::MAX);
         assert_eq!(world.tell_alertmanager(0), [false; 300], "after {takeovers} takeovers");
         world.tell_alertmanager(3_600_000);
         world.paging.book.forget_lapsed(world.now_ms);

@@ -66,6 +66,51 @@ async fn an_incident_pages_once_and_resolves_whichever_alertmanager_is_lost_in_i
     futures::future::try_join_all(cases).await.map(drop)
 }
 
+/// The leader hears nothing from the first replica for a while in an incident, which ends just afterward.
+async fn after_a_silence(pauses_leader: bool) -> Result<(Rig, Vec<Child>)> {
+    let (line, is_cut) = tokio::sync::watch::channel(false);
+    let rig = Rig::start_with_line(2, Some(is_cut)).await?;
+    let running = form_cluster(&rig).await?;
+    rig.turn(1, "FIRING").await?;
+    rig.told(1).await?;
+    until_the_second_stands_by(&rig, true).await?;
+    if pauses_leader {
+        rig.cluster[Node::Coordinator(0)].pause();
+        tokio::time::sleep(Duration::from_secs(9)).await;
+        rig.cluster[Node::Coordinator(0)].resume();
+    } else {
+        line.send(true)?;
+        until_the_second_stands_by(&rig, false).await?;
+        crate::small_fleet::let_alertmanager_settle().await;
+        line.send(false)?;
+    }
+    tokio::time::sleep(Duration::from_secs(4)).await;
+    until_the_second_stands_by(&rig, true).await?;
+    rig.turn(-1, "SAFE").await?;
+    Ok((rig, running))
+}
+
+async fn until_the_second_stands_by(rig: &Rig, does: bool) -> Result<()> {
+    let has_role = async || {
+        rig.ask(1, "alerts?filter=alertname=SafezoneStandby").await.filter(|it| it[0].is_object() == does)
+    };
+    wait_until("the second replica has its role", 3 * PATIENCE, has_role).await.map(drop)
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_pause_of_the_leader_makes_no_second_alertmanager_page() -> Result<()> {
+    is_told_once(&after_a_silence(true).await?.0, "the leader was paused").await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_alertmanager_that_steps_back_leaves_no_page_open() -> Result<()> {
+    let (rig, _running) = after_a_silence(false).await?;
+    rig.told(2).await?;
+    tokio::time::sleep(PEER_TIMEOUT).await;
+    let is_resolved = async || rig.told(2).await.ok().filter(|told| told[told.len() - 1] == "resolved");
+    wait_until("on-call's last word is the resolution", PATIENCE, is_resolved).await.map(drop)
+}
+
 /// What is wrong with the first replica.
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Trouble {

@@ -6,6 +6,8 @@ use std::process::{Child, Command, Stdio};
 use anyhow::Result;
 use safezone_lab::cluster::{Cluster, Node, Spec, wait_until};
 use serde_json::Value;
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::watch;
 
 use super::chain::{PATIENCE, Received, start_receiver};
 use super::long_stop::{CONFIG, add};
@@ -19,16 +21,43 @@ pub struct Rig {
     pub received: Received,
 }
 
+/// Passes connections on to an address, and drops them while the line `is_cut`.
+async fn line_to(address: SocketAddr, is_cut: watch::Receiver<bool>) -> Result<SocketAddr> {
+    let listener = TcpListener::bind("127.0.0.1:0").await?;
+    let entrance = listener.local_addr()?;
+    tokio::spawn(async move {
+        while let Ok((mut near, _)) = listener.accept().await {
+            let mut is_cut = is_cut.clone();
+            let pass_on = async move {
+                tokio::io::copy_bidirectional(&mut near, &mut TcpStream::connect(address).await?).await
+            };
+            tokio::spawn(async move {
+                tokio::select! { biased; Ok(_) = is_cut.wait_for(|it| *it) => {}, _ = pass_on => {} }
+            });
+        }
+    });
+    Ok(entrance)
+}
+
 impl Rig {
     /// A fleet with so many replicas of Alertmanager, which are not running yet.
     pub async fn start(replicas: usize) -> Result<Self> {
+        Self::start_with_line(replicas, None).await
+    }
+
+    /// The same, where a test can cut the leader off from the first replica.
+    pub async fn start_with_line(replicas: usize, mut is_cut: Option<watch::Receiver<bool>>) -> Result<Self> {
         let (mut cluster, (receiver, received)) =
             (Cluster::lay_out(Spec::new(BINARY, CONFIG, 1))?, start_receiver().await?);
         let (mut addresses, mut gossip) = (Vec::new(), Vec::new());
         for nth in 0..replicas {
             addresses.push(cluster.free_address()?);
             gossip.push(cluster.free_address()?);
-            cluster[Node::Coordinator(0)].entry.flag("--alertmanager", format!("http://{}", addresses[nth]));
+            let address = match is_cut.take() {
+                Some(is_cut) => line_to(addresses[nth], is_cut).await?,
+                None => addresses[nth],
+            };
+            cluster[Node::Coordinator(0)].entry.flag("--alertmanager", format!("http://{address}"));
         }
         cluster.launch().await?;
         let rig = Self { cluster, addresses, gossip, received };
