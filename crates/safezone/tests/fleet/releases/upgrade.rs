@@ -1,4 +1,4 @@
-//! Follows the changelog's steps from the last release, whose wire version this one does not speak.
+//! Follows the changelog's steps from earlier releases, with alerts that fire and wait.
 
 use std::collections::BTreeSet;
 use std::io::Write;
@@ -11,7 +11,6 @@ use super::{answer, assert_keeps, send};
 use crate::harness::{BINARY, audit, on_etcd};
 use crate::pages::chain::{PATIENCE, Received, start_alertmanager, start_receiver};
 
-const LAST_RELEASE: &str = "1a9b12ab";
 const SITES: usize = 3;
 const CONFIG: &str = r#"
 window = "1h"
@@ -24,9 +23,9 @@ rule = [
 ]
 "#;
 
-fn last_release() -> String {
+fn release(commit: &str) -> String {
     let script = concat!(env!("CARGO_MANIFEST_DIR"), "/../../scripts/build-release.sh");
-    let built = Command::new(script).arg(LAST_RELEASE).output().unwrap();
+    let built = Command::new(script).arg(commit).output().unwrap();
     assert!(built.status.success(), "{}", String::from_utf8_lossy(&built.stderr));
     String::from_utf8(built.stdout).unwrap().trim().into()
 }
@@ -81,9 +80,66 @@ async fn until_paged(received: &Received, rules: &[&str], open: &[usize], states
     }
 }
 
+/// It takes one error first, and knows that batch afterward.
+async fn upgrade_site(cluster: &mut Cluster, site: usize) {
+    let receipt = send(cluster, site, "meanwhile", &errors(1)).await;
+    cluster[Node::Site(site)].entry.argv[0] = BINARY.into();
+    cluster.restart(Node::Site(site)).await.unwrap();
+    assert_keeps(&send(cluster, site, "meanwhile", &errors(1)).await, &receipt);
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_running_fleet_is_upgraded_with_no_record_change_or_page_lost() {
-    let mut cluster = Cluster::lay_out(on_etcd(Spec::new(last_release(), CONFIG, SITES))).unwrap();
+    loses_nothing("1a9b12ab", async |cluster| {
+        let coordinators = cluster.nodes(Role::Coordinator);
+        coordinators.iter().for_each(|&node| cluster[node].kill());
+        for &node in &coordinators {
+            cluster[node].entry.argv[0] = BINARY.into();
+            cluster.spawn(node).unwrap();
+        }
+        for site in 0..SITES {
+            for rule in ["fires", "customers", "waits", "calm"] {
+                let lacks_the_old = |it: &Value| {
+                    assert_eq!(it["status"], "UNCERTAIN");
+                    it["missing_sites"].as_array().unwrap().len() == SITES - site
+                };
+                answer(cluster, &format!("/v1/rules/{rule}"), lacks_the_old).await;
+            }
+            let is_told =
+                async || cluster[Node::Site(site)].log_tail().contains("upgrade site").then_some(());
+            wait_until("the old site is told why it is refused", PATIENCE, is_told).await.unwrap();
+            upgrade_site(cluster, site).await;
+        }
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_fleet_of_the_last_release_is_upgraded_one_node_at_a_time() {
+    loses_nothing("ff81bee6", async |cluster| {
+        let all_are_heard = async |cluster: &Cluster| {
+            for (rule, status) in [("calm", "SAFE"), ("fires", "FIRING"), ("customers", "FIRING")] {
+                let is_certain = |it: &Value| it["status"].as_str().is_some_and(|it| it != "UNCERTAIN");
+                assert_eq!(answer(cluster, &format!("/v1/rules/{rule}"), is_certain).await["status"], status);
+            }
+        };
+        let (leader, mut coordinators) = (cluster.leader().await.unwrap(), cluster.nodes(Role::Coordinator));
+        coordinators.sort_by_key(|node| *node == Node::Coordinator(leader));
+        for node in coordinators {
+            cluster[node].entry.argv[0] = BINARY.into();
+            cluster.restart(node).await.unwrap();
+            all_are_heard(cluster).await;
+        }
+        for site in 0..SITES {
+            upgrade_site(cluster, site).await;
+            all_are_heard(cluster).await;
+        }
+    })
+    .await;
+}
+
+async fn loses_nothing(commit: &str, upgrade: impl AsyncFnOnce(&mut Cluster)) {
+    let mut cluster = Cluster::lay_out(on_etcd(Spec::new(release(commit), CONFIG, SITES))).unwrap();
     let (receiver, received) = start_receiver().await.unwrap();
     let alertmanager = start_alertmanager(&mut cluster, &receiver).unwrap();
     let coordinators = cluster.nodes(Role::Coordinator);
@@ -105,35 +161,14 @@ async fn a_running_fleet_is_upgraded_with_no_record_change_or_page_lost() {
         stored.push((answer(&cluster, &path, |_| true).await, path));
     }
 
-    coordinators.iter().for_each(|&node| cluster[node].kill());
-    for &node in &coordinators {
-        cluster[node].entry.argv[0] = BINARY.into();
-        cluster.spawn(node).unwrap();
-    }
-    let mut acknowledged = 51;
-    for site in 0..SITES {
-        for rule in ["fires", "customers", "waits", "calm"] {
-            let lacks_the_old = |it: &Value| {
-                assert_eq!(it["status"], "UNCERTAIN");
-                it["missing_sites"].as_array().unwrap().len() == SITES - site
-            };
-            answer(&cluster, &format!("/v1/rules/{rule}"), lacks_the_old).await;
-        }
-        let is_told = async || cluster[Node::Site(site)].log_tail().contains("upgrade site").then_some(());
-        wait_until("the old site is told why it is refused", PATIENCE, is_told).await.unwrap();
-        let receipt = send(&cluster, site, "meanwhile", &errors(1)).await;
-        acknowledged += 1;
-        cluster[Node::Site(site)].entry.argv[0] = BINARY.into();
-        cluster.restart(Node::Site(site)).await.unwrap();
-        assert_keeps(&send(&cluster, site, "meanwhile", &errors(1)).await, &receipt);
-    }
+    upgrade(&mut cluster).await;
     assert_keeps(&send_gzipped(&cluster, 2).await, &gzipped);
 
     for path in ["/v1/rules/fires", "/v1/rules/customers/group?customer=acme"] {
         assert_eq!(answer(&cluster, path, |it| it["status"] != "UNCERTAIN").await["status"], "FIRING");
     }
     until_paged(&received, &["fires", "customers", "waits"], &[1], &["firing"]).await;
-    assert_eq!(answer(&cluster, "/v1/rules/waits", |_| true).await["value"], f64::from(acknowledged));
+    assert_eq!(answer(&cluster, "/v1/rules/waits", |_| true).await["value"], 51.0 + SITES as f64);
     for (old, path) in &stored {
         let new = answer(&cluster, path, |_| true).await;
         for change in old.as_array().unwrap() {
