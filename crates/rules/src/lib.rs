@@ -63,6 +63,7 @@ pub struct RuleSet {
     fields: Vec<Field>,
     requirements: Arc<[Requirement]>,
     max_magnitudes: Vec<i64>,
+    bounds: Vec<(usize, i64)>,
     rules: Vec<Rule>,
     merged: MergedRecipe,
     groupings: Vec<Arc<Grouping>>,
@@ -136,6 +137,7 @@ impl RuleSet {
             }
         }
         merged.finish();
+        let bounds = rules.iter().flat_map(Rule::required_within).filter(|(_, max)| *max < i64::MAX);
         Self {
             digest: xxh3_64(source.as_bytes()),
             source,
@@ -146,6 +148,7 @@ impl RuleSet {
             fields,
             requirements: Arc::default(),
             max_magnitudes,
+            bounds: BTreeSet::from_iter(bounds).into_iter().collect(),
             groupings: Grouping::all_of(&rules).map(Arc::new).collect(),
             rules,
             merged,
@@ -200,7 +203,12 @@ impl RuleSet {
 
     /// For each field that is required, how many of a batch's records lack it although they should have it.
     pub fn lacking(&self, batch: &Batch) -> Vec<Lacking> {
-        self.requirements.iter().map(|requirement| requirement.check(batch)).collect()
+        self.requirements.iter().flat_map(|requirement| requirement.check(batch, &self.bounds)).collect()
+    }
+
+    /// The required fields that some rule can add up only to a magnitude, with each such magnitude.
+    pub fn bounds(&self) -> &[(usize, i64)] {
+        &self.bounds
     }
 
     /// For each field, the largest magnitude that every rule can add up. A larger number is absent for some

@@ -4,13 +4,15 @@ use std::ops::Range;
 
 use super::columns::{Columns, Lane, Sink};
 use super::{Graph, NodeId, Test};
-use crate::{Batch, Field};
+use crate::{Batch, Field, Rule};
 
 /// How one field fares among the records of a batch that require it. A field that cannot be read is lacking too.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Lacking {
     /// The field's index.
     pub field: usize,
+    /// A number of a larger magnitude is lacking too, since some rule cannot add it up.
+    pub max: i64,
     /// How many records require it.
     pub required: u64,
     /// How many of those lack it.
@@ -39,10 +41,37 @@ impl Requirement {
         Self { field: index, graph, steps, applies, present }
     }
 
-    pub fn check(&self, batch: &Batch) -> Lacking {
-        let mut counter = Counter { of: self, found: Lacking { field: self.field, ..Lacking::default() } };
+    /// How its field fares for the rules that take any number, and then under each of its `bounds`.
+    pub fn check(&self, batch: &Batch, bounds: &[(usize, i64)]) -> impl Iterator<Item = Lacking> {
+        let unbounded = self.count(batch);
+        let within = move |&(field, max): &(usize, i64)| {
+            let is_too_large = |cell: &i64| *cell != Batch::ABSENT && cell.abs() > max;
+            if !batch.columns[field].iter().any(is_too_large) {
+                return Lacking { max, ..unbounded };
+            }
+            let mut readable = batch.clone();
+            readable.columns[field]
+                .iter_mut()
+                .filter(|it| is_too_large(it))
+                .for_each(|it| *it = Batch::ABSENT);
+            Lacking { max, ..self.count(&readable) }
+        };
+        [unbounded].into_iter().chain(bounds.iter().filter(|(field, _)| *field == self.field).map(within))
+    }
+
+    fn count(&self, batch: &Batch) -> Lacking {
+        let mut counter =
+            Counter { of: self, found: Lacking { field: self.field, max: i64::MAX, ..Lacking::default() } };
         self.graph.evaluate(&self.steps, &self.graph.fill(batch), &mut counter);
         counter.found
+    }
+}
+
+impl Rule {
+    /// Its required fields, each with the largest magnitude that it can read there.
+    pub fn required_within(&self) -> impl Iterator<Item = (usize, i64)> {
+        let all = self.fields.iter().copied().zip(self.max_magnitudes.iter().copied());
+        all.filter(|(field, _)| self.required_fields.contains(field))
     }
 }
 

@@ -140,6 +140,7 @@ proptest! {
         let lacks: Vec<bool> = records.iter().filter(|it| it[0] == 503).map(|it| it[1] == ABSENT).collect();
         let expected = Lacking {
             field: 1,
+            max: i64::MAX,
             required: lacks.len() as u64,
             lacking: lacks.iter().filter(|it| **it).count() as u64,
             leading: lacks.iter().take_while(|it| **it).count() as u64,

@@ -18,7 +18,8 @@ const SUSPECT_RECORDS: u64 = 5;
 /// If no more records come, a gap grows for a window, and no longer than this.
 const MAX_IDLE_TICKS: u64 = 600_000 / TICK_MS;
 
-/// What is known of each field of one rule set, in the order of those.
+/// What is known of each field of one rule set, and then of each of its [bounds](RuleSet::bounds).
+/// A bound that has no history yet goes by its field's.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Absences(Vec<History>);
 
@@ -45,8 +46,12 @@ impl Absences {
 
     /// Takes in some records of `tick`.
     pub fn push(&mut self, tick: Tick, rules: &RuleSet, pane: &Pane) {
+        for (field, _) in subjects(rules).skip(self.0.len()) {
+            self.0.push(self.0[field].clone());
+        }
         for lacking in &pane.lacking {
-            let history = &mut self.0[lacking.field];
+            let Some(place) = place(rules, lacking.field, lacking.max) else { continue };
+            let history = &mut self.0[place];
             history.extend_run(tick, lacking.leading);
             if lacking.lacking < lacking.required {
                 history.ended.retain(|gap| tick.since(gap.through) < rules.longest_window_ticks());
@@ -58,24 +63,30 @@ impl Absences {
 
     /// Follows an edit. A field keeps its history unless other records now require it.
     pub(super) fn follow(&mut self, old: &RuleSet, new: &RuleSet) {
-        let history = |field: &Field| {
-            let known = old.fields().iter().zip(&self.0);
+        let history = |(field, max): (usize, i64)| {
+            let (known, field) = (old.fields().iter().zip(0..), &new.fields()[field]);
             let same = known.filter(|(old, _)| (&old.name, &old.presence) == (&field.name, &field.presence));
-            same.min_by_key(|(old, _)| old.kind != field.kind).map(|(_, it)| it.clone()).unwrap_or_default()
+            same.min_by_key(|(old, _)| old.kind != field.kind)
+                .map(|(_, it)| self.history(old, it, max).clone())
+                .unwrap_or_default()
         };
-        self.0 = new.fields().iter().map(history).collect();
+        self.0 = subjects(new).map(history).collect();
+    }
+
+    fn history(&self, rules: &RuleSet, field: usize, max: i64) -> &History {
+        place(rules, field, max).and_then(|place| self.0.get(place)).unwrap_or(&self.0[field])
     }
 
     /// Whether a window of these rules can have saved it at `tick`.
     pub(super) fn fits(&self, rules: &RuleSet, tick: Tick) -> bool {
-        self.0.len() == rules.fields().len()
+        self.0.len() >= rules.fields().len()
             && self.0.iter().flat_map(|it| it.run).all(|run| run.last <= tick)
     }
 
     /// The gaps of one of the rules at `tick`. Some may have left its window.
     pub fn gaps(&self, rules: &RuleSet, rule: &Rule, tick: Tick) -> impl Iterator<Item = Gap> {
-        rule.required_fields.iter().flat_map(move |&field| {
-            let history = &self.0[field];
+        rule.required_within().flat_map(move |(field, max)| {
+            let history = self.history(rules, field, max);
             let current = history.run.and_then(|run| {
                 let is_recent = tick < run.last + rule.span_ticks().min(MAX_IDLE_TICKS);
                 let is_growing = is_recent && (run.is_steady() || history.fills_window(run, rule, tick));
@@ -85,6 +96,18 @@ impl Absences {
             });
             history.ended.iter().cloned().chain(current)
         })
+    }
+}
+
+/// The field and the largest magnitude that each history is of.
+fn subjects(rules: &RuleSet) -> impl Iterator<Item = (usize, i64)> {
+    (0..rules.fields().len()).map(|field| (field, i64::MAX)).chain(rules.bounds().iter().copied())
+}
+
+fn place(rules: &RuleSet, field: usize, max: i64) -> Option<usize> {
+    match max {
+        i64::MAX => Some(field),
+        _ => Some(rules.fields().len() + rules.bounds().binary_search(&(field, max)).ok()?),
     }
 }
 

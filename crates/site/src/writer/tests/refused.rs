@@ -62,6 +62,21 @@ fn a_required_field_is_missed_whether_it_is_renamed_dropped_unreadable_or_never_
 }
 
 #[test]
+fn a_field_that_is_steadily_too_large_is_lacking_only_for_the_rules_that_cannot_read_it() {
+    for (first, second, is_blind) in [("x^4", "x", true), ("x^2", "x^4", false), ("x", "x^4", false)] {
+        let rule = |name, of| format!("{{ name = '{name}', value = 'mean({of})', above = 1 }}");
+        let config =
+            format!("fields.x.type = 'number'\nrule = [{}, {}]", rule("a", first), rule("b", second));
+        let mut site = Site::new(&config);
+        assert!(!site.is_blind_after(2, WITH_X));
+        assert_eq!(site.is_blind_after(2, "{\"x\": 9000000}\n"), is_blind, "{first}");
+        site.restart_with(&config);
+        assert_eq!(site.gaps().0.is_growing(), is_blind);
+        assert!(!site.is_blind_after(1, WITH_X));
+    }
+}
+
+#[test]
 fn a_rare_field_is_missed_only_in_the_records_that_are_declared_to_have_it() {
     let cases = [("required = false", false), ("default = 0", false), ("required = \"host == 'a'\"", true)];
     for (setting, is_missed) in cases {
