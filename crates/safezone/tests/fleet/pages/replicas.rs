@@ -81,7 +81,8 @@ async fn after_a_silence(pauses_leader: bool) -> Result<(Rig, Vec<Child>)> {
     } else {
         line.send(true)?;
         until_the_second_stands_by(&rig, false).await?;
-        crate::small_fleet::let_alertmanager_settle().await;
+        // The resolution waits for its first copy, so it must get as far as a second.
+        tokio::time::sleep(PEER_TIMEOUT + Duration::from_secs(3)).await;
         line.send(false)?;
     }
     tokio::time::sleep(Duration::from_secs(4)).await;
