@@ -247,6 +247,7 @@ fn sighting(change: &Change, client: usize, channel: Channel, at_ms: u64) -> Sig
     let is_uncertain = change.status == State::Uncertain;
     let status = RuleStatus {
         reasons: Vec::new(),
+        replaced_incident: None,
         rule: change.rule.clone(),
         group: change.group.clone(),
         status: change.status,

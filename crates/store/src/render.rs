@@ -42,6 +42,7 @@ pub fn change(change: &Change, fleet: &Fleet) -> json::RuleStatus {
         incident: change
             .incident
             .map(|it| incident(it, &change.holders, (!it.is_live()).then_some(change.at_unix_ms), fleet)),
+        replaced_incident: None,
         recovering_since_tick: None,
         partial: partial.map(|decision| json::Partial {
             across: decision.across,

@@ -5,7 +5,7 @@ use std::sync::{Mutex, PoisonError};
 
 use safezone_protocol::Epoch;
 use safezone_protocol::store::Fleet;
-use safezone_store::{Published, render};
+use safezone_store::Published;
 
 /// Streams that are within so many changes of each other share their texts.
 const SLOTS: u16 = 1 << 13;
@@ -30,7 +30,7 @@ impl EventTexts {
         if std::mem::replace(held, epoch) != epoch {
             text.clear();
             write!(text, "id: {epoch}\ndata: ").expect("a vector takes any bytes");
-            let status = render::change(&published.change(), fleet);
+            let status = published.event(fleet);
             serde_json::to_writer(&mut *text, &status).expect("a status is plain data");
             text.extend_from_slice(b"\n\n");
         }

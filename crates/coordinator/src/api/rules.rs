@@ -160,7 +160,7 @@ impl Api {
             Some((wanted.take(limit).cloned().collect::<Vec<_>>(), leased.copy.stored.fleet.clone()))
         };
         let (changes, fleet) = self.replica.read_linearizable(select).await?;
-        Ok(changes.iter().map(|past| render::change(&past.change(), &fleet)).collect())
+        Ok(changes.iter().map(|past| past.event(&fleet)).collect())
     }
 }
 

@@ -150,9 +150,7 @@ async fn a_standby_fills_the_hole_that_a_short_pause_leaves_in_its_chart() -> Re
     until_charted(&cluster, standby, 50.0).await
 }
 
-/// See journal/bugs/no-event-ends-a-displaced-incident.md.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "no change ends the incident")]
 async fn a_change_ends_the_incident_of_a_rule_that_gains_a_by() {
     let cluster = Cluster::start(Spec::new(BINARY, config(0, ""), 1)).await.unwrap();
     send(&cluster, 0, json!([{"x": 99, "v": 1}])).await.unwrap();

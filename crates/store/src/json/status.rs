@@ -126,6 +126,9 @@ pub struct RuleStatus {
     /// Its incident, from the change that opens it to the one that ends it. A grouped rule itself has none.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub incident: Option<Incident>,
+    /// In an event, the incident that has ended because this one takes its place.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub replaced_incident: Option<Incident>,
     /// Since when the value has been back, while it waits out `keep_firing_for`. It is left out otherwise, and in events.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub recovering_since_tick: Option<u64>,

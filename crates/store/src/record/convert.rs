@@ -15,13 +15,16 @@ use safezone_zones::Undefined;
 use super::columns::{self, AlertRuns};
 use super::published::{FirstChange, Published};
 use super::{ChangeInputs, CheckpointPart, Epochs, PackedInputs, Record, Stamp, details, schema};
-use crate::ended::Ended;
+use crate::ended::{Displaced, Ended};
 use crate::json::{Author, Config, Edit, Subject};
 
 const BAD_COLUMNS: &str = "its columns do not fit together";
 
 pub fn record(stored: schema::Record, bytes: usize) -> anyhow::Result<Record> {
-    let shared = Shared { cuts: stored.cuts.into_iter().map(cut).collect(), site_lists: stored.site_lists };
+    let ended_incidents = Vec::from_iter(stored.ended_incidents.into_iter().map(Ended::from));
+    let displaced = Arc::new(ended_incidents.iter().map(|it| (it.alert.clone(), it.clone())).collect());
+    let shared =
+        Shared { cuts: stored.cuts.into_iter().map(cut).collect(), site_lists: stored.site_lists, displaced };
     let stamp: Stamp = stored.stamp.parse()?;
     let changes = shared.changes(stored.changes, stamp, Epoch(stored.previous_epoch), bytes)?;
     let alerts = read_alerts(stored.alerts, &changes)?;
@@ -42,7 +45,7 @@ pub fn record(stored: schema::Record, bytes: usize) -> anyhow::Result<Record> {
         marks: stored.marks.map(|marks| Arc::new(marks.into())),
         last_sums: stored.last_sums.map(Into::into),
         alerts,
-        ended_incidents: stored.ended_incidents.into_iter().map(Into::into).collect(),
+        ended_incidents,
         checkpoint: stored.checkpoint.map(TryInto::try_into).transpose()?,
         edit: stored.edit.map(Into::into),
         bytes,
@@ -53,6 +56,7 @@ pub fn record(stored: schema::Record, bytes: usize) -> anyhow::Result<Record> {
 struct Shared {
     cuts: Vec<(Arc<Cut>, PackedInputs)>,
     site_lists: Vec<schema::SiteList>,
+    displaced: Displaced,
 }
 
 impl Shared {
@@ -70,7 +74,14 @@ impl Shared {
             let (run, previous) = (first.run.take(), changes.last().map_or(previous, Published::epoch));
             let (change, inputs) = self.change(first)?;
             let group = change.group.clone();
-            let first = FirstChange { change, stamp, previous, inputs, bytes: record_bytes / count };
+            let first = FirstChange {
+                change,
+                stamp,
+                previous,
+                inputs,
+                bytes: record_bytes / count,
+                displaced: self.displaced.clone(),
+            };
             match run {
                 Some(run) => columns::read_changes(first, &run, &mut changes).context(BAD_COLUMNS)?,
                 None => changes.push(Published(Row::alone(first, group))),

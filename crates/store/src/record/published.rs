@@ -5,10 +5,11 @@ use std::fmt;
 
 use prost::Message;
 use safezone_protocol::store::{Fleet, OfGroup, Row};
-use safezone_protocol::{Change, Cut, Decision, Epoch, Group, Incident, Inputs};
+use safezone_protocol::{AlertId, Change, Cut, Decision, Epoch, Group, Incident, Inputs};
 use smallvec::SmallVec;
 
 use super::{ChangeInputs, PackedInputs, Stamp, details, schema};
+use crate::ended::Displaced;
 use crate::{json, render};
 
 /// A committed change. A clone is cheap, and needs no lock on the copy that it came from.
@@ -25,6 +26,7 @@ pub(crate) struct FirstChange {
     pub inputs: ChangeInputs,
     /// Each change's share of its record's size.
     pub bytes: usize,
+    pub displaced: Displaced,
 }
 
 /// What the changes of one run do not have in common.
@@ -59,6 +61,20 @@ impl Published {
     pub fn change(&self) -> Cow<'_, Change> {
         let whole = |own: &OwnChange| Cow::Owned(own.beside(self.like(), self.epoch(), self.to_group()));
         self.0.own().map_or(Cow::Borrowed(self.like()), whole)
+    }
+
+    /// The change as streams and histories give it, with the end of any incident that it has displaced.
+    pub fn event(&self, fleet: &Fleet) -> json::RuleStatus {
+        let (mut status, displaced) = (render::change(&self.change(), fleet), &self.0.first().displaced);
+        if !displaced.is_empty()
+            && let Some(ended) = displaced.get(&AlertId { rule: self.rule().into(), group: self.to_group() })
+            && self.incident().is_none_or(|own| own.id != ended.incident.id)
+        {
+            let place =
+                if status.incident.is_some() { &mut status.replaced_incident } else { &mut status.incident };
+            *place = Some(render::incident(ended.incident, &[], Some(ended.at_unix_ms), fleet));
+        }
+        status
     }
 
     /// A change that differs from it at most in its epoch, its value, sums, movers and limit, the values of its labels,

@@ -59,6 +59,23 @@ async fn an_incident_that_resolves_is_replaced_or_loses_its_rule_stays_listed_af
 }
 
 #[tokio::test]
+async fn the_event_that_opens_an_incident_ends_the_one_that_it_replaces() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut author = open(directory.path(), AMPLE).await;
+    assert!(author.claims(0, 5).await && author.commits(reach(0, 0..2, 0, Phase::Open)).await);
+    assert!(author.commits(reach(2, 1..3, 2, Phase::Open)).await);
+    drop(author);
+
+    let author = open(directory.path(), AMPLE).await;
+    let copy = author.store.copy();
+    let replaced = |count| {
+        let event = copy.change(epoch(5, count)).unwrap().event(&copy.stored.fleet);
+        event.replaced_incident.map(|it| (it.id, it.state))
+    };
+    assert_eq!([2, 3, 4].map(replaced), [None, Some((epoch(5, 2).0, IncidentState::Ended)), None]);
+}
+
+#[tokio::test]
 async fn pages_give_each_incident_once_although_others_open_and_end_meanwhile() {
     let directory = tempfile::tempdir().unwrap();
     let mut author = open(directory.path(), AMPLE).await;
