@@ -47,7 +47,8 @@ impl Times {
             Time::Local(ms) => time::in_zone(ms, zone, near_unix_ms)?,
             Time::OfDay(ms) => Some(self.dates_unix_ms[record]).filter(|&date| date != Batch::ABSENT)? + ms,
         };
-        Some(start_unix_ms.saturating_add(self.durations_ms.get(record).copied().unwrap_or(0)))
+        // One that is absent is negative too.
+        Some(start_unix_ms.saturating_add(self.durations_ms.get(record).map_or(0, |&ms| ms.max(0))))
     }
 }
 

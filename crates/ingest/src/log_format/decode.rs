@@ -93,6 +93,9 @@ impl LineReader<'_> {
         let Some(template) = self.template.filter(|it| it.escape == Escape::None || !is_json(line)) else {
             return self.json.take_line(line, number).map(drop);
         };
+        let is_cut = template.cuts_requests && memchr::memchr_iter(b'"', line).count() == 1;
+        let closed = is_cut.then(|| [line, b" \""].concat());
+        let line = closed.as_deref().unwrap_or(line);
         match self.text.read(template, line) {
             Ok(values) => {
                 self.row.reset(&self.json.inherited);

@@ -100,7 +100,8 @@ impl LogFormat {
 
 fn template(source: &str) -> Result<Option<Template>, LogFormatError> {
     if let Some(text) = named::format(source.trim()) {
-        return Template::parse(&text, Escape::Backslash, Kind::One(Item::AnyWord)).map(Some);
+        let template = Template::parse(&text, Escape::Backslash, Kind::One(Item::AnyWord))?;
+        return Ok(Some(Template { cuts_requests: named::cuts_requests(&text), ..template }));
     }
     let (text, escape) =
         directive::parse(source)?.unwrap_or_else(|| (source.replace(r"\t", "\t"), Escape::Backslash));

@@ -14,6 +14,11 @@ const CLOUDFRONT: &str = "$date\t$time\t$edge_location\t$bytes_sent\t$remote_add
     $status\t$http_referer\t$http_user_agent\t$args\t$http_cookie\t$result_type\t$request_id\t$host\t$scheme\t\
     $request_length\t$request_time";
 
+/// HAProxy ends a line at 1,024 bytes by default.
+pub(super) fn cuts_requests(format: &str) -> bool {
+    format.ends_with(HAPROXY)
+}
+
 pub(super) fn format(name: &str) -> Option<String> {
     Some(match name {
         "common" => COMMON.into(),

@@ -18,6 +18,8 @@ pub(super) struct Template {
     pub time: Option<usize>,
     /// `$request`, whose parts are given too.
     pub request: Option<usize>,
+    /// Whether the server cuts a long line short inside that, which is its last variable and holds no quote.
+    pub cuts_requests: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -86,6 +88,7 @@ impl Template {
         Ok(Self {
             time: TIMES.into_iter().find_map(find),
             request: find("request"),
+            cuts_requests: false,
             prefix,
             variables,
             escape,

@@ -11,7 +11,7 @@ mod record;
 mod syntax;
 
 pub use self::answers::{otlp_refusal, otlp_response};
-pub(crate) use self::json::Json;
+use self::json::Json;
 pub(crate) use self::protobuf::Protobuf;
 use self::record::RecordReader;
 use self::syntax::*;
@@ -46,6 +46,25 @@ pub(crate) fn decode<'a, C: Cursor<'a>>(
     };
     C::request(body, |request| request.members([RESOURCE_LOGS], resource_logs)).map_err(|error| *error)?;
     Ok(records.finish())
+}
+
+/// Unknown members are ignored, but a request that has only those is of another format, and must not pass for delivered.
+pub(crate) fn decode_json(
+    decoder: &Decoder,
+    texts: &Dictionaries,
+    body: &[u8],
+) -> Result<Decoded, DecodeError> {
+    let (decoded, has) =
+        (decode::<Json>(decoder, texts, body)?, |text: &[u8]| memchr::memmem::find(body, text).is_some());
+    if decoded.batch.records + decoded.flaws.rejected == 0
+        && has(b"\"")
+        && !has(b"\"resourceLogs\"")
+        && !has(b"\"resource_logs\"")
+    {
+        let reason = "it has no `resourceLogs`; send other JSON to /v1/records".into();
+        return Err(DecodeError::Malformed { format: "OTLP", reason });
+    }
+    Ok(decoded)
 }
 
 /// Reads a message whose `children` inherit the `attributes` of its `head`. If the head comes after some of them and has a

@@ -155,3 +155,15 @@ fn a_time_without_a_zone_is_fresh_if_it_is_so_by_either_clock() {
         assert_eq!(decoded.flaws.late, late, "by clocks that are {minutes:?} minutes off");
     }
 }
+
+#[test]
+fn a_request_without_a_duration_is_as_old_as_its_start() {
+    let settings = "time_field = 'at'\nmax_age = '30s'\nduration_field = 'took'\nduration_unit = 'ms'";
+    let decoder = Decoder::new(&RuleSet::parse(&format!("{settings}\n{RULES}")).unwrap(), Limits::default());
+    for took in ["", ", \"took\": null", ", \"took\": \"-\"", ", \"took\": \"soon\"", ", \"took\": -1"] {
+        let line = |x, at| format!("{{\"x\": {x}, \"at\": {at}{took}}}\n");
+        let (taken, late, _) =
+            take(&decoder, Format::Ndjson, line(1, OLDEST_UNIX_MS) + &line(2, OLDEST_UNIX_MS - 1));
+        assert_eq!((taken, late), (vec![1], 1), "{took}");
+    }
+}

@@ -77,3 +77,23 @@ fn the_default_formats_of_envoy_and_cloudfront_are_read() {
                       curl/8\t-\t-\tError\tSOX4-_w==\tshop.example\thttps\t23\t0.001\t-\tTLSv1.3\n";
     assert_eq!(column("cloudfront", cloudfront, "host"), (vec!["shop.example".into()], 0));
 }
+
+#[test]
+fn a_line_that_haproxy_cut_short_in_its_request_counts() {
+    for (format, log) in [("haproxy", sample("haproxy")), ("haproxy_raw", sample("haproxy-raw"))] {
+        let whole = log.lines().find(|line| line.contains(" 503 ")).unwrap();
+        let cut = format!("{}?long\n", whole.strip_suffix(" HTTP/1.1\"").unwrap());
+        for (path, value) in [("status", "503"), ("request_method", "GET"), ("server_protocol", "")] {
+            assert_eq!(column(format, &cut, path), (vec![value.into()], 0));
+        }
+    }
+}
+
+#[test]
+fn a_servers_own_json_does_not_pass_for_an_empty_otlp_request() {
+    let decoder = Decoder::replaying(&RuleSet::parse("fields.status.type = 'number'").unwrap(), "time");
+    let decode =
+        |body: &str| decoder.decode(safezone_ingest::Format::OtlpJson, Encoding::Identity, body.as_bytes());
+    assert!(decode(r#"{"status": 502}"#).unwrap_err().to_string().contains("/v1/records"));
+    assert!(decode("{}").is_ok() && decode(r#"{"resourceLogs": []}"#).is_ok());
+}
