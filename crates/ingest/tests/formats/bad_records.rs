@@ -112,3 +112,9 @@ fn the_first_of_several_indented_records_is_rejected_alone() {
     let decoded = decoder(Limits::default()).decode(Format::Json, Encoding::Identity, body).unwrap();
     assert_eq!((decoded.batch.records, decoded.flaws.rejected), (1, 1));
 }
+
+#[test]
+fn an_indented_record_counts_once_among_those_of_one_line() {
+    let body = b"{\"size\": 1}\n{\n \"size\": 2,\n \"tries\": [\n  {\"size\": 9}\n ]\n}\n{\n{\"size\": 3}\n";
+    assert_eq!(sizes(Format::Json, body), (vec![1, 2, 3], 1));
+}

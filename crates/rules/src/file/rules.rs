@@ -350,6 +350,10 @@ impl RuleEntry {
 /// What a new file's labels must keep to. A stored file need not: a page's own labels take the place of those of the
 /// same name, and an action that cannot be filled in stays as it was written.
 pub(super) fn check_labels(source: &str, entry: &RuleEntry, rule: &Rule) -> Result<(), Mistake> {
+    if ["SafezoneStandby", "SafezoneWatchdog"].contains(&rule.name.as_str()) {
+        let message = "Alertmanager would take this rule's pages for the fleet's own signal of that name";
+        return Err(Mistake::new(&entry.name.span(), message, "give the rule another name"));
+    }
     let mut known = rule.group_label_names();
     known.extend(["alertname", "rule"].map(String::from));
     entry.labels.iter().try_for_each(|(name, text)| match name.get_ref().as_str() {

@@ -127,6 +127,15 @@ fn a_mistake_in_an_annotations_template_is_found_before_any_page() {
 }
 
 #[test]
+fn a_new_rule_cannot_take_the_name_of_a_signal_to_alertmanager() {
+    for name in ["SafezoneStandby", "SafezoneWatchdog"] {
+        let file = format!("rule = [{{ name = '{name}', value = 'count()', above = 1 }}]");
+        let error = safezone_rules::RuleSet::parse_new(&file).unwrap_err().to_string();
+        assert!(error.contains("another name") && safezone_rules::RuleSet::parse(&file).is_ok(), "{error}");
+    }
+}
+
+#[test]
 fn a_label_that_no_page_can_have_is_refused_in_a_new_file_but_not_in_a_stored_one() {
     let file = |label: &str| {
         format!(
