@@ -33,6 +33,18 @@ impl History {
         self.part_at(tick, &(0..u64::MAX))
     }
 
+    /// Whether no input enters or leaves any window during some ticks.
+    pub fn stands_still(&self, ticks: &Range<u64>) -> bool {
+        let dims = self.windows.len();
+        self.windows.iter().enumerate().all(|(dim, window)| {
+            let [first, last] = [ticks.start, ticks.end].map(|tick| covered(window, tick));
+            let moves =
+                |tick| (first.start..last.start).contains(tick) || (first.end..last.end).contains(tick);
+            let is_empty = |nth: usize| self.totals[nth * dims + dim] == self.totals[(nth + 1) * dims + dim];
+            self.ticks.iter().enumerate().all(|(nth, tick)| !moves(tick) || is_empty(nth))
+        })
+    }
+
     /// The part of those sums that came at some ticks.
     pub fn part_at(&self, tick: u64, part: &Range<u64>) -> Vec<i128> {
         let sum = |(dim, window): (usize, &Window)| {

@@ -22,7 +22,7 @@ use crate::oracle::{History, Truth};
 pub const PATIENCE_TICKS: u64 = 120_000 / TICK_MS;
 
 /// The last sums that the store has of a total which fires on silence may be this much older than the leader's.
-const STORED_TICKS: u64 = 10_000 / TICK_MS;
+pub const STORED_TICKS: u64 = 10_000 / TICK_MS;
 
 /// A site with more keys than this need not send the sums of all, unless the record says otherwise.
 const FEW_KEYS: usize = 1_000;

@@ -2,7 +2,8 @@
 //!
 //! A broken promise is *wrong* if clients were told something untrue, and otherwise *late*. [`served`], [`findings`],
 //! [`cuts`], [`leases`], [`pages`] and [`epochs`] look for wrong answers, under any fault. [`timing`] looks for late ones,
-//! wherever [`faults`] has no excuse. [`incidents`] judges what on-call was told, one incident at a time.
+//! wherever [`faults`] has no excuse. [`incidents`] judges what on-call was told, one incident at a time, and
+//! [`still`] does so by a simpler rule where no value changes.
 
 mod absences;
 mod blind;
@@ -26,6 +27,7 @@ mod rule;
 mod scope;
 mod served;
 mod sides;
+mod still;
 mod streamed;
 mod timeline;
 mod timing;
@@ -82,6 +84,7 @@ fn judge(record: &Record, evidence: &Evidence, ask: Option<Ask>) -> Verdict {
     let (faults, definitions) = (faults::with_consequences(record), Definition::all(record));
     let parts = definitions.par_iter().map(|definition| rule::judge(definition, &faults, evidence, ask));
     parts.collect::<Vec<_>>().into_iter().for_each(|part| verdict.add(part));
+    still::check(record, &definitions, &mut verdict);
     if let Some(since_ms) = record.wrong_time_since_ms {
         let stands = |it: &Broken| it.at_ms < since_ms || !it.promise.needs_the_true_time();
         verdict.broken.retain(stands);

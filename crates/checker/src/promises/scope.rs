@@ -59,6 +59,11 @@ impl Scope {
         Self { labels, others, moves }
     }
 
+    /// Whether no edit of labels moves a site in or out.
+    pub fn is_fixed(&self) -> bool {
+        self.moves.is_empty()
+    }
+
     /// The faults that concern these sites, and what maintenance makes of those.
     pub fn faults(&self, faults: &[FaultSpan], maintenance: &[Maintenance], lease_ms: u64) -> Vec<FaultSpan> {
         let concerns = |fault: &&FaultSpan| fault.kind.site().is_none_or(|site| !self.others.contains(&site));

@@ -48,6 +48,10 @@ pub enum Promise {
     PageInTime,
     /// A page resolves once its failure is over and the sites at fault are back, whichever others are missing.
     PageResolves,
+    /// While no site's sums change, no absence, takeover or edit opens a page.
+    NoneOpensWhileStill,
+    /// Nor does any of those end one.
+    NoneEndsWhileStill,
 }
 
 impl Promise {
@@ -148,6 +152,9 @@ pub struct Counts {
     pub pages_checked: u64,
     /// The incidents that those were about.
     pub incidents_checked: u64,
+    /// The alerts that were judged while their data stood still.
+    #[serde(default)]
+    pub still_alerts: u64,
 }
 
 impl Counts {
@@ -170,6 +177,7 @@ impl Counts {
         self.lookups_checked += other.lookups_checked;
         self.pages_checked += other.pages_checked;
         self.incidents_checked += other.incidents_checked;
+        self.still_alerts += other.still_alerts;
     }
 }
 
@@ -180,6 +188,9 @@ impl fmt::Display for Counts {
             "{} alerts were owed during a failover; {} answers about single groups and {} pages of {} incidents were judged",
             self.alerts_in_failover, self.lookups_checked, self.pages_checked, self.incidents_checked
         )?;
+        if self.still_alerts > 0 {
+            writeln!(f, "{} alerts were judged while their data stood still", self.still_alerts)?;
+        }
         write!(
             f,
             "with all sites reachable, lateness was excused {:.1}% of the time",

@@ -264,6 +264,7 @@ impl Failovers {
             is_random: true,
             records: 1,
             status: 200,
+            ..Flow::default()
         };
         let failing = Flow {
             customers: 0..self.crossing.min(self.keys),

@@ -32,7 +32,7 @@ pub fn for_two_kinds_of_log(source: String) -> String {
 }
 
 /// Requests that each of some customers makes again and again.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Flow {
     /// Decides the sites and the random gaps, so that taking a flow or a customer away leaves the others as they were.
@@ -59,6 +59,9 @@ pub struct Flow {
     pub records: u32,
     /// Their status.
     pub status: i64,
+    /// Their other fields: a number in units of its last decimal, or the place of a category's value.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub values: BTreeMap<String, i64>,
 }
 
 impl Flow {
@@ -83,6 +86,7 @@ struct Request {
     customer: Arc<str>,
     records: usize,
     status: i64,
+    values: BTreeMap<String, i64>,
 }
 
 /// The requests of some flows, by tick and site. Ticks count from the start of the run.
@@ -112,8 +116,12 @@ impl Requests {
         while at_ms < flow.when_ms.end
             && let Some(&site) = flow.sites.choose(&mut site_rng)
         {
-            let request =
-                Request { customer: customer.clone(), records: flow.records as usize, status: flow.status };
+            let request = Request {
+                customer: customer.clone(),
+                records: flow.records as usize,
+                status: flow.status,
+                values: flow.values.clone(),
+            };
             self.0.entry((at_ms.div_euclid(TICK_MS.cast_signed()), site)).or_default().push(request);
             at_ms += gap_ms(rng).max(1);
         }
@@ -156,7 +164,7 @@ impl Requests {
                     CUSTOMER if request.customer.is_empty() => Batch::ABSENT,
                     CUSTOMER => dictionary.push(&request.customer),
                     STATUS => request.status,
-                    _ => Batch::ABSENT,
+                    name => request.values.get(name).copied().unwrap_or(Batch::ABSENT),
                 };
                 column.resize(column.len() + request.records, value);
             }

@@ -109,6 +109,9 @@ struct Generator {
     /// Give every seed keys that turn often, and few sites that are often absent or lack records
     #[arg(long, conflicts_with_all = ["large", "never_whole"])]
     dense: bool,
+    /// Give every seed data that stand still under rules of every shape, while sites come and go, leaders change and rules are edited
+    #[arg(long, conflicts_with_all = ["without", "large", "crowded", "never_whole", "rolling", "tables", "successions", "dense", "like"])]
+    still: bool,
     // Off by default; why was not recorded. It brings a site's checkpoints into the simulation. What it finds was not
     // measured. Turn it on after a change to checkpoints, or to how an edit keeps old sums. No journal entry covers
     // it.
@@ -145,6 +148,7 @@ impl Generator {
             has_tables: self.tables,
             has_successions: self.successions,
             is_dense: self.dense,
+            is_still: self.still,
             has_checkpoints: self.checkpoints,
             without: self.without.clone(),
         }
@@ -173,6 +177,8 @@ impl Generator {
             "-never-whole"
         } else if self.rolling {
             "-rolling"
+        } else if self.still {
+            "-still"
         } else {
             ""
         };

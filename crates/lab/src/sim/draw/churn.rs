@@ -140,6 +140,7 @@ impl Churn {
             is_random: false,
             records: self.sizes[site],
             status: OK,
+            ..Flow::default()
         }
     }
 

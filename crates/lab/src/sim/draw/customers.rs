@@ -154,6 +154,7 @@ impl Market<'_> {
             is_random: false,
             records: 1,
             status: OK,
+            ..Flow::default()
         }
     }
 

@@ -75,7 +75,7 @@ fn annotated(dice: &mut Dice, config: &Config) -> Config {
     next
 }
 
-fn annotate(dice: &mut Dice, rule: &mut Table) {
+pub fn annotate(dice: &mut Dice, rule: &mut Table) {
     let summary = Table::from_iter([("summary".into(), format!("Take {}", dice.within(0..100)).into())]);
     rule.insert("annotations".into(), summary.into());
 }
@@ -102,16 +102,17 @@ fn edit(dice: &mut Dice, config: &Config, first: &Config, name: &str, rules: &Ru
     next
 }
 
+pub fn scale_limits(rule: &mut Table, factor: f64) {
+    for limit in ["above", "below", "recover_at"] {
+        if let Some(Value::Float(limit)) = rule.get_mut(limit) {
+            *limit *= factor;
+        }
+    }
+}
+
 fn edit_rule(dice: &mut Dice, rule: &mut Table, name: &str, rules: &RuleSet) {
     match dice.within(0..9) {
-        0 | 1 => {
-            let factor = dice.pick(&[0.8, 0.99, 1.01, 1.25]);
-            for limit in ["above", "below", "recover_at"] {
-                if let Some(Value::Float(limit)) = rule.get_mut(limit) {
-                    *limit *= factor;
-                }
-            }
-        }
+        0 | 1 => scale_limits(rule, dice.pick(&[0.8, 0.99, 1.01, 1.25])),
         2 => set_wait(rule, "for", options::for_ms(dice, rules.lease_ms())),
         3 => set_wait(rule, "keep_firing_for", options::keep_firing_for_ms(dice)),
         4 => set_band(rule, options::band(dice)),

@@ -9,6 +9,7 @@ mod dice;
 mod edits;
 mod options;
 mod scout;
+mod still;
 mod stories;
 mod tables;
 mod troubles;
@@ -69,6 +70,8 @@ pub struct Generator {
     pub has_successions: bool,
     /// Whether every seed has keys that turn often, and few sites that are often absent or lack records.
     pub is_dense: bool,
+    /// Whether every seed's data stand still, while sites come and go, leaders change and rules are edited.
+    pub is_still: bool,
     /// See [`Plan::has_checkpoints`].
     pub has_checkpoints: bool,
     /// What is never drawn.
@@ -85,6 +88,9 @@ impl Plan {
 impl Generator {
     /// The plan of a seed.
     pub fn draw(&self, seed: u64) -> Plan {
+        if self.is_still {
+            return Plan { has_checkpoints: self.has_checkpoints, ..still::draw(seed) };
+        }
         let mut dice = Dice::new(seed);
         let [has_options, has_customers, has_bounds, has_edits, has_clones] = [
             (Feature::Options, 2),

@@ -31,6 +31,7 @@ fn requests(prefix: &str, site: usize, when_ms: Range<i64>, every_ms: u64) -> Fl
         is_random: false,
         records: 1,
         status: 200,
+        ..Flow::default()
     }
 }
 

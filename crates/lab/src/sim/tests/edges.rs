@@ -27,6 +27,7 @@ fn errors_at(at_ms: i64) -> Plan {
         is_random: false,
         records: 3,
         status: 502,
+        ..Flow::default()
     };
     Plan { flows: vec![flow], rules: RuleSet::parse(CUSTOMERS).unwrap().into(), ..plan(1, 3, FLOOD).0 }
 }

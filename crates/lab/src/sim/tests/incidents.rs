@@ -30,6 +30,7 @@ fn requests(site: usize, status: i64, when: Range<i64>) -> Flow {
         is_random: false,
         records: 10,
         status,
+        ..Flow::default()
     }
 }
 

@@ -23,6 +23,7 @@ fn requests(prefix: &str, customers: u32, status: i64, when_ms: Range<u64>, ever
         is_random: true,
         records: 10,
         status,
+        ..Flow::default()
     }
 }
 
