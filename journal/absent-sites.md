@@ -15,4 +15,3 @@ The changes were measured only together.
 - A keyed total still counts the fall of a site that has since left. Its prover keeps no earlier sums for each site.
 - The plan `absence-replaces-the-sums-before-a-refusal` still fails. A stand-in now keeps the keys whose records all lie in a gap, and that was not enough.
 - Whether more records could take a low total across is tried with positive ones only. After new sums, a site whose records are negative holds no such page.
-- The simulator does not yet check that no page opens or ends on data that stand still.

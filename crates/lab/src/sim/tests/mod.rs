@@ -9,6 +9,7 @@ mod rolling;
 mod saved;
 mod shrinking;
 mod sites;
+mod still;
 mod stories;
 mod takeovers;
 mod tampered;
