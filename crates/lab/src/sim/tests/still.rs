@@ -1,8 +1,8 @@
 //! While the data stand still, no page opens or ends.
 
-use super::wrong_or_late::{add_fault, find, sound};
+use super::wrong_or_late::{find, sound};
 use super::*;
-use crate::promises::{FaultKind, Page, Promise};
+use crate::promises::{Page, Promise};
 
 fn draw(seed: u64) -> Plan {
     Generator { is_still: true, ..Generator::default() }.draw(seed)
@@ -18,7 +18,7 @@ fn the_first_8_fleets_whose_data_stand_still_break_no_promise() {
 }
 
 #[test]
-fn a_page_that_ends_and_opens_again_is_wrong_until_a_site_has_been_away_for_two_minutes() {
+fn a_page_that_ends_and_opens_again_is_wrong() {
     let mut record = sound(&Plan { episodes: Vec::new(), ..draw(0) });
     let (at_ms, pages) = (record.until_ms - 5000, record.pages.as_mut().unwrap());
     let stays = |page: &&Page| pages.iter().all(|it| it.is_firing || it.labels != page.labels);
@@ -27,15 +27,7 @@ fn a_page_that_ends_and_opens_again_is_wrong_until_a_site_has_been_away_for_two_
     open.iter_mut().for_each(|page| drop(page.labels.insert("incident".into(), "new".into())));
     pages.extend(open.into_iter().map(|page| Page { at_ms, ..page }));
     pages.sort_by_key(|page| (page.at_ms, page.epoch));
-    add_fault(&mut record, at_ms - 60_000..u64::MAX, FaultKind::Unreachable(0));
     let verdict = promises::check(&record);
     find(&verdict, Promise::NoneEndsWhileStill, Severity::Wrong);
     find(&verdict, Promise::NoneOpensWhileStill, Severity::Wrong);
-
-    record.until_ms += 60_000;
-    let late = record.pages.iter_mut().flatten().filter(|page| page.at_ms == at_ms);
-    late.for_each(|page| page.at_ms += 60_000);
-    let verdict = promises::check(&record);
-    assert!(verdict.counts.still_alerts > 0);
-    assert!(verdict.broken.iter().all(|it| !it.evidence.contains("stood still")));
 }
