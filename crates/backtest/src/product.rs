@@ -101,7 +101,8 @@ impl Edge for ProductEdge {
     fn handle_bytes(&mut self, now: Now, from: CoordinatorId, bytes: &[u8]) {
         let message = self.ends[usize::from(from.0)].decode(bytes);
         self.now = now;
-        self.answer = self.clock.handle_message(now, from, &message).map(|answer| (from, answer));
+        self.answer =
+            self.clock.handle_message(now.on_a_right_clock(), from, &message).map(|answer| (from, answer));
         self.site.handle_message(now, from, message);
     }
 
@@ -111,9 +112,14 @@ impl Edge for ProductEdge {
             return Some((to, self.ends[usize::from(to.0)].encode(&answer)));
         }
         std::iter::from_fn(|| self.site.poll_output()).find_map(|output| match output {
-            site::Output::Send(to, report) => {
-                Some((to, self.ends[usize::from(to.0)].encode(&self.clock.wrap(self.now, to, report))))
-            }
+            site::Output::Send(to, report) => Some((
+                to,
+                self.ends[usize::from(to.0)].encode(&self.clock.wrap(
+                    self.now.on_a_right_clock(),
+                    to,
+                    report,
+                )),
+            )),
             _ => None,
         })
     }
@@ -144,7 +150,8 @@ struct Replica {
 
 impl Replica {
     fn new(now: Now, id: u8, coordinators: u8, stored: &Stored, processor: Processor) -> Self {
-        let mut coordinator = Coordinator::new(now, CoordinatorId(id), coordinators, stored.clone());
+        let mut coordinator =
+            Coordinator::new(now.on_a_right_clock(), CoordinatorId(id), coordinators, stored.clone());
         match processor.cores() {
             Some(cores) => coordinator.set_workers(Processor::WORKERS, cores),
             None => coordinator.set_workers(Workers::default(), LANES),
@@ -251,7 +258,7 @@ impl ProductHub {
         }
         self.writes += u64::from(!matches!(reply, Reply::Refused(_)));
         self.replicas[usize::from(id.0)].writes_known = self.writes;
-        self.drive(now, id, |replica| replica.coordinator.handle_reply(now, reply));
+        self.drive(now, id, |replica| replica.coordinator.handle_reply(now.on_a_right_clock(), reply));
     }
 
     /// Lets a running coordinator hear from the store, and take its step if one is due.
@@ -261,12 +268,12 @@ impl ProductHub {
             self.serve(now, id, request);
         } else if std::mem::replace(&mut replica.writes_known, self.writes) < self.writes {
             let stored = self.copy.stored.clone();
-            self.drive(now, id, |replica| replica.coordinator.handle_stored(now, stored));
+            self.drive(now, id, |replica| replica.coordinator.handle_stored(now.on_a_right_clock(), stored));
         }
         if self.processor.cores().is_some() {
             self.step_in_time(now, id);
         } else if now.steady_ms.is_multiple_of(STEP_MS) {
-            self.drive(now, id, |replica| replica.coordinator.handle_step(now));
+            self.drive(now, id, |replica| replica.coordinator.handle_step(now.on_a_right_clock()));
         }
     }
 
@@ -278,14 +285,17 @@ impl ProductHub {
             self.drive(now, id, |_| {});
             if is_due {
                 self.drive(now, id, |replica| {
-                    replica.coordinator.handle_long_work(now);
-                    replica.coordinator.handle_step(now);
+                    replica.coordinator.handle_long_work(now.on_a_right_clock());
+                    replica.coordinator.handle_step(now.on_a_right_clock());
                 });
             }
         } else if now.steady_ms.is_multiple_of(LEADER_HEARTBEAT_MS) {
             let (term, sent_unix_ms) = (replica.coordinator.term(), now.unix_ms);
-            for (to, ping) in
-                replica.coordinator.understudy().and_then(|mut it| it.step(now)).unwrap_or_default()
+            for (to, ping) in replica
+                .coordinator
+                .understudy()
+                .and_then(|mut it| it.step(now.on_a_right_clock()))
+                .unwrap_or_default()
             {
                 for message in [ping, PeerMessage::LeaderHeartbeat { term, sent_unix_ms, view: None }] {
                     let bytes = replica.peers[usize::from(to.0)].encode(&message);
@@ -341,14 +351,14 @@ impl Hub for ProductHub {
     fn handle_link(&mut self, now: Now, coordinator: CoordinatorId, site: SiteId, up: bool) {
         self.drive(now, coordinator, |replica| {
             replica.ends[site.0 as usize] = End::new();
-            replica.coordinator.handle_links(now, site, vec![Some(0); up.into()]);
+            replica.coordinator.handle_links(now.on_a_right_clock(), site, vec![Some(0); up.into()]);
         });
     }
 
     fn handle_bytes(&mut self, now: Now, to: CoordinatorId, from: SiteId, bytes: &[u8]) {
         let replica = &mut self.replicas[usize::from(to.0)];
         let end = &mut replica.ends[from.0 as usize];
-        let reply = replica.coordinator.handle_message(now, from, end.decode(bytes));
+        let reply = replica.coordinator.handle_message(now.on_a_right_clock(), from, end.decode(bytes));
         self.outputs.extend(reply.map(|reply| HubOutput::Send(to, from, end.encode(&reply))));
         self.drive(now, to, |_| {});
     }
@@ -362,7 +372,7 @@ impl Hub for ProductHub {
         if now.steady_ms.is_multiple_of(TICK_MS) {
             let running = self.replicas.iter().filter(|it| !it.is_stopped);
             self.outputs.push_back(HubOutput::Progress(
-                running.flat_map(|it| it.coordinator.progress(now)).collect(),
+                running.flat_map(|it| it.coordinator.progress(now.on_a_right_clock())).collect(),
             ));
         }
     }
@@ -373,7 +383,9 @@ impl Hub for ProductHub {
         for id in (0..self.coordinators()).filter(|_| is_due) {
             let replica = &self.replicas[usize::from(id)];
             if !replica.is_stopped && replica.coordinator.has_work_left() {
-                self.drive(now, CoordinatorId(id), |replica| replica.coordinator.handle_step(now));
+                self.drive(now, CoordinatorId(id), |replica| {
+                    replica.coordinator.handle_step(now.on_a_right_clock())
+                });
                 goes_on = true;
             }
         }
@@ -402,7 +414,7 @@ impl Replicas for ProductHub {
     fn handle_peer_bytes(&mut self, now: Now, to: CoordinatorId, from: CoordinatorId, bytes: &[u8]) {
         self.drive(now, to, |replica| {
             let message = replica.peers[usize::from(from.0)].decode(bytes);
-            replica.coordinator.handle_peer(now, from, message);
+            replica.coordinator.handle_peer(now.on_a_right_clock(), from, message);
         });
     }
 

@@ -5,7 +5,8 @@ use std::sync::atomic::{AtomicI64, Ordering};
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use rustix::time::{ClockId, clock_gettime};
-use safezone_protocol::Now;
+use safezone_protocol::clock::Clock;
+use safezone_protocol::{MachineTime, Now};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio_util::sync::CancellationToken;
 use tracing::Level;
@@ -29,13 +30,15 @@ const UNKNOWN: i64 = i64::MIN;
 
 /// The fleet's time in a process that has called [`share_fleet_time`], and else the machine's.
 pub fn now() -> Now {
-    read(&FLEET_OFFSET_MS).unwrap_or_else(machine_now)
+    read(&FLEET_OFFSET_MS).unwrap_or_else(|| {
+        let machine = machine_now();
+        Clock::from_wall(machine).read(machine)
+    })
 }
 
 fn read(offset_ms: &AtomicI64) -> Option<Now> {
     let offset_ms = Some(offset_ms.load(Ordering::Relaxed)).filter(|ms| *ms != UNKNOWN)?;
-    let machine = machine_now();
-    Some(Now { unix_ms: machine.steady_ms.saturating_add_signed(offset_ms), ..machine })
+    Some(Clock::new(offset_ms).read(machine_now()))
 }
 
 /// Has certificates judged by a time that goes on from this reading, if the wall clock is behind that.
@@ -54,21 +57,21 @@ pub fn share_fleet_time(now: Now) {
 }
 
 /// Reads the machine's wall clock and its steady clock.
-pub fn machine_now() -> Now {
+pub fn machine_now() -> MachineTime {
     let steady = || Duration::try_from(clock_gettime(STEADY)).expect("the steady clock counts up from 0");
     read_together(steady, || SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default())
 }
 
 /// A node takes the fleet's time from the difference of the two clocks, and keeps it. If the thread is put aside between
 /// the two readings, that time is behind by as long, and a site stamps batches with ticks that had ended.
-fn read_together(steady: impl Fn() -> Duration, wall: impl Fn() -> Duration) -> Now {
+fn read_together(steady: impl Fn() -> Duration, wall: impl Fn() -> Duration) -> MachineTime {
     const ATTEMPTS: usize = 5;
     const CLOSE: Duration = Duration::from_micros(50);
     let mut readings = (0..ATTEMPTS).map(|_| (steady(), wall(), steady()));
     let close = readings.find(|(before, _, after)| after.saturating_sub(*before) <= CLOSE);
     let (_, unix, steady) = close.unwrap_or_else(|| (Duration::ZERO, wall(), steady()));
     let ms = |time: Duration| u64::try_from(time.as_millis()).unwrap_or(u64::MAX);
-    Now { unix_ms: ms(unix), steady_ms: ms(steady) }
+    MachineTime { wall_ms: ms(unix), steady_ms: ms(steady) }
 }
 
 /// Sends logs to standard error: as text to a terminal, and as JSON lines to anything else.
@@ -134,7 +137,7 @@ mod tests {
                 let pause_ms = if reads.replace(reads.get() + 1) == paused_after { 8 } else { 0 };
                 Duration::from_millis(start_ms + elapsed_ms.replace(elapsed_ms.get() + pause_ms))
             };
-            assert_eq!(read_together(|| read(1000), || read(5000)).offset_ms(), 4000);
+            assert_eq!(read_together(|| read(1000), || read(5000)).wall_offset_ms(), 4000);
         }
     }
 }

@@ -111,10 +111,33 @@ impl Epoch {
     }
 }
 
-/// A reading of both clocks. Ticks follow the first; leases and timeouts follow the steady one.
+/// A reading of one machine's own clocks. It has no tick, since its wall clock may be wrong: only a
+/// [`Clock`](crate::clock::Clock) turns it into the fleet's time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct MachineTime {
+    /// The wall clock, which may step either way.
+    pub wall_ms: u64,
+    /// The same as [`Now::steady_ms`].
+    pub steady_ms: u64,
+}
+
+impl MachineTime {
+    /// What they read so much earlier.
+    #[must_use]
+    pub(crate) fn earlier(self, by_ms: u64) -> Self {
+        Self { wall_ms: self.wall_ms.saturating_sub(by_ms), steady_ms: self.steady_ms.saturating_sub(by_ms) }
+    }
+
+    /// How far the wall clock is ahead of the steady one.
+    pub fn wall_offset_ms(self) -> i64 {
+        self.wall_ms.cast_signed() - self.steady_ms.cast_signed()
+    }
+}
+
+/// A reading of the fleet's time and of the steady clock. Ticks follow the first; leases and timeouts follow the steady one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Now {
-    /// The fleet's time, which does not go back. Only in a reading that is called `machine` is it the wall clock.
+    /// The fleet's time, which does not go back.
     pub unix_ms: u64,
     /// A clock that never steps, and runs on while the process is paused.
     pub steady_ms: u64,
@@ -130,6 +153,11 @@ impl Now {
     #[must_use]
     pub(crate) fn earlier(self, by_ms: u64) -> Self {
         Self { unix_ms: self.unix_ms.saturating_sub(by_ms), steady_ms: self.steady_ms.saturating_sub(by_ms) }
+    }
+
+    /// What a machine reads now if its wall clock is right. For a driver in which all clocks are one.
+    pub fn on_a_right_clock(self) -> MachineTime {
+        MachineTime { wall_ms: self.unix_ms, steady_ms: self.steady_ms }
     }
 
     /// How far the first clock is ahead of the steady one.

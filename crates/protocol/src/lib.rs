@@ -51,7 +51,7 @@ pub use group_slots::GroupSlots;
 pub use group_sums::{
     Dictionary, GroupKeys, GroupSums, Integers, KeyBits, KeyFilter, PagedIntegers, Reserve, Row,
 };
-pub use ids::{CoordinatorId, Epoch, LogId, Now, SiteId, TICK_MS, Term, Tick};
+pub use ids::{CoordinatorId, Epoch, LogId, MachineTime, Now, SiteId, TICK_MS, Term, Tick};
 pub use incident::{Incident, Phase};
 pub use key_set::KeySet;
 pub use lineage::{Edition, Lineage};

@@ -8,7 +8,7 @@ use safezone_net::link::{Dialer, Link, LinkError};
 use safezone_net::machine_now;
 use safezone_protocol::clock::{ASK_AGAIN_MS, ASK_FOR_MS, Clock, SiteClock};
 use safezone_protocol::message::{FromSite, ToSite};
-use safezone_protocol::{CoordinatorId, Now, Tick};
+use safezone_protocol::{CoordinatorId, MachineTime, Now, Tick};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
@@ -57,7 +57,7 @@ pub async fn find_time((guess, is_sure): (Clock, bool), dialers: Vec<Dialer>) ->
         tracing::warn!("no coordinator has confirmed the time, so this site goes by its own until one does");
         return SiteClock::guess(guess);
     };
-    let wall_lead_ms = machine_now().offset_ms() - clock.clock().offset_ms(machine_now());
+    let wall_lead_ms = machine_now().wall_offset_ms() - clock.clock().offset_ms(machine_now());
     if wall_lead_ms.unsigned_abs() > AGREEMENT_MS {
         tracing::warn!(
             wall_lead_ms,
@@ -69,21 +69,21 @@ pub async fn find_time((guess, is_sure): (Clock, bool), dialers: Vec<Dialer>) ->
 }
 
 /// The site's own idea of the time, and whether two sources agree on it.
-pub fn guess(state: &State, machine: Now) -> (Clock, bool) {
+pub fn guess(state: &State, machine: MachineTime) -> (Clock, bool) {
     if state.is_of_this_boot() {
         let kept_ms = state.horizon.offset_ms;
-        return (Clock::new(kept_ms), kept_ms.abs_diff(machine.offset_ms()) <= AGREEMENT_MS);
+        return (Clock::new(kept_ms), kept_ms.abs_diff(machine.wall_offset_ms()) <= AGREEMENT_MS);
     }
     // Whatever the wall clock says, the reboot came after the horizon was saved.
-    let unix_ms = machine.unix_ms.max((state.horizon.through - AHEAD_TICKS - 1).end_ms());
-    (Clock::from_wall(Now { unix_ms, ..machine }), false)
+    let wall_ms = machine.wall_ms.max((state.horizon.through - AHEAD_TICKS - 1).end_ms());
+    (Clock::from_wall(MachineTime { wall_ms, ..machine }), false)
 }
 
 /// See [`crate::shared::Start::guessed_offset_ms`]. The log has reached this `position`.
-pub fn guessed_offset_ms(state: &State, position: u64, machine: Now) -> Option<i64> {
+pub fn guessed_offset_ms(state: &State, position: u64, machine: MachineTime) -> Option<i64> {
     state.guessed_after.filter(|after| position > *after)?;
     // Nothing tells how long a reboot took, so all the time that has passed may have been the error of the guess.
-    let stopped = Now { unix_ms: state.horizon.through.end_ms(), ..machine };
+    let stopped = Now { unix_ms: state.horizon.through.end_ms(), steady_ms: machine.steady_ms };
     Some(if state.is_of_this_boot() { state.horizon.offset_ms } else { stopped.offset_ms() })
 }
 

@@ -5,7 +5,7 @@ use std::sync::{Arc, Mutex};
 
 use safezone_protocol::clock::SiteClock;
 use safezone_protocol::site::Boot;
-use safezone_protocol::{Caveat, GroupSums, Now, SealedTick, Tick};
+use safezone_protocol::{Caveat, GroupSums, MachineTime, Now, SealedTick, Tick};
 use safezone_rules::{Rule, RuleSet};
 use tokio::sync::Notify;
 
@@ -45,7 +45,7 @@ pub struct SealedGroups {
 }
 
 /// Reads the clocks of the machine, or of a test.
-pub type Machine = Arc<dyn Fn() -> Now + Send + Sync>;
+pub type Machine = Arc<dyn Fn() -> MachineTime + Send + Sync>;
 
 pub struct Core {
     pub machine: Machine,

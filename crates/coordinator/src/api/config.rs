@@ -154,7 +154,8 @@ async fn replace(api: Arc<Api>, before: Stored, rules: RuleSet, call: Call) -> R
     // A store that has lost edits may have `by` in another order than the sites, and theirs is the one to keep.
     // See `the_saved_rules_mend_a_store_that_began_with_by_in_another_order`.
     let sites_run_them = before.lineage.lost.is_some_and(|(_, lost)| lost.has_rules(rules.digest()));
-    let (tick, is_behind) = (api.lead(|_, now| Ok(now.tick())).await?, before.lineage.lost.is_some());
+    let (tick, is_behind) =
+        (api.lead(|machine, now| Ok(machine.now(now).tick())).await?, before.lineage.lost.is_some());
     // The leader works the same out as it stores the rules, for a tick that may be a little later.
     let tables = before.tables.clone();
     let plan = move || {

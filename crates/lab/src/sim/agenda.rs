@@ -7,7 +7,7 @@ use std::ops::RangeInclusive;
 
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
-use safezone_protocol::Now;
+use safezone_protocol::MachineTime;
 use safezone_simnet::{NetworkEvent, Node, Segment, Socket};
 
 use super::world::{Event, Input};
@@ -123,8 +123,8 @@ impl Clock {
         Self { offset_ms, steady_origin_ms: agenda.start_ms - agenda.rng.random_range(1000..1_000_000) }
     }
 
-    pub fn read(self, agenda: &Agenda) -> Now {
-        let unix_ms = agenda.now_ms.saturating_add_signed(self.offset_ms);
-        Now { unix_ms, steady_ms: agenda.now_ms - self.steady_origin_ms }
+    pub fn read(self, agenda: &Agenda) -> MachineTime {
+        let wall_ms = agenda.now_ms.saturating_add_signed(self.offset_ms);
+        MachineTime { wall_ms, steady_ms: agenda.now_ms - self.steady_origin_ms }
     }
 }

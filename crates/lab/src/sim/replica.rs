@@ -9,7 +9,7 @@ use safezone_protocol::message::mirror::{Mirroring, Word};
 use safezone_protocol::message::{Directive, FromSite, Lane, PeerMessage, ToSite};
 use safezone_protocol::store::Request;
 use safezone_protocol::wire::max_report_bytes;
-use safezone_protocol::{CoordinatorId, Now, SiteId, View};
+use safezone_protocol::{CoordinatorId, MachineTime, SiteId, View};
 use safezone_simnet::{Link, Node, Segment, Socket};
 use safezone_store::record::Stamp;
 use safezone_store::{Leased, LocalCopy, MemoryLog, Retention, Step, StreamGrace, Writer, Writing};
@@ -113,7 +113,7 @@ impl Replica {
         let (now, coordinators) = (self.clock.read(&outside.agenda), outside.plan.coordinators);
         let stored = &outside.store.head().stored;
         let last_ms = stored.marks.values().map(|mark| mark.tick.end_ms()).max();
-        let is_likely = |ms: u64| now.unix_ms >= ms.max(stored.term.0 * 1000);
+        let is_likely = |ms: u64| now.wall_ms >= ms.max(stored.term.0 * 1000);
         outside.timeless_starts_ms.extend((!last_ms.is_some_and(is_likely)).then_some(outside.agenda.now_ms));
         let mut machine = Coordinator::new(now, self.id(), coordinators as u8, copy.stored.clone());
         if !has_read_store {
@@ -211,7 +211,7 @@ impl Replica {
     }
 
     /// Does what the state machine says, but stops short at a cue.
-    pub fn carry_out(&mut self, outside: &mut Outside, now: Now) {
+    pub fn carry_out(&mut self, outside: &mut Outside, now: MachineTime) {
         while let Some(process) = &mut self.process
             && let Some(output) = process.machine.poll_output()
         {
@@ -262,7 +262,7 @@ impl Replica {
     }
 
     /// Answers a store request, or sends its next transaction.
-    fn write(&mut self, outside: &mut Outside, now: Now, serial: u64, mut writing: Writing) {
+    fn write(&mut self, outside: &mut Outside, now: MachineTime, serial: u64, mut writing: Writing) {
         let Some(process) = &mut self.process else { return };
         let base = writing.base(&process.copy);
         match process.writer.next(&mut writing, base, None) {
@@ -289,27 +289,27 @@ impl Process {
     }
 
     /// The leader's read lease, if it covers the copy and still holds.
-    fn read_lease(&self, machine: Now) -> Option<&View> {
+    fn read_lease(&self, machine: MachineTime) -> Option<&View> {
         Some(Leased::new(self.view.as_deref()?, &self.copy, self.machine.now(machine).unix_ms)?.view)
     }
 
     /// An answer from the store has said how many elections it has had.
-    pub fn note_election(&mut self, machine: Now, elections: u64) {
+    pub fn note_election(&mut self, machine: MachineTime, elections: u64) {
         if elections != self.election.0 {
             self.election = (elections, machine.steady_ms);
         }
     }
 
     /// The read lease, if it is also from after the store's last election.
-    pub fn linearizable_lease(&self, machine: Now) -> Option<&View> {
+    pub fn linearizable_lease(&self, machine: MachineTime) -> Option<&View> {
         self.read_lease(machine).filter(|view| view.was_granted_after(self.stable_since_unix_ms(machine)))
     }
 
-    fn stable_since_unix_ms(&self, machine: Now) -> u64 {
+    fn stable_since_unix_ms(&self, machine: MachineTime) -> u64 {
         self.election.1.saturating_add_signed(self.machine.now(machine).offset_ms())
     }
 
-    fn step(&mut self, outside: &mut Outside, now: Now, id: CoordinatorId) {
+    fn step(&mut self, outside: &mut Outside, now: MachineTime, id: CoordinatorId) {
         let (is_news, stored) = (self.told != self.copy.stamp, &self.copy.stored);
         if is_news {
             self.told = self.copy.stamp;
@@ -347,7 +347,7 @@ impl Process {
         self.copy.stored.fleet.sites.get(site.0 as usize).is_some_and(|member| !member.retired)
     }
 
-    fn hang_up(&mut self, outside: &mut Outside, now: Now, site: SiteId, socket: Socket) {
+    fn hang_up(&mut self, outside: &mut Outside, now: MachineTime, site: SiteId, socket: Socket) {
         outside.network.close(&mut outside.agenda, socket);
         let links = self.sites.entry(site).or_default();
         if links.remove(&socket).is_some() {
@@ -362,7 +362,7 @@ impl Process {
     fn handle_site(
         &mut self,
         outside: &mut Outside,
-        now: Now,
+        now: MachineTime,
         (node, host): (Node, usize),
         socket: Socket,
         segment: Segment,
@@ -427,7 +427,7 @@ impl Process {
     fn handle_peer(
         &mut self,
         outside: &mut Outside,
-        now: Now,
+        now: MachineTime,
         (node, peer): (Node, usize),
         socket: Socket,
         segment: Segment,

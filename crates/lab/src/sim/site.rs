@@ -167,7 +167,7 @@ impl SiteHost {
         // The fleet's first processes have been running since before the story began.
         let is_first = outside.agenda.now_ms == outside.agenda.start_ms;
         let agrees =
-            |kept: clock::Clock| kept.offset_ms(machine).abs_diff(machine.offset_ms()) <= AGREEMENT_MS;
+            |kept: clock::Clock| kept.offset_ms(machine).abs_diff(machine.wall_offset_ms()) <= AGREEMENT_MS;
         let kept = self.kept.filter(|kept| agrees(*kept));
         kept.into_iter().for_each(|kept| self.time = SiteClock::kept(kept));
         if is_first || kept.is_some() {

@@ -57,7 +57,7 @@ struct Host {
 /// Plays a host's part to the end of the run. Called again with the same assignment, it goes on where it was.
 pub async fn host(assignment: Assignment) -> anyhow::Result<()> {
     // A test may step this host's wall clock, and the load must not follow it.
-    safezone_net::share_fleet_time(safezone_net::machine_now());
+    safezone_net::share_fleet_time(safezone_net::now());
     for dir in [&assignment.data, &assignment.out] {
         std::fs::create_dir_all(dir).with_context(|| format!("cannot make {}", dir.display()))?;
     }

@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 
 use super::reading::{Bounds, Heard};
 use super::{Clock, DEADBAND_MS, Purpose, Reading, TOLERANCE_MS};
-use crate::{CoordinatorId, Now, SiteId};
+use crate::{CoordinatorId, MachineTime, SiteId};
 
 /// A coordinator that starts waits this long for most of the fleet. Then it goes by the nodes that it has heard.
 const WAIT_MS: u64 = 1_000;
@@ -67,8 +67,8 @@ struct Vote {
 impl Vote {
     /// Whether it wins a tie with this machine's wall clock. Nothing tells which is right, but a site may have sealed the
     /// ticks between the two, and would have nothing to report for as long as it was set back.
-    fn is_a_little_ahead(&self, machine: Now) -> bool {
-        let leads_by = |ms| self.time.ahead_of(machine.offset_ms() + ms).is_some();
+    fn is_a_little_ahead(&self, machine: MachineTime) -> bool {
+        let leads_by = |ms| self.time.ahead_of(machine.wall_offset_ms() + ms).is_some();
         leads_by(TOLERANCE_MS) && !leads_by(BORROW_AHEAD_MS)
     }
 }
@@ -96,7 +96,7 @@ pub(crate) struct CoordinatorClock {
 
 impl CoordinatorClock {
     /// A clock that guesses that the wall clock is right.
-    pub fn new(machine: Now) -> Self {
+    pub fn new(machine: MachineTime) -> Self {
         Self {
             clock: Clock::from_wall(machine),
             is_set: false,
@@ -137,14 +137,14 @@ impl CoordinatorClock {
     }
 
     /// Whether the time is known, or has been waited for.
-    pub fn is_ready(&self, machine: Now) -> bool {
+    pub fn is_ready(&self, machine: MachineTime) -> bool {
         self.is_set || machine.steady_ms >= self.wait_until_ms
     }
 
     /// Takes a site's reading, which came `queue_ms` ago, and gives the one to send back.
     pub fn handle_site(
         &mut self,
-        machine: Now,
+        machine: MachineTime,
         queue_ms: u64,
         site: SiteId,
         reading: Reading,
@@ -163,7 +163,7 @@ impl CoordinatorClock {
     /// Takes another coordinator's reading, and gives the one to send back.
     pub fn handle_peer(
         &mut self,
-        machine: Now,
+        machine: MachineTime,
         peer: CoordinatorId,
         is_leader: bool,
         reading: Reading,
@@ -180,7 +180,7 @@ impl CoordinatorClock {
     /// Counts the votes, and gives the readings for `peers`. With no `fleet`, it takes the time only from a peer that knows it.
     pub fn step(
         &mut self,
-        machine: Now,
+        machine: MachineTime,
         fleet: impl FnOnce() -> Option<KnownFleet>,
         peers: impl Iterator<Item = CoordinatorId>,
     ) -> Vec<(CoordinatorId, Reading)> {
@@ -202,7 +202,11 @@ impl CoordinatorClock {
     }
 
     /// Steps to the time that most nodes have, and is set once they agree with it.
-    fn take_time(&mut self, machine: Now, KnownFleet { nodes, is_lone, last_ms, term_ms }: KnownFleet) {
+    fn take_time(
+        &mut self,
+        machine: MachineTime,
+        KnownFleet { nodes, is_lone, last_ms, term_ms }: KnownFleet,
+    ) {
         // It has begun a term on this time. A wall clock that has stepped since is no better, and may be behind that term.
         // See the plan `lone-coordinator-whose-clock-steps-back-is-late`.
         if self.is_presumed && self.votes.is_empty() {
@@ -229,7 +233,7 @@ impl CoordinatorClock {
         let is_pair = nodes == 2 && times.len() == 1;
         let site_knows = self.votes.values().any(|vote| vote.is_set || vote.is_a_little_ahead(machine));
         // Nor does it know best with a wall clock that is behind what the store has seen. See the plan `52013162-shrunk`.
-        if is_pair && has_waited && machine.unix_ms >= last_ms && !site_knows {
+        if is_pair && has_waited && machine.wall_ms >= last_ms && !site_knows {
             if let Some(offset_ms) = times[0].ahead_of(before + TOLERANCE_MS).filter(|_| last_ms == 0) {
                 let ahead_ms = offset_ms.abs_diff(before);
                 self.overruled_ms = self.clock.read(machine).unix_ms + ahead_ms.min(UNCONFIRMED_AHEAD_MS);
@@ -237,7 +241,7 @@ impl CoordinatorClock {
             times.clear();
         }
         if !is_pair || !site_knows {
-            times.push(Bounds::exact(machine.offset_ms()));
+            times.push(Bounds::exact(machine.wall_offset_ms()));
         }
         let voters = if is_pair || has_waited { times.len() } else { nodes };
         let count_agreeing =
@@ -276,10 +280,10 @@ impl CoordinatorClock {
 
     /// Only one node of a larger fleet has been heard, and it disagrees. Either clock may be the wrong one, and sites that
     /// follow a time no longer vote against it. So it may lead on one of the two, but sets no clock until a third agrees.
-    fn break_tie(&mut self, machine: Now, last_ms: u64) {
+    fn break_tie(&mut self, machine: MachineTime, last_ms: u64) {
         let Some(vote @ Vote { time, is_set, .. }) = self.votes.values().next().copied() else { return };
         let (wall_ms, floor_ms) =
-            (machine.offset_ms(), last_ms.cast_signed() - machine.steady_ms.cast_signed());
+            (machine.wall_offset_ms(), last_ms.cast_signed() - machine.steady_ms.cast_signed());
         let is_wall_plausible = wall_ms >= floor_ms;
         if !is_set && !vote.is_a_little_ahead(machine) {
             // A time that it has presumed is no better than a guess once the wall clock has stepped away from it.
@@ -295,7 +299,7 @@ impl CoordinatorClock {
     }
 
     /// Catches up with most nodes if this machine's steady clock has stood still, or else steers by the wall clocks.
-    fn keep_time(&mut self, machine: Now) {
+    fn keep_time(&mut self, machine: MachineTime) {
         let (offset_ms, voters) = (self.clock.offset_ms(machine), self.votes.len() + 1);
         let times: Vec<Bounds> = self.votes.values().map(|vote| vote.time).collect();
         if let Some(target_ms) = majority_beyond(&times, voters, offset_ms, CATCH_UP_MS)
@@ -304,13 +308,13 @@ impl CoordinatorClock {
             self.clock = Clock::new(target_ms);
             return;
         }
-        let own_wall = Bounds::exact(machine.offset_ms());
+        let own_wall = Bounds::exact(machine.wall_offset_ms());
         let walls: Vec<Bounds> = self.votes.values().map(|vote| vote.wall).chain([own_wall]).collect();
         let target_ms = majority_beyond(&walls, voters.max(2), offset_ms, DEADBAND_MS);
         self.clock.slew(machine, target_ms.unwrap_or(offset_ms), STEERING_RATE);
     }
 
-    fn record(&mut self, machine: Now, node: Node, reading: Reading) -> Vote {
+    fn record(&mut self, machine: MachineTime, node: Node, reading: Reading) -> Vote {
         let vote = Vote {
             time: reading.bounds(machine),
             wall: reading.wall_bounds(machine),
@@ -323,7 +327,7 @@ impl CoordinatorClock {
         vote
     }
 
-    fn reading(&self, machine: Now, purpose: Purpose, heard: Option<Heard>) -> Reading {
+    fn reading(&self, machine: MachineTime, purpose: Purpose, heard: Option<Heard>) -> Reading {
         Reading::take(machine, self.clock, self.is_set, purpose, heard)
     }
 }

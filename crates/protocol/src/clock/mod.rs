@@ -15,9 +15,9 @@ mod tests;
 pub(crate) use self::coordinator::{CoordinatorClock, KnownFleet};
 use self::reading::Bounds;
 pub use self::site::{ASK_AGAIN_MS, ASK_FOR_MS, SiteClock};
-use crate::Now;
 pub use crate::message::{Purpose, Reading};
 use crate::timing::MAX_SKEW_MS;
+use crate::{MachineTime, Now};
 
 /// Two clocks that are no further apart than this agree.
 const TOLERANCE_MS: i64 = MAX_SKEW_MS.cast_signed();
@@ -47,26 +47,27 @@ impl Clock {
     }
 
     /// A clock that starts from the machine's wall clock.
-    pub fn from_wall(machine: Now) -> Self {
-        Self::new(machine.offset_ms())
+    pub fn from_wall(machine: MachineTime) -> Self {
+        Self::new(machine.wall_offset_ms())
     }
 
     /// The fleet's time.
-    pub fn read(self, machine: Now) -> Now {
-        Now { unix_ms: machine.steady_ms.saturating_add_signed(self.offset_ms(machine)), ..machine }
+    pub fn read(self, machine: MachineTime) -> Now {
+        let steady_ms = machine.steady_ms;
+        Now { unix_ms: steady_ms.saturating_add_signed(self.offset_ms(machine)), steady_ms }
     }
 
     /// How far the fleet's time is ahead of the steady clock.
-    pub fn offset_ms(self, machine: Now) -> i64 {
+    pub fn offset_ms(self, machine: MachineTime) -> i64 {
         self.offset_us(machine).div_euclid(1000)
     }
 
-    fn offset_us(self, machine: Now) -> i64 {
+    fn offset_us(self, machine: MachineTime) -> i64 {
         let most_us = machine.steady_ms.saturating_sub(self.since_ms).cast_signed().saturating_mul(self.rate);
         self.offset_us + (self.target_us - self.offset_us).clamp(-most_us, most_us)
     }
 
-    fn slew(&mut self, machine: Now, target_ms: i64, rate: i64) {
+    fn slew(&mut self, machine: MachineTime, target_ms: i64, rate: i64) {
         let (offset_us, since_ms) = (self.offset_us(machine), machine.steady_ms);
         *self = Self { offset_us, since_ms, target_us: target_ms.saturating_mul(1000), rate };
     }
@@ -75,7 +76,7 @@ impl Clock {
     ///
     /// A clock that `is_set` never goes back: it steps forward and slews backward. It slews by at most the
     /// tolerance for one reading, because the other may be a machine whose steady clock has stood still.
-    fn follow(&mut self, machine: Now, other: Bounds, is_set: bool) {
+    fn follow(&mut self, machine: MachineTime, other: Bounds, is_set: bool) {
         let offset_ms = self.offset_ms(machine);
         // A guess that is good enough is kept, as a sound wall clock is more exact than any exchange of readings.
         if !is_set && other.agrees_with(offset_ms) {

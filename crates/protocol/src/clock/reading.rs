@@ -1,7 +1,7 @@
 //! What one node tells another of its clocks, and what the other can be sure of from that.
 
 use super::{Clock, TOLERANCE_MS};
-use crate::Now;
+use crate::MachineTime;
 use crate::message::{Purpose, Reading};
 use crate::timing::MAX_ROUND_TRIP_MS;
 
@@ -35,7 +35,7 @@ pub(super) struct Bounds {
 
 impl Reading {
     pub(super) fn take(
-        machine: Now,
+        machine: MachineTime,
         clock: Clock,
         is_set: bool,
         purpose: Purpose,
@@ -46,15 +46,22 @@ impl Reading {
             let held_ms = steady_ms.checked_sub(heard.at_ms).filter(|ms| *ms < ECHO_MS)?;
             heard.their_steady_ms.checked_add(held_ms)
         });
-        Self { steady_ms, offset_ms, wall_lead_ms: machine.offset_ms() - offset_ms, echo_ms, is_set, purpose }
+        Self {
+            steady_ms,
+            offset_ms,
+            wall_lead_ms: machine.wall_offset_ms() - offset_ms,
+            echo_ms,
+            is_set,
+            purpose,
+        }
     }
 
-    pub(super) fn heard(self, machine: Now) -> Heard {
+    pub(super) fn heard(self, machine: MachineTime) -> Heard {
         Heard { their_steady_ms: self.steady_ms, at_ms: machine.steady_ms }
     }
 
     /// The bounds on the sender's idea of the fleet's time, for a reading that arrives now.
-    pub(super) fn bounds(self, machine: Now) -> Bounds {
+    pub(super) fn bounds(self, machine: MachineTime) -> Bounds {
         let sent_ms = self.offset_ms.saturating_add_unsigned(self.steady_ms).clamp(0, MAX_MS);
         // Each end rounds to a millisecond, so over a fast link the echo can seem to come from the future.
         let echo_ms = self.echo_ms.filter(|ms| *ms <= machine.steady_ms + 2);
@@ -65,7 +72,7 @@ impl Reading {
     }
 
     /// The bounds on the sender's wall clock. Without an echo they assume the timing model.
-    pub(super) fn wall_bounds(self, machine: Now) -> Bounds {
+    pub(super) fn wall_bounds(self, machine: MachineTime) -> Bounds {
         let Bounds { lower_ms, upper_ms } = self.bounds(machine);
         let lead_ms = self.wall_lead_ms.clamp(-MAX_MS, MAX_MS);
         let upper_ms = upper_ms.unwrap_or(lower_ms + ONE_WAY_MS);

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use super::reading::Heard;
 use super::{Clock, Purpose, Reading};
 use crate::message::{FromSite, Report, ToSite};
-use crate::{CoordinatorId, Now};
+use crate::{CoordinatorId, MachineTime};
 
 /// How long a site that starts without knowing the time asks for it, before it goes by its own guess.
 pub const ASK_FOR_MS: u64 = 2_000;
@@ -72,12 +72,12 @@ impl SiteClock {
     }
 
     /// Asks for the time, for a site that has nothing else to say yet.
-    pub fn ask(&self, machine: Now) -> FromSite {
+    pub fn ask(&self, machine: MachineTime) -> FromSite {
         FromSite::Clock(self.reading(machine, Purpose::Ask, None), None)
     }
 
     /// The message that carries a report, with a reading if one is due.
-    pub fn wrap(&mut self, machine: Now, to: CoordinatorId, report: Report) -> FromSite {
+    pub fn wrap(&mut self, machine: MachineTime, to: CoordinatorId, report: Report) -> FromSite {
         if self.is_set && self.due_ms.get(&to).is_some_and(|ms| machine.steady_ms < *ms) {
             return FromSite::Report(report);
         }
@@ -89,7 +89,7 @@ impl SiteClock {
     /// Sees every message before the site's state machine does. Gives what to send back on the same link.
     pub fn handle_message(
         &mut self,
-        machine: Now,
+        machine: MachineTime,
         from: CoordinatorId,
         message: &ToSite,
     ) -> Option<FromSite> {
@@ -114,7 +114,7 @@ impl SiteClock {
         (reading.purpose == Purpose::Ask).then_some(FromSite::Clock(answer, None))
     }
 
-    fn reading(&self, machine: Now, purpose: Purpose, heard: Option<Heard>) -> Reading {
+    fn reading(&self, machine: MachineTime, purpose: Purpose, heard: Option<Heard>) -> Reading {
         Reading::take(machine, self.clock, self.is_set || self.is_kept, purpose, heard)
     }
 }

@@ -16,10 +16,10 @@ struct Machine {
 }
 
 impl Machine {
-    fn read(self, ms: u64) -> Now {
+    fn read(self, ms: u64) -> MachineTime {
         let ms = ms.saturating_add_signed(ms.cast_signed() * self.drift_ppm / 1_000_000);
-        let unix_ms = (START_MS + ms).saturating_add_signed(self.wall_error_ms);
-        Now { unix_ms, steady_ms: (10_000_000 + ms).saturating_add_signed(self.steady_error_ms) }
+        let wall_ms = (START_MS + ms).saturating_add_signed(self.wall_error_ms);
+        MachineTime { wall_ms, steady_ms: (10_000_000 + ms).saturating_add_signed(self.steady_error_ms) }
     }
 }
 

@@ -74,10 +74,13 @@ fn a_busy_leader_keeps_its_term_only_if_its_understudy_has_kept_in_touch() {
         survivors.elections[0].knows_time = true;
         survivors.run(500, |_| false);
         let (start_ms, [leader, standby]) = (survivors.now_ms, &mut survivors.elections);
-        let (mut understudy, mut unread) = (Understudy::of(leader).unwrap(), Vec::new());
+        let (mut understudy, mut unread) =
+            (Understudy::of(leader, crate::clock::Clock::new(0)).unwrap(), Vec::new());
         for ms in (0..4_000).step_by(50) {
             let (now, is_cut) = (at(start_ms + ms), cut_ms.contains(&ms));
-            for (peer, message) in understudy.step(now).into_iter().flatten().filter(|_| !is_cut) {
+            for (peer, message) in
+                understudy.step(now.on_a_right_clock()).into_iter().flatten().filter(|_| !is_cut)
+            {
                 if let (CoordinatorId(1), crate::message::PeerMessage::Ping(ping)) = (peer, message) {
                     standby.handle(now, Input::Ping(CoordinatorId(0), ping));
                 }
@@ -85,7 +88,7 @@ fn a_busy_leader_keeps_its_term_only_if_its_understudy_has_kept_in_touch() {
             standby.handle(now, Input::Step { is_ready: false });
             while let Some(action) = standby.poll_action() {
                 if let (Action::Ping(CoordinatorId(0), ping), false) = (action, is_cut) {
-                    understudy.handle_ping(now, CoordinatorId(1), ping);
+                    understudy.handle_ping(now.on_a_right_clock(), CoordinatorId(1), ping);
                     unread.push(Input::Ping(CoordinatorId(1), ping));
                 }
             }

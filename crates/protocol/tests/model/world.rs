@@ -8,7 +8,9 @@ use safezone_protocol::coordinator::{self, Coordinator};
 use safezone_protocol::message::{FromSite, PeerMessage, ToSite};
 use safezone_protocol::site::{self, Boot, Site};
 use safezone_protocol::store::{Request, Rules, Stored};
-use safezone_protocol::{Caveat, CoordinatorId, Group, LogId, Now, SealedTick, SiteId, Status, Tick, View};
+use safezone_protocol::{
+    Caveat, CoordinatorId, Group, LogId, MachineTime, SealedTick, SiteId, Status, Tick, View,
+};
 use safezone_store::{MemoryLog, Writer};
 
 use crate::client::Client;
@@ -390,7 +392,8 @@ impl World {
     }
 
     fn start_site(&mut self, host: usize) {
-        let now = self.clocks(Node::Site(host));
+        let clocks = self.clocks(Node::Site(host));
+        let now = Clock::from_wall(clocks).read(clocks);
         let boot = Boot {
             incarnation: self.now_ms + host as u64,
             tick: now.tick(),
@@ -403,7 +406,7 @@ impl World {
             term: self.store.stored.term,
             rules: self.store.stored.rules.set.clone(),
         };
-        let clock = SiteClock::guess(Clock::from_wall(now));
+        let clock = SiteClock::guess(Clock::from_wall(clocks));
         self.inboxes.remove(&Node::Site(host));
         self.hosts.insert(host, SiteHost { machine: Site::new(boot), clock, sealed: now.tick() - 30 });
     }
@@ -414,10 +417,10 @@ impl World {
         self.close_links(|_, other| other == id);
     }
 
-    fn clocks(&self, node: Node) -> Now {
+    fn clocks(&self, node: Node) -> MachineTime {
         let step_ms = |fault| if self.has(fault) { CLOCK_STEP_MS } else { 0 };
-        let unix_ms = self.now_ms + step_ms(Fault::ClockAhead(node)) - step_ms(Fault::ClockBehind(node));
-        Now { unix_ms, steady_ms: self.now_ms - START_MS + 1_000 }
+        let wall_ms = self.now_ms + step_ms(Fault::ClockAhead(node)) - step_ms(Fault::ClockBehind(node));
+        MachineTime { wall_ms, steady_ms: self.now_ms - START_MS + 1_000 }
     }
 
     fn exists(&self, node: Node) -> bool {

@@ -187,7 +187,7 @@ proptest! {
         let rule = Rule { wait: 0, ..rule };
         let mut stage = rule.stage();
         for (loads, refusing) in spells {
-            let from = stage.first().1.tick();
+            let from = safezone_protocol::Tick::at(stage.first().1.wall_ms);
             for (gaps, is_growing) in stage.gaps.iter_mut().zip(refusing).filter(|(gaps, now)| gaps.is_growing() != *now) {
                 let began = gaps.iter().map(|gap| gap.from).min().unwrap_or(from);
                 *gaps = Gaps::from_iter([Gap { cause: Caveat::InputBlocked, from: began, through: from, is_growing }]);

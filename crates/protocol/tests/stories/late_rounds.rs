@@ -180,7 +180,7 @@ fn a_leader_whose_every_round_lapses_in_its_step_still_pages() {
         }
         stage.set(0, &format!("c{nth}"), [90, 90]);
         let lapse_ms =
-            stage.first().1.unix_ms - START_MS + 3_100_u64.saturating_sub(progress(&mut stage).age_ms);
+            stage.first().1.wall_ms - START_MS + 3_100_u64.saturating_sub(progress(&mut stage).age_ms);
         work_until(&mut stage, lapse_ms as f64 / 1e3);
         stage.run(80);
     }
@@ -208,7 +208,7 @@ fn a_key_pages_although_each_round_outlasts_the_sites_memory() {
 fn crawl_until(stage: &mut Stage, step_ms: u64, seconds: f64) -> String {
     // After a step of over a second, a leader first takes in what has come.
     let (mut said, rest_ms) = (String::new(), if step_ms > 1_000 { 50 } else { 10 });
-    while let end = (stage.first().1.unix_ms - START_MS + step_ms - rest_ms) as f64 / 1e3
+    while let end = (stage.first().1.wall_ms - START_MS + step_ms - rest_ms) as f64 / 1e3
         && end <= seconds
     {
         said += &work_until(stage, end);

@@ -13,7 +13,7 @@ use safezone_protocol::store::{AlertState, Fleet, Reply, Request, Rules, Stored}
 use safezone_protocol::wire::{Codec, Message};
 use safezone_protocol::{
     AlertId, Bounds, Caveat, Change, CoordinatorId, Edition, Epoch, Gap, GapKind, Gaps, Group, GroupSums,
-    KeySet, LogId, Now, SealedTick, SiteId, Status, Term, Tick, Uncounted, Work,
+    KeySet, LogId, MachineTime, Now, SealedTick, SiteId, Status, Term, Tick, Uncounted, Work,
 };
 use safezone_rules::{GroupKey, Rule, RuleSet};
 use safezone_store::Leased;
@@ -238,8 +238,10 @@ impl Stage {
             term: Term(0),
             rules: set.clone(),
         };
-        let coordinator =
-            |id| Coordinator::new(now, CoordinatorId(id), coordinators, store.clone()).trusting_its_clock();
+        let coordinator = |id| {
+            Coordinator::new(now.on_a_right_clock(), CoordinatorId(id), coordinators, store.clone())
+                .trusting_its_clock()
+        };
         let mut stage = Self {
             now_ms: START_MS,
             sites: (0..3).map(boot).map(Site::new).collect(),
@@ -295,7 +297,11 @@ impl Stage {
         (0..30).rev().for_each(|age| stage.seal(now, now.tick() - 1 - age));
         for (site, id) in (0..3).flat_map(|site| (0..coordinators).map(move |id| (site, id))) {
             stage.sites[site].handle_link(now, CoordinatorId(id), true);
-            stage.coordinators[usize::from(id)].handle_links(now, SiteId(site as u32), vec![Some(0)]);
+            stage.coordinators[usize::from(id)].handle_links(
+                now.on_a_right_clock(),
+                SiteId(site as u32),
+                vec![Some(0)],
+            );
         }
         stage
     }
@@ -367,7 +373,9 @@ impl Stage {
         self.store.alerts = customers.map(|name| (id(name), state.clone())).collect();
         self.records.copy.stored = self.store.clone();
         let now = self.now();
-        self.coordinators.iter_mut().for_each(|it| it.handle_stored(now, self.store.clone()));
+        self.coordinators
+            .iter_mut()
+            .for_each(|it| it.handle_stored(now.on_a_right_clock(), self.store.clone()));
     }
 
     pub fn advise(&mut self, advice: Advice) {
@@ -385,7 +393,11 @@ impl Stage {
         let now = self.now();
         for up in [false, true] {
             self.sites[site].handle_link(now, CoordinatorId(0), up);
-            self.coordinators[0].handle_links(now, SiteId(site as u32), vec![Some(0); up.into()]);
+            self.coordinators[0].handle_links(
+                now.on_a_right_clock(),
+                SiteId(site as u32),
+                vec![Some(0); up.into()],
+            );
         }
     }
 
@@ -393,7 +405,7 @@ impl Stage {
     pub fn stop(&mut self, site: usize) {
         let now = self.now();
         self.sites[site].handle_link(now, CoordinatorId(0), false);
-        self.coordinators[0].handle_links(now, SiteId(site as u32), Vec::new());
+        self.coordinators[0].handle_links(now.on_a_right_clock(), SiteId(site as u32), Vec::new());
     }
 
     /// A site's process is replaced by one that has all of its records, but remembers no past tick.
@@ -428,7 +440,9 @@ impl Stage {
     /// Brings every coordinator's copy of the store up to date.
     pub fn copy_store(&mut self) {
         let now = self.now();
-        self.coordinators.iter_mut().for_each(|it| it.handle_stored(now, self.store.clone()));
+        self.coordinators
+            .iter_mut()
+            .for_each(|it| it.handle_stored(now.on_a_right_clock(), self.store.clone()));
     }
 
     /// Every coordinator starts again, on this store. Those that it does not have as members cannot link.
@@ -439,15 +453,16 @@ impl Stage {
         (0..count).for_each(|id| self.restart_coordinator(id));
     }
 
-    pub fn coordinator(&self, id: usize) -> (&Coordinator, Now) {
-        (&self.coordinators[id], self.now())
+    pub fn coordinator(&self, id: usize) -> (&Coordinator, MachineTime) {
+        (&self.coordinators[id], self.now().on_a_right_clock())
     }
 
     pub fn restart_coordinator(&mut self, id: u8) {
         let (now, count) = (self.now(), self.coordinators.len() as u8);
-        let mut coordinator = Coordinator::new(now, CoordinatorId(id), count, self.store.clone());
+        let mut coordinator =
+            Coordinator::new(now.on_a_right_clock(), CoordinatorId(id), count, self.store.clone());
         for (site, _) in self.store.fleet.members() {
-            coordinator.handle_links(now, site, vec![Some(0)]);
+            coordinator.handle_links(now.on_a_right_clock(), site, vec![Some(0)]);
             [false, true]
                 .into_iter()
                 .for_each(|up| self.sites[site.index()].handle_link(now, CoordinatorId(id), up));
@@ -467,7 +482,7 @@ impl Stage {
 
     /// Whether the first coordinator would serve a status now.
     pub fn is_serving(&self) -> bool {
-        self.coordinators[0].view(Now { unix_ms: self.now_ms, steady_ms: self.now_ms }).is_some()
+        self.coordinators[0].view(self.now().on_a_right_clock()).is_some()
     }
 
     /// The status that the first coordinator would serve for a customer, if it would serve any.
@@ -482,7 +497,7 @@ impl Stage {
     /// What it would answer for the group of the first grouped rule that has these values.
     pub fn look_up(&self, values: &[&str]) -> Option<RuleStatus> {
         let (view, rule) = (
-            self.coordinators[0].view(self.now())?,
+            self.coordinators[0].view(self.now().on_a_right_clock())?,
             self.rules().rules().iter().find(|rule| rule.is_grouped())?,
         );
         let group = rule.by_names.iter().cloned().zip(values.iter().map(|value| value.to_string()));
@@ -522,8 +537,9 @@ impl Stage {
     }
 
     /// The first coordinator, and the time.
-    pub fn first(&mut self) -> (&mut Coordinator, Now) {
-        (&mut self.coordinators[0], Now { unix_ms: self.now_ms, steady_ms: self.now_ms })
+    pub fn first(&mut self) -> (&mut Coordinator, MachineTime) {
+        let now = self.now().on_a_right_clock();
+        (&mut self.coordinators[0], now)
     }
 
     /// Has the first coordinator change the fleet.
@@ -604,12 +620,16 @@ impl Stage {
                 self.longest_report = self.longest_report.max(encode(&report).len());
                 self.forgery.filter(|_| site == 2).into_iter().for_each(|forge| forge(&mut report));
                 measure(&mut self.coordinators[usize::from(to)], &mut self.work_of_report, |it| {
-                    _ = it.handle_message(now, SiteId(site as u32), over_the_wire(&FromSite::Report(report)));
+                    _ = it.handle_message(
+                        now.on_a_right_clock(),
+                        SiteId(site as u32),
+                        over_the_wire(&FromSite::Report(report)),
+                    );
                 });
             }
             Packet::Found(site, to, found) => {
                 _ = self.coordinators[usize::from(to)].handle_message(
-                    now,
+                    now.on_a_right_clock(),
                     SiteId(site as u32),
                     over_the_wire(&found),
                 );
@@ -635,14 +655,14 @@ impl Stage {
                     self.relayed_report_bytes += encode(report).len();
                 }
                 self.coordinators[usize::from(to)].handle_peer(
-                    now,
+                    now.on_a_right_clock(),
                     CoordinatorId(from),
                     over_the_wire(&message),
                 );
             }
             Packet::Store(to, reply) => {
                 measure(&mut self.coordinators[usize::from(to)], &mut self.work_of_step, |it| {
-                    it.handle_reply(now, reply)
+                    it.handle_reply(now.on_a_right_clock(), reply)
                 })
             }
         }
@@ -686,9 +706,9 @@ impl Stage {
         let (dead, are_busy) = (self.dead, self.are_busy);
         for id in (0..self.coordinators.len() as u8).filter(|id| Some(*id) != dead && !are_busy) {
             measure(&mut self.coordinators[usize::from(id)], &mut self.work_of_step, |it| {
-                it.handle_step(now)
+                it.handle_step(now.on_a_right_clock())
             });
-            if let Some(lease) = self.coordinators[usize::from(id)].view(now) {
+            if let Some(lease) = self.coordinators[usize::from(id)].view(now.on_a_right_clock()) {
                 self.records.note_lease(id, lease);
             }
             while let Some(output) = self.coordinators[usize::from(id)].poll_output() {

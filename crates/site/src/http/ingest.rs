@@ -303,7 +303,7 @@ impl Api {
             error => undecodable(error),
         })?;
         // A shipper shares either this machine's clock or the fleet's time.
-        let clocks_unix_ms = [now, safezone_net::machine_now()].map(|it| it.unix_ms.cast_signed());
+        let clocks_unix_ms = [now.unix_ms, safezone_net::machine_now().wall_ms].map(u64::cast_signed);
         decoded.drop_late(clocks_unix_ms, decoders.max_age_ms);
         if upload.is_backlog || lock(&self.shared.core).would_stamp_too_late() {
             decoded.drop_all_as_late();

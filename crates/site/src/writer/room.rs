@@ -4,7 +4,7 @@
 use std::io;
 use std::path::Path;
 
-use safezone_protocol::Now;
+use safezone_protocol::MachineTime;
 use safezone_protocol::clock::SiteClock;
 use safezone_rules::{Rule, RuleSet};
 
@@ -48,7 +48,7 @@ pub(super) fn make_room_to_start(
     rules: &RuleSet,
     state: &mut StateFile,
     clock: &SiteClock,
-    machine: Now,
+    machine: MachineTime,
 ) -> io::Result<()> {
     if !state.save(|_| ()).is_err_and(|error| files::is_full(&error)) {
         return Ok(());

@@ -80,7 +80,7 @@ async fn play(
         term: Term(0),
         rules,
     });
-    let mut clock = SiteClock::set(Clock::from_wall(now()));
+    let mut clock = SiteClock::set(Clock::from_wall(now().on_a_right_clock()));
     let (mut played, mut event) = (0, None);
     loop {
         while let Some(ms) = now().unix_ms.checked_sub((start + played).end_ms()) {
@@ -106,7 +106,7 @@ async fn play(
         while let Some(output) = site.poll_output() {
             if let Output::Send(to, report) = output {
                 outboxes[usize::from(to.0)]
-                    .take_if(|link| link.try_send(clock.wrap(now(), to, report)).is_err());
+                    .take_if(|link| link.try_send(clock.wrap(now().on_a_right_clock(), to, report)).is_err());
             }
         }
         let seal_in_ms = (start + played).end_ms().saturating_sub(now().unix_ms);

@@ -125,7 +125,7 @@ fn every_acknowledged_batch_counts_once_wherever_a_crash_falls_among_checkpoints
 #[test]
 fn a_site_that_was_down_keeps_its_log_until_a_checkpoint_has_it() {
     let mut site = site_with(8);
-    lock(&site.now).unix_ms += 30 * MINUTE_MS;
+    lock(&site.now).wall_ms += 30 * MINUTE_MS;
     lock(&site.now).steady_ms += 30 * MINUTE_MS;
     for _ in 0..3 {
         site.restart_with(AN_HOUR);

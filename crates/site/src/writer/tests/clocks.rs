@@ -22,7 +22,7 @@ fn site() -> (Site, Tick) {
 
 fn step(site: &Site, by_ms: i64) {
     let mut now = lock(&site.now);
-    now.unix_ms = now.unix_ms.saturating_add_signed(by_ms);
+    now.wall_ms = now.wall_ms.saturating_add_signed(by_ms);
 }
 
 fn reboot(site: &mut Site) {

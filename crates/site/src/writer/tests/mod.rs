@@ -23,7 +23,7 @@ use std::sync::{Arc, Mutex};
 use safezone_ingest::{Decoded, Decoder, Encoding, Format, Limits};
 use safezone_protocol::clock::{Clock, SiteClock};
 use safezone_protocol::message::Predecessor;
-use safezone_protocol::{Caveat, Now, SealedTick, Tick};
+use safezone_protocol::{Caveat, MachineTime, SealedTick, Tick};
 use safezone_rules::RuleSet;
 use tempfile::TempDir;
 use tokio::sync::oneshot;
@@ -44,20 +44,25 @@ const MINUTE_MS: u64 = 60_000;
 struct Site {
     writer: Writer,
     dir: Arc<TempDir>,
-    now: Arc<Mutex<Now>>,
+    now: Arc<Mutex<MachineTime>>,
 }
 
 impl Site {
     fn new(config: &str) -> Self {
-        let now = Now { unix_ms: 1_800_000_000_000, steady_ms: 1_000_000 };
+        let now = MachineTime { wall_ms: 1_800_000_000_000, steady_ms: 1_000_000 };
         Self::open(config, Arc::new(TempDir::new().unwrap()), Arc::new(Mutex::new(now)))
     }
 
-    fn open(config: &str, dir: Arc<TempDir>, now: Arc<Mutex<Now>>) -> Self {
+    fn open(config: &str, dir: Arc<TempDir>, now: Arc<Mutex<MachineTime>>) -> Self {
         Self::open_by(config, dir, now, SiteClock::set)
     }
 
-    fn open_by(config: &str, dir: Arc<TempDir>, now: Arc<Mutex<Now>>, clock: fn(Clock) -> SiteClock) -> Self {
+    fn open_by(
+        config: &str,
+        dir: Arc<TempDir>,
+        now: Arc<Mutex<MachineTime>>,
+        clock: fn(Clock) -> SiteClock,
+    ) -> Self {
         let retention = Retention { audit_ticks: 1200, max_log_bytes: u64::MAX, max_keys: 100 };
         let (rules, metrics) = (RuleSet::parse(config).unwrap(), Metrics::register(&mut Default::default()));
         let state = StateFile::open(&dir.path().join(STATE_FILE)).unwrap();
@@ -80,7 +85,7 @@ impl Site {
 
     fn pass(&mut self, ms: u64) {
         let now = *lock(&self.now);
-        *lock(&self.now) = Now { unix_ms: now.unix_ms + ms, steady_ms: now.steady_ms + ms };
+        *lock(&self.now) = MachineTime { wall_ms: now.wall_ms + ms, steady_ms: now.steady_ms + ms };
         self.writer.rewind().unwrap();
         self.writer.keep_state(&Requests::default());
         self.writer.maintain().unwrap();
@@ -153,7 +158,7 @@ impl Site {
 
     /// Is killed, and started again so much later.
     fn stop_for(&mut self, minutes: u64) {
-        lock(&self.now).unix_ms += minutes * MINUTE_MS;
+        lock(&self.now).wall_ms += minutes * MINUTE_MS;
         lock(&self.now).steady_ms += minutes * MINUTE_MS;
         self.restart();
     }
@@ -230,7 +235,7 @@ fn a_log_from_before_checkpoints_is_read() {
     let segment = dir.path().join("log/0000000000000001-17990905049.log");
     std::fs::create_dir(dir.path().join("log")).unwrap();
     std::fs::write(segment, include_bytes!("with-logged-sums.segment")).unwrap();
-    let now = Now { unix_ms: 1_799_090_510_000, steady_ms: 1_000_000 };
+    let now = MachineTime { wall_ms: 1_799_090_510_000, steady_ms: 1_000_000 };
     let mut site = Site::open(MEAN_OF_X, dir.into(), Mutex::new(now).into());
     assert_eq!(site.window(), (vec![6, 36], None));
     assert_eq!(site.offer(Some("k2"), "").unwrap().1.position, 2);
