@@ -65,6 +65,7 @@ impl ProductEdge {
             position: 0,
             lost_through: None,
             unheard_start: None,
+            later_starts: Default::default(),
             last_heard: None,
             edition: None,
             witnessed: Default::default(),

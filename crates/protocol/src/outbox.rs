@@ -7,6 +7,7 @@ use crate::{CoordinatorId, Event, SiteId, store};
 
 /// What the caller must do.
 #[derive(Clone, Debug)]
+#[expect(clippy::large_enum_variant, reason = "an output is taken as soon as it is queued")]
 pub enum Output {
     /// Send this on every link to a site. It is dropped if there is none.
     Site(SiteId, ToSite),

@@ -6,7 +6,7 @@ use std::ops::RangeInclusive;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 
-use safezone_protocol::message::{Predecessor, Start};
+use safezone_protocol::message::{LaterStarts, Predecessor, Start};
 use safezone_protocol::{Edition, Epoch, Gaps, LogId, Term, Tick};
 use serde::{Deserialize, Serialize};
 
@@ -57,6 +57,9 @@ pub struct State {
     pub accepted_loss: Option<Tick>,
     /// The first start since a leader last acknowledged a report.
     pub unheard_start: Option<Start>,
+    /// The starts after that one.
+    #[serde(default)]
+    pub later_starts: LaterStarts,
     /// The last process that a leader acknowledged.
     pub last_heard: Option<Predecessor>,
     /// The tick of the newest batch whose idempotency key may have been forgotten.
@@ -86,6 +89,19 @@ impl State {
 
     pub fn renew_log(&mut self) {
         self.log = LogId(rand::random());
+    }
+
+    pub fn note_start(&mut self, start: Start) {
+        match self.unheard_start {
+            None => self.unheard_start = Some(start),
+            Some(_) => self.later_starts.push(start),
+        }
+    }
+
+    /// A leader has acknowledged this process, and so has checked the log against all its starts.
+    pub fn note_heard(&mut self, process: Predecessor) {
+        (self.unheard_start, self.later_starts) = Default::default();
+        self.last_heard = Some(process);
     }
 
     pub fn note_edit(&mut self, from: Tick) {

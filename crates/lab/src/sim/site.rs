@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use rand::Rng;
 use safezone_protocol::clock::{self, ASK_AGAIN_MS, ASK_FOR_MS, SiteClock};
-use safezone_protocol::message::{FromSite, Predecessor, Start, ToSite};
+use safezone_protocol::message::{FromSite, LaterStarts, Predecessor, Start, ToSite};
 use safezone_protocol::site::{Boot, Output, Site};
 use safezone_protocol::{Caveat, CoordinatorId, Edition, Epoch, LogId, Now, Span, Term, Tick};
 use safezone_rules::{Batch, RuleSet};
@@ -80,6 +80,7 @@ struct Log {
     sealed: Tick,
     lost_through: Option<Tick>,
     unheard_start: Option<Start>,
+    later_starts: LaterStarts,
     last_heard: Option<Predecessor>,
     term: Term,
     edition: Option<Edition>,
@@ -218,6 +219,7 @@ impl SiteHost {
             position,
             lost_through: log.lost_through,
             unheard_start: log.unheard_start,
+            later_starts: log.later_starts,
             last_heard: log.last_heard,
             term: log.term,
             edition: log.edition,
@@ -225,7 +227,10 @@ impl SiteHost {
             rules,
         });
         self.started_ms = outside.agenda.now_ms;
-        self.log.unheard_start.get_or_insert(Start { tick, position });
+        match self.log.unheard_start {
+            None => self.log.unheard_start = Some(Start { tick, position }),
+            Some(_) => self.log.later_starts.push(Start { tick, position }),
+        }
         machine.set_bounds(outside.plan.bounds);
         while let Some(sealed) = sequencer.poll_sealed(now, |rule, tick| machine.wants_groups(rule, tick)) {
             self.log.seal(sealed.tick, self.node, outside);
@@ -277,6 +282,8 @@ impl SiteHost {
                 self.log.sealed = Tick::at(outside.agenda.now_ms - age_ms);
                 self.log.lost_through = self.log.lost_through.filter(|tick| *tick <= self.log.sealed);
                 self.log.unheard_start.take_if(|start| start.tick > self.log.sealed);
+                let later = std::mem::take(&mut self.log.later_starts).iter();
+                later.filter(|it| it.tick <= self.log.sealed).for_each(|it| self.log.later_starts.push(it));
                 let kept = self.log.entries.partition_point(|entry| entry.tick <= self.log.sealed);
                 self.log.entries.split_off(kept)
             }
@@ -437,7 +444,8 @@ impl SiteHost {
                 Output::SaveEdition(edition) => self.log.edition = Some(edition),
                 Output::SaveEpoch(epoch) => self.log.witnessed = epoch,
                 Output::Heard(process) => {
-                    (self.log.unheard_start, self.log.last_heard) = (None, Some(process))
+                    (self.log.unheard_start, self.log.later_starts) = Default::default();
+                    self.log.last_heard = Some(process);
                 }
                 Output::Reserve(rule, keys) => process.sequencer.window().reserve(rule, keys),
                 Output::AllowAudits(_) => {}
@@ -536,6 +544,7 @@ impl Log {
             sealed: Tick(0),
             lost_through: None,
             unheard_start: None,
+            later_starts: Default::default(),
             last_heard: None,
             term: Term(0),
             edition: None,

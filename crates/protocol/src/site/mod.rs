@@ -28,7 +28,7 @@ use self::plan::SitePlan;
 use self::sources::Sources;
 use crate::cadence::Cadence;
 use crate::message::{
-    Aim, Ask, Order, Predecessor, Process, Report, RuleIndex, Sample, Standing, Start, ToSite,
+    Aim, Ask, LaterStarts, Order, Predecessor, Process, Report, RuleIndex, Sample, Standing, Start, ToSite,
 };
 use crate::timing::{Distance, Schedule};
 use crate::tuning::{ALARM_BURST, ALARM_TICKS};
@@ -56,6 +56,8 @@ pub struct Boot {
     /// The first earlier start that it saved, if no [`Output::Heard`] has come since. With none, this one must be saved
     /// before any batch is taken.
     pub unheard_start: Option<Start>,
+    /// The starts that it saved after that one. If there is such a one, this start must be added to them before any batch is taken.
+    pub later_starts: LaterStarts,
     /// The process that the last [`Output::Heard`] named.
     pub last_heard: Option<Predecessor>,
     /// The last term that it saved.
@@ -80,7 +82,7 @@ pub enum Output {
     SaveEdition(Edition),
     /// The same for an epoch.
     SaveEpoch(Epoch),
-    /// A leader has checked the log. Forget the start that was saved for [`Boot::unheard_start`], and save
+    /// A leader has checked the log. Forget the starts that were saved for the next [`Boot`], and save
     /// this process for [`Boot::last_heard`].
     Heard(Predecessor),
     /// Save these rules, and seal ticks with them as soon as can be. Sealing must not pause meanwhile.
@@ -154,6 +156,7 @@ impl Site {
                 boot_position: boot.position,
                 lost_through: boot.lost_through.unwrap_or_default(),
                 unheard_start: boot.unheard_start,
+                later_starts: boot.later_starts,
                 last_heard: boot.last_heard,
                 is_heard: false,
             },
@@ -248,6 +251,7 @@ impl Site {
                 self.links.heard(now, from);
                 self.links.acked(number);
                 (self.process.unheard_start, self.process.last_heard) = (None, None);
+                self.process.later_starts = LaterStarts::default();
                 let heard = Output::Heard(Predecessor { incarnation, boot_tick: self.process.boot_tick });
                 self.outputs.extend((!std::mem::replace(&mut self.process.is_heard, true)).then_some(heard));
             }

@@ -73,6 +73,7 @@ impl Rig {
             position: 0,
             lost_through: None,
             unheard_start: None,
+            later_starts: Default::default(),
             last_heard: None,
             edition: None,
             witnessed: Default::default(),

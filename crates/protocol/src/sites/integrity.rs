@@ -47,9 +47,9 @@ impl LogIntegrity {
         if incarnation == known.incarnation && through <= known.tick {
             return false;
         }
-        let earlier = process.unheard_start.filter(|start| start.tick > known.tick);
-        let boot_position =
-            earlier.map_or(process.boot_position, |start| start.position.min(process.boot_position));
+        let unheard = process.unheard_start.into_iter().chain(process.later_starts.iter());
+        let since_mark = unheard.filter(|start| start.tick > known.tick);
+        let boot_position = since_mark.map(|start| start.position).fold(process.boot_position, u64::min);
         let started_short = incarnation != known.incarnation && boot_position < known.position;
         let has_shrunk = through > known.tick && position < known.position;
         let rolled_back = log == known.log && (started_short || has_shrunk || has_forked(process, known));

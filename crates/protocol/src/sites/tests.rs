@@ -30,6 +30,7 @@ fn process(incarnation: u64, ms: u64, position: u64) -> Process {
         boot_position: position,
         lost_through: Tick(0),
         unheard_start: None,
+        later_starts: Default::default(),
         last_heard: None,
         is_heard: false,
     }
@@ -490,15 +491,19 @@ fn probes_do_not_keep_a_queue_full_that_has_made_every_site_missing() {
 }
 
 /// The disk was copied after a start at 0 s that no leader had heard. Process 2 then took the log to 5. The copy was put back,
-/// grew to 9 while it was cut off, and was started again. The site names only the first of its unheard starts.
+/// grew to 9 while it was cut off, and was started again.
 #[test]
-#[should_panic(expected = "the rollback goes unnoticed")]
 fn a_rollback_to_a_copy_that_was_made_while_the_site_was_unheard_is_noticed() {
     let mut coordinator = Coordinator::new();
     assert!(coordinator.hears(1000, process(2, 500, 1), 5));
     coordinator.tracker.probe_sent(at(1500), SITE);
     let copied = Start { tick: at(0).tick(), position: 0 };
-    assert!(coordinator.hears(5100, Process { unheard_start: Some(copied), ..process(4, 5000, 9) }, 9));
+    let mut restarted = Process { unheard_start: Some(copied), ..process(4, 5000, 9) };
+    // It started on the copy at 2 s, and then more often than a report has room for.
+    for (ms, position) in [(2000, 1), (2500, 5), (3000, 6), (3500, 7), (4000, 8)] {
+        restarted.later_starts.push(Start { tick: at(ms).tick(), position });
+    }
+    assert!(coordinator.hears(5100, restarted, 9));
     let lost = Reason::Incomplete(SITE, Caveat::LostInput);
     assert_eq!(coordinator.doubt(5100).expect("the rollback goes unnoticed"), lost);
 }

@@ -25,6 +25,7 @@ pub fn pushed(nth: u64, sums: Vec<i128>) -> Report {
             boot_position: 61_000,
             lost_through: Tick(5),
             unheard_start: None,
+            later_starts: Default::default(),
             last_heard: None,
             is_heard: false,
         },

@@ -92,6 +92,18 @@ fn a_standby_learns_which_cuts_are_partial() {
 }
 
 #[test]
+fn a_sites_later_starts_follow_the_released_bytes_and_pass_a_standby() {
+    fn check<M: Message + Debug>(wrap: fn(Report) -> M) {
+        let mut report = pushed(0, vec![7]);
+        let released = send([wrap(report.clone())]).remove(0);
+        report.process.later_starts.push(safezone_protocol::message::Start { tick: Tick(5), position: 3 });
+        assert!(send([wrap(report), wrap(pushed(1, vec![7]))])[0].starts_with(&released));
+    }
+    check(FromSite::Report);
+    check(|report| PeerMessage::Up(SiteId(0), report, Relayed::default()));
+}
+
+#[test]
 fn a_routine_report_takes_four_bytes_besides_its_sums() {
     // A sum that has not moved takes one bit.
     let frames = send((0..20).map(|nth| FromSite::Report(pushed(nth, vec![7; 32]))));

@@ -217,6 +217,7 @@ async fn flood(address: String, falsify: fn(&mut Report)) {
                     boot_position: 0,
                     lost_through: Tick(0),
                     unheard_start: None,
+                    later_starts: Default::default(),
                     last_heard: None,
                     is_heard: false,
                 },

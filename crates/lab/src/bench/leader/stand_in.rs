@@ -74,6 +74,7 @@ async fn play(
         position: 0,
         lost_through: None,
         unheard_start: None,
+        later_starts: Default::default(),
         last_heard: None,
         edition: None,
         witnessed: Default::default(),

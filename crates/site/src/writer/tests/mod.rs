@@ -211,6 +211,24 @@ fn the_first_start_that_no_leader_has_heard_of_is_kept_until_one_has() {
 }
 
 #[test]
+fn the_later_starts_that_no_leader_has_heard_of_are_kept_too() {
+    let positions = |site: &Site| {
+        let starts = lock(&site.writer.shared.core).boot.as_ref().unwrap().later_starts;
+        Vec::from_iter(starts.iter().map(|start| start.position))
+    };
+    let mut site = Site::new(MEAN_OF_X);
+    for _ in 0..3 {
+        site.take_x(1);
+        site.restart();
+    }
+    assert_eq!(positions(&site), [1, 2]);
+    let heard = Some(Predecessor { incarnation: 7, boot_tick: Tick(9) });
+    site.writer.keep_state(&Requests { heard, ..Requests::default() });
+    site.restart();
+    assert!(positions(&site).is_empty());
+}
+
+#[test]
 fn segments_go_after_the_window_and_the_retention_or_sooner_beyond_the_disk_limit() {
     let mut site = Site::new(MEAN_OF_X);
     for _ in 0..10 {
