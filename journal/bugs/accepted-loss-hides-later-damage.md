@@ -1,6 +1,6 @@
 # An accepted loss hid later damage to older segments
 
-**Fixed.** A start reports each hole that it has not reported before.
+**Fixed.** A start or a fill reports each hole that has not been reported before.
 
 Found by a tester of the operator's tools, as `accepted_loss_hides_later_damage`.
 
@@ -9,9 +9,8 @@ Found by a tester of the operator's tools, as `accepted_loss_hides_later_damage`
 **The cause.** The state had one position for all known losses, and any hole before it passed for known.
 
 **The fix.** The state lists the last 16 holes. A new one is dated after the last loss, so no earlier acceptance covers it.
+The first fix did that only at a start, and a new rule in a running site was still SAFE over such damage. A fill now dates the holes that it meets in the same way.
 
-**The test.** `an_accepted_loss_does_not_hide_later_damage_to_older_batches`.
+**The tests.** `an_accepted_loss_does_not_hide_later_damage_to_older_batches` and `an_accepted_loss_does_not_hide_damage_that_a_running_site_finds_later`.
 
-**The cost.** A log with over 16 holes gets a new id at each start.
-
-**What was weighed.** By reading, a fill that meets such damage in a running site still takes it for accepted, until the next start. It would need the list too.
+**The cost.** A log with over 16 holes gets a new id at each start. A hole that only a fill has met is not saved, so it must be accepted once more after a restart.

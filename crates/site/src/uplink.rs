@@ -237,9 +237,12 @@ impl Uplink {
         let Some(fill) = lock(&self.shared.core).sequencer.window().wanted_fill() else { return };
         let shared = Arc::clone(&self.shared);
         self.filler = Some(thread::spawn(move || {
-            let catalog = lock(&shared.catalog).clone();
-            match reread::fill(&catalog, fill) {
-                Ok(fill) => lock(&shared.core).sequencer.window().handle_filled(fill),
+            let mut catalog = lock(&shared.catalog).clone();
+            match reread::fill(&mut catalog, fill) {
+                Ok(fill) => {
+                    lock(&shared.catalog).holes = catalog.holes;
+                    lock(&shared.core).sequencer.window().handle_filled(fill);
+                }
                 Err(error) => {
                     tracing::error!(error = format!("{error:#}"), "cannot fill new rules from the log");
                     thread::sleep(FILL_RETRY);

@@ -12,7 +12,7 @@ mod translate;
 use std::collections::VecDeque;
 use std::fs::File;
 use std::io::{self, Write};
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex};
 
@@ -51,9 +51,20 @@ pub struct Catalog {
     pub segments: VecDeque<Segment>,
     /// The last batch that was removed for its age.
     pub removed: Option<Place>,
+    /// The positions that are known to be damaged or gone, each with the tick that their loss was reported under.
+    pub holes: Vec<(Tick, RangeInclusive<u64>)>,
 }
 
 impl Catalog {
+    /// The tick to report a hole under. An operator accepts a loss by its tick, so a new one gets at least `earliest`.
+    fn date_hole(&mut self, tick: Tick, hole: RangeInclusive<u64>, earliest: Tick) -> Tick {
+        let known = self.holes.iter().find(|(_, it)| it.contains(hole.start()) && it.contains(hole.end()));
+        known.map(|(tick, _)| *tick).unwrap_or_else(|| {
+            self.holes.push((tick.max(earliest), hole));
+            tick.max(earliest)
+        })
+    }
+
     pub fn bytes(&self) -> u64 {
         self.segments.iter().map(|segment| segment.bytes).sum()
     }

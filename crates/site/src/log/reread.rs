@@ -1,7 +1,7 @@
 //! Reads the logged records again, for new rules, audits and explanations.
 
 use std::io;
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
 use anyhow::Context;
@@ -26,6 +26,9 @@ pub trait Visitor {
 
     /// These batches, all of one tick, have been given. Another segment may have more of that tick.
     fn end_of_tick(&mut self, _tick: Tick, _span: Span) {}
+
+    /// These batches cannot be read. None is later than the tick.
+    fn hole(&mut self, _through: Tick, _positions: RangeInclusive<u64>) {}
 }
 
 /// Sums the batches of `ticks` for `rules`, and hands each tick's pane to `sink`, perhaps in parts.
@@ -35,19 +38,28 @@ pub fn reread(
     ticks: Range<Tick>,
     sink: impl FnMut(Tick, Span, &Pane),
 ) -> anyhow::Result<UnseenGaps> {
+    sum_up(catalog, rules, ticks, &mut Summer { rules, pane: None, holes: Vec::new(), sink })
+}
+
+fn sum_up(
+    catalog: &Catalog,
+    rules: &Arc<RuleSet>,
+    ticks: Range<Tick>,
+    summer: &mut impl Visitor,
+) -> anyhow::Result<UnseenGaps> {
     let is_read = |field| rules.rules().iter().any(|rule| rule.fields.contains(&field));
-    let mut summer = Summer { rules, pane: None, sink };
     let mut gaps = UnseenGaps::default();
     if let Some(removed) = catalog.removed {
         gaps.note(Caveat::ShortLog, removed.tick);
     }
-    gaps.merge(visit(catalog.segments_of(&ticks), rules, is_read, ticks.clone(), &mut summer)?);
+    gaps.merge(visit(catalog.segments_of(&ticks), rules, is_read, ticks.clone(), summer)?);
     Ok(gaps)
 }
 
 struct Summer<'a, Sink> {
     rules: &'a RuleSet,
     pane: Option<Pane>,
+    holes: Vec<(Tick, RangeInclusive<u64>)>,
     sink: Sink,
 }
 
@@ -67,6 +79,10 @@ impl<Sink: FnMut(Tick, Span, &Pane)> Visitor for Summer<'_, Sink> {
     fn end_of_tick(&mut self, tick: Tick, span: Span) {
         let pane = self.take_pane();
         (self.sink)(tick, span, &pane);
+    }
+
+    fn hole(&mut self, through: Tick, positions: RangeInclusive<u64>) {
+        self.holes.push((through, positions));
     }
 }
 
@@ -107,17 +123,22 @@ pub fn visit<'a>(
     Ok(reader.gaps)
 }
 
-/// Builds a fill that the window asked for.
-pub fn fill(catalog: &Catalog, mut fill: Fill) -> anyhow::Result<Fill> {
+/// Builds a fill that the window asked for, and adds any new damage to the catalog's holes.
+pub fn fill(catalog: &mut Catalog, mut fill: Fill) -> anyhow::Result<Fill> {
     fill.narrow();
     let filled = build(catalog, fill.clone())?;
     fill.gaps = filled.gaps.clone();
     fill.exact_part().map_or(Ok(filled), |exact| build(catalog, exact))
 }
 
-fn build(catalog: &Catalog, mut fill: Fill) -> anyhow::Result<Fill> {
-    let rules = Arc::clone(fill.rules());
-    let gaps = reread(catalog, &rules, fill.ticks(), |tick, span, pane| fill.push(tick, span, pane))?;
+fn build(catalog: &mut Catalog, mut fill: Fill) -> anyhow::Result<Fill> {
+    let (rules, ticks) = (Arc::clone(fill.rules()), fill.ticks());
+    let sink = |tick, span, pane: &Pane| fill.push(tick, span, pane);
+    let mut summer = Summer { rules: &rules, pane: None, holes: Vec::new(), sink };
+    let gaps = sum_up(catalog, &rules, ticks.clone(), &mut summer)?;
+    for (tick, hole) in summer.holes.into_iter().filter(|(tick, _)| *tick >= ticks.start) {
+        fill.gaps.note(Caveat::LostInput, catalog.date_hole(tick, hole, fill.last_loss + 1));
+    }
     fill.gaps.merge(gaps);
     Ok(fill)
 }
@@ -147,8 +168,11 @@ impl<V: Visitor> Reader<'_, V> {
             for group in groups {
                 let unreadable =
                     self.ticks.contains(&tick) && self.add(group, translation.as_ref()).is_none();
-                if unreadable || group.first != next {
-                    self.note_damage(segment, tick);
+                if group.first != next {
+                    self.note_damage(segment, tick, next..=group.first - 1);
+                }
+                if unreadable {
+                    self.note_damage(segment, tick, group.first..=group.span().last);
                 }
                 next = group.span().last + 1;
             }
@@ -159,7 +183,7 @@ impl<V: Visitor> Reader<'_, V> {
             }
         }
         if next <= segment.last.position {
-            self.note_damage(segment, segment.last.tick);
+            self.note_damage(segment, segment.last.tick, next..=segment.last.position);
         }
         Ok(())
     }
@@ -202,7 +226,8 @@ impl<V: Visitor> Reader<'_, V> {
         self.visitor.batch(tick, batch);
     }
 
-    fn note_damage(&mut self, segment: &Segment, through: Tick) {
+    fn note_damage(&mut self, segment: &Segment, through: Tick, positions: RangeInclusive<u64>) {
+        self.visitor.hole(through, positions);
         tracing::error!(segment = %segment.path.display(), %through, "the log is damaged");
         self.gaps.note(Caveat::LostInput, through);
     }

@@ -23,6 +23,8 @@ pub struct Fill {
     waiting: Vec<usize>,
     /// What the log could not say.
     pub gaps: UnseenGaps,
+    /// The tick of the last loss that the window knew of when it asked, or 0.
+    pub last_loss: Tick,
 }
 
 /// A finished fill as a checkpoint holds it. Its tables have joined the window's by then.
@@ -41,6 +43,7 @@ impl Fill {
             ticks,
             waiting,
             gaps: UnseenGaps::default(),
+            last_loss: Tick(0),
         }
     }
 
@@ -98,6 +101,13 @@ impl Fill {
         let SavedFill { generation, ticks, gaps } = saved;
         let generation = Generation::restore((generation, reach), sets, tick, position)
             .filter(|_| ticks.end.0 < MAX_COUNT)?;
-        Some(Self { generation, tables: Tables::default(), ticks, waiting: Vec::new(), gaps })
+        Some(Self {
+            generation,
+            tables: Tables::default(),
+            ticks,
+            waiting: Vec::new(),
+            gaps,
+            last_loss: Tick(0),
+        })
     }
 }

@@ -192,3 +192,29 @@ fn an_accepted_loss_does_not_hide_later_damage_to_older_batches() {
         assert_eq!((site.window().1, log(&site)), (None, after));
     }
 }
+
+#[test]
+fn an_accepted_loss_does_not_hide_damage_that_a_running_site_finds_later() {
+    let mut site = site();
+    let accept = |site: &mut Site| {
+        let gaps = site.try_seal().unwrap().gaps;
+        let accepted_loss = gaps[0].1.iter().map(|gap| gap.through).max();
+        site.writer.keep_state(&super::Requests { accepted_loss, ..Default::default() });
+        assert_eq!(site.window().1, None);
+    };
+    let fill = |site: &mut Site, least: u32| {
+        super::rules::install(site, &format!("{MEAN_OF_X}where = 'x > {least}'\n"));
+        site.window().1
+    };
+    let segments = site.segments();
+    fs::write(&segments[1], [0xff; 300]).unwrap();
+    site.restart();
+    accept(&mut site);
+    assert_eq!(fill(&mut site, 1), None);
+
+    fs::write(&segments[0], [0xff; 300]).unwrap();
+    assert_eq!(fill(&mut site, 2), Some(Caveat::LostInput));
+    assert_eq!(fill(&mut site, 3), Some(Caveat::LostInput));
+    accept(&mut site);
+    assert_eq!(fill(&mut site, 4), None);
+}

@@ -168,7 +168,7 @@ impl Site {
         self.try_seal();
         let shared = &self.writer.shared;
         let wanted = || lock(&shared.core).sequencer.window().wanted_fill();
-        while let Some(fill) = wanted().map(|fill| reread::fill(&lock(&shared.catalog), fill).unwrap()) {
+        while let Some(fill) = wanted().map(|fill| reread::fill(&mut lock(&shared.catalog), fill).unwrap()) {
             lock(&shared.core).sequencer.window().handle_filled(fill);
         }
         let sealed = self.try_seal().unwrap();
