@@ -1,16 +1,10 @@
-//! The fields that follow a message's end, where a reader of the first release of this version skips them.
-//!
-//! Each is a tag of one byte and then a value in postcard's format, and is left out while it has its default. Tags rise,
-//! so a reader stops at the first one that it does not know.
-
-use serde::Serialize;
-use serde::de::DeserializeOwned;
+//! The [appended](Writer::append) fields of a report. They follow the whole message, of which the report may not be the end.
 
 use super::WireError;
 use super::field::{Reader, Writer};
 use crate::message::{FromSite, PeerMessage, Report, ToSite};
 
-const LATER_STARTS: u8 = 1;
+const LATER_STARTS: u8 = 2;
 
 /// The appended fields of a message.
 pub trait Appendix {
@@ -25,11 +19,11 @@ pub trait Appendix {
 
 impl Appendix for Report {
     fn put_appendix(&self, writer: &mut Writer<'_>) {
-        put(writer, LATER_STARTS, &self.process.later_starts);
+        writer.append(LATER_STARTS, &self.process.later_starts);
     }
 
     fn get_appendix(&mut self, reader: &mut Reader<'_>) -> Result<(), WireError> {
-        self.process.later_starts = get(reader, LATER_STARTS)?;
+        self.process.later_starts = reader.appended(LATER_STARTS, Reader::section)?;
         Ok(())
     }
 }
@@ -65,13 +59,3 @@ impl Appendix for PeerMessage {
 }
 
 impl Appendix for ToSite {}
-
-fn put<T: Default + PartialEq + Serialize>(writer: &mut Writer<'_>, tag: u8, value: &T) {
-    if *value != T::default() {
-        writer.section(&(tag, value));
-    }
-}
-
-fn get<T: Default + DeserializeOwned>(reader: &mut Reader<'_>, tag: u8) -> Result<T, WireError> {
-    if reader.takes_tag(tag)? { reader.section() } else { Ok(T::default()) }
-}
