@@ -53,8 +53,8 @@ impl Clock {
 
     /// The fleet's time.
     pub fn read(self, machine: MachineTime) -> Now {
-        let steady_ms = machine.steady_ms;
-        Now { unix_ms: steady_ms.saturating_add_signed(self.offset_ms(machine)), steady_ms }
+        let unix_ms = machine.steady_ms.saturating_add_signed(self.offset_ms(machine));
+        Now { unix_ms, steady_ms: machine.steady_ms }
     }
 
     /// How far the fleet's time is ahead of the steady clock.
