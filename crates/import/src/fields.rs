@@ -9,6 +9,8 @@ use toml::Value;
 pub const NAME: &str = "__name__";
 /// What a label is in a series that lacks it. In PromQL such a series counts like any other.
 pub const NO_LABEL: &str = "(none)";
+/// The field in which `scrape` lists the bounds of a histogram's series.
+pub const BOUNDS: &str = "__bounds__";
 
 const DECIMALS: usize = 6;
 /// For a limit or a bound under [`SMALL`]. A field with so many holds numbers only up to nine million.
@@ -26,6 +28,8 @@ pub enum Number {
     Highest,
     /// The mean of the observations.
     Mean,
+    /// What rounding to [`DECIMALS`] takes off that mean. One field cannot hold both gigabytes and nanoseconds.
+    MeanRest,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -41,11 +45,15 @@ impl Number {
             Self::Observed => "__observed__",
             Self::Highest => "__highest__",
             Self::Mean => "__mean__",
+            Self::MeanRest => "__mean_rest__",
         }
     }
 
     pub fn field(self) -> Field {
-        Field::Number { number: self, decimals: DECIMALS }
+        Field::Number {
+            number: self,
+            decimals: if self == Self::MeanRest { FINE_DECIMALS } else { DECIMALS },
+        }
     }
 
     /// The field that is fine enough to be compared with `limit`.
@@ -58,6 +66,11 @@ fn decimals_for(limit: f64) -> usize {
     if limit != 0.0 && limit.abs() < SMALL { FINE_DECIMALS } else { DECIMALS }
 }
 
+/// The least step of the field that is compared with `limit`.
+pub fn unit_for(limit: f64) -> f64 {
+    if decimals_for(limit) == DECIMALS { 1e-6 } else { 1e-12 }
+}
+
 /// A bucket's bound as a site reads it from a record.
 pub fn as_read(bound: f64) -> f64 {
     let decimals = u8::try_from(decimals_for(bound)).expect("there are few decimals");
@@ -67,15 +80,16 @@ pub fn as_read(bound: f64) -> f64 {
 
 impl Field {
     /// Its line under `[fields]`. `metrics` are those whose records the rules read it of.
-    pub fn declaration(&self, metrics: &BTreeSet<String>) -> String {
+    pub fn declaration(&self, metrics: &BTreeSet<String>, log_metric: &str) -> String {
         let Self::Number { number, decimals } = *self else {
             return format!("{self} = {{ type = \"string\", default = \"{NO_LABEL}\" }}\n");
         };
         let path =
-            if decimals == DECIMALS { String::new() } else { format!(", path = \"{}\"", number.path()) };
+            if *self == number.field() { String::new() } else { format!(", path = \"{}\"", number.path()) };
         let presence = match number {
             Number::Highest => format!("default = 9{}", "0".repeat(18 - decimals)),
-            _ => format!("required = {}", Value::from(is_one_of(metrics))),
+            Number::MeanRest => "default = 0".into(),
+            _ => format!("required = {}", Value::from(is_one_of(metrics, log_metric))),
         };
         format!("{self} = {{ type = \"number\", decimals = {decimals}{path}, {presence} }}\n")
     }
@@ -85,15 +99,18 @@ impl fmt::Display for Field {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         match self {
             Self::Label(label) => f.write_str(label),
-            Self::Number { number, decimals: DECIMALS } => f.write_str(number.path()),
+            Self::Number { number, .. } if *self == number.field() => f.write_str(number.path()),
             Self::Number { number, .. } => write!(f, "__fine_{}__", number.path().trim_matches('_')),
         }
     }
 }
 
-/// The test for the records of some metrics.
-pub fn is_one_of(metrics: &BTreeSet<String>) -> String {
-    match &Vec::from_iter(metrics.iter().map(|metric| format!("'{metric}'")))[..] {
+/// The test for the records of some metrics. One with no name, as from a log, stands for one more of `log_metric`.
+///
+/// That is said here and not in the field's default, whose edit would give every rule new sums.
+pub fn is_one_of(metrics: &BTreeSet<String>, log_metric: &str) -> String {
+    let names = metrics.iter().map(String::as_str).chain(metrics.contains(log_metric).then_some(NO_LABEL));
+    match &Vec::from_iter(names.map(|metric| format!("'{metric}'")))[..] {
         [only] => format!("{NAME} == {only}"),
         several => format!("{NAME} in [{}]", several.join(", ")),
     }

@@ -1,10 +1,12 @@
 //! The text of the rule file that is made.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use toml::Value;
 
-use crate::fields::{Field, NAME, Number, is_one_of};
+use crate::Fleet;
+use crate::fields::{Field, NAME, NO_LABEL, Number, is_one_of};
 use crate::formula::duration;
 use crate::promql::Side;
 use crate::threshold::Threshold;
@@ -21,17 +23,23 @@ pub struct Rule {
 }
 
 /// A file with these rules, and the fields that they read.
-pub fn text<'a>(rules: impl Iterator<Item = &'a Rule> + Clone, site_labels: &BTreeSet<String>) -> String {
-    let mut uses = BTreeMap::<&str, usize>::new();
+pub fn text<'a>(rules: impl Iterator<Item = &'a Rule> + Clone, fleet: &Fleet) -> String {
+    let site_labels = &fleet.site_labels;
+    // How often each metric is used. Among equals, the one that came first is the greatest.
+    let mut uses = BTreeMap::<&str, (usize, Reverse<usize>)>::new();
     let mut needed_by = BTreeMap::<Field, BTreeSet<String>>::new();
     for rule in rules.clone() {
         for total in rule.threshold.value.totals() {
-            total.metrics.iter().for_each(|metric| *uses.entry(metric).or_default() += 1);
+            for metric in &total.metrics {
+                let unused = (0, Reverse(uses.len()));
+                uses.entry(metric).or_insert(unused).0 += 1;
+            }
             let numbers = match total.field {
                 Some(Number::Observed) => {
                     [Number::Observed, Number::Highest].map(|it| it.field_for(rule.threshold.limit)).into()
                 }
-                other => Vec::from_iter(other.map(Number::field)),
+                Some(_) => [Number::Mean, Number::MeanRest].map(Number::field).into(),
+                None => Vec::new(),
             };
             let tested = total.tests.iter().map(|test| test.field.clone());
             for field in tested.chain(numbers).chain(rule.by.iter().cloned().map(Field::Label)) {
@@ -40,12 +48,12 @@ pub fn text<'a>(rules: impl Iterator<Item = &'a Rule> + Clone, site_labels: &BTr
         }
     }
     needed_by.retain(|field, _| !site_labels.contains(&field.to_string()));
-    // A record from a log has no metric, and stands for one more of the commonest.
     let commonest = uses.iter().max_by_key(|(_, uses)| **uses).map_or("", |(metric, _)| metric);
-    let mut text =
-        format!("[fields]\n{NAME} = {{ type = \"string\", default = {} }}\n", Value::from(commonest));
-    text.extend(needed_by.iter().map(|(field, metrics)| field.declaration(metrics)));
-    rules.fold(text, |text, rule| text + "\n" + &rule.text(site_labels))
+    let log_metric = fleet.log_metric.as_deref().unwrap_or(commonest);
+    needed_by.remove(&Field::Label(NAME.into()));
+    let mut text = format!("[fields]\n{NAME} = {{ type = \"string\", default = \"{NO_LABEL}\" }}\n");
+    text.extend(needed_by.iter().map(|(field, metrics)| field.declaration(metrics, log_metric)));
+    rules.fold(text, |text, rule| text + "\n" + &rule.text(site_labels, log_metric))
 }
 
 /// Text as the lines of a comment.
@@ -56,13 +64,14 @@ pub fn comment(text: &str) -> String {
 }
 
 impl Rule {
-    fn text(&self, site_labels: &BTreeSet<String>) -> String {
+    fn text(&self, site_labels: &BTreeSet<String>, log_metric: &str) -> String {
         let Threshold { side, limit, min_records, metrics, tests, window, .. } = &self.threshold;
         let tests_of = |are_of_sites: bool| {
             let tests = tests.iter().filter(move |test| site_labels.contains(&test.label) == are_of_sites);
             tests.map(|test| test.text.clone())
         };
-        let filter = Vec::from_iter([is_one_of(metrics)].into_iter().chain(tests_of(false))).join(" and ");
+        let filter =
+            Vec::from_iter([is_one_of(metrics, log_metric)].into_iter().chain(tests_of(false))).join(" and ");
         let sites = Vec::from_iter(tests_of(true)).join(" and ");
         let place = |label: &String| {
             if site_labels.contains(label) { format!("site.{label}") } else { label.clone() }
@@ -71,7 +80,7 @@ impl Rule {
             |entries: &BTreeMap<String, String>| (!entries.is_empty()).then(|| entries.clone().into());
         let settings = [
             ("name", Some(Value::from(&*self.name))),
-            ("value", Some(self.threshold.spell_value().into())),
+            ("value", Some(self.threshold.spell_value(log_metric).into())),
             ("where", Some(filter.into())),
             ("sites", (!sites.is_empty()).then(|| sites.into())),
             ("by", (!self.by.is_empty()).then(|| Vec::from_iter(self.by.iter().map(place)).into())),

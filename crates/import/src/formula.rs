@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use crate::fields::{Field, Number, is_one_of};
+use crate::fields::{Field, Number, is_one_of, unit_for};
 
 /// A test of one label, in the rule language.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -24,6 +24,18 @@ pub struct Total {
     pub is_rate: bool,
     pub window: Duration,
     pub offset: Duration,
+    pub if_absent: IfAbsent,
+}
+
+/// What a total is while it has no series.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum IfAbsent {
+    /// 0, unlike in PromQL, so that a total outage fires.
+    Outage,
+    /// 0, as its `or vector(0)` says.
+    Zero,
+    /// As in PromQL. This is for what a value is measured against: a divisor, the past, or a comparison's second side.
+    NoValue,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -31,6 +43,8 @@ pub enum Formula {
     Number(f64),
     Total(Total),
     Quantile(f64, Total),
+    /// How many records a total has, those of series that stand still included.
+    Lines(Total),
     Binary(Box<Self>, char, Box<Self>),
     Call(&'static str, Vec<Self>),
 }
@@ -41,6 +55,8 @@ pub struct Shared<'a> {
     pub tests: &'a BTreeSet<Test>,
     pub window: Duration,
     pub limit: f64,
+    pub is_strictly_below: bool,
+    pub log_metric: &'a str,
 }
 
 impl Formula {
@@ -56,7 +72,7 @@ impl Formula {
     pub fn at(&self, given: &dyn Fn(&Self) -> Option<f64>) -> f64 {
         given(self).unwrap_or_else(|| match self {
             Self::Number(number) => *number,
-            Self::Total(_) => 0.0,
+            Self::Total(_) | Self::Lines(_) => 0.0,
             Self::Quantile(..) => f64::NAN,
             Self::Binary(left, operator, right) => apply(left.at(given), *operator, right.at(given)),
             Self::Call(name, operands) => match (*name, operands[0].at(given)) {
@@ -73,10 +89,31 @@ impl Formula {
 
     pub fn totals(&self) -> Vec<&Total> {
         match self {
-            Self::Number(_) => Vec::new(),
+            Self::Number(_) | Self::Lines(_) => Vec::new(),
             Self::Total(total) | Self::Quantile(_, total) => vec![total],
             Self::Binary(left, _, right) => [left.totals(), right.totals()].concat(),
             Self::Call(_, operands) => operands.iter().flat_map(Self::totals).collect(),
+        }
+    }
+
+    pub fn has_lines(&self) -> bool {
+        match self {
+            Self::Binary(left, _, right) => left.has_lines() || right.has_lines(),
+            Self::Call(_, operands) => operands.iter().any(Self::has_lines),
+            _ => matches!(self, Self::Lines(_)),
+        }
+    }
+
+    /// Changes what some of its totals are while they have no series.
+    pub fn replace_if_absent(&mut self, old: IfAbsent, new: IfAbsent) {
+        match self {
+            Self::Total(total) if total.if_absent == old => total.if_absent = new,
+            Self::Binary(left, _, right) => {
+                left.replace_if_absent(old, new);
+                right.replace_if_absent(old, new);
+            }
+            Self::Call(_, operands) => operands.iter_mut().for_each(|it| it.replace_if_absent(old, new)),
+            _ => {}
         }
     }
 
@@ -92,13 +129,23 @@ impl Formula {
                 };
                 statistic + &total.period(shared)
             }
+            Self::Lines(total) => format!("lines({}){}", total.own_tests(shared), total.period(shared)),
             Self::Quantile(rank, total) => {
                 let bounds =
                     Vec::from_iter(bounds_around(shared.limit).iter().map(f64::to_string)).join(", ");
                 // `histogram_quantile` puts what is beyond the highest bound at that bound.
                 let [observed, highest] =
                     [Number::Observed, Number::Highest].map(|it| it.field_for(shared.limit));
-                format!("quantile(min({observed}, {highest}), {rank}, [{bounds}]){}", total.period(shared))
+                // A record at a bound counts as under it, so for `<` those at the highest are put just over.
+                let step = if shared.is_strictly_below {
+                    format!(" + {:e}", unit_for(shared.limit))
+                } else {
+                    String::new()
+                };
+                format!(
+                    "quantile(min({observed}, {highest}{step}), {rank}, [{bounds}]){}",
+                    total.period(shared)
+                )
             }
             Self::Binary(left, operator, right) => self.as_mean(shared).unwrap_or_else(|| {
                 let spell = |operand: &Self, is_left: bool| match operand {
@@ -134,15 +181,29 @@ impl Total {
         self.term(shared).is_none() && self.period(shared).is_empty()
     }
 
-    fn term(&self, shared: &Shared) -> Option<String> {
-        let own_metrics = (self.metrics != *shared.metrics).then(|| is_one_of(&self.metrics));
-        let own_tests = self.tests.difference(shared.tests).map(|test| test.text.clone());
-        let tests = Vec::from_iter(own_metrics.into_iter().chain(own_tests)).join(" and ");
-        match (self.field.map(Number::field), tests.is_empty()) {
+    /// Whether all that it adds up is among the series and the time of another.
+    pub fn is_part_of(&self, whole: &Self) -> bool {
+        self.metrics.is_subset(&whole.metrics)
+            && self.tests.is_superset(&whole.tests)
+            && self.offset == whole.offset
+            && self.window <= whole.window
+    }
+
+    fn own_tests(&self, shared: &Shared) -> String {
+        let metrics = (self.metrics != *shared.metrics).then(|| is_one_of(&self.metrics, shared.log_metric));
+        let tests = self.tests.difference(shared.tests).map(|test| test.text.clone());
+        Vec::from_iter(metrics.into_iter().chain(tests)).join(" and ")
+    }
+
+    /// What each of a rule's records adds to it, unless that is always 1.
+    pub fn term(&self, shared: &Shared) -> Option<String> {
+        let tests = self.own_tests(shared);
+        let mean = self.field.map(|_| format!("{} + {}", Number::Mean.field(), Number::MeanRest.field()));
+        match (mean, tests.is_empty()) {
             (None, true) => None,
             (None, false) => Some(tests),
-            (Some(field), true) => Some(field.to_string()),
-            (Some(field), false) => Some(format!("{field} * ({tests})")),
+            (Some(mean), true) => Some(mean),
+            (Some(mean), false) => Some(format!("({mean}) * ({tests})")),
         }
     }
 
@@ -153,7 +214,7 @@ impl Total {
     }
 }
 
-fn apply(a: f64, operator: char, b: f64) -> f64 {
+pub fn apply(a: f64, operator: char, b: f64) -> f64 {
     match operator {
         '+' => a + b,
         '-' => a - b,

@@ -5,6 +5,7 @@
 mod fields;
 mod file;
 mod formula;
+mod presence;
 mod promql;
 mod quotients;
 #[cfg(test)]
@@ -64,8 +65,17 @@ struct Entry {
     annotations: BTreeMap<String, String>,
 }
 
-/// Translates the YAML of a Prometheus rule file. The labels in `site_labels` are those of sites, and not of records.
-pub fn prometheus(yaml: &str, site_labels: &BTreeSet<String>) -> anyhow::Result<Import> {
+/// What a rule file does not say of the fleet.
+#[derive(Debug, Default)]
+pub struct Fleet {
+    /// The labels that belong to sites, and not to records.
+    pub site_labels: BTreeSet<String>,
+    /// The metric that a record with no `__name__` counts as, if not the one that the rules use most.
+    pub log_metric: Option<String>,
+}
+
+/// Translates the YAML of a Prometheus rule file.
+pub fn prometheus(yaml: &str, fleet: &Fleet) -> anyhow::Result<Import> {
     let documents: Vec<Document> = serde_saphyr::from_multiple(yaml)?;
     let groups = documents.into_iter().flat_map(|it| it.spec.map_or(it.groups, |spec| spec.groups));
     let with_group_labels = |Group { labels, rules }| {
@@ -74,8 +84,7 @@ pub fn prometheus(yaml: &str, site_labels: &BTreeSet<String>) -> anyhow::Result<
             .map(move |it| Entry { labels: labels.clone().into_iter().chain(it.labels).collect(), ..it })
     };
     let entries = Vec::from_iter(groups.flat_map(with_group_labels));
-    let mut importer =
-        Importer { site_labels, recordings: BTreeMap::new(), rules: Vec::new(), notes: Vec::new() };
+    let mut importer = Importer { fleet, recordings: BTreeMap::new(), rules: Vec::new(), notes: Vec::new() };
     for entry in &entries {
         entry.record.iter().for_each(|name| importer.recordings.entry(name).or_default().push(entry));
     }
@@ -93,7 +102,7 @@ pub fn prometheus(yaml: &str, site_labels: &BTreeSet<String>) -> anyhow::Result<
 }
 
 struct Importer<'a> {
-    site_labels: &'a BTreeSet<String>,
+    fleet: &'a Fleet,
     recordings: Recordings<'a>,
     rules: Vec<Rule>,
     notes: Vec<String>,
@@ -112,7 +121,7 @@ impl Importer<'_> {
         let annotations = renamed(&entry.annotations);
         let totals = threshold.value.totals();
         let mut own_tests = totals.iter().flat_map(|total| total.tests.difference(&threshold.tests));
-        if let Some(test) = own_tests.find(|test| self.site_labels.contains(&test.label)) {
+        if let Some(test) = own_tests.find(|test| self.fleet.site_labels.contains(&test.label)) {
             return Err(anyhow!("its sums select different sites by `{}`", test.label));
         }
         let mut waits = Vec::new();
@@ -131,8 +140,8 @@ impl Importer<'_> {
             labels,
             annotations: BTreeMap::new(),
         };
-        let site_labels = self.site_labels;
-        let check_alone = |rule: &Rule| check(&file::text([rule].into_iter(), site_labels));
+        let fleet = self.fleet;
+        let check_alone = |rule: &Rule| check(&file::text([rule].into_iter(), fleet));
         check_alone(&rule)?;
         if rule.name != alert {
             self.notes
@@ -171,7 +180,7 @@ impl Importer<'_> {
         );
         let comments =
             file::comment(&[head].iter().chain(&self.notes).cloned().collect::<Vec<_>>().join("\n"));
-        comments + "\n" + &file::text(self.rules.iter(), self.site_labels)
+        comments + "\n" + &file::text(self.rules.iter(), self.fleet)
     }
 }
 

@@ -8,8 +8,8 @@ use promql_parser::label::{MatchOp, Matcher};
 use promql_parser::parser::{self, BinaryExpr, Expr, LabelModifier, Offset, VectorSelector};
 
 use crate::Entry;
-use crate::fields::{Field, NAME, NO_LABEL, Number, as_read};
-use crate::formula::{Formula, Test, Total};
+use crate::fields::{BOUNDS, Field, NAME, NO_LABEL, Number, as_read};
+use crate::formula::{Formula, IfAbsent, Test, Total};
 
 /// Recording rules that use each other in a circle would never end.
 const MAX_RECORDINGS: usize = 64;
@@ -133,11 +133,13 @@ impl<'a> Translator<'a> {
         let absent = sides(&mut Self { are_series_absent: true, ..self.clone() })?;
         let present = sides(self)?;
         let condition = compared(present.clone())?;
-        // Series that are absent have the same sums as series that stand still.
+        // Series that are absent have the same sums as series that stand still, and fire only if none is needed.
+        let needs_series =
+            present.iter().flat_map(Formula::totals).any(|it| it.if_absent == IfAbsent::NoValue);
+        let fires_if_absent = !needs_series && condition.holds(&|_| None);
         ensure!(
             absent == present
-                || (absent.iter().all(is_constant)
-                    && compared(absent)?.holds(&|_| None) == condition.holds(&|_| None)),
+                || (absent.iter().all(is_constant) && compared(absent)?.holds(&|_| None) == fires_if_absent),
             "its `or vector(0)` tells series that are absent from series that stand still; put it after each sum instead"
         );
         Ok((condition, present.iter().any(is_constant)))
@@ -152,21 +154,29 @@ impl<'a> Translator<'a> {
             Expr::Aggregate(_) => Formula::Total(self.total(expr, around, false)?),
             Expr::VectorSelector(selector) => self.recorded(selector, around)?,
             Expr::Binary(it) if it.op.to_string() == "or" && bare(&it.rhs).to_string() == "vector(0)" => {
-                let formula = self.formula(&it.lhs, around)?;
-                // A sum over no series is 0 here anyway.
-                if self.are_series_absent && formula.at(&|_| None) != 0.0 {
-                    Formula::Number(0.0)
-                } else {
-                    formula
+                let mut formula = self.formula(&it.lhs, around)?;
+                // `vector(0)` has no labels, so it stands in for no group.
+                if self.by.as_ref().is_some_and(|by| !by.is_empty()) {
+                    return Ok(formula);
                 }
+                formula.replace_if_absent(IfAbsent::Outage, IfAbsent::Zero);
+                let is_zero = formula.at(&|_| None) == 0.0;
+                if is_zero && formula.totals().len() == 1 {
+                    formula.replace_if_absent(IfAbsent::NoValue, IfAbsent::Zero);
+                }
+                let is_zero_anyway =
+                    is_zero && formula.totals().iter().all(|it| it.if_absent == IfAbsent::Zero);
+                if self.are_series_absent && !is_zero_anyway { Formula::Number(0.0) } else { formula }
             }
             Expr::Binary(binary @ BinaryExpr { op, lhs, rhs, .. }) => {
                 let operator = op.to_string().parse().ok().filter(|it| "+-*/^".contains(*it));
                 let operator = operator.with_context(|| format!("`{op}` cannot be used inside a value"))?;
-                let formula =
-                    Formula::binary(self.formula(lhs, around)?, operator, self.formula(rhs, around)?);
+                let (left, mut right) = (self.formula(lhs, around)?, self.formula(rhs, around)?);
+                if operator == '/' {
+                    right.replace_if_absent(IfAbsent::Outage, IfAbsent::NoValue);
+                }
                 self.check_matching(binary)?;
-                formula
+                Formula::binary(left, operator, right)
             }
             Expr::Call(call) => {
                 let name = match (call.func.name, &call.args.args[..]) {
@@ -235,7 +245,16 @@ impl<'a> Translator<'a> {
             }
             _ => ([name].into(), None),
         };
-        Ok(Total { metrics, tests, field, is_rate: call.func.name == "rate", window: range.range, offset })
+        let if_absent = if offset.is_zero() { IfAbsent::Outage } else { IfAbsent::NoValue };
+        Ok(Total {
+            metrics,
+            tests,
+            field,
+            is_rate: call.func.name == "rate",
+            window: range.range,
+            offset,
+            if_absent,
+        })
     }
 
     fn recorded(&mut self, selector: &VectorSelector, around: &Around) -> anyhow::Result<Formula> {
@@ -288,7 +307,13 @@ fn compare(left: Formula, operator: &str, right: Formula) -> anyhow::Result<Cond
     let (value, side, limit) = match (left, right) {
         (value, Formula::Number(limit)) => (value, side, limit),
         (Formula::Number(limit), value) => (value, other_side, limit),
-        (left, right) => (Formula::binary(left, '-', right), side, 0.0),
+        (left, mut right) => {
+            // In `an hour ago > 2 * now`, it is still the past that the present is measured against.
+            if left.totals().iter().any(|total| total.offset.is_zero()) {
+                right.replace_if_absent(IfAbsent::Outage, IfAbsent::NoValue);
+            }
+            (Formula::binary(left, '-', right), side, 0.0)
+        }
     };
     Ok(Condition::Crosses { value, side, limit, is_strict })
 }
@@ -300,7 +325,7 @@ fn select(selector: &VectorSelector, around: &Around) -> anyhow::Result<(String,
     let (mut name, mut around) = (selector.name.clone(), around.clone());
     for matcher in &selector.matchers.matchers {
         if matcher.name != NAME {
-            around.tests.insert(test(matcher)?);
+            around.tests.extend(tests(matcher)?);
         } else if matcher.op == MatchOp::Equal {
             name = Some(matcher.value.clone());
         }
@@ -315,7 +340,7 @@ fn select(selector: &VectorSelector, around: &Around) -> anyhow::Result<(String,
     Ok((name.with_context(|| format!("`{selector}` does not name one metric"))?, around))
 }
 
-fn test(matcher: &Matcher) -> anyhow::Result<Test> {
+fn tests(matcher: &Matcher) -> anyhow::Result<Vec<Test>> {
     let Matcher { op, name: label, value } = matcher;
     let is_name = |c: char| c.is_ascii_alphanumeric() || c == '_';
     ensure!(label.chars().all(is_name), "the label `{label}` cannot be a field's name");
@@ -323,7 +348,13 @@ fn test(matcher: &Matcher) -> anyhow::Result<Test> {
         let bound = value.parse::<f64>().ok().filter(|bound| *op == MatchOp::Equal && bound.is_finite());
         let bound = bound.context("`le` must equal a finite bound; use the histogram's `_count` for all")?;
         let field = Number::Bound.field_for(bound);
-        return Ok(Test { label: label.clone(), text: format!("{field} <= {}", as_read(bound)), field });
+        // Only the series that have this very bound are selected. A record from a log has every bound.
+        let listed = bound.to_string().replace('.', "[.]");
+        let has_it = format!("{BOUNDS} =~ '(.* )?{listed}( .*)?|[(]none[)]'");
+        return Ok(vec![
+            Test { label: label.clone(), text: format!("{field} <= {}", as_read(bound)), field },
+            Test { label: label.clone(), text: has_it, field: Field::Label(BOUNDS.into()) },
+        ]);
     }
     let quote = ['\'', '"'].into_iter().find(|quote| !value.contains(*quote));
     let quote = quote.with_context(|| format!("the test of `{label}` has both kinds of quote"))?;
@@ -335,5 +366,5 @@ fn test(matcher: &Matcher) -> anyhow::Result<Test> {
         (false, true) => format!("{text} and {label} != '{NO_LABEL}'"),
         _ => text,
     };
-    Ok(Test { label: label.clone(), text, field: Field::Label(label.clone()) })
+    Ok(vec![Test { label: label.clone(), text, field: Field::Label(label.clone()) }])
 }

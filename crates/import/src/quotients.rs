@@ -3,21 +3,21 @@
 //! There `1 / 0` is infinite, and can fire, and `0 / 0` fails only its own comparison. In a rule either leaves the whole value
 //! undefined. Wherever that would change the verdict, the divisor is kept above zero.
 
-use crate::formula::Formula;
+use crate::formula::{Formula, tidy};
 use crate::promql::{Condition, Side};
 
 /// Far under any divisor but zero.
 const TINY: f64 = 1e-20;
 
-/// The same condition, in values that are defined whenever it holds, or `always`.
-pub fn defined(condition: &Condition, always: bool) -> Condition {
+/// The same condition, in values that are undefined only where it does not hold, and then only by a divisor that `may_vanish`.
+pub fn defined(condition: &Condition, may_vanish: &dyn Fn(&Formula) -> bool) -> Condition {
     let (value, side, limit, is_strict) = match condition {
         Condition::Crosses { value, side, limit, is_strict } => (value, *side, *limit, *is_strict),
         Condition::Either(a, b) => {
-            return Condition::Either(defined(a, true).into(), defined(b, true).into());
+            return Condition::Either(defined(a, &|_| false).into(), defined(b, &|_| false).into());
         }
         Condition::Both(a, b) => {
-            return Condition::Both(defined(a, always).into(), defined(b, always).into());
+            return Condition::Both(defined(a, may_vanish).into(), defined(b, may_vanish).into());
         }
     };
     let mut guards = Vec::new();
@@ -31,18 +31,19 @@ pub fn defined(condition: &Condition, always: bool) -> Condition {
         };
         let fires_if_infinite =
             fires_at(f64::INFINITY) || (!is_count(&dividend) && fires_at(f64::NEG_INFINITY));
-        // A divisor from the past is 0 for every new series, which PromQL does not match.
-        let is_past = divisor.totals().iter().all(|total| !total.offset.is_zero());
-        let is_needed = always || (!is_past && !is_part_of(&dividend, &divisor) && fires_if_infinite);
-        if !is_needed {
+        if may_vanish(&divisor) && (is_part_of(&dividend, &divisor) || !fires_if_infinite) {
             return Formula::binary(dividend, '/', divisor);
         }
-        if is_past {
-            guards.push(size(&divisor));
-        } else if fires_at(0.0) || quotient.totals().len() < value.totals().len() {
-            // `0 / 0` becomes 0, which must not fire.
-            guards.push(Formula::binary(size(&dividend), '+', size(&divisor)));
+        // `0 / 0` must not fire. If nothing else is in the value, it can be given a value that does not.
+        let is_alone = quotient.totals().len() == value.totals().len();
+        if let Some(calm) = [0.0, 1.0, 1e6].into_iter().find(|calm| is_alone && !fires_at(*calm)) {
+            let plus = |formula, more: f64| match more {
+                0.0 => formula,
+                _ => Formula::binary(formula, '+', Formula::Number(tidy(more))),
+            };
+            return Formula::binary(plus(dividend, calm * TINY), '/', plus(divisor, TINY));
         }
+        guards.push(Formula::binary(size(&dividend), '+', size(&divisor)));
         let divisor = match side {
             // A sum would take a value that is exactly at the limit under it.
             Side::Below if is_count(&divisor) => Formula::Call("max", vec![divisor, Formula::Number(TINY)]),
@@ -106,12 +107,7 @@ fn is_part_of(part: &Formula, whole: &Formula) -> bool {
         (Formula::Binary(left, '*', right), _) => is_part_of(left, whole) || is_part_of(right, whole),
         (Formula::Binary(left, '+' | '-', right), _) => is_part_of(left, whole) && is_part_of(right, whole),
         (_, Formula::Binary(left, '+', right)) => is_part_of(part, left) || is_part_of(part, right),
-        (Formula::Total(part), Formula::Total(whole)) => {
-            part.metrics.is_subset(&whole.metrics)
-                && part.tests.is_superset(&whole.tests)
-                && part.offset == whole.offset
-                && part.window <= whole.window
-        }
+        (Formula::Total(part), Formula::Total(whole)) => part.is_part_of(whole),
         _ => false,
     }
 }

@@ -1,11 +1,11 @@
 use std::collections::BTreeSet;
 
-use super::{Import, prometheus};
+use super::{Fleet, Import, prometheus};
 
 const GUIDE: &str = include_str!("../../../docs/guides/promql.md");
 
 fn import(yaml: &str) -> Import {
-    prometheus(yaml, &BTreeSet::from(["region".to_owned()])).unwrap()
+    prometheus(yaml, &Fleet { site_labels: BTreeSet::from(["region".to_owned()]), log_metric: None }).unwrap()
 }
 
 fn alerts<'a>(exprs: impl IntoIterator<Item = &'a str>) -> String {
@@ -39,7 +39,10 @@ fn comparisons_keep_their_meaning_at_the_limit() {
         ("2 >= sum(rate(r[10s]))", "rate(), below 2.05"),
         ("sum(rate(r[10s])) == 0", "rate(), below 0.05"),
         ("sum(rate(r{a='b'}[1m])) / sum(rate(r[1m])) >= 0.5", "mean(a == 'b'), above 0.4999999995"),
-        ("sum(rate(r[5m])) > 2 * sum(rate(r[5m] offset 1w))", "rate() - (2 * rate() offset 7d), above 0.0"),
+        (
+            "sum(rate(r[5m])) > 2 * sum(rate(r[5m] offset 1w))",
+            "min(rate() - (2 * rate() offset 7d), 0 + ((abs(lines() offset 7d) - 0.5) * 1000000000000)), above 0.0",
+        ),
         ("sum(rate(r[1m])) > 9 or sum(rate(r[1m])) < 1", "max(rate(), 9 - ((rate() - 1) * 9)), above 9.0"),
         (
             "sum by (c) (rate(r[1m])) > 1 and sum by (c) (rate(r{a='b'}[1m])) > 5",
@@ -53,11 +56,16 @@ fn comparisons_keep_their_meaning_at_the_limit() {
 #[test]
 fn histograms_and_several_metrics_are_translated() {
     for (expr, expected) in [
-        ("sum(rate(h_sum[5m])) / sum(rate(h_count[5m])) > 0.2", "mean(__mean__), above 0.2"),
-        ("sum(rate(h_bucket{le='0.5'}[5m])) / sum(rate(h_count[5m])) < 0.99", "mean(le <= 0.5), below 0.99"),
+        ("sum(rate(h_sum[5m])) / sum(rate(h_count[5m])) > 0.2", "mean(__mean__ + __mean_rest__), above 0.2"),
+        (
+            "sum(rate(h_bucket{le='0.5'}[5m])) / sum(rate(h_count[5m])) < 0.99",
+            "mean(__bounds__ =~ '(.* )?0[.]5( .*)?|[(]none[)]' and le <= 0.5), below 0.99",
+        ),
         (
             "sum(rate(e[5m])) / sum(rate(r[5m])) > 0.1 and sum(rate(r[5m])) > 4",
-            "min(rate(__name__ == 'e') / (rate(__name__ == 'r') + 1e-20), rate(__name__ == 'r') * 0.1 / 4), above 0.1",
+            "min(min(rate(__name__ == 'e') / (rate(__name__ in ['r', '(none)']) + 1e-20), \
+             0.1 + ((abs(lines(__name__ in ['r', '(none)'])) - 0.5) * 1000000000000)), \
+             rate(__name__ in ['r', '(none)']) * 0.1 / 4), above 0.1",
         ),
     ] {
         assert_eq!(translate(expr), expected, "{expr}");
@@ -144,18 +152,35 @@ groups:
 }
 
 #[test]
-#[should_panic(expected = "every rule needs new sums")]
-fn further_alerts_change_no_field_of_the_earlier_ones() {
-    let fields = |exprs: &[&str]| {
-        import(&alerts(exprs.iter().copied())).text.unwrap().parse::<toml::Table>().unwrap()["fields"].clone()
+fn further_alerts_change_neither_the_fields_nor_the_earlier_rules() {
+    let file = |exprs: &[&str], log_metric: Option<&str>| {
+        let fleet = Fleet { log_metric: log_metric.map(String::from), ..Fleet::default() };
+        let text = prometheus(&alerts(exprs.iter().copied()), &fleet).unwrap().text.unwrap();
+        text.parse::<toml::Table>().unwrap()
     };
-    let exprs = ["sum(rate(r[1m])) > 1", "sum(rate(e[1m])) > 1", "sum(rate(e[1m])) > 2"];
-    assert!(fields(&exprs[..1]) == fields(&exprs), "every rule needs new sums");
+    let exprs =
+        ["sum(rate(e[1m])) > 1", "sum(rate(g[1m])) > 1", "sum(rate(r[1m])) > 1", "sum(rate(r[1m])) > 2"];
+    assert_eq!(file(&exprs[..1], None)["fields"], file(&exprs, None)["fields"]);
+    assert_eq!(file(&exprs[..1], None)["rule"][0], file(&exprs[..3], None)["rule"][0]);
+    assert_eq!(file(&exprs[..2], None)["rule"][1], file(&exprs, None)["rule"][1]);
+    assert_eq!(file(&exprs[..1], None)["rule"][0], file(&exprs, Some("e"))["rule"][0]);
+}
+
+#[test]
+fn a_key_costs_no_traffic_for_the_test_that_its_series_are_there() {
+    let [now, then] = ["", " offset 1h"].map(|offset| format!("sum by (c) (rate(r[5m]{offset}))"));
+    for expr in [format!("{now} > 2 * {then}"), format!("{now} / {then} > 2"), format!("{now} == 0")] {
+        let rules = safezone_rules::RuleSet::parse(&import(&alerts([&*expr])).text.unwrap()).unwrap();
+        let rule = &rules.rules()[0];
+        assert!(rule.counts_lines() && rule.condition.key_zones().is_some(), "{expr}");
+        let steady = vec![100; rule.condition.dims()];
+        assert!(rule.condition.default_zone().is_none_or(|zone| zone.margin(0.0, &steady) > 0.0), "{expr}");
+    }
 }
 
 #[test]
 fn a_file_with_no_alerts_or_a_misspelt_setting_is_refused() {
-    let error = |yaml| prometheus(yaml, &BTreeSet::new()).unwrap_err().to_string();
+    let error = |yaml| prometheus(yaml, &Fleet::default()).unwrap_err().to_string();
     assert_eq!(error("scrape_configs: []"), "it has no alert under `groups`");
     assert!(error("groups: [{ rules: [{ alert: A, expr: a, fro: 1m }] }]").contains("fro"));
 }

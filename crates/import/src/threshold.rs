@@ -6,7 +6,8 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 
 use crate::fields::{Number, as_read};
-use crate::formula::{Formula, Shared, Test, Total, tidy};
+use crate::formula::{Formula, IfAbsent, Shared, Test, Total, tidy};
+use crate::presence::required;
 use crate::promql::{Condition, Side};
 use crate::quotients::defined;
 
@@ -20,6 +21,7 @@ pub struct Threshold {
     pub value: Formula,
     pub side: Side,
     pub limit: f64,
+    is_strictly_below: bool,
     pub min_records: Option<u64>,
     /// Those of any total.
     pub metrics: BTreeSet<String>,
@@ -45,19 +47,30 @@ impl Threshold {
         let mut tests = totals[0].tests.clone();
         tests.retain(|test| totals.iter().all(|total| total.tests.contains(test)));
 
-        let shared = Shared { metrics: &metrics, tests: &tests, window, limit: all.limit };
+        let shared = Shared {
+            metrics: &metrics,
+            tests: &tests,
+            window,
+            limit: all.limit,
+            is_strictly_below: false,
+            log_metric: "",
+        };
         let has_offset = totals.iter().any(|total| !total.offset.is_zero());
         let guarded = guard(condition, &shared).filter(|_| !has_offset);
         let has_quantile = totals.iter().any(|total| total.field == Some(Number::Observed));
         // A group with too few records or no value is SAFE, but a rule without groups would be UNCERTAIN.
-        let (Limited { value, side, limit }, min_records) = match guarded {
+        let is_guarded = matches!(condition, Condition::Both(..));
+        // A group that fires goes on while it has no value, unless that is for want of records.
+        let may_vanish = |divisor: &Formula| match is_grouped {
+            true => matches!(divisor, Formula::Total(total) if total.term(&shared).is_none()),
+            false => !is_guarded,
+        };
+        let exact = |condition| defined(&required(condition), &may_vanish);
+        let (Limited { mut value, side, limit }, min_records) = match guarded {
             Some((rest, records)) if is_grouped || has_quantile => {
-                (join(&defined(rest, false), keeps_value), Some(records))
+                (join(&exact(rest), keeps_value), Some(records))
             }
-            _ => {
-                let is_guarded = !is_grouped && matches!(condition, Condition::Both(..));
-                (join(&defined(condition, is_guarded), keeps_value || guarded.is_some()), None)
-            }
+            _ => (join(&exact(condition), keeps_value || guarded.is_some()), None),
         };
         ensure!(limit.is_finite(), "its limit is not a number");
         let quantiles = value.totals().iter().filter(|it| it.field == Some(Number::Observed)).count();
@@ -66,12 +79,29 @@ impl Threshold {
                 || matches!(&value, Formula::Quantile(_, it) if it.tests == tests && it.metrics == metrics),
             "a quantile cannot be combined with other values, except with the least count of the same series"
         );
-        Ok(Self { value, side, limit, min_records, metrics, tests, window })
+        // Series that stand still have a key only in a rule that counts lines.
+        if is_grouped && !value.has_lines() && condition.holds(&|_| None) {
+            let all = Total {
+                metrics: metrics.clone(),
+                tests: tests.clone(),
+                field: None,
+                is_rate: false,
+                window,
+                offset: Duration::ZERO,
+                if_absent: IfAbsent::Zero,
+            };
+            value =
+                Formula::binary(value, '+', Formula::binary(Formula::Number(0.0), '*', Formula::Lines(all)));
+        }
+        let compared = guarded.map_or(condition, |(rest, _)| rest);
+        let is_strictly_below =
+            matches!(compared, Condition::Crosses { side: Side::Below, is_strict: true, .. });
+        Ok(Self { value, side, limit, is_strictly_below, min_records, metrics, tests, window })
     }
 
-    pub fn spell_value(&self) -> String {
-        let Self { metrics, tests, window, limit, .. } = self;
-        self.value.spell(&Shared { metrics, tests, window: *window, limit: *limit })
+    pub fn spell_value(&self, log_metric: &str) -> String {
+        let Self { ref metrics, ref tests, window, limit, is_strictly_below, .. } = *self;
+        self.value.spell(&Shared { metrics, tests, window, limit, is_strictly_below, log_metric })
     }
 }
 
@@ -105,6 +135,9 @@ fn join(condition: &Condition, keeps_value: bool) -> Limited {
     let Limited { value, side, limit } = first;
     // The second value is moved so that it crosses the first one's limit just when it crosses its own.
     let (number, is_alike) = (Formula::Number, second.side == side);
+    // A test that series are present says nothing of the value, and must not show in it.
+    let is_presence = second.value.totals().is_empty();
+    let keeps_value = keeps_value || is_presence;
     let moved = match second.limit {
         own if is_alike && !keeps_value && own == limit => second.value,
         own if is_alike && !keeps_value && own > 0.0 && limit > 0.0 => {
@@ -115,7 +148,7 @@ fn join(condition: &Condition, keeps_value: bool) -> Limited {
             let excess =
                 if own == 0.0 { second.value } else { Formula::binary(second.value, '-', number(own)) };
             let steepness = if keeps_value { STEEP } else { 1.0 };
-            let scale = if own == 0.0 || limit == 0.0 {
+            let scale = if own == 0.0 || limit == 0.0 || is_presence {
                 STEEP_FROM_ZERO
             } else {
                 tidy(steepness * (limit / own).abs())

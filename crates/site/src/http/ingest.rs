@@ -55,6 +55,9 @@ pub struct Answer {
     /// in the rules' shortest window.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub longest_interval_ms: Option<u32>,
+    /// With `source`: whether a rule has `lines`, and so a use for records of the weight 0.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub counts_lines: bool,
 }
 
 impl Answer {
@@ -72,6 +75,7 @@ impl Answer {
             position,
             errors,
             longest_interval_ms: None,
+            counts_lines: false,
         }
     }
 }
@@ -222,6 +226,7 @@ impl Api {
         let first_attempt_age_ms = retries::first_attempt_age_ms(&head.headers)?;
         let source = self.source_of(&head.uri)?;
         let longest_interval_ms = source.as_ref().map(|source| source.longest_interval_ms);
+        let counts_lines = source.as_ref().is_some_and(|source| source.counts_lines);
         let upload = Upload {
             format,
             encoding,
@@ -250,7 +255,7 @@ impl Api {
                     }
                     return Ok((
                         format,
-                        Answer { longest_interval_ms, ..Answer::new(log, receipt, problems) },
+                        Answer { longest_interval_ms, counts_lines, ..Answer::new(log, receipt, problems) },
                     ));
                 }
                 Err(Refusal::RulesChanged) => {}

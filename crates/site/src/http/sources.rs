@@ -52,6 +52,8 @@ pub struct Source {
     pub is_backlog: bool,
     /// How often it should send, at the least.
     pub longest_interval_ms: u32,
+    /// Whether any rule does.
+    pub counts_lines: bool,
 }
 
 impl Api {
@@ -78,6 +80,7 @@ impl Api {
             age_ms,
             is_backlog,
             longest_interval_ms: sources::longest_interval_ms(shortest_ms),
+            counts_lines: self.decoders().rules.rules().iter().any(|rule| rule.counts_lines()),
         }))
     }
 

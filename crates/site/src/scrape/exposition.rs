@@ -24,8 +24,14 @@ pub struct Reading {
 /// The series of one metric.
 pub type Readings = HashMap<Labels, Reading>;
 
-/// The wanted metrics that a page declares or has a series of, each under the name that its series have in common.
-pub type Page = BTreeMap<String, Readings>;
+/// What matters of one page.
+#[derive(Debug)]
+pub struct Page {
+    /// The wanted metrics that it declares or has a series of, each under the name that its series have in common.
+    pub(super) metrics: BTreeMap<String, Readings>,
+    /// How many of its series say that the exporter cannot reach what it exports, as `nginx_up 0` does.
+    pub(super) failures: usize,
+}
 
 const PARTS: [&str; 3] = ["_bucket", "_count", "_sum"];
 
@@ -45,9 +51,20 @@ fn series_name(line: &str) -> &str {
     line.trim_start().split(['{', ' ', '\t']).next().unwrap_or_default()
 }
 
+/// By convention that is `NAME_up` with no labels, or a series for each of the exporter's collectors.
+fn tells_of_failure(line: &str) -> bool {
+    let name = series_name(line);
+    let rest = match name.rsplit('_').next() {
+        Some("up") => &line[name.len()..],
+        _ if name.ends_with("_collector_success") => line.rsplit('}').next().unwrap_or_default(),
+        _ => return false,
+    };
+    rest.split_whitespace().next().and_then(|value| value.parse().ok()) == Some(0.0)
+}
+
 /// The wanted metrics that a page has nothing of.
 pub fn lacking<'a>(page: &Page, metrics: &'a [String]) -> Vec<&'a str> {
-    metrics.iter().map(String::as_str).filter(|metric| !page.contains_key(family(metric))).collect()
+    metrics.iter().map(String::as_str).filter(|metric| !page.metrics.contains_key(family(metric))).collect()
 }
 
 /// Reads a page. Of a series that it repeats the first line counts, as in Prometheus.
@@ -56,7 +73,7 @@ pub fn read(text: &str, metrics: &[String]) -> anyhow::Result<Page> {
     let families = metrics.iter().map(|metric| family(metric));
     let unmatched =
         Vec::from_iter(families.filter(|it| text.lines().all(|line| family(series_name(line)) != *it)));
-    let mut kinds = HashMap::new();
+    let (mut kinds, mut failures) = (HashMap::new(), 0);
     for (number, line) in (1..).zip(text.lines()) {
         let line = line.trim();
         if let Some(comment) = line.strip_prefix('#') {
@@ -72,6 +89,7 @@ pub fn read(text: &str, metrics: &[String]) -> anyhow::Result<Page> {
             }
             continue;
         }
+        failures += usize::from(tells_of_failure(line));
         let name = series_name(line);
         let Some(metric) = metric_of(name, metrics, &unmatched) else { continue };
         let kind = kinds.get(name).copied();
@@ -114,7 +132,8 @@ pub fn read(text: &str, metrics: &[String]) -> anyhow::Result<Page> {
     let readings = |parts: HashMap<Labels, Parts>| {
         parts.into_iter().flat_map(|(labels, parts)| parts.readings(labels)).collect()
     };
-    Ok(page.into_iter().map(|(metric, parts)| (metric.into(), readings(parts))).collect())
+    let metrics = page.into_iter().map(|(metric, parts)| (metric.into(), readings(parts))).collect();
+    Ok(Page { metrics, failures })
 }
 
 /// The series that differ only in the end of their name, and in `le`.

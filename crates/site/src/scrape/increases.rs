@@ -3,6 +3,7 @@
 use std::collections::HashMap;
 use std::time::{Duration, Instant};
 
+use safezone_rules::Decimal;
 use serde::Serialize;
 
 use super::exposition::{Labels, NAME, Reading, Readings};
@@ -12,10 +13,13 @@ const MEMORY: Duration = Duration::from_secs(6 * 3600);
 /// A bucket's observations go in turn to its eight slices, in an order that spreads any few of them.
 const SLICES: [u8; 8] = [3, 7, 1, 5, 0, 4, 2, 6];
 const MAX_PIECES: u64 = 1 << 12;
+/// Imported rules read a mean with so many decimals, and the rest of it apart.
+const MEAN_DECIMALS: u8 = 6;
 
-/// One increase.
+/// One increase. With the weight 0, it only says that its series is there.
 #[derive(Debug, PartialEq, Serialize)]
 pub struct Record<'a> {
+    /// Those of its series.
     #[serde(flatten)]
     pub labels: &'a Labels,
     /// How many records it counts as.
@@ -33,6 +37,12 @@ pub struct Record<'a> {
     /// The mean of what its series has observed since the last scrape. It is 1 for a counter whose name ends in `_sum`.
     #[serde(rename = "__mean__", skip_serializing_if = "Option::is_none")]
     pub mean: Option<f64>,
+    /// What rounding to six decimals takes off that mean, if anything.
+    #[serde(rename = "__mean_rest__", skip_serializing_if = "Option::is_none")]
+    pub mean_rest: Option<f64>,
+    /// The bounds of its series' buckets, with spaces between them.
+    #[serde(rename = "__bounds__", skip_serializing_if = "str::is_empty")]
+    pub bounds: &'a str,
 }
 
 #[derive(Debug)]
@@ -57,12 +67,14 @@ impl Counters {
     }
 
     /// Gives `send` what has been counted since the last readings. A series that has appeared or was reset counts from 0.
-    /// Nothing counts of readings that are `of_unknown_past`.
+    /// Nothing counts of readings that are `of_unknown_past`. With `names_all`, each series gives a record of its lowest
+    /// bucket, which passes a test of any of its bounds, even if that has not risen.
     pub fn update(
         &mut self,
         now: Instant,
         readings: Readings,
         of_unknown_past: bool,
+        names_all: bool,
         mut send: impl FnMut(Record),
     ) {
         for (labels, reading) in readings {
@@ -80,11 +92,28 @@ impl Counters {
             if count > 0.0 || of_unknown_past {
                 sum = reading.sum.unwrap_or(0.0);
             }
+            let mean_rest = mean.and_then(rest_of);
+            let bounds = if count > 0.0 || names_all { reading.listed_bounds() } else { String::new() };
             for (bucket, (&from, &to)) in sent.iter().zip(&totals).enumerate() {
                 let highest = reading.highest_under(bucket);
-                for (weight, le, observed) in reading.increases(bucket, from, to) {
+                let mut increases = reading.increases(bucket, from, to);
+                if names_all && bucket == 0 && from == to {
+                    increases.truncate(1);
+                } else {
+                    increases.retain(|(weight, ..)| *weight > 0);
+                }
+                for (weight, le, observed) in increases {
                     pieces(weight).for_each(|weight| {
-                        send(Record { labels: &labels, weight, le, observed, highest, mean })
+                        send(Record {
+                            labels: &labels,
+                            weight,
+                            le,
+                            observed,
+                            highest,
+                            mean,
+                            mean_rest,
+                            bounds: &bounds,
+                        })
                     });
                 }
             }
@@ -98,6 +127,11 @@ impl Counters {
         }
         self.0.retain(|_, series| now.duration_since(series.seen) < MEMORY);
     }
+}
+
+fn rest_of(mean: f64) -> Option<f64> {
+    let rounded = Decimal::round(mean.to_string().as_bytes(), MEAN_DECIMALS).ok()?;
+    Some(mean - rounded.to_string().parse::<f64>().ok()?).filter(|rest| *rest != 0.0)
 }
 
 /// A weight in pieces that a site takes. Of one that would need very many, the last is too heavy, and is counted as rejected.
@@ -119,6 +153,10 @@ impl Reading {
 
     fn bounds(&self) -> impl Iterator<Item = f64> {
         self.buckets.iter().map(|(bound, _)| *bound).chain(self.buckets.is_empty().then_some(f64::INFINITY))
+    }
+
+    fn listed_bounds(&self) -> String {
+        Vec::from_iter(self.buckets.iter().map(|(bound, _)| bound.to_string())).join(" ")
     }
 
     fn highest_under(&self, bucket: usize) -> Option<f64> {
@@ -160,7 +198,7 @@ impl Reading {
     /// The weight, `le` and observed value of each record that takes a bucket from one total to another.
     fn increases(&self, bucket: usize, from: u64, to: u64) -> Vec<(u64, Option<f64>, Option<f64>)> {
         let lower = bucket.checked_sub(1).map(|under| self.buckets[under].0);
-        let mut records = match (self.buckets.get(bucket).map(|(bound, _)| *bound), lower) {
+        match (self.buckets.get(bucket).map(|(bound, _)| *bound), lower) {
             (None, _) => vec![(to - from, None, None)],
             (Some(f64::INFINITY), lower) => {
                 let beyond = lower.map(|highest| highest + highest.abs().max(1.0));
@@ -175,8 +213,6 @@ impl Reading {
                 };
                 (0..).zip(SLICES).map(of_slice).collect()
             }
-        };
-        records.retain(|(weight, ..)| *weight > 0);
-        records
+        }
     }
 }

@@ -1,13 +1,15 @@
 //! Which of the wanted metrics can be seen, and since when each has been counting unseen.
 
 use std::collections::BTreeMap;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use super::exposition::{Page, Readings};
 use super::increases::{Counters, Record};
 
 /// A metric that appears with over this many times what the others have just gained was hidden, and is not new.
 const LONG_PAST: f64 = 1000.0;
+/// A metric that an exporter has lacked for this long, while it served others, is new whatever its size.
+const LONGEST_HIDING: Duration = Duration::from_secs(600);
 
 #[derive(Debug)]
 struct Metric {
@@ -20,6 +22,8 @@ struct Metric {
     /// Whether it is off the page for want of anything to count. Many exporters print a metric only once it has counted
     /// since they started, or drop one that is idle.
     is_idle: bool,
+    /// How many failures the last page that had it told of.
+    failures: usize,
 }
 
 impl Metric {
@@ -28,10 +32,11 @@ impl Metric {
         &mut self,
         now: Instant,
         readings: Readings,
+        names_all: bool,
         mut send: impl FnMut(Option<Instant>, Record),
     ) -> u64 {
         let mut gained = 0_u64;
-        self.counters.update(now, readings, false, |record| {
+        self.counters.update(now, readings, false, names_all, |record| {
             gained = gained.saturating_add(record.weight);
             send(Some(self.read), record);
         });
@@ -47,40 +52,61 @@ impl Metric {
 #[derive(Debug, Default)]
 pub struct Metrics {
     known: BTreeMap<String, Metric>,
-    has_read_a_page: bool,
+    /// How many failures the last page told of, once there has been one.
+    failures: Option<usize>,
+    /// When a page first had any of them.
+    first_read: Option<Instant>,
+    /// After how long a series that stands still is named again, if it is to be named at all.
+    pub naming_interval: Option<Duration>,
+    named: Option<Instant>,
 }
 
 impl Metrics {
-    /// Gives `send` each increase, with the time since which it has gathered.
-    pub fn update(&mut self, now: Instant, mut page: Page, mut send: impl FnMut(Option<Instant>, Record)) {
-        let last_read = self.last_read();
+    /// Gives `send` each increase, with the time since which it has gathered. True if it has left out a count that may be new.
+    pub fn update(
+        &mut self,
+        now: Instant,
+        page: Page,
+        mut send: impl FnMut(Option<Instant>, Record),
+    ) -> bool {
+        let (Page { metrics: mut page, failures }, last_read) = (page, self.last_read());
+        let names_all =
+            self.naming_interval.is_some_and(|it| self.named.is_none_or(|named| now >= named + it));
+        self.named = if names_all { Some(now) } else { self.named };
         let has_restarted = page
             .iter()
             .any(|(name, it)| self.known.get(name).is_some_and(|known| known.counters.has_reset(it)));
         let (is_empty, mut gained) = (page.is_empty(), 0_u64);
         for (name, metric) in &mut self.known {
+            let may_be_idle = has_restarted || metric.pause > metric.longest_pause;
             if let Some(readings) = page.remove(name) {
-                gained = gained.saturating_add(metric.update(now, readings, &mut send));
-            } else if !is_empty && (has_restarted || metric.is_idle || metric.pause > metric.longest_pause) {
+                gained = gained.saturating_add(metric.update(now, readings, names_all, &mut send));
+                metric.failures = failures;
+            } else if !is_empty && (metric.is_idle || may_be_idle && failures <= metric.failures) {
                 (metric.read, metric.is_idle) = (now, true);
             }
         }
+        let was_hidden = self.failures.replace(failures).is_none_or(|earlier| failures < earlier);
+        let has_long_lacked = self.first_read.is_some_and(|first| now >= first + LONGEST_HIDING);
+        let mut is_unsure = false;
         for (name, readings) in page {
             let count: f64 = readings.values().map(|reading| reading.count).sum();
-            let is_new = self.has_read_a_page && count <= LONG_PAST * gained.max(1) as f64;
-            if self.has_read_a_page && !is_new {
+            let is_new = !was_hidden && (has_long_lacked || count <= LONG_PAST * gained.max(1) as f64);
+            if !was_hidden && !is_new {
                 tracing::warn!(
                     metric = name,
                     count,
-                    "a metric has appeared with a long past, and counts from here"
+                    "a metric has appeared with what seems a long past, and counts from here"
                 );
+                is_unsure = true;
             }
             let mut counters = Counters::default();
-            counters.update(now, readings, !is_new, |record| send(last_read, record));
-            self.known
-                .insert(name, Metric { counters, read: now, pause: 0, longest_pause: 0, is_idle: false });
+            counters.update(now, readings, !is_new, names_all, |record| send(last_read, record));
+            let metric = Metric { counters, read: now, pause: 0, longest_pause: 0, is_idle: false, failures };
+            self.known.insert(name, metric);
+            self.first_read.get_or_insert(now);
         }
-        self.has_read_a_page = true;
+        is_unsure
     }
 
     /// When a page last had any of them.

@@ -21,11 +21,13 @@ use safezone_net::{Client, ClientArgs};
 use tokio::time::{sleep_until, timeout};
 use xxhash_rust::xxh3::xxh3_64;
 
-use self::exposition::{Labels, Page};
-use self::metrics::Metrics;
+use self::exposition::Labels;
+pub use self::exposition::{Page, read};
+pub use self::increases::Record;
+pub use self::metrics::Metrics;
 use crate::Answer;
 use crate::sources::{MAX_NAME_BYTES, Notice, State};
-use crate::tail::{Batch, Delivery, deliver};
+use crate::tail::{Batch, Delivery, deliver, report_gap};
 
 const SCRAPE_TIMEOUT: Duration = Duration::from_secs(10);
 const MAX_PAGE_BYTES: usize = 512 << 20;
@@ -156,7 +158,7 @@ impl<'a> Scraper<'a> {
 
     async fn step(&mut self) -> anyhow::Result<()> {
         let began = Instant::now();
-        let page = match self.fetch().await {
+        let mut page = match self.fetch().await {
             Ok(page) => page,
             Err(error) => {
                 self.complain(Some(format!("{error:#}")));
@@ -169,11 +171,10 @@ impl<'a> Scraper<'a> {
         self.complain((!lacking.is_empty()).then(|| format!("the page has no {}", lacking.join(" or "))));
         let with_target =
             |(labels, reading)| (target::label(labels, &self.target_labels, self.args.honor_labels), reading);
-        let page =
-            page.into_iter().map(|(name, it)| (name, it.into_iter().map(with_target).collect())).collect();
+        page.metrics.values_mut().for_each(|it| *it = it.drain().map(with_target).collect());
         // The site judges a batch by its age, so what has gathered for longer goes in a batch of its own.
         let mut batches = BTreeMap::from([(self.metrics.last_read(), Vec::new())]);
-        self.metrics.update(now, page, |since, record| {
+        let is_unsure = self.metrics.update(now, page, |since, record| {
             let lines = batches.entry(since).or_default();
             serde_json::to_writer(&mut *lines, &record).expect("a record is a map with strings for keys");
             lines.push(b'\n');
@@ -181,6 +182,9 @@ impl<'a> Scraper<'a> {
         let state = if self.metrics.are_all_seen(now) { State::Up } else { State::Down };
         for (since, lines) in batches.into_iter().rev() {
             self.send(state, since, lines).await?;
+        }
+        if is_unsure {
+            report_gap(&self.site, Duration::from_millis(self.every_ms.into())).await?;
         }
         Ok(())
     }
@@ -225,6 +229,9 @@ impl<'a> Scraper<'a> {
             Delivery::Done(answers) => {
                 if let Some(longest_ms) = answers.iter().find_map(|it| it.longest_interval_ms) {
                     let interval_ms = self.args.every.min(longest_ms);
+                    let is_wanted = answers.iter().any(|it| it.counts_lines);
+                    self.metrics.naming_interval =
+                        is_wanted.then(|| Duration::from_millis((longest_ms - interval_ms).into()));
                     if std::mem::replace(&mut self.interval_ms, interval_ms) != interval_ms {
                         tracing::info!(
                             interval_ms,

@@ -9,6 +9,7 @@ use super::target;
 /// Reads a page a second. Gives whether all was seen of each, and its records, which have their `age` in seconds.
 fn play(wanted: &str, pages: &[&str]) -> Vec<(bool, Vec<Value>)> {
     let (mut metrics, start) = (Metrics::default(), Instant::now());
+    metrics.naming_interval = Some(Duration::from_secs(10));
     let wanted = Vec::from_iter(wanted.split(' ').map(String::from));
     let step = |(second, page): (u64, &&str)| {
         let (mut records, now) = (Vec::new(), start + Duration::from_secs(second));
@@ -168,6 +169,30 @@ fn an_idle_metric_that_its_exporter_drops_is_no_gap() {
 }
 
 #[test]
+fn an_exporters_word_that_it_has_failed_counts_for_more_than_a_metrics_size_or_pace() {
+    for sign in ["nginx_up", "node_scrape_collector_success{collector=\"e\"}"] {
+        assert_eq!(
+            weights("r e", &[&format!("r 1\n{sign} 0"), &format!("r 1\ne 40\n{sign} 1"), "r 1\ne 42"]),
+            [0, 2]
+        );
+        let hidden = play("e r", &["e 9\nr 1", "e 9\nr 2", &format!("r 3\n{sign} 0"), "e 9\nr 4"]);
+        assert_eq!(Vec::from_iter(hidden.iter().map(|(is_seen, _)| *is_seen)), [true, true, false, true]);
+    }
+}
+
+#[test]
+fn a_huge_first_burst_counts_or_is_a_gap() {
+    for (seconds, expected) in [(5, (0, true)), (600, (5_000_000, false))] {
+        let (mut metrics, start, mut counted) = (Metrics::default(), Instant::now(), 0);
+        let page = |text| read(text, &["r".into(), "e".into()]).unwrap();
+        assert!(!metrics.update(start, page("r 1e9"), |_, _| {}));
+        let later = start + Duration::from_secs(seconds);
+        let is_gap = metrics.update(later, page("r 1e9\ne 5e6"), |_, record| counted += record.weight);
+        assert_eq!((counted, is_gap), expected);
+    }
+}
+
+#[test]
 fn a_name_that_has_series_of_its_own_does_not_stand_for_a_total() {
     assert_eq!(weights("r", &["r_total 1\nr_count 1", "r_total 5\nr_count 5"]), [4]);
 }
@@ -188,7 +213,6 @@ fn a_bucket_that_comes_or_goes_counts_nothing_again() {
 }
 
 #[test]
-#[should_panic(expected = "the site never learns of its key")]
 fn a_series_that_stands_still_is_made_known() {
     let mut records = play("r", &["r{a=\"x\"} 700"; 21]).into_iter().flat_map(|(_, records)| records);
     assert!(records.any(|it| it["a"] == "x"), "the site never learns of its key");

@@ -24,8 +24,8 @@ use safezone_ingest::{LogFormat, Problem};
 use safezone_net::ClientArgs;
 use tokio::time::sleep;
 
-pub(crate) use self::deliver::{Delivery, deliver};
-use self::deliver::{path_for, report_gap};
+use self::deliver::path_for;
+pub(crate) use self::deliver::{Delivery, deliver, report_gap};
 pub(crate) use self::follower::Batch;
 use self::follower::Follower;
 use crate::{Answer, files};

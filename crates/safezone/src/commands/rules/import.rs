@@ -21,11 +21,17 @@ enum System {
         /// A label that belongs to sites and not to their series, such as region. Give it once for each
         #[arg(long = "site-label", value_name = "NAME")]
         site_labels: Vec<String>,
+        /// The metric that a record with no __name__, as from a log, counts as [default: the one that the alerts use most]
+        #[arg(long, value_name = "NAME")]
+        log_metric: Option<String>,
     },
 }
 
-pub fn run(Args { system: System::Prometheus { file, site_labels } }: Args) -> anyhow::Result<()> {
-    let import = safezone_import::prometheus(&crate::files::read(&file)?, &site_labels.into_iter().collect());
+pub fn run(
+    Args { system: System::Prometheus { file, site_labels, log_metric } }: Args,
+) -> anyhow::Result<()> {
+    let fleet = safezone_import::Fleet { site_labels: site_labels.into_iter().collect(), log_metric };
+    let import = safezone_import::prometheus(&crate::files::read(&file)?, &fleet);
     let import = import.with_context(|| format!("cannot import {}", file.display()))?;
     import.notes.iter().for_each(|note| eprintln!("{note}"));
     let text = import.text.with_context(|| format!("no alert of {} can be translated", file.display()))?;
