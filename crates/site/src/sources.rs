@@ -8,6 +8,7 @@ use std::path::Path;
 use safezone_protocol::{Caveat, Gap, Gaps, TICK_MS, Tick};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::files;
 
@@ -25,6 +26,8 @@ const BATCHES_IN_A_WINDOW: u64 = 50;
 const SHORTEST_INTERVAL_MS: u64 = 1_000;
 const MAX_SOURCES: usize = 65_536;
 pub const MAX_NAME_BYTES: usize = 256;
+/// Further words of [`Notice::reads`] are ignored.
+pub const MAX_READS: usize = 128;
 
 /// What a batch says of its source.
 #[derive(Clone, Debug, Serialize, Deserialize, IntoParams)]
@@ -43,6 +46,13 @@ pub struct Notice {
     pub age_ms: Option<u64>,
     /// In place of `age_ms`: the Unix time since which it has gathered. The shipper's clock must then be right.
     pub since_ms: Option<u64>,
+    /// With `source`, as it starts: words that stand for what it reads. A new source replaces the latest that gave one of the same.
+    pub reads: Option<String>,
+}
+
+/// This machine's name, with which a source's begins.
+pub fn host_name() -> String {
+    rustix::system::uname().nodename().to_string_lossy().into_owned()
 }
 
 /// How a source is.
@@ -88,6 +98,9 @@ struct Source {
     #[serde(skip)]
     heard: Option<Tick>,
     patience_ticks: u64,
+    /// A hash of each word of [`Notice::reads`].
+    #[serde(default)]
+    reads: Vec<u64>,
 }
 
 fn gap(from: Tick, through: Tick) -> Gap {
@@ -151,20 +164,29 @@ impl Sources {
         self.by_name.len() < MAX_SOURCES || self.by_name.contains_key(name)
     }
 
-    /// A `scrape` that restarts with other metrics has a new name. It takes the place of the stopped one, and its gap.
-    fn replace_stopped(&mut self, name: &str) {
-        let Some(own) = origin(name).filter(|_| !self.by_name.contains_key(name)) else { return };
-        let is_former =
-            |name: &String, it: &mut Source| it.state == State::Stopping && origin(name) == Some(own);
-        let Some((former, source)) = self.by_name.extract_if(.., is_former).next() else { return };
-        tracing::info!(source = name, former, "a source has replaced one that was stopped");
+    /// A shipper that restarts with other metrics, or on a renamed host, has a new name. It takes the place, and the gap, of
+    /// one that read some of the same, or else of a stopped `scrape` of its exporter. If that one lives, it is soon heard again.
+    fn replace_former(&mut self, name: &str, reads: &[u64]) {
+        if self.by_name.contains_key(name) {
+            return;
+        }
+        let alike = self.by_name.iter().filter(|(_, it)| it.reads.iter().any(|word| reads.contains(word)));
+        let is_stopped = |(former, it): &(&String, &Source)| {
+            it.state == State::Stopping && origin(name).is_some() && origin(former) == origin(name)
+        };
+        let former = alike.max_by_key(|(_, it)| it.covered).or_else(|| self.by_name.iter().find(is_stopped));
+        let Some(former) = former.map(|(former, _)| former.clone()) else { return };
+        let Some(source) = self.by_name.remove(&former) else { return };
+        tracing::info!(source = name, former, "a source has replaced another");
         self.by_name.insert(name.into(), source);
         self.has_news = true;
     }
 
     /// Notes a batch that is durable, and gives the stretch whose input will now never come.
     pub fn hear(&mut self, tick: Tick, notice: Notice, age_ms: Option<u64>, is_backlog: bool) -> Option<Gap> {
-        self.replace_stopped(&notice.source);
+        let words = notice.reads.iter().flat_map(|it| it.split_whitespace()).take(MAX_READS);
+        let reads = Vec::from_iter(words.map(|word| xxh3_64(word.as_bytes())));
+        self.replace_former(&notice.source, &reads);
         let known = self.by_name.get(&notice.source);
         if notice.state == State::Down && known.is_none_or(|it| it.state != State::Down) {
             tracing::warn!(source = notice.source, "a source is down, so this site's rules are not SAFE");
@@ -178,8 +200,9 @@ impl Sources {
             covered: down_since.or(since).filter(|_| !is_up).unwrap_or(tick),
             heard: Some(tick),
             patience_ticks: notice.patience_ms() / TICK_MS,
+            reads: known.filter(|_| reads.is_empty()).map_or(reads, |it| it.reads.clone()),
         };
-        self.has_news |= known.is_none_or(|it| it.state != source.state);
+        self.has_news |= known.is_none_or(|it| it.state != source.state || it.reads != source.reads);
         self.by_name.insert(notice.source, source);
         since.filter(|_| is_up && (is_backlog || age_ms.is_none())).map(|since| gap(since, tick))
     }
@@ -216,7 +239,7 @@ mod tests {
     use super::*;
 
     fn notice(state: State) -> Notice {
-        Notice { source: "a".into(), every_ms: 1_000, state, age_ms: None, since_ms: None }
+        Notice { source: "a".into(), every_ms: 1_000, state, age_ms: None, since_ms: None, reads: None }
     }
 
     /// The first tick of the gap at `tick`, and whether it grows.
@@ -298,6 +321,24 @@ mod tests {
             let missed = sources.hear(Tick(120), named(next, State::Up), None, false);
             assert_eq!(!sources.states().contains_key("edge web:80 a1"), is_replaced, "{state:?}, {next}");
             assert!(!is_replaced || missed == Some(gap(Tick(100), Tick(120))));
+        }
+    }
+
+    #[test]
+    fn a_new_source_replaces_a_dead_one_that_read_some_of_the_same() {
+        let named = |name: &str, reads: &str| Notice {
+            source: name.into(),
+            reads: Some(reads.into()),
+            ..notice(State::Up)
+        };
+        for (reads, is_replaced) in [("b c", true), ("c", false)] {
+            let mut sources = Sources::default();
+            sources.hear(Tick(90), named("a", "a b"), None, false);
+            sources.hear(Tick(100), notice(State::Up), Some(1_000), false);
+            assert_eq!(gap_at(&mut sources, 5_000), Some((100, true)));
+            let missed = sources.hear(Tick(5_000), named("renamed", reads), None, false);
+            assert_eq!(missed, is_replaced.then(|| gap(Tick(100), Tick(5_000))));
+            assert_eq!(gap_at(&mut sources, 5_001).is_none(), is_replaced);
         }
     }
 

@@ -92,9 +92,17 @@ impl LogFormat {
 
     /// The time in a line's field `time`, if it has one that can be read.
     pub fn unix_ms_of(&self, line: &[u8]) -> Option<i64> {
+        self.decode_alone(line)?.times_unix_ms(jiff::Timestamp::now().as_millisecond()).next()?
+    }
+
+    /// Whether a line is a record by itself.
+    pub fn is_record(&self, line: &[u8]) -> bool {
+        self.decode_alone(line).is_some_and(|decoded| decoded.batch.records > 0)
+    }
+
+    fn decode_alone(&self, line: &[u8]) -> Option<crate::Decoded> {
         static DECODER: LazyLock<Decoder> = LazyLock::new(Decoder::of_times_alone);
-        let decoded = DECODER.decode_log(self, Encoding::Identity, &[content(line), b"\n"].concat()).ok()?;
-        decoded.times_unix_ms(jiff::Timestamp::now().as_millisecond()).next()?
+        DECODER.decode_log(self, Encoding::Identity, &[content(line), b"\n"].concat()).ok()
     }
 }
 

@@ -35,6 +35,7 @@ use crate::shared::Shared;
         sums::group_sums,
         audit::audit,
         sources::list,
+        sources::heartbeat,
         sources::retire
     )
 )]
@@ -72,7 +73,7 @@ pub fn router(
     let for_real = || middleware::map_request(safezone_net::http::refuse_dry_run);
     let records = Router::new()
         .route("/v1/records", post(ingest::records))
-        .route("/v1/sources", delete(sources::retire))
+        .route("/v1/sources", delete(sources::retire).put(sources::heartbeat))
         .route_layer(for_real());
     let logs = Router::new().route("/v1/logs", post(ingest::logs)).route_layer(for_real());
     let read = Router::new()

@@ -23,6 +23,17 @@ pub(super) async fn list(State(api): State<Arc<Api>>) -> Json<BTreeMap<String, s
     Json(lock(&api.shared.intake).sources.states())
 }
 
+/// Says how a source is, with no batch. It is for a shipper that loses no input while it is away, so its return leaves no gap.
+#[utoipa::path(put, path = "/v1/sources", operation_id = "hear_source", params(Notice),
+    responses((status = 204, description = "It is waited for")),
+)]
+pub(super) async fn heartbeat(State(api): State<Arc<Api>>, uri: Uri) -> Result<StatusCode, ApiError> {
+    let source = api.source_of(&uri)?.ok_or_else(|| ApiError::bad_request("name it with ?source=NAME"))?;
+    let tick = api.now().tick();
+    lock(&api.shared.intake).sources.hear(tick, source.notice, None, false);
+    Ok(StatusCode::NO_CONTENT)
+}
+
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 pub(super) struct Named {

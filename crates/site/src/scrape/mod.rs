@@ -26,13 +26,11 @@ pub use self::exposition::{Page, read};
 pub use self::increases::Record;
 pub use self::metrics::Metrics;
 use crate::Answer;
-use crate::sources::{MAX_NAME_BYTES, Notice, State};
-use crate::tail::{Batch, Delivery, deliver, report_gap};
+use crate::sources::{MAX_NAME_BYTES, MAX_READS, Notice, State, host_name};
+use crate::tail::{Batch, Delivery, FAREWELL, deliver, report_gap, retire};
 
 const SCRAPE_TIMEOUT: Duration = Duration::from_secs(10);
 const MAX_PAGE_BYTES: usize = 512 << 20;
-/// How long it tries to finish its work once it is told to stop.
-const FAREWELL: Duration = Duration::from_secs(2);
 
 /// The flags of `safezone scrape`.
 #[derive(Clone, Debug, clap::Args)]
@@ -95,9 +93,7 @@ pub async fn run(args: &ScrapeArgs) -> anyhow::Result<()> {
     let farewell = timeout(FAREWELL, scraper.send(State::Stopping, scraper.metrics.last_read(), Vec::new()));
     farewell.await.unwrap_or(Ok(()))?;
     if args.retire_on_stop {
-        let path = format!("/v1/sources?{}", serde_urlencoded::to_string([("source", &scraper.source)])?);
-        let retired = scraper.site.send(scraper.site.delete(&path).timeout(FAREWELL)).await;
-        retired.context("cannot retire this source, so the site still waits for it")?;
+        retire(&scraper.site, &scraper.source).await?;
     }
     Ok(())
 }
@@ -105,10 +101,13 @@ pub async fn run(args: &ScrapeArgs) -> anyhow::Result<()> {
 struct Scraper<'a> {
     args: &'a ScrapeArgs,
     exporter: Client,
+    exporter_args: ClientArgs,
     site: Client,
     target_labels: Labels,
     metrics: Metrics,
     source: String,
+    /// See [`Notice::reads`]. Only its first batch has it.
+    reads: Option<String>,
     /// `--every`, or the interval that the site asks for if that is shorter.
     interval_ms: u32,
     /// The interval, or the time that the last page took if that is longer.
@@ -126,22 +125,30 @@ impl<'a> Scraper<'a> {
         let ScrapeArgs { target, metrics, .. } = args;
         let address = target.host_str().zip(target.port_or_known_default());
         let (host, port) = address.context("write the exporter's page as http://HOST:PORT/metrics")?;
-        let own_name = rustix::system::uname().nodename().to_string_lossy().into_owned();
+        let own_name = host_name();
         let instance = target::instance(host, port, &own_name);
         let source = args.name.clone().unwrap_or_else(|| {
             let digest = xxh3_64(format!("{target} {}", metrics.join(" ")).as_bytes());
             format!("{own_name} {host}:{port} {digest:x}")
         });
         ensure!(source.len() <= MAX_NAME_BYTES, "give a --name of up to {MAX_NAME_BYTES} bytes");
+        let places = [Some(instance.clone()), target::loopback(host, port)];
+        let series =
+            places.iter().flatten().flat_map(|place| metrics.iter().map(move |metric| (place, metric)));
+        let page = (target.path(), target.query());
+        let reads =
+            Vec::from_iter(series.map(|it| format!("{:x}", xxh3_64(format!("{it:?} {page:?}").as_bytes()))));
         let (token_file, ca) = (args.exporter_token_file.clone(), args.exporter_ca.clone());
-        let origin = ClientArgs::plain(target.join("/")?);
+        let exporter_args = ClientArgs { token_file, ca, ..ClientArgs::plain(target.join("/")?) };
         Ok(Self {
             args,
-            exporter: ClientArgs { token_file, ca, ..origin }.client().context("cannot call the exporter")?,
+            exporter: exporter_args.client().context("cannot call the exporter")?,
+            exporter_args,
             site: args.site.client()?,
             target_labels: [("instance".into(), instance)].into_iter().chain(args.labels.clone()).collect(),
             metrics: Metrics::default(),
             source,
+            reads: Some(reads[..reads.len().min(MAX_READS)].join(" ")),
             interval_ms: args.every,
             every_ms: args.every,
             ends_lines: None,
@@ -193,6 +200,7 @@ impl<'a> Scraper<'a> {
         let target = &self.args.target;
         let path =
             format!("{}{}", target.path(), target.query().map_or(String::new(), |it| format!("?{it}")));
+        self.exporter_args.renew_token(&mut self.exporter)?;
         let request = self.exporter.get(&path).header("Accept", "text/plain;version=0.0.4");
         let response = request.timeout(SCRAPE_TIMEOUT).send().await?.error_for_status()?;
         let page = safezone_net::read_within(response, MAX_PAGE_BYTES).await?;
@@ -209,6 +217,7 @@ impl<'a> Scraper<'a> {
 
     async fn send(&mut self, state: State, since: Option<Instant>, lines: Vec<u8>) -> anyhow::Result<()> {
         (self.batch.number, self.batch.lines) = (self.batch.number.wrapping_add(1), lines.into());
+        let reads = self.reads.take();
         // Each attempt states the age that the batch has by then.
         let path = fmt::from_fn(|f| {
             let age_ms = since.map(|since| u64::try_from(since.elapsed().as_millis()).unwrap_or(u64::MAX));
@@ -218,6 +227,7 @@ impl<'a> Scraper<'a> {
                 state,
                 age_ms,
                 since_ms: None,
+                reads: reads.clone(),
             };
             write!(
                 f,

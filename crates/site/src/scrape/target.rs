@@ -1,14 +1,24 @@
 //! The labels that Prometheus would give each series of an exporter.
 
+use std::fs;
 use std::net::IpAddr;
 
 use super::exposition::Labels;
 
 /// An exporter's `instance`. Every host has the same loopback address, so there the host's name stands for it.
 pub fn instance(host: &str, port: u16, own_name: &str) -> String {
+    format!("{}:{port}", if is_own(host) { own_name } else { host })
+}
+
+/// Stands for a port on this very loopback interface, whatever the host is called, until the machine boots again.
+pub fn loopback(host: &str, port: u16) -> Option<String> {
+    let boot = fs::read_to_string("/proc/sys/kernel/random/boot_id").ok().filter(|_| is_own(host))?;
+    Some(format!("{boot} {} {port}", fs::read_link("/proc/self/ns/net").ok()?.display()))
+}
+
+fn is_own(host: &str) -> bool {
     let address = host.trim_matches(['[', ']']).parse::<IpAddr>();
-    let is_own = host == "localhost" || address.is_ok_and(|it| it.is_loopback() || it.is_unspecified());
-    format!("{}:{port}", if is_own { own_name } else { host })
+    host == "localhost" || address.is_ok_and(|it| it.is_loopback() || it.is_unspecified())
 }
 
 /// Adds the target's labels to a series'. One that it has already gets `exported_` in front, unless it is honoured.

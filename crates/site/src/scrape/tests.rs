@@ -231,19 +231,42 @@ fn a_series_has_the_labels_that_prometheus_would_give_it() {
     assert_eq!(target::label(job("mailer"), &job("api"), true), job("mailer"));
 }
 
-#[tokio::test]
-async fn a_page_that_is_cut_short_counts_for_nothing() {
-    #[derive(clap::Parser)]
-    struct Command {
-        #[command(flatten)]
-        args: super::ScrapeArgs,
-    }
-    let pages = std::sync::Arc::new(std::sync::Mutex::new(vec!["r 12", "r 1234510\n"]));
+#[derive(clap::Parser)]
+struct Command {
+    #[command(flatten)]
+    args: super::ScrapeArgs,
+}
+
+async fn serve(exporter: axum::Router, flags: &[&str]) -> super::ScrapeArgs {
     let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
     let url = format!("http://{}", listener.local_addr().unwrap());
-    let exporter = axum::Router::new().fallback(async move || pages.lock().unwrap().pop().unwrap());
     tokio::spawn(axum::serve(listener, exporter).into_future());
-    let Command { args } = clap::Parser::parse_from(["scrape", &url, "--metric", "r", "--url", &url]);
+    let Command { args } =
+        clap::Parser::parse_from([&["scrape", &url, "--metric", "r", "--url", &url], flags].concat());
+    args
+}
+
+#[tokio::test]
+async fn a_token_that_is_rotated_in_its_file_is_used_for_the_next_page() {
+    let check = async |headers: axum::http::HeaderMap| match headers["authorization"] == "Bearer new" {
+        true => Ok("r 1\n"),
+        false => Err(axum::http::StatusCode::UNAUTHORIZED),
+    };
+    let file = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(&file, "old\n").unwrap();
+    let flags = ["--exporter-token-file", file.path().to_str().unwrap()];
+    let args = serve(axum::Router::new().fallback(check), &flags).await;
+    let mut scraper = super::Scraper::new(&args).unwrap();
+    scraper.fetch().await.unwrap_err();
+    std::fs::write(&file, "new\n").unwrap();
+    scraper.fetch().await.unwrap();
+}
+
+#[tokio::test]
+async fn a_page_that_is_cut_short_counts_for_nothing() {
+    let pages = std::sync::Arc::new(std::sync::Mutex::new(vec!["r 12", "r 1234510\n"]));
+    let exporter = axum::Router::new().fallback(async move || pages.lock().unwrap().pop().unwrap());
+    let args = serve(exporter, &[]).await;
     let mut scraper = super::Scraper::new(&args).unwrap();
     scraper.fetch().await.unwrap();
     assert_eq!(scraper.fetch().await.unwrap_err().to_string(), "the page is cut short");

@@ -18,6 +18,8 @@ use crate::Answer;
 use crate::http::retries::{BATCH_DIGEST, BATCH_NUMBER, FIRST_ATTEMPT_AGE_MS, IDEMPOTENCY_KEY};
 
 const RETRY: Duration = Duration::from_millis(500);
+/// How long a shipper tries to finish its work once it is told to stop.
+pub const FAREWELL: Duration = Duration::from_secs(2);
 const MAX_ANSWER_BYTES: usize = 1 << 20;
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(30);
 /// A body of this size is not split for being slow.
@@ -55,6 +57,15 @@ pub async fn report_gap(client: &Client, length: Duration) -> anyhow::Result<()>
     let batch = Batch { stream: 0, number: 0, lines: Bytes::new(), chosen_earlier: None };
     let (path, mut max_bytes) = (format!("/v1/records?gap_ms={}", length.as_millis()), usize::MAX);
     deliver(client, &path, &batch, &mut max_bytes).await.map(drop)
+}
+
+/// Has the site stop waiting for a source.
+pub async fn retire(client: &Client, source: &str) -> anyhow::Result<()> {
+    let path = format!("/v1/sources?{}", serde_urlencoded::to_string([("source", source)])?);
+    match client.send(client.delete(&path).timeout(FAREWELL)).await {
+        Ok(_) | Err(ClientError::Refused { status: StatusCode::NOT_FOUND, .. }) => Ok(()),
+        Err(error) => Err(error).context("cannot retire this source, so the site still waits for it"),
+    }
 }
 
 /// Sends the batch's lines until the site has answered for good.

@@ -10,6 +10,7 @@ mod cursor;
 mod deliver;
 mod follower;
 mod gzip;
+mod heartbeat;
 mod naming;
 mod rotations;
 mod source;
@@ -21,13 +22,17 @@ use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use safezone_ingest::{LogFormat, Problem};
-use safezone_net::ClientArgs;
+use safezone_net::{Client, ClientArgs};
+use tokio::sync::Notify;
 use tokio::time::sleep;
+use tokio_util::sync::CancellationToken;
 
 use self::deliver::path_for;
-pub(crate) use self::deliver::{Delivery, deliver, report_gap};
+pub(crate) use self::deliver::{Delivery, FAREWELL, deliver, report_gap, retire};
 pub(crate) use self::follower::Batch;
 use self::follower::Follower;
+use self::heartbeat::Heartbeat;
+use crate::sources::State;
 use crate::{Answer, files};
 
 const POLL: Duration = Duration::from_millis(100);
@@ -57,6 +62,9 @@ pub struct TailArgs {
     /// Logrotate's olddir, if that is neither in the log's directory nor beside it
     #[arg(long = "olddir", value_name = "DIR")]
     pub old_dirs: Vec<PathBuf>,
+    /// On SIGTERM, have the site stop waiting for this log. Use it for a server that does not come back, as under an autoscaler
+    #[arg(long, env = "SAFEZONE_RETIRE_ON_STOP")]
+    pub retire_on_stop: bool,
     #[command(flatten)]
     #[expect(missing_docs, reason = "clap would print it as the command's help")]
     pub site: ClientArgs,
@@ -70,9 +78,30 @@ pub async fn run(args: &TailArgs) -> anyhow::Result<()> {
     let _lock = files::lock(&args.state.with_added_extension("lock")).with_context(cannot_keep)?;
     let mut follower = Follower::open(&args.file, &args.log_format, &args.state, args.from_start)
         .with_context(cannot_keep)?;
-    let (path, mut flaws, mut max_bytes) = (path_for(&args.log_format), Flaws::default(), usize::MAX);
     tracing::info!(file = %args.file.display(), site = client.url(), "following");
     follower.search_in(&args.old_dirs);
+    let (heartbeat, caught_up) = (Heartbeat::new(&client, &args.file, follower.id()), Notify::new());
+    // The site lacks input until the backlog is in. Both run in one task, so a read that hangs stops the heartbeat.
+    tokio::select! {
+        done = follow(args, &client, &mut follower, &stop, &caught_up) => done?,
+        _ = async { caught_up.notified().await; heartbeat.keep_up().await } => {}
+    }
+    follower.save().with_context(cannot_keep)?;
+    if args.retire_on_stop {
+        return retire(&client, &heartbeat.name).await;
+    }
+    heartbeat.say(State::Stopping, None).await;
+    Ok(())
+}
+
+async fn follow(
+    args: &TailArgs,
+    client: &Client,
+    follower: &mut Follower,
+    stop: &CancellationToken,
+    caught_up: &Notify,
+) -> anyhow::Result<()> {
+    let (path, mut flaws, mut max_bytes) = (path_for(&args.log_format), Flaws::default(), usize::MAX);
     let mut failing_since = None;
     while !stop.is_cancelled() {
         flaws.warn();
@@ -84,7 +113,7 @@ pub async fn run(args: &TailArgs) -> anyhow::Result<()> {
                     Instant::now()
                 });
                 if since.elapsed() >= PATIENCE {
-                    stop.run_until_cancelled(report_gap(&client, since.elapsed())).await.transpose()?;
+                    stop.run_until_cancelled(report_gap(client, since.elapsed())).await.transpose()?;
                 }
                 sleep(PATIENCE / 4).await;
                 continue;
@@ -94,16 +123,17 @@ pub async fn run(args: &TailArgs) -> anyhow::Result<()> {
             tracing::info!("following the log again");
         }
         if let Some(since) = follower.lost_since() {
-            let report = report_gap(&client, since.elapsed().unwrap_or_default());
+            let report = report_gap(client, since.elapsed().unwrap_or_default());
             if stop.run_until_cancelled(report).await.transpose()?.is_some() {
                 follower.forget_loss();
             }
         }
         let Some(batch) = batch else {
+            caught_up.notify_one();
             sleep(POLL).await;
             continue;
         };
-        let delivery = deliver(&client, &path, &batch, &mut max_bytes);
+        let delivery = deliver(client, &path, &batch, &mut max_bytes);
         match stop.run_until_cancelled(delivery).await.transpose()? {
             Some(Delivery::Done(answers)) if answers.is_empty() => follower.give_up_batch(),
             Some(Delivery::Done(answers)) => {
@@ -114,16 +144,17 @@ pub async fn run(args: &TailArgs) -> anyhow::Result<()> {
                 tracing::warn!(
                     "--state is an old copy, or another tail has a copy of it; going on under a new name"
                 );
-                follower.rename_stream().with_context(cannot_keep)?;
+                follower.rename_stream().context("cannot keep --state")?;
             }
             None => {}
         }
         // Lines that trickle in are gathered, or each would cost an fsync here and one at the site.
         if (batch.lines.len() as u64) < source::BATCH_BYTES / 2 {
+            caught_up.notify_one();
             sleep(POLL).await;
         }
     }
-    follower.save().with_context(cannot_keep)
+    Ok(())
 }
 
 /// What has been wrong with the lines since the last warning.

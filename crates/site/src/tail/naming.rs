@@ -3,12 +3,13 @@
 //! `access.2.log` and `old/access.log.2` may be rotations of `access.log`, or other logs. So beyond the usual names, a
 //! way of naming counts only once the log's own content has been found under it.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
 
-use super::rotations::LOWEST_PORT;
+use super::rotations::{LOWEST_PORT, Names, names_in};
 use crate::files;
 
 const COMPRESSED: [&str; 5] = [".gz", ".bz2", ".xz", ".zst", ".zstd"];
@@ -36,10 +37,48 @@ impl Naming {
         Some(Self { dir, before: name[..start].into(), after: name[end..].into(), shape })
     }
 
-    pub fn has(&self, name: &[u8]) -> bool {
-        let rest = uncompressed(name).strip_prefix(self.before.as_bytes());
-        let stamp = rest.and_then(|rest| rest.strip_suffix(self.after.as_bytes()));
-        stamp.and_then(shape).is_some_and(|shape| shape == self.shape)
+    /// Its files. `access.2.log` is another log if it has rotations of its own, such as `access.2.1.log`.
+    pub fn files(&self) -> Names {
+        let mut names = names_in(self.dir.as_ref(), |name| self.stamp(name).is_some()).unwrap_or_default();
+        let counted = self.counted(&names);
+        let stamps = names.keys().filter_map(|path| self.stamp_of(path));
+        let other_logs =
+            BTreeSet::from_iter(stamps.filter_map(|stamp| {
+                stamp.split_once(|it: char| !it.is_ascii_digit())?.0.parse::<u16>().ok()
+            }));
+        names.retain(|path, _| {
+            let has_shape =
+                self.stamp_of(path).and_then(|it| shape(it.as_bytes())).is_some_and(|it| it == self.shape);
+            self.number_of(path)
+                .map_or(has_shape, |it| (has_shape || it <= counted) && !other_logs.contains(&it))
+        });
+        names
+    }
+
+    /// Those of its files that may be other logs, since rotations have not counted up to their numbers.
+    pub fn out_of_turn(&self) -> impl Iterator<Item = PathBuf> {
+        let names = self.files();
+        let counted = self.counted(&names);
+        names.into_keys().filter(move |path| self.number_of(path) > Some(counted))
+    }
+
+    /// How far the files' numbers count up from 1.
+    fn counted(&self, names: &Names) -> u16 {
+        let numbers = BTreeSet::from_iter(names.keys().filter_map(|path| self.number_of(path)));
+        (1..=u16::MAX).take_while(|number| numbers.contains(number)).last().unwrap_or(0)
+    }
+
+    fn number_of(&self, path: &Path) -> Option<u16> {
+        self.stamp_of(path)?.parse().ok()
+    }
+
+    fn stamp_of<'a>(&self, path: &'a Path) -> Option<&'a str> {
+        str::from_utf8(self.stamp(path.file_name()?.as_encoded_bytes())?).ok()
+    }
+
+    fn stamp<'a>(&self, name: &'a [u8]) -> Option<&'a [u8]> {
+        let rest = uncompressed(name).strip_prefix(self.before.as_bytes())?;
+        rest.strip_suffix(self.after.as_bytes()).filter(|stamp| is_stamp(stamp))
     }
 }
 

@@ -22,6 +22,7 @@ pub const LOWEST_PORT: u16 = 80;
 pub type Names = BTreeMap<PathBuf, u64>;
 
 pub struct Rotation {
+    pub path: PathBuf,
     pub source: Source,
     pub head: Vec<u8>,
     pub modified: SystemTime,
@@ -101,6 +102,11 @@ fn names_beside(log: &Path) -> io::Result<Names> {
     Ok(names)
 }
 
+/// See [`Rotation::made`].
+pub fn made(file: &fs::Metadata) -> io::Result<SystemTime> {
+    file.modified().map(|modified| file.created().map_or(modified, |born| born.min(modified)))
+}
+
 fn port(path: &Path) -> Option<u16> {
     path.extension()?.to_str()?.parse().ok().filter(|number| *number >= LOWEST_PORT)
 }
@@ -120,11 +126,11 @@ fn open(names: &Names, since: SystemTime) -> io::Result<Vec<Rotation>> {
         };
         // One file may be listed under two paths.
         let Some(source) = source.filter(|it| listed.insert(it.identity)) else { continue };
-        let (head, made) = (source.head()?, metadata.created().map_or(modified, |born| born.min(modified)));
+        let (head, made) = (source.head()?, made(&metadata)?);
         let order = (source.is_compressed()?, Reverse(metadata.len()));
         let is_listed = |number: u16| names.contains_key(&path.with_extension(number.to_string()));
         let may_be_port = port(path).is_some_and(|port| !(LOWEST_PORT - 1..port).all(is_listed));
-        found.push((order, Rotation { source, head, modified, made, may_be_port }));
+        found.push((order, Rotation { path: path.clone(), source, head, modified, made, may_be_port }));
     }
     found.sort_by_key(|(order, _)| *order);
     Ok(found.into_iter().map(|(_, rotation)| rotation).collect())

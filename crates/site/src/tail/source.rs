@@ -78,9 +78,10 @@ impl Source {
         self.file.metadata()
     }
 
-    /// Where the file is by now, if the system tells.
+    /// Where the file is by now, or was when it was deleted, if the system tells.
     pub fn path(&self) -> Option<PathBuf> {
-        fs::read_link(format!("/proc/self/fd/{}", self.file.as_raw_fd())).ok()
+        let path = fs::read_link(format!("/proc/self/fd/{}", self.file.as_raw_fd())).ok()?;
+        Some(path.to_str()?.trim_end_matches(" (deleted)").into())
     }
 
     /// The same file, with nothing of it read yet.
@@ -152,6 +153,13 @@ impl Source {
             offset += lines.len() as u64;
             last = lines;
         }
+    }
+
+    /// Stands for its length and its last whole line.
+    pub fn end(&self) -> io::Result<Fingerprint> {
+        let (lines, length) = self.reopen().last_lines()?;
+        let last = lines.split_inclusive(|&byte| byte == b'\n').next_back().unwrap_or_default();
+        Ok(Fingerprint(xxh3_64_with_seed(last, length)))
     }
 
     fn read_raw(&self, offset: u64, limit_bytes: u64) -> io::Result<Vec<u8>> {

@@ -239,6 +239,34 @@ async fn a_rule_is_not_safe_when_lines_are_gone_or_the_log_cannot_be_read() {
     kill(tail);
 }
 
+#[tokio::test]
+async fn a_rule_is_not_safe_while_a_tail_is_dead_and_one_with_its_state_takes_its_place() {
+    let cluster = Cluster::start(Spec::new(BINARY, CONFIG, 1)).await.unwrap();
+    let until = async |key, word| crate::shown::until(&cluster, "/v1/rules/r", key, word).await.unwrap();
+    let until_listed = async |count| {
+        let is_so = async || {
+            cluster.get(SITE, "/v1/sources").await.filter(|it| it.as_object().unwrap().len() == count)
+        };
+        wait_until("the site lists its sources", PATIENCE, is_so).await.unwrap();
+    };
+    fs::write(cluster.dir().join("access.log"), "{\"x\": 1}\n").unwrap();
+    let tail = start_tail(&cluster);
+    until_listed(1).await;
+    until("/status", "SAFE").await;
+    kill(tail);
+    until("/reason_code", "source_down").await;
+
+    std::os::unix::fs::symlink("access.log", cluster.dir().join("link")).unwrap();
+    let mut tail = Command::new(BINARY);
+    tail.args(["tail", "link", "--state", "tail.json", "--retire-on-stop", "--url", cluster.url(SITE)]);
+    let mut tail = cluster.group().spawn(tail.current_dir(cluster.dir())).unwrap();
+    until("/status", "SAFE").await;
+    rustix::process::kill_process(rustix::process::Pid::from_child(&tail), rustix::process::Signal::TERM)
+        .unwrap();
+    until_listed(0).await;
+    tail.wait().unwrap();
+}
+
 async fn await_metric(cluster: &Cluster, line: &str) {
     let is_there = async || {
         let metrics = cluster.http().get(format!("{}/metrics", cluster.url(SITE))).send().await.ok()?;

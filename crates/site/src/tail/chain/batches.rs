@@ -6,7 +6,7 @@
 use std::io;
 use std::time::Instant;
 
-use safezone_ingest::gather_records;
+use safezone_ingest::{LogFormat, gather_records};
 use serde::de::IgnoredAny;
 
 use super::{Chain, LINGER, Link};
@@ -17,7 +17,7 @@ impl Chain {
     pub fn sending(&mut self) -> io::Result<Option<Vec<u8>>> {
         let mut sending =
             self.links.iter_mut().filter_map(|it| it.cursor.sending(it.source.as_mut()?).transpose());
-        Ok(sending.next().transpose()?.map(|read| assemble(&self.place.carried, read).0))
+        Ok(sending.next().transpose()?.map(|read| assemble(&self.place.carried, read, &self.format).0))
     }
 
     /// Chooses a batch from the oldest file that has new lines.
@@ -42,7 +42,7 @@ impl Chain {
                 source.sync();
                 place.recent.note(&read, &self.format);
                 *quiet_since = None;
-                let (lines, unfinished) = assemble(&place.unfinished, read);
+                let (lines, unfinished) = assemble(&place.unfinished, read, &self.format);
                 place.carried = std::mem::replace(&mut place.unfinished, unfinished);
                 if !lines.is_empty() {
                     return Ok(Some(lines));
@@ -63,14 +63,14 @@ impl Chain {
 ///
 /// A line that is longer than a batch, or that will never get its newline, goes as it is. The site counts it if it
 /// must turn it away.
-fn assemble(unfinished: &[u8], read: Vec<u8>) -> (Vec<u8>, Vec<u8>) {
+fn assemble(unfinished: &[u8], read: Vec<u8>, format: &LogFormat) -> (Vec<u8>, Vec<u8>) {
     if !read.ends_with(b"\n") {
         return (read, unfinished.to_vec());
     }
     // A server that writes on at its old offset leaves zeros between a line's halves.
     let zeros = read.iter().take_while(|&&byte| byte == 0 && !unfinished.is_empty()).count();
     let read = &read[zeros..];
-    let between: &[u8] = if has_lost_its_end(unfinished, read) { b"\n" } else { b"" };
+    let between: &[u8] = if has_lost_its_end(unfinished, read, format) { b"\n" } else { b"" };
     let (mut lines, mut unfinished) = gather_records(&[unfinished, between, read].concat());
     if unfinished.len() as u64 >= BATCH_BYTES {
         lines.append(&mut unfinished);
@@ -78,11 +78,17 @@ fn assemble(unfinished: &[u8], read: Vec<u8>) -> (Vec<u8>, Vec<u8>) {
     (lines, unfinished)
 }
 
-/// Whether half a line of JSON is followed by a whole one, and not by its own end.
-fn has_lost_its_end(unfinished: &[u8], read: &[u8]) -> bool {
+/// Whether half a line is followed by a whole one, and not by its own end.
+fn has_lost_its_end(unfinished: &[u8], read: &[u8], format: &LogFormat) -> bool {
     let is_newline = |byte: &u8| *byte == b'\n';
-    unfinished.rsplit(is_newline).next().is_some_and(|half| half.starts_with(b"{"))
-        && read.split(is_newline).next().is_some_and(is_whole_json)
+    let half = unfinished.rsplit(is_newline).next().unwrap_or_default();
+    let next = read.split(is_newline).next().unwrap_or_default();
+    match half {
+        [] => false,
+        [b'{', ..] => is_whole_json(next),
+        // The end of a line that was split in its first field passes for a record too.
+        _ => format.is_record(next) && !format.is_record(&[half, next].concat()),
+    }
 }
 
 fn is_whole_json(text: &[u8]) -> bool {

@@ -2,11 +2,12 @@
 
 use std::{fs, io};
 
-use super::{Chain, LINGER, Link, Listing, is_copy, shared_end};
+use super::{Chain, Link, Listing, Place, is_copy, shared_end};
 use crate::tail::breaks::Doubt;
 use crate::tail::cursor::Cursor;
+use crate::tail::naming::Naming;
 use crate::tail::rotations::Rotation;
-use crate::tail::source::{HEAD_BYTES, Source};
+use crate::tail::source::{Fingerprint, HEAD_BYTES, Source};
 
 impl Chain {
     /// Follows the files that were the log since it was last looked at: those that were made since, and copy no other.
@@ -19,13 +20,17 @@ impl Chain {
         let log_born = fs::metadata(&self.log).ok().map(|log| log.created().ok());
         let mut missed = Vec::new();
         // `access.log.443` is another log, unless this one has been rotated to such a name.
-        let takes_ports = listing.rotations.iter().any(|it| it.may_be_port && self.is_followed(&it.source));
-        for mut rotation in listing.rotations.into_iter().filter(|it| takes_ports || !it.may_be_port) {
-            if rotation.made < self.place.looked || self.is_followed(&rotation.source) {
+        let out_of_turn = Vec::from_iter(self.place.namings.iter().flat_map(Naming::out_of_turn));
+        let is_odd = |it: &Rotation| it.may_be_port || out_of_turn.contains(&it.path);
+        let takes_odd = listing.rotations.iter().any(|it| is_odd(it) && self.is_followed(&it.source));
+        let (older, newer): (Vec<_>, Vec<_>) =
+            listing.rotations.into_iter().partition(|it| self.place.was_there(it));
+        for mut rotation in newer.into_iter().filter(|it| takes_odd || !is_odd(it)) {
+            if self.is_followed(&rotation.source) {
                 continue;
             }
             let begins_alike = self.place.is_finished(&rotation) || is_copy(&rotation, &heads);
-            if begins_alike && !self.only_begins_alike(&rotation, &missed)? {
+            if begins_alike && !self.only_begins_alike(&rotation, &older, &missed)? {
                 // A log that was rotated with no more than its banner may yet be written to. A copy that has just been
                 // begun looks the same, but is younger than the log.
                 if rotation.is_short() && log_born.is_none_or(|born| Some(rotation.made) < born) {
@@ -34,17 +39,27 @@ impl Chain {
                 continue;
             }
             heads.push(rotation.head.clone());
-            if self.links.iter().any(|it| it.source.is_none() && it.cursor.may_be_copied_as(&rotation.head)) {
-                self.place.finish(&rotation.head);
-            } else if may_be_edited
-                && !self.place.recent.is_before(&rotation.source.last_lines()?.0, &self.format)
-            {
+            // A server that writes on at its old offset begins every file with zeros, which say nothing.
+            let is_like_a_gone_one = !rotation.head.starts_with(b"\0")
+                && self
+                    .links
+                    .iter()
+                    .any(|it| it.source.is_none() && it.cursor.may_be_copied_as(&rotation.head));
+            let is_stale = (is_like_a_gone_one || may_be_edited)
+                && !self.place.recent.is_before(&rotation.source.last_lines()?.0, &self.format);
+            if is_stale && is_like_a_gone_one {
+                self.place.finish(&rotation.source)?;
+            } else if is_stale {
                 tracing::warn!(
                     "a break: a file has been replaced by a rotated one with no later line; skipping that"
                 );
-                self.place.finish(&rotation.head);
+                self.place.finish(&rotation.source)?;
             } else {
-                let doubt = if may_be_edited || begins_alike { Some(Doubt::AfterBreak(None)) } else { doubt };
+                let doubt = if may_be_edited || begins_alike || is_like_a_gone_one {
+                    Some(Doubt::AfterBreak(None))
+                } else {
+                    doubt
+                };
                 missed.push((Cursor::new(&rotation.source, &rotation.head, doubt), rotation));
             }
         }
@@ -62,21 +77,32 @@ impl Chain {
 
     /// Whether a file that begins as a known one does has other lines further on. That takes reading whole files, so it
     /// is asked only if the log has gone unwatched.
-    fn only_begins_alike(&self, rotation: &Rotation, missed: &[(Cursor, Rotation)]) -> io::Result<bool> {
-        if (rotation.head.len() as u64) < HEAD_BYTES || self.surveyed.is_some_and(|at| at.elapsed() < LINGER)
-        {
+    fn only_begins_alike(
+        &self,
+        rotation: &Rotation,
+        older: &[Rotation],
+        missed: &[(Cursor, Rotation)],
+    ) -> io::Result<bool> {
+        if (rotation.head.len() as u64) < HEAD_BYTES || !self.is_unwatched() {
             return Ok(false);
         }
         let (mut file, live) = (rotation.source.reopen(), Source::open(&self.log)?);
         let followed = self.links.iter().flat_map(|link| &link.source);
-        for other in followed.chain(&live).chain(missed.iter().map(|(_, it)| &it.source)) {
+        let rotated = missed.iter().map(|(_, it)| it).chain(older).map(|it| &it.source);
+        for other in followed.chain(&live).chain(rotated) {
             if other.head()? == rotation.head && shared_end(&mut other.reopen(), &mut file)?.is_some() {
                 return Ok(false);
             }
         }
-        // Only its head is known of a file that is done with, so nothing but a later time tells another from it.
-        let recent = &self.place.recent;
+        let Place { recent, ends, .. } = &self.place;
+        let (head, end) = (Fingerprint::of(&rotation.head), file.end()?);
+        // Of an archive that has gone only the head is known, so nothing but a later time tells another file from it.
+        let was_compared =
+            ends.iter().any(|it| it[0] == head) || older.iter().any(|it| it.head == rotation.head);
         Ok(!self.place.is_finished(rotation)
-            || recent.has_times() && recent.is_before(&file.last_lines()?.0, &self.format))
+            || match recent.has_times() {
+                true => recent.is_before(&file.last_lines()?.0, &self.format),
+                false => was_compared && !ends.contains(&[head, end]),
+            })
     }
 }

@@ -6,23 +6,22 @@
 
 mod batches;
 mod missed;
+mod place;
 mod search;
 
 use std::cmp::Reverse;
-use std::collections::VecDeque;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant, SystemTime};
 use std::{fs, io};
 
 use safezone_ingest::LogFormat;
-use serde::{Deserialize, Serialize};
 
-use super::breaks::{Doubt, Recent};
+pub use self::place::Place;
+use super::breaks::Doubt;
 use super::cursor::Cursor;
-use super::naming::Naming;
-use super::rotations::{self, Rotation};
-use super::source::{Fingerprint, Identity, Source};
+use super::rotations::Rotation;
+use super::source::{Identity, Source};
 
 /// A server writes to the old file until it is told to reopen, so a rotated file is followed until it has been quiet
 /// for this long, and has been deleted or is no longer among the newest few.
@@ -30,35 +29,6 @@ const LINGER: Duration = Duration::from_secs(60);
 /// A log that is emptied sooner than this after a look loses no more than `copytruncate` itself may drop.
 const UNWATCHED: Duration = Duration::from_secs(2);
 const NEWEST_FILES: usize = 4;
-const MAX_FINISHED: usize = 512;
-
-/// How far the files have been sent.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Place {
-    /// The log's time of modification when it was last looked at. A file that is older was not the log after that.
-    looked: SystemTime,
-    /// Oldest first, so the last is the log's.
-    pub cursors: Vec<Cursor>,
-    /// Of files that are done with.
-    finished: VecDeque<Fingerprint>,
-    #[serde(default)]
-    recent: Recent,
-    /// The unusual names under which the log has been found rotated.
-    #[serde(default)]
-    namings: VecDeque<Naming>,
-    /// The file that the log's path last led to.
-    #[serde(default)]
-    target: Option<String>,
-    /// What has been read of lines whose ends have not come yet.
-    #[serde(default)]
-    unfinished: Vec<u8>,
-    /// What was unfinished before the last batch was chosen.
-    #[serde(default)]
-    carried: Vec<u8>,
-    /// Lines that were written since then may be gone, and the site has not been told.
-    #[serde(default)]
-    pub lost_since: Option<SystemTime>,
-}
 
 pub struct Chain {
     log: PathBuf,
@@ -85,47 +55,6 @@ struct Listing {
     live: Option<Source>,
     live_head: Vec<u8>,
     rotations: Vec<Rotation>,
-}
-
-impl Place {
-    /// After what the log holds, or with `from_start` before it.
-    pub fn first(log: &Path, from_start: bool, format: &LogFormat) -> io::Result<Self> {
-        let looked = SystemTime::UNIX_EPOCH;
-        let (cursors, finished, recent, namings, unfinished, carried, lost_since) = Default::default();
-        let target = search::target_of(log);
-        let mut place =
-            Self { looked, cursors, finished, recent, namings, target, unfinished, carried, lost_since };
-        let mut rotations = rotations::list(log, looked)?;
-        rotations.sort_by_key(|rotation| rotation.modified);
-        for rotation in rotations {
-            place.looked = rotation.modified;
-            place.finished.extend(rotation.source.identity.fingerprint());
-            place.finish(&rotation.head);
-        }
-        if let Some(mut live) = Source::open(log)? {
-            place.looked = live.metadata()?.modified()?;
-            if from_start {
-                place.cursors.push(Cursor::new(&live, &[], None));
-            } else {
-                place.cursors.push(Cursor::at_end(&mut live)?);
-                place.recent.note(&live.last_lines()?.0, format);
-            }
-        }
-        Ok(place)
-    }
-
-    fn finish(&mut self, head: &[u8]) {
-        self.finished.push_back(Fingerprint::of(head));
-        self.finished.drain(..self.finished.len().saturating_sub(MAX_FINISHED));
-    }
-
-    /// A saved state may also know a file by its first line.
-    fn is_finished(&self, Rotation { source, head, .. }: &Rotation) -> bool {
-        [Some(Fingerprint::of(head)), source.identity.fingerprint(), Fingerprint::of_first_line(head)]
-            .iter()
-            .flatten()
-            .any(|fingerprint| self.finished.contains(fingerprint))
-    }
 }
 
 impl Chain {
@@ -198,6 +127,12 @@ impl Chain {
         let was_log =
             |it: &&mut Rotation| self.links.iter().any(|link| link.cursor.identity == it.source.identity);
         listing.rotations.iter_mut().filter(was_log).for_each(|it| it.made = it.modified);
+        if self.has_lost_a_file(&listing) {
+            tracing::warn!(
+                "the log has been replaced or rotated unseen, and any lines that it had then are lost"
+            );
+            self.note_loss(self.place.looked);
+        }
         self.find_own_files(&mut listing)?;
         self.find_copies(&mut listing)?;
         let has_lost_lines = self.has_lost_lines();
@@ -232,9 +167,31 @@ impl Chain {
     /// Whether a file that was found nowhere may have had unread lines. The log may have, if it has gone unwatched.
     fn has_lost_lines(&self) -> bool {
         let is_gone = |link: &&Link| link.source.is_none() && !link.cursor.is_blank();
-        let is_unwatched = self.surveyed.is_none_or(|at| at.elapsed() >= UNWATCHED);
-        is_unwatched && self.links.last().filter(is_gone).is_some()
+        self.is_unwatched() && self.links.last().filter(is_gone).is_some()
             || self.links.iter().filter(is_gone).any(|link| link.cursor.is_behind)
+    }
+
+    /// Whether a log that was last seen empty may have been rotated since, to a file that is not known for its rotation.
+    fn has_lost_a_file(&self, listing: &Listing) -> bool {
+        let Some(log) = self.links.last().filter(|log| log.cursor.is_blank() && self.is_unwatched()) else {
+            return false;
+        };
+        let is_same = listing.live.as_ref().is_some_and(|live| live.identity == log.cursor.identity);
+        let is_known = |it: &Rotation| {
+            self.links
+                .iter()
+                .any(|link| link.cursor.is_telling() && link.cursor.may_be_in(&it.source, &it.head))
+        };
+        let is_found = listing.rotations.iter().any(|it| it.modified >= self.place.looked && !is_known(it));
+        !is_found
+            && (!is_same && log.source.is_none()
+                || self.made_while_unknown().any(|(path, _)| {
+                    listing.rotations.iter().all(|it| it.path.file_name() != path.file_name())
+                }))
+    }
+
+    fn is_unwatched(&self) -> bool {
+        self.surveyed.is_none_or(|at| at.elapsed() >= UNWATCHED)
     }
 
     fn find_own_files(&mut self, listing: &mut Listing) -> io::Result<()> {
@@ -344,7 +301,7 @@ impl Chain {
                 && Some(source.identity) != live
                 && (index + NEWEST_FILES < count || source.metadata()?.nlink() == 0)
             {
-                self.place.finish(&source.head()?);
+                self.place.finish(source)?;
                 self.links.remove(index);
             }
         }

@@ -5,6 +5,7 @@ use std::time::SystemTime;
 use std::{fs, io};
 
 use super::Chain;
+use crate::files;
 use crate::tail::breaks::time_at_end;
 use crate::tail::cursor::Cursor;
 use crate::tail::naming::{self, Naming};
@@ -37,6 +38,9 @@ impl Chain {
                 _ => None,
             });
         }
+        // No content can show where such a log has gone, so a usual name in a usual place has to do.
+        let unseen = self.made_while_unknown().filter(|(path, _)| self.is_in_olddir(path));
+        found.extend(unseen.map(|(_, naming)| naming));
         found.dedup();
         found.retain(|naming| !self.place.namings.contains(naming));
         if found.is_empty() {
@@ -47,13 +51,27 @@ impl Chain {
         rotations::list_by(|| self.names(), since)
     }
 
+    /// The files named like rotations that were made while the log went unwatched, if it had too little to be known by.
+    pub(super) fn made_while_unknown(&self) -> impl Iterator<Item = (PathBuf, Naming)> {
+        let is_unknown = self.is_unwatched() && self.links.last().is_none_or(|log| !log.cursor.is_telling());
+        let is_new = |file: fs::Metadata| rotations::made(&file).is_ok_and(|made| made >= self.place.looked);
+        self.logs()
+            .filter(move |_| is_unknown)
+            .flat_map(|log| naming::candidates(&log, &self.old_dirs))
+            .filter(move |(path, _)| fs::metadata(path).is_ok_and(|file| file.is_file() && is_new(file)))
+    }
+
+    /// Whether a file has a usual name, in an `--olddir` or in a directory within the log's.
+    fn is_in_olddir(&self, path: &Path) -> bool {
+        let (dir, name) = (files::parent(path), path.file_name().unwrap_or_default().as_encoded_bytes());
+        let is_given = self.old_dirs.iter().any(|given| given == dir);
+        let is_within = |log: &Path| dir.file_name().is_some() && files::parent(dir) == files::parent(log);
+        self.logs().any(|log| naming::is_usual(name, &log) && (is_given || is_within(&log)))
+    }
+
     fn names(&self) -> io::Result<Names> {
         let mut names = rotations::names(&self.log)?;
-        for naming in &self.place.namings {
-            names.extend(
-                rotations::names_in(naming.dir.as_ref(), |name| naming.has(name)).unwrap_or_default(),
-            );
-        }
+        names.extend(self.place.namings.iter().flat_map(Naming::files));
         if let Some(former) = self.former_target() {
             names.extend(rotations::names(&former).unwrap_or_default());
             names.insert(former, 0);
@@ -72,9 +90,11 @@ impl Chain {
 
     /// That of a file which was renamed while it was open, unless its name is a usual one.
     fn naming_of(&self, source: &Source) -> Option<Naming> {
-        let path = source.path().filter(|path| path.exists())?;
-        let is_usual = |name: &PathBuf| fs::canonicalize(name).is_ok_and(|name| name == path);
-        let is_unusual = !rotations::names(&self.log).ok()?.keys().any(is_usual);
+        let path = source.path()?;
+        let name = path.file_name()?.as_encoded_bytes();
+        let is_beside =
+            |log: &Path| fs::canonicalize(files::parent(log)).is_ok_and(|dir| dir == files::parent(&path));
+        let is_unusual = !self.logs().any(|log| naming::is_usual(name, &log) && is_beside(&log));
         self.logs().find_map(|log| Naming::of(&path, &log)).filter(|_| is_unusual)
     }
 

@@ -139,9 +139,8 @@ fn a_gzip_log_that_is_compressed_again_is_read_on() {
     }
 }
 
-/// See journal/bugs/tail-skips-a-batch-after-a-long-stop.md. The first case is the control.
+/// The first case is the control.
 #[test]
-#[should_panic(expected = "the file that begins alike is skipped")]
 fn a_file_without_times_is_read_although_a_finished_one_began_with_the_same_4_kib() {
     for (line, how) in [("other\n", "otherwise"), ("probe\n", "alike")] {
         let mut bench = Bench::new();
@@ -156,5 +155,49 @@ fn a_file_without_times_is_read_although_a_finished_one_began_with_the_same_4_ki
         let counted = bench.drain(&mut bench.start());
         assert!(counted.starts_with("a b"));
         assert!(counted.contains("missed"), "the file that begins {how} is skipped");
+    }
+}
+
+#[test]
+fn a_finished_file_without_times_is_not_sent_when_it_is_compressed_or_copied_during_a_stop() {
+    let mut bench = Bench::new();
+    bench.write("log.1", "probe\n".repeat(1_000) + "old\n");
+    bench.write("log.2.gz", gzip(&("probe\n".repeat(2_000) + "older\n")));
+    bench.write("log", "");
+    drop(bench.start());
+    bench.compress("log.1", "log.1.gz");
+    bench.write("log.2", "probe\n".repeat(1_500));
+    bench.write("log", "a\n");
+    assert_eq!(bench.drain(&mut bench.start()), "a");
+}
+
+#[test]
+fn several_copytruncates_during_a_stop_lose_no_line_of_a_server_that_writes_on_at_its_old_offset() {
+    for (lines, seen) in [20, 500].into_iter().flat_map(|lines| (0..4).map(move |seen| (lines, seen))) {
+        let mut bench = Bench::new();
+        let mut server = fs::File::create(bench.path("log")).unwrap();
+        let mut follower = bench.start();
+        for turn in 0..6 {
+            std::io::Write::write_all(&mut server, numbered(lines * turn..lines * (turn + 1)).as_bytes())
+                .unwrap();
+            if turn < seen {
+                bench.drain(&mut follower);
+                bench.drain(&mut follower);
+            }
+            if turn < 5 {
+                bench.copy("log", &format!("log-{turn}"));
+                bench.cut(0);
+            }
+        }
+        // Logrotate has meanwhile deleted the oldest, which were sent in full.
+        (1..seen).for_each(|turn| fs::remove_file(bench.path(&format!("log-{}", turn - 1))).unwrap());
+        let counted = bench.drain(&mut bench.start()).replace('\0', "");
+        let mut counted = Vec::from_iter(counted.split(' '));
+        counted.sort_unstable();
+        assert!(
+            numbered(0..lines * 6).lines().eq(counted.clone()),
+            "{} of 6 × {lines}, {seen} seen",
+            counted.len()
+        );
     }
 }

@@ -96,7 +96,7 @@ fn a_file_that_only_begins_as_another_does_is_no_copy() {
 /// The first case is the control.
 #[test]
 fn another_log_is_not_sent_after_both_are_rotated_with_their_extension() {
-    for other in ["admin", "access.8080"] {
+    for other in ["admin", "access.8080", "access.7"] {
         let (mut bench, log) = (Bench::new(), |name| format!("{name}.log"));
         bench.write(&log(other), "other\n");
         let (path, state) = (bench.path("access.log"), bench.path("state"));
@@ -109,5 +109,45 @@ fn another_log_is_not_sent_after_both_are_rotated_with_their_extension() {
                 bench.rename(&log(name), &format!("{name}.{}.log", turn + 1));
             }
         }
+    }
+}
+
+#[test]
+fn a_log_that_was_empty_at_a_stop_is_found_in_its_olddir_or_is_a_loss() {
+    for (name, is_found) in [("old/log.1.gz", true), ("a/b/log.1.gz", true), ("c/d/log.1.gz", false)] {
+        let (mut bench, _) = Bench::having_sent("");
+        bench.write("log", numbered(0..100));
+        bench.rotate_to(name);
+        bench.write("log", numbered(100..200));
+        let mut follower = bench.start();
+        follower.search_in(&[bench.path("a/b")]);
+        bench.assert_counts(&mut follower, if is_found { 0..200 } else { 100..200 });
+        assert_eq!(follower.lost_since().is_none(), is_found, "{name}");
+    }
+}
+
+#[test]
+fn a_name_is_learned_from_a_rotation_that_is_compressed_at_once() {
+    let (mut bench, mut follower) = Bench::having_sent(numbered(0..100));
+    bench.rename("log", "log.1.txt");
+    bench.compress("log.1.txt", "log.1.txt.gz");
+    bench.write("log", "");
+    bench.drain(&mut follower);
+    fs::remove_file(bench.path("log.1.txt.gz")).unwrap();
+    bench.write("log", numbered(100..200));
+    bench.rotate_to("log.1.txt.gz");
+    bench.assert_counts(&mut bench.start(), 0..200);
+}
+
+#[test]
+fn a_number_before_an_extension_is_a_rotations_just_if_rotations_have_counted_up_to_it() {
+    for turns in [2, 101] {
+        let (mut bench, _) = Bench::having_sent(numbered(0..100));
+        for turn in 1..=turns {
+            bench.rotate_to(&format!("log.{turn}.txt"));
+            bench.write("log", numbered(99 + turn..100 + turn));
+        }
+        bench.write(&format!("log.{}.txt", turns + 5), "another log\n");
+        bench.assert_counts(&mut bench.start(), 0..100 + turns);
     }
 }

@@ -62,3 +62,27 @@ fn half_a_line_whose_end_copytruncate_dropped_costs_no_other_line() {
         );
     }
 }
+
+#[test]
+fn half_a_line_of_text_is_joined_to_its_own_end_and_spoils_no_other_line() {
+    let line = "192.0.2.1 - - [04/Jan/2027:18:50:08 +0000] \"GET / HTTP/1.1\" 200 1 \"-\" \"curl\"\n";
+    let (format, next) = ("combined".parse().unwrap(), line.replace(":08 ", ":09 "));
+    for (split, is_dropped) in (1..line.len()).step_by(3).flat_map(|at| [(at, false), (at, true)]) {
+        let mut bench = Bench::new();
+        let mut follower =
+            super::Follower::open(&bench.path("log"), &format, &bench.path("state"), false).unwrap();
+        bench.write("log", [line, &line[..split]].concat());
+        bench.drain(&mut follower);
+        bench.copy("log", "log.1");
+        bench.cut(0);
+        bench.write("log", if is_dropped { &next } else { &line[split..] });
+        bench.drain(&mut follower);
+        let last = str::from_utf8(&bench.taken[&2]).unwrap().lines().last().unwrap();
+        match is_dropped {
+            true => {
+                assert_eq!(format.unix_ms_of(last.as_bytes()), format.unix_ms_of(next.as_bytes()), "{last}")
+            }
+            false => assert_eq!(last, line.trim_end()),
+        }
+    }
+}
