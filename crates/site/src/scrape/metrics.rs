@@ -10,15 +10,17 @@ use super::increases::{Counters, Record};
 const LONG_PAST: f64 = 1000.0;
 /// A metric that an exporter has lacked for this long, while it served others, is new whatever its size.
 const LONGEST_HIDING: Duration = Duration::from_secs(600);
+/// Exporters that drop idle metrics do so after a minute or more, however long a pause they have let pass before.
+const IDLE: Duration = Duration::from_secs(45);
 
 #[derive(Debug)]
 struct Metric {
     counters: Counters,
     /// All that it had counted by then has been sent.
     read: Instant,
-    /// For how many readings it has stood still, and the most after which it has risen again.
-    pause: u64,
-    longest_pause: u64,
+    /// For how long it has been seen to stand still, and the longest that it has between two rises, once it has risen.
+    pause: Duration,
+    longest_pause: Option<Duration>,
     /// Whether it is off the page for want of anything to count. Many exporters print a metric only once it has counted
     /// since they started, or drop one that is idle.
     is_idle: bool,
@@ -41,9 +43,10 @@ impl Metric {
             send(Some(self.read), record);
         });
         if gained > 0 && !self.is_idle {
-            self.longest_pause = self.longest_pause.max(self.pause);
+            self.longest_pause = Some(self.longest_pause.map_or(Duration::ZERO, |it| it.max(self.pause)));
         }
-        (self.read, self.is_idle, self.pause) = (now, false, if gained > 0 { 0 } else { self.pause + 1 });
+        self.pause = if gained > 0 { Duration::ZERO } else { self.pause + (now - self.read) };
+        (self.read, self.is_idle) = (now, false);
         gained
     }
 }
@@ -78,7 +81,8 @@ impl Metrics {
             .any(|(name, it)| self.known.get(name).is_some_and(|known| known.counters.has_reset(it)));
         let (is_empty, mut gained) = (page.is_empty(), 0_u64);
         for (name, metric) in &mut self.known {
-            let may_be_idle = has_restarted || metric.pause > metric.longest_pause;
+            let may_be_idle =
+                has_restarted || metric.pause > metric.longest_pause.unwrap_or_default().min(IDLE);
             if let Some(readings) = page.remove(name) {
                 gained = gained.saturating_add(metric.update(now, readings, names_all, &mut send));
                 metric.failures = failures;
@@ -102,7 +106,14 @@ impl Metrics {
             }
             let mut counters = Counters::default();
             counters.update(now, readings, !is_new, names_all, |record| send(last_read, record));
-            let metric = Metric { counters, read: now, pause: 0, longest_pause: 0, is_idle: false, failures };
+            let metric = Metric {
+                counters,
+                read: now,
+                pause: Duration::ZERO,
+                longest_pause: None,
+                is_idle: false,
+                failures,
+            };
             self.known.insert(name, metric);
             self.first_read.get_or_insert(now);
         }

@@ -169,6 +169,15 @@ fn an_idle_metric_that_its_exporter_drops_is_no_gap() {
 }
 
 #[test]
+fn an_earlier_pause_does_not_make_a_gap_of_a_metric_that_expires() {
+    for lengths in [[9, 1, 2], [1, 200, 60]] {
+        let still = ["e 0\nr 1", "e 1\nr 1", "e 2\nr 1"].into_iter().zip(lengths);
+        let pages = Vec::from_iter(still.flat_map(|(page, length)| vec![page; length]).chain(["r 1"]));
+        assert!(play("e r", &pages).iter().all(|(is_seen, _)| *is_seen), "{lengths:?}");
+    }
+}
+
+#[test]
 fn an_exporters_word_that_it_has_failed_counts_for_more_than_a_metrics_size_or_pace() {
     for sign in ["nginx_up", "node_scrape_collector_success{collector=\"e\"}"] {
         assert_eq!(

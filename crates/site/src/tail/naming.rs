@@ -68,7 +68,8 @@ impl Naming {
         (1..=u16::MAX).take_while(|number| numbers.contains(number)).last().unwrap_or(0)
     }
 
-    fn number_of(&self, path: &Path) -> Option<u16> {
+    /// The stamp in a file's name, if that is one number and no date.
+    pub fn number_of(&self, path: &Path) -> Option<u16> {
         self.stamp_of(path)?.parse().ok()
     }
 

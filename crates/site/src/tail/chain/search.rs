@@ -58,6 +58,7 @@ impl Chain {
         self.logs()
             .filter(move |_| is_unknown)
             .flat_map(|log| naming::candidates(&log, &self.old_dirs))
+            .filter(|(path, naming)| naming.number_of(path) < Some(rotations::LOWEST_PORT))
             .filter(move |(path, _)| fs::metadata(path).is_ok_and(|file| file.is_file() && is_new(file)))
     }
 

@@ -151,3 +151,11 @@ fn a_number_before_an_extension_is_a_rotations_just_if_rotations_have_counted_up
         bench.assert_counts(&mut bench.start(), 0..100 + turns);
     }
 }
+
+#[test]
+fn another_log_that_is_begun_beside_an_empty_one_is_no_loss() {
+    let (mut bench, _) = Bench::having_sent("");
+    bench.write("log.8080.txt", "other\n");
+    let mut follower = bench.start();
+    assert_eq!((bench.drain(&mut follower), follower.lost_since()), (String::new(), None));
+}
