@@ -20,7 +20,8 @@ const isSame = (one, other) => Object.keys(one).every((name) => one[name] === ot
 
 export function Groups({ rule, nowMs }) {
   const [{ show, typed }, keep] = useKept(`groups of ${rule.name}`, { show: "all", typed: {} });
-  const texts = Object.fromEntries(rule.by.map((name) => [name, (typed[name] ?? "").trim()]));
+  const textOf = (name) => (Object.hasOwn(typed, name) ? typed[name] : "");
+  const texts = Object.fromEntries(rule.by.map((name) => [name, textOf(name).trim()]));
   const named = Object.values(texts).every(Boolean) && texts;
   const path = `${rulePath(rule.name)}/groups/worst?${groupQuery({ show, ...withPrefix("search", texts) })}`;
   // The list leaves calm groups out, so one that merely contains the text may not be the one that is meant.
@@ -37,7 +38,7 @@ export function Groups({ rule, nowMs }) {
   const choice = ([value, words]) =>
     html`<button aria-pressed=${`${value === show}`} onClick=${() => keep({ show: value, typed })}>${words}</button>`;
   const search = (name) => html`
-    <${Search} label="Find by ${name}" text=${typed[name] ?? ""} onEnter=${open}
+    <${Search} label="Find by ${name}" text=${textOf(name)} onEnter=${open}
       onText=${(text) => keep({ show, typed: { ...typed, [name]: text } })} />
   `;
   const tools = html`

@@ -101,6 +101,8 @@ pub(crate) struct Inspector {
     /// Where each site's log ended when its input was last seen to be stopped.
     stopped_at: HashMap<SiteId, (Option<LogId>, u64)>,
     rejecting: HashMap<SiteId, Rejecting>,
+    /// Once it has looked, until when each rule is new.
+    new_until_ms: Option<HashMap<String, u64>>,
 }
 
 /// When a site was last seen to turn away too many records, and how many it had turned away by then.
@@ -120,6 +122,7 @@ impl Inspector {
             late_while_flowing: HashMap::new(),
             stopped_at: HashMap::new(),
             rejecting: HashMap::new(),
+            new_until_ms: None,
         }
     }
 
@@ -135,6 +138,7 @@ impl Inspector {
         let absent_sites = health.sites.iter().filter(|view| !view.present).map(|view| view.site).collect();
         let mut troubles = Troubles { absent_sites, ..Troubles::default() };
         let rules: HashMap<_, _> = stored.rules.set.rules().iter().map(|rule| (&rule.name, rule)).collect();
+        let new_until_ms = self.date_rules(now_ms, stored.rules.set.rules());
         for RuleView { name, reason, .. } in &health.view.rules {
             // A rule that fires names no reason, but the store must be mended all the same.
             let behind = stored.lineage.lost.map(|(site, _)| Reason::StoreBehind(site));
@@ -144,6 +148,12 @@ impl Inspector {
             let blind = health.blind_rules.get(name);
             let trouble_for = |reason: &Reason| {
                 let mut trouble = of_rule(now_ms, rule, reason, &explain(reason, &[]));
+                if let Some((_, delay_ms)) = &mut trouble.seen
+                    && now_ms < new_until_ms[name]
+                    && behind.is_none()
+                {
+                    *delay_ms = FILL_GRACE_MS.max(*delay_ms);
+                }
                 if let Some((site, (cause, _))) =
                     reason.site().filter(|_| Some(reason) == blind).zip(trouble.seen.as_mut())
                 {
@@ -171,6 +181,7 @@ impl Inspector {
                 None => Trouble::hidden(of_rule(now_ms, rule, reason, "").alert),
             });
         }
+        self.new_until_ms = Some(new_until_ms);
         // A rule is left out of the view while its many changes are being stored, and has not been seen to be certain.
         let seen: HashSet<_> = health.view.rules.iter().map(|live| &live.name).collect();
         for rule in rules.values().filter(|rule| !seen.contains(&rule.name)) {
@@ -215,6 +226,15 @@ impl Inspector {
                 .add(Trouble::seen(Alert::new(kind, labels::of_kind(kind), now_ms, evidence), MEASURING_MS));
         }
         troubles
+    }
+
+    fn date_rules(&mut self, now_ms: u64, rules: &[Rule]) -> HashMap<String, u64> {
+        let until_ms = if self.new_until_ms.is_some() { now_ms + FILL_GRACE_MS } else { 0 };
+        let mut known = self.new_until_ms.take().unwrap_or_default();
+        rules
+            .iter()
+            .map(|it| known.remove_entry(&it.name).unwrap_or_else(|| (it.name.clone(), until_ms)))
+            .collect()
     }
 
     fn note_rejections(&mut self, now_ms: u64, view: &SiteView, are_too_many: bool) {

@@ -217,3 +217,13 @@ fn the_resolution_of_a_forgotten_key_speaks_of_no_wait() {
     story.expect(1, "", &["+narrow acme", "-narrow acme"]);
     assert!(story.first_alert().evidence.summary.ends_with("but it is no longer watched"));
 }
+
+#[test]
+fn a_rule_that_is_added_gets_no_ticket_for_ten_seconds_whatever_it_lacks() {
+    let mut story = Story::new("");
+    let added = std::mem::replace(&mut story.news.stored.rules.set, Arc::new(RuleSet::parse("").unwrap()));
+    story.expect(0, "", &[]);
+    (story.news.stored.rules.set, story.reason) = (added, Some(Reason::Undefined(Undefined::TooFewRecords)));
+    [5, 14].into_iter().for_each(|at_s| story.expect(at_s, "", &[]));
+    story.expect(15, "", &["+SafezoneUncertain"]);
+}

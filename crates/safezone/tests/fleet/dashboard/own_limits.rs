@@ -72,3 +72,14 @@ async fn a_customer_with_no_limit_is_not_green_and_is_said_never_to_fire() {
     browser.sees("h1", "NO LIMIT\nno \\u{20}row").await;
     browser.sees("main", "This key can never fire").await;
 }
+
+#[tokio::test]
+async fn a_key_may_have_a_name_that_every_object_of_the_browser_has() {
+    let config = "fields.constructor.type = 'string'\nrule = [{ name = 'r', value = 'count()', by = ['constructor'], above = 0 }]";
+    let mut cluster = Cluster::start(Spec::new(BINARY, config, 1)).await.unwrap();
+    let browser = Browser::start(&mut cluster).await;
+    post(&cluster, 0, json!({"constructor": "acme"}).to_string()).await;
+    open(&cluster, &browser, "rules/r").await;
+    browser.sees(".groups", "acme").await;
+    assert_eq!(browser.errors().await, [""; 0]);
+}
