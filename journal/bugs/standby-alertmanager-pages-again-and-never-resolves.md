@@ -15,5 +15,6 @@ It came with [the standby's inhibition](alertmanager-replicas-page-again-after-e
 
 **What is left.** The stale copy still pages, for about 3 s. A tester of the connectors showed that with `reload_of_the_standby_alertmanager_pages_an_ended_incident`: after three reloads, 99 of 100 incidents that ended paged and resolved twice. Alertmanager has no call that takes one back.
 A first replica that the leader cannot reach, but that still reaches on-call, never hears of a resolution. It pages again until the leader is back, as it would for any sender.
+One that wakes from a pause likewise pages what it last held, for a second: `paused_alertmanager_pages_an_ended_incident`, by a tester of the fixes.
 
 **What failed.** A timer from the moment at which a replica steps back missed the copies that get past the inhibition at a reload.

@@ -11,3 +11,6 @@
 **Test.** `a_field_that_is_steadily_too_large_is_lacking_only_for_the_rules_that_cannot_read_it`.
 
 **Cost.** One pass over the column for each bound, and a copy of a batch that has such a number. A checkpoint lists the further histories behind the old ones.
+
+**What failed.** At first every record counted, so large numbers outside a rule's `where` blinded it. A tester of the fixes showed that with `large_numbers_outside_where_blind_a_rule`.
+Now only those count that the rule would take with a smaller number: `a_large_number_matters_only_in_the_records_that_its_rule_counts`.

@@ -203,7 +203,7 @@ impl RuleSet {
 
     /// For each field that is required, how many of a batch's records lack it although they should have it.
     pub fn lacking(&self, batch: &Batch) -> Vec<Lacking> {
-        self.requirements.iter().flat_map(|requirement| requirement.check(batch, &self.bounds)).collect()
+        self.requirements.iter().flat_map(|requirement| requirement.check(batch, self)).collect()
     }
 
     /// The required fields that some rule can add up only to a magnitude, with each such magnitude.

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use super::columns::{Columns, Lane, Sink};
 use super::{Graph, NodeId, Test};
-use crate::{Batch, Field, Rule};
+use crate::{Batch, Field, Rule, RuleSet};
 
 /// How one field fares among the records of a batch that require it. A field that cannot be read is lacking too.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -41,30 +41,40 @@ impl Requirement {
         Self { field: index, graph, steps, applies, present }
     }
 
-    /// How its field fares for the rules that take any number, and then under each of its `bounds`.
-    pub fn check(&self, batch: &Batch, bounds: &[(usize, i64)]) -> impl Iterator<Item = Lacking> {
-        let unbounded = self.count(batch);
+    /// How its field fares for the rules that take any number, and then under each of its [bounds](RuleSet::bounds).
+    pub fn check(&self, batch: &Batch, rules: &RuleSet) -> impl Iterator<Item = Lacking> {
+        let unbounded = Counter::new(self.applies, Some(self.present), (self.field, i64::MAX), batch);
+        let unbounded = unbounded.over(&self.graph, &self.steps, batch);
         let within = move |&(field, max): &(usize, i64)| {
-            let is_too_large = |cell: &i64| *cell != Batch::ABSENT && cell.abs() > max;
-            if !batch.columns[field].iter().any(is_too_large) {
+            if !batch.columns[field].iter().any(|cell| exceeds(*cell, max)) {
                 return Lacking { max, ..unbounded };
             }
-            let mut readable = batch.clone();
-            readable.columns[field]
+            // A large number matters only in a record that a rule would count with a smaller one.
+            let mut smaller = batch.clone();
+            smaller.columns[field]
                 .iter_mut()
-                .filter(|it| is_too_large(it))
-                .for_each(|it| *it = Batch::ABSENT);
-            Lacking { max, ..self.count(&readable) }
+                .filter(|it| exceeds(**it, max))
+                .for_each(|it| *it = it.signum() * max);
+            let bounded =
+                rules.rules().iter().filter(|rule| rule.required_within().any(|it| it == (field, max)));
+            let found = bounded.map(|Rule { recipe, .. }| {
+                Counter::new(recipe.counted, None, (field, max), batch).over(
+                    &recipe.graph,
+                    &recipe.steps,
+                    &smaller,
+                )
+            });
+            let worst = found.chain([unbounded]).max_by_key(|it| (it.trailing, it.lacking));
+            Lacking { max, ..worst.unwrap_or(unbounded) }
         };
-        [unbounded].into_iter().chain(bounds.iter().filter(|(field, _)| *field == self.field).map(within))
+        [unbounded]
+            .into_iter()
+            .chain(rules.bounds().iter().filter(|(field, _)| *field == self.field).map(within))
     }
+}
 
-    fn count(&self, batch: &Batch) -> Lacking {
-        let mut counter =
-            Counter { of: self, found: Lacking { field: self.field, max: i64::MAX, ..Lacking::default() } };
-        self.graph.evaluate(&self.steps, &self.graph.fill(batch), &mut counter);
-        counter.found
-    }
+fn exceeds(cell: i64, max: i64) -> bool {
+    cell != Batch::ABSENT && cell.abs() > max
 }
 
 impl Rule {
@@ -76,13 +86,38 @@ impl Rule {
 }
 
 struct Counter<'a> {
-    of: &'a Requirement,
+    applies: Test,
+    /// With none, a record has the field unless its cell is too large.
+    present: Option<Test>,
+    cells: &'a [i64],
     found: Lacking,
 }
 
+impl<'a> Counter<'a> {
+    fn new(applies: Test, present: Option<Test>, (field, max): (usize, i64), batch: &'a Batch) -> Self {
+        Self {
+            applies,
+            present,
+            cells: &batch.columns[field],
+            found: Lacking { field, max, ..Lacking::default() },
+        }
+    }
+
+    fn over(mut self, graph: &Graph, steps: &[NodeId], batch: &Batch) -> Lacking {
+        graph.evaluate(steps, &graph.fill(batch), &mut self);
+        self.found
+    }
+}
+
 impl Sink for Counter<'_> {
-    fn take<L: Lane>(&mut self, columns: &Columns<L>, _: Range<usize>) {
-        let (applies, present) = (columns.mask(self.of.applies).0, columns.mask(self.of.present).0);
+    fn take<L: Lane>(&mut self, columns: &Columns<L>, records: Range<usize>) {
+        let fits = || {
+            self.cells[records]
+                .iter()
+                .rfold(0, |bits, cell| bits << 1 | u64::from(!exceeds(*cell, self.found.max)))
+        };
+        let (applies, present) =
+            (columns.mask(self.applies).0, self.present.map_or_else(fits, |it| columns.mask(it).0));
         let (having, lacking) = (applies & present, applies & !present);
         let (count, found) = (|bits: u64| u64::from(bits.count_ones()), &mut self.found);
         if found.lacking == found.required {

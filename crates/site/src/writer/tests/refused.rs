@@ -77,6 +77,16 @@ fn a_field_that_is_steadily_too_large_is_lacking_only_for_the_rules_that_cannot_
 }
 
 #[test]
+fn a_large_number_matters_only_in_the_records_that_its_rule_counts() {
+    let config = ERRORS.replace("count()", "mean(x^4)").replace("'x >= 500'", "\"host == 'a'\"");
+    let [large, other_large, other_small] = [("a", 9_000_000), ("b", 9_000_000), ("b", 1)]
+        .map(|(host, x)| format!("{{\"host\": \"{host}\", \"x\": {x}}}\n"));
+    assert!(!Site::new(&config).is_blind_after(2, &other_large));
+    assert!(Site::new(&config).is_blind_after(2, &(large.clone() + &other_small)));
+    assert!(!Site::new(&config).is_blind_after(2, &(large + WITH_X)));
+}
+
+#[test]
 fn a_rare_field_is_missed_only_in_the_records_that_are_declared_to_have_it() {
     let cases = [("required = false", false), ("default = 0", false), ("required = \"host == 'a'\"", true)];
     for (setting, is_missed) in cases {
