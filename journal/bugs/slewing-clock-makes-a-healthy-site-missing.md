@@ -1,11 +1,15 @@
-# A clock that NTP slews quickly makes a site missing, or moves the fleet's time
+# A clock that NTP slewed quickly made a site missing, or moved the fleet's time
 
-**Open.** Shown by `slewing_clock_makes_a_healthy_site_missing` and `slewing_leader_moves_the_fleets_time`. Found by a tester of the core.
+**Fixed.** Shown by `slewing_clock_makes_a_healthy_site_missing` and `slewing_leader_moves_the_fleets_time`. Found by a tester of the core.
 
-**How it shows.** A wall clock that is 5 s behind is slewed at 83,333 parts per million, which speeds up the steady clock too. At a site, that makes its rules UNCERTAIN for most of that minute. At the leader, it takes the fleet's time 5 s ahead. No wrong SAFE was seen.
+**How it showed.** A wall clock that was 5 s behind was slewed at 83,333 parts per million. At a site, that made its rules UNCERTAIN for most of that minute. At the leader, it took the fleet's time 5 s ahead. No wrong SAFE was seen.
 
-**Cause.** The fleet's time runs off the steady clock, and readings come once a minute. A report that is over 300 ms ahead is refused.
+**Cause.** The fleet's time and the leases ran off `CLOCK_BOOTTIME`, which Linux slews along with the wall clock.
 
-**What was weighed.** No code was changed. Readings on every report come too late: a calm site gains 750 ms between two heartbeats. A node could measure the slew itself, against `CLOCK_MONOTONIC_RAW`, and leave it out of the fleet's time. That would mend both cases, and needs a machine whose clock may really be slewed to test it.
+**Fix.** The steady clock, in the crate `net`, compares that with `CLOCK_MONOTONIC_RAW`. It keeps a difference of 500 parts per million beyond NTP's mean correction since boot, and any that is too fast for a slew, since that is sleep. It leaves out the rest. A site saves what it has left out, so that its next process goes on with the same clock.
 
-**Test.** `a_clock_that_ntp_slews_as_fast_as_it_can_keeps_the_fleets_time` is expected to fail.
+**What was weighed.** Readings on every report come too late: a calm site gains 750 ms between two heartbeats. The raw clock alone has the crystal's drift, so healthy sites would wander to the edge of the 100 ms that are allowed, and a machine with a badly calibrated counter would be missing for good.
+
+**Tests.** `a_clock_that_ntp_slews_as_fast_as_it_can_keeps_the_fleets_time`, which has moved to the steady clock and allows 40 ms where it allowed 300, and the two beside it. The scripts slew by a preloaded library. No real NTP daemon was run.
+
+**Cost.** Three more readings of the kernel's clocks for each reading of the time. A slew that is large beside the machine's uptime raises the mean correction, and is left out only in part.

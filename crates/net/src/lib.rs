@@ -11,9 +11,11 @@ mod process;
 mod seats;
 mod security;
 mod socket;
+mod steady;
 
 pub use client::{Client, ClientArgs, ClientError, read_within};
 pub use process::{
     daemon_shutdown_signal, init_logging, keep_time, machine_now, now, share_fleet_time, shutdown_signal,
 };
 pub use security::{NodeClient, Permit, Scope, Security, SecurityArgs, Token};
+pub use steady::Slew;

@@ -4,7 +4,6 @@ use std::io::IsTerminal;
 use std::sync::atomic::{AtomicI64, Ordering};
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
-use rustix::time::{ClockId, clock_gettime};
 use safezone_protocol::clock::Clock;
 use safezone_protocol::{MachineTime, Now};
 use tokio::signal::unix::{SignalKind, signal};
@@ -13,12 +12,6 @@ use tracing::Level;
 use tracing_appender::non_blocking::{NonBlockingBuilder, WorkerGuard};
 use tracing_subscriber::filter::Targets;
 use tracing_subscriber::prelude::*;
-
-/// A lease must run out while the machine sleeps, and Linux's monotonic clock stops then.
-#[cfg(target_os = "linux")]
-const STEADY: ClockId = ClockId::Boottime;
-#[cfg(not(target_os = "linux"))]
-const STEADY: ClockId = ClockId::Monotonic;
 
 const MAX_QUEUED_LINES: usize = 2048;
 
@@ -58,8 +51,7 @@ pub fn share_fleet_time(now: Now) {
 
 /// Reads the machine's wall clock and its steady clock.
 pub fn machine_now() -> MachineTime {
-    let steady = || Duration::try_from(clock_gettime(STEADY)).expect("the steady clock counts up from 0");
-    read_together(steady, || SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default())
+    read_together(crate::steady::now, || SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default())
 }
 
 /// A node takes the fleet's time from the difference of the two clocks, and keeps it. If the thread is put aside between

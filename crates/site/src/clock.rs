@@ -28,6 +28,12 @@ pub const PILES_UP_TICKS: u64 = AHEAD_TICKS + 10;
 /// The [`guess`] of a site that starts. Certificates are judged by it too, since a link is needed to ask for the time.
 pub fn first_guess(state_file: &Path) -> std::io::Result<(Clock, bool)> {
     let state = StateFile::open(state_file)?;
+    state
+        .get()
+        .slew
+        .filter(|_| state.get().is_of_this_boot())
+        .into_iter()
+        .for_each(safezone_net::Slew::resume);
     let (guess, is_sure) = guess(state.get(), machine_now());
     // After a reboot any time may have passed, and any certificate may have ended.
     if state.get().is_of_this_boot() {

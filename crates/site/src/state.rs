@@ -38,6 +38,8 @@ pub struct State {
     pub witnessed: Epoch,
     /// The boot of the machine that `horizon` was measured in.
     pub boot: Option<String>,
+    /// Where the steady clock of that boot stood.
+    pub slew: Option<safezone_net::Slew>,
     pub horizon: Horizon,
     /// No earlier tick takes a batch. It outlasts a horizon that was lowered to follow the clock.
     pub open: Tick,

@@ -304,13 +304,3 @@ fn no_reading_of_one_site_moves_the_coordinator() {
     }
     assert_eq!(fleet.worst_error_ms(), 0);
 }
-
-/// See journal/bugs/slewing-clock-makes-a-healthy-site-missing.md.
-#[test]
-#[should_panic(expected = "the slew has moved a clock")]
-fn a_clock_that_ntp_slews_as_fast_as_it_can_keeps_the_fleets_time() {
-    let mut fleet = Fleet::start(&[0; 4]);
-    fleet.machines[1].drift_ppm = 83_333;
-    fleet.pass_minutes(1);
-    assert!(fleet.worst_error_ms() <= 300, "the slew has moved a clock");
-}
