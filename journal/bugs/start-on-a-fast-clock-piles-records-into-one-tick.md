@@ -1,15 +1,19 @@
-# A start on a fast clock piles a site's records into one tick
+# A start on a fast clock piled a site's records into one tick
 
-**Open.** It has been narrowed. Shown by `start_on_a_fast_clock_piles_records_into_one_tick`. Found by a tester of the core.
+**Fixed.** Shown by `start_on_a_fast_clock_piles_records_into_one_tick`. Found by a tester of the core.
 
-**How it showed.** A site started alone and 60 s ahead, and took a batch. After its clock was corrected, a minute of steady traffic all got one tick, and a count over 10 s was FIRING on a whole cut.
+**How it showed.** A site started alone and 60 s ahead, and took a batch. After its clock was corrected, a minute of steady traffic all got one tick, and a count over 10 s paged.
 
-**Cause.** Ticks in a log never go back, so every batch gets the tick of the wrong guess until the time has caught up.
+**Cause.** Ticks in a log never go back, so a stamp by a guess of the time could not be undone. Nor could what else the site did by it: a guess that was a day ahead removed the whole log as old.
 
-**What was tried.** The site now reports that tick as lost input, so the rule is UNCERTAIN and not FIRING. That alone still paged, since the data at hand were across.
-Records that come more than the longest window before that tick are now also answered as late, because they should have left every window by then.
+**What was tried first.** Reporting that tick as lost input made the rule UNCERTAIN, but it still paged, since the data at hand were across. Answering some of the records as late left a window's worth.
 
-**What is left.** Up to the longest window of that site's traffic still piles up. A total can then be across on those data, and page, above all in a shorter window. The cure is to write those batches again under their true ticks.
+**Fix.** While a site guesses, it removes nothing and saves no checkpoint. If the guess is over a second off either way, the writer writes its segments again under their true ticks, and starts afresh on that log. One save of the state switches both the time and the segments.
 
-**Tests.** `input_that_piles_up_in_one_tick_after_a_guess_that_was_ahead_is_not_taken_for_true` and `no_more_than_a_window_of_input_piles_up_after_a_guess_that_was_ahead`.
-`batches_keep_their_distance_after_a_guess_that_was_ahead` is expected to fail.
+That also mends two leads. A guess now stays a guess through a restart, where the wall clock used to second it. And a wiped site on a slow clock tells the leader when it truly started, by which its loss is dated.
+
+**Tests.** `batches_keep_their_distance_after_a_guess_that_was_ahead`, `the_batches_of_a_wrong_guess_count_in_their_true_ticks_through_restarts_and_crashes`, `a_guess_that_was_ahead_is_still_a_guess_after_a_restart_or_a_reboot` and `a_start_on_a_slow_guess_is_dated_by_the_true_time`.
+
+**Cost.** The log grows while a site guesses, and batches wait while it is rewritten. The tick in a batch's first answer is not the one that it counts in.
+
+**What is left.** After an hour of guessing, at `--max-log-size`, on a full disk or across a reboot, the batches stay where they are, and the first attempt's behaviour holds. `a_guess_that_lasts_for_over_an_hour_lets_old_batches_go_and_is_a_loss_if_it_was_behind` shows that.

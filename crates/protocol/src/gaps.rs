@@ -106,6 +106,12 @@ impl Gap {
         self.ticks().end > rule.span_at((tick - memory).0).start
     }
 
+    /// The same, once a wrong time has been put right.
+    #[must_use]
+    pub fn moved(&self, moved: impl Fn(Tick) -> Tick) -> Self {
+        Self { from: moved(self.from), through: moved(self.through), ..self.clone() }
+    }
+
     fn ticks(&self) -> Range<u64> {
         self.from.0..if self.is_growing { u64::MAX } else { self.through.0.saturating_add(1) }
     }

@@ -12,6 +12,7 @@ use safezone_protocol::{CoordinatorId, MachineTime, Now, Tick};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
+use crate::log::Place;
 use crate::sequencer::horizon::AHEAD_TICKS;
 use crate::shared::Core;
 use crate::state::{State, StateFile};
@@ -24,6 +25,31 @@ const HARMLESS_STEP_MS: i64 = 10_000;
 
 /// A quick reboot puts the open tick up to this far ahead. Any further, and the batches that pile up in it falsify the sums.
 pub const PILES_UP_TICKS: u64 = AHEAD_TICKS + 10;
+
+/// A guess of the time that can still be undone. The site does nothing by it that is for good: it removes no batch, forgets
+/// no key and saves no checkpoint. If it proves wrong, the writer moves its batches to their true ticks.
+#[derive(Clone, Copy, Debug)]
+pub struct Guess {
+    /// The time that stamps and seals go by, until the writer has done so.
+    pub clock: Clock,
+    /// The last tick that was sealed or stamped before the guess, and the last position.
+    pub before: Place,
+}
+
+impl Guess {
+    /// That of a process which finds a log that has `reached` so far. It may be an earlier process's.
+    pub fn at_start(state: &State, clock: &SiteClock, reached: Place) -> Option<Self> {
+        let earlier =
+            state.before_guess.zip(state.guessed_after).map(|(tick, position)| Place { tick, position });
+        if let Some(before) = earlier.filter(|_| state.is_of_this_boot()) {
+            return Some(Self { clock: Clock::new(state.horizon.offset_ms), before });
+        }
+        // After a reboot, nothing tells how wrong the ticks of an earlier guess were.
+        let has_guessed_batches = state.guessed_after.is_some_and(|after| reached.position > after);
+        let before = earlier.or(clock.is_guess().then_some(reached)).filter(|_| !has_guessed_batches)?;
+        Some(Self { clock: clock.clock(), before })
+    }
+}
 
 /// The [`guess`] of a site that starts. Certificates are judged by it too, since a link is needed to ask for the time.
 pub fn first_guess(state_file: &Path) -> std::io::Result<(Clock, bool)> {
@@ -78,10 +104,14 @@ pub async fn find_time((guess, is_sure): (Clock, bool), dialers: Vec<Dialer>) ->
 pub fn guess(state: &State, machine: MachineTime) -> (Clock, bool) {
     if state.is_of_this_boot() {
         let kept_ms = state.horizon.offset_ms;
-        return (Clock::new(kept_ms), kept_ms.abs_diff(machine.wall_offset_ms()) <= AGREEMENT_MS);
+        // A time that was only ever guessed came from the wall clock, and is no second source.
+        let is_sure =
+            state.guessed_after.is_none() && kept_ms.abs_diff(machine.wall_offset_ms()) <= AGREEMENT_MS;
+        return (Clock::new(kept_ms), is_sure);
     }
-    // Whatever the wall clock says, the reboot came after the horizon was saved.
-    let wall_ms = machine.wall_ms.max((state.horizon.through - AHEAD_TICKS - 1).end_ms());
+    // Whatever the wall clock says, the reboot came after the last horizon that was no guess.
+    let wall_ms =
+        machine.wall_ms.max((state.before_guess.unwrap_or(state.horizon.through) - AHEAD_TICKS - 1).end_ms());
     (Clock::from_wall(MachineTime { wall_ms, ..machine }), false)
 }
 
@@ -131,7 +161,27 @@ impl Core {
 
     /// Whether the time is still a guess that could be taken back at no cost.
     pub fn may_rewind(&self) -> bool {
-        !self.clock.is_confirmed() && !self.has_stamped()
+        self.guess.is_some() || (!self.clock.is_confirmed() && !self.has_stamped())
+    }
+
+    /// Lets the guess follow a small correction, and ends it once it is confirmed. Gives the time that it must be moved to, if
+    /// that is further off.
+    pub fn settle_guess(&mut self) -> Option<Clock> {
+        let (guess, machine, clock) = (self.guess.as_mut()?, (self.machine)(), self.clock.clock());
+        if guess.clock.offset_ms(machine).abs_diff(clock.offset_ms(machine)) > AGREEMENT_MS {
+            return Some(clock);
+        }
+        guess.clock = clock;
+        self.guess.take_if(|_| self.clock.is_confirmed());
+        None
+    }
+
+    /// Leaves the guess's batches in their ticks for good. Gives the tick through which input now counts as lost.
+    pub fn keep_guess(&mut self) -> Option<Tick> {
+        let before = self.now();
+        let has_batches = self.sequencer.position() > self.guess.take()?.before.position;
+        self.start.guessed_offset_ms = has_batches.then_some(before.offset_ms());
+        self.loss_since(before)
     }
 
     /// Whether a batch would get a tick so far ahead that it should have left every window by then.
@@ -143,7 +193,8 @@ impl Core {
 
     /// What is to follow the `saved` [`State::guessed_after`].
     pub fn guessed_after(&self, saved: Option<u64>) -> Option<u64> {
-        saved.or(self.clock.is_guess().then_some(self.start.position)).filter(|_| !self.clock.is_confirmed())
+        let unconfirmed = saved.or(self.clock.is_guess().then_some(self.start.position));
+        self.guess.map(|it| it.before.position).or(unconfirmed.filter(|_| !self.clock.is_confirmed()))
     }
 
     /// Shows a coordinator's message to the clock. Gives the answer to send, and the tick through which input now
@@ -154,7 +205,8 @@ impl Core {
         message: &ToSite,
     ) -> (Option<FromSite>, Option<Tick>) {
         let (machine, was_guess) = ((self.machine)(), !self.clock.is_set());
-        let before = self.clock.clock().read(machine);
+        let (before, stamped_by) = (self.clock.clock().read(machine), self.now());
+        self.clock.allow_borrowing(self.guess.map(|it| it.before.tick.end_ms()));
         let answer = self.clock.handle_message(machine, from, message);
         let now = self.clock.clock().read(machine);
         if self.clock.is_set() {
@@ -168,12 +220,19 @@ impl Core {
                 "this site's time was not the fleet's, and has been put right"
             );
         }
+        self.settle_guess();
+        (answer, self.loss_since(stamped_by))
+    }
+
+    /// Notes the loss of the batches that have been left far behind by a step from the time `before`, and gives its tick.
+    fn loss_since(&mut self, before: Now) -> Option<Tick> {
+        let now = self.now();
         // A time that was right falls behind too, if the machine's clocks stand still while it is suspended.
         let own = self.has_stamped().then_some(before.offset_ms());
         let mut offsets_ms =
             own.into_iter().chain(self.start.guessed_offset_ms.take_if(|_| self.clock.is_confirmed()));
         let lost_through = offsets_ms.any(|it| was_far_behind(it, now)).then_some(now.tick());
         lost_through.into_iter().for_each(|tick| self.sequencer.window().note_loss(tick));
-        (answer, lost_through)
+        lost_through
     }
 }

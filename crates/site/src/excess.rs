@@ -15,6 +15,10 @@ pub struct Excess {
 }
 
 impl Excess {
+    pub fn move_ticks(&mut self, moved: impl Fn(Tick) -> Tick) {
+        [self.since, self.earlier.1, self.later.1] = [self.since, self.earlier.1, self.later.1].map(moved);
+    }
+
     /// The same with some more at `tick`, if a window of this length has room for it.
     pub fn with(mut self, weight: u64, tick: Tick, window_ticks: u64) -> Option<Self> {
         if tick.since(self.since) > window_ticks {

@@ -90,6 +90,13 @@ impl Intake {
         self.gaps.add(gap);
     }
 
+    /// Moves every tick that was noted by a guess of the time.
+    pub fn move_ticks(&mut self, moved: impl Fn(Tick) -> Tick) {
+        self.gaps = self.gaps.iter().map(|gap| gap.moved(&moved)).collect();
+        self.shippers_gap = self.shippers_gap.as_ref().map(|gap| gap.moved(&moved));
+        self.sources.move_ticks(moved);
+    }
+
     /// Why the site takes no input, if it has taken none for a lease in spite of being offered some.
     pub fn blockage(&self) -> Option<&str> {
         self.refusals.as_ref().filter(|_| self.blocked).map(|refusals| &*refusals.reason)

@@ -9,6 +9,7 @@ use safezone_protocol::{Caveat, GroupSums, MachineTime, Now, SealedTick, Tick};
 use safezone_rules::{Rule, RuleSet};
 use tokio::sync::Notify;
 
+use crate::clock::Guess;
 use crate::inbox::Inbox;
 use crate::intake::Intake;
 use crate::lock;
@@ -51,6 +52,7 @@ pub struct Core {
     pub machine: Machine,
     pub sequencer: Sequencer,
     pub clock: SiteClock,
+    pub guess: Option<Guess>,
     pub start: Start,
     /// Set whenever the sequencer is a new one. The uplink takes it, and starts the protocol afresh.
     pub boot: Option<Boot>,
@@ -73,7 +75,7 @@ pub struct Start {
 impl Core {
     /// The fleet's time.
     pub fn now(&self) -> Now {
-        self.clock.clock().read((self.machine)())
+        self.guess.map_or(self.clock.clock(), |guess| guess.clock).read((self.machine)())
     }
 }
 

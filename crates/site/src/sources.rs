@@ -145,6 +145,14 @@ impl Sources {
             .then(|| serde_json::to_vec(&self.by_name).expect("the map has strings for keys"))
     }
 
+    /// Moves every tick that was noted by a guess of the time.
+    pub fn move_ticks(&mut self, moved: impl Fn(Tick) -> Tick) {
+        for source in self.by_name.values_mut() {
+            (source.covered, source.heard) = (moved(source.covered), source.heard.map(&moved));
+            self.has_news = true;
+        }
+    }
+
     /// How each is.
     pub fn states(&self) -> BTreeMap<String, State> {
         self.by_name.iter().map(|(name, source)| (name.clone(), source.state)).collect()

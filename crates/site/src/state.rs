@@ -48,6 +48,11 @@ pub struct State {
     /// The batches after this position were stamped by a guess of the time that no coordinator has confirmed.
     #[serde(default)]
     pub guessed_after: Option<u64>,
+    /// While those batches can still be moved to other ticks: the last tick that was sealed or stamped before the guess.
+    pub before_guess: Option<Tick>,
+    /// They have been written again under other ticks, and those segments have yet to replace the log's.
+    #[serde(default)]
+    pub is_restamping: bool,
     /// The last batch that was removed for its age.
     pub removed: Option<Place>,
     /// Input up to here may have been lost, and that has been made known.
@@ -91,6 +96,15 @@ impl State {
 
     pub fn renew_log(&mut self) {
         self.log = LogId(rand::random());
+    }
+
+    /// Moves every tick that was noted by a guess of the time.
+    pub fn move_ticks(&mut self, moved: impl Fn(Tick) -> Tick) {
+        let starts = self.unheard_start.iter_mut().chain(self.later_starts.iter_mut()).map(|it| &mut it.tick);
+        let places = self.removed.iter_mut().chain(&mut self.lost).map(|it| &mut it.tick);
+        starts.chain(places).chain(&mut self.edits).for_each(|tick| *tick = moved(*tick));
+        self.refused_gaps = self.refused_gaps.iter().map(|gap| gap.moved(&moved)).collect();
+        self.excess.move_ticks(moved);
     }
 
     pub fn note_start(&mut self, start: Start) {

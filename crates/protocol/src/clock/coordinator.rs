@@ -5,7 +5,7 @@
 use std::collections::BTreeMap;
 
 use super::reading::{Bounds, Heard};
-use super::{Clock, DEADBAND_MS, Purpose, Reading, TOLERANCE_MS};
+use super::{BORROW_AHEAD_MS, Clock, DEADBAND_MS, Purpose, Reading, TOLERANCE_MS};
 use crate::{CoordinatorId, MachineTime, SiteId};
 
 /// A coordinator that starts waits this long for most of the fleet. Then it goes by the nodes that it has heard.
@@ -21,9 +21,6 @@ const VOTE_MS: u64 = 180_000;
 /// A coordinator that is set steps forward only if most nodes are this far ahead. They may be up to half as far ahead
 /// just because it is slewing back, and has not corrected them yet.
 const CATCH_UP_MS: i64 = 3 * TOLERANCE_MS;
-
-/// One site's word is taken for a time that is at most this far ahead of a wall clock that may be right.
-const BORROW_AHEAD_MS: i64 = 60_000;
 
 /// A time that is doubtful puts a term no further ahead than this: a year.
 const UNCONFIRMED_AHEAD_MS: u64 = 365 * 86_400_000;

@@ -25,6 +25,10 @@ const TOLERANCE_MS: i64 = MAX_SKEW_MS.cast_signed();
 /// A clock that is set is left alone while it is this close to the one that it follows.
 const DEADBAND_MS: i64 = 10;
 
+/// One site's word is taken for a time that is at most this far ahead of a wall clock that may be right. A site that is
+/// further ahead borrows the leader's time instead.
+const BORROW_AHEAD_MS: i64 = 60_000;
+
 /// A clock that is ahead runs this many microseconds slow in each millisecond, until it is right.
 const CORRECTION_RATE: i64 = 100;
 

@@ -2,8 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use super::reading::Heard;
-use super::{Clock, Purpose, Reading};
+use super::reading::{Bounds, Heard};
+use super::{BORROW_AHEAD_MS, Clock, Purpose, Reading};
 use crate::message::{FromSite, Report, ToSite};
 use crate::{CoordinatorId, MachineTime};
 
@@ -26,6 +26,12 @@ pub struct SiteClock {
     is_seconded: bool,
     /// Whether the guess is the time that the last process had, and the wall clock agrees with it.
     is_kept: bool,
+    /// The time of a leader that only presumes it. The site goes by that until its own is confirmed or corrected, but
+    /// its readings still give its own, so that one clock never gets two votes.
+    borrowed: Option<Clock>,
+    /// The earliest instant that it may go back to for that, if it may at all.
+    borrows_from_ms: Option<u64>,
+    leader: Option<CoordinatorId>,
     /// When the next reading is due on each link. It is due at once on a link that is not here.
     due_ms: BTreeMap<CoordinatorId, u64>,
 }
@@ -33,7 +39,16 @@ pub struct SiteClock {
 impl SiteClock {
     /// A clock that is only a guess, until a coordinator has confirmed or corrected it.
     pub fn guess(clock: Clock) -> Self {
-        Self { clock, is_set: false, is_seconded: false, is_kept: false, due_ms: BTreeMap::new() }
+        Self {
+            clock,
+            is_set: false,
+            is_seconded: false,
+            is_kept: false,
+            borrowed: None,
+            borrows_from_ms: None,
+            leader: None,
+            due_ms: BTreeMap::new(),
+        }
     }
 
     /// A guess that two sources agree on. It outweighs the wall clock of a coordinator that has just started too.
@@ -48,7 +63,13 @@ impl SiteClock {
 
     /// The fleet's time, as well as this site knows it.
     pub fn clock(&self) -> Clock {
-        self.clock
+        self.borrowed.filter(|_| !self.is_confirmed()).unwrap_or(self.clock)
+    }
+
+    /// Lets a guess go back to a leader's presumed time, if that is not before this instant. Only a site that can move
+    /// its batches to other ticks may allow that.
+    pub fn allow_borrowing(&mut self, from_unix_ms: Option<u64>) {
+        self.borrows_from_ms = from_unix_ms;
     }
 
     /// Whether the time is the fleet's, and will never go back.
@@ -95,9 +116,12 @@ impl SiteClock {
     ) -> Option<FromSite> {
         let reading = match message {
             ToSite::Clock(reading) => reading,
-            // A site is probed when it is late, and its clock may be the reason.
-            ToSite::Order(order) if order.probe => {
-                self.due_ms.remove(&from);
+            ToSite::Order(order) => {
+                self.leader = order.claimed.then_some(order.leader).or(self.leader);
+                // A site is probed when it is late, and its clock may be the reason.
+                if order.probe {
+                    self.due_ms.remove(&from);
+                }
                 return None;
             }
             _ => return None,
@@ -105,6 +129,8 @@ impl SiteClock {
         let bounds = reading.bounds(machine);
         if reading.is_set {
             self.clock.follow(machine, bounds, self.is_set);
+        } else if self.leader == Some(from) && bounds.is_precise() {
+            self.borrow(machine, bounds);
         }
         // An answer that was held up bounds the time only loosely, and the site goes on asking.
         let agrees = bounds.confirms(self.clock.offset_ms(machine));
@@ -112,6 +138,16 @@ impl SiteClock {
         self.is_seconded |= agrees;
         let answer = self.reading(machine, Purpose::Answer, Some(reading.heard(machine)));
         (reading.purpose == Purpose::Ask).then_some(FromSite::Clock(answer, None))
+    }
+
+    /// Of two clocks that disagree, the earlier is the safe one to go by: a time can always step forward.
+    fn borrow(&mut self, machine: MachineTime, leader: Bounds) {
+        let mut borrowed = self.clock();
+        borrowed.follow(machine, leader, false);
+        let is_far_behind = leader.ahead_of(self.clock.offset_ms(machine) - BORROW_AHEAD_MS).is_none();
+        if is_far_behind && self.borrows_from_ms.is_some_and(|ms| ms <= borrowed.read(machine).unix_ms) {
+            self.borrowed = Some(borrowed);
+        }
     }
 
     fn reading(&self, machine: MachineTime, purpose: Purpose, heard: Option<Heard>) -> Reading {

@@ -185,3 +185,21 @@ async fn a_lone_coordinator_that_starts_days_ahead_makes_no_switch_and_keeps_its
     assert_eq!(until(&cluster, "/v1/config", |_| true).await["version"], version, "the switch was made");
     until(&cluster, "/v1/rules/r/series", |it| points(it).starts_with(&saved)).await;
 }
+
+#[tokio::test]
+async fn the_only_site_that_is_up_is_heard_and_loses_nothing_whichever_of_two_clocks_is_wrong() {
+    for (wrong, offset_ms) in [(Node::Site(0), 2 * HOUR_MS), (LONE, -2 * HOUR_MS)] {
+        let mut cluster = lay_out(Spec::new(BINARY, MEAN_OF_X, 2));
+        set_clock(&cluster, wrong, offset_ms);
+        for node in [Node::Site(0), LONE] {
+            cluster.restart(node).await.unwrap();
+        }
+        let records = cluster.http().post(format!("{}/v1/records", cluster.url(Node::Site(0))));
+        records.json(&json!([{"x": 900}])).send().await.unwrap().error_for_status().unwrap();
+        until(&cluster, "/v1/rules/r", |it| it["missing_sites"] == json!(["site-1"])).await;
+        cluster.restart(Node::Site(1)).await.unwrap();
+        let status = until(&cluster, "/v1/rules/r", |it| it["status"] == "FIRING").await;
+        let checked_ms = status["checked_through_tick"].as_u64().unwrap() * 100;
+        assert!(checked_ms.abs_diff(clock::unix_ms()) < 600_000, "the wrong clock has won");
+    }
+}

@@ -3,6 +3,7 @@
 mod checkpoints;
 mod maintenance;
 mod pacing;
+mod restamp;
 mod rewind;
 mod room;
 #[cfg(test)]

@@ -1,4 +1,4 @@
-//! Undoing a wrong guess of the time. A site that starts with nobody to ask may seal ticks that lie in the future.
+//! Coming back from a time that was ahead, when its batches can no longer be moved as `restamp` does.
 
 use std::sync::Arc;
 
@@ -27,9 +27,10 @@ const MAX_WAIT_TICKS: u64 = 6000;
 impl Writer {
     /// Brings the sequencer back to the present, if the fleet's time has turned out to be behind it.
     pub(super) fn rewind(&mut self) -> anyhow::Result<()> {
+        self.correct_guess()?;
         let core = lock(&self.shared.core);
         let (now, open, sealed_at_start) = (core.now().tick(), core.sequencer.open_tick(), core.start.sealed);
-        let (is_set, has_stamped) = (core.clock.is_set(), core.has_stamped());
+        let (is_set, has_stamped) = (core.clock.is_set() && core.guess.is_none(), core.has_stamped());
         drop(core);
         if !is_set || open <= now + UNHEARD_TICKS {
             Ok(())
@@ -101,7 +102,7 @@ impl Writer {
         self.recover_again()
     }
 
-    fn recover_again(&mut self) -> anyhow::Result<()> {
+    pub(super) fn recover_again(&mut self) -> anyhow::Result<()> {
         let (machine, clock) = {
             let core = lock(&self.shared.core);
             (Arc::clone(&core.machine), core.clock.clone())

@@ -39,14 +39,18 @@ fn doubt(site: &Site) {
 
 /// A coordinator says that the fleet's time is `by_ms` ahead of the site's.
 fn correct(site: &mut Site, by_ms: i64) {
+    let lost_through = tell(site, by_ms);
+    site.writer.keep_state(&Requests { lost_through, ..Requests::default() });
+    site.pass(0);
+}
+
+/// The same, before the writer has heard of it. Gives any loss.
+fn tell(site: &Site, by_ms: i64) -> Option<Tick> {
     let now = lock(&site.writer.shared.core).now();
     let (steady_ms, offset_ms, purpose) = (now.steady_ms, now.offset_ms() + by_ms, Purpose::Answer);
     let reading =
         Reading { steady_ms, offset_ms, wall_lead_ms: 0, echo_ms: Some(steady_ms), is_set: true, purpose };
-    let (_, lost_through) =
-        lock(&site.writer.shared.core).correct_clock(CoordinatorId(0), &ToSite::Clock(reading));
-    site.writer.keep_state(&Requests { lost_through, ..Requests::default() });
-    site.pass(0);
+    lock(&site.writer.shared.core).correct_clock(CoordinatorId(0), &ToSite::Clock(reading)).1
 }
 
 #[test]
@@ -194,14 +198,98 @@ fn no_more_than_a_window_of_input_piles_up_after_a_guess_that_was_ahead() {
     }
 }
 
-/// See journal/bugs/start-on-a-fast-clock-piles-records-into-one-tick.md.
-#[test]
-#[should_panic(expected = "they share a tick")]
-fn batches_keep_their_distance_after_a_guess_that_was_ahead() {
+/// A site with one record that is a minute old, which has rebooted on a clock that is so far off, with nobody to ask.
+fn guessing_site(error_ms: i64) -> Site {
     let (mut site, _) = site();
-    doubt(&site);
+    reboot_alone(&mut site, 57_000 + error_ms);
+    site
+}
+
+fn reboot_alone(site: &mut Site, step_ms: i64) {
+    site.writer.state.save(|state| state.boot = Some("another".into())).unwrap();
+    step(site, step_ms);
+    restart_alone(site);
+}
+
+fn restart_alone(site: &mut Site) {
+    *site = Site::open_by(MEAN_OF_X, site.dir.clone(), site.now.clone(), SiteClock::guess);
+}
+
+#[test]
+fn batches_keep_their_distance_after_a_guess_that_was_ahead() {
+    let mut site = guessing_site(60_000);
+    site.take_x(1);
     correct(&mut site, -60_000);
     let first = site.take_x(1).tick;
     site.pass(30_000);
-    assert_ne!(site.take_x(1).tick, first, "they share a tick");
+    assert_eq!(site.take_x(1).tick, first + 300, "they share a tick");
+}
+
+#[cfg(target_os = "linux")]
+#[test]
+fn the_batches_of_a_wrong_guess_count_in_their_true_ticks_through_restarts_and_crashes() {
+    for error_ms in [YEAR_MS, 60_000, 2_000, -30_000] {
+        for (restarts, crashes) in [(false, false), (true, false), (false, true)] {
+            let mut site = guessing_site(error_ms);
+            let log = site.writer.state.get().log;
+            for x in [10, 100] {
+                site.take_x(x);
+                site.pass(MINUTE_MS);
+            }
+            if restarts {
+                restart_alone(&mut site);
+            }
+            if crashes {
+                tell(&site, -error_ms);
+                site.writer.restamp_without_finishing();
+                site.restart();
+            } else {
+                correct(&mut site, -error_ms);
+            }
+            for (ms, sums) in [
+                (119_000, [3, 117]),
+                (1000, [2, 110]),
+                (58_000, [2, 110]),
+                (2000, [1, 100]),
+                (MINUTE_MS, [0, 0]),
+            ] {
+                site.pass(ms);
+                assert_eq!(site.window(), (sums.into(), None), "{error_ms}, {restarts}, {crashes}");
+            }
+            assert_eq!(site.writer.state.get().log, log);
+        }
+    }
+}
+
+#[cfg(target_os = "linux")]
+#[test]
+fn a_guess_that_was_ahead_is_still_a_guess_after_a_restart_or_a_reboot() {
+    for again in [restart_alone, |site: &mut Site| reboot_alone(site, 0)] {
+        let mut site = guessing_site(YEAR_MS);
+        site.idle(1);
+        assert!(!crate::clock::guess(site.writer.state.get(), *lock(&site.now)).1, "it is sure of its guess");
+        again(&mut site);
+        correct(&mut site, -YEAR_MS);
+        assert_eq!(site.window(), (vec![1, 7], None));
+    }
+}
+
+#[test]
+fn a_guess_that_lasts_for_over_an_hour_lets_old_batches_go_and_is_a_loss_if_it_was_behind() {
+    let mut site = guessing_site(-30_000);
+    for _ in 0..70 {
+        site.take_x(1);
+        site.pass(MINUTE_MS);
+    }
+    assert!(site.segments().len() < 10);
+    correct(&mut site, 30_000);
+    assert_eq!(site.window().1, Some(Caveat::LostInput));
+}
+
+#[test]
+fn a_start_on_a_slow_guess_is_dated_by_the_true_time() {
+    let mut site = guessing_site(-30_000);
+    correct(&mut site, 30_000);
+    let core = lock(&site.writer.shared.core);
+    assert_eq!(core.boot.as_ref().unwrap().tick, core.now().tick());
 }
