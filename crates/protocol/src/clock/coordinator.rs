@@ -325,7 +325,12 @@ impl CoordinatorClock {
     }
 
     fn reading(&self, machine: MachineTime, purpose: Purpose, heard: Option<Heard>) -> Reading {
-        Reading::take(machine, self.clock, self.is_set, purpose, heard)
+        // Told to others, a borrowed time would be a second vote for the clock that it came from.
+        let is_anothers = self.is_borrowed
+            && !self.is_set
+            && (self.clock.offset_ms(machine) - machine.wall_offset_ms()).abs() > CATCH_UP_MS;
+        let clock = if is_anothers { Clock::from_wall(machine) } else { self.clock };
+        Reading::take(machine, clock, self.is_set, purpose, heard)
     }
 }
 
