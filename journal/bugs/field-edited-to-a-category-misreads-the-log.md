@@ -14,4 +14,5 @@ Found by the outside review of ff81bee6, as `field_edited_to_a_category_misreads
 
 **The cost.** A category of statuses that becomes a string is `lacks_field` for a window.
 
-**What was weighed.** Sums that are older than the log are still carried over by their text, in `rules/src/sums/meaning.rs`. That was read and not reproduced. It would take a window of over ten minutes, and lists of statuses in a field that changes its type.
+**Its sibling.** Where the old rule had the same sums, those were still carried over by their text, with no look at the log. They no longer are if the category lists a number, so a window beyond the log is `short_log` after such an edit.
+`sums_that_are_older_than_the_log_are_kept_across_a_change_of_type_only_if_their_texts_mean_the_same` shows it.

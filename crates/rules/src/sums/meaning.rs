@@ -18,6 +18,10 @@ pub(crate) struct Meanings {
     pub counted: u64,
     tallies: Vec<TallyMeaning>,
     by: Vec<Field>,
+    /// The names of the strings that it reads, and of the categories that list a number. Such a category takes `504, 502`
+    /// and `502.0` for `502`, and a string does not.
+    strings: BTreeSet<String>,
+    categories_of_numbers: BTreeSet<String>,
 }
 
 #[derive(Debug)]
@@ -65,7 +69,32 @@ impl Meanings {
                 category: category.map(|(name, values)| (name.into(), values.into())),
             }
         };
-        Self { counted: nodes[counted.id()], tallies: tallies.iter().map(of_tally).collect(), by }
+        let read = graph.nodes.iter().filter_map(|node| match node {
+            Node::Field(index) | Node::Matches(index, _) => Some(&fields[*index]),
+            _ => None,
+        });
+        let names = |is_wanted: fn(&FieldKind) -> bool| {
+            read.clone()
+                .chain(&by)
+                .filter(|field| is_wanted(&field.kind))
+                .map(|field| field.name.clone())
+                .collect()
+        };
+        let (strings, categories_of_numbers) =
+            (names(|kind| *kind == FieldKind::String), names(lists_a_number));
+        Self {
+            counted: nodes[counted.id()],
+            tallies: tallies.iter().map(of_tally).collect(),
+            by,
+            strings,
+            categories_of_numbers,
+        }
+    }
+
+    /// Whether each text stands for the same records in both.
+    fn reads_texts_like(&self, other: &Self) -> bool {
+        self.strings.is_disjoint(&other.categories_of_numbers)
+            && other.strings.is_disjoint(&self.categories_of_numbers)
     }
 
     /// Stands for what all the sums say, in their order, and for the fields that they are kept by.
@@ -87,6 +116,7 @@ impl Meanings {
         older: impl Iterator<Item = (&'a Self, Place)> + Clone,
     ) -> Option<Derivation> {
         let mut derivation = Derivation::default();
+        let older = older.filter(|(older, _)| self.reads_texts_like(older));
         for new in &self.tallies {
             let (old, place) = older.clone().find_map(|(older, place)| {
                 Some((older.tallies.iter().find(|old| old.hash == new.hash)?, place))
@@ -165,11 +195,15 @@ fn lists_less(fields: &[Field], others: &[Field]) -> bool {
     })
 }
 
+fn lists_a_number(kind: &FieldKind) -> bool {
+    matches!(kind, FieldKind::Category { values } if values.iter().any(|it| it.parse().is_ok_and(f64::is_finite)))
+}
+
 fn is_subset(values: &[String], of: &[String]) -> bool {
     values.iter().all(|value| of.contains(value))
 }
 
-/// A category and a string of the same name hold the same texts.
+/// A category and a string of the same name hold the same texts, but see [`Meanings::reads_texts_like`].
 fn field_meaning(field: &Field) -> u64 {
     let name = name_key(field);
     match field.kind {

@@ -113,3 +113,27 @@ fn a_field_of_another_type_is_read_from_the_log_as_on_arrival_or_is_a_gap() {
         assert_eq!(site.window(), expected, "{sent} from {old} to {new}");
     }
 }
+
+#[test]
+fn sums_that_are_older_than_the_log_are_kept_across_a_change_of_type_only_if_their_texts_mean_the_same() {
+    let (string, statuses, names) =
+        ("'string'", "'category', values = ['502']", "'category', values = ['a']");
+    for (old, new, counted, caveat) in [
+        (string, statuses, "502", Some(Caveat::ShortLog)),
+        (statuses, string, "502", Some(Caveat::ShortLog)),
+        (string, names, "a", None),
+    ] {
+        for rule in [format!("value = \"mean(s == '{counted}')\""), "value = 'count()'\nby = ['s']".into()] {
+            let config = |kind| {
+                format!(
+                    "window = '1d'\nfields.s = {{ type = {kind} }}\n[[rule]]\nname = 'r'\n{rule}\nabove = 0.5\n"
+                )
+            };
+            let mut site = Site::new(&config(old));
+            site.take(r#"{"s": "504, 502"}"#);
+            site.idle(30);
+            install(&mut site, &config(new));
+            assert_eq!(site.window().1, caveat, "{rule} from {old} to {new}");
+        }
+    }
+}
