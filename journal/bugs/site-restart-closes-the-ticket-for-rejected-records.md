@@ -8,6 +8,8 @@
 
 **Fix.** When the counts of a site with that ticket fall, the ticket stays open for the rest of the five minutes.
 
-**Test.** `a_restart_that_forgets_rejected_records_does_not_close_their_ticket`.
+Only that leader remembered it, so a failover still closed the ticket. The site now also saves its recent counts, and reports them until five minutes after its last flawed record.
 
-**Cost.** Only that leader remembers it, so a failover in those minutes still closes the ticket.
+**Tests.** `a_restart_that_forgets_rejected_records_does_not_close_their_ticket` and `rejected_records_stay_recent_for_five_minutes_however_often_the_site_restarts`.
+
+**Cost.** None. The counts are saved with the horizon, so a kill loses those of its last 5 s.

@@ -5,6 +5,7 @@ use std::collections::VecDeque;
 use safezone_protocol::{Caveat, Gap, Gaps, InputHealth, RecentInput, SealedTick, TICK_MS, Tick};
 
 use crate::metrics::Metrics;
+use crate::rejections::{Counts, Rejections};
 use crate::sources::Sources;
 
 /// The counters are noted this often.
@@ -32,11 +33,12 @@ pub struct Intake {
     /// The stretches in which every batch was refused, apart from brief ones, and those that a source has missed.
     pub gaps: Gaps,
     pub sources: Sources,
+    pub rejections: Rejections,
     /// The last gap that a shipper has reported. It counts as growing for a lease, so that somebody hears of it.
     shippers_gap: Option<Gap>,
     /// The counters of [`RecentInput`] as they stood within its span, oldest first, and as they stood before that.
-    readings: VecDeque<(u64, [u64; 4])>,
-    old_counts: [u64; 4],
+    readings: VecDeque<(u64, Counts)>,
+    old_counts: Counts,
 }
 
 #[derive(Debug)]
@@ -94,6 +96,7 @@ impl Intake {
     pub fn move_ticks(&mut self, moved: impl Fn(Tick) -> Tick) {
         self.gaps = self.gaps.iter().map(|gap| gap.moved(&moved)).collect();
         self.shippers_gap = self.shippers_gap.as_ref().map(|gap| gap.moved(&moved));
+        self.rejections.remembered.move_ticks(&moved);
         self.sources.move_ticks(moved);
     }
 
@@ -105,6 +108,7 @@ impl Intake {
     /// Fills in a tick's input health, and adds the refusals to every rule's gaps.
     pub fn mark(&mut self, now_ms: u64, metrics: &Metrics, sealed: &mut SealedTick) {
         sealed.input = self.update(now_ms, metrics, sealed.rules.lease_ms());
+        self.gaps.extend(self.rejections.update(sealed.tick, counts(metrics), &mut sealed.input.recent));
         self.add_gaps(now_ms, sealed);
     }
 
@@ -123,6 +127,7 @@ impl Intake {
         self.gaps.retain(|gap| tick.since(gap.through) < rules.longest_window_ticks());
         self.gaps.extend(current.clone().filter(|_| self.refused_ms > Some(BRIEF_MS)));
         let mut lasting = self.sources.gaps(tick);
+        lasting.extend(self.rejections.gap());
         lasting.extend(current.map(|gap| Gap { through: tick, is_growing: self.blocked, ..gap }));
         self.shippers_gap.take_if(|gap| tick > gap.through + rules.lease_ms() / TICK_MS);
         lasting.extend(self.shippers_gap.clone().map(|gap| Gap { is_growing: true, ..gap }));
@@ -184,8 +189,7 @@ impl Intake {
 
     /// How far the counters have risen within [`RecentInput::SPAN_MS`].
     fn recent_input(&mut self, now_ms: u64, metrics: &Metrics) -> RecentInput {
-        let Metrics { records_accepted, records_rejected, records_late, fields_unreadable, .. } = metrics;
-        let counts = [records_accepted, records_rejected, records_late, fields_unreadable].map(|it| it.get());
+        let counts = counts(metrics);
         if self.readings.back().is_none_or(|(read_ms, _)| now_ms >= read_ms + READING_MS) {
             self.readings.push_back((now_ms, counts));
         }
@@ -197,6 +201,11 @@ impl Intake {
             std::array::from_fn(|nth| counts[nth] - self.old_counts[nth]);
         RecentInput { accepted, rejected, late, unreadable }
     }
+}
+
+fn counts(metrics: &Metrics) -> Counts {
+    let Metrics { records_accepted, records_rejected, records_late, fields_unreadable, .. } = metrics;
+    [records_accepted, records_rejected, records_late, fields_unreadable].map(|it| it.get())
 }
 
 #[cfg(test)]

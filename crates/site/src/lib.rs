@@ -28,6 +28,7 @@ mod log;
 mod metrics;
 mod owner;
 mod recovery;
+mod rejections;
 mod reserve_file;
 pub mod scrape;
 mod seed;

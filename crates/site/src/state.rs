@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use crate::excess::Excess;
 use crate::files;
 use crate::log::{Place, frame};
+use crate::rejections::Remembered;
 use crate::sequencer::Horizon;
 
 /// One page, so that a torn write of one slot cannot touch the other.
@@ -83,6 +84,9 @@ pub struct State {
     /// The stretches in which it did so, and which may still be in a window.
     #[serde(default)]
     pub refused_gaps: Gaps,
+    /// The records that it had lately rejected.
+    #[serde(default)]
+    pub rejections: Remembered,
     /// It is saved before the batches that add to it.
     #[serde(default)]
     pub excess: Excess,
@@ -104,6 +108,7 @@ impl State {
         let places = self.removed.iter_mut().chain(&mut self.lost).map(|it| &mut it.tick);
         starts.chain(places).chain(&mut self.edits).for_each(|tick| *tick = moved(*tick));
         self.refused_gaps = self.refused_gaps.iter().map(|gap| gap.moved(&moved)).collect();
+        self.rejections.move_ticks(&moved);
         self.excess.move_ticks(moved);
     }
 

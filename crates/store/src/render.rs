@@ -246,7 +246,7 @@ pub fn explain(reason: &Reason, missing: &[SiteId], fleet: &Fleet) -> String {
             format!("some groups are not watched at {}, as their keys are too many or too long", name(site))
         }
         Reason::Incomplete(site, Caveat::InputBlocked) => {
-            format!("{} has been unable to take records", name(site))
+            format!("{} has been unable to take records, or to read most of them", name(site))
         }
         Reason::Incomplete(site, Caveat::SourceDown) => {
             format!("an exporter that {} scrapes is down, or its scraper is", name(site))

@@ -9,10 +9,10 @@ use serde::{Deserialize, Serialize};
 
 /// Once most records have been late, it takes a share of at most this to end that at once. A share that hovers about
 /// one half would otherwise change every rule's status at every beat.
-const RECOVERED_PERCENT: u64 = 40;
+pub(crate) const RECOVERED_PERCENT: u64 = 40;
 
 /// A run of late ticks that is this long stays a gap when it ends. Shorter ones are stray batches.
-const LASTING_TICKS: u64 = 1_000 / TICK_MS;
+pub(crate) const LASTING_TICKS: u64 = 1_000 / TICK_MS;
 
 /// How many records some batches held.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]

@@ -11,6 +11,7 @@ mod keys;
 mod long_windows;
 mod random;
 mod refused;
+mod rejected;
 mod reserve;
 mod rules;
 mod seed;

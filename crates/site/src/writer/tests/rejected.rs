@@ -1,0 +1,53 @@
+//! A site that is sent records which it cannot read.
+
+use safezone_protocol::SealedTick;
+
+use super::{MEAN_OF_X, MINUTE_MS, Site};
+use crate::lock;
+
+/// Runs for some seconds, in each of which so many records are accepted and rejected.
+fn run(site: &mut Site, seconds: u64, accepted: u64, rejected: u64) -> SealedTick {
+    let second = |_| {
+        site.pass(900);
+        let (mut sealed, shared) = (site.try_seal().unwrap(), &site.writer.shared);
+        shared.metrics.records_accepted.inc_by(accepted);
+        shared.metrics.records_rejected.inc_by(rejected);
+        lock(&shared.intake).mark(lock(&site.now).steady_ms, &shared.metrics, &mut sealed);
+        sealed
+    };
+    (0..seconds).map(second).reduce(|_, later| later).unwrap()
+}
+
+fn is_blind(sealed: &SealedTick) -> bool {
+    sealed.gaps.iter().any(|(_, gaps)| gaps.is_growing())
+}
+
+#[test]
+fn a_site_that_rejects_most_records_is_blind_through_silence_and_a_restart_until_it_takes_them() {
+    let mut site = Site::new(MEAN_OF_X);
+    run(&mut site, 10, 100, 0);
+    assert!(is_blind(&run(&mut site, 15, 10, 90)));
+    site.restart();
+    assert!(is_blind(&run(&mut site, 30, 0, 0)));
+    assert!(!is_blind(&run(&mut site, 1, 100, 0)));
+}
+
+#[test]
+fn one_bad_batch_or_a_minority_of_bad_records_blinds_no_site() {
+    let mut site = Site::new(MEAN_OF_X);
+    for (seconds, accepted, rejected) in [(1, 0, 500), (3, 0, 0), (12, 100, 0), (20, 60, 40)] {
+        assert!(!is_blind(&run(&mut site, seconds, accepted, rejected)));
+    }
+}
+
+#[test]
+fn rejected_records_stay_recent_for_five_minutes_however_often_the_site_restarts() {
+    let mut site = Site::new(MEAN_OF_X);
+    run(&mut site, 1, 100, 7);
+    for rejected in [7, 7, 0] {
+        run(&mut site, 1, 0, 0);
+        site.pass(2 * MINUTE_MS);
+        site.restart();
+        assert_eq!(run(&mut site, 1, 0, 0).input.recent.rejected, rejected);
+    }
+}

@@ -1,0 +1,15 @@
+# A site that rejected every record resolved its page
+
+**Fixed.** Found by the outside review of ff81bee6 in the documents, and shown by a tester of the connectors with `rejected_records_resolve_a_page`.
+
+**How it showed.** In an incident, a log's format gained a variable, so every line was rejected. A window later the rule was SAFE and its page resolved. Bodies that got 415 did the same.
+
+**Cause.** Late and refused input was a gap, and malformed input was only counted.
+
+**Fix.** Once most of 10 s of input is rejected, and at least 30 records over a second, the site's rules have a growing gap and say `input_blocked`. It lasts through restarts, until at most 40% are rejected or nothing has come for five minutes. The site stays ready, since it takes good records.
+
+**What was weighed.** A reason of its own would be clearer, but a coordinator of ff81bee6 closes a link on a cause that it does not know.
+
+**Tests.** `a_site_that_rejects_most_records_is_blind_through_silence_and_a_restart_until_it_takes_them` and `one_bad_batch_or_a_minority_of_bad_records_blinds_no_site`.
+
+**Cost.** A log in which most lines are not requests, as a container's may be, keeps its site's rules from being SAFE. A minority of rejected records still only opens a ticket.
