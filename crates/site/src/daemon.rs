@@ -23,7 +23,7 @@ use tokio_util::sync::CancellationToken;
 use crate::metrics::Metrics;
 use crate::state::StateFile;
 use crate::writer::{Retention, STATE_FILE, Writer, own_rules};
-use crate::{clock, files, http, owner, seed, uplink};
+use crate::{clock, files, http, memory, owner, seed, uplink, window};
 
 /// The flags of `safezone site`.
 #[derive(Clone, Debug, clap::Args)]
@@ -61,6 +61,9 @@ pub struct SiteArgs {
     /// The most idempotency keys to hold, at about 60 bytes each; beyond that, new keys get 429
     #[arg(long, value_name = "N", default_value_t = 4_000_000)]
     pub max_keys: u32,
+    /// The most memory for the keys of rules with `by`; beyond it, only busy keys get in [default: half of the machine's or its control group's]
+    #[arg(long, value_name = "SIZE")]
+    pub max_group_memory: Option<ByteSize>,
     /// How many threads parse records [default: one for each core that it may use, from 2 to 8]
     #[arg(long, value_name = "N")]
     pub threads: Option<NonZero<usize>>,
@@ -74,6 +77,8 @@ pub fn run(args: &SiteArgs) -> anyhow::Result<()> {
     anyhow::ensure!(args.max_body_size <= ByteSize::mib(256), "--max-body-size may be at most 256MiB");
     let usual_threads = || thread::available_parallelism().map_or(0, NonZero::get).clamp(2, 8);
     let threads = args.threads.map_or_else(usual_threads, NonZero::get);
+    let key_bytes = args.max_group_memory.map_or_else(|| memory::usable_bytes() / 2, |size| size.as_u64());
+    window::limit_key_memory(usize::try_from(key_bytes).unwrap_or(usize::MAX));
     let runtime = Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
     let entered = runtime.enter();
     let shutdown = safezone_net::daemon_shutdown_signal();

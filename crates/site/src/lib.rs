@@ -25,6 +25,7 @@ mod intake;
 mod keys;
 mod known_rules;
 mod log;
+mod memory;
 mod metrics;
 mod owner;
 mod recovery;

@@ -18,6 +18,7 @@ pub struct Dictionary {
     pages: Arc<Vec<Arc<Page>>>,
     index: Arc<Index>,
     keys: usize,
+    key_bytes: usize,
     /// No earlier page has a free id.
     first_with_room: usize,
 }
@@ -55,8 +56,9 @@ impl Dictionary {
             pages[id / PAGE_KEYS].replace(id % PAGE_KEYS, Some(key));
         }
         let keys = pages.iter().map(|page| page.keys).sum();
+        let key_bytes = pages.iter().map(|page| page.bytes.len() - page.keys).sum();
         let pages = Arc::new(pages.into_iter().map(Arc::new).collect());
-        let mut all = Self { pages, keys, ..Self::default() };
+        let mut all = Self { pages, keys, key_bytes, ..Self::default() };
         all.make_index();
         all.iter().all(|(id, key)| all.find(key) == Some(id)).then(|| all.clone())
     }
@@ -115,7 +117,8 @@ impl Dictionary {
 
     /// Frees an id.
     pub fn remove(&mut self, id: usize) {
-        if self.key(id).is_some() {
+        if let Some(bytes) = self.key(id).map(<[u8]>::len) {
+            self.key_bytes -= bytes;
             let pages = Arc::make_mut(&mut self.pages);
             Arc::make_mut(&mut pages[id / PAGE_KEYS]).replace(id % PAGE_KEYS, None);
             while pages.pop_if(|page| page.keys == 0).is_some() {}
@@ -127,6 +130,11 @@ impl Dictionary {
     /// How many keys it has.
     pub fn keys(&self) -> usize {
         self.keys
+    }
+
+    /// The length of them all.
+    pub fn key_bytes(&self) -> usize {
+        self.key_bytes
     }
 
     /// Every id is below this.
@@ -169,6 +177,7 @@ impl Dictionary {
         let place = page.first_free();
         page.replace(place, Some(key));
         self.keys += 1;
+        self.key_bytes += key.len();
         let id = self.first_with_room * PAGE_KEYS + place;
         match self.index.claim_cell(id) {
             true => self.index.add(self.index.hash(key), id),

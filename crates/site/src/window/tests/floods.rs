@@ -149,3 +149,29 @@ fn shared_tables_are_exact_through_floods_edits_fills_and_restarts() {
         }
     }
 }
+
+#[test]
+fn a_flood_of_long_keys_is_bounded_in_bytes_and_keeps_out_no_old_or_busy_key() {
+    keyed::budget::MAX_BYTES_OF_TEST.set(Some(1 << 20));
+    let mut site = Site::new(rules(&[("mean(x)", 600, "by = ['key']")]));
+    let seal = |site: &mut Site| {
+        site.tick = lookback::round_up(site.tick, 15) + 1;
+        site.window.seal(site.tick - 1, |_, _| true)
+    };
+    let take = |site: &mut Site, key: &str| flood(site, [key.to_owned()].into_iter());
+    take(&mut site, "old");
+    for batch in 0..20 {
+        flood(&mut site, (0..1000).map(|nth| format!("{batch}-{nth:0>240}")));
+    }
+    take(&mut site, "old");
+    (0..16).for_each(|_| take(&mut site, "busy"));
+    let table = seal(&mut site).groups.remove(0).1;
+    assert!((2000..4400).contains(&table.len()), "it has {} keys of 240 bytes", table.len());
+    assert_eq!(["old", "busy"].map(|key| sums_of(&table, key)), [Some(vec![2, 2]), Some(vec![16, 16])]);
+    assert!(seal(&mut site).gaps[0].1.has(&Caveat::TooManyGroups));
+
+    site.tick = site.tick + 7000;
+    seal(&mut site);
+    take(&mut site, "new");
+    assert_eq!(sums_of(&seal(&mut site).groups.remove(0).1, "new"), Some(vec![1, 1]));
+}

@@ -79,22 +79,32 @@ impl Table {
         }
     }
 
+    /// Makes the table full at its present size, until there is memory again.
+    pub fn note_memory(&mut self, has_memory: bool) {
+        self.full_at = (!has_memory).then(|| self.capacity().min(self.occupied()));
+    }
+
+    /// How many keys it takes before it takes only busy ones.
+    pub(super) fn capacity(&self) -> usize {
+        self.shape.limits.max_groups.min(self.full_at.unwrap_or(usize::MAX))
+    }
+
     fn take_waiter(&mut self, key: &[u8], tick: Tick) -> Option<Waiter> {
         let waiter = (!self.waiting.is_empty()).then(|| Arc::make_mut(&mut self.waiting).take(key))?;
         waiter.filter(|it| tick < self.forgets_at(it.last))
     }
 
     fn has_room_for(&mut self, key: &[u8], tick: Tick) -> bool {
-        if self.occupied() >= self.shape.limits.max_groups && tick >= self.swept + SWEEP_TICKS {
+        if self.occupied() >= self.capacity() && tick >= self.swept + SWEEP_TICKS {
             self.slide_to(tick - 1);
             self.sweep(tick - 1);
         }
-        self.occupied() < self.shape.limits.max_groups || self.occupied() < self.room_for(key)
+        self.occupied() < self.capacity() || self.occupied() < self.room_for(key)
     }
 
     /// How many records a key needs to get a slot in a table that is full.
     fn busy_records(&self) -> u64 {
-        let steps = self.busy / (self.shape.limits.max_groups / STEPS_PER_TABLE).max(MIN_STEP_KEYS);
+        let steps = self.busy / (self.capacity() / STEPS_PER_TABLE).max(MIN_STEP_KEYS);
         BUSY_RECORDS.saturating_mul(2u64.saturating_pow(steps.try_into().unwrap_or(u32::MAX)))
     }
 

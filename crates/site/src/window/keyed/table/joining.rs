@@ -48,6 +48,7 @@ impl Table {
             turned_away: first.turned_away.clone(),
             waiting: if is_shared { Arc::clone(&first.waiting) } else { Arc::default() },
             busy: first.busy,
+            full_at: first.full_at,
             reserve,
             swept: first.swept,
         }

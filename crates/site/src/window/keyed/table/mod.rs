@@ -43,6 +43,8 @@ pub(super) struct Table {
     waiting: Arc<WaitingRoom>,
     /// How many of its keys beyond `max_groups` were let in for being busy.
     busy: usize,
+    /// While the site has no memory for more keys, the number that takes the place of `max_groups`.
+    full_at: Option<usize>,
     reserve: Reserve,
     swept: Tick,
 }
@@ -64,7 +66,21 @@ impl Table {
             queues.push(Queue::new(lookback, shape.pane_ticks, columns.len()));
         }
         let (keys, stays, free, dropped, turned_away, waiting, busy, reserve, swept) = Default::default();
-        Self { shape, keys, stays, free, queues, places, dropped, turned_away, waiting, busy, reserve, swept }
+        Self {
+            shape,
+            keys,
+            stays,
+            free,
+            queues,
+            places,
+            dropped,
+            turned_away,
+            waiting,
+            busy,
+            full_at: None,
+            reserve,
+            swept,
+        }
     }
 
     /// How many slots have a key.
@@ -377,7 +393,7 @@ impl Table {
         let end = (0..before).rfind(|&slot| self.keys.id(slot).is_some()).map_or(0, |last| last + 1);
         self.free = (0..end).rev().filter(|&slot| self.keys.id(slot).is_none()).collect();
         self.stays.truncate(end);
-        self.busy = self.busy.min(self.occupied().saturating_sub(self.shape.limits.max_groups));
+        self.busy = self.busy.min(self.occupied().saturating_sub(self.capacity()));
         self.queues.iter_mut().for_each(|queue| queue.truncate(end, 2 * end < before));
     }
 }

@@ -47,7 +47,7 @@ impl Table {
     /// A key that has no slot gets one while the table has fewer keys than this.
     pub(super) fn room_for(&self, key: &[u8]) -> usize {
         let max_groups = self.shape.limits.max_groups;
-        if self.reserve.contains_key(key) { 2 * max_groups + self.busy } else { max_groups }
+        if self.reserve.contains_key(key) { 2 * max_groups + self.busy } else { self.capacity() }
     }
 
     /// The first tick whose window lacks no record of a key that has no slot.
