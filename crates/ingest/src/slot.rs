@@ -44,6 +44,8 @@ pub(crate) enum Timing {
     Declared,
     /// Nobody has named it, and a record with a duration there has no time.
     Assumed,
+    /// Nor has the shipper asked for it, so only an instant that is beyond doubt is a time.
+    Noticed,
     /// A duration counts from the start of a recorded log.
     Replayed,
 }
@@ -128,7 +130,7 @@ impl Slot {
 
     /// Whether a value that it cannot take is a flaw.
     pub fn is_needed(&self) -> bool {
-        !matches!(self.kind, Kind::Date)
+        !matches!(self.kind, Kind::Date | Kind::Time(Timing::Noticed))
     }
 
     pub fn path(&self) -> &str {
@@ -316,6 +318,7 @@ impl Timing {
     fn cell(self, time: Option<Time>) -> Cell {
         match (self, time) {
             (Self::Assumed, Some(Time::Duration(_))) => ABSENT,
+            (Self::Noticed, time) if !matches!(time, Some(Time::Unix(_))) => ABSENT,
             (Self::Declared, Some(Time::Duration(_))) => Err(Flaw::Malformed),
             _ => time.and_then(Time::pack).ok_or(Flaw::Malformed),
         }

@@ -88,7 +88,7 @@ struct Upload<'a> {
     key: Option<Key>,
     digest: Option<u64>,
     first_attempt_age_ms: Option<u64>,
-    check_age: bool,
+    check_age: Option<bool>,
     weight_field: Option<String>,
     is_backlog: bool,
     body: body::Held<'a>,
@@ -105,13 +105,9 @@ struct Options {
     /// With `body`, a request that has no `Idempotency-Key` takes the hash of its body as its key.
     #[param(inline)]
     key: Option<KeySource>,
-    // Off by default, though `tail` always asks for it. It keeps a backlog from counting as new traffic. That gain
-    // was not measured. It is off because it assumes that the field `time` is the record's time, and a late record
-    // never counts. Turn it on for a shipper whose records have that field. See "Late records" in
-    // journal/bad-input.md.
-    /// If the rule file has no `max_age`, answer records whose `time` is older than the shortest window as late.
-    #[serde(default)]
-    check_age: bool,
+    /// If the rule file has no `max_age`, a record is late if its `time` is certainly older than the shortest window and a minute.
+    /// With `true`, times without a zone count too, and a lease replaces the minute. With `false`, no record is late.
+    check_age: Option<bool>,
     /// How the lines of a `text/x-log` body are laid out, as in `safezone tail --log-format`.
     log_format: Option<String>,
     /// The field in which each record says how many records it counts as, in place of the rule file's `weight_field`.
@@ -294,8 +290,10 @@ impl Api {
     ) -> Result<(oneshot::Receiver<Outcome>, Vec<Problem>), ApiError> {
         let (decoders, now) = (self.decoders(), self.now());
         let rules = Arc::clone(&decoders.rules);
-        let (decoder, body) =
-            (decoders.get(upload.check_age, upload.weight_field.as_deref()), &upload.body.bytes);
+        let (decoder, body) = (
+            decoders.get(upload.check_age == Some(true), upload.weight_field.as_deref()),
+            &upload.body.bytes,
+        );
         let decoded = decoder.decode_within(
             &self.budget,
             upload.format,
@@ -309,7 +307,8 @@ impl Api {
         })?;
         // A shipper shares either this machine's clock or the fleet's time.
         let clocks_unix_ms = [now.unix_ms, safezone_net::machine_now().wall_ms].map(u64::cast_signed);
-        decoded.drop_late(clocks_unix_ms, decoders.max_age_ms);
+        let is_backlog = |old, all| lock(&self.backlog).includes(now.steady_ms, old, all);
+        decoders.drop_late(&mut decoded, clocks_unix_ms, upload.check_age, is_backlog);
         if upload.is_backlog || lock(&self.shared.core).would_stamp_too_late() {
             decoded.drop_all_as_late();
         }

@@ -1,6 +1,7 @@
 //! The site's HTTP API.
 
 mod audit;
+mod backlog;
 mod body;
 mod decoders;
 pub mod ingest;
@@ -47,6 +48,7 @@ struct Api {
     limits: Limits,
     room: body::Room,
     budget: Budget,
+    backlog: Mutex<backlog::Backlog>,
     /// The decoders for the rules that were last running.
     decoders: Mutex<Arc<Decoders>>,
     /// An audit reads a whole window, so one runs at a time.
@@ -67,6 +69,7 @@ pub fn router(
         limits,
         room: body::Room::new(limits.max_bytes),
         budget: Budget::default(),
+        backlog: Mutex::default(),
         decoders: Mutex::new(Arc::new(Decoders::new(shared.rules(), limits))),
         auditing: Arc::new(Semaphore::new(1)),
     });
