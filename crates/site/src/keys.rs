@@ -146,6 +146,8 @@ impl Keys {
         let of_shipper = || self.shippers.last_of(key).map(|last| (last.key, last.receipt));
         let Some((newest, receipt)) = self.newest(key).or_else(of_shipper) else { return Seen::Unknown };
         match key.number().cmp(&newest.number()) {
+            // Once its key has been forgotten, a shipper may begin its numbers again.
+            Ordering::Less if self.newest(key).is_none() => Seen::Unknown,
             Ordering::Less => Seen::Overtaken,
             Ordering::Equal if digest.zip(self.digest_of(key)).is_some_and(|(own, first)| own != first) => {
                 Seen::Overtaken

@@ -119,7 +119,9 @@ impl Writer {
     fn may_have_taken(&self, batch: &Submission) -> bool {
         let Some(first_sent) = batch.first_sent else { return false };
         let forgotten = self.keys.shippers.forgotten().map(|tick| tick + CATCH_UP_TICKS);
-        self.may_have_forgotten(first_sent) && (batch.digest.is_none() || Some(first_sent) <= forgotten)
+        let has_gone_on = batch.key.is_some_and(|key| self.keys.shippers.last_of(key).is_some());
+        self.may_have_forgotten(first_sent)
+            && (batch.digest.is_none() || has_gone_on || Some(first_sent) <= forgotten)
     }
 
     fn commit_all(&mut self, mut batches: Vec<Submission>) {

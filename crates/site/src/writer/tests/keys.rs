@@ -121,3 +121,20 @@ fn a_shipper_that_gives_digests_learns_what_became_of_its_last_batch_however_lon
     site.restart();
     assert_eq!(offer(&mut site, b"c", 1, Some(Tick(1))), None);
 }
+
+#[test]
+fn a_shipper_may_begin_its_numbers_again_once_its_key_has_been_forgotten() {
+    let offer = |site: &mut Site, number, first_sent| {
+        let (mut batch, mut outcome) = site.submission(None, RECORD);
+        (batch.key, batch.digest, batch.first_sent) =
+            (Some(Key::numbered(b"a", number)), Some(7), first_sent);
+        site.writer.commit_all(vec![batch]);
+        outcome.try_recv().unwrap()
+    };
+    let mut site = Site::new(MEAN_OF_X);
+    offer(&mut site, 9, None).unwrap();
+    assert!(matches!(offer(&mut site, 1, None), Err(Refusal::Overtaken)));
+    site.idle(60);
+    assert!(matches!(offer(&mut site, 1, Some(Tick(1))), Err(Refusal::Forgotten)));
+    assert_eq!([1, 2].map(|number| offer(&mut site, number, None).unwrap().1.position), [2, 3]);
+}
