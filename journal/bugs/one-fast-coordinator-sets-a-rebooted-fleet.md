@@ -4,10 +4,12 @@
 
 **How it showed.** After a power cut, a coordinator that was 40 s ahead set five right clocks ahead for good. Windows emptied, and a rule paged falsely. Likewise a site that was 20 s ahead was told that it was right, and was then missing for 20 s.
 
-**Cause.** A coordinator that hears only one node borrows its time if that is up to a minute ahead. It then gave that time in its readings, so the lender saw two clocks agree.
+**Cause.** A coordinator that heard only one node borrowed its time if that was up to a minute ahead. It then gave that time in its readings, so the lender saw two clocks agree.
 
-**Fix.** Until its time is set, such a coordinator's readings give its own wall clock.
+**Fix.** Only a site's time is borrowed for being ahead, since only a site can have sealed those ticks. Among its peers, the borrower votes by its own wall clock. And the site treats its time as [a guess that can be undone](start-on-a-fast-clock-piles-records-into-one-tick.md) until it is set.
 
-**Tests.** `a_fast_coordinator_gets_no_second_vote_from_one_that_has_borrowed_its_time` and `a_site_is_not_confirmed_by_a_coordinator_that_has_only_borrowed_its_time`.
+**What failed.** With the vote alone, the borrower still led 40 s ahead for two seconds, and stored findings at future ticks. Telling the site the borrower's own clock too made it go on asking for the time, which the plan `90121298` caught.
 
-**Cost.** The lending site waits its full 2 s for the time as it starts.
+**Tests.** `a_fast_coordinator_moves_no_other_that_hears_only_it` and `a_guess_that_a_coordinator_has_only_borrowed_can_still_be_undone`. The simulator's sites cannot undo a guess, so the second case still shows there.
+
+**Cost.** None.

@@ -14,6 +14,6 @@ That also mends two leads. A guess now stays a guess through a restart, where th
 
 **Tests.** `batches_keep_their_distance_after_a_guess_that_was_ahead`, `the_batches_of_a_wrong_guess_count_in_their_true_ticks_through_restarts_and_crashes`, `a_guess_that_was_ahead_is_still_a_guess_after_a_restart_or_a_reboot` and `a_start_on_a_slow_guess_is_dated_by_the_true_time`.
 
-**Cost.** The log grows while a site guesses, and batches wait while it is rewritten. The tick in a batch's first answer is not the one that it counts in.
+**Cost.** Old segments stay longer while a site guesses, and batches wait while the log is rewritten. The tick in a batch's first answer is not the one that it counts in.
 
-**What is left.** After an hour of guessing, at `--max-log-size`, on a full disk or across a reboot, the batches stay where they are, and the first attempt's behaviour holds. `a_guess_that_lasts_for_over_an_hour_lets_old_batches_go_and_is_a_loss_if_it_was_behind` shows that.
+**What is left.** Once the guess's first batch is due to leave the log, which takes 15 minutes by default, at `--max-log-size`, on a full disk or across a reboot, the batches stay where they are, and the first attempt's behaviour holds. `a_guess_that_outlasts_the_retention_lets_old_batches_go_and_is_a_loss_if_it_was_behind` shows that.

@@ -164,7 +164,7 @@ impl Core {
         self.guess.is_some() || (!self.clock.is_confirmed() && !self.has_stamped())
     }
 
-    /// Lets the guess follow a small correction, and ends it once it is confirmed. Gives the time that it must be moved to, if
+    /// Lets the guess follow a small correction, and ends it once the clock is set. Gives the time that it must be moved to, if
     /// that is further off.
     pub fn settle_guess(&mut self) -> Option<Clock> {
         let (guess, machine, clock) = (self.guess.as_mut()?, (self.machine)(), self.clock.clock());
@@ -172,7 +172,7 @@ impl Core {
             return Some(clock);
         }
         guess.clock = clock;
-        self.guess.take_if(|_| self.clock.is_confirmed());
+        self.guess.take_if(|_| self.clock.is_set());
         None
     }
 

@@ -56,6 +56,7 @@ pub(crate) struct KnownFleet {
 struct Vote {
     time: Bounds,
     wall: Bounds,
+    is_of_site: bool,
     is_set: bool,
     heard: Heard,
     until_ms: u64,
@@ -66,7 +67,7 @@ impl Vote {
     /// ticks between the two, and would have nothing to report for as long as it was set back.
     fn is_a_little_ahead(&self, machine: MachineTime) -> bool {
         let leads_by = |ms| self.time.ahead_of(machine.wall_offset_ms() + ms).is_some();
-        leads_by(TOLERANCE_MS) && !leads_by(BORROW_AHEAD_MS)
+        self.is_of_site && leads_by(TOLERANCE_MS) && !leads_by(BORROW_AHEAD_MS)
     }
 }
 
@@ -171,7 +172,7 @@ impl CoordinatorClock {
             self.is_set |= vote.time.confirms(self.clock.offset_ms(machine));
             self.follows_until_ms = machine.steady_ms + 2 * TELL_MS;
         }
-        (reading.purpose == Purpose::Ask).then(|| self.reading(machine, Purpose::Answer, Some(vote.heard)))
+        (reading.purpose == Purpose::Ask).then(|| self.vote(machine, Purpose::Answer, Some(vote.heard)))
     }
 
     /// Counts the votes, and gives the readings for `peers`. With no `fleet`, it takes the time only from a peer that knows it.
@@ -195,7 +196,7 @@ impl CoordinatorClock {
         let (purpose, gap_ms) = if self.is_set { (Purpose::Tell, TELL_MS) } else { (Purpose::Ask, ASK_MS) };
         self.exchange_due_ms = machine.steady_ms + gap_ms;
         let heard = |peer| self.votes.get(&Node::Peer(peer)).map(|vote| vote.heard);
-        peers.map(|peer| (peer, self.reading(machine, purpose, heard(peer)))).collect()
+        peers.map(|peer| (peer, self.vote(machine, purpose, heard(peer)))).collect()
     }
 
     /// Steps to the time that most nodes have, and is set once they agree with it.
@@ -315,6 +316,7 @@ impl CoordinatorClock {
         let vote = Vote {
             time: reading.bounds(machine),
             wall: reading.wall_bounds(machine),
+            is_of_site: matches!(node, Node::Site(_)),
             is_set: reading.is_set,
             heard: reading.heard(machine),
             until_ms: machine.steady_ms + VOTE_MS,
@@ -325,7 +327,11 @@ impl CoordinatorClock {
     }
 
     fn reading(&self, machine: MachineTime, purpose: Purpose, heard: Option<Heard>) -> Reading {
-        // Told to others, a borrowed time would be a second vote for the clock that it came from.
+        Reading::take(machine, self.clock, self.is_set, purpose, heard)
+    }
+
+    /// A peer counts this as a vote, and a borrowed time would be a second one for the clock that it came from.
+    fn vote(&self, machine: MachineTime, purpose: Purpose, heard: Option<Heard>) -> Reading {
         let is_anothers = self.is_borrowed
             && !self.is_set
             && (self.clock.offset_ms(machine) - machine.wall_offset_ms()).abs() > CATCH_UP_MS;

@@ -82,9 +82,9 @@ impl SiteClock {
         self.is_set || self.is_seconded
     }
 
-    /// Whether the time rests on nothing but this machine's word.
+    /// Whether the time may rest on nothing but this machine's word. A coordinator that seconds it may have borrowed it.
     pub fn is_guess(&self) -> bool {
-        !self.is_confirmed() && !self.is_kept
+        !self.is_set && !self.is_kept
     }
 
     /// A link has come up or gone down.

@@ -306,19 +306,11 @@ fn no_reading_of_one_site_moves_the_coordinator() {
 }
 
 #[test]
-fn a_site_is_not_confirmed_by_a_coordinator_that_has_only_borrowed_its_time() {
-    let mut fleet = Fleet::start(&[0, 20_000]);
-    (fleet.coordinator, fleet.unheard) = (CoordinatorClock::new(fleet.machines[0].read(fleet.ms)), 2);
-    fleet.sites[0] = SiteClock::guess(Clock::from_wall(fleet.machines[1].read(fleet.ms)));
-    (0..8).for_each(|_| fleet.pass(ASK_AGAIN_MS));
-    assert!(fleet.coordinator.is_known() && !fleet.sites[0].is_confirmed());
-}
-
-#[test]
-fn a_fast_coordinator_gets_no_second_vote_from_one_that_has_borrowed_its_time() {
+fn a_fast_coordinator_moves_no_other_that_hears_only_it() {
     let machines = [40_000, 0, 0].map(|wall_error_ms| Machine { wall_error_ms, ..Machine::default() });
     let mut clocks = machines.map(|machine| CoordinatorClock::new(machine.read(0)));
     for ms in (0..6000).step_by(100) {
+        assert_eq!(clocks[1].clock().read(machines[1].read(ms)).unix_ms, START_MS + ms);
         let ids = (0..if ms < 3000 { 2 } else { 3 }).map(CoordinatorId);
         for (here, from) in ids.clone().enumerate() {
             let (now, peers) = (machines[here].read(ms), ids.clone().filter(|id| *id != from));

@@ -6,8 +6,8 @@
 use std::path::Path;
 use std::{fs, io};
 
+use safezone_protocol::Tick;
 use safezone_protocol::clock::Clock;
-use safezone_protocol::{TICK_MS, Tick};
 
 use super::Writer;
 use super::room::LOG_DIR;
@@ -20,9 +20,6 @@ use crate::state::StateFile;
 use crate::{files, lock};
 
 const DRAFT_DIR: &str = "log.restamped";
-
-/// Nothing leaves the log while a guess can be undone, so that lasts only this long after its first batch.
-const UNDOABLE_TICKS: u64 = 3_600_000 / TICK_MS;
 
 impl Writer {
     /// Undoes a guess that has proved wrong, and stops holding the log for one that has lasted too long.
@@ -50,11 +47,12 @@ impl Writer {
         Ok(())
     }
 
+    /// Nothing leaves the log while a guess can be undone, so that ends when its own first batch is due to.
     fn can_hold(&self, guess: Guess) -> bool {
-        let now = lock(&self.shared.core).now().tick();
+        let kept_from = self.oldest_record_needed() - self.retention.audit_ticks;
         let catalog = lock(&self.shared.catalog);
         catalog.segments.iter().find(|it| it.first.position > guess.before.position).is_none_or(|first| {
-            now.since(first.first.tick) <= UNDOABLE_TICKS
+            first.first.tick >= kept_from
                 && catalog.bytes() <= self.retention.max_log_bytes
                 && self.keys.count() < self.retention.max_keys / 2
         })

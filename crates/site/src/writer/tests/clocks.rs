@@ -275,9 +275,9 @@ fn a_guess_that_was_ahead_is_still_a_guess_after_a_restart_or_a_reboot() {
 }
 
 #[test]
-fn a_guess_that_lasts_for_over_an_hour_lets_old_batches_go_and_is_a_loss_if_it_was_behind() {
+fn a_guess_that_outlasts_the_retention_lets_old_batches_go_and_is_a_loss_if_it_was_behind() {
     let mut site = guessing_site(-30_000);
-    for _ in 0..70 {
+    for _ in 0..20 {
         site.take_x(1);
         site.pass(MINUTE_MS);
     }
@@ -292,4 +292,17 @@ fn a_start_on_a_slow_guess_is_dated_by_the_true_time() {
     correct(&mut site, 30_000);
     let core = lock(&site.writer.shared.core);
     assert_eq!(core.boot.as_ref().unwrap().tick, core.now().tick());
+}
+
+#[test]
+fn a_guess_that_a_coordinator_has_only_borrowed_can_still_be_undone() {
+    let mut site = guessing_site(20_000);
+    let now = lock(&site.writer.shared.core).now();
+    let (steady_ms, offset_ms, purpose) = (now.steady_ms, now.offset_ms(), Purpose::Answer);
+    let reading =
+        Reading { steady_ms, offset_ms, wall_lead_ms: 0, echo_ms: Some(steady_ms), is_set: false, purpose };
+    lock(&site.writer.shared.core).correct_clock(CoordinatorId(0), &ToSite::Clock(reading));
+    site.take_x(1);
+    correct(&mut site, -20_000);
+    assert_eq!(site.window(), (vec![2, 8], None));
 }
