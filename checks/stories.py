@@ -541,7 +541,7 @@ def first_of_three_culprits_of_a_total_dies_with_the_leader(it: Scene) -> None:
     needed_culprit_dies(it, 3, "rate(failed)", 2.5 * RECORDS / BATCH_S / len(CUSTOMERS))
 
 
-@story(known_issue="early-culprit-of-a-total-holds-no-page")
+@story()
 def culprit_from_before_a_takeover_dies_with_the_next_leader(it: Scene) -> None:
     needed_culprit_dies(it, 3, "rate(failed)", 2.5 * RECORDS / BATCH_S / len(CUSTOMERS), it.lose_leader)
 

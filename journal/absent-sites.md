@@ -8,10 +8,23 @@ To hold a page for every site that goes dark would break promise 7 for bystander
 With that, four such runs ended no page and opened none: with absences alone, and with takeovers, restarts or edits of the window. They excuse openings after a new window, and those of keys after a lone coordinator's restart.
 The changes were measured only together.
 
+## Input that no status counts
+
+A site on maintenance is left out of a whole cut, and a refused record is in no true value. The status must follow such a cut, so either could open or end a page. Three ways were weighed.
+
+| Option | Why not, or what it costs |
+|---|---|
+| Be UNCERTAIN wherever the two values differ | It is the least code, and keeps one page for each FIRING. But maintenance promises no UNCERTAIN, and a crossing over the acknowledged records is owed FIRING in 3 s. Not built |
+| Fill refused gaps as unseen ones are | [It hid real crossings](bugs/ended-gap-of-a-shipper-hides-a-crossing.md) |
+| Let the page part from the status | Chosen. No status changes. The store has one more field, and the checker no longer ties each FIRING to a page and each SAFE to none |
+
+Only totals are filled for refusals. Fewer records leave a mean as it is, and a site that refuses some is often the one that fails.
+Of 200 seeds of `sim --still`, 48 had failed, about half for maintenance and half for an edit of the window.
+
 ## What is left
 
 - Blame still decides where sums are known but may be old: for a site that was lost with the leader, one that refuses records, and one that stated only a floor. No share of blame is gone.
-- [A site on maintenance](bugs/restart-on-maintenance-resolves-and-pages-again.md) and [a key that only a dead site knew](bugs/customer-of-a-dead-site-never-pages.md) are not yet gaps.
+- [A key that only a dead site knew](bugs/customer-of-a-dead-site-never-pages.md) is not yet a gap.
 - A keyed total still counts the fall of a site that has since left. Its prover keeps no earlier sums for each site.
 - The plan `absence-replaces-the-sums-before-a-refusal` still fails. A stand-in now keeps the keys whose records all lie in a gap, and that was not enough.
 - Whether more records could take a low total across is tried with positive ones only. After new sums, a site whose records are negative holds no such page.

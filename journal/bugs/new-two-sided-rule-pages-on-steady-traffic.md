@@ -6,6 +6,6 @@
 
 **Cause.** The unknown part was tried with no records and with very many. Such a formula is across at both ends.
 
-**Fix.** It must also be across if nothing has changed between the windows. A band around a constant, with one window, is still tried at its ends only.
+**Fix.** It must also be across if nothing has changed between the windows. A band around a constant does not page while a few more records would bring it nearer, and very many take it further.
 
-**Test.** `a_rule_for_a_change_either_way_does_not_page_for_a_window_that_the_log_lacks`.
+**Test.** `a_rule_for_a_change_either_way_does_not_page_for_a_window_that_the_log_lacks` and `a_band_around_a_constant_pages_nobody_over_part_of_its_window`.

@@ -10,4 +10,4 @@
 
 **Test.** `a_restarted_site_neither_pages_nor_resolves_before_its_shippers_have_found_it`.
 
-**Cost.** Such a change is up to a second later. A shipper that takes longer to retry is not covered: the counted value is then across with all sites reachable, and FIRING is due within 3 s.
+**Cost.** Such a change is up to a second later. If a shipper takes longer to retry, a low total is FIRING, but [its page waits](../absent-sites.md#input-that-no-status-counts). A live page can then still resolve and come again.

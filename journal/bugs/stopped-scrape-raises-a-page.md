@@ -1,14 +1,15 @@
 # A stopped `scrape` paged for a drop in traffic
 
-**Open.** Found by the outside review of ff81bee6. Its script is `stopped_scrape_raises_a_page`.
+**Fixed.** The outside review of ff81bee6 found it, with the script `stopped_scrape_raises_a_page`.
 
-**How it showed.** One of three scrapers was stopped for ten seconds, and a `below` total paged after eight.
+**How it showed.** One of three scrapers was stopped for ten seconds, and a `below` total paged after eight. A full disk, late records and a lacking field did the same.
 
-**Cause.** The gap counted as refused, and a refused gap was never filled to tell whether an incident opens.
+**Cause.** A refused gap was never filled to tell whether an incident opens.
 
-**What failed.** c8ab5343 filled a source's gap that does not grow as an unseen one is. The script passed, but
-[that hid real crossings, and left a keyed rule SAFE](ended-gap-of-a-shipper-hides-a-crossing.md). That is worse, so it was undone.
+**Fix.** A total still fires, but [its page waits](../absent-sites.md#input-that-no-status-counts) while it would not be across with the site as it was before the gap.
 
-**A fix to try.** Fill only the two minutes after a clean stop, and make a rule UNCERTAIN while one of its keys is held back on a whole cut.
+**What failed.** c8ab5343 stretched a site's records over a source's gap, for every kind of value and for the status too. [That hid real crossings](ended-gap-of-a-shipper-hides-a-crossing.md). Now no site gets more than it had, and a mean is never filled.
 
-**Test.** `a_scraper_that_is_stopped_for_a_while_pages_for_no_low_total` is expected to fail.
+**Test.** `a_scraper_that_is_stopped_for_a_while_pages_for_no_low_total`, and each cause in `stories/uncounted.rs`.
+
+**Cost.** If an exporter is down because its service has died, a total that needs it pages two minutes after that is noticed. The site's ticket does not wait.

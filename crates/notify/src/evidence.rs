@@ -95,9 +95,11 @@ impl Evidence {
             Phase::Ended => false,
         });
         let evidence = Self {
-            waiting: reason
-                .filter(|_| is_waiting)
-                .map(|reason| waiting(&reason, fleet, &change.holders, missing)),
+            waiting: match reason {
+                _ if !is_waiting => None,
+                Some(reason) => Some(waiting(&reason, fleet, &change.holders, missing)),
+                None => (status == "SAFE").then(|| waiting_while_safe(fleet, &change.holders)),
+            },
             incomplete,
             epoch: change.epoch,
             status: Some(status.into()),
@@ -183,8 +185,23 @@ fn waiting(reason: &str, fleet: &Fleet, holders: &[SiteId], missing: &[SiteId]) 
     format!("The data at hand no longer show the failure, but this stays open {until}.{remedy}")
 }
 
+fn waiting_while_safe(fleet: &Fleet, holders: &[SiteId]) -> String {
+    match names(fleet, holders).join(", ") {
+        sites if sites.is_empty() => {
+            "This stays open until it has recovered with the sites that were away for maintenance.".into()
+        }
+        sites => format!(
+            "The other sites no longer show the failure, but this stays open for {sites}. \
+             A site that is away for maintenance gets two minutes to return."
+        ),
+    }
+}
+
 fn finding(rule: &Rule, decision: &Decision, has_ended: bool) -> Option<String> {
-    let value = decision.value?;
+    let Some(value) = decision.value else {
+        return has_ended
+            .then(|| "no data. It has too few records to be judged, and may not have recovered".into());
+    };
     let (side, limit) = match rule.condition.limit {
         Limit::Above(limit) => ("above", limit),
         Limit::Below(limit) => ("below", limit),

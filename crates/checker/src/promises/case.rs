@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, HashMap};
 use std::ops::Range;
 
-use safezone_coordinator::json::{RuleStatus, State};
+use safezone_coordinator::json::{Phase, ReasonCode, RuleStatus, State};
 use safezone_protocol::timing::BEAT_TICKS;
 use safezone_protocol::{Epoch, TICK_MS, Tick};
 
@@ -211,6 +211,20 @@ impl<'a> Case<'a> {
     pub fn may_be_deserted(&self, health: &Health) -> bool {
         let lists = [&health.outsiders, &health.movers, &self.scope.others];
         (0..self.record.sites).all(|site| lists.iter().any(|list| list.contains(&site)))
+    }
+
+    /// Whether a change ends its incident because the rule's last site has been retired. A wrong label ends none.
+    pub fn has_retired_its_sites(&self, status: &RuleStatus) -> bool {
+        let is_retired = |fault: &FaultSpan| {
+            matches!(fault.kind, FaultKind::NotInFleet(site) | FaultKind::Moving(site) if !self.scope.others.contains(&site))
+                && fault.touches(
+                    status.changed_at_unix_ms.saturating_sub(DEADLINE_MS),
+                    status.changed_at_unix_ms + DEADLINE_MS,
+                )
+        };
+        status.reason_code == Some(ReasonCode::NoSites)
+            && status.incident.as_ref().is_some_and(|it| it.phase == Phase::Ended)
+            && self.record.faults.iter().any(is_retired)
     }
 
     /// The ticks at which it had had no site for 3 s.

@@ -4,6 +4,8 @@
 //! have heard them. Those come from the ledger, so nothing here rests on what the product presumed. An answer is owed only
 //! if every fair guess calls for it.
 
+mod uncounted;
+
 use std::cell::{OnceCell, RefCell};
 use std::collections::{BTreeSet, HashMap};
 use std::ops::Range;

@@ -2,9 +2,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use safezone_coordinator::json::{IncidentState, ReasonCode, State};
+use safezone_coordinator::json::{IncidentState, Phase, ReasonCode, State};
 use safezone_protocol::{TICK_MS, Tick};
 
+use super::guesses::Lean;
 use super::timeline::Timeline;
 use super::waits::Past;
 use super::{Alert, Case, DEADLINE_MS, FaultKind, Page, Promise, Record, Sighting, Verdict, fires};
@@ -55,6 +56,8 @@ pub fn check(
     }
 
     let (mut open, mut pages) = (Open::default(), pages.iter().peekable());
+    // Once a page has parted from its status, it is for [`super::incidents`] to say by when it must follow.
+    let (mut is_withheld, mut is_kept) = (false, false);
     for seen in changes {
         let (until_ms, status, mut was_paged) = (seen.at_ms + DEADLINE_MS, &seen.status, false);
         // An edit that removes the rule resolves its page without a new epoch.
@@ -64,6 +67,16 @@ pub fn check(
         }
         // Changes that are stored together are paged together, under the epoch of the last.
         was_paged |= pages.peek().is_some_and(|page| page.is_firing && page.at_ms <= seen.at_ms + TICK_MS);
+        let cut = status.cut_tick.unwrap_or(Tick::at(status.changed_at_unix_ms).0);
+        is_withheld = open.0.is_empty()
+            && if fires(status) {
+                is_withheld || timeline.guesses.allow_uncounted(alert, cut, Lean::NotAcross)
+            } else {
+                is_withheld && status.status != State::Safe
+            };
+        let may_be_excused = |site| timeline.guesses.may_be_excused(site, cut);
+        is_kept = status.incident.as_ref().is_some_and(|it| it.phase == Phase::Held)
+            && (is_kept || (0..case.record.sites).any(may_be_excused));
         // While the store is down no poll is answered, and a rollback can take a change back before anyone has paged it.
         let later = &case.sightings[case.sightings.partition_point(|it| it.at_ms <= seen.at_ms)..];
         let read_ms = later.iter().find(|it| it.is_current()).map_or(until_ms, |it| it.at_ms.max(until_ms));
@@ -89,9 +102,9 @@ pub fn check(
             let mut outages = case.faults.iter().filter(|it| it.kind == FaultKind::TooFewCoordinators);
             case.definition.loses_its_alerts() && outages.any(|it| it.covers(seen.at_ms, period_ms.end))
         };
-        if fires(status) && open.0.is_empty() && !was_paged && !is_gone() {
+        if fires(status) && open.0.is_empty() && !was_paged && !is_withheld && !is_gone() {
             verdict.late(Promise::OnePage, when_ms(), alert.describe(seen, "nobody was paged"));
-        } else if status.status == State::Safe && !open.0.is_empty() && !is_overtaken {
+        } else if status.status == State::Safe && !open.0.is_empty() && !is_overtaken && !is_kept {
             verdict.wrong(Promise::OnePage, when_ms(), alert.describe(seen, "its page stayed open"));
         }
     }
@@ -135,6 +148,7 @@ fn may_resolve(case: &Case, timeline: &Timeline, alert: &Alert, changes: &[&Sigh
         || case.definition.lost_its_alerts_since(of_incident.unwrap_or(last))
         || last.partial.is_some_and(|partial| !partial.across)
         || is_blind_recovery
+        || case.has_retired_its_sites(last)
 }
 
 /// Checks that no page is left open for a rule that has been removed, or for a group that its rule no longer has.

@@ -16,7 +16,9 @@ pub fn assert_transaction(old: &LocalCopy, new: &LocalCopy) {
         let change = &*published.change();
         let before = incidents.insert(change.alert(), change.incident);
         let stored = || old.stored.alerts.get(&change.alert())?.incident;
-        assert_incident_goes_on(before.unwrap_or_else(stored), change);
+        let mut sites = old.stored.fleet.sites.iter().chain(&new.stored.fleet.sites);
+        let has_leave = sites.any(|it| it.maintenance_at(change.at_unix_ms.saturating_sub(3_000)).is_some());
+        assert_incident_goes_on(before.unwrap_or_else(stored), change, has_leave);
     }
 }
 
@@ -37,8 +39,11 @@ pub fn assert_request(request: &Request) {
 }
 
 /// An incident is numbered by the change that opens it, keeps its start, and is over when its alert is SAFE.
-fn assert_incident_goes_on(before: Option<Incident>, change: &Change) {
+/// Only a site's maintenance may keep it held beyond that.
+fn assert_incident_goes_on(before: Option<Incident>, change: &Change, has_leave: bool) {
     let (Some(now), alert) = (change.incident, change.alert()) else { return };
+    let is_held = |it: Incident| it.phase == Phase::Held;
+    let is_kept = is_held(now) && (before.is_some_and(is_held) || has_leave);
     assert!(now.is_numbered() && now.id <= change.epoch, "{alert} has an incident that no change opened");
     assert!(
         now.id < change.epoch || now.phase == Phase::Open,
@@ -46,7 +51,7 @@ fn assert_incident_goes_on(before: Option<Incident>, change: &Change) {
         now.phase
     );
     assert!(
-        !now.is_live() || !matches!(change.status, Status::Safe(_)),
+        !now.is_live() || is_kept || !matches!(change.status, Status::Safe(_)),
         "{alert} is SAFE during an incident"
     );
     if let Some(before) = before.filter(|before| before.id == now.id) {

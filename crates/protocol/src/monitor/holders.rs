@@ -17,7 +17,16 @@ impl Reading<'_> {
     pub fn hold(&self, sides: Sides) -> Hold {
         let (state, is_back) = (self.state, sides.seen == Some(Level::Back));
         let Some(phase) = self.phase() else { return Hold::default() };
-        let mut hold = Hold::default();
+        let has_deserted = |site: &SiteId| {
+            is_back
+                && self.absences.get(*site).is_some_and(|it| !self.had_left(it))
+                && !self.lacks_only_records(self.sums)
+        };
+        let mut hold = Hold {
+            deserters: state.movers.iter().map(|it| it.site).filter(has_deserted).collect(),
+            is_near_limit: phase == Phase::Held && self.is_near_limit(),
+            ..Hold::default()
+        };
         if is_back || phase == Phase::Held {
             let named = state.holders.iter().copied().chain(state.movers.iter().map(|it| it.site));
             hold.complete = named.filter(|site| self.is_complete(*site)).collect();
@@ -52,6 +61,12 @@ impl Reading<'_> {
             hold.relapsed = acquitted.filter(|site| self.is_seen_failing(*site)).collect();
         }
         hold
+    }
+
+    fn is_near_limit(&self) -> bool {
+        let (limit, part) =
+            (self.rule().condition.limit.threshold(), f64::from(HOLDING_PART) / f64::from(Blame::WHOLE));
+        self.finding.value().is_some_and(|value| (value - limit).abs() <= part * limit.abs())
     }
 
     fn is_complete(&self, site: SiteId) -> bool {

@@ -57,6 +57,8 @@ enum Entry {
     Absent(Tick, Box<(Word, Details)>),
     /// The newest sums of the sites that were at hand at that tick. Any of them may be lost with the leader.
     AtHand(Tick, Vec<(Word, Details)>),
+    /// What the sums [add up](Monitor::digest_of_records), and the length of each one's window.
+    Windows(u64, Vec<u64>),
 }
 
 impl Entry {
@@ -106,6 +108,7 @@ impl Word {
             may_lack_keys,
             floors,
             earlier,
+            is_of_some_keys: false,
             may_be_outdated: true,
         }
     }
@@ -167,6 +170,26 @@ impl<P: Prover + ?Sized> Monitor<P> {
         self.names().digest() ^ self.rule().sums_fingerprint
     }
 
+    /// The same, whatever its windows are.
+    fn digest_of_records(&self) -> u64 {
+        let keys = self.rule().sum_keys().iter().map(|key| key.to_le_bytes());
+        let seed = self.names().digest() ^ u64::from(self.rule().key_limits.forget_after_ticks > 0);
+        keys.fold(seed, |digest, key| xxhash_rust::xxh3::xxh3_64_with_seed(&key, digest))
+    }
+
+    /// Its entries, or else those from before an edit of its windows, with the lengths that these had.
+    fn entries_in<'a>(&self, all: &'a LastSums) -> Option<(&'a [Entry], Option<&'a [u64]>)> {
+        let digest = self.digest_of_records();
+        let before_edit = |entries: &'a Vec<Entry>| {
+            entries.iter().rev().find_map(|entry| match entry {
+                Entry::Windows(of, lengths) if *of == digest => Some((&entries[..], Some(&lengths[..]))),
+                _ => None,
+            })
+        };
+        let own = all.entries.get(&self.digest_of_sums()).map(|entries| (&entries[..], None));
+        own.or_else(|| all.entries.values().find_map(before_edit))
+    }
+
     /// Whether what the store has is outdated, since this was last asked.
     pub fn take_news_of_sums(&mut self) -> bool {
         self.stand_ins.take_news()
@@ -194,6 +217,8 @@ impl<P: Prover + ?Sized> Monitor<P> {
             newest.filter_map(|(site, word)| Some((site, self.stand_ins.to_store(rule, site, word, tick)?)));
         let by_site = BTreeMap::from_iter(recalled.chain(newest));
         all.rows_at_hand += by_site.values().map(rows_in).sum::<usize>();
+        entries
+            .push(Entry::Windows(self.digest_of_records(), rule.windows.iter().map(|it| it.ticks).collect()));
         entries.push(Entry::AtHand(
             tick,
             by_site.iter().map(|(site, word)| Word::of(*site, word, tick)).collect(),
@@ -202,19 +227,24 @@ impl<P: Prover + ?Sized> Monitor<P> {
 
     /// Goes on from what was known of its sums before it started. `log_of` gives the log that a site last had.
     pub fn recall_last_sums(&mut self, now: Now, all: &LastSums, log_of: impl Fn(SiteId) -> LogId) {
-        for entry in all.entries.get(&self.digest_of_sums()).into_iter().flatten() {
+        let (rule, (entries, lengths)) = (self.rule().clone(), self.entries_in(all).unwrap_or_default());
+        let recall = |word: &Word, details, tick| {
+            let last = word.recall(details, tick, log_of(word.site));
+            if let Some(lengths) = lengths { last.stretched_from(lengths, &rule) } else { last }
+        };
+        for entry in entries {
             match entry {
                 Entry::Absent(since, both) => {
                     let (since, (word, details)) = ((*since).min(now.tick()), &**both);
-                    let last = word.recall(details, since, log_of(word.site));
+                    let last = recall(word, details, since);
                     self.stand_ins.add(self.subject.names.rule(), word.site, last, since);
                 }
-                Entry::Small(..) | Entry::BareAbsent(..) | Entry::BareAtHand(..) => {}
+                Entry::Small(..) | Entry::Windows(..) | Entry::BareAbsent(..) | Entry::BareAtHand(..) => {}
                 // After a long stop, or in a backup, these say too little of what a site has now.
                 Entry::AtHand(tick, _) if now.tick().0.abs_diff(tick.0) >= ABSENCE_TICKS => {}
                 Entry::AtHand(tick, words) => {
                     for (word, details) in words {
-                        let last = word.recall(details, (*tick).min(now.tick()), log_of(word.site));
+                        let last = recall(word, details, (*tick).min(now.tick()));
                         self.stand_ins.recall(word.site, last);
                     }
                 }

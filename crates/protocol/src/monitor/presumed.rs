@@ -5,8 +5,9 @@ use std::iter::repeat;
 use std::rc::Rc;
 
 use safezone_rules::Rule;
-use safezone_zones::DefaultZone;
+use safezone_zones::{DefaultZone, Limit};
 
+use super::evidence::excess_under;
 use super::stand_ins::{KeyId, Rows, StandIn, add_scaled, fires_on_silence, stretch};
 use crate::sites::Departure;
 use crate::store::Blame;
@@ -18,6 +19,9 @@ const UNKNOWN_TIMES: f64 = (1 << 20) as f64;
 
 /// The sites at hand show how a total has fallen only if they had this part of it. A few may fall for reasons of their own.
 const TELLING_PART: f64 = 0.5;
+
+/// A value that is off by so many of its standard errors is not so by chance.
+const STANDARD_ERRORS: f64 = 4.0;
 
 /// What the sums of a cut lack of one site.
 #[derive(Clone, Debug)]
@@ -119,11 +123,16 @@ pub(super) struct Absences<'a> {
     pub are_all_refilling: bool,
     /// The sites at hand whose processes have only just started, each with its stand-in from before.
     pub restarted: Rc<[(SiteId, &'a StandIn)]>,
+    /// The sites at hand that have been down within the window, each with that time and its stand-in from before.
+    pub downtimes: Rc<[(SiteId, Gaps, &'a StandIn)]>,
     zone: OnceCell<Option<DefaultZone>>,
     /// The sites in the cut, in order, each with its own sums once they have been asked for.
     parts: Rc<[(SiteId, OnceCell<Rows>)]>,
     part_of: &'a dyn Fn(SiteId) -> Rows,
 }
+
+/// Those that statuses go by, and the same with the sites that have only just left on maintenance, if any has. Pages go by both.
+pub(super) type BothAbsences<'a> = (&'a Absences<'a>, Option<&'a Absences<'a>>);
 
 impl<'a> Absences<'a> {
     /// `part_of` gives the sums of one of the sites `at_hand`.
@@ -151,6 +160,7 @@ impl<'a> Absences<'a> {
             fires_on_silence: fires_on_silence(rule),
             are_all_refilling: false,
             restarted: Rc::default(),
+            downtimes: Rc::default(),
             sites: sites.into(),
             zone: OnceCell::new(),
             parts: at_hand.iter().map(|site| (*site, OnceCell::new())).collect(),
@@ -169,6 +179,7 @@ impl<'a> Absences<'a> {
             sites,
             parts,
             restarted: self.restarted.clone(),
+            downtimes: self.downtimes.clone(),
             zone: OnceCell::new(),
             fires_on_silence: fires_on_silence(rule),
             ..*self
@@ -233,18 +244,18 @@ impl<'a> Absences<'a> {
         Some(sums)
     }
 
-    /// Whether a site may only be restarting, and nothing tells how many records it has. A takeover or an edit has lost
+    /// Each site that may only be restarting, if nothing tells how many records it has. A takeover or an edit has lost
     /// its stand-in, or it was only a witness for the key, and it has no covered part to go by.
-    pub fn has_unknown_share(&self, key: KeyId) -> bool {
-        let lacks_key = |it: &StandIn| it.word.may_lack_keys && it.word.sums.get(key).is_none();
-        self.sites.iter().filter(|absent| absent.stand_in.is_none_or(lacks_key)).any(|absent| {
-            match &absent.lack {
-                Lack::Missing(_) => absent.departure.is_some_and(|it| self.tick < it.missed + ABSENCE_TICKS),
-                Lack::Gaps(gaps) => {
-                    gaps.iter().any(|gap| gap.cause == Caveat::LostInput && self.is_recent(gap))
-                }
+    pub fn unknown_shares(&self, key: KeyId) -> impl Iterator<Item = SiteId> {
+        let lacks_key = move |it: &StandIn| it.word.may_lack_keys && it.word.sums.get(key).is_none();
+        let unknown = self.sites.iter().filter(move |absent| absent.stand_in.is_none_or(lacks_key));
+        let is_recent = |absent: &&Absent<'_>| match &absent.lack {
+            Lack::Missing(since) => {
+                self.tick < absent.departure.map_or(*since, |it| it.missed) + ABSENCE_TICKS
             }
-        })
+            Lack::Gaps(gaps) => gaps.iter().any(|gap| gap.cause == Caveat::LostInput && self.is_recent(gap)),
+        };
+        unknown.filter(is_recent).map(|it| it.site)
     }
 
     /// Shippers take a while to find a site that has come back on a new disk.
@@ -306,12 +317,39 @@ impl<'a> Absences<'a> {
         Some(sums.into_iter().zip(seen).map(|(guess, seen)| guess.max(*seen)).collect())
     }
 
+    /// Whether the `seen` sums of a new rule are across, and yet cover so little that the rest of the window could undo that.
+    pub fn is_too_young(&self, seen: &[i128]) -> bool {
+        let Some(typical) = self.young.map(|nth| &self.sites[nth]) else { return false };
+        let brief = self.rule.windows.iter().zip(&typical.uncovered).filter(|it| is_brief(*it));
+        let Some(unseen) = brief.map(|(_, it)| it.unseen).reduce(f64::max) else { return false };
+        let (condition, excess) = (&self.rule.condition, excess_under(&self.rule.condition));
+        if !condition.statistic.is_per_record() {
+            // A band is across with too few records and with too many, and not between.
+            let [few, more, most] = [1.0, 2.0, UNKNOWN_TIMES * UNKNOWN_TIMES].map(|times| {
+                let (mut sums, some) =
+                    (seen.to_vec(), Vec::from_iter(seen.iter().map(|it| if *it == 0 { 1 } else { *it })));
+                let times = typical.uncovered.iter().map(|it| if it.unseen > 0.0 { times } else { 0.0 });
+                add_scaled(self.rule, &mut sums, &some, times);
+                excess(&sums)
+            });
+            return more < few && few < most;
+        }
+        // A field that has only just been declared is in a handful of records. Those count if they are further across than
+        // chance would take them, or if the window would be across with all its earlier records at their `best`.
+        let best = match condition.limit {
+            Limit::Below(limit) if (0.0..=1.0).contains(&limit) => 1.0 - limit,
+            Limit::Above(limit) | Limit::Below(limit) => limit.abs(),
+        };
+        let records = condition.count(seen) as f64;
+        let chance = STANDARD_ERRORS * (best.max(best.sqrt()) / records.sqrt() + best.max(1.0) / records);
+        matches!(&typical.lack, Lack::Gaps(gaps) if matches!(gaps.flaw(), Some(Caveat::LacksField(_))))
+            && excess(seen).is_some_and(|excess| excess < chance.min(best * stretch(unseen)))
+    }
+
     fn stretch_young(&self, sums: &mut [i128], typical: &Absent<'_>) {
         let is_total = !self.rule.condition.statistic.is_per_record();
         let windows = || self.rule.windows.iter().zip(&typical.uncovered);
-        let is_brief = |(window, it): (&safezone_rules::Window, &Uncovered)| {
-            is_total && it.unseen > 0.0 && (1.0 - it.unseen) * (window.ticks as f64) < ABSENCE_TICKS as f64
-        };
+        let is_brief = |it| is_total && is_brief(it);
         // Records come in batches, so a sum that is 0 over a few seconds says nothing of the rest.
         let covered = Vec::from_iter(
             sums.iter().zip(windows()).map(|(sum, it)| if *sum == 0 && is_brief(it) { 1 } else { *sum }),
@@ -342,7 +380,8 @@ impl<'a> Absences<'a> {
         });
         let counted =
             stand_ins.clone().map(|(_, stand_in, _)| stand_in).filter(|it| it.counts_at(self.rule, aged_at));
-        let first = counted.min_by_key(|stand_in| stand_in.word.tick)?;
+        // Only the oldest totals are sure to have all the others.
+        let first = counted.min_by_key(|it| it.word.totals_tick.min(it.since))?;
         let total = first.word.totals.get(key)?;
         let mut expected = total.to_vec();
         for (absent, stand_in, sums) in
@@ -381,6 +420,11 @@ impl<'a> Absences<'a> {
         floors > 0.0
             && self.zone.get_or_init(zone).as_ref().is_some_and(|zone| zone.margin(1.0, sums) + floors >= 0.0)
     }
+}
+
+/// Whether sums cover under [`ABSENCE_TICKS`] of a window, and not all of it.
+fn is_brief((window, it): (&safezone_rules::Window, &Uncovered)) -> bool {
+    it.unseen > 0.0 && (1.0 - it.unseen) * (window.ticks as f64) < ABSENCE_TICKS as f64
 }
 
 /// How many times these `sums` a site is taken to have refused, if so many are `likely`. Refused records only ever hold an

@@ -169,12 +169,13 @@ impl Reading<'_> {
                 .absences
                 .as_if_steady(self.sums)
                 .is_none_or(|sums| self.level(&sums) == Some(Level::Across))
+            && !self.absences.is_too_young(self.sums)
             && !self.absences.do_floors_cover(self.key, &sums, holders);
         (opens || !self.has_lost_sight()).then_some(opens)
     }
 
     fn lacks_a_share(&self) -> bool {
-        self.absences.fires_on_silence && self.absences.has_unknown_share(self.key)
+        self.absences.fires_on_silence && self.absences.unknown_shares(self.key).next().is_some()
     }
 
     /// What [`Self::sufficed`] is after this round. A key is looked at only near its limit, where chance may halve it.
@@ -229,7 +230,7 @@ impl Reading<'_> {
     }
 
     /// Whether the value is back with these gaps filled, and no site at fault is hidden in one.
-    fn is_over(&self, up_to: GapKind) -> bool {
+    pub fn is_over(&self, up_to: GapKind) -> bool {
         let presumed = || self.absences.presume(self.key, self.sums, self.as_at_start(up_to));
         (self.is_forgotten() || self.level(&presumed()) == Some(Level::Back))
             && self.suspects(up_to).is_empty()

@@ -2,15 +2,17 @@
 
 use std::collections::BTreeMap;
 
+use super::alert::Uncounted;
 use super::past::Unjudged;
 use super::presumed::{Absences, Absent, Lack};
 use super::prover::{Round, Source};
+use super::scope::Return;
 use super::slices::Work;
 use super::watch::Basis;
 use super::watches::Mark;
 use super::{Cover, Monitor, Prover, Scope, lacks_sums};
 use crate::timing::PROMISE_MS;
-use crate::{Caveat, Now, Reason, SiteId, TICK_MS, Tick};
+use crate::{Caveat, Gap, Gaps, Now, Reason, SiteId, TICK_MS, Tick};
 
 impl<P: Prover + ?Sized> Monitor<P> {
     /// Whether its findings are put off, since sites are about to return that nothing stands in for. The leader has a
@@ -50,6 +52,9 @@ impl<P: Prover + ?Sized> Monitor<P> {
             for slot in Vec::from_iter(self.keys.marked(Mark::Held).map(|(slot, _)| slot)) {
                 self.keys.watch(slot, None).reconsider(|_| {});
             }
+        }
+        if scope.members.is_empty() && scope.site_ahead().is_none() && scope.is_retired(self.rule()) {
+            self.keys.change_all(|_, watch| watch.alert.end(ended, &Uncounted::default()));
         }
         if doubt.is_some() {
             self.cover.iter_mut().for_each(|cover| cover.flaw.clone_from(&doubt));
@@ -162,7 +167,11 @@ impl<P: Prover + ?Sized> Monitor<P> {
             Lack::Gaps(_) if stand_ins.of(site).is_some() => None,
             Lack::Gaps(gaps) => Some((site, gaps.iter().find(|it| it.cause == Caveat::LostInput)?.through)),
         };
-        stand_ins.use_recalled(rule, lacks.iter().filter_map(lost_since).collect());
+        let excused = scope.excluded.iter().filter(|site| at_hand.binary_search(site).is_err());
+        let excused =
+            BTreeMap::from_iter(excused.filter_map(|&it| Some((it, scope.excused_departure(it, tick)?))));
+        let left = excused.iter().map(|(site, departure)| (*site, departure.missed));
+        stand_ins.use_recalled(rule, lacks.iter().filter_map(lost_since).chain(left).collect());
         // A site that is back may leave again before it has sent any sums. See the plan `brief-return-loses-a-stand-in`.
         // A keyed rule's prover keeps a site's sums only from a round of all keys.
         let has_sums = basis.cut.is_some() || (rule.is_keyed() && !basis.is_void && !lacks_sums(&round.flaw));
@@ -173,30 +182,54 @@ impl<P: Prover + ?Sized> Monitor<P> {
                 tick,
                 |site, stand_in| {
                     lacks.contains_key(&site)
+                        || excused.contains_key(&site)
                         || tick <= stand_in.word.tick
                         || (at_hand.binary_search(&site).is_ok() && !prover.has_sums_of(site))
                 },
                 is_returning,
             );
         }
-        let absent =
-            |(site, lack)| Absent::new(rule, tick, site, lack, scope.departure(site), stand_ins.of(site));
+        let absent = |(site, lack)| {
+            let departure = scope.departure(site).or(excused.get(&site).copied());
+            Absent::new(rule, tick, site, lack, departure, stand_ins.of(site))
+        };
         let slots = Vec::from_iter(round.findings.iter().map(|(slot, _)| *slot));
         let part_of =
             |site| basis.cut.as_ref().map(|cut| prover.part_of(cut, site, &slots)).unwrap_or_default();
-        let (sites, lease_ticks) =
-            (lacks.into_iter().filter_map(absent).collect(), subject.lease_ms / TICK_MS);
-        let mut absences = Absences::new(rule, (tick, lease_ticks), sites, &at_hand, &part_of);
-        let restarted = basis.returning.iter().filter(|it| it.has_restarted);
-        absences.restarted =
-            restarted.filter_map(|it| Some((it.site, stand_ins.before_return(it.site)?))).collect();
-        absences.are_all_refilling = at_hand.iter().all(|site| stand_ins.is_refilling(*site, tick));
+        let downtime = |&Return { site, tick: through, .. }: &Return| {
+            let stand_in = stand_ins.before_refilling(site, tick)?;
+            let gap = Gap {
+                from: stand_in.word.tick.max(stand_in.since - subject.lease_ms / TICK_MS).min(through),
+                ..Gap::up_to(Caveat::InputBlocked, through)
+            };
+            Some((site, Gaps::from_iter([gap]), stand_in))
+        };
+        let absences_of = |lacks: BTreeMap<SiteId, Lack>, restarted: &[&Return]| {
+            let sites = lacks.into_iter().filter_map(absent).collect();
+            let mut absences =
+                Absences::new(rule, (tick, subject.lease_ms / TICK_MS), sites, &at_hand, &part_of);
+            absences.restarted = restarted
+                .iter()
+                .filter_map(|it| Some((it.site, stand_ins.before_return(it.site)?)))
+                .collect();
+            absences.downtimes = scope.restarts().filter_map(downtime).collect();
+            absences.are_all_refilling =
+                at_hand.iter().all(|it| stand_ins.before_refilling(*it, tick).is_some());
+            absences
+        };
+        let (back_from_leave, restarted): (Vec<_>, Vec<_>) =
+            basis.returning.iter().filter(|it| it.has_restarted).partition(|it| scope.was_excused(it));
+        let with_excused = (excused.len() + back_from_leave.len() > 0).then(|| {
+            let away = excused.iter().map(|(site, departure)| (*site, Lack::Missing(departure.missed)));
+            absences_of(lacks.clone().into_iter().chain(away).collect(), &back_from_leave)
+        });
+        let absences = absences_of(lacks, &restarted);
         for (slot, _) in round.findings.iter().filter(|_| rule.has_own_limits()) {
             if !keys.has_alert(*slot) {
                 keys.rules.note(*slot, prover.key(*slot));
             }
         }
-        keys.take(round, basis, &absences, |slot| prover.id_of(slot));
+        keys.take(round, basis, (&absences, with_excused.as_ref()), |slot| prover.id_of(slot));
     }
 
     /// A time with no round is a gap if it is longer than a failover, and a `for` could have run out in it.

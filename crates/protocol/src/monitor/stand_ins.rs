@@ -46,6 +46,12 @@ impl<Number> Rows<Number> {
     }
 }
 
+impl<Number: Copy> Rows<Number> {
+    pub fn map<Row: AsRef<[Number]>>(&self, change: impl Fn(&[Number]) -> Row) -> Self {
+        self.iter().map(|(key, row)| (key, change(row))).collect()
+    }
+}
+
 /// The rows must have one length.
 impl<Number: Copy, Row: AsRef<[Number]>> FromIterator<(KeyId, Row)> for Rows<Number> {
     fn from_iter<All: IntoIterator<Item = (KeyId, Row)>>(all: All) -> Self {
@@ -68,6 +74,8 @@ pub(crate) struct LastWord {
     pub with_refused: Option<Rows>,
     /// Whether the site may have been a witness for keys that `sums` lacks.
     pub may_lack_keys: bool,
+    /// Whether it had sent the sums of only the keys that it was asked for.
+    pub is_of_some_keys: bool,
     /// The same keys' sums over the sites at hand, if the rule [fires on silence](fires_on_silence).
     pub totals: Rows,
     /// Those sites include all whose last words came at this tick or later, or together with this one.
@@ -84,6 +92,27 @@ impl LastWord {
     /// Its part of the totals in the words of sites that left before it. Its own fall since then is none of the sites at hand.
     pub fn part_of_totals(&self, key: KeyId) -> Option<&[i128]> {
         self.earlier.get(key).max(self.sums.get(key))
+    }
+
+    /// The same for a rule whose windows have had these lengths until an edit.
+    pub fn stretched_from(self, lengths: &[u64], rule: &Rule) -> Self {
+        let times = || rule.windows.iter().zip(lengths).map(|(new, old)| new.ticks as f64 / *old as f64);
+        let stretch = |rows: &Rows| {
+            rows.map(|old| {
+                let mut sums = vec![0; old.len()];
+                add_scaled(rule, &mut sums, old, times());
+                sums
+            })
+        };
+        let least = times().fold(f64::INFINITY, f64::min);
+        Self {
+            sums: stretch(&self.sums),
+            with_refused: self.with_refused.as_ref().map(stretch),
+            totals: stretch(&self.totals),
+            earlier: stretch(&self.earlier),
+            floors: self.floors.map(|floor| [floor[0] * least]),
+            ..self
+        }
     }
 
     /// The sums that count toward keeping an incident open.
@@ -151,10 +180,12 @@ pub(super) struct StandIns {
     by_site: BTreeMap<SiteId, StandIn>,
     /// What an earlier monitor last heard of the sites that have yet to be in a round of this one.
     recalled: BTreeMap<SiteId, LastWord>,
-    /// For a total that fires on silence, the stand-ins of the sites that have returned, each until its window has filled.
-    returned: BTreeMap<SiteId, (Tick, LastWord)>,
+    /// For a total, the stand-ins of the sites that have returned, each until its window has filled.
+    returned: BTreeMap<SiteId, (Tick, StandIn)>,
     /// Those of the sites that returned so lately that their shippers may not have found them.
     returning: BTreeMap<SiteId, StandIn>,
+    /// The floors that sites at hand had lent before their last absence, or to an earlier monitor, and until when those count.
+    lent: BTreeMap<SiteId, (Tick, Rows<f64>)>,
     has_news: bool,
     /// See [`Self::note_change`].
     unsettled_through: Tick,
@@ -189,14 +220,16 @@ impl StandIns {
         self.has_news |= tick <= self.unsettled_through;
     }
 
-    /// Whether a site's sums at `tick` may still be low since it was away.
-    pub fn is_refilling(&self, site: SiteId, tick: Tick) -> bool {
-        self.returned.get(&site).is_some_and(|(until, _)| tick < *until)
+    /// What a site had before it was away, if its sums at `tick` may still be low for that.
+    pub fn before_refilling(&self, site: SiteId, tick: Tick) -> Option<&StandIn> {
+        self.returned.get(&site).filter(|(until, _)| tick < *until).map(|(_, stand_in)| stand_in)
     }
 
     /// A site's `newest` word for the store. If its sums at `tick` are still low since it was away, no key has less than before.
     pub fn to_store(&self, rule: &Rule, site: SiteId, newest: LastWord, tick: Tick) -> Option<LastWord> {
-        let Some((_, before)) = self.returned.get(&site).filter(|(until, _)| tick < *until) else {
+        let Some(StandIn { word: before, .. }) =
+            self.before_refilling(site, tick).filter(|_| may_fire_on_silence(rule))
+        else {
             return self.filled(rule, site, newest);
         };
         let mut rows = BTreeMap::from_iter(before.sums.iter());
@@ -209,7 +242,19 @@ impl StandIns {
     }
 
     /// Makes a site's last word its stand-in from `since` on.
-    pub fn add(&mut self, rule: &Rule, site: SiteId, word: LastWord, since: Tick) {
+    pub fn add(&mut self, rule: &Rule, site: SiteId, mut word: LastWord, since: Tick) {
+        // A site pushes and lends only when it is asked to, so one whose stream is new may have done neither again.
+        if word.is_of_some_keys {
+            let old = self.of(site).map(|it| &it.word);
+            let lent = self.lent.get(&site).filter(|(until, _)| since < *until).map(|(_, floors)| floors);
+            let is_lacking = |key: KeyId| word.sums.get(key).is_none() && word.floors.get(key).is_none();
+            let sums = old.iter().filter(|_| word.gaps.is_empty()).flat_map(|it| it.sums.iter());
+            let floors = old.map(|it| &it.floors).or(lent).into_iter().flat_map(Rows::iter);
+            (word.sums, word.floors) = (
+                sums.filter(|it| is_lacking(it.0)).chain(word.sums.iter()).collect(),
+                floors.filter(|it| is_lacking(it.0)).chain(word.floors.iter()).collect(),
+            );
+        }
         if let Some(word) = self.filled(rule, site, word) {
             self.by_site.insert(site, StandIn { word, since });
             self.has_news = true;
@@ -220,6 +265,7 @@ impl StandIns {
     pub fn succeed(&mut self, old: &Self) {
         self.by_site.clone_from(&old.by_site);
         self.returned.clone_from(&old.returned);
+        self.lent.clone_from(&old.lent);
     }
 
     pub fn recall(&mut self, site: SiteId, word: LastWord) {
@@ -284,16 +330,20 @@ impl StandIns {
         is_returning: impl Fn(SiteId) -> bool,
     ) {
         self.returning.retain(|site, _| is_returning(*site));
-        self.recalled.clear();
+        let until = tick + rule.span_ticks().min(ABSENCE_TICKS);
+        let recalled = std::mem::take(&mut self.recalled).into_iter();
+        self.lent.extend(recalled.map(|(site, word)| (site, (until, word.floors))));
+        self.lent.retain(|_, (until, floors)| tick < *until && !floors.is_empty());
         self.returned.retain(|_, (until, _)| tick < *until);
         for (site, dropped) in
             Vec::from_iter(self.by_site.extract_if(.., |site, stand_in| !keep(*site, stand_in)))
         {
             self.by_site.values_mut().for_each(|kept| kept.leave_out(&dropped));
             self.has_news = true;
+            self.lent.insert(site, (until, dropped.word.floors.clone()));
             self.returning.extend(is_returning(site).then(|| (site, dropped.clone())));
-            if may_fire_on_silence(rule) {
-                self.returned.insert(site, (tick + rule.span_ticks().min(ABSENCE_TICKS), dropped.word));
+            if may_fire_on_silence(rule) || !rule.condition.statistic.is_per_record() {
+                self.returned.insert(site, (until, dropped));
             }
         }
     }

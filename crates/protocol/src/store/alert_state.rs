@@ -36,6 +36,24 @@ pub struct AlertState {
     /// is stored as it starts, and not at every round.
     #[serde(default)]
     pub keeps_up: bool,
+    /// Whether its page has parted from its status.
+    #[serde(default)]
+    pub page: Page,
+}
+
+/// How a page stands to its alert's status. Input that no status counts may neither open nor end one.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Page {
+    /// It opens as the alert fires, and ends as that recovers.
+    #[default]
+    Follows,
+    /// The alert fires only for lack of such input. This is the incident that it would have had.
+    Withheld(Incident),
+    /// The alert has recovered only without a site that is away on maintenance, so its incident is still live.
+    Kept {
+        /// Since when nothing has held that incident.
+        free_since: Option<Tick>,
+    },
 }
 
 /// A run of judged ticks at which a value was on the other side of the limit.

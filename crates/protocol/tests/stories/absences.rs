@@ -1,21 +1,21 @@
 //! Input that cannot be seen neither opens nor ends a page.
 
-use safezone_protocol::store::Maintenance;
+use safezone_protocol::store::{Maintenance, Stored};
 use safezone_protocol::{Caveat, Gaps};
 
 use crate::groups::ERRORS;
-use crate::incidents::{bring_back, set_failing, told};
+use crate::incidents::{bring_back, last_of_incident, set_failing, told};
 use crate::pages::configs;
 use crate::stage::{KEYED_CONFIG, Stage};
 
 /// A total with this limit, with and without keys.
-fn totals(limit: &str) -> [String; 2] {
+pub fn totals(limit: &str) -> [String; 2] {
     let plain = "fields.x.type = 'number'\n[[rule]]\nname = 'r'\nvalue = 'sum(x)'";
     [plain.to_owned(), format!("{KEYED_CONFIG}value = 'sum(status)'")]
         .map(|it| format!("{it}\nwindow = '10s'\n{limit}"))
 }
 
-fn set_totals(stage: &mut Stage, totals: [i128; 3]) {
+pub fn set_totals(stage: &mut Stage, totals: [i128; 3]) {
     for (site, total) in totals.into_iter().enumerate() {
         stage.windows[site] = [1_000, total];
         stage.set(site, "acme", [1_000, total]);
@@ -23,7 +23,7 @@ fn set_totals(stage: &mut Stage, totals: [i128; 3]) {
 }
 
 /// At 30 s, with nothing told yet. The stage begins with a past in which every total was 0.
-fn staged(config: &str, totals: [i128; 3]) -> Stage {
+pub fn staged(config: &str, totals: [i128; 3]) -> Stage {
     let mut stage = Stage::with_config(1, config);
     stage.keeps_marks = true;
     stage.customers.iter_mut().for_each(|customers| customers.clear());
@@ -147,7 +147,6 @@ fn a_wait_does_not_run_through_a_dip_beside_a_site_that_was_lost_with_the_leader
 }
 
 #[test]
-#[should_panic(expected = "one failure pages again and again")]
 fn hovering_beside_a_missing_culprit_pages_at_most_once_more() {
     for config in totals("above = 270") {
         let mut stage = staged(&config, [0, 260, 0]);
@@ -160,6 +159,74 @@ fn hovering_beside_a_missing_culprit_pages_at_most_once_more() {
         }
         let pages = told(&stage).into_iter().filter(|it| *it == "firing").count();
         assert!(pages <= 2, "one failure pages again and again: {config}");
+    }
+}
+
+/// Site 0 has paged and died, and site 1 is just under the limit.
+fn beside_a_missing_culprit(config: &str) -> Stage {
+    let mut stage = staged(config, [0, 260, 0]);
+    set_totals(&mut stage, [10_000, 260, 0]);
+    stage.run_to(40.0);
+    stage.stop(0);
+    while last_of_incident(&stage).holders.is_empty() {
+        stage.run(500);
+    }
+    stage
+}
+
+#[test]
+fn a_value_that_hovers_beside_a_missing_culprit_pages_only_once_it_stays_across() {
+    for config in totals("above = 270") {
+        let mut stage = beside_a_missing_culprit(&config);
+        for total in [280, 260].repeat(5) {
+            set_totals(&mut stage, [0, total, 0]);
+            stage.run(4_000);
+        }
+        assert_eq!(told(&stage), ["firing"], "{config}");
+        for (total, ms) in [(280, 14_000), (260, 4_000)].repeat(3) {
+            set_totals(&mut stage, [0, total, 0]);
+            stage.run(ms);
+            assert_eq!(told(&stage), ["firing", "firing", "resolved"], "{config}");
+        }
+    }
+}
+
+#[test]
+fn a_failure_that_grows_beside_a_missing_culprit_pages_at_once() {
+    for config in totals("above = 270") {
+        let mut stage = beside_a_missing_culprit(&config);
+        for total in [280, 400] {
+            set_totals(&mut stage, [0, total, 0]);
+            stage.run(3_000);
+        }
+        assert_eq!(told(&stage), ["firing", "firing", "resolved"], "{config}");
+    }
+}
+
+#[test]
+fn a_customer_that_fails_everywhere_does_not_page_again_for_a_dip_in_its_records() {
+    let config = format!("{KEYED_CONFIG}value = 'mean(status >= 500)'\nabove = 0.3\nmin_records = 10");
+    let mut stage = staged(&config, [0; 3]);
+    [20, 0, 0].into_iter().enumerate().for_each(|(site, all)| stage.set(site, "acme", [all, all]));
+    stage.run_to(40.0);
+    stage.set(1, "acme", [12, 12]);
+    stage.stop(0);
+    for (all, ms) in [(12, 15_000), (9, 3_000), (12, 3_000)] {
+        stage.set(1, "acme", [all, all]);
+        stage.run(ms);
+    }
+    assert_eq!(told(&stage), ["firing"]);
+}
+
+#[test]
+fn a_new_window_pages_nobody_for_an_absence() {
+    for config in totals("above = 10") {
+        let mut stage = staged(&config, [-500, 100, 0]);
+        stage.cut_off.insert((0, 0));
+        stage.run(15_000);
+        stage.apply_rules(&config.replace("window = '10s'", "window = '9s'"));
+        stage.run(15_000);
+        assert_eq!(told(&stage), [""; 0], "{config}");
     }
 }
 
@@ -209,9 +276,7 @@ fn a_silent_key_is_remembered_until_its_page_is_due() {
     assert_eq!(["for = '1h'", "for = '30m'"].map(ticks), [72_200, 36_000]);
 }
 
-/// See journal/bugs/page-outlives-its-rules-last-site.md.
 #[test]
-#[should_panic(expected = "the page is still open")]
 fn a_page_ends_when_its_rules_last_site_is_retired() {
     for config in configs("sites = \"region == 'eu'\"") {
         let mut stage = Stage::with_config(1, &config);
@@ -283,9 +348,7 @@ fn a_dead_bystander_with_no_sums_does_not_hold_the_page_of_a_mean() {
     }
 }
 
-/// See journal/bugs/dead-bystander-with-no-sums-holds-a-page.md.
 #[test]
-#[should_panic(expected = "the page is still open")]
 fn a_dead_bystander_with_no_sums_does_not_hold_the_page_of_a_total() {
     totals("above = 270").iter().for_each(|config| assert_resolves_beside_a_dead_bystander(config));
 }
@@ -313,9 +376,7 @@ fn a_customer_whose_only_site_dies_pages() {
     assert_eq!(told(&stage), ["firing"], "the customer has not paged");
 }
 
-/// See journal/bugs/restart-on-maintenance-resolves-and-pages-again.md.
 #[test]
-#[should_panic(expected = "the page has resolved")]
 fn a_page_stays_open_while_its_site_restarts_on_maintenance() {
     let mut stage = Stage::keyed(1, ERRORS);
     stage.run(3_000);
@@ -327,4 +388,17 @@ fn a_page_stays_open_while_its_site_restarts_on_maintenance() {
     stage.stop(1);
     stage.run(5_000);
     assert_eq!(told(&stage), ["firing"], "the page has resolved");
+}
+
+#[test]
+fn a_site_that_no_leader_has_heard_gets_its_two_minutes_under_a_low_total() {
+    for config in totals("below = 270") {
+        let mut stage = staged(&config, [600, 100, 100]);
+        stage.cut_off.insert((0, 0));
+        stage.restore(Stored { marks: Default::default(), last_sums: Default::default(), ..stage.back_up() });
+        stage.run_to(140.0);
+        assert_eq!(told(&stage), [""; 0], "{config}");
+        stage.run_to(160.0);
+        assert_eq!(told(&stage), ["firing"], "{config}");
+    }
 }

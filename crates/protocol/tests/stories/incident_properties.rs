@@ -182,10 +182,12 @@ proptest! {
         }
     }
 
+    /// A page is owed unless a low total would be enough with what the refusing sites have had before.
     #[test]
-    fn refused_input_delays_no_page(rule in rules(), spells in vec((loads(), any::<[bool; 3]>()), 1..20)) {
+    fn refused_input_delays_no_status_and_only_a_page_that_it_explains(rule in rules(), spells in vec((loads(), any::<[bool; 3]>()), 1..20)) {
         let rule = Rule { wait: 0, ..rule };
         let mut stage = rule.stage();
+        let mut most = [900; 3];
         for (loads, refusing) in spells {
             let from = safezone_protocol::Tick::at(stage.first().1.wall_ms);
             for (gaps, is_growing) in stage.gaps.iter_mut().zip(refusing).filter(|(gaps, now)| gaps.is_growing() != *now) {
@@ -195,7 +197,11 @@ proptest! {
             load(&mut stage, loads);
             stage.run(2 * BEAT_MS);
             let open = pages(&stage).last().is_some_and(|(_, change)| change.incident.unwrap().is_live());
-            prop_assert!(open || rule.excess(loads) <= 0);
+            let status = stage.changes.iter().rfind(|it| it.group.is_empty()).map(|it| &it.status);
+            prop_assert!(matches!(status, Some(safezone_protocol::Status::Firing(_))) || rule.excess(loads) <= 0);
+            most = [0, 1, 2].map(|site| most[site].max(loads[site]));
+            let filled = [0, 1, 2].map(|site| if stage.gaps[site].is_empty() { loads[site] } else { most[site] });
+            prop_assert!(open || rule.excess(loads).min(rule.excess(filled)) <= 0);
         }
     }
 }

@@ -44,6 +44,7 @@ mod storms;
 mod switches;
 mod tap;
 mod tell;
+mod uncounted;
 mod unknowns;
 mod waits;
 mod witnesses;

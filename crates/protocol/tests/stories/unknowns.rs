@@ -205,6 +205,20 @@ fn a_share_that_is_written_with_totals_pages_over_part_of_its_window() {
 }
 
 #[test]
+fn a_band_around_a_constant_pages_nobody_over_part_of_its_window() {
+    let rule = "[[rule]]\nname = 'r'\nvalue = 'abs(count() - 3000)'\nabove = 500";
+    for (count, must_page) in [(0, false), (10, false), (2_000, true)] {
+        let mut stage = Stage::with_config(1, rule);
+        stage.windows = [[1_000, 0]; 3];
+        stage.run(10_000);
+        stage.changes.clear();
+        (stage.caveat, stage.windows) = (Some(Caveat::ShortLog), [[count, 0]; 3]);
+        stage.run(10_000);
+        assert_eq!(stage.has_paged(), must_page, "{count}");
+    }
+}
+
+#[test]
 fn a_total_that_is_0_over_the_part_of_its_window_that_is_known_pages_nobody() {
     for sums in [[0, 0], [10, 0]] {
         assert!(!pages_over_part_of_its_window("1000 - sum(x)", "above = 0", sums), "{sums:?}");
@@ -392,7 +406,6 @@ fn a_key_that_a_full_site_once_turned_away_is_paged_for_silence() {
 
 /// The customer has always failed one request in 50. One of those is among the first six that have the field.
 #[test]
-#[should_panic(expected = "a healthy customer has paged")]
 fn a_new_rule_on_a_new_field_does_not_page_on_a_customers_first_records() {
     let config = format!("{}{}", crate::stage::KEYED_CONFIG, crate::groups::ERRORS);
     let mut stage = Stage::with_config(1, &config);
@@ -407,6 +420,9 @@ fn a_new_rule_on_a_new_field_does_not_page_on_a_customers_first_records() {
         stage.run(1_000);
     }
     assert!(!stage.has_paged(), "a healthy customer has paged");
+    (0..3).for_each(|site| stage.set(site, "acme", [100, 100]));
+    stage.run(60_000);
+    assert!(stage.has_paged(), "more failures than a whole window may have do not page");
 }
 
 /// A healthy site's shipper has reported a loss long ago. The customer fails 15% of all records, against a limit of 10%.

@@ -149,8 +149,8 @@ async fn warn_of_open_alerts(common: &Common) -> anyhow::Result<()> {
     let open: Vec<_> = running.rules.iter().filter(is_open).map(|rule| rule.name.as_str()).collect();
     if !open.is_empty() {
         eprintln!(
-            "warning: alerts are open for {}. While an excused site is away, those that are across only with its records \
-             resolve, and they page again when it is back. A short restart needs no maintenance; --end takes it back",
+            "warning: alerts are open for {}. Those that are across only with an excused site's records resolve once it has \
+             been away for two minutes, or at once if it is missing now. They page again when it is back; --end takes it back",
             open.join(", ")
         );
     }

@@ -1,6 +1,6 @@
 //! An alert's state in a record, and what becomes of one from before incidents were stored.
 
-use safezone_protocol::store::{AlertState, Blame, Recovery, Wait};
+use safezone_protocol::store::{AlertState, Blame, Page, Recovery, Wait};
 use safezone_protocol::{BlindSpot, Incident, Phase, Reason, SiteId, Tick};
 
 use super::schema;
@@ -24,6 +24,13 @@ impl From<&AlertState> for schema::AlertState {
             gap: state.gap,
             is_across_again: state.is_across_again,
             keeps_up: state.keeps_up,
+            withheld: if let Page::Withheld(incident) = state.page { Some(incident.into()) } else { None },
+            is_kept: matches!(state.page, Page::Kept { .. }),
+            free_since: if let Page::Kept { free_since } = state.page {
+                free_since.map(|it| it.0)
+            } else {
+                None
+            },
             ..Self::default()
         }
     }
@@ -52,6 +59,11 @@ impl From<schema::AlertState> for AlertState {
             gap: stored.gap,
             is_across_again: stored.is_across_again,
             keeps_up: stored.keeps_up,
+            page: match stored.withheld {
+                Some(incident) => Page::Withheld(incident.into()),
+                None if stored.is_kept => Page::Kept { free_since: stored.free_since.map(Tick) },
+                None => Page::Follows,
+            },
         };
         let Some(tracks) = stored.whole.zip(stored.partial) else { return state };
         let was_blind = reason.is_some() && state.unknown.is_none();

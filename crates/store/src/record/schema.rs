@@ -443,6 +443,12 @@ pub struct AlertState {
     pub is_across_again: bool,
     #[prost(bool, tag = "17")]
     pub keeps_up: bool,
+    #[prost(message, optional, tag = "20")]
+    pub withheld: Option<Incident>,
+    #[prost(bool, tag = "21")]
+    pub is_kept: bool,
+    #[prost(uint64, optional, tag = "22")]
+    pub free_since: Option<u64>,
 }
 
 #[derive(Clone, PartialEq, Message)]

@@ -148,6 +148,8 @@ impl Incidents<'_> {
             Recall::Full { alarmed_since: u64::MAX, at_fault: &[] }
         };
         !it.opening.clone().rev().any(|tick| self.may_be(Lean::Across, tick, recall))
+            || !is_elsewhere
+                && self.guesses().forbid_for_maintenance(self.alert, it.opening.clone(), Lean::Across)
     }
 
     /// Whether it resolved before the value had been back for `keep_firing_for`, with the sites at fault as they were
@@ -172,6 +174,7 @@ impl Incidents<'_> {
         // Records that were turned away hold a page, and start no wait again.
         let is_back = |tick| Lean::Back.fits(self.timeline.whole.at(self.alert.key, tick));
         !may_be_back(first..cuts.end, &[])
+            || self.guesses().forbid_for_maintenance(self.alert, first..cuts.end, Lean::Back)
             || is_its_own && !wait_starts.clone().rev().any(is_back) && !may_be_back(wait_starts, &[])
             || is_its_own && has_absence && !may_be_back(first..cuts.end, &Blame::of(self, it).at_fault())
     }

@@ -44,8 +44,11 @@ impl Incidents<'_> {
             ranges::without(firing.shown.clone(), &ranges::merged(paged.iter().map(served)))
         };
         for ticks in lacking(paged) {
-            let is_across =
-                |tick| !self.may_be(Lean::NotAcross, tick, Recall::LOOSE) && self.is_remembered(tick);
+            let is_across = |tick| {
+                !self.may_be(Lean::NotAcross, tick, Recall::LOOSE)
+                    && self.is_remembered(tick)
+                    && !self.guesses().allow_uncounted(self.alert, tick, Lean::NotAcross)
+            };
             if let Some(overdue) = self.overdue(&firing, ticks, is_across) {
                 self.report(
                     Promise::PageInTime,
@@ -168,6 +171,7 @@ impl Incidents<'_> {
             tick >= it.opening.end
                 && (rule.resolve_on_partial || absent().next().is_none())
                 && !self.may_be(Lean::NotBack, tick, Recall::loose(it.opening.end))
+                && !guesses.allow_uncounted(self.alert, tick, Lean::NotBack)
                 && has_no_suspect()
         };
         ranges::within(&recovery.shown, open)

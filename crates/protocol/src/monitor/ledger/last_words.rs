@@ -137,6 +137,7 @@ impl LedgerProver {
                 sums: draft.sums.into_iter().chain(without).collect(),
                 may_lack_keys: !stated.terms.pushes_all
                     && self.zones.as_ref().is_some_and(|it| it.needs_witness()),
+                is_of_some_keys: !stated.terms.pushes_all,
                 totals: draft.totals.drain(..).collect(),
                 totals_tick: Tick(u64::MAX),
                 floors: draft.floors.into_iter().collect(),

@@ -1,0 +1,166 @@
+//! Input that no status counts neither opens nor ends a page: that of a site on maintenance, and records that a site never took.
+
+use safezone_protocol::store::Maintenance;
+use safezone_protocol::{Caveat, Gap, Gaps, Status};
+
+use crate::absences::{set_totals, staged, totals};
+use crate::incidents::{assert_held_by, told};
+use crate::stage::Stage;
+
+fn excuse(stage: &mut Stage) {
+    let leave = Maintenance { until_unix_ms: u64::MAX, reason: String::new() };
+    stage.edit_fleet(|fleet| fleet.sites[0].maintenance = Some(leave));
+    stage.run(1_000);
+}
+
+fn status(stage: &Stage) -> &Status {
+    &stage.changes.iter().rfind(|it| it.group.is_empty()).unwrap().status
+}
+
+/// By 80 s, site 0 has been excused, has failed and paged, and has stopped.
+fn kept_for_an_excused_site(config: &str) -> Stage {
+    let mut stage = staged(config, [1; 3]);
+    excuse(&mut stage);
+    set_totals(&mut stage, [900, 1, 1]);
+    stage.run_to(60.0);
+    stage.cut_off.insert((0, 0));
+    stage.run_to(80.0);
+    assert!(matches!(status(&stage), Status::Safe(_)), "{config}");
+    assert_held_by(&stage, 0, config);
+    stage
+}
+
+#[test]
+fn a_failing_site_that_restarts_on_maintenance_has_one_page() {
+    for wait in ["", "for = '5s'", "for = '10s'", "keep_firing_for = '5s'"] {
+        for (config, takes_over) in
+            totals(&format!("above = 270\n{wait}")).iter().flat_map(|it| [(it, false), (it, true)])
+        {
+            let mut stage = kept_for_an_excused_site(config);
+            if takes_over {
+                stage.restore(stage.back_up());
+            }
+            stage.run_to(90.0);
+            set_totals(&mut stage, [0, 1, 1]);
+            stage.cut_off.clear();
+            stage.restart_with(0, true);
+            stage.run(700);
+            set_totals(&mut stage, [900, 1, 1]);
+            stage.run_to(130.0);
+            assert_eq!(told(&stage), ["firing"], "{takes_over} {config}");
+            assert!(matches!(status(&stage), Status::Firing(_)), "{takes_over} {config}");
+            set_totals(&mut stage, [1; 3]);
+            stage.run_to(150.0);
+            assert_eq!(told(&stage), ["firing", "resolved"], "{takes_over} {config}");
+            assert!(takes_over || !stage.was_uncertain_since(30.0), "{config}");
+        }
+    }
+}
+
+#[test]
+fn a_page_ends_once_its_excused_site_is_back_and_well_or_has_had_two_minutes() {
+    for (config, returns) in totals("above = 270").iter().flat_map(|it| [(it, false), (it, true)]) {
+        let mut stage = kept_for_an_excused_site(config);
+        set_totals(&mut stage, [1; 3]);
+        if returns {
+            stage.cut_off.clear();
+            stage.restart(0);
+        }
+        stage.run_to(if returns { 85.0 } else { 195.0 });
+        assert_eq!(told(&stage), ["firing", "resolved"], "{returns} {config}");
+        stage.run(10_000);
+        assert_eq!(stage.stored_alerts(), 0, "{returns} {config}");
+    }
+}
+
+#[test]
+fn a_page_that_waits_for_an_excused_site_swallows_no_failure_elsewhere() {
+    for config in totals("above = 270") {
+        let mut stage = kept_for_an_excused_site(&config);
+        stage.run_to(90.0);
+        set_totals(&mut stage, [0, 900, 1]);
+        stage.run(3_000);
+        assert_eq!(told(&stage), ["firing", "firing", "resolved"], "{config}");
+    }
+}
+
+fn refuse(stage: &mut Stage, cause: Caveat) {
+    let from = Stage::tick_ending(31.0);
+    stage.run_to(31.0);
+    stage.gaps[0] = Gaps::from_iter([Gap { cause, from, through: from, is_growing: true }]);
+    stage.run(2_000);
+}
+
+/// Each keeps the records of site 0 from counting.
+const LOSSES: [fn(&mut Stage); 5] = [
+    |stage| {
+        excuse(stage);
+        stage.cut_off.insert((0, 0));
+    },
+    |stage| refuse(stage, Caveat::InputBlocked),
+    |stage| refuse(stage, Caveat::LateRecords),
+    |stage| refuse(stage, Caveat::SourceDown),
+    |stage| refuse(stage, Caveat::AbsentField("status".into())),
+];
+
+/// Tells a story of each total that has fired by 50 s for such a loss alone, and has paged nobody.
+fn with_a_withheld_page(story: impl Fn(&mut Stage), pages: &[&str]) {
+    for config in totals("below = 270") {
+        for (nth, lose) in LOSSES.iter().enumerate() {
+            let mut stage = staged(&config, [100; 3]);
+            lose(&mut stage);
+            set_totals(&mut stage, [0, 100, 100]);
+            stage.run_to(50.0);
+            assert!(matches!(status(&stage), Status::Firing(_)), "{nth} {config}");
+            assert_eq!(told(&stage), [""; 0], "{nth} {config}");
+            story(&mut stage);
+            assert_eq!(told(&stage), pages, "{nth} {config}");
+        }
+    }
+}
+
+#[test]
+fn a_low_total_pages_nobody_for_input_that_does_not_count_even_across_a_takeover() {
+    let story = |stage: &mut Stage| {
+        stage.restore(stage.back_up());
+        stage.run_to(70.0);
+        assert!(matches!(status(stage), Status::Firing(_)));
+        set_totals(stage, [100; 3]);
+        stage.run(2_000);
+        (stage.gaps, stage.cut_off) = Default::default();
+        stage.restart(0);
+        stage.run_to(100.0);
+        assert_eq!(stage.stored_alerts(), 0);
+    };
+    with_a_withheld_page(story, &[]);
+}
+
+#[test]
+fn it_pages_once_that_has_lasted_for_two_minutes() {
+    with_a_withheld_page(|stage| _ = stage.run_to(165.0), &["firing"]);
+}
+
+#[test]
+fn it_pages_at_once_for_an_outage_at_the_other_sites() {
+    let story = |stage: &mut Stage| {
+        set_totals(stage, [0, 100, 0]);
+        stage.run(3_000);
+    };
+    with_a_withheld_page(story, &["firing"]);
+}
+
+#[test]
+fn a_low_total_pages_nobody_while_a_slow_shipper_has_yet_to_find_its_restarted_site() {
+    for (config, total) in totals("below = 270").iter().flat_map(|it| [(it, 100), (it, 0)]) {
+        let mut stage = staged(config, [100; 3]);
+        stage.stop(0);
+        set_totals(&mut stage, [0, 100, 100]);
+        stage.run_to(45.0);
+        stage.restart_with(0, true);
+        stage.run_to(50.0);
+        assert_eq!(told(&stage), [""; 0], "{config}");
+        set_totals(&mut stage, [total, 100, 100]);
+        stage.run_to(58.0);
+        assert_eq!(told(&stage).len(), usize::from(total == 0), "{config}");
+    }
+}
