@@ -27,8 +27,9 @@ use crate::unmatched;
 ))]
 pub async fn running(State(api): Shared) -> Answer<RunningConfig> {
     api.replica.confirm().await?;
-    let Rules { version, set } = api.replica.store.stored().rules;
-    Ok(Json(RunningConfig { version, source: set.file().source().to_owned(), switches: switches(&set) }))
+    let Stored { rules: Rules { version, set }, lineage, .. } = api.replica.store.stored();
+    let (source, store_behind) = (set.file().source().to_owned(), lineage.lost.is_some());
+    Ok(Json(RunningConfig { version, source, switches: switches(&set), store_behind }))
 }
 
 fn switches(rules: &RuleSet) -> Vec<Switch> {

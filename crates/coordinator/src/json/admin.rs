@@ -22,6 +22,9 @@ pub struct RunningConfig {
     pub source: String,
     /// Its rules that do not decide yet.
     pub switches: Vec<Switch>,
+    /// Whether the store is known to lack an edit of the rules, the tables or the fleet that sites have followed.
+    #[serde(default)]
+    pub store_behind: bool,
 }
 
 /// A rule whose earlier version decides until the sites have gathered what the new one needs.

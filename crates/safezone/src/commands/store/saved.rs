@@ -104,6 +104,12 @@ async fn fetch(client: &Client) -> anyhow::Result<Option<Vec<(String, Vec<u8>)>>
     }
     files.push((SITES.into(), serde_json::to_vec_pretty(&fleet)?));
     let (later, later_fleet) = read().await?;
+    // The runbook restores the newest folder, which this one would be.
+    ensure!(
+        !config.store_behind && !later.store_behind,
+        "the store lacks edits that the sites have followed, so nothing was saved; \
+         run `safezone store restore` with the last saved folder, or `safezone store confirm`"
+    );
     Ok((later.source == config.source && later_fleet.fleet_version == fleet.fleet_version).then_some(files))
 }
 
