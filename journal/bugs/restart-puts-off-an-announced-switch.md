@@ -12,6 +12,9 @@
 
 **Test.** `a_takeover_puts_off_neither_a_switch_nor_the_page_of_the_new_version`.
 
-**Cost.** During an overlap, the incoming version's pending keys are stored at every round. A switch that gives records other keys is still put off by a takeover: after a long stop the new key's wait may start again, and the old key's page must not end before that is over.
+**Cost.** During an overlap, the incoming version's pending keys are stored at every round.
 
-`a_takeover_does_not_put_off_a_switch_that_changes_a_rules_keys` is expected to fail, and shows that a switch to other keys is still put off.
+## A switch to other keys
+
+At first a takeover still put off a switch that gives records other keys. After a long stop the new key's wait may start again, and the old key's page must not end before that is over.
+Now the switch waits only while some key's wait has in fact started again, or has an unknown past. `a_takeover_does_not_put_off_a_switch_that_changes_a_rules_keys` shows that.

@@ -33,8 +33,10 @@ pub(super) struct Overlaps {
     /// The alerts of the incoming versions.
     states: Alerts,
     /// A new leader may have to begin their waits again, as after a long stop. Where records get other keys, a page would then
-    /// end before its successor opens, so it puts each of these switches off until the waits could be over.
-    not_before: BTreeMap<String, Tick>,
+    /// end before its successor opens, so it puts each of these switches off while such a wait lasts, and until that tick at most.
+    put_off_until: BTreeMap<String, Tick>,
+    /// The states as the last leader left them.
+    recalled: Alerts,
 }
 
 impl Overlaps {
@@ -42,13 +44,17 @@ impl Overlaps {
     pub fn new(now: Now, stored: &Stored) -> Self {
         let rules = &stored.rules.set;
         let waiting = rules.with_incoming().rules().iter().filter(|rule| rule.is_incoming && rule.for_ms > 0);
-        let states =
+        let states: Alerts =
             waiting.clone().flat_map(|rule| incoming_waits::recall(&stored.alerts, &rule.name)).collect();
         let regrouping = waiting.filter(|new| {
             rules.rules().iter().any(|old| old.name == new.name && new.has_other_keys_than(old))
         });
         let end = |for_ms: u64| now.tick() + (for_ms + rules.lease_ms()).div_ceil(TICK_MS);
-        Self { states, not_before: regrouping.map(|rule| (rule.name.clone(), end(rule.for_ms))).collect() }
+        Self {
+            recalled: states.clone(),
+            states,
+            put_off_until: regrouping.map(|rule| (rule.name.clone(), end(rule.for_ms))).collect(),
+        }
     }
 
     pub fn states(&self) -> &Alerts {
@@ -66,7 +72,7 @@ impl Overlaps {
 
     /// The sites have made switches that the store has lost, so there is nothing to wait for.
     pub fn put_nothing_off(&mut self) {
-        self.not_before.clear();
+        self.put_off_until.clear();
     }
 
     /// The rules that are to replace these, if a switch is due. An outgoing version that can see nothing is not waited for.
@@ -80,12 +86,28 @@ impl Overlaps {
         let switches = Some(BTreeMap::from_iter(rules.switches())).filter(|it| !it.is_empty())?;
         let is_due = |it: &&RunningRule| {
             let Some(planned) = switches.get(it.rule.name.as_str()) else { return false };
-            let not_before = self.not_before.get(&it.rule.name).copied().unwrap_or_default();
-            now.tick() >= Tick(*planned).max(not_before) || has_lost_a_field(now, it, scopes)
+            let is_put_off = || {
+                self.put_off_until.get(&it.rule.name).is_some_and(|end| now.tick() < *end)
+                    && self.may_have_restarted_a_wait(&it.rule.name, running)
+            };
+            (now.tick() >= Tick(*planned) && !is_put_off()) || has_lost_a_field(now, it, scopes)
         };
         let due =
             BTreeSet::from_iter(deciding(running).iter().filter(is_due).map(|it| it.rule.name.as_str()));
         (!due.is_empty()).then(|| rules.after_switches(|name| due.contains(name)))
+    }
+
+    /// Whether a key of a rule's incoming version waits since later than it would have under the last leader, or may.
+    fn may_have_restarted_a_wait(&self, rule: &str, running: &[RunningRule]) -> bool {
+        let mut incoming = running.iter().filter(|it| it.rule.is_incoming && it.rule.name == rule);
+        let is_restarted = |row: &StateRow| {
+            let Some(state) = row.state().filter(|it| it.incident.is_none()) else { return false };
+            let began_earlier = |old: AlertState| old.pending_since() < state.pending_since();
+            state.opening.is_some()
+                && (state.is_unknown() || self.recalled.get(&row.id()).is_some_and(began_earlier))
+        };
+        incoming.any(|it| it.monitored.iter().any(|it| it.monitor().starting_since_ms().is_some()))
+            || self.states.of_rule(rule).any(is_restarted)
     }
 
     /// The states that give the `saved` alerts the waits of the incoming versions which decide in `next`. An alert that would
@@ -119,6 +141,6 @@ impl Overlaps {
         let switches = BTreeMap::from_iter(rules.switches());
         let lasting = self.states.iter().filter(|(id, _)| switches.contains_key(id.rule.as_str()));
         self.states = lasting.collect();
-        self.not_before.retain(|name, _| switches.contains_key(name.as_str()));
+        self.put_off_until.retain(|name, _| switches.contains_key(name.as_str()));
     }
 }

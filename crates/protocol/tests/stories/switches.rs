@@ -49,9 +49,8 @@ fn a_backup_from_before_a_switch_does_not_make_the_old_version_decide_again() {
     assert_eq!(stage.answer_for("acme"), Some("FIRING"));
 }
 
-/// See journal/bugs/restart-puts-off-an-announced-switch.md. The first case is the control.
+/// The first case is the control.
 #[test]
-#[should_panic(expected = "the switch is put off after a takeover")]
 fn a_takeover_does_not_put_off_a_switch_that_changes_a_rules_keys() {
     for (dead, when) in [(None, "under one leader"), (Some(0), "after a takeover")] {
         let config = format!("{KEYED_CONFIG}{ERRORS}window = '1m'\nfor = '30s'");
