@@ -60,4 +60,18 @@ mod tests {
         assert_eq!(former, [0x4d31_1351_28bf_0f79, 0xf624_a911_790a_9ea5, 0x0966_5168_b7b9_b1f9]);
         assert_eq!(current, [0xaa6b_1793_2c96_50d3, former[1], former[2]]);
     }
+
+    #[test]
+    fn a_rule_knows_the_waits_that_were_stored_under_the_former_names_of_its_sums() {
+        for value in ["mean(x > 1 or y > 1)", "sum(x) / sum(y)", "mean(x > 1 or origin == 'east')"] {
+            let source = format!(
+                "fields = {{ x.type = 'number', y.type = 'number', origin = {{ type = 'category', values = ['east'] }} }}
+                [[rule]]\nname = 'r'\nabove = 0.5\nfor = '1m'\nvalue = \"{value}\""
+            );
+            let [former, current] = [Dialect::CheckpointFormat2, Dialect::Current]
+                .map(|dialect| file::parse(&source, dialect).unwrap().rules()[0].clone());
+            assert_ne!(current.wait_fingerprints, former.wait_fingerprints);
+            assert_eq!(current.format_2_wait_fingerprints, Some(former.wait_fingerprints));
+        }
+    }
 }

@@ -75,6 +75,8 @@ pub struct State {
     /// The first ticks of the last few sets of rules, oldest first. The log shows only their first batches.
     #[serde(default)]
     pub edits: Vec<Tick>,
+    /// Up to this tick, an earlier release may have forgotten silent keys before their pages were due.
+    pub forgot_early_through: Option<Tick>,
     /// How long the site had gone without a record.
     #[serde(default)]
     pub idle_ticks: u64,

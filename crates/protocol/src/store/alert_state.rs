@@ -118,7 +118,8 @@ impl AlertState {
     pub fn under(&self, rule: &Rule) -> Self {
         let is_same = |nth: usize, stored: u64| {
             let known = [rule.wait_fingerprints, rule.former_wait_fingerprints];
-            known.iter().chain(&rule.retyped_wait_fingerprints).any(|both| u64::from(both[nth]) == stored)
+            let others = rule.retyped_wait_fingerprints.iter().chain(&rule.format_2_wait_fingerprints);
+            known.iter().chain(others).any(|both| u64::from(both[nth]) == stored)
                 // The oldest stores have the fingerprint of the whole rule.
                 || self.fingerprint == rule.fingerprint
         };

@@ -266,6 +266,18 @@ fn a_wait_survives_an_edit_of_a_categorys_other_values_and_an_upgrade() {
 }
 
 #[test]
+fn a_wait_survives_the_upgrade_that_renamed_the_sums_of_a_rule_with_an_or() {
+    use safezone_protocol::store::{AlertState, Wait};
+
+    let source = "fields = { x.type = 'number', y.type = 'number' }\n\
+                  [[rule]]\nname = 'r'\nvalue = 'mean(x > 1 or y > 1)'\nabove = 0.5\nfor = '1h'";
+    let rule = safezone_rules::RuleSet::parse(source).unwrap().rules()[0].clone();
+    let opening = Some(Wait { since: Default::default(), seen: Default::default() });
+    let fingerprint = u64::from(rule.format_2_wait_fingerprints.unwrap()[0]) << 32;
+    assert_eq!(AlertState { opening, fingerprint, ..AlertState::default() }.under(&rule).opening, opening);
+}
+
+#[test]
 fn a_wait_survives_when_a_category_becomes_a_string_or_a_string_a_category() {
     use safezone_protocol::store::{AlertState, Recovery, Wait};
 

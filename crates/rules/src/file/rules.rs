@@ -149,6 +149,8 @@ impl<'a> Rules<'a> {
             wait_fingerprints: [0; 2],
             former_wait_fingerprints: [0; 2],
             retyped_wait_fingerprints: None,
+            format_2_wait_fingerprints: None,
+            kept_until_due_ticks: 0,
             sums_fingerprint: 0,
             name,
             namespace: entry.namespace.as_deref().unwrap_or(DEFAULT_NAMESPACE).to_owned(),
@@ -186,6 +188,7 @@ impl<'a> Rules<'a> {
             return Err(Mistake::new(&entry.name.span(), message, "merge rules by adding a field to `by`"));
         }
         rule.former_wait_fingerprints = wait_fingerprints(&rule, rule.sum_keys());
+        rule.format_2_wait_fingerprints = self.format_2_wait_fingerprints(entry, &rule);
         let is_category = |&field: &usize| matches!(self.fields[field].kind, FieldKind::Category { .. });
         let by_meaning = wait_fingerprints(&rule, &[rule.recipe.meanings.digest()]);
         (rule.wait_fingerprints, rule.retyped_wait_fingerprints) = match rule.fields.iter().any(is_category) {
@@ -202,6 +205,17 @@ impl<'a> Rules<'a> {
         // The fingerprint is of `forget_after` as written, so that every release agrees on it.
         remember_keys_until_due(&mut rule, self.lease_ms);
         Ok(rule)
+    }
+
+    fn format_2_wait_fingerprints(&self, entry: &RuleEntry, rule: &Rule) -> Option<[u32; 2]> {
+        (rule.for_ms > 0 || rule.keep_firing_for_ms > 0).then_some(())?;
+        let twin =
+            Rules::new(self.source, self.fields, self.default_window_ticks, Dialect::CheckpointFormat2);
+        let recipe = twin.compile(entry, &rule.by, Window::new(rule.window_ticks, 0)).ok()?.recipe;
+        let is_category = |&field: &usize| matches!(self.fields[field].kind, FieldKind::Category { .. });
+        let sums: &[u64] =
+            if rule.fields.iter().any(is_category) { &[recipe.meanings.digest()] } else { &recipe.keys };
+        Some(wait_fingerprints(rule, sums))
     }
 
     /// Those that a rule would have if every category were a string, provided that it would then mean the same.
@@ -262,6 +276,7 @@ fn remember_keys_until_due(rule: &mut Rule, lease_ms: u64) {
     let ticks = &mut rule.key_limits.forget_after_ticks;
     if (1..due_ticks).contains(ticks) {
         *ticks = ticks.saturating_add(due_ticks);
+        rule.kept_until_due_ticks = due_ticks;
     }
 }
 

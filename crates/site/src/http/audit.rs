@@ -69,7 +69,9 @@ fn testify(api: &Api, question: &Question) -> Result<Testimony, ApiError> {
     let ticks = Tick(rule.span_at(tick.0).start)..tick + 1;
     let hole = catalog.has_hole_in(&ticks).then_some(Caveat::LostInput);
     let gaps = reread(&catalog, &rules, ticks, |logged, span, pane| {
-        window.get_or_insert(span).last = span.last;
+        if rule.span_at(tick.0).contains(&logged.0) {
+            window.get_or_insert(span).last = span.last;
+        }
         for ((sum, more), lookback) in
             sums.iter_mut().zip(pane.sums_of(rule, group.as_ref())).zip(&rule.windows)
         {

@@ -156,7 +156,7 @@ impl Generation {
         lacking.for_each(|through| gaps.note(Caveat::ShortLog, through));
     }
 
-    /// Adds its part of a rule's sums to `sums`, and gives its batches from the oldest that the rule reads.
+    /// Adds its part of a rule's sums to `sums`, and gives its batches from the oldest that the rule reads to the newest.
     pub fn add_to(&self, Lookup { parts, .. }: &Lookup, sums: &mut [i128]) -> Option<Span> {
         for Part { track, total, indexes, .. } in parts {
             for &(sum, index) in indexes {
@@ -165,7 +165,9 @@ impl Generation {
         }
         let first =
             parts.iter().filter_map(|part| self.tracks[part.track].first_position(part.total)).min()?;
-        Some(Span { first, last: self.last_position })
+        let last_of = |part: &Part| self.tracks[part.track].first_waiting(part.total).map(|next| next - 1);
+        let last = parts.iter().map(|part| last_of(part).unwrap_or(self.last_position)).max()?;
+        (first <= last).then_some(Span { first, last })
     }
 
     pub fn save(&self) -> (SavedGeneration, SavedReach) {

@@ -169,6 +169,13 @@ impl Track {
         closed.or(self.open.as_ref().map(|(head, _)| *head)).map(|head| head.position)
     }
 
+    /// The position of the oldest batch that has yet to enter a total's window, since its offset has not passed.
+    pub fn first_waiting(&self, total: usize) -> Option<u64> {
+        let Total { waiting, lookback, .. } = self.totals[total];
+        let open = self.open.as_ref().filter(|_| lookback.offset_ticks > 0).map(|(head, _)| *head);
+        waiting.map(|(_, head)| head).or(open).map(|head| head.position)
+    }
+
     /// Whether one sum is zero in every pane that a lookback has yet to leave behind at `tick`.
     pub fn is_zero(&self, index: usize, lookback: Lookback, tick: Tick) -> bool {
         let (edges, mut is_zero) = (Edges::of(lookback, tick), true);

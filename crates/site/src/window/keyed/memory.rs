@@ -7,7 +7,7 @@
 use std::sync::Arc;
 
 use safezone_protocol::Tick;
-use safezone_rules::{GroupKey, Rule};
+use safezone_rules::{GroupKey, Rule, RuleSet};
 
 use super::{Entry, PANE_TICKS, Tables};
 
@@ -143,6 +143,16 @@ impl Tables {
     pub fn forget_split_keys(&mut self, tick: Tick) -> bool {
         let is_due = tick.0.is_multiple_of(PANE_TICKS);
         is_due && self.entries.iter_mut().fold(false, |ended, entry| entry.forget_split_keys(tick) | ended)
+    }
+
+    /// See [`Window::keep_forgotten`](crate::window::Window::keep_forgotten).
+    pub fn keep_forgotten(&mut self, rules: &RuleSet, since: Tick, through: Tick) {
+        for (place, entry) in self.entries.iter_mut().enumerate() {
+            let users = self.rules.iter().filter(|it| it.entry == place);
+            if let Some(extra @ 1..) = users.map(|it| rules.rules()[it.index].kept_until_due_ticks).min() {
+                entry.table.forget_sooner(extra, since, through);
+            }
+        }
     }
 
     /// Records that no table has seen the batches up to `through`, since they were removed from the log.

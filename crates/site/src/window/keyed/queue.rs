@@ -102,6 +102,14 @@ impl Queue {
         self.oldest(tick).map(|(_, position)| position)
     }
 
+    /// The position of the oldest batch that has yet to enter its window at `tick`.
+    pub fn first_waiting(&self, tick: Tick) -> Option<u64> {
+        let edges = Edges::of(self.lookback, tick);
+        let closed = self.panes.get(self.panes.partition_point(|pane| edges.has_entered(pane.until)));
+        let open = self.open_until.filter(|until| !edges.has_entered(*until)).map(|_| self.open_batch);
+        closed.map(|pane| pane.first_batch).or(open)
+    }
+
     fn oldest(&self, tick: Tick) -> Option<(Tick, u64)> {
         let (edges, open) = (Edges::of(self.lookback, tick), self.open_until.map(|it| (it, self.open_batch)));
         let closed = self.panes.iter().map(|pane| (pane.until, pane.first_batch));

@@ -269,15 +269,15 @@ fn two_hours_of_long_windows_and_offsets_are_exact_and_take_a_pane_for_each_step
 }
 
 #[test]
-#[should_panic(expected = "it names a batch that did not count")]
 fn a_window_with_an_offset_names_only_the_batches_that_counted() {
-    let mut site = Site::new(rules(&[("mean(x)[10s] offset 10s", 100, "")]));
+    let mut site = Site::new(rules(&["", "by = ['key']"].map(|by| ("mean(x)[10s] offset 10s", 100, by))));
     let mut last = None;
     for (value, ticks) in [(900, 120), (1, 30)] {
         site.take("a", value);
-        (0..ticks).for_each(|_| last = Some(site.seal()));
+        assert_eq!(site.seal().spans.iter().flatten().count(), if last.is_some() { 2 } else { 0 });
+        (1..ticks).for_each(|_| last = Some(site.seal()));
     }
     let sealed = last.unwrap();
     assert_eq!(sealed.sums, [1, 900]);
-    assert_eq!(sealed.spans, [Some(Span { first: 1, last: 1 })], "it names a batch that did not count");
+    assert_eq!(sealed.spans, [Some(Span { first: 1, last: 1 }); 2], "it names a batch that did not count");
 }

@@ -11,7 +11,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use prefetch_index::prefetch_index;
-use safezone_protocol::{Dictionary, GroupKeys, GroupSums, Tick};
+use safezone_protocol::{Dictionary, GroupKeys, GroupSums, Span, Tick};
 use safezone_rules::{GroupKey, KeyRef};
 use serde::{Deserialize, Serialize};
 
@@ -113,9 +113,13 @@ impl Table {
         self.queues.iter_mut().for_each(|queue| queue.open_at(tick, position));
     }
 
-    /// The position of the oldest batch that its sums at `tick` are of.
-    pub fn first_batch(&self, tick: Tick) -> Option<u64> {
-        self.queues.iter().filter_map(|queue| queue.first_batch(tick)).min()
+    /// The batches that its sums at `tick` are of, if the log has come to `position`.
+    pub fn batches(&self, tick: Tick, position: u64) -> Option<Span> {
+        let first = self.queues.iter().filter_map(|queue| queue.first_batch(tick)).min()?;
+        let last_of =
+            |queue: &Queue| queue.first_waiting(tick).map_or(position, |next| next.saturating_sub(1));
+        let last = self.queues.iter().map(last_of).max()?;
+        (first <= last).then_some(Span { first, last })
     }
 
     /// Records of `tick` have been left out, since their key is too long.
@@ -223,6 +227,16 @@ impl Table {
             }
         }
         self.shape = shape;
+    }
+
+    /// Forgets keys so many `ticks` sooner, if their last records are from `since` on and that is no later than `through`.
+    pub fn forget_sooner(&mut self, ticks: u64, since: Tick, through: Tick) {
+        let untils = self.forgets_at(since)..=through + ticks;
+        for slot in 0..self.stays.end() {
+            if untils.contains(&self.stays.until(slot)) {
+                self.stays.set_until(slot, self.stays.until(slot) - ticks);
+            }
+        }
     }
 
     /// Whether a key stays in the table for a time after its last record has left the window.
