@@ -49,5 +49,3 @@ One was wrong: a row was loosened just before a failover, and the new leader dat
 
 - A site does not keep the limits on its disk, and one that lacks the present edition at a new stream gets all of them, not the difference.
 - A table of very many new limits takes effect before the sites have it, so the rule can be UNCERTAIN while they fetch it. Sending first and switching after would avoid that.
-- Sites do not notice that a restored store has older tables.
-- A calm key's wait of `for` may be dated back to before the edit of its row, by up to one judged tick, or further by a new leader.

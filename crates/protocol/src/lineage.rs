@@ -142,6 +142,14 @@ impl Lineage {
         !self.current().is_some_and(|current| current.has_tables_of(lost))
     }
 
+    /// When the tables were last edited, or 0.
+    pub(crate) fn rows_since(&self) -> Tick {
+        self.editions
+            .windows(2)
+            .rfind(|pair| !pair[0].has_tables_of(pair[1]))
+            .map_or(Tick(0), |pair| pair[1].since)
+    }
+
     /// A maintenance has been cut short, or a rule's earlier version has ceased to decide. Were the store to lose that, it would
     /// say SAFE without a site that is missing, or by that version.
     pub(crate) fn note_early_end(&mut self, edition: Edition) {

@@ -14,7 +14,7 @@ use prometheus_client::registry::Registry;
 use safezone_ingest::Limits;
 use safezone_net::SecurityArgs;
 use safezone_net::http::Server;
-use safezone_net::link::{Dialer, Hello, Membership, Traffic};
+use safezone_net::link::{Dialer, Hello, Traffic};
 use safezone_protocol::TICK_MS;
 use safezone_rules::RuleSet;
 use tokio::runtime::Builder;
@@ -93,7 +93,7 @@ pub fn run(args: &SiteArgs) -> anyhow::Result<()> {
     let guess = clock::first_guess(&state_file).with_context(cannot_open)?;
     let security = args.security.load()?;
     let metrics = Metrics::register(&mut registry);
-    let membership = Membership::default();
+    let membership = crate::membership::open(&args.data);
     let dialers = |url: &str, incarnation| -> Vec<Dialer> {
         let dialer = |address| {
             Dialer::new(&security, address, args.hello(url, incarnation), &traffic).noting(&membership)

@@ -26,6 +26,7 @@ mod keys;
 mod known_rules;
 mod log;
 mod memory;
+mod membership;
 mod metrics;
 mod owner;
 mod recovery;

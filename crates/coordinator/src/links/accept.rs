@@ -2,12 +2,11 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
-use std::time::Duration;
 
 use safezone_net::link::{Hello, Incoming, Listener, Role};
 use safezone_protocol::message::Lane;
 use safezone_protocol::store::Fleet;
-use safezone_protocol::{CoordinatorId, Edition, SiteId};
+use safezone_protocol::{CoordinatorId, SiteId};
 use tokio::runtime::Handle;
 use tokio::sync::{mpsc, watch};
 use tokio::task::AbortHandle;
@@ -19,10 +18,6 @@ use crate::membership;
 use crate::refused_sites::RefusedSites;
 use crate::replica::Replica;
 use crate::store::Store;
-
-/// Together these outlast the first election.
-const OUTSIDER_TRIES: usize = 100;
-const OUTSIDER_TRIES_APART: Duration = Duration::from_millis(100);
 
 const ANOTHER_STORE: &str = "these two coordinators do not share one store, so one will not help the other to lead; give all \
                              the same --etcd and --etcd-prefix, check `etcdctl member list`, and restart them";
@@ -117,9 +112,10 @@ impl Acceptor {
         if let Some(edition) =
             incoming.hello.edition.filter(|_| site.is_none() || incoming.hello.was_turned_away)
         {
-            // A stranger dials again by itself. A member does not, so its word is kept for a leader that is yet to start.
-            let tries = if site.is_some() { OUTSIDER_TRIES } else { 1 };
-            tokio::spawn(tell_of_outsider(self.driver.clone(), incoming.hello.name.clone(), edition, tries));
+            let (driver, name) = (self.driver.clone(), incoming.hello.name.clone());
+            tokio::spawn(async move {
+                driver.call(move |machine, _| machine.handle_outsider(name, edition)).await
+            });
         }
         let Some(site) = site else { return self.greet_stranger(incoming) };
         self.links_made += 1;
@@ -182,14 +178,5 @@ impl Acceptor {
             self.fleet = fleet;
         }
         self.site_ids.get(name).copied()
-    }
-}
-
-async fn tell_of_outsider(driver: driver::Handle, name: String, edition: Edition, tries: usize) {
-    for name in std::iter::repeat_n(name, tries) {
-        if driver.call(move |machine, _| machine.handle_outsider(name, edition)).await != Some(false) {
-            return;
-        }
-        tokio::time::sleep(OUTSIDER_TRIES_APART).await;
     }
 }

@@ -1,7 +1,6 @@
 //! The end of a link that calls.
 
 use std::ops::Range;
-use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use safezone_protocol::Edition;
@@ -32,26 +31,61 @@ const PEER_IDLE: Duration = Duration::from_secs(1);
 /// they took so long that a healthy leader stepped down. See `a_coordinator_does_not_queue_megabytes_in_the_kernel`.
 const PEER_UNSENT_BYTES: u32 = 16 << 10;
 
+/// Coordinators that start together do so within this time. The first to admit a site may not be the one that will lead.
+const COORDINATORS_START: Duration = Duration::from_secs(10);
+
 /// Whether a site is in the fleet, by the last coordinator that has said so. Its clones share that.
 #[derive(Clone, Debug, Default)]
-pub struct Membership(Arc<Mutex<Option<String>>>);
+pub struct Membership(watch::Sender<Standing>);
+
+#[derive(Debug, Default)]
+struct Standing {
+    refusal: Option<String>,
+    /// The edition that the site followed when it was last turned away. A store that has it as a member under that
+    /// edition has lost its retirement.
+    turned_away_under: Option<Edition>,
+    /// When it was first admitted since.
+    admitted: Option<Instant>,
+}
 
 impl Membership {
-    /// That coordinator's words, if it is not.
-    pub fn refusal(&self) -> Option<String> {
-        self.lock().clone()
+    /// That of a site which has saved this from [`Self::keep`].
+    pub fn recall(turned_away_under: Option<Edition>) -> Self {
+        Self(watch::Sender::new(Standing { turned_away_under, ..Standing::default() }))
     }
 
-    fn note(&self, answer: &Result<(), LinkError>) {
-        match answer {
-            Ok(()) => *self.lock() = None,
-            Err(LinkError::Refused(why)) if why.contains(NO_MEMBER) => *self.lock() = Some(why.clone()),
-            Err(_) => {}
+    /// Calls `save` whenever there is news of what the site's next process must know.
+    pub async fn keep<Saved: Future<Output = ()>>(self, save: impl Fn(Option<Edition>) -> Saved) {
+        let lasting = |it: &Standing| it.turned_away_under.filter(|_| it.admitted.is_none());
+        let (mut changes, mut saved) = (self.0.subscribe(), None);
+        while let Ok(news) = changes.wait_for(|it| Some(lasting(it)) != saved).await.map(|it| lasting(&it)) {
+            saved = Some(news);
+            save(news).await;
         }
     }
 
-    fn lock(&self) -> std::sync::MutexGuard<'_, Option<String>> {
-        self.0.lock().expect("nothing panics with it locked")
+    /// That coordinator's words, if it is not.
+    pub fn refusal(&self) -> Option<String> {
+        self.0.borrow().refusal.clone()
+    }
+
+    fn was_turned_away_under(&self, edition: Edition) -> bool {
+        let Standing { turned_away_under, admitted, .. } = *self.0.borrow();
+        turned_away_under == Some(edition) && admitted.is_none_or(|at| at.elapsed() < COORDINATORS_START)
+    }
+
+    fn note(&self, edition: Option<Edition>, answer: &Result<(), LinkError>) {
+        match answer {
+            Ok(()) => self.0.send_modify(|it| {
+                it.refusal = None;
+                it.admitted = it.admitted.or(edition.map(|_| Instant::now()));
+            }),
+            Err(LinkError::Refused(why)) if why.contains(NO_MEMBER) => self.0.send_modify(|it| {
+                let turned_away_under = edition.or(it.turned_away_under);
+                *it = Standing { refusal: Some(why.clone()), turned_away_under, admitted: None };
+            }),
+            Err(_) => {}
+        }
     }
 }
 
@@ -156,11 +190,12 @@ impl Dialer {
             frames.writer.flow = self.traffic.sent.clone();
             frames.reader.flow = self.traffic.received.clone();
         }
-        let (edition, was_turned_away) = (*self.edition.borrow(), self.membership.refusal().is_some());
+        let edition = *self.edition.borrow();
+        let was_turned_away = edition.is_some_and(|it| self.membership.was_turned_away_under(it));
         let hello = Some(Hello { edition, was_turned_away, ..self.hello.clone() }).filter(Hello::fits);
         frames.writer.write(&hello.as_ref().unwrap_or(&self.hello).encode()).await?;
         let answer = read_answer(&frames.reader.read(MAX_GREETING_BYTES).await?);
-        self.membership.note(&answer);
+        self.membership.note(edition, &answer);
         answer?;
         Ok(Link::new(frames, &self.traffic, certified, None))
     }

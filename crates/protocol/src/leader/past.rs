@@ -14,11 +14,12 @@ impl Leader {
     /// The store's watermarks are written with its marks, and so are seconds old. The last leader's view says that it went on judging.
     pub(super) fn recall_watermarks(&mut self, now: Now, stored: &Stored, last_view: Option<&View>) {
         let written = stored.marks.values().map(|mark| mark.tick).max();
+        let rows_since = stored.lineage.rows_since();
         for (monitor, scope) in self.monitors_mut() {
             let known = stored.lineage.watermarks.get(&monitor.names().digest()).copied();
             // The last leader may have judged those ticks by other limits. See the plan `takeover-dates-a-wait-before-its-row`.
             if let Some(tick) = known.filter(|_| monitor.rule().has_own_limits()) {
-                monitor.start_no_wait_before(tick.min(now.tick() - 1));
+                monitor.start_no_wait_before(tick.max(rows_since - 1).min(now.tick() - 1));
             }
             if known.is_none() && stored.lineage.has_unknown_past {
                 monitor.go_on_from(now, None, scope);

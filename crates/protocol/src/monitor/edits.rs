@@ -56,7 +56,7 @@ impl<P: Prover + ?Sized> Monitor<P> {
         }
         // A restart or an heir looks back, and would judge those ticks by the new limits.
         self.start_no_wait_before(self.watermark().unwrap_or_default().min(now.tick() - 1));
-        self.keys.rules.limits = limits.clone();
+        self.keys.rules.follow(limits.clone(), now.tick() - 1, self.subject.cadence);
         self.subject.limits = limits;
         for slot in Vec::from_iter(self.keys.watches().map(|(slot, _)| slot)) {
             let old = self.keys.rules.of(slot).own_limit();

@@ -21,7 +21,7 @@ pub(crate) struct Doubts {
     /// What such edits may have changed of the fleet. A rule that this touches is not FIRING either.
     pub fleet_loss: FleetLoss,
     /// Whether they may have changed a table.
-    may_lack_rows: bool,
+    pub may_lack_rows: bool,
     pub(super) duplicate: Option<SiteId>,
     /// The latest loss of input.
     pub(super) loss: Option<(Tick, SiteId)>,
@@ -129,13 +129,6 @@ impl Doubts {
         self.ahead.get_or_insert(site);
         self.may_lack_rows |= lineage.may_lack_rows_of(edition);
         lineage.add_fleet_loss(&mut self.fleet_loss, edition);
-    }
-
-    /// A rule whose limits the store may have lost is like one that the sites define otherwise: nothing is found by it.
-    pub(super) fn doubt_limits(&mut self, rules: &[Rule]) {
-        let Some(site) = self.ahead.filter(|_| self.may_lack_rows) else { return };
-        let with_rows = (0..rules.len()).filter(|index| rules[*index].has_own_limits());
-        self.flaws.extend(with_rows.map(|index| (index, (site, Caveat::Filling))));
     }
 
     /// A site whose lost input still matters at `tick` to a rule that reaches back so far.

@@ -31,7 +31,10 @@ impl Outsiders {
 
     /// The members that were turned away and still follow the edition in force. Retiring them made another, which the store lacks.
     pub fn retired(&self, lineage: &Lineage) -> impl Iterator<Item = SiteId> {
-        let in_force = lineage.current();
-        self.of_members.iter().filter(move |(_, edition)| Some(**edition) == in_force).map(|(site, _)| *site)
+        self.of_members.keys().copied().filter(|site| self.is_retired(*site, lineage))
+    }
+
+    pub fn is_retired(&self, site: SiteId, lineage: &Lineage) -> bool {
+        self.of_members.get(&site).is_some_and(|edition| Some(*edition) == lineage.current())
     }
 }

@@ -61,7 +61,7 @@ impl Coordinator {
     fn take_over(&mut self, ms: u64) {
         self.stored.marks = Arc::new(self.tracker.marks(at(ms)));
         self.tracker = SiteTracker::new(at(ms), &self.stored, &[]);
-        self.tracker.set_claimed(TERM);
+        self.tracker.set_claimed(at(ms), TERM);
         (0..3).for_each(|site| self.tracker.require(SiteId(site), 1, 0));
     }
 

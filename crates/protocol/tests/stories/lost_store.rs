@@ -451,9 +451,7 @@ fn strangers_show_that_the_store_has_lost_them_only_beside_a_member_that_was_ret
     let lost = Edition { since: Tick(40), digest: 1, ..Edition::default() };
     for coordinators in [1, 3] {
         let mut stage = Stage::settled(coordinators);
-        ["new", "other"]
-            .into_iter()
-            .for_each(|name| assert!(stage.first().0.handle_outsider(name.into(), lost)));
+        ["new", "other"].into_iter().for_each(|name| stage.first().0.handle_outsider(name.into(), lost));
         stage.run(3_000);
         assert!(is_safe(&stage));
         let in_force = *stage.back_up().lineage.editions.last().unwrap();

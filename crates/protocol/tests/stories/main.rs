@@ -36,6 +36,7 @@ mod regions;
 mod restarts;
 mod restores;
 mod room;
+mod rows;
 mod scopes;
 mod shorter_beat;
 mod slices;

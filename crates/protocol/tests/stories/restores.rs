@@ -1,7 +1,6 @@
-//! What a restored store still gets wrong. Each of these is expected to fail.
+//! A restored store calls nothing SAFE that it cannot know to be, and still pages for what it can.
 
 use safezone_protocol::{Edition, Status, Tick};
-use safezone_rules::table::Table;
 
 use crate::groups::{ERRORS, FAILING, HEALTHY};
 use crate::stage::{KEYED_CONFIG, Stage};
@@ -22,10 +21,10 @@ fn dial_from_the_new_sites(stage: &mut Stage) {
     }
 }
 
-/// See journal/bugs/restore-is-safe-over-sites-that-were-replaced.md. A restart makes a site forget that it was turned away.
+/// See journal/bugs/restore-is-safe-over-sites-that-were-replaced.md. They were down from before they were retired until the restore.
 #[test]
 #[should_panic(expected = "it is SAFE over sites that were replaced")]
-fn a_store_is_not_safe_over_replaced_sites_that_have_all_restarted() {
+fn a_store_is_not_safe_over_replaced_sites_that_were_never_turned_away() {
     let mut stage = restored_over_replaced_sites();
     (0..3).for_each(|site| stage.restart(site));
     for _ in 0..20 {
@@ -36,14 +35,23 @@ fn a_store_is_not_safe_over_replaced_sites_that_have_all_restarted() {
     assert!(!matches!(status, Status::Safe(_)), "it is SAFE over sites that were replaced");
 }
 
-/// See the same file. The leader hears of the new sites half a second after the old ones.
 #[test]
-#[should_panic(expected = "it is SAFE before the new sites have dialled")]
+fn a_member_that_was_turned_away_is_heard_before_any_term_and_holds_up_safe_only_briefly() {
+    let mut stage = restored_over_replaced_sites();
+    let in_force = *stage.back_up().lineage.editions.last().unwrap();
+    stage.first().0.handle_outsider("site-1".into(), in_force);
+    let transcript = stage.run(2_000);
+    assert!(transcript.contains("StoreBehind") && !transcript.contains("SAFE"), "{transcript}");
+    assert!(stage.run(4_000).contains("SAFE"));
+}
+
+/// The leader hears of the new sites half a second after the old ones.
+#[test]
 fn a_store_is_not_safe_over_replaced_sites_that_dial_before_the_new_ones() {
     let mut stage = restored_over_replaced_sites();
     let in_force = *stage.back_up().lineage.editions.last().unwrap();
     assert!((0..300).any(|_| stage.run(10).contains("c0 leads")));
-    (0..3).for_each(|site| assert!(stage.first().0.handle_outsider(format!("site-{site}"), in_force)));
+    (0..3).for_each(|site| stage.first().0.handle_outsider(format!("site-{site}"), in_force));
     let transcript = stage.run(490);
     dial_from_the_new_sites(&mut stage);
     let later = stage.run(6_000);
@@ -53,7 +61,6 @@ fn a_store_is_not_safe_over_replaced_sites_that_dial_before_the_new_ones() {
 
 /// The first case is the control.
 #[test]
-#[should_panic(expected = "the key is SAFE early if the backup lacks its rule")]
 fn a_key_that_keeps_firing_is_not_safe_once_its_lost_rule_is_applied_again() {
     let other = format!("{}{ERRORS}", KEYED_CONFIG.replace("by-customer", "other")).replace("0.1", "0.9");
     let applied = format!("{KEYED_CONFIG}{ERRORS}keep_firing_for = '5m'");
@@ -83,12 +90,9 @@ fn a_key_that_keeps_firing_is_not_safe_once_its_lost_rule_is_applied_again() {
 
 /// The first case is the control.
 #[test]
-#[should_panic(expected = "the key has not paged with another row lost")]
 fn a_key_whose_row_never_changed_pages_while_the_store_lacks_another_row() {
     let apply = |stage: &mut Stage, more: &str| {
-        let table = Table::from_csv(format!("customer,most\nacme,0.1\n{more}").as_bytes(), &[]).unwrap();
-        let tables = stage.back_up().tables.with("t", Some(table)).unwrap();
-        stage.first().0.apply_tables(tables).unwrap();
+        crate::rows::apply_rows(stage, &format!("acme,0.1\n{more}"));
         stage.run(3_000);
         stage.back_up()
     };
@@ -103,4 +107,28 @@ fn a_key_whose_row_never_changed_pages_while_the_store_lacks_another_row() {
         stage.run(30_000);
         assert!(stage.has_paged(), "the key has not paged with {how} lost");
     }
+}
+
+#[test]
+fn no_key_is_safe_after_a_restore_until_keep_firing_for_has_passed_although_no_site_remembers_it() {
+    let mut stage = Stage::keyed(1, &format!("{ERRORS}keep_firing_for = '1m'"));
+    stage.keeps_marks = true;
+    stage.run_to(5.0);
+    let backup = stage.back_up();
+    stage.set(1, "acme", FAILING);
+    stage.run_to(15.0);
+    stage.set(1, "acme", HEALTHY);
+    stage.run_to(20.0);
+    (0..3).for_each(|site| stage.restart(site));
+    stage.restore(backup);
+    for second in 25..80 {
+        stage.run_to(second.into());
+        assert_eq!(stage.answer_for("acme"), Some("UNCERTAIN"), "at {second} s");
+        assert_eq!(stage.answer_for("bolt") == Some("FIRING"), second > 40, "at {second} s");
+        if second == 40 {
+            stage.set(1, "bolt", FAILING);
+        }
+    }
+    stage.run_to(86.0);
+    assert_eq!(stage.answer_for("acme"), Some("SAFE"));
 }

@@ -135,6 +135,12 @@ async fn a_store_that_has_lost_an_accepted_loss_is_behind_until_its_cuts_name_th
     cluster.wipe(COORDINATOR).unwrap();
     cluster.restart(COORDINATOR).await.unwrap();
     until(&cluster, "busy", "reason_code", "store_behind").await;
+    let folder = cluster.dir().join("saved/newest");
+    let mut save = Command::new(BINARY);
+    let refused =
+        save.args(["store", "save", "--url", &any_coordinator(&cluster)]).arg(&folder).output().unwrap();
+    assert!(!refused.status.success() && !folder.exists(), "a store that is behind was saved");
+    assert!(String::from_utf8_lossy(&refused.stderr).contains("the store lacks edits"));
     follow_the_runbook(&cluster, "safezone store restore", "");
     let epoch = until(&cluster, "busy", "status", "SAFE").await["epoch"].clone();
     let cut: Value =
@@ -144,6 +150,15 @@ async fn a_store_that_has_lost_an_accepted_loss_is_behind_until_its_cuts_name_th
 
 #[tokio::test]
 async fn a_store_whose_members_have_all_been_replaced_is_behind() {
+    lose_the_replacement_of_all_members(false).await;
+}
+
+#[tokio::test]
+async fn a_store_whose_members_have_all_been_replaced_is_behind_although_those_have_restarted() {
+    lose_the_replacement_of_all_members(true).await;
+}
+
+async fn lose_the_replacement_of_all_members(restarts_the_old: bool) {
     let mut cluster = Cluster::lay_out(Spec::new(BINARY, BUSY, 3)).unwrap();
     *flag(&mut cluster, COORDINATOR, "--sites") = "1".into();
     for node in [COORDINATOR, Node::Site(0), Node::Site(1), Node::Site(2)] {
@@ -157,8 +172,16 @@ async fn a_store_whose_members_have_all_been_replaced_is_behind() {
         fs::read_to_string(&cluster[Node::Site(0)].log).ok()?.contains("is not in the fleet").then_some(())
     };
     wait_until("the retired site is turned away", PATIENCE, is_told).await.unwrap();
+    if restarts_the_old {
+        let is_saved = async || cluster[Node::Site(0)].entry.data.join("turned-away").exists().then_some(());
+        wait_until("it has saved that", PATIENCE, is_saved).await.unwrap();
+        cluster[Node::Site(0)].kill();
+    }
     cluster.wipe(COORDINATOR).unwrap();
     cluster.spawn(COORDINATOR).unwrap();
+    if restarts_the_old {
+        cluster.spawn(Node::Site(0)).unwrap();
+    }
     until(&cluster, "busy", "reason_code", "store_behind").await;
 }
 

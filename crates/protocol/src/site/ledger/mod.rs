@@ -146,7 +146,7 @@ impl Ledgers {
 
     /// Takes on the sections of an order whose rules are `rules`. Call [`Self::advance`] next.
     pub fn handle_order(&mut self, asker: Asker, rules: &Arc<RuleSet>, order: &Order) {
-        let mut ordered = BTreeMap::new();
+        let (mut ordered, has_every_edit) = (BTreeMap::new(), order.replaces_edition);
         for (index, order) in &order.ledgers {
             let rule = rules.rules().get(*index).filter(|rule| rule.is_keyed() && order.terms.interval > 0);
             let Some(rule) = rule else { continue };
@@ -171,6 +171,9 @@ impl Ledgers {
                 }
             };
             sender.follow(order);
+            if has_every_edit {
+                sender.book.chooser.limits.trust();
+            }
             let stream = Running { rules: Arc::clone(rules), index: *index, sender, is_paused: false };
             ordered.insert((asker, rule.fingerprint), stream);
         }
@@ -180,11 +183,15 @@ impl Ledgers {
 
     /// Takes the bytes in an order of the leader's that a later one has overtaken.
     pub fn handle_overtaken(&mut self, rules: &RuleSet, order: &Order) {
+        let has_every_edit = order.replaces_edition;
         for (index, order) in &order.ledgers {
             let stream =
                 rules.rules().get(*index).and_then(|rule| self.streams.get_mut(&(None, rule.fingerprint)));
             if let Some(stream) = stream.filter(|stream| stream.sender.id == order.stream) {
                 stream.sender.take(&order.chunk);
+                if has_every_edit {
+                    stream.sender.book.chooser.limits.trust();
+                }
             }
         }
     }

@@ -1,0 +1,132 @@
+//! Keys that take their limits from the rows of a table.
+
+use safezone_rules::table::Table;
+
+use crate::incidents::told;
+use crate::stage::Stage;
+
+/// A fifth of the requests at one site fail, which is a tenth of all.
+const FAILING: [i128; 2] = [2_000, 400];
+
+pub const OWN_LIMITS: &str =
+    "value = 'mean(status >= 500)'\ntable = 't'\nabove = { column = 'most', default = 0.3 }\n";
+
+pub fn apply_rows(stage: &mut Stage, rows: &str) {
+    let table = Table::from_csv(format!("customer,most\n{rows}").as_bytes(), &[]).unwrap();
+    let tables = stage.back_up().tables.with("t", Some(table)).unwrap();
+    stage.first().0.apply_tables(tables).unwrap();
+}
+
+#[test]
+fn no_wait_is_dated_from_before_the_edit_of_its_row() {
+    for (wait_ms, late_ms) in [(5_000, 3_000), (20_000, 20_000)] {
+        for (phase, takes_over) in (0..6).flat_map(|phase| [(phase, false), (phase, true)]) {
+            let mut stage = Stage::keyed(3, &format!("{OWN_LIMITS}for = '{wait_ms}ms'"));
+            stage.keeps_marks = true;
+            stage.set(1, "acme", FAILING);
+            stage.run(30_000 + phase * 1_700);
+            apply_rows(&mut stage, "acme,0.05");
+            stage.run(100);
+            stage.copy_store();
+            stage.dead = takes_over.then_some(0);
+            let case = format!("for {wait_ms} ms, phase {phase}, takeover {takes_over}");
+            stage.run(wait_ms - 200);
+            assert!(!stage.has_paged(), "it is early: {case}");
+            stage.run(late_ms);
+            assert!(stage.has_paged(), "it is late: {case}");
+        }
+    }
+}
+
+#[test]
+fn a_wait_that_an_edit_of_its_row_ends_starts_again_no_earlier_than_that() {
+    for phase in 0..6 {
+        let mut stage = Stage::keyed(1, &format!("{OWN_LIMITS}for = '40s'"));
+        stage.run(5_000);
+        apply_rows(&mut stage, "acme,0.08");
+        stage.set(1, "acme", FAILING);
+        stage.run(20_000 + phase * 1_700);
+        assert!(stage.is_pending("acme"));
+        apply_rows(&mut stage, "acme,0.05");
+        stage.run(39_900);
+        assert!(!stage.has_paged(), "it is early in phase {phase}");
+        stage.run(20_000);
+        assert!(stage.has_paged());
+    }
+}
+
+#[test]
+fn a_store_that_has_lost_rows_pages_for_every_key_but_those_whose_limits_were_loosened() {
+    let mut stage = Stage::keyed(3, OWN_LIMITS);
+    stage.run(5_000);
+    apply_rows(&mut stage, "same,0.1\nloosened,0.1\ntightened,0.1\nremoved,0.1");
+    stage.run(3_000);
+    let backup = stage.back_up();
+    apply_rows(&mut stage, "same,0.1\nloosened,0.9\ntightened,0.01\nadded,0.9");
+    stage.run(3_000);
+    stage.restore(backup);
+    stage.run(8_000);
+    // A site that has restarted disputes nothing, and the others' word will do.
+    stage.restart(2);
+    stage.run(5_000);
+    let keys = ["added", "loosened", "removed", "same", "tightened", "unlisted"];
+    (1..3).for_each(|site| keys.iter().for_each(|key| stage.set(site, key, [1_000, 200])));
+    (1..3).for_each(|site| ["added", "unlisted"].iter().for_each(|key| stage.set(site, key, [1_000, 500])));
+    stage.run(3_000);
+    assert_eq!(
+        keys.map(|key| stage.answer_for(key).unwrap()),
+        [["UNCERTAIN"; 3], ["FIRING"; 3]].concat()[..]
+    );
+    stage.dead = Some(0);
+    stage.run(10_000);
+    let paged = stage.changes.iter().filter(|it| it.incident.is_some()).map(|it| it.group.0[0].1.as_str());
+    assert_eq!(Vec::from_iter(std::collections::BTreeSet::from_iter(paged)), keys[3..]);
+}
+
+/// Each step has the same traffic and faults under both rules.
+#[test]
+fn a_limit_from_a_row_gives_the_statuses_and_pages_of_the_same_fixed_limit() {
+    let steps: [fn(&mut Stage); 9] = [
+        |stage| stage.set(1, "acme", [9_000, 8_900]),
+        |stage| stage.restore(stage.back_up()),
+        |stage| _ = stage.cut_off.insert((1, 0)),
+        |stage| stage.set(1, "acme", [1_000, 0]),
+        |stage| (stage.cut_off.clear(), stage.redial(1)).1,
+        |stage| _ = stage.cut_off.insert((2, 0)),
+        |stage| stage.set(0, "acme", [9_000, 8_900]),
+        |stage| (stage.cut_off.clear(), stage.restart(2)).1,
+        |stage| stage.set(0, "acme", [1_000, 0]),
+    ];
+    let totals = [("mean(status >= 500)", "above", 0.2, 0.99), ("sum(status < 500)", "below", 2_500.0, 1.0)];
+    for (value, side, limit, default) in totals {
+        for options in ["", "for = '4s'", "for = '12s'", "keep_firing_for = '8s'"] {
+            let story = |limit_line: String| {
+                let mut stage =
+                    Stage::keyed(1, &format!("value = '{value}'\n{options}\n{side} = {limit_line}"));
+                stage.keeps_marks = true;
+                stage.customers.iter_mut().for_each(|customers| customers.clear());
+                stage.run(5_000);
+                apply_rows(&mut stage, &format!("acme,{limit}"));
+                stage.run(20_000);
+                (0..3).for_each(|site| stage.set(site, "acme", [1_000, 0]));
+                // The stage's second sum is whatever the rule adds up, which for the total is the successes.
+                let flip = |stage: &mut Stage| {
+                    let sums = stage.customers.iter_mut().flat_map(|it| it.values_mut());
+                    sums.filter(|_| side == "below").for_each(|sums| sums[1] = sums[0] - sums[1]);
+                };
+                flip(&mut stage);
+                stage.run(20_000);
+                stage.changes.clear();
+                let statuses = steps.map(|step| {
+                    [&flip as &dyn Fn(&mut Stage), &step, &flip].iter().for_each(|change| change(&mut stage));
+                    Vec::from_iter((0..36).map(|_| (stage.run(1_000), stage.answer_for("acme")).1))
+                });
+                (told(&stage), statuses)
+            };
+            let fixed = story(limit.to_string());
+            assert_eq!(fixed.0, ["firing", "resolved"].repeat(2), "{value} {options}");
+            let listed = story(format!("{{ column = 'most', default = {default} }}\ntable = 't'"));
+            assert_eq!(listed, fixed, "{value} {options}");
+        }
+    }
+}
