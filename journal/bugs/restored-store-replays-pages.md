@@ -14,6 +14,7 @@ Found by the outside review of `010f926`.
 
 **What it cost.** The receiver gets the resolution of each such alert again. An incident that was over before any leader could page it is told only as resolved.
 
-**What is left.** A write of a note that was given up can still land after a later one. A new leader notices if that put its alerts back, since the other notes are then ahead (`a_write_that_lands_late_and_puts_an_earlier_note_back_pages_no_finished_incident`). If it put only the record of deliveries back, pages are repeated.
+**Late writes.** A write of a note that had been given up could land after a later one. If that put the record of deliveries back, pages were repeated. Each write now has a number, and the store refuses one that is not the latest: `a_write_that_was_given_up_puts_no_earlier_note_back`.
+That costs etcd one small key for each note, and a second request for the first write of each.
 
 **Review.** Real etcd was restored, and the coordinator that mended it was killed as it read the notes. Its successor paged all three finished incidents again, since only the dead one knew of the restore. Each claim now carries the last term that mended the store, in a new field that 010f926 skips. The same run then gave one resolution and no page. `a_wiped_store_takes_no_copy_back_and_the_next_claim_mends_it` checks that the other replicas know.

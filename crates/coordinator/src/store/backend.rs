@@ -1,5 +1,8 @@
 //! The little that the store asks of a database.
 
+use std::sync::LazyLock;
+use std::sync::atomic::{AtomicU64, Ordering};
+
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -74,6 +77,22 @@ pub trait Backend: Send + Sync {
     /// A named value that is kept beside the log.
     async fn note(&self, name: &str) -> Option<Vec<u8>>;
 
-    /// Replaces such a value, if the head is of `term`.
-    async fn set_note(&self, term: Term, name: &str, note: Vec<u8>) -> bool;
+    /// Replaces such a value, if the head is of the turn's term, and no write of a later turn has replaced it.
+    async fn set_note(&self, turn: Turn, name: &str, note: Vec<u8>) -> bool;
+}
+
+/// The place of a note's write among all others. One that was given up may still be on its way, and must not undo a later one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Turn {
+    pub term: Term,
+    pub number: u64,
+}
+
+impl Turn {
+    /// The numbers begin at the time, since a copy of a store may be taken up by another process in the same term.
+    pub fn next(term: Term) -> Self {
+        static NEXT: LazyLock<AtomicU64> =
+            LazyLock::new(|| AtomicU64::new(safezone_net::now().unix_ms * 1_000));
+        Self { term, number: NEXT.fetch_add(1, Ordering::Relaxed) }
+    }
 }

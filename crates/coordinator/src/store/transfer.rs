@@ -8,7 +8,7 @@ use safezone_net::SecurityArgs;
 use safezone_store::record::Stamp;
 
 use super::Etcd;
-use super::backend::Backend;
+use super::backend::{Backend, Turn};
 use super::embedded::Contents;
 
 /// How long etcd may take over one request.
@@ -51,7 +51,7 @@ impl CopyArgs {
         }
         for (name, note) in &notes {
             ensure!(
-                patiently(etcd.set_note(last.term, name, note.clone())).await?,
+                patiently(etcd.set_note(Turn::next(last.term), name, note.clone())).await?,
                 "etcd refused the note {name:?}; it is full, or a coordinator has already started on the copy"
             );
         }

@@ -21,7 +21,7 @@ use self::grpc::{Failure, Member};
 use self::hedge::{GAP, Members, SLOW_GAP};
 use self::messages::{Compare, Is, RangeRequest, RangeResponse, RequestOp, TxnRequest};
 use self::unity::Unity;
-use super::backend::{Backend, Head, Rejected};
+use super::backend::{Backend, Head, Rejected, Turn};
 use super::first_note;
 use super::shared_copy::SharedCopy;
 
@@ -78,6 +78,11 @@ impl Keys {
 
     fn first_note(&self) -> String {
         format!("{}note", self.0)
+    }
+
+    /// Has the [`Turn`] of a note's last write.
+    fn last_turn(&self, name: &str) -> String {
+        format!("{}turn/{name}", self.0)
     }
 
     fn note(&self, name: &str) -> String {
@@ -295,18 +300,32 @@ impl Backend for Etcd {
         }
     }
 
-    async fn set_note(&self, term: Term, name: &str, note: Vec<u8>) -> bool {
+    async fn set_note(&self, Turn { term, number }: Turn, name: &str, note: Vec<u8>) -> bool {
         let head =
             |is, term| Compare::value(self.keys.head(), is, Stamp { term, ..Stamp::default() }.to_string());
-        let request = &TxnRequest {
-            conditions: vec![head(Is::Greater, term), head(Is::Less, Term(term.0 + 1))],
-            success: vec![RequestOp::put(self.keys.note(name), note)],
-            failure: Vec::new(),
+        let (key, turn) = (self.keys.last_turn(name), |number: u64| format!("{:020}.{number:020}", term.0));
+        let mut request = TxnRequest {
+            conditions: Vec::new(),
+            success: vec![
+                RequestOp::put(self.keys.note(name), note),
+                RequestOp::put(key.clone(), turn(number)),
+            ],
+            failure: vec![RequestOp::get(key.clone())],
         };
-        let (gap, began) = (self.write_gap(SLOW_GAP), Instant::now());
-        let answer = self.members.hedge(gap, |member| member.txn(request)).await;
-        self.members.delay().note_write(began);
-        answer.is_ok_and(|answer| answer.succeeded)
+        // No comparison of values holds for a key that is absent, so a note's first write takes a second request.
+        for is_next in [Compare::value(key.clone(), Is::Less, turn(number)), Compare::absent(key.clone())] {
+            request.conditions = vec![head(Is::Greater, term), head(Is::Less, Term(term.0 + 1)), is_next];
+            let (request, gap, began) = (&request, self.write_gap(SLOW_GAP), Instant::now());
+            let answer = self.members.hedge(gap, |member| member.txn(request)).await;
+            self.members.delay().note_write(began);
+            let Ok(answer) = answer else { return false };
+            let last = answer.responses.iter().find_map(|it| it.range.as_ref()?.pairs.first());
+            if answer.succeeded || last.is_some() {
+                // Another copy of this very request may have come first.
+                return last.is_none_or(|last| last.value == turn(number));
+            }
+        }
+        false
     }
 }
 

@@ -125,3 +125,9 @@ fn a_record_with_a_flipped_bit_is_never_read_as_another() {
         }
     }
 }
+
+#[tokio::test]
+async fn a_write_that_was_given_up_puts_no_earlier_note_back() {
+    let directory = tempfile::tempdir().unwrap();
+    assert_a_late_write_puts_no_note_back(open(directory.path(), AMPLE).await).await;
+}

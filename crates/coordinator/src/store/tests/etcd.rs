@@ -354,3 +354,9 @@ async fn members_of_different_clusters_are_neither_read_nor_written_even_if_thei
     assert!(fault.unwrap().contains("not members of one etcd"));
     assert!(timeout(Duration::from_millis(300), leader.claims(5, 6)).await.is_err());
 }
+
+#[tokio::test]
+async fn a_write_that_was_given_up_puts_no_earlier_note_back() {
+    let (_cluster, leader, _) = two_replicas().await;
+    assert_a_late_write_puts_no_note_back(leader).await;
+}

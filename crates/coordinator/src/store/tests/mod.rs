@@ -171,3 +171,14 @@ impl Author {
 fn states_in(record: &Record) -> Vec<(AlertId, Option<AlertState>)> {
     record.alerts.iter().map(|row| (row.id(), row.state())).collect()
 }
+
+async fn assert_a_late_write_puts_no_note_back(mut leader: Author) {
+    assert!(leader.claims(0, 5).await);
+    for note in [b"first", b"later"] {
+        let given_up = super::backend::Turn::next(Term(5));
+        assert!(leader.store.set_note(Term(5), "n", note.into()).await);
+        let late = super::notes::in_one_part(b"late").unwrap();
+        assert!(!leader.store.backend.set_note(given_up, "n", late).await);
+        assert_eq!(leader.store.note("n").await, Some(note.into()));
+    }
+}
