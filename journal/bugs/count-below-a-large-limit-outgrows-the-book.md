@@ -20,6 +20,15 @@ The leader's memory could: once a few sites lend for a key, it needs nothing of 
 A mode in which a site says nothing of a key that others lend for. It would be the first directive that can cause a wrong status: if the lenders lose their disks or leave the fleet, nobody mentions the key.
 So each such event, and each new stream, would have to end the mode at every site. It was not built.
 
+A model of it shows why. It draws 2,000 of the target's customers by that scenario's laws, and keeps for each only the fewest floors that prove it, which no real leader could do better than.
+
+| Customers | Statements today | With the mode | Of those, for keys that fire |
+|--:|--:|--:|--:|
+| 100,000 | 15 million | 0.2 million | 0 |
+| 1,000,000 | 132 million | 92 million | 73 million |
+
+At a million customers most are under this limit, and only all of a key's sums can show that. So the mode would move the bound and not end it, at the price of a directive that can cause a wrong SAFE.
+
 ## The test
 
 `keys_that_no_single_site_can_vouch_for_take_fewer_statements_than_they_have_sites` is expected to fail.
