@@ -19,6 +19,7 @@ What earlier sweeps left had these causes, and [those](../wrong-seeds.md#causes-
 
 | Plan | The cause | The rule now |
 |---|---|---|
+| `5509100945-successions` | A key was taken to have just found room, although it had had a whole cut at the round before | Such a key has had room |
 | `7701008330-tables`, `7701005756-tables`, `5509101885-dense` | One site's word of a restore is never stored, so each later leader doubted incidents that had opened since | Such a restore has a date: the end of its lost epochs |
 | `total-falls-with-a-site-that-has-left`, `7701004259-tables` | The fall of a site that had since left shrank another missing site's last sums | Without keys, a site leaves those totals with what it had when the other left |
 | `refusal-leaves-a-ratio-with-no-value`, `5509100317-dense` | A key with no value counted as back while a site refused records | That site holds the page |

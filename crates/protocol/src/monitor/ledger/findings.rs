@@ -217,8 +217,10 @@ impl LedgerProver {
             return Vec::new();
         }
         // The store has a waiting key's alert, but not that it had been given up. After an edit or a takeover it still is.
+        // One that has just had a whole cut had room then. See the plan `5509100945-successions`.
         let has_returned = |slot: &Slot| {
             (!keys.has_alert(*slot) || (self.rounds == 0 && !keys.is_firing(*slot)))
+                && !keys.is_whole(*slot)
                 && before.contains(self.named.key(*slot).as_bytes())
         };
         findings
