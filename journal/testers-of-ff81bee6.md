@@ -81,6 +81,6 @@ None is traced, and none has a test. Most were seen at ff81bee6, and not tried a
 |---|---|
 | Clocks | A site may guess ahead and restart before any contact. A wipe on a slow clock dates its loss too early |
 | Receivers | Two webhooks of one origin share one `SafezonePagesUndelivered`. A page that Alertmanager's proxy refuses counts as heard. `SafezoneStandby` under a fleet's former name is not lifted. A lost disk under an older ticket only rewords that |
-| The store | `store save` does not refuse a store that is behind. A coordinator could shun a peer's new process by a stale view |
+| The store | A coordinator could shun a peer's new process by a stale view |
 | Input | `scrape` reads `--exporter-token-file` only once. The shared budget for decoding may fail `/readyz` under a load that ff81bee6 took. A shipper with digests that begins its numbers again gets 409 for ever. A killed container's unfinished piece may join the next one's first line |
 | `scrape` | `--retire-on-stop` with a slow restart may page a `below` total. A page that only sometimes ends in a newline counts as cut short |

@@ -16,6 +16,9 @@ use crate::{Epoch, SiteId, Tick};
 /// A store lists this many editions. A site that has missed more edits than that is taken to be behind, and not ahead.
 const EDITIONS_MAX: usize = 256;
 
+/// It lists up to this many while most sites have yet to be heard. A site that has missed even more is taken to be ahead.
+const UNWITNESSED_MAX: usize = 8 * EDITIONS_MAX;
+
 /// A store lists the epochs that this many terms have skipped. A witness that stays away for longer counts for nothing.
 const SKIPPED_MAX: usize = 64;
 
@@ -115,6 +118,14 @@ impl Lineage {
             && !self.editions.contains(&edition)
     }
 
+    /// Whether the edition in force is just like this earlier one, which the store has never had.
+    pub(crate) fn has_made_again(&self, edition: Edition) -> bool {
+        let is_alike = |it: Edition| {
+            it.digest == edition.digest && (self.known_before..it.since).contains(&edition.since)
+        };
+        self.current().is_some_and(is_alike) && !self.editions.contains(&edition)
+    }
+
     /// A term begins after these epochs.
     pub(crate) fn note_skipped(&mut self, epochs: Range<Epoch>) {
         self.skipped.retain(|earlier| earlier.start < epochs.start);
@@ -166,9 +177,15 @@ impl Lineage {
         if let Some(lost) = self.lost.map(|(_, lost)| lost).filter(is_made_again) {
             self.confirm(lost.since.min(tick), []);
         }
-        for dropped in self.editions.drain(..self.editions.len().saturating_sub(EDITIONS_MAX)) {
-            // That would cover the lost edits too, which are older than those that were made while the store is behind.
-            if self.lost.is_none() {
+    }
+
+    /// Drops the oldest editions, if they are too many. Any from before those then counts as known, which would cover a lost
+    /// one too. So that takes a store which `is_witnessed`: most sites have been heard, and none has an edit that it lacks.
+    pub(crate) fn shorten(&mut self, is_witnessed: bool) {
+        let most = if is_witnessed || self.lost.is_some() { EDITIONS_MAX } else { UNWITNESSED_MAX };
+        let tick = self.current().unwrap_or_default().since;
+        for dropped in self.editions.drain(..self.editions.len().saturating_sub(most)) {
+            if is_witnessed && self.lost.is_none() {
                 self.known_before = self.known_before.max(tick.min(dropped.since + 1));
             }
         }
@@ -201,9 +218,14 @@ mod tests {
         Edition { since: Tick(since), digest, ..Edition::default() }
     }
 
+    fn edit(lineage: &mut Lineage, edition: Edition) {
+        lineage.note_edit(edition);
+        lineage.shorten(true);
+    }
+
     fn of(edits: impl IntoIterator<Item = (u64, u64)>) -> Lineage {
         let mut lineage = Lineage::default();
-        edits.into_iter().for_each(|(tick, digest)| lineage.note_edit(edition(tick, digest)));
+        edits.into_iter().for_each(|(tick, digest)| edit(&mut lineage, edition(tick, digest)));
         lineage
     }
 
@@ -230,10 +252,10 @@ mod tests {
     fn no_number_of_edits_confirms_a_store_that_is_behind() {
         let mut lineage = of([(0, 1)]);
         lineage.note_lost(SiteId(0), edition(20, 3));
-        (100..1_000).for_each(|nth| lineage.note_edit(edition(nth, nth)));
+        (100..1_000).for_each(|nth| edit(&mut lineage, edition(nth, nth)));
         assert!(lineage.lacks(edition(20, 3)) && lineage.lacks(edition(10, 2)));
         assert_eq!(lineage.editions.len(), EDITIONS_MAX);
-        lineage.note_edit(edition(1_000, 3));
+        edit(&mut lineage, edition(1_000, 3));
         assert_eq!(lineage.lost, None);
         assert!(!lineage.lacks(edition(10, 2)) && (100..1_000).all(|nth| !lineage.lacks(edition(nth, nth))));
     }
@@ -242,9 +264,9 @@ mod tests {
     fn only_the_latest_lost_edition_mends_a_store() {
         let mut lineage = of([(0, 1)]);
         [edition(20, 3), edition(10, 2)].into_iter().for_each(|lost| lineage.note_lost(SiteId(0), lost));
-        lineage.note_edit(edition(30, 2));
+        edit(&mut lineage, edition(30, 2));
         assert!(lineage.lost.is_some());
-        lineage.note_edit(edition(40, 3));
+        edit(&mut lineage, edition(40, 3));
         assert_eq!((lineage.lost, lineage.current()), (None, Some(edition(40, 3))));
         assert!(!lineage.lacks(edition(10, 2)) && lineage.lacks(edition(25, 4)));
     }

@@ -94,6 +94,9 @@ impl Leader {
     fn due_switch(&self, now: Now) -> Option<Arc<RuleSet>> {
         (self.edits.rules.is_none() && !self.sites.has_lost_a_configuration() && !self.is_time_presumed)
             .then_some(())?;
+        if self.sites.have_run_the_incoming_rules() {
+            return Some(self.rules.set.after_switches(|_| true));
+        }
         self.overlaps.switch(now, &self.rules.set, &self.running, &self.scopes)
     }
 

@@ -41,6 +41,9 @@ impl Leader {
         self.finish_steps(now);
         if restore == Restore::Proved {
             self.publisher.edit_lineage(Lineage::note_restore);
+            let began = now.earlier(now.steady_ms - self.assumed.1).tick() - 1;
+            self.sites.date_absences_from(began);
+            self.monitors_mut().for_each(|(monitor, _)| monitor.date_absences_from(began));
         }
         let monitors = self.monitors_mut().filter(|(_, scope)| restore.counts_for(&scope.members));
         monitors.for_each(|(monitor, scope)| monitor.note_restore(now, restore.date(), scope));

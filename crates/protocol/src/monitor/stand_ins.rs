@@ -268,6 +268,12 @@ impl StandIns {
         self.lent.clone_from(&old.lent);
     }
 
+    /// No absence counts from before this tick.
+    pub fn date_from(&mut self, tick: Tick) {
+        self.by_site.values_mut().for_each(|stand_in| stand_in.since = stand_in.since.max(tick));
+        self.has_news = true;
+    }
+
     pub fn recall(&mut self, site: SiteId, word: LastWord) {
         self.recalled.insert(site, word);
     }

@@ -33,6 +33,17 @@ pub(super) struct Expected {
 }
 
 impl Expected {
+    /// Whether a site that follows this edition is ahead of the store.
+    pub fn lacks(&self, edition: Edition) -> bool {
+        self.lineage.lacks(edition) || self.is_from_before_a_switch(edition)
+    }
+
+    /// Whether an edition shows that the last edit has only put back what the store had lost, although it has planned a switch
+    /// as for a new rule. The outgoing version is then one that the sites gave up long ago.
+    pub fn is_from_before_a_switch(&self, edition: Edition) -> bool {
+        self.lineage.has_made_again(edition) && self.rules.rules().iter().any(|rule| rule.is_incoming)
+    }
+
     /// Whether a report under the rules with this digest can be understood.
     fn knows(&self, digest: u64) -> bool {
         digest == self.rules.digest() || self.former.renumbering_from(digest).is_some()
@@ -136,7 +147,7 @@ impl SiteProgress {
         }
         self.edition = report.edition;
         self.follows_term |= expected.term == Some(report.term);
-        self.lost_edition = report.edition.filter(|edition| expected.lineage.lacks(*edition));
+        self.lost_edition = report.edition.filter(|edition| expected.lacks(*edition));
         (self.spoke_ms, self.input, self.unlinked_ms) = (now.steady_ms, Some(report.input), None);
         // A site also sends routine reports through standbys, to test those links. That is no reason to reroute.
         if via.is_none() || report.standing.as_ref().is_none_or(|sent| sent.complete || sent.wants_ack) {

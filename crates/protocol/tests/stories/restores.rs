@@ -1,5 +1,6 @@
 //! A restored store calls nothing SAFE that it cannot know to be, and still pages for what it can.
 
+use safezone_protocol::store::Stored;
 use safezone_protocol::{Edition, Status, Tick};
 
 use crate::groups::{ERRORS, FAILING, HEALTHY};
@@ -131,4 +132,77 @@ fn no_key_is_safe_after_a_restore_until_keep_firing_for_has_passed_although_no_s
     }
     stage.run_to(86.0);
     assert_eq!(stage.answer_for("acme"), Some("SAFE"));
+}
+
+/// The sites of a store that has just been restored are out of reach while `meanwhile` runs.
+fn restore_unheard(stage: &mut Stage, backup: Stored, meanwhile: impl FnOnce(&mut Stage)) {
+    stage.cut_off.extend((0..3).map(|site| (site, 0)));
+    stage.restore(backup);
+    stage.run(3_000);
+    meanwhile(stage);
+    stage.run(1_000);
+    stage.cut_off.clear();
+    (0..3).for_each(|site| stage.redial(site));
+    stage.installs = 0;
+}
+
+#[test]
+fn edits_of_rows_before_the_sites_are_heard_neither_confirm_a_backup_nor_put_a_sound_store_in_doubt() {
+    for has_lost_an_edit in [false, true] {
+        let mut stage = Stage::settled(1);
+        let old = stage.back_up();
+        stage.apply_rules(&crate::stage::config("10s", "# edited"));
+        stage.run(3_000);
+        let backup = if has_lost_an_edit { old } else { stage.back_up() };
+        restore_unheard(&mut stage, backup, |stage| {
+            for row in 0..300 {
+                crate::rows::apply_rows(stage, &format!("acme,{row}"));
+                stage.run(50);
+            }
+        });
+        let transcript = stage.run(6_000);
+        assert_eq!(transcript.contains("StoreBehind"), has_lost_an_edit, "{transcript}");
+        assert_eq!((transcript.contains("SAFE"), stage.installs), (!has_lost_an_edit, 0), "{transcript}");
+    }
+}
+
+#[test]
+fn rules_that_are_put_back_before_the_sites_are_heard_leave_no_old_version_to_decide() {
+    let new = format!("{KEYED_CONFIG}{ERRORS}window = '1m'").replace("status", "code");
+    let mut stage = Stage::keyed(1, &format!("{ERRORS}window = '1m'").replace("0.1", "0.9"));
+    stage.run_to(5.0);
+    let backup = stage.back_up();
+    stage.apply_rules(&new);
+    stage.set(1, "acme", FAILING);
+    stage.run_to(80.0);
+    assert_eq!(stage.answer_for("acme"), Some("FIRING"));
+    restore_unheard(&mut stage, backup, |stage| stage.apply_rules(&new));
+    let transcript = stage.run(3_000);
+    assert!(stage.answer_for("acme") == Some("FIRING") && !transcript.contains("SAFE"), "{transcript}");
+    assert_eq!((stage.answer_for("bolt"), stage.installs), (Some("SAFE"), 0), "{transcript}");
+}
+
+#[test]
+fn a_site_that_was_down_at_the_backup_and_is_late_after_the_restore_pages_nobody() {
+    for down_ms in [15_000, 200_000] {
+        let rule =
+            "fields.x.type = 'number'\n[[rule]]\nname = 'r'\nvalue = 'sum(x)'\nwindow = '10s'\nbelow = 250";
+        let mut stage = Stage::with_config(1, rule);
+        (stage.keeps_marks, stage.windows) = (true, [[100, 200]; 3]);
+        stage.run_to(30.0);
+        stage.cut_off.insert((2, 0));
+        stage.run(down_ms);
+        let backup = stage.back_up();
+        stage.cut_off.clear();
+        stage.redial(2);
+        stage.windows = [[100, 100], [100, 100], [100, 900]];
+        stage.run(150_000);
+        stage.cut_off.insert((2, 0));
+        stage.restore(backup);
+        stage.changes.clear();
+        let transcript = stage.run(100_000);
+        assert!(!stage.has_paged(), "{transcript}");
+        stage.run(40_000);
+        assert!(stage.has_paged());
+    }
 }

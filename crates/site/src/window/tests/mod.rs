@@ -118,10 +118,11 @@ impl Site {
                 continue;
             }
             let start = self.log.partition_point(|(tick, _)| tick.0 < rule.span_at(self.tick.0).start);
-            let span = Span { first: start as u64 + 1, last: self.log.len() as u64 };
+            let end = self.log.partition_point(|(tick, _)| tick.0 < rule.span_at(self.tick.0).end);
+            let span = Span { first: start as u64 + 1, last: end as u64 };
             // A keyed rule is cut only at the ticks at which its panes end.
             if !rule.is_keyed() || self.tick.0.is_multiple_of(5) {
-                assert_eq!(sealed.spans[index], (start < self.log.len()).then_some(span));
+                assert_eq!(sealed.spans[index], (start < end).then_some(span));
             }
 
             let table = sealed.groups.iter().find(|(other, _)| *other == index).map(|(_, table)| table);

@@ -1,0 +1,15 @@
+# `store save` saved a store that was behind
+
+**Fixed.** It was never released.
+
+**Found by** a tester of the fixes, by reading. A tester of the operator's tools showed it with `store_save_saves_a_store_that_is_behind`.
+
+**How it showed.** A save that ran between a loss and its mending became the newest folder, which the runbook restores.
+
+**Cause.** The command never asked whether the store was behind.
+
+**Fix.** `GET /v1/config` says so, and the command then saves nothing and fails.
+
+**Test.** `a_store_that_has_lost_an_accepted_loss_is_behind_until_its_cuts_name_that_again`.
+
+**Cost.** None. A store that no site has reached yet cannot know that it is behind, and is still saved.
