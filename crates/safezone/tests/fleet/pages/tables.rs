@@ -279,7 +279,10 @@ async fn a_backup_and_a_copy_of_the_store_have_its_tables() -> Result<()> {
     rig.cluster.restart(coordinator).await?;
     let is_behind = async || rig.run(&["status", "--json"]).contains("store_behind").then_some(());
     wait_until("the lost row is missed", PATIENCE, is_behind).await?;
-    rig.until_firing(&firing[1..]).await?;
+    for customer in &firing[1..] {
+        let path = format!("errors/group?customer={customer}");
+        crate::lost_store::until(&rig.cluster, &path, "status", "FIRING").await;
+    }
     rig.run(&["store", "confirm"]);
     rig.until_firing(&firing).await?;
     assert_eq!(rig.run(&["tables", "get", "customers"]), table);
