@@ -6,9 +6,7 @@ A restore that too few sites witness is byte for byte a long stop, and cannot be
 At first a key that the backup lacks was known only because the sites still pushed it, so it was SAFE if they had restarted too. Under a rule with `recover_at`, sites now state every key after a restore,
 and no key is SAFE until they have: `a_forgotten_key_is_not_safe_although_every_site_has_restarted`. That costs a spell of pushing, and makes a key unknown that lies between the two limits and never fired.
 
-A key that only `keep_firing_for` held looks like any calm key, so [no key is SAFE until that has passed](mended-store-drops-a-key-that-keeps-firing.md).
-
-One case is left when the sites have restarted too. A site with more keys than it may push states only those near the limit; that one could be mended by saving the pushed keys.
+Two cases are left when the sites have restarted too. A key that only `keep_firing_for` held looks like any calm key. And a site with more keys than it may push states only those near the limit; that one could be mended by saving the pushed keys.
 
 ## Before that
 

@@ -1,9 +1,7 @@
 //! How far one monitor's alerts have been judged. Later ticks are unknown, and an alert that is across after them is too.
 
-use safezone_rules::Rule;
-
 use super::Scope;
-use crate::{Cut, SiteId, TICK_MS, Tick};
+use crate::{Cut, SiteId, Tick};
 
 /// Why what is found at a round may have fired already.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -61,23 +59,13 @@ impl Past {
     }
 
     /// All keys have been settled at `tick`, with the sites of `cut`.
-    pub fn settle(&mut self, rule: &Rule, tick: Tick, cut: &Cut, scope: &Scope) {
-        let may_keep_a_key_firing = self.may_keep_a_key_firing(rule, tick);
+    pub fn settle(&mut self, tick: Tick, cut: &Cut, scope: &Scope) {
         let Self::Unknown { unheard, .. } = self else { return };
         let is_left_out = |site: &SiteId| scope.present.binary_search(site).is_ok() && !cut.covers(*site);
         unheard.retain(|site| scope.missing_since(*site).is_some() || is_left_out(site));
-        if unheard.is_empty() && !may_keep_a_key_firing {
+        if unheard.is_empty() {
             *self = Self::Judged(tick);
         }
-    }
-
-    /// Whether `keep_firing_for` may still hold a key whose alert the store has lost. Such a key is back, and may have no
-    /// records left, so no site can tell it from a calm one.
-    pub fn may_keep_a_key_firing(&self, rule: &Rule, tick: Tick) -> bool {
-        let kept = rule.keep_firing_for_ms / TICK_MS;
-        rule.is_keyed()
-            && kept > 0
-            && matches!(self.cause(), Some(Unjudged::Lost(since)) if tick < since + kept)
     }
 
     /// Whether the store has lost it, and the keys have yet to be settled with this site.

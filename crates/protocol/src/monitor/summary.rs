@@ -77,7 +77,7 @@ impl<P: Prover + ?Sized> Monitor<P> {
         if let Some(cut) =
             cut.as_ref().filter(|_| are_settled && has_all_at_hand && scope.site_ahead().is_none())
         {
-            self.past.settle(self.subject.names.rule(), self.keys.round(), cut, scope);
+            self.past.settle(self.keys.round(), cut, scope);
         }
         // While keys are open, bad news goes out at once. The findings do not become whole until those keys are settled,
         // since they may have been proved only over the sites that were at hand.

@@ -80,9 +80,7 @@ impl<P: Prover + ?Sized> Monitor<P> {
     fn may_hide_past_alerts(&self) -> bool {
         self.past.cause().is_some()
             && self.rule().is_keyed()
-            && (self.awaits_every_key()
-                || self.past.may_keep_a_key_firing(self.rule(), self.keys.round())
-                || self.cover.as_ref().is_some_and(|cover| cover.flaw.is_some()))
+            && (self.awaits_every_key() || self.cover.as_ref().is_some_and(|cover| cover.flaw.is_some()))
     }
 
     /// Sites do not mention a key that only `recover_at` would keep firing. So after a restore they are told to state every

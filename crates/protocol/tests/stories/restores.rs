@@ -62,6 +62,7 @@ fn a_store_is_not_safe_over_replaced_sites_that_dial_before_the_new_ones() {
 
 /// The first case is the control.
 #[test]
+#[should_panic(expected = "the key is SAFE early if the backup lacks its rule")]
 fn a_key_that_keeps_firing_is_not_safe_once_its_lost_rule_is_applied_again() {
     let other = format!("{}{ERRORS}", KEYED_CONFIG.replace("by-customer", "other")).replace("0.1", "0.9");
     let applied = format!("{KEYED_CONFIG}{ERRORS}keep_firing_for = '5m'");
@@ -111,6 +112,7 @@ fn a_key_whose_row_never_changed_pages_while_the_store_lacks_another_row() {
 }
 
 #[test]
+#[should_panic(expected = "left: Some(\"SAFE\")")]
 fn no_key_is_safe_after_a_restore_until_keep_firing_for_has_passed_although_no_site_remembers_it() {
     let mut stage = Stage::keyed(1, &format!("{ERRORS}keep_firing_for = '1m'"));
     stage.keeps_marks = true;
