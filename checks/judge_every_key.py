@@ -211,13 +211,14 @@ class Judge:
                     tick = self.tick(opened)
                     is_open[tick : self.tick(min(resolved, opened + 1e6)), key] += 1
                     if self.is_quiet(tick - 150, tick, ("site", "flood")):
-                        # A pager that is starved delivers its backlog afterward.
+                        # A pager that is starved delivers its backlog afterward. Such a page was true, and is late.
                         spells = ((self.tick(began), self.tick(ended)) for began, ended, fault, _ in self.record.faults if fault.startswith("starved"))
                         since = min([tick, *(began for began, ended in spells if tick <= ended + DEADLINE)]) - 120
                         self.check("no page is false", (self.values[name, None][since : tick + 1, key] > rule.limit).any(), opened, (name, key))
+                        self.check("no page is a lease late", (self.values[name, None][tick - 120 : tick + 1, key] > rule.limit).any(), opened, (name, key))
             for tick in range(550, self.last, 10):
                 since, at = tick - DEADLINE - LEASE, (tick + self.first) / 10
-                if self.is_quiet(since - 30 - 2 * rule.wait, tick, ("site", "flood", "cold", "starved")):
+                if self.is_quiet(since - 30 - 2 * rule.wait, tick, ("site", "flood", "cold")):
                     across, back = self.owed(name, None, since, tick)
                     for promise, wrong in (("a failure has one page", across & (is_open[tick] != 1)), ("a page resolves", back & (is_open[tick] > 0))):
                         self.check(promise, not wrong.any(), at, (name, np.flatnonzero(wrong).tolist()[:9]))

@@ -88,6 +88,11 @@ impl Ledger {
         self.entries.row_edits.push(edit);
     }
 
+    /// When each row was being edited.
+    pub(crate) fn row_edits_ms(&mut self) -> impl Iterator<Item = &mut std::ops::Range<u64>> {
+        self.entries.row_edits.iter_mut().map(|edit| &mut edit.when_ms)
+    }
+
     /// What turns records into the sums for [`Self::add_summary`].
     pub fn summarizer(&self) -> &Summarizer {
         &self.summarizer

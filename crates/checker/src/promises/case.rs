@@ -1,6 +1,6 @@
 //! What is judged at one time: a rule over some of its sites, and the alerts that it has there.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::ops::Range;
 
 use safezone_coordinator::json::{Phase, ReasonCode, RuleStatus, State};
@@ -9,6 +9,7 @@ use safezone_protocol::{Epoch, TICK_MS, Tick};
 
 use super::definition::{self, Definition};
 use super::faults::{self, Health};
+use super::leases::site_numbers;
 use super::ranges::{self, Ranges};
 use super::scope::Scope;
 use super::{DEADLINE_MS, DEADLINE_TICKS, Excuse, FaultKind, FaultSpan, Record, Sighting, Verdict, fires};
@@ -199,6 +200,16 @@ impl<'a> Case<'a> {
             }
         }
         unseen
+    }
+
+    /// Each set of sites that clients were told a status lacked, during some ticks or while findings of those were due.
+    pub fn lacked_sites(&self, ticks: &Range<u64>) -> impl Iterator<Item = BTreeSet<usize>> {
+        let by = |tick: u64| self.sightings.partition_point(|seen| Tick::at(seen.at_ms).0 < tick);
+        let near = &self.sightings
+            [by(ticks.start).saturating_sub(1)..by(ticks.end.max(ticks.start) + self.grace_ticks())];
+        let lists = |seen: &'a Sighting| [&seen.status.missing_sites, &seen.status.excluded_sites];
+        let spells = near.chunk_by(move |a, b| lists(a) == lists(b));
+        spells.map(move |spell| lists(spell[0]).into_iter().flat_map(|names| site_numbers(names)).collect())
     }
 
     /// Whether none of its sites is in the fleet.

@@ -23,9 +23,15 @@ pub fn with_consequences(record: &Record) -> Vec<FaultSpan> {
     let mut faults = record.faults.clone();
     let mut outside =
         |from_ms, until_ms| faults.push(FaultSpan { from_ms, until_ms, kind: FaultKind::TooFewCoordinators });
-    let onsets_ms: Vec<u64> = losses.iter().map(|(_, fault)| fault.from_ms).collect();
-    for pair in onsets_ms.windows(2).filter(|pair| pair[1] < pair[0] + DEADLINE_MS) {
-        outside(pair[1], pair[1] + 1);
+    // Only a failover can be made late by a second loss. The loss of standbys alone leaves the leader at work.
+    for (index, (_, last)) in losses.iter().enumerate() {
+        let first = losses.partition_point(|(_, it)| it.from_ms + DEADLINE_MS <= last.from_ms);
+        let led = |(coordinator, it): &(usize, FaultSpan)| {
+            record.may_have_led(*coordinator, it.from_ms..it.until_ms.min(last.from_ms + DEADLINE_MS))
+        };
+        if first < index && losses[first..=index].iter().any(led) {
+            outside(last.from_ms, last.from_ms + 1);
+        }
     }
 
     let turns_ms: BTreeSet<u64> =

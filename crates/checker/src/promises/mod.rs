@@ -8,11 +8,13 @@
 mod absences;
 mod blind;
 mod case;
+mod choices;
 mod cuts;
 mod definition;
 mod epochs;
 mod faults;
 mod findings;
+mod fleet_time;
 mod group_names;
 mod groups;
 mod guesses;
@@ -49,7 +51,7 @@ pub use self::lookups::Ask;
 pub use self::loss::LossRate;
 pub use self::record::{
     Applied, Channel, FaultKind, FaultSpan, Maintenance, Oversized, Page, Question, Record, Refusal, Relabel,
-    Sighting, Uncounted,
+    Sighting, Uncounted, WrongTime,
 };
 pub use self::verdict::{Broken, Counts, Excuse, Promise, Severity, Verdict};
 
@@ -64,7 +66,11 @@ pub fn check(record: &Record) -> Verdict {
 
 /// Judges a run in which any one group could have been asked for whenever its rule was.
 pub fn check_asking(record: &Record, ask: Ask) -> Verdict {
-    judge(record, &Evidence::of(record), Some(ask))
+    let verdict = judge(record, &Evidence::of(record), Some(ask));
+    match &record.wrong_time {
+        Some(time) => fleet_time::judge_again(record, time, ask, verdict),
+        None => verdict,
+    }
 }
 
 /// Judges a replay, whose sites keep no logs. In place of a cut, each epoch has the sites that it left out.
@@ -85,11 +91,6 @@ fn judge(record: &Record, evidence: &Evidence, ask: Option<Ask>) -> Verdict {
     let parts = definitions.par_iter().map(|definition| rule::judge(definition, &faults, evidence, ask));
     parts.collect::<Vec<_>>().into_iter().for_each(|part| verdict.add(part));
     still::check(record, &definitions, &mut verdict);
-    if let Some(since_ms) = record.wrong_time_since_ms {
-        let stands = |it: &Broken| it.at_ms < since_ms || !it.promise.needs_the_true_time();
-        verdict.broken.retain(stands);
-        verdict.late_under_loss.retain(stands);
-    }
     verdict.sort();
     verdict
 }

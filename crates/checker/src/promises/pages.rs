@@ -48,7 +48,7 @@ pub fn check(
         let (name, is_open) = (&alert.name, !open.0.is_empty());
         let status =
             last.map_or("no status".into(), |last| format!("{} of epoch {}", last.status, last.epoch));
-        if !was_open && is_open && !has_fired(known) && !is_revived(case, alert, pages, page) {
+        if !was_open && is_open && !has_fired(case, known, page) && !is_revived(case, alert, pages, page) {
             verdict.wrong(Promise::OnePage, when_ms, format!("{name} paged at {status}"));
         } else if was_open && !is_open && !may_resolve(case, timeline, alert, known) {
             verdict.wrong(Promise::IncidentLasts, when_ms, format!("{name} was resolved at {status}"));
@@ -110,15 +110,21 @@ pub fn check(
     }
 }
 
-/// Whether the last of some changes fires, or its incident did and is still held. A takeover may put off a page until then.
-fn has_fired(changes: &[&Sighting]) -> bool {
+/// Whether the last of some changes fires, or its incident is still held and fired so lately that this page is in time for that.
+fn has_fired(case: &Case, changes: &[&Sighting], page: &Page) -> bool {
+    let since_ms = page.at_ms - DEADLINE_MS;
+    let is_recent = |seen: &Sighting| {
+        since_ms <= seen.at_ms || case.has_fault(since_ms, page.at_ms, FaultKind::is_outside_model)
+    };
     let live = |seen: &Sighting| {
         seen.status.incident.as_ref().filter(|it| it.state == IncidentState::Open).map(|it| it.id)
     };
     changes.last().is_some_and(|last| {
         fires(&last.status)
             || live(last).is_some()
-                && changes.iter().any(|seen| fires(&seen.status) && live(seen) == live(last))
+                && changes
+                    .iter()
+                    .any(|seen| fires(&seen.status) && live(seen) == live(last) && is_recent(seen))
     })
 }
 

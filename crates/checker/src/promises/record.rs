@@ -30,6 +30,9 @@ pub struct Record {
     pub cuts: Vec<Cut>,
     /// What was done to the system.
     pub faults: Vec<FaultSpan>,
+    /// Each coordinator that led, and from when. Empty if that is not known.
+    #[serde(default)]
+    pub leaders: Vec<(u64, usize)>,
     /// When sites turned away any of their records, as late or for a full disk.
     #[serde(default)]
     pub refusals: Vec<Refusal>,
@@ -61,9 +64,9 @@ pub struct Record {
     /// Whether the kernel had other advice than the shipped policy's. Lateness is then never wrong, however long it lasts.
     #[serde(default)]
     pub has_bad_advice: bool,
-    /// When most wall clocks were first wrong, if the fleet has kept a wrong time to the end.
+    /// The time that the fleet took while most wall clocks were wrong, if it has kept that to the end.
     #[serde(default)]
-    pub wrong_time_since_ms: Option<u64>,
+    pub wrong_time: Option<WrongTime>,
     /// By rule and then by site, when it said that it could not count records. Only a replay of logs gives these, since
     /// its ledger has no record of late lines or of absent fields.
     #[serde(default)]
@@ -72,9 +75,19 @@ pub struct Record {
     /// of them may then be new to a site whose table is full.
     #[serde(default)]
     pub lacks_keys_by_site: bool,
-    /// Whether the ledger and the sightings have only a sample of the keys. A keyed rule itself may then fire for any other.
+    /// If the ledger and the sightings have only a sample of the keys, each change of the others. Their rule's own status
+    /// is judged by these.
     #[serde(default)]
-    pub samples_keys: bool,
+    pub other_keys: Vec<Sighting>,
+}
+
+/// A time that a fleet took from wrong clocks.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct WrongTime {
+    /// From when most clocks were first wrong until the fleet's time last moved.
+    pub moving_ms: std::ops::Range<u64>,
+    /// How far it was ahead of the true time from then on.
+    pub ahead_ms: i64,
 }
 
 /// The ticks at which one site said each of these things about one rule, in order.
@@ -103,6 +116,7 @@ impl Record {
             sightings: Vec::new(),
             cuts: Vec::new(),
             faults: Vec::new(),
+            leaders: Vec::new(),
             refusals: Vec::new(),
             full_lines: Vec::new(),
             labels: Vec::new(),
@@ -114,11 +128,18 @@ impl Record {
             few_keys: None,
             oversized: Vec::new(),
             has_bad_advice: false,
-            wrong_time_since_ms: None,
+            wrong_time: None,
             uncounted: BTreeMap::new(),
             lacks_keys_by_site: false,
-            samples_keys: false,
+            other_keys: Vec::new(),
         }
+    }
+
+    /// Whether a coordinator may have led at some instant of a span.
+    pub fn may_have_led(&self, coordinator: usize, when_ms: std::ops::Range<u64>) -> bool {
+        let first = self.leaders.partition_point(|(ms, _)| *ms < when_ms.start).saturating_sub(1);
+        let mut since = self.leaders[first..].iter().take_while(|(ms, _)| *ms <= when_ms.end);
+        self.leaders.is_empty() || since.any(|(_, leader)| *leader == coordinator)
     }
 }
 
@@ -321,7 +342,7 @@ pub enum FaultKind {
     /// This site is joining or retiring, so a cut may or may not cover it.
     Moving(usize),
     /// This coordinator is dead, paused or cut off. That excuses nothing, unless it was the last one or
-    /// another was lost in the 3 s before.
+    /// there was another loss in the 3 s before, and one of the two was a leader's.
     CoordinatorLost(usize),
     /// This site has turned away most of the last 10 s's records as late.
     RefusingLate(usize),

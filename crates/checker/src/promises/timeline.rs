@@ -7,14 +7,12 @@ use std::rc::Rc;
 
 use safezone_protocol::TICK_MS;
 
+use super::choices::choices;
 use super::faults::Health;
 use super::guesses::Guesses;
 use super::sides::{Part, Sides};
 use super::{Case, DEADLINE_TICKS};
 use crate::oracle::Gap;
-
-/// With more input than this in doubt at once, there are too many ways to choose from it, and no side is known.
-const DOUBTS_MAX: usize = 3;
 
 /// Ticks over which the same sites are missing and nothing excuses a late status, with the 3 s before them.
 pub struct Stretch {
@@ -86,7 +84,7 @@ impl<'a> Timeline<'a> {
             if case.has_no_site(health) {
                 return (ticks, Vec::new());
             }
-            let (ticks, mut all) = timeline.part(&health.outsiders, &health.doubted, ticks);
+            let (ticks, mut all) = timeline.part(&health.outsiders, &health.doubted, ticks.clone(), &ticks);
             if case.may_be_deserted(health) && !all.is_empty() {
                 all.push(Rc::new(Sides::of_no_site(keys, ticks.clone())));
             }
@@ -97,7 +95,7 @@ impl<'a> Timeline<'a> {
         for stretch in Stretch::all(case) {
             let Health { outsiders, missing, doubted, .. } = &stretch.health;
             let away = outsiders | missing;
-            let mut part = timeline.part(&away, doubted, stretch.ticks.clone());
+            let mut part = timeline.part(&away, doubted, stretch.ticks.clone(), &stretch.ticks);
             if timeline.gaps(&away).len() == case.record.sites && !part.1.is_empty() {
                 part.1.push(Rc::new(Sides::of_no_site(keys, stretch.ticks.clone())));
             }
@@ -110,7 +108,7 @@ impl<'a> Timeline<'a> {
     pub fn without_some_of(&self, sites: &BTreeSet<usize>, tick: u64) -> Option<Vec<Rc<Sides>>> {
         let (_, health) = self.case.health.iter().find(|(ticks, _)| ticks.contains(&tick))?;
         let gaps: Vec<Gap> = sites.difference(&health.outsiders).copied().map(Gap::whole).collect();
-        let (_, all) = self.part(&health.outsiders, &gaps, self.whole.ticks.clone());
+        let (_, all) = self.part(&health.outsiders, &gaps, self.whole.ticks.clone(), &(tick..tick + 1));
         all.get(1..).filter(|_| !health.has_doubt).map(<[_]>::to_vec)
     }
 
@@ -118,25 +116,32 @@ impl<'a> Timeline<'a> {
     pub fn with_some_of(&self, sites: &BTreeSet<usize>, tick: u64) -> Option<Vec<Rc<Sides>>> {
         let (_, health) = self.case.health.iter().find(|(ticks, _)| ticks.contains(&tick))?;
         let gaps: Vec<Gap> = sites.iter().copied().map(Gap::whole).collect();
-        let (_, all) = self.part(&(&health.outsiders - sites), &gaps, self.whole.ticks.clone());
+        let (_, all) =
+            self.part(&(&health.outsiders - sites), &gaps, self.whole.ticks.clone(), &(tick..tick + 1));
         Some(all).filter(|all| !all.is_empty())
     }
 
     /// The sides without some sites, for each choice from the doubted input to leave out too. The first leaves out none.
-    fn part(&self, away: &BTreeSet<usize>, doubted: &[Gap], ticks: Range<u64>) -> Part {
+    ///
+    /// Where there are too many choices to try, those that the product made `near` some ticks are among the ones that are.
+    fn part(&self, away: &BTreeSet<usize>, doubted: &[Gap], ticks: Range<u64>, near: &Range<u64>) -> Part {
         let doubted: Vec<&Gap> = doubted.iter().filter(|gap| !away.contains(&gap.site)).collect();
-        if doubted.len() > DOUBTS_MAX {
-            return (ticks, Vec::new());
-        }
-        let choice = |bits: usize| {
-            let chosen = doubted.iter().enumerate().filter(|(index, _)| bits >> index & 1 == 1);
+        // A site that was not left out may have lacked the input that it lost, or not yet.
+        let witnesses = self.case.lacked_sites(near).flat_map(|lacked| {
+            [(lacked.clone(), false), (lacked, true)].map(|(lacked, has_lost)| {
+                move |gap: &&Gap| {
+                    if **gap == Gap::whole(gap.site) { lacked.contains(&gap.site) } else { has_lost }
+                }
+            })
+        });
+        let choice = |chosen: Vec<&Gap>| {
             let mut gaps = self.gaps(away);
-            for (_, &gap) in chosen {
+            for gap in chosen {
                 gaps.extend((!gaps.contains(&Gap::whole(gap.site))).then(|| gap.clone()));
             }
             self.sides(gaps, ticks.clone())
         };
-        let all = (0..1 << doubted.len()).map(choice).collect::<Option<_>>();
+        let all = choices(&doubted, witnesses).into_iter().map(choice).collect::<Option<_>>();
         (ticks, all.unwrap_or_default())
     }
 

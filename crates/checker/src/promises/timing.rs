@@ -155,9 +155,11 @@ impl<'a> Held<'a> {
             for run in runs {
                 let owed = self.owed(&run, self.stretch.deadline_ticks(self.case, due.wait_ticks(self.case)));
                 verdict.ticks_checked += if due == Due::Either { 0 } else { owed.clone().count() as u64 };
+                let misses = verdict.late_under_loss.len();
                 self.expect(due, owed.clone(), Some(sides), verdict);
+                let is_counted = verdict.late_under_loss.len() > misses;
                 self.measure_delay(due, &run, verdict);
-                self.count(due, &run, &owed, failovers_ms, verdict);
+                self.count(due, &run, &owed, is_counted, failovers_ms, verdict);
                 all.push(owed);
             }
             all
@@ -372,12 +374,13 @@ impl<'a> Held<'a> {
             && !self.meets(before.last().map(|seen| &seen.status), due)
     }
 
-    /// Counts a change that fell due under loss, and an alert that did during a failover.
+    /// Counts a change that fell due under loss, unless it `is_counted` as a miss, and an alert that did during a failover.
     fn count(
         &self,
         due: Due,
         run: &Range<u64>,
         owed: &Range<u64>,
+        is_counted: bool,
         failovers_ms: &[Range<u64>],
         verdict: &mut Verdict,
     ) {
@@ -386,7 +389,7 @@ impl<'a> Held<'a> {
         }
         let last_ms = Tick(owed.start).end_ms() - DEADLINE_MS..Tick(owed.start).end_ms();
         let is_lossy = self.case.has_fault(last_ms.start, last_ms.end, |kind| *kind == FaultKind::Lossy);
-        verdict.counts.owed_under_loss += u64::from(is_lossy);
+        verdict.counts.owed_under_loss += u64::from(is_lossy && !is_counted);
         let is_urgent = due == Due::Firing && !self.case.is_slow();
         let is_in_failover = failovers_ms.iter().any(|failover_ms| ranges::overlap(failover_ms, &last_ms));
         verdict.counts.alerts_in_failover += u64::from(is_urgent && is_in_failover);

@@ -144,8 +144,11 @@ pub struct Counts {
     pub excused_ticks: BTreeMap<Excuse, u64>,
     /// The alerts whose 3 s overlapped the loss of a leader and the takeover that followed.
     pub alerts_in_failover: u64,
-    /// The changes that fell due under random loss.
+    /// The changes that fell due under random loss. Each that was late is one of them.
     pub owed_under_loss: u64,
+    /// How often the old status was served while one of those was late, and not a 503 or UNCERTAIN.
+    #[serde(default)]
+    pub stale_under_loss: u64,
     /// The answers about single groups that were judged.
     pub lookups_checked: u64,
     /// The pages that were judged.
@@ -174,6 +177,7 @@ impl Counts {
         }
         self.alerts_in_failover += other.alerts_in_failover;
         self.owed_under_loss += other.owed_under_loss;
+        self.stale_under_loss += other.stale_under_loss;
         self.lookups_checked += other.lookups_checked;
         self.pages_checked += other.pages_checked;
         self.incidents_checked += other.incidents_checked;
@@ -188,6 +192,13 @@ impl fmt::Display for Counts {
             "{} alerts were owed during a failover; {} answers about single groups and {} pages of {} incidents were judged",
             self.alerts_in_failover, self.lookups_checked, self.pages_checked, self.incidents_checked
         )?;
+        if self.stale_under_loss > 0 {
+            writeln!(
+                f,
+                "under loss, an old status was served past its deadline {} times",
+                self.stale_under_loss
+            )?;
+        }
         if self.still_alerts > 0 {
             writeln!(f, "{} alerts were judged while their data stood still", self.still_alerts)?;
         }
@@ -261,6 +272,7 @@ impl Verdict {
 
     /// Notes a deadline that was missed under random loss.
     pub(super) fn late_in_loss(&mut self, promise: Promise, when_ms: Range<u64>, evidence: String) {
+        self.counts.owed_under_loss += 1;
         self.late_under_loss.push(Broken::new(promise, Severity::Late, when_ms, evidence));
     }
 

@@ -179,10 +179,14 @@ impl Clients {
     }
 
     fn sight(self: &Arc<Self>, client: usize, channel: Channel, status: RuleStatus) {
+        let at_ms = clock::unix_ms();
+        // No ledger has such a key, so only each of its changes is kept, to judge its rule's own status by.
         if Traffic::is_bystander(&status.group) {
+            if lock(&self.epochs_seen).insert(status.epoch) {
+                (self.record)(Seen::Status(Sighting { client, channel, at_ms, status }));
+            }
             return;
         }
-        let at_ms = clock::unix_ms();
         if status.cut_tick.is_some() && lock(&self.epochs_seen).insert(status.epoch) {
             self.fetches.spawn_on(Arc::clone(self).fetch_cut(status.epoch), self.fetchers.0.handle());
         }

@@ -9,7 +9,7 @@ use safezone_protocol::timing::{CUT_DEADLINE_MS, MAX_SKEW_MS, PROMISE_MS};
 use safezone_simnet::Node;
 
 use super::world::World;
-use crate::promises::{FaultKind, FaultSpan, Refusal};
+use crate::promises::{FaultKind, FaultSpan, Refusal, WrongTime};
 
 /// A position that a leader has heard is in the store after this long.
 const MARKED_MS: u64 = 11_000;
@@ -170,10 +170,16 @@ impl World<'_> {
 
     /// A fleet that starts while most clocks are wrong has no other source of the time, and keeps theirs.
     pub fn note_wrong_time(&mut self) {
+        let Some(since_ms) = self.wrong_clocks_ms else { return };
         let (leader, agenda) = (&self.replicas[self.leader()], &self.outside.agenda);
         let now = leader.process.as_ref().map(|it| it.machine.now(leader.clock.read(agenda)));
-        let is_wrong = now.is_some_and(|now| now.unix_ms.abs_diff(agenda.now_ms) > 2 * MAX_SKEW_MS);
-        self.outside.record.wrong_time_since_ms = self.wrong_clocks_ms.filter(|_| is_wrong);
+        let Some(ahead_ms) = now.map(|now| now.unix_ms.cast_signed() - agenda.now_ms.cast_signed()) else {
+            return;
+        };
+        let time = &mut self.outside.record.wrong_time;
+        if time.as_ref().map_or(0, |it| it.ahead_ms).abs_diff(ahead_ms) > 2 * MAX_SKEW_MS {
+            *time = Some(WrongTime { moving_ms: since_ms..agenda.now_ms, ahead_ms });
+        }
     }
 
     fn excuse_coordinators(&mut self, spans: Vec<Range<u64>>) {
@@ -259,10 +265,11 @@ impl World<'_> {
 
     /// A slow coordinator that never led meanwhile is no worse than a lost one, as which it has been noted too.
     pub fn drop_slow_standbys(&mut self) {
-        let (faults, store) = (&mut self.outside.record.faults, &self.outside.store);
+        let record = &mut self.outside.record;
         for (index, coordinator) in self.slow_coordinators.drain(..).rev() {
-            if !store.was_led_by(coordinator, faults[index].from_ms..faults[index].until_ms) {
-                faults.remove(index);
+            if !record.may_have_led(coordinator, record.faults[index].from_ms..record.faults[index].until_ms)
+            {
+                record.faults.remove(index);
             }
         }
     }

@@ -165,8 +165,9 @@ impl SiteHost {
         self.incarnation = outside.agenda.rng.random();
         self.started_ms = outside.agenda.now_ms;
         self.time = SiteClock::guess(self.kept.unwrap_or(clock::Clock::from_wall(machine)));
-        // The fleet's first processes have been running since before the story began.
-        let is_first = outside.agenda.now_ms == outside.agenda.start_ms;
+        // The fleet's first processes have been running since before the story began, but for one on a wrong clock.
+        let is_first = outside.agenda.now_ms == outside.agenda.start_ms
+            && self.clock.offset_ms.unsigned_abs() <= outside.plan.skew_ms;
         let agrees =
             |kept: clock::Clock| kept.offset_ms(machine).abs_diff(machine.wall_offset_ms()) <= AGREEMENT_MS;
         let kept = self.kept.filter(|kept| agrees(*kept));

@@ -232,6 +232,8 @@ impl Coverage {
             || generator.is_rolling
             || generator.is_dense
             || generator.is_still
+            || generator.has_gaps
+            || generator.has_wrong_clocks
             || generator.has_tables;
         match missed.next().filter(|_| self.runs >= SEEDS_TO_REACH_ALL && !is_of_one_kind) {
             Some(state) => anyhow::bail!(

@@ -1,6 +1,6 @@
 //! The database under the product's store: a log of records that can stall and can go backward.
 
-use std::ops::{Range, RangeInclusive};
+use std::ops::RangeInclusive;
 
 use safezone_protocol::store::Stored;
 use safezone_simnet::Node;
@@ -59,11 +59,9 @@ impl Store {
         &self.chain[self.chain.len() - 1].0
     }
 
-    /// Whether a coordinator was the last to have written at some instant of a span.
-    pub fn was_led_by(&self, coordinator: usize, when_ms: Range<u64>) -> bool {
-        let first = self.writers.partition_point(|(ms, _)| *ms < when_ms.start).saturating_sub(1);
-        let mut since = self.writers[first..].iter().take_while(|(ms, _)| *ms <= when_ms.end);
-        since.any(|(_, writer)| *writer == coordinator)
+    /// Each coordinator that has led, and from when.
+    pub fn leaders(&self) -> Vec<(u64, usize)> {
+        self.writers.chunk_by(|a, b| a.1 == b.1).map(|term| term[0]).collect()
     }
 
     /// Forgets some transactions. Changes of rules, rows and fleet stay, as the oracle must know what is in force.

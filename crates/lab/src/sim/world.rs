@@ -13,7 +13,7 @@ use super::clients::{CLIENTS, Clients};
 use super::faults::Active;
 use super::flows::Requests;
 use super::operator::Operator;
-use super::plan::{Configs, Plan};
+use super::plan::{Configs, Episode, Fault, Plan};
 use super::policies::Policy;
 use super::reach::Deliveries;
 use super::replica::{Replica, ReplicaTimer};
@@ -220,6 +220,12 @@ impl<'a> World<'a> {
 
     pub fn run(&mut self) {
         let (plan, start_ms) = (self.outside.plan, self.outside.agenda.start_ms);
+        // A clock that is wrong from the start is so before any process reads it.
+        let is_first = |index: &usize| {
+            matches!(plan.episodes[*index], Episode { at_ms: 0, fault: Fault::ClockStep(..), .. })
+        };
+        let (first, later): (Vec<_>, Vec<_>) = (0..plan.episodes.len()).partition(is_first);
+        first.into_iter().for_each(|index| self.begin(index));
         for node in (0..plan.coordinators).map(Node::Coordinator) {
             let boot = ReplicaTimer::Boot(self.outside.agenda.now_ms + plan.boot_ms);
             self.outside.wake(node, plan.boot_ms..=plan.boot_ms, Input::Replica(boot));
@@ -236,7 +242,8 @@ impl<'a> World<'a> {
             .for_each(|site| self.note_fault(0..u64::MAX, FaultKind::NotInFleet(site)));
         let agenda = &mut self.outside.agenda;
         (0..CLIENTS).for_each(|client| agenda.at(start_ms, Event::Client(client)));
-        (0..plan.episodes.len())
+        later
+            .into_iter()
             .for_each(|index| agenda.at(start_ms + plan.episodes[index].at_ms, Event::Due(index)));
         agenda.at(start_ms, Event::Review);
 
@@ -245,6 +252,7 @@ impl<'a> World<'a> {
             self.handle(event);
             self.follow_cue();
         }
+        self.outside.record.leaders = self.outside.store.leaders();
         self.excuse_lost_majority();
         self.prolong_believed_duplicates();
         self.excuse_lone_start();
@@ -252,7 +260,6 @@ impl<'a> World<'a> {
         self.settle_losses();
         self.drop_slow_standbys();
         self.note_network();
-        self.note_wrong_time();
     }
 
     fn handle(&mut self, event: Event) {
@@ -361,6 +368,7 @@ impl<'a> World<'a> {
 
     fn review(&mut self) {
         self.watch_reach();
+        self.note_wrong_time();
         let now_ms = self.outside.agenda.now_ms;
         let settle_ms = if self.operator.is_idle() { self.outside.settle_ms() } else { MAX_SETTLE_MS };
         let story_end_ms = self.outside.agenda.start_ms + self.outside.plan.traffic.ticks() * TICK_MS;

@@ -57,6 +57,7 @@ pub fn gather(dirs: &[PathBuf], faults_file: Option<&Path>) -> anyhow::Result<Ev
         );
     }
     sightings.retain(|sighting| sighting.at_ms < until_ms);
+    let other_keys = sightings.extract_if(.., |seen| Traffic::is_bystander(&seen.status.group)).collect();
 
     let (file, mut faults) = (faults_file.map(faults::read).transpose()?.unwrap_or_default(), Vec::new());
     for fault in file.fault {
@@ -82,7 +83,7 @@ pub fn gather(dirs: &[PathBuf], faults_file: Option<&Path>) -> anyhow::Result<Ev
         cuts,
         faults,
         maintenance: file.maintenance.iter().map(faults::SiteLeave::maintenance).collect(),
-        samples_keys: traffic.has_bystanders(),
+        other_keys,
         ..Record::new(sites, coordinators, ledger)
     };
     record.take_changes_for_pages();

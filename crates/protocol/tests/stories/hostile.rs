@@ -49,3 +49,24 @@ fn a_site_that_is_flooded_under_many_rules_is_not_missing() {
     assert_eq!(stage.changes.iter().find(uncertain), None);
     assert_eq!(stage.first().0.blind_rules().unwrap().len(), 32);
 }
+
+/// The stage's tables take any key, as a hostile site's would.
+#[test]
+fn a_name_that_no_honest_site_could_have_is_neither_stored_nor_passed_on() {
+    let mut stage = Stage::keyed(3, "value = 'mean(status >= 500)'\nabove = 0.1\nmax_key_bytes = 16\n");
+    let long = "x".repeat(1_000);
+    stage.set(2, &long, [1_000, 1_000]);
+    let mut transcript = stage.run(15_000);
+    stage.dead = Some(0);
+    transcript += &stage.run(15_000);
+    stage.set(0, "acme", [1_000, 1_000]);
+    transcript += &stage.run(3_000);
+    assert!(stage.has_paged(), "{transcript}");
+    assert!(stage.longest_order < long.len(), "{}", stage.longest_order);
+    for change in &stage.changes {
+        assert!(!format!("{:?}", change.group).contains(&long));
+        if let Status::Uncertain { missing, .. } = &change.status {
+            assert!(missing.iter().all(|site| *site == SiteId(2)), "{transcript}");
+        }
+    }
+}

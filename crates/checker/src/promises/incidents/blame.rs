@@ -1,7 +1,7 @@
-//! Which sites are at fault for an incident.
+//! Which sites are so far from being at fault for an incident that its page may not wait for them.
 //!
 //! A site's part of a failure is how far the value goes back if that site alone has its sums of before. "Before" is no
-//! single tick, so a site is at fault, or clear, only if it is so by each of several. A leader may have no sums of before,
+//! single tick, so a site is clear only if it is so by each of several. A leader may have no sums of before,
 //! and a failure may move, so to be clear a site must also have done little to keep the value across.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -17,14 +17,10 @@ use crate::oracle::Truth;
 pub struct Blame {
     /// For each tick that may count as before it. Empty if there is no telling.
     parts: Vec<BTreeMap<usize, f64>>,
-    /// The sites that the opening cut may have lacked.
-    absent: Vec<usize>,
 }
 
 impl Blame {
-    /// A site with this part is at fault.
-    const CHIEF: f64 = 0.6;
-    /// Sites with less than this together are not, if the value is back with their last sums.
+    /// Sites with less than this together are not at fault, if the value is back with their last sums.
     pub const MINOR: f64 = 0.3;
     /// With less than this they are not, even if their last sums are lost.
     pub const SLIGHT: f64 = 0.02;
@@ -58,8 +54,7 @@ impl Blame {
         let befores =
             [span_ticks / 2, span_ticks, span_ticks + case.news_ticks()].map(|ago| onset.saturating_sub(ago));
         let all = nows.into_iter().flat_map(|now| befores.map(|before| parts(now, before)));
-        let absent = guesses.absences().sites(paged.opening.clone()).collect();
-        Self { parts: all.collect::<Option<_>>().unwrap_or_default(), absent }
+        Self { parts: all.collect::<Option<_>>().unwrap_or_default() }
     }
 
     /// Each site's part of how far the value is across without it: at the opening, and at every beat after that for the sites
@@ -99,21 +94,7 @@ impl Blame {
         let end = Tick::at(paged.open_ms.end.min(case.record.until_ms)).0;
         let beats =
             (paged.cut..end).filter(|tick| *tick == paged.cut || tick.is_multiple_of(BEAT_STEP_TICKS));
-        Self { parts: beats.filter_map(parts).chain([BTreeMap::new()]).collect(), absent: Vec::new() }
-    }
-
-    /// The sites that are at fault beyond doubt.
-    pub fn at_fault(&self) -> Vec<usize> {
-        let sites = self
-            .parts
-            .first()
-            .into_iter()
-            .flat_map(BTreeMap::keys)
-            .filter(|site| !self.absent.contains(site));
-        sites
-            .filter(|site| self.parts.iter().all(|parts| parts.get(site) >= Some(&Self::CHIEF)))
-            .copied()
-            .collect()
+        Self { parts: beats.filter_map(parts).chain([BTreeMap::new()]).collect() }
     }
 
     /// Whether some sites together have less than a part, beyond doubt.

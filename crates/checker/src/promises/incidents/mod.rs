@@ -13,14 +13,13 @@ use safezone_coordinator::json::State;
 use safezone_protocol::{TICK_MS, Tick};
 
 use self::blame::Blame;
+use super::choices::choices;
 use super::guesses::{Guesses, Lean, Recall};
+use super::leases::site_numbers;
 use super::sides::Side;
 use super::timeline::Timeline;
 use super::{Alert, Case, FaultKind, Page, Promise, SLACK_MS, Sighting, Verdict, pages, ranges};
 use crate::oracle::History;
-
-/// With more sites than this absent at once, there are too many ways to choose those that an incident waits for.
-const HOLDERS_MAX: usize = 4;
 
 /// One incident, as on-call knew it.
 struct Paged<'a> {
@@ -152,8 +151,8 @@ impl Incidents<'_> {
                 && self.guesses().forbid_for_maintenance(self.alert, it.opening.clone(), Lean::Across)
     }
 
-    /// Whether it resolved before the value had been back for `keep_firing_for`, with the sites at fault as they were
-    /// last heard.
+    /// Whether it resolved before the value had been back for `keep_firing_for`, with the absent sites as they were
+    /// last heard. Any that its opening cut had may be at fault, so no takeover or edit may lose their sums.
     fn resolved_early(&self, it: &Paged) -> bool {
         let (cuts, oracle) = (self.cuts_behind(it.open_ms.end), self.case.oracle);
         // An incident ends at once when its last site is retired or relabelled.
@@ -173,10 +172,13 @@ impl Incidents<'_> {
         let is_its_own = self.case.judged_ticks().start <= it.opening.start;
         // Records that were turned away hold a page, and start no wait again.
         let is_back = |tick| Lean::Back.fits(self.timeline.whole.at(self.alert.key, tick));
+        let absences = self.guesses().absences();
+        let was_there = |site: &usize| absences.sites(it.opening.clone()).all(|absent| absent != *site);
+        let suspects = Vec::from_iter(absences.sites(first..cuts.end).filter(was_there));
         !may_be_back(first..cuts.end, &[])
             || self.guesses().forbid_for_maintenance(self.alert, first..cuts.end, Lean::Back)
             || is_its_own && !wait_starts.clone().rev().any(is_back) && !may_be_back(wait_starts, &[])
-            || is_its_own && has_absence && !may_be_back(first..cuts.end, &Blame::of(self, it).at_fault())
+            || is_its_own && has_absence && !may_be_back(first..cuts.end, &suspects)
     }
 
     /// SAFE names a cut of every site, and is judged there.
@@ -195,9 +197,8 @@ impl Incidents<'_> {
             let with_all = Recall::Full { alarmed_since: last.opening.end, at_fault: &absent };
             // With no site to wait for it must have resolved, which the pager may have read together with the next page.
             let may_have_resolved = it.opening.start <= tick;
-            absent.len() > HOLDERS_MAX
-                || may_have_resolved && self.may_be(Lean::Back, tick, with_all)
-                || subsets(&absent).filter(|holders| !holders.is_empty()).any(|holders| {
+            may_have_resolved && self.may_be(Lean::Back, tick, with_all)
+                || self.holders_among(&absent, last).filter(|holders| !holders.is_empty()).any(|holders| {
                     let may_be =
                         |lean, tick| self.guesses().allow_without(&holders, self.alert, tick, recall, lean);
                     let is_counted = |site: &usize| !holders.contains(site);
@@ -221,6 +222,17 @@ impl Incidents<'_> {
             && !may_have_eased
             && !self.ended_as_safe(last)
             && !between.rev().any(follows_from)
+    }
+
+    /// The ways to choose, of some absent sites, those that an incident waits for.
+    fn holders_among(&self, absent: &[usize], it: &Paged) -> impl Iterator<Item = BTreeSet<usize>> {
+        let changes = self.alert.sightings.chunk_by(|a, b| a.status.epoch == b.status.epoch);
+        let shown = changes.filter_map(|change| change[0].status.incident.as_ref());
+        let witnesses = shown.filter(|shown| shown.id.to_string() == it.id).map(|shown| {
+            let awaited = BTreeSet::from_iter(site_numbers(&shown.waiting_for));
+            move |site: &usize| awaited.contains(site)
+        });
+        choices(absent, witnesses).into_iter().rev().map(BTreeSet::from_iter)
     }
 
     /// Whether some fair guess at a tick leans one way. With no site absent, the truth is the only one.
@@ -272,10 +284,4 @@ impl Incidents<'_> {
             .filter(|site| !outsiders.contains(site) && !is_moving(*site))
             .all(has_forgotten)
     }
-}
-
-/// Every choice of some sites, from all of them to none.
-fn subsets(sites: &[usize]) -> impl Iterator<Item = BTreeSet<usize>> {
-    let chosen = |bits: usize| sites.iter().enumerate().filter(move |(index, _)| bits >> index & 1 == 1);
-    (0..1 << sites.len()).rev().map(move |bits| chosen(bits).map(|(_, site)| *site).collect())
 }

@@ -13,7 +13,7 @@ use super::super::ranges::{self, Ranges};
 use super::super::sides::Side;
 use super::super::timing::Due;
 use super::super::{DEADLINE_MS, DEADLINE_TICKS, FaultKind, Promise, SLACK_MS, Verdict};
-use super::{Blame, HOLDERS_MAX, Incidents, Paged, subsets};
+use super::{Blame, Incidents, Paged};
 use crate::oracle::Truth;
 
 /// A wait that ends in a page, or in a resolution.
@@ -102,23 +102,27 @@ impl Incidents<'_> {
             let may_not_be = |holders| {
                 self.guesses().allow_without(&holders, self.alert, tick, Recall::LOOSE, Lean::NotAcross)
             };
-            absent.len() <= HOLDERS_MAX && self.is_remembered(tick) && !subsets(&absent).any(may_not_be)
+            self.is_remembered(tick) && !self.holders_among(&absent, it).any(may_not_be)
         };
         let overdue = self.overdue(firing, ticks, is_across)?;
-        // A site that returns just as the value rises may be taken to have brought the first failure back, unless it is well
-        // and the incident still waits for another.
-        let rising = eased - case.grace_ticks()..overdue.began + case.grace_ticks();
-        let is_gone = |site: &usize| absences.is_gone(*site, &rising);
-        let still_waits = awaited_at(overdue.began).any(|site| is_gone(&site));
-        let is_well = |site: &usize| {
-            self.guesses().history(Some(*site), self.alert).is_some_and(|own| {
-                (recent.min(rising.start)..overdue.ticks.start).all(|tick| {
-                    let everywhere = added(&own.at(tick), &own.at(tick), case.record.sites as f64);
-                    Side::of_key(case.oracle, self.alert.key, tick, &everywhere).keeps_firing == Some(false)
-                })
-            })
+        // An incident is no longer held once one of its sites has returned failing, and has taken the value across before the
+        // others did by themselves.
+        let relapses = |site: usize, tick: u64| {
+            let fails = self.guesses().history(Some(site), self.alert).is_none_or(|own| {
+                let everywhere = added(&own.at(tick), &own.at(tick), case.record.sites as f64);
+                Side::of_key(case.oracle, self.alert.key, tick, &everywhere).keeps_firing != Some(false)
+            });
+            fails
+                && !absences.is_gone(site, &(tick..tick + 1))
+                && self.may_be(Lean::NotBack, tick, Recall::Nothing)
         };
-        absent.iter().all(|site| is_gone(site) || (still_waits && is_well(site))).then_some(overdue)
+        let has_relapsed = absent.iter().any(|site| (eased..overdue.began).any(|tick| relapses(*site, tick)));
+        // Nor is it once all are back, and only `keep_firing_for` is left to run.
+        let was_held = awaited_at(overdue.began - case.grace_ticks()).next().is_some()
+            || absent
+                .iter()
+                .all(|site| absences.is_gone(*site, &(eased - case.grace_ticks()..overdue.began)));
+        (was_held && !has_relapsed).then_some(overdue)
     }
 
     /// When the last of some incidents was owed its resolution.

@@ -112,6 +112,12 @@ struct Generator {
     /// Give every seed data that stand still under rules of every shape, while sites come and go, leaders change and rules are edited
     #[arg(long, conflicts_with_all = ["without", "large", "crowded", "never_whole", "rolling", "tables", "successions", "dense", "like"])]
     still: bool,
+    /// Give every seed short absences with a takeover, an edit or maintenance in each, while one failure follows another
+    #[arg(long, conflicts_with_all = ["large", "crowded", "never_whole", "rolling", "tables", "successions", "dense", "still", "like"])]
+    gaps: bool,
+    /// Have nodes start on wrong clocks in every seed, beside maintenance and edits
+    #[arg(long, conflicts_with_all = ["never_whole", "rolling", "still", "gaps", "like"])]
+    clocks: bool,
     // Off by default; why was not recorded. It brings a site's checkpoints into the simulation. What it finds was not
     // measured. Turn it on after a change to checkpoints, or to how an edit keeps old sums. No journal entry covers
     // it.
@@ -149,6 +155,8 @@ impl Generator {
             has_successions: self.successions,
             is_dense: self.dense,
             is_still: self.still,
+            has_gaps: self.gaps,
+            has_wrong_clocks: self.clocks,
             has_checkpoints: self.checkpoints,
             without: self.without.clone(),
         }
@@ -167,25 +175,8 @@ impl Generator {
         let features: String =
             self.without.iter().map(|feature| format!("-{feature:?}").to_lowercase()).collect();
         let without = if features.is_empty() { "" } else { "-without" };
-        let size = if self.large {
-            "-large"
-        } else if self.crowded {
-            "-crowded"
-        } else if self.tables {
-            "-tables"
-        } else if self.never_whole {
-            "-never-whole"
-        } else if self.rolling {
-            "-rolling"
-        } else if self.still {
-            "-still"
-        } else {
-            ""
-        };
-        let checkpoints = if self.checkpoints { "-checkpoints" } else { "" };
-        let successions = if self.successions { "-successions" } else { "" };
-        let dense = if self.dense { "-dense" } else { "" };
-        format!("{seed}{size}{successions}{dense}{checkpoints}{policy}{without}{features}")
+        let kinds: String = self.plans().kinds().map(|kind| format!("-{kind}")).collect();
+        format!("{seed}{kinds}{policy}{without}{features}")
     }
 }
 

@@ -17,6 +17,17 @@ const CUSTOMERS: u32 = 3;
 /// Each customer asks each site this often.
 const EVERY_MS: u64 = 1000;
 
+/// How sites come and go.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Pace {
+    /// Some site is always missing, for up to minutes.
+    Lasting,
+    /// Short absences overlap without end.
+    Rolling,
+    /// The caller draws short absences. There are more shapes of rule, and some customers have only one site.
+    Brief,
+}
+
 /// One seed's fleet.
 pub struct Churn {
     dice: Dice,
@@ -36,7 +47,7 @@ impl Churn {
         plan: &mut Plan,
         config: &mut Config,
         has_options: bool,
-        is_rolling: bool,
+        pace: Pace,
     ) -> Vec<Episode> {
         let mut churn = Self {
             sizes: (0..plan.members).map(|_| dice.pick(&[4, 4, 8, 20])).collect(),
@@ -54,10 +65,14 @@ impl Churn {
         }
         customers::declare_fields(config);
         churn.add_traffic(is_outage);
-        if is_rolling {
-            churn.add_rolling_restart();
-        } else {
-            (0..churn.dice.pick(&[1, 1, 2])).for_each(|_| churn.add_absences());
+        match pace {
+            Pace::Lasting => (0..churn.dice.pick(&[1, 1, 2])).for_each(|_| churn.add_absences()),
+            Pace::Rolling => churn.add_rolling_restart(),
+            Pace::Brief => {
+                let rule = churn.rule(config.rules.len(), is_outage);
+                config.rules.push(churn.reshaped(rule, is_outage));
+                churn.add_local_customers();
+            }
         }
         plan.flows = churn.flows;
         churn.episodes
@@ -84,6 +99,40 @@ impl Churn {
             (side, limit.into()),
         ];
         settings.into_iter().map(|(name, value)| (name.into(), value)).collect()
+    }
+
+    /// The same rule as a budget or a ratio, as a change either way, or with a `for` that outlasts its memory of silent keys.
+    fn reshaped(&mut self, mut rule: Table, is_outage: bool) -> Table {
+        let surge = format!("abs(count() / count() offset {}ms - 1)", self.window_ms);
+        let (value, side, limit) = match self.dice.one_in(2) {
+            true if is_outage => (surge.as_str(), "above", 0.45),
+            false if is_outage => ("count()", "below", 0.5),
+            true => ("sum(status >= 500) - 0.1 * count()", "above", 0.001),
+            false => ("ratio(status >= 500, status < 500)", "above", 0.1001),
+        };
+        rule.retain(|name, _| name != "above" && name != "below");
+        rule.extend([("value".into(), value.into()), (side.into(), limit.into())]);
+        if side == "below" {
+            let waits = ["forget_after", "for"]
+                .map(|name| (name.into(), duration(self.dice.pick(&[10_000, 20_000]))));
+            rule.extend(waits.into_iter().chain([("by".into(), vec![CUSTOMER].into())]));
+        }
+        rule
+    }
+
+    /// Each site has a customer of its own, which may fall silent. Another has its few errors at one site, and is well over all.
+    fn add_local_customers(&mut self) {
+        let run_ms = -2 * self.window_ms.cast_signed()..self.story_ms.end.cast_signed() + AFTERMATH_MS;
+        for site in 0..self.sizes.len() {
+            let silent_ms = self.dice.within(self.story_ms.clone()).cast_signed();
+            let when_ms = run_ms.start..self.dice.pick(&[silent_ms, run_ms.end]);
+            let own = Flow { prefix: format!("local-{site}-"), ..self.flow(site, when_ms) };
+            let (status, records) =
+                if site == 0 { (FAILED, 1) } else { (OK, if site == 1 { 20 } else { 1 }) };
+            let uneven =
+                Flow { prefix: "uneven-".into(), status, records, ..self.flow(site, run_ms.clone()) };
+            self.flows.extend([own, uneven].map(|flow| Flow { customers: 0..1, ..flow }));
+        }
     }
 
     /// Steady requests with a few errors, and the failures.

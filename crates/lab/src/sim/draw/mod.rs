@@ -2,7 +2,9 @@
 //!
 //! Each seed leaves out most of what can be drawn, so that the rest meet each other more often.
 
+mod absences;
 mod churn;
+mod clocks;
 mod config;
 mod customers;
 mod dice;
@@ -20,7 +22,7 @@ use std::time::Duration;
 use safezone_protocol::TICK_MS;
 use serde::{Deserialize, Serialize};
 
-use self::churn::Churn;
+use self::churn::{Churn, Pace};
 use self::config::Config;
 use self::dice::Dice;
 pub(super) use self::scout::scout;
@@ -72,6 +74,10 @@ pub struct Generator {
     pub is_dense: bool,
     /// Whether every seed's data stand still, while sites come and go, leaders change and rules are edited.
     pub is_still: bool,
+    /// Whether every seed has short absences with a takeover, an edit or maintenance in each, while one failure follows another.
+    pub has_gaps: bool,
+    /// Whether nodes start on wrong clocks in every seed, beside maintenance and edits.
+    pub has_wrong_clocks: bool,
     /// See [`Plan::has_checkpoints`].
     pub has_checkpoints: bool,
     /// What is never drawn.
@@ -86,6 +92,24 @@ impl Plan {
 }
 
 impl Generator {
+    /// Its kinds of sweep, as the flags of `safezone-lab sim` name them.
+    pub fn kinds(&self) -> impl Iterator<Item = &'static str> {
+        let kinds = [
+            ("large", self.is_large),
+            ("crowded", self.is_crowded),
+            ("tables", self.has_tables),
+            ("never-whole", self.is_never_whole),
+            ("rolling", self.is_rolling),
+            ("still", self.is_still),
+            ("gaps", self.has_gaps),
+            ("clocks", self.has_wrong_clocks),
+            ("successions", self.has_successions),
+            ("dense", self.is_dense),
+            ("checkpoints", self.has_checkpoints),
+        ];
+        kinds.into_iter().filter_map(|(name, is_set)| is_set.then_some(name))
+    }
+
     /// The plan of a seed.
     pub fn draw(&self, seed: u64) -> Plan {
         if self.is_still {
@@ -111,6 +135,7 @@ impl Generator {
                 && [Feature::Crowds, Feature::Customers, Feature::Options].into_iter().all(allows);
         let may_churn = !self.has_tables
             && !self.has_successions
+            && !self.has_wrong_clocks
             && !is_crowded
             && !self.is_large
             && !self.is_dense
@@ -118,6 +143,7 @@ impl Generator {
             && allows(Feature::Customers);
         if self.is_never_whole
             || self.is_rolling
+            || self.has_gaps
             || may_churn && Dice::new(seed.rotate_left(32)).one_in(CHURN_ONE_IN)
         {
             return self.never_whole(dice, seed, has_options, has_edits);
@@ -126,7 +152,7 @@ impl Generator {
             has_customers || is_crowded || self.has_tables || self.has_successions || self.is_dense,
             has_bounds && !is_crowded && (!self.is_dense || dice.one_in(2)),
         );
-        let has_edits = has_edits || is_crowded && allows(Feature::Edits);
+        let has_edits = has_edits || (is_crowded || self.has_wrong_clocks) && allows(Feature::Edits);
         let mut plan = self.fleet(&mut dice.fork(), seed, has_customers, is_crowded);
 
         let (mut config, mut rolls) = (Config::of(&plan.rules), dice.fork());
@@ -153,21 +179,23 @@ impl Generator {
             troubles.add_successions();
         }
         // Most other faults would excuse a wait that starts again.
-        if !(is_crowded || self.has_successions || self.is_dense)
-            || rolls.one_in(if self.is_dense { 2 } else { 4 })
-        {
+        let has_other_faults = !(is_crowded || self.has_successions || self.is_dense)
+            || rolls.one_in(if self.is_dense { 2 } else { 4 });
+        if has_other_faults && !self.has_wrong_clocks {
             troubles.add_faults(has_clones);
         }
         if self.is_dense {
             troubles.add_absences();
         }
         troubles.add_membership();
-        if has_options {
+        if has_options && !self.has_wrong_clocks {
             troubles.add_maintenance();
         }
         let mut next_configs =
             if has_edits { edits::add(&mut dice.fork(), &plan, &mut troubles) } else { Vec::new() };
-        if !self.has_successions {
+        if self.has_wrong_clocks {
+            clocks::add(&mut dice.fork(), &plan, &mut troubles);
+        } else if !self.has_successions {
             troubles.add_lasting_losses();
         }
         troubles.add_late_input();
@@ -184,11 +212,16 @@ impl Generator {
 
     /// The plan of a seed with [`Feature::Churn`]. Few have other faults, most of which would excuse a late page.
     fn never_whole(&self, mut dice: Dice, seed: u64, has_options: bool, has_edits: bool) -> Plan {
+        let (pace, sites, seconds): (_, &[usize], _) = match self {
+            Self { is_rolling: true, .. } => (Pace::Rolling, &[12, 24], 120),
+            Self { has_gaps: true, .. } => (Pace::Brief, &[2, 3, 4, 5], 120),
+            _ => (Pace::Lasting, &[4, 5, 8, 12], 300),
+        };
         let options = Options {
             seed,
-            sites: Some(dice.pick(if self.is_rolling { &[12, 24] } else { &[4, 5, 8, 12] })),
+            sites: Some(dice.pick(sites)),
             rate: Some(20.0),
-            duration: Some(Duration::from_secs(if self.is_rolling { 120 } else { 300 })),
+            duration: Some(Duration::from_secs(seconds)),
             window: Some(Duration::from_secs(10)),
             lease: Some(Duration::from_secs(dice.pick(&[3, 5, 10, 10]))),
             ..Options::default()
@@ -198,10 +231,26 @@ impl Generator {
         plan.labels = options::labels(&mut dice, plan.members);
         plan.draw_network(seed);
         let mut config = Config::of(&plan.rules);
-        let absences = Churn::add(dice.fork(), &mut plan, &mut config, has_options, self.is_rolling);
+        let absences = Churn::add(dice.fork(), &mut plan, &mut config, has_options, pace);
         plan.rules = config.parse().expect("the drawn rules are valid");
 
         let crossings = scout::customers(&plan);
+        if pace == Pace::Brief {
+            let mut plan = absences::add(&mut dice, plan, config, 15_000..1000 * seconds);
+            let mut next_configs = std::mem::take(&mut plan.next_configs);
+            let mut troubles = Troubles::new(dice.fork(), &plan, &crossings, 0);
+            troubles.add(plan.episodes.clone());
+            troubles.add_membership();
+            let tabled =
+                dice.one_in(3).then(|| tables::add(&mut dice, &plan, &mut next_configs, &mut troubles));
+            let episodes = troubles.into_episodes();
+            return Plan {
+                episodes,
+                next_configs,
+                has_checkpoints: self.has_checkpoints,
+                ..tabled.unwrap_or(plan)
+            };
+        }
         let mut troubles = Troubles::new(dice.fork(), &plan, &crossings, 0);
         troubles.add_failover();
         troubles.add_restarts();
@@ -226,6 +275,8 @@ impl Generator {
         let sites =
             if self.is_large { 800 } else { dice.pick(&[1, 2, 2, 3, 3, 3, 3, 4, 4, 5, 5, 5, 8, 8, 12, 24]) };
         let sites = if self.is_dense { sites.clamp(2, 4) } else { sites };
+        // One wrong clock must be a minority of the members'.
+        let sites = if self.has_wrong_clocks { sites.max(2) } else { sites };
         // Beside customers, the story is there to show that no key can harm another rule. It needs few records for that.
         let rate = if has_customers { 300.0 } else { dice.pick(&[600.0, 600.0, 3000.0]) };
         let mut options = Options {

@@ -3,15 +3,14 @@
 
 use std::time::Duration;
 
-use toml::{Table, Value};
+use toml::Table;
 
 use super::config::{Config, duration};
 use super::customers::{self, FAILED, OK, RULE_PREFIX};
 use super::options::{self, REGION};
-use super::{Dice, Plan, edits, stories};
+use super::{Dice, Plan, absences, stories};
 use crate::scenario::Options;
 use crate::sim::flows::{CUSTOMER, Flow};
-use crate::sim::{Disk, Episode, Fault, Target, Way};
 
 const CUSTOMERS: u32 = 6;
 const RULES: usize = 6;
@@ -42,39 +41,6 @@ const SHAPES: [(&str, f64, bool); 17] = [
     ("quantile(size_kib, 0.5, [20, 50, 80, 200])", 50.0, false),
 ];
 
-/// What may happen during an absence.
-#[derive(Clone, Copy)]
-enum Event {
-    Nothing,
-    Takeover,
-    ColdStart,
-    Maintenance,
-    Label,
-    Annotation,
-    Limit,
-    Lease,
-    Window,
-}
-
-impl Event {
-    const ALL: [Self; 11] = {
-        use Event::*;
-        [
-            Nothing,
-            Nothing,
-            Takeover,
-            Takeover,
-            ColdStart,
-            Maintenance,
-            Label,
-            Annotation,
-            Limit,
-            Lease,
-            Window,
-        ]
-    };
-}
-
 /// The plan of a seed.
 pub fn draw(seed: u64) -> Plan {
     let dice = &mut Dice::new(seed);
@@ -100,15 +66,7 @@ pub fn draw(seed: u64) -> Plan {
     for (site, customer) in (0..plan.members).flat_map(|site| (0..CUSTOMERS).map(move |it| (site, it))) {
         plan.flows.extend(records(dice, site, customer, until_ms));
     }
-    // A seed has at most two kinds of event, so that a failure points to its cause.
-    let events = Vec::from_iter((0..dice.pick(&[1, 2])).map(|_| dice.pick(&Event::ALL)));
-    let mut story = Story { dice: dice.fork(), plan, config };
-    let mut at_ms = FIRST_ABSENCE_MS;
-    while at_ms < STORY_MS {
-        at_ms = story.add_absence(at_ms, dice.pick(&events)) + dice.span(500, 15_000);
-    }
-    story.plan.episodes.sort_by_key(|episode| episode.at_ms);
-    story.plan
+    absences::add(dice, plan, config, FIRST_ABSENCE_MS..STORY_MS)
 }
 
 /// Seeds that follow each other take the shapes in turn.
@@ -163,80 +121,4 @@ fn records(dice: &mut Dice, site: usize, customer: u32, until_ms: i64) -> Vec<Fl
         }
     };
     (0..batches).map(batch).collect()
-}
-
-/// A plan while its episodes are drawn, and its rules after the edits so far.
-struct Story {
-    dice: Dice,
-    plan: Plan,
-    config: Config,
-}
-
-impl Story {
-    /// Some sites stop, the event happens, and they return one by one. Gives when the last is back.
-    fn add_absence(&mut self, at_ms: u64, event: Event) -> u64 {
-        let (members, lease_ms) = (self.plan.members, self.plan.rules.lease_ms());
-        let (first, count) = (self.dice.within(0..members), self.dice.pick(&[1, 1, 2, members / 2]));
-        let event_ms = at_ms + self.dice.pick(&[0, 1, 1, 1]) * self.dice.within(0..lease_ms + 5000);
-        let mut last_ms = event_ms;
-        for site in (first..first + count.min(members - 1)).map(|site| site % members) {
-            let (target, back_ms) = (Target::Site(site), event_ms + self.dice.span(1000, 25_000));
-            let fault = self.dice.pick(&[
-                Fault::Kill(target, Disk::Intact),
-                Fault::PowerLoss(target, Disk::Intact),
-                Fault::Pause(target),
-                Fault::Isolate(target, Way::Both),
-            ]);
-            self.add(at_ms, back_ms - at_ms, fault);
-            if matches!(event, Event::Maintenance) {
-                self.add(at_ms - 400, back_ms - at_ms + 400, Fault::Maintenance(site));
-            }
-            last_ms = last_ms.max(back_ms);
-        }
-        self.add_event(event_ms, event);
-        last_ms
-    }
-
-    fn add_event(&mut self, at_ms: u64, event: Event) {
-        let (dice, rules) = (&mut self.dice, self.config.rules.iter_mut());
-        let (for_ms, site) = (dice.span(500, 5000), dice.within(0..self.plan.members));
-        match event {
-            Event::Nothing | Event::Maintenance => return,
-            Event::Takeover => {
-                let fault =
-                    dice.pick(&[Fault::Kill(Target::Leader, Disk::Intact), Fault::Pause(Target::Leader)]);
-                return self.add(at_ms, for_ms, fault);
-            }
-            Event::ColdStart => {
-                let kills =
-                    (0..self.plan.coordinators).map(|it| Fault::Kill(Target::Standby(it), Disk::Intact));
-                return kills.for_each(|fault| self.add(at_ms, for_ms, fault));
-            }
-            Event::Label => {
-                let mut labels = self.plan.labels[site].clone();
-                labels.insert("rack".into(), at_ms.to_string());
-                return self.add(at_ms, 0, Fault::Relabel(site, labels));
-            }
-            Event::Annotation => rules.for_each(|rule| edits::annotate(dice, rule)),
-            Event::Limit => rules.for_each(|rule| edits::scale_limits(rule, 1.0 + 1e-6)),
-            Event::Lease => {
-                let lease_ms =
-                    self.plan.rules.lease_ms() - 1000 * (1 - self.plan.next_configs.len() as u64 % 2);
-                self.config.settings.insert("lease".into(), duration(lease_ms.max(3000)));
-            }
-            Event::Window => {
-                let window: Value = duration(WINDOW_MS - 100 * (1 + self.plan.next_configs.len() as u64));
-                rules.for_each(|rule| drop(rule.insert("window".into(), window.clone())));
-            }
-        }
-        let rules = self.config.parse().expect("these edits leave rules valid");
-        if self.plan.next_configs.last().map_or(self.plan.rules.source(), String::as_str) != rules.source() {
-            self.add(at_ms, 0, Fault::ApplyRules(self.plan.next_configs.len()));
-            self.plan.next_configs.push(rules.source().into());
-        }
-    }
-
-    fn add(&mut self, at_ms: u64, for_ms: u64, fault: Fault) {
-        self.plan.episodes.push(Episode { at_ms, cue: None, for_ms, fault });
-    }
 }

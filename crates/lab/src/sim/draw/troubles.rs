@@ -338,7 +338,7 @@ impl<'a> Troubles<'a> {
     }
 
     /// The start of some episode, or up to this long before it.
-    fn near_a_fault(&mut self, before_ms: u64) -> u64 {
+    pub fn near_a_fault(&mut self, before_ms: u64) -> u64 {
         let at_ms = self.dice.any(&self.episodes).map_or(0, |episode| episode.at_ms);
         at_ms.saturating_sub(self.dice.within(0..before_ms + 1)).max(self.story_ms.start)
     }

@@ -3,6 +3,7 @@ mod edges;
 mod excuses;
 mod hand_overs;
 mod incidents;
+mod kinds;
 mod overload;
 mod planted;
 mod rolling;

@@ -1,0 +1,39 @@
+//! The first seeds of the kinds of sweep that no other test runs.
+
+use std::ops::Range;
+
+use super::*;
+
+fn assert_keep_the_promises(seeds: Range<u64>, generator: &Generator) {
+    seeds.into_par_iter().for_each(|seed| {
+        let name = generator.kinds().fold(seed.to_string(), |name, kind| format!("{name}-{kind}"));
+        let arguments =
+            generator.kinds().fold(format!("--seed {seed}"), |all, kind| format!("{all} --{kind}"));
+        assert_keeps_the_promises_or_is_known(&generator.draw(seed), &name, &arguments);
+    });
+}
+
+#[test]
+fn the_first_12_fleets_whose_keys_turn_often_break_no_promise() {
+    assert_keep_the_promises(0..12, &Generator { is_dense: true, ..Generator::default() });
+}
+
+#[test]
+fn the_first_12_fleets_with_takeovers_in_a_row_break_no_promise() {
+    assert_keep_the_promises(0..12, &Generator { has_successions: true, ..Generator::default() });
+}
+
+#[test]
+fn the_first_12_fleets_with_an_event_in_each_absence_break_no_promise() {
+    assert_keep_the_promises(0..12, &Generator { has_gaps: true, ..Generator::default() });
+}
+
+#[test]
+fn the_first_12_fleets_that_start_on_wrong_clocks_break_no_promise() {
+    assert_keep_the_promises(0..12, &Generator { has_wrong_clocks: true, ..Generator::default() });
+}
+
+#[test]
+fn the_first_2_fleets_of_800_sites_break_no_promise() {
+    assert_keep_the_promises(0..2, &Generator { is_large: true, ..Generator::default() });
+}

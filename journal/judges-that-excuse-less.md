@@ -1,0 +1,39 @@
+# Judges that excuse less
+
+[The guarantees](../docs/guarantees.md) say that the checker allows only what they list. The outside review of ff81bee6 found excuses that they do not list, most of them added after a seed had failed.
+Each was taken out or narrowed, and then the first seeds and all 565 saved plans were run again.
+
+| The excuse | Now |
+|---|---|
+| With over four sites absent, any replacing page passed, and no failure elsewhere was owed one | Gone. The ways to choose the holders are sampled |
+| With over three sites in doubt, no side was owed | Gone, in the same way, and from the guarantees too |
+| A page could resolve without the last sums of a site that had under 60% of its failure | Gone. Every site that the opening cut had counts with its last sums, through takeovers and edits |
+| A page may wait for absent sites with 30% of its failure, or 2% if their last sums may be lost | Kept, and now published. The guarantees let a page wait for any site that may be at fault, and these numbers can only demand a resolution |
+| A held incident's first page could come at any time | It is due within 3 s of the firing, unless the store or the majority was lost |
+| A silence of under a second could break a wait if the site was reported missing | Gone |
+| Any failure that met a holder's return could count as a relapse | Only if that holder was failing, and the value was across before the others took it there |
+| After most clocks were wrong, eight kinds of verdict were dropped to the end of the run | Only while the fleet's time moves, and for 3 s. The rest of the run is judged again, with every clock shifted to that time |
+| With sampled keys, a rule could fire with no firing key, and never owed SAFE | Clients keep every change of every key, and the rule must agree with those. The keys outside the sample are still not judged themselves, since no oracle can hold them |
+| Any two losses of coordinators within 3 s excused 3 s | Only if one of them led then, or within those 3 s. Runs of real processes do not record who led, and keep the wider rule, which the guarantees list |
+| `every_key.py` owed no page while the coordinators were starved | Pages are owed then too, and one that is a lease late is reported as that |
+| Under packet loss, an old status that is served for under a lease only joins the 1% | Kept, as the guarantees say. A sweep now counts those apart from the 503s |
+| A disk that hangs for over a second excuses lateness until its site's lease ends | Kept, as the guarantees say: it counts as a silent site |
+| The simulator charges no time for a step | Kept. `crates/protocol/tests/stories/work.rs` counts the work of each input and step |
+
+## Sampling
+
+A sample of subsets can accuse a product that is right: all of the sampled ones may be across, and the one that it really had may not be.
+So the sample always has the subsets that statuses name in `missing_sites`, `excluded_sites` and `waiting_for`, beside none, all and each half.
+Those can only choose among the sites that a fault has put in doubt, so they allow nothing that trying every subset would not.
+
+## Two wrong tries at the returning holder
+
+- With that excuse taken out altogether, the plan `stand-in-lacks-records-that-were-refused` failed. Its holder had come back failing, so the incident was rightly open again long before the others crossed.
+- Seed 6100000008 of `--gaps` then failed. Its holder was back and well, and a new failure came during `keep_firing_for`. That joins the two by design, since the incident no longer waits for any site.
+
+What still fails is [a bug](bugs/returning-holder-swallows-a-failure.md).
+
+## The rate of late changes
+
+One summary said that 50400% of the changes were late: 1,008 of 2. A change counted as due only if a value had crossed, but as late also if a key's UNCERTAIN had ended late.
+Each miss now counts as a change that fell due. Such changes still do not count when they are in time, so the rate errs on the high side.
