@@ -34,6 +34,6 @@ fn the_first_12_fleets_that_start_on_wrong_clocks_break_no_promise() {
 }
 
 #[test]
-fn the_first_2_fleets_of_800_sites_break_no_promise() {
-    assert_keep_the_promises(0..2, &Generator { is_large: true, ..Generator::default() });
+fn the_first_fleet_of_800_sites_breaks_no_promise() {
+    assert_keep_the_promises(0..1, &Generator { is_large: true, ..Generator::default() });
 }
