@@ -9,6 +9,10 @@ So have `30019470` and five others, at `32091c4a`. There `flooded-leader-on-a-na
 | `lone-coordinator-restarts-on-a-narrow-line`, first under its 173rd there | After a second's wait, 20 kB must cross 39 kB/s. A recovery is 0.2 s late, which the checker calls wrong under a lease of 3 s | It could ask the sites during that second |
 | Seed 2000004974 | At a cold start, 290 kB must cross a line of 149 kB/s, and the leader is cut off before they have. 2,000 keys fire up to 1.6 s late. That is nearly all the lateness under loss in [a sweep](../wrong-seeds.md#the-earlier-sweeps) | Two rules could share their keys' ids |
 
+At `8ebd7f20` those two flooded plans passed under 300 timings, and lost their marks. `7300047-tables` failed under 2 of 300, and `lone-coordinator-restarts-on-a-narrow-line` under 9.
+Any change to the messages picks other timings, so CI seldom shows either. `leader-with-no-mirror-on-a-narrower-line` and `lone-coordinator-restarts-on-a-narrower-line` are the same plans on half the line.
+Each failed under all of 24 timings, and is expected to.
+
 [The ledger](../ledger.md) sent 7 bytes for a key whatever its name. Regular names had compressed better than that, so four plans failed from then until the mirror:
 
 | Plan | Line | How late |
