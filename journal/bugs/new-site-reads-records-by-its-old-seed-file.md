@@ -14,4 +14,7 @@ Found by the outside review of ff81bee6, as `new_site_reads_records_by_its_old_s
 
 **The cost.** A site's certificate reads the rules even before the site is added, or after it is retired, until it is revoked.
 
-**What was weighed.** Doubting such records afterward would not do: a rule pages on the sums that it has. Two cases remain. Records that are taken while no coordinator answers are read by `--config`, and a retired site reads by its last rules until it is added again. Both then count like records from before an edit of the `path`.
+**If no coordinator answers,** the site must still take records, and reads them by `--config`. Doubting those would not do, since a rule pages on the sums that it has. So when the fleet's rules come, the site saves which fields it has read from other paths, and reads its log again without them before it reports anything.
+Their rules say `lacks_field` for a window, and the others lose nothing but a checkpoint. `a_field_that_an_old_seed_has_misread_is_lacking_and_the_others_count` and `a_new_site_that_reached_no_coordinator_reports_no_field_that_its_file_has_misread` show it.
+
+**What is left.** A retired site reads by its last rules until it is added again, and those records count like ones from before an edit of the `path`. So do those of a site that is cut off during such an edit. Neither is told when the edit was made, so neither can say which of its records came after it.

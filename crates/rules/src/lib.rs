@@ -105,6 +105,24 @@ impl RuleSet {
         self.with_rules(self.fields.clone(), rules.map(|(_, rule)| rule.clone()).collect())
     }
 
+    /// The names of the fields that both sets have, and read from different paths.
+    pub fn fields_read_otherwise_by(&self, other: &Self) -> Vec<String> {
+        let differs = |own: &&Field| other.fields.iter().any(|it| it.name == own.name && it.path != own.path);
+        self.fields.iter().filter(differs).map(|field| field.name.clone()).collect()
+    }
+
+    /// What can be made of its batches if the columns of these fields are not to be believed. Those lose their names, and the
+    /// rules that read them are left out.
+    #[must_use]
+    pub fn disbelieving(&self, names: &[String]) -> Self {
+        let mut fields = self.fields.clone();
+        fields.iter_mut().filter(|field| names.contains(&field.name)).for_each(|field| field.name.clear());
+        let is_believed = |rule: &&Rule| rule.fields.iter().all(|&field| !fields[field].name.is_empty());
+        let rules = self.rules.iter().filter(is_believed).cloned().collect();
+        // Sets are told apart by their sources.
+        Self { source: format!("\n{}", self.source).into(), ..self.with_rules(fields, rules) }
+    }
+
     /// Other rules and fields under the same settings.
     fn with_rules(&self, fields: Vec<Field>, rules: Vec<Rule>) -> Self {
         Self {

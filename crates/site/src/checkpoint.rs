@@ -20,7 +20,7 @@ use crate::keys::PackedKeys;
 use crate::log::{Place, RECORD_TICKS};
 use crate::window::{Format2Window, SavedWindow, Window};
 
-const FILE: &str = "checkpoint";
+pub const FILE: &str = "checkpoint";
 /// A mark and the format's version. Change the version with any type that [`Body`] holds.
 const MAGIC: &[u8] = b"\xf5SZC\x03";
 const FORMAT_2_MAGIC: &[u8] = b"\xf5SZC\x02";

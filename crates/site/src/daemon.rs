@@ -104,7 +104,8 @@ pub fn run(args: &SiteArgs) -> anyhow::Result<()> {
     let seeders = if args.own_rules().is_none() { dialers("", None) } else { Vec::new() };
     let (clock, running) = runtime
         .block_on(join(clock::find_time(guess, dialers("", None)), seed::running_rules(&seeders, &rules)));
-    let writer = Writer::open(
+    let is_reseeded = running.is_some();
+    let mut writer = Writer::open(
         &args.data,
         running.unwrap_or(rules),
         args.retention(),
@@ -116,6 +117,9 @@ pub fn run(args: &SiteArgs) -> anyhow::Result<()> {
     let shared = Arc::clone(&writer.shared);
     let has_records = crate::lock(&shared.core).sequencer.position() > 0;
     owner::claim(&args.data, &args.name, has_records).with_context(cannot_open)?;
+    if is_reseeded && has_records {
+        writer.replace_seed(shared.rules()).with_context(cannot_open)?;
+    }
     runtime.spawn(seed::follow(seeders, membership.clone(), Arc::clone(&shared)));
 
     let server = Server::bind(args.listen, &security)?.with_threads(threads);

@@ -40,6 +40,16 @@ enum Event {
     Down,
 }
 
+/// Whether the rules that the site began with are the fleet's.
+#[derive(Clone, Copy, PartialEq)]
+enum Seed {
+    /// No leader has ever told it any.
+    Unchecked,
+    Checked,
+    /// They read a field from another path. Nothing is reported until the writer has taken that out of the sums.
+    Wrong,
+}
+
 struct Uplink {
     shared: Arc<Shared>,
     site: Site,
@@ -47,6 +57,7 @@ struct Uplink {
     outboxes: Vec<Option<mpsc::Sender<FromSite>>>,
     /// The newest rules, which may not be running yet.
     rules: Arc<RuleSet>,
+    seed: Seed,
     filler: Option<thread::JoinHandle<()>>,
     explainer: Explainer,
     /// For the dialers.
@@ -65,6 +76,7 @@ pub async fn run(shared: Arc<Shared>, dialers: impl Fn(u64) -> Vec<Dialer>) {
         let mut uplink = Uplink {
             shared: Arc::clone(&shared),
             rules: Arc::clone(&boot.rules),
+            seed: if boot.edition.is_none() { Seed::Unchecked } else { Seed::Checked },
             site: Site::new(boot).with_workers(WORKERS),
             outboxes: vec![None; links.len()],
             filler: None,
@@ -170,6 +182,10 @@ impl Uplink {
                         });
                     }
                 }
+                if matches!(&message, ToSite::Order(order) if order.claimed && order.rules_digest == self.rules.digest())
+                {
+                    self.check_seed(&Arc::clone(&self.rules));
+                }
                 self.site.handle_message(now, from, message);
             }
             Event::Up(sender) => {
@@ -186,9 +202,25 @@ impl Uplink {
         self.flush();
     }
 
+    fn check_seed(&mut self, rules: &Arc<RuleSet>) {
+        if self.seed != Seed::Unchecked {
+            return;
+        }
+        self.seed = if self.rules.fields_read_otherwise_by(rules).is_empty() {
+            Seed::Checked
+        } else {
+            self.shared.inbox.ask(|requests| requests.corrected_seed = Some(Arc::clone(rules)));
+            Seed::Wrong
+        };
+    }
+
     fn flush(&mut self) {
         while let Some(output) = self.site.poll_output() {
+            if let Output::Install(rules) | Output::AllowAudits(rules) = &output {
+                self.check_seed(rules);
+            }
             match output {
+                _ if self.seed == Seed::Wrong => {}
                 Output::Send(to, report) => {
                     let message = {
                         let mut core = lock(&self.shared.core);

@@ -4,6 +4,7 @@
 pub mod columns;
 pub mod format;
 pub mod frame;
+mod misread;
 pub mod reread;
 pub mod scrub;
 mod segment;
@@ -17,6 +18,7 @@ use std::path::PathBuf;
 use std::sync::{Arc, Mutex};
 
 use format::{BatchGroup, Header, Logged};
+pub use misread::Misread;
 use safezone_protocol::Tick;
 use safezone_rules::RuleSet;
 pub use segment::{Place, Segment};

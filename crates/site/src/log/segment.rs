@@ -10,7 +10,9 @@ use anyhow::Context;
 use safezone_protocol::Tick;
 use safezone_rules::RuleSet;
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
 
+use super::Misread;
 use super::format::Header;
 use crate::files;
 
@@ -28,13 +30,15 @@ pub struct Segment {
     pub first: Place,
     pub last: Place,
     pub bytes: u64,
+    /// What the start knew of misread fields. A segment that this process has written has none.
+    pub misread: Option<Arc<Misread>>,
 }
 
 impl Segment {
     /// The segment that begins with this batch, with nothing in it yet.
     pub fn new(dir: &Path, first: Place) -> Self {
         let path = dir.join(format!("{:016}-{}.log", first.position, first.tick));
-        Self { path, first, last: first, bytes: 0 }
+        Self { path, first, last: first, bytes: 0, misread: None }
     }
 
     /// The segments in a directory, oldest first. Their `last` is not known until they have been read.
@@ -48,7 +52,7 @@ impl Segment {
                     Err(error) if files::is_unreadable(&error) => 1,
                     metadata => metadata?.len(),
                 };
-                segments.push(Self { path: entry.path(), first, last: first, bytes });
+                segments.push(Self { path: entry.path(), first, last: first, bytes, misread: None });
             }
         }
         segments.sort_by_key(|segment| segment.first.position);
@@ -72,12 +76,15 @@ impl Segment {
 
     /// The rules that its header names. `known` is tried first, as most segments share theirs.
     pub fn rules(&self, header: Header<'_>, known: &Arc<RuleSet>) -> anyhow::Result<Arc<RuleSet>> {
-        if header.source == known.source() {
+        let of_header = |it: &Arc<Misread>| it.fields(xxh3_64(header.source.as_bytes()), self.first.position);
+        let misread = self.misread.as_ref().map(of_header).unwrap_or_default();
+        if known.source().strip_prefix(if misread.is_empty() { "" } else { "\n" }) == Some(header.source) {
             return Ok(Arc::clone(known));
         }
-        RuleSet::parse(header.source).map(Arc::new).with_context(|| {
+        let rules = RuleSet::parse(header.source).with_context(|| {
             format!("{} was written by a release whose rules this one cannot read", self.path.display())
-        })
+        })?;
+        Ok(Arc::new(if misread.is_empty() { rules } else { rules.disbelieving(&misread) }))
     }
 
     /// Durably cuts the file down to `bytes`. If that leaves nothing, it is removed.

@@ -111,6 +111,15 @@ impl Writer {
         if is_settled { saved.position } else { 0 }
     }
 
+    /// Makes the next recovery read the whole log.
+    pub(super) fn discard_checkpoint(&mut self) -> io::Result<()> {
+        if let Progress::Writing(thread) = std::mem::take(&mut self.checkpoints).progress {
+            let _ = thread.join();
+        }
+        let path = self.data.join(crate::checkpoint::FILE);
+        if path.try_exists()? { std::fs::remove_file(path) } else { Ok(()) }
+    }
+
     /// A checkpoint of another log is of no use.
     fn saved_checkpoint(&self) -> Saved {
         Some(self.checkpoints.saved).filter(|saved| saved.log == self.state.get().log).unwrap_or_default()

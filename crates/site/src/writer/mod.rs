@@ -6,6 +6,7 @@ mod pacing;
 mod restamp;
 mod rewind;
 mod room;
+mod seed;
 #[cfg(test)]
 mod tests;
 
@@ -72,6 +73,7 @@ impl Writer {
             self.rewind()?;
             self.keep_state(&requests);
             requests.seed.map_or(Ok(()), |rules| self.reseed(rules))?;
+            requests.corrected_seed.map_or(Ok(()), |rules| self.correct_seed(rules))?;
             self.commit_all(requests.batches);
             requests.inquiries.into_iter().for_each(|inquiry| self.answer(inquiry));
             if requests.stop {

@@ -3,8 +3,7 @@
 use std::sync::Arc;
 
 use anyhow::Context;
-use safezone_protocol::{Term, Tick};
-use safezone_rules::RuleSet;
+use safezone_protocol::Tick;
 
 use super::Writer;
 use super::room::LOG_DIR;
@@ -14,7 +13,7 @@ use crate::log::{Log, Place};
 use crate::recovery::{self, Recovered};
 use crate::sequencer::Horizon;
 use crate::state::State;
-use crate::{files, known_rules, lock};
+use crate::{files, lock};
 
 const SET_ASIDE_DIR: &str = "log.set-aside";
 
@@ -87,18 +86,6 @@ impl Writer {
             };
             state.renew_log();
         })?;
-        self.recover_again()
-    }
-
-    /// Goes on as if it had been started with these rules, unless a coordinator has admitted the site meanwhile.
-    pub(super) fn reseed(&mut self, rules: Arc<RuleSet>) -> anyhow::Result<()> {
-        let is_admitted = self.shared.metrics.links.get() > 0 || self.state.get().term > Term::default();
-        // A disk that fails now would fail the recovery too. The rules are offered again.
-        if is_admitted || self.repair().and_then(|()| self.save_position()).is_err() {
-            return Ok(());
-        }
-        self.log_failure("note the rules for audits", known_rules::note(&self.data, &rules));
-        self.rules = rules;
         self.recover_again()
     }
 

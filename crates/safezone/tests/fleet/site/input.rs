@@ -238,3 +238,19 @@ async fn a_site_that_waits_to_be_added_reads_records_by_the_running_rules_and_no
     site.kill().unwrap();
     site.wait().unwrap();
 }
+
+#[tokio::test]
+async fn a_new_site_that_reached_no_coordinator_reports_no_field_that_its_file_has_misread() {
+    let mut cluster = Cluster::lay_out(Spec::new(BINARY, CONFIG, 1)).unwrap();
+    let old = cluster.dir().join("old.toml");
+    std::fs::write(&old, CONFIG.replace("'number'", "'number', path = 'old'")).unwrap();
+    *cluster[SITE].entry.argv.iter_mut().skip_while(|it| *it != "--config").nth(1).unwrap() =
+        old.display().to_string();
+    cluster.restart(SITE).await.unwrap();
+    answer(post(&cluster, "/v1/records").body(r#"{"old": 900, "x": 1}"#)).await;
+    cluster.restart(COORDINATOR).await.unwrap();
+    let is_judged = |it: &Value| it["status"] == "FIRING" || it["reason_code"] == "lacks_field";
+    let judged = async || cluster.get(COORDINATOR, "/v1/rules/r").await.filter(is_judged);
+    assert_eq!(wait_until("the site has reported", PATIENCE, judged).await.unwrap()["status"], "UNCERTAIN");
+    assert_eq!(cluster.get(COORDINATOR, "/v1/incidents").await.unwrap()["incidents"], json!([]));
+}

@@ -44,3 +44,19 @@ fn saved_rules_that_are_cut_short_give_way_to_those_of_the_log() {
     site.idle(3);
     assert_eq!(site.window(), (vec![1, 1], None));
 }
+
+#[test]
+fn a_field_that_an_old_seed_has_misread_is_lacking_and_the_others_count() {
+    let count = "[[rule]]\nname = 'all'\nvalue = 'count()'\nabove = 1\n";
+    let mut site = Site::new(&(first_rules() + count));
+    site.take(r#"{"first": 900, "x": 20}"#);
+    site.pass(100);
+    let fleets = safezone_rules::RuleSet::parse(&format!("{MEAN_OF_X}{count}")).unwrap();
+    site.writer.correct_seed(fleets.into()).unwrap();
+    site.take_x(20);
+    for _ in 0..2 {
+        assert_eq!(site.window(), (vec![1, 20, 2], Some(safezone_protocol::Caveat::LacksField("x".into()))));
+        assert_eq!(site.try_seal().unwrap().gaps.len(), 1);
+        site.restart();
+    }
+}

@@ -1,0 +1,31 @@
+//! The fields that a new site read from other paths than the fleet does, because its `--config` was out of date.
+
+use std::io;
+use std::path::Path;
+
+use serde::{Deserialize, Serialize};
+
+use super::frame;
+
+const FILE: &str = "misread";
+
+/// For each set of rules that did so: its digest, the last position that it may have read, and the names of those fields.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Misread(Vec<(u64, u64, Vec<String>)>);
+
+impl Misread {
+    pub fn load(data: &Path) -> Self {
+        frame::read_file(&data.join(FILE)).unwrap_or_default()
+    }
+
+    pub fn save_more(data: &Path, digest: u64, position: u64, fields: Vec<String>) -> io::Result<()> {
+        let mut all = Self::load(data);
+        all.0.push((digest, position, fields));
+        frame::write_file(&data.join(FILE), &all)
+    }
+
+    /// Those of the segment that begins at this position, and was read by the rules with this digest.
+    pub fn fields(&self, digest: u64, position: u64) -> Vec<String> {
+        self.0.iter().filter(|it| it.0 == digest && position <= it.1).flat_map(|it| it.2.clone()).collect()
+    }
+}

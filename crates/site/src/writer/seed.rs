@@ -1,0 +1,66 @@
+//! Going over from `--config` to the fleet's rules.
+//!
+//! An edit of a field's `path` keeps its sums, since the old path was right at the time. That of an old `--config` was not.
+
+use std::io;
+use std::path::Path;
+use std::sync::Arc;
+
+use safezone_protocol::Term;
+use safezone_rules::RuleSet;
+
+use super::Writer;
+use super::room::LOG_DIR;
+use crate::known_rules;
+use crate::log::format::Contents;
+use crate::log::{Misread, Segment};
+
+impl Writer {
+    /// Goes on as if it had been started with these rules, unless a coordinator has admitted the site meanwhile.
+    pub(super) fn reseed(&mut self, rules: Arc<RuleSet>) -> anyhow::Result<()> {
+        let is_admitted = self.shared.metrics.links.get() > 0 || self.state.get().term > Term::default();
+        // A disk that fails now would fail the recovery too. The rules are offered again.
+        if is_admitted || self.repair().and_then(|()| self.save_position()).is_err() {
+            return Ok(());
+        }
+        self.replace_seed(rules)
+    }
+
+    /// The same with the rules of its first leader.
+    pub(super) fn correct_seed(&mut self, rules: Arc<RuleSet>) -> anyhow::Result<()> {
+        self.repair().and_then(|()| self.save_position())?;
+        self.replace_seed(rules)?;
+        self.rules_are_saved = false;
+        self.save_rules();
+        Ok(())
+    }
+
+    /// Reads the log again for the fleet's rules, without the fields that were read otherwise than by those.
+    pub fn replace_seed(&mut self, rules: Arc<RuleSet>) -> anyhow::Result<()> {
+        for seed in logged_rule_sets(&self.data)? {
+            let fields = seed.fields_read_otherwise_by(&rules);
+            if !fields.is_empty() {
+                tracing::warn!(
+                    ?fields,
+                    "the fleet reads these fields from other paths, so the records so far lack them"
+                );
+                self.discard_checkpoint()?;
+                Misread::save_more(&self.data, seed.digest(), self.durable_position(), fields)?;
+            }
+        }
+        self.log_failure("note the rules for audits", known_rules::note(&self.data, &rules));
+        self.rules = rules;
+        self.recover_again()
+    }
+}
+
+fn logged_rule_sets(data: &Path) -> io::Result<Vec<RuleSet>> {
+    let (mut buffer, mut sets) = (Vec::new(), Vec::<RuleSet>::new());
+    for segment in Segment::list(&data.join(LOG_DIR))? {
+        segment.read(&mut buffer)?;
+        let header =
+            Contents::parse(&buffer).header.filter(|it| sets.iter().all(|set| set.source() != it.source));
+        sets.extend(header.and_then(|header| RuleSet::parse(header.source).ok()));
+    }
+    Ok(sets)
+}
