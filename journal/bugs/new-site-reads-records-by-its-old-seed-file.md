@@ -12,7 +12,7 @@ Found by the outside review of ff81bee6, as `new_site_reads_records_by_its_old_s
 
 **The test.** `a_site_that_waits_to_be_added_reads_records_by_the_running_rules_and_not_by_its_file`.
 
-**The cost.** A site's certificate reads the rules even before the site is added, or after it is retired, until it is revoked.
+**The cost.** A site's certificate reads the rules even before the site is added. A retired site's at first did too, and no longer does: see `a_retired_site_is_not_told_the_rules`.
 
 **If no coordinator answers,** the site must still take records, and reads them by `--config`. Doubting those would not do, since a rule pages on the sums that it has. So when the fleet's rules come, the site saves which fields it has read from other paths, and reads its log again without them before it reports anything.
 Their rules say `lacks_field` for a window, and the others lose nothing but a checkpoint. `a_field_that_an_old_seed_has_misread_is_lacking_and_the_others_count` and `a_new_site_that_reached_no_coordinator_reports_no_field_that_its_file_has_misread` show it.

@@ -97,13 +97,21 @@ impl Acceptor {
                 Role::Site if !*self.has_read_store.borrow() => {
                     tokio::spawn(incoming.refuse("this coordinator cannot read the store yet"));
                 }
-                Role::Site if incoming.hello.asks_with_rules.is_some() => {
-                    let rules = self.store.stored().rules.set.clone();
-                    tokio::spawn(async move { incoming.tell_rules(rules.digest(), rules.source()).await });
-                }
+                Role::Site if incoming.hello.asks_with_rules.is_some() => self.tell_rules(incoming),
                 Role::Site => self.greet_site(incoming),
                 Role::Peer => self.greet_peer(incoming),
             }
+        }
+    }
+
+    /// A site that waits to be added needs them. One that has been retired is told nothing more.
+    fn tell_rules(&mut self, incoming: Incoming) {
+        let (stored, name) = (self.store.stored(), &incoming.hello.name);
+        if self.site_id(name).is_none() && stored.fleet.sites.iter().any(|site| site.name == *name) {
+            tokio::spawn(incoming.refuse("this site has been retired"));
+        } else {
+            let rules = stored.rules.set;
+            tokio::spawn(async move { incoming.tell_rules(rules.digest(), rules.source()).await });
         }
     }
 

@@ -3,6 +3,8 @@
 use std::io::Write;
 use std::net::TcpStream;
 
+use safezone_net::Security;
+use safezone_net::link::{Dialer, Hello, Traffic};
 use serde_json::{Value, json};
 
 use super::*;
@@ -253,4 +255,17 @@ async fn a_new_site_that_reached_no_coordinator_reports_no_field_that_its_file_h
     let judged = async || cluster.get(COORDINATOR, "/v1/rules/r").await.filter(is_judged);
     assert_eq!(wait_until("the site has reported", PATIENCE, judged).await.unwrap()["status"], "UNCERTAIN");
     assert_eq!(cluster.get(COORDINATOR, "/v1/incidents").await.unwrap()["incidents"], json!([]));
+}
+
+#[tokio::test]
+async fn a_retired_site_is_not_told_the_rules() {
+    let cluster = Cluster::start(Spec::new(BINARY, CONFIG, 2)).await.unwrap();
+    let change = serde_json::from_value(json!({"retire": ["site-1"]})).unwrap();
+    crate::harness::client(&[cluster.url(COORDINATOR).to_owned()]).change_fleet(&change).await.unwrap();
+    let link = cluster[SITE].entry.argv.iter().skip_while(|it| *it != "--coordinator").nth(1).unwrap();
+    let (security, traffic) = (Security::default(), Traffic::register(&mut Default::default()));
+    for (name, is_told) in [("new", true), ("site-1", false)] {
+        let dialer = Dialer::new(&security, link, Hello::site(name, ""), &traffic);
+        assert_eq!(dialer.ask_for_rules(0).await.is_ok(), is_told, "{name}");
+    }
 }
