@@ -17,4 +17,6 @@ Found by the outside review of ff81bee6, as `new_site_reads_records_by_its_old_s
 **If no coordinator answers,** the site must still take records, and reads them by `--config`. Doubting those would not do, since a rule pages on the sums that it has. So when the fleet's rules come, the site saves which fields it has read from other paths, and reads its log again without them before it reports anything.
 Their rules say `lacks_field` for a window, and the others lose nothing but a checkpoint. `a_field_that_an_old_seed_has_misread_is_lacking_and_the_others_count` and `a_new_site_that_reached_no_coordinator_reports_no_field_that_its_file_has_misread` show it.
 
-**What is left.** A retired site reads by its last rules until it is added again, and those records count like ones from before an edit of the `path`. So do those of a site that is cut off during such an edit. Neither is told when the edit was made, so neither can say which of its records came after it.
+A retired site that is added again does the same, if the process that returns had been turned away. `a_retired_site_that_returns_reports_no_field_whose_path_was_edited_meanwhile` shows it.
+
+**What is left.** A retired site that restarts just as it is added, and a member that is cut off during an edit of a `path`, count their records like ones from before that edit. Neither is told when the edit was made, so neither can say which records came after it.

@@ -146,7 +146,11 @@ pub fn run(args: &SiteArgs) -> anyhow::Result<()> {
     thread::scope(|scope| {
         let writer = spawn(scope, "writer", &shutdown, || writer.run())?;
         spawn(scope, "uplink", &shutdown, || {
-            uplink_runtime.block_on(shutdown.run_until_cancelled(uplink::run(Arc::clone(&shared), dialers)));
+            uplink_runtime.block_on(shutdown.run_until_cancelled(uplink::run(
+                Arc::clone(&shared),
+                &membership,
+                dialers,
+            )));
         })?;
         runtime.block_on(server.serve(router, shutdown.clone()));
         shared.inbox.ask(|requests| requests.stop = true);

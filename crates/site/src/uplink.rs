@@ -5,9 +5,9 @@ use std::sync::Arc;
 use std::thread;
 use std::time::Duration;
 
-use safezone_net::link::Dialer;
+use safezone_net::link::{Dialer, Membership};
 use safezone_protocol::message::lookup::Question;
-use safezone_protocol::message::{FromSite, ToSite};
+use safezone_protocol::message::{FromSite, Order, ToSite};
 use safezone_protocol::site::{Output, Site};
 use safezone_protocol::{Caveat, CoordinatorId, Edition, Now, SealedTick, Workers};
 use safezone_rules::RuleSet;
@@ -43,8 +43,10 @@ enum Event {
 /// Whether the rules that the site began with are the fleet's.
 #[derive(Clone, Copy, PartialEq)]
 enum Seed {
-    /// No leader has ever told it any.
+    /// The next leader's rules will tell.
     Unchecked,
+    /// It has been turned away as no member, so it was told of no edit.
+    Outside,
     Checked,
     /// They read a field from another path. Nothing is reported until the writer has taken that out of the sums.
     Wrong,
@@ -65,7 +67,7 @@ struct Uplink {
 }
 
 /// Runs until it is dropped. `dialers` makes one for each coordinator, in their order, for an incarnation.
-pub async fn run(shared: Arc<Shared>, dialers: impl Fn(u64) -> Vec<Dialer>) {
+pub async fn run(shared: Arc<Shared>, membership: &Membership, dialers: impl Fn(u64) -> Vec<Dialer>) {
     loop {
         let boot = lock(&shared.core).boot.take().expect("a new sequencer comes with its boot");
         let (events, mut inbox) = mpsc::channel(QUEUE_MESSAGES);
@@ -85,6 +87,12 @@ pub async fn run(shared: Arc<Shared>, dialers: impl Fn(u64) -> Vec<Dialer>) {
         };
         let mut event = None;
         while let Some(pause) = uplink.turn(event) {
+            if uplink.seed == Seed::Checked
+                && shared.metrics.links.get() == 0
+                && membership.refusal().is_some()
+            {
+                uplink.seed = Seed::Outside;
+            }
             event = tokio::select! {
                 event = inbox.recv() => event,
                 () = shared.sealable.notified() => None,
@@ -182,9 +190,10 @@ impl Uplink {
                         });
                     }
                 }
-                if matches!(&message, ToSite::Order(order) if order.claimed && order.rules_digest == self.rules.digest())
+                if let ToSite::Order(order) = &message
+                    && order.claimed
                 {
-                    self.check_seed(&Arc::clone(&self.rules));
+                    self.note_order(order);
                 }
                 self.site.handle_message(now, from, message);
             }
@@ -200,6 +209,17 @@ impl Uplink {
         self.shared.metrics.links.set(gauge_value(self.outboxes.iter().flatten().count()));
         self.shared.metrics.plan_version.set(gauge_value(self.site.plan_version()));
         self.flush();
+    }
+
+    fn note_order(&mut self, order: &Order) {
+        // A store that has gone backward turns sites away too, and their rules are then the newer ones.
+        if self.seed == Seed::Outside {
+            let is_newer = self.edition.borrow().is_none_or(|own| own.since < order.edition.since);
+            self.seed = if is_newer { Seed::Unchecked } else { Seed::Checked };
+        }
+        if self.seed == Seed::Unchecked && order.rules_digest == self.rules.digest() {
+            self.seed = Seed::Checked;
+        }
     }
 
     fn check_seed(&mut self, rules: &Arc<RuleSet>) {

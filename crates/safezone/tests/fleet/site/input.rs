@@ -251,6 +251,10 @@ async fn a_new_site_that_reached_no_coordinator_reports_no_field_that_its_file_h
     cluster.restart(SITE).await.unwrap();
     answer(post(&cluster, "/v1/records").body(r#"{"old": 900, "x": 1}"#)).await;
     cluster.restart(COORDINATOR).await.unwrap();
+    expect_a_lacking_field_and_no_incident(&cluster).await;
+}
+
+async fn expect_a_lacking_field_and_no_incident(cluster: &Cluster) {
     let is_judged = |it: &Value| it["status"] == "FIRING" || it["reason_code"] == "lacks_field";
     let judged = async || cluster.get(COORDINATOR, "/v1/rules/r").await.filter(is_judged);
     assert_eq!(wait_until("the site has reported", PATIENCE, judged).await.unwrap()["status"], "UNCERTAIN");
@@ -268,4 +272,31 @@ async fn a_retired_site_is_not_told_the_rules() {
         let dialer = Dialer::new(&security, link, Hello::site(name, ""), &traffic);
         assert_eq!(dialer.ask_for_rules(0).await.is_ok(), is_told, "{name}");
     }
+}
+
+#[tokio::test]
+async fn a_retired_site_that_returns_reports_no_field_whose_path_was_edited_meanwhile() {
+    let cluster = Cluster::start(Spec::new(BINARY, CONFIG, 2)).await.unwrap();
+    let client = crate::harness::client(&[cluster.url(COORDINATOR).to_owned()]);
+    let change = async |what: &str| {
+        client.change_fleet(&serde_json::from_value(json!({what: ["site-0"]})).unwrap()).await.unwrap()
+    };
+    answer(post(&cluster, "/v1/records").body(r#"{"x": 1}"#)).await;
+    status(&cluster, "SAFE").await;
+    change("retire").await;
+    let readiness = || cluster.http().get(format!("{}/readyz", cluster.url(SITE))).send();
+    let is_refused = async || readiness().await.ok().filter(|it| !it.status().is_success());
+    wait_until("the site is turned away", PATIENCE, is_refused).await.unwrap();
+    let edit = cluster.http().put(format!("{}/v1/config", cluster.url(COORDINATOR)));
+    edit.body(CONFIG.replace("'number'", "'number', path = 'y'"))
+        .send()
+        .await
+        .unwrap()
+        .error_for_status()
+        .unwrap();
+    answer(post(&cluster, "/v1/records").body(r#"{"x": 900, "y": 1}"#)).await;
+    let is_sealed = async || sealed(&cluster).await.filter(|(_, sums)| *sums == [2, 901]);
+    wait_until("the record is sealed", PATIENCE, is_sealed).await.unwrap();
+    change("add").await;
+    expect_a_lacking_field_and_no_incident(&cluster).await;
 }
