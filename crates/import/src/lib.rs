@@ -150,7 +150,7 @@ impl Importer<'_> {
         // Labels route a page, so an alert goes with them or not at all. It is of use without an annotation.
         for (name, template) in &annotations {
             rule.annotations.insert(name.clone(), template.clone());
-            let is_true = has_its_value || !shows_value(template);
+            let is_true = has_its_value && !rule.threshold.is_share || !shows_value(template);
             let checked =
                 is_true.then(|| check_alone(&rule)).context("the rule's value is not Prometheus's `$value`");
             if let Err(why) = checked.flatten() {

@@ -71,6 +71,11 @@ fn map_quotients(
                 Formula::binary(left, *operator, right)
             }
         }
+        // The logarithm of 0 is infinitely low in PromQL.
+        Formula::Call("log", operands) => {
+            let operand = map_quotients(&operands[0], change);
+            Formula::Call("log", vec![Formula::binary(operand, '+', Formula::Number(f64::MIN_POSITIVE))])
+        }
         Formula::Call(name, operands) => {
             Formula::Call(name, operands.iter().map(|operand| map_quotients(operand, change)).collect())
         }

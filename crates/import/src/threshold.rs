@@ -21,6 +21,8 @@ pub struct Threshold {
     pub value: Formula,
     pub side: Side,
     pub limit: f64,
+    /// Whether the value is a share of the observations, in place of their quantile.
+    pub is_share: bool,
     is_strictly_below: bool,
     pub min_records: Option<u64>,
     /// Those of any total.
@@ -57,8 +59,13 @@ impl Threshold {
         };
         let has_offset = totals.iter().any(|total| !total.offset.is_zero());
         let guarded = guard(condition, &shared).filter(|_| !has_offset);
-        let has_quantile = totals.iter().any(|total| total.field == Some(Number::Observed));
         // A group with too few records or no value is SAFE, but a rule without groups would be UNCERTAIN.
+        if !is_grouped
+            && guarded.is_some()
+            && let Some(of_shares) = as_shares(condition)
+        {
+            return Ok(Self { is_share: true, ..Self::of(&of_shares, false, false)? });
+        }
         let is_guarded = matches!(condition, Condition::Both(..));
         // A group that fires goes on while it has no value, unless that is for want of records.
         let may_vanish = |divisor: &Formula| match is_grouped {
@@ -67,9 +74,7 @@ impl Threshold {
         };
         let exact = |condition| defined(&required(condition), &may_vanish);
         let (Limited { mut value, side, limit }, min_records) = match guarded {
-            Some((rest, records)) if is_grouped || has_quantile => {
-                (join(&exact(rest), keeps_value), Some(records))
-            }
+            Some((rest, records)) if is_grouped => (join(&exact(rest), keeps_value), Some(records)),
             _ => (join(&exact(condition), keeps_value || guarded.is_some()), None),
         };
         ensure!(limit.is_finite(), "its limit is not a number");
@@ -96,12 +101,43 @@ impl Threshold {
         let compared = guarded.map_or(condition, |(rest, _)| rest);
         let is_strictly_below =
             matches!(compared, Condition::Crosses { side: Side::Below, is_strict: true, .. });
-        Ok(Self { value, side, limit, is_strictly_below, min_records, metrics, tests, window })
+        Ok(Self {
+            value,
+            side,
+            limit,
+            is_share: false,
+            is_strictly_below,
+            min_records,
+            metrics,
+            tests,
+            window,
+        })
     }
 
     pub fn spell_value(&self, log_metric: &str) -> String {
         let Self { ref metrics, ref tests, window, limit, is_strictly_below, .. } = *self;
         self.value.spell(&Shared { metrics, tests, window, limit, is_strictly_below, log_metric })
+    }
+}
+
+/// The same condition with no quantile, if it has one. The 0.99 quantile is above a limit just when over 1% of the observations are.
+fn as_shares(condition: &Condition) -> Option<Condition> {
+    match *condition {
+        Condition::Crosses { value: Formula::Quantile(rank, ref total), side, limit, is_strict } => {
+            let all = Total { field: None, ..total.clone() };
+            let (mut beyond, operator) =
+                (all.clone(), if is_strict == (side == Side::Above) { ">" } else { ">=" });
+            beyond.tests.extend([Number::Observed, Number::Highest].map(|number| {
+                let field = number.field_for(limit);
+                Test { label: "le".into(), text: format!("{field} {operator} {}", as_read(limit)), field }
+            }));
+            let value = Formula::binary(Formula::Total(beyond), '/', Formula::Total(all));
+            Some(Condition::Crosses { value, side, limit: tidy(1.0 - rank), is_strict })
+        }
+        Condition::Both(ref a, ref b) => [(a, b), (b, a)]
+            .into_iter()
+            .find_map(|(one, other)| Some(Condition::Both(as_shares(one)?.into(), other.clone()))),
+        _ => None,
     }
 }
 

@@ -166,7 +166,6 @@ fn an_alert_that_shows_its_value_has_that_of_its_first_comparison() {
 }
 
 #[test]
-#[should_panic(expected = "it is UNCERTAIN under its least count")]
 fn a_quantile_is_safe_under_its_least_count() {
     let expr =
         "histogram_quantile(0.5, sum by (le) (rate(h_bucket[1m]))) > 1 and sum(rate(h_count[1m])) > 20";
