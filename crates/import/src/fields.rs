@@ -11,6 +11,8 @@ pub const NAME: &str = "__name__";
 pub const NO_LABEL: &str = "(none)";
 /// The field in which `scrape` lists the bounds of a histogram's series.
 pub const BOUNDS: &str = "__bounds__";
+/// The field by which `scrape` says that it gives records for series that stand still too.
+pub const NAMES_ALL: &str = "__names_all__";
 
 const DECIMALS: usize = 6;
 /// For a limit or a bound under [`SMALL`]. A field with so many holds numbers only up to nine million.

@@ -29,6 +29,9 @@ pub fn text<'a>(rules: impl Iterator<Item = &'a Rule> + Clone, fleet: &Fleet) ->
     let mut uses = BTreeMap::<&str, (usize, Reverse<usize>)>::new();
     let mut needed_by = BTreeMap::<Field, BTreeSet<String>>::new();
     for rule in rules.clone() {
+        for test in rule.threshold.value.lines().into_iter().flat_map(|total| &total.tests) {
+            needed_by.entry(test.field.clone()).or_default();
+        }
         for total in rule.threshold.value.totals() {
             for metric in &total.metrics {
                 let unused = (0, Reverse(uses.len()));

@@ -34,8 +34,10 @@ pub enum IfAbsent {
     Outage,
     /// 0, as its `or vector(0)` says.
     Zero,
-    /// As in PromQL. This is for what a value is measured against: a divisor, the past, or a comparison's second side.
+    /// None, as in PromQL. This is for what a value is measured against: the past, or a comparison's second side.
     NoValue,
+    /// The same for a divisor.
+    NoQuotient,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -96,11 +98,13 @@ impl Formula {
         }
     }
 
-    pub fn has_lines(&self) -> bool {
+    /// The totals whose lines it counts.
+    pub fn lines(&self) -> Vec<&Total> {
         match self {
-            Self::Binary(left, _, right) => left.has_lines() || right.has_lines(),
-            Self::Call(_, operands) => operands.iter().any(Self::has_lines),
-            _ => matches!(self, Self::Lines(_)),
+            Self::Lines(total) => vec![total],
+            Self::Binary(left, _, right) => [left.lines(), right.lines()].concat(),
+            Self::Call(_, operands) => operands.iter().flat_map(Self::lines).collect(),
+            _ => Vec::new(),
         }
     }
 
@@ -176,6 +180,20 @@ impl Formula {
 }
 
 impl Total {
+    /// A count of all the series of some totals, in the longest of their windows and with no offset.
+    pub fn around(totals: &[&Self]) -> Option<Self> {
+        let window = totals.iter().map(|total| total.window).max()?;
+        let metrics = BTreeSet::from_iter(totals.iter().flat_map(|total| total.metrics.clone()));
+        let mut tests = totals[0].tests.clone();
+        tests.retain(|test| totals.iter().all(|total| total.tests.contains(test)));
+        let (offset, if_absent) = (Duration::ZERO, IfAbsent::Zero);
+        Some(Self { metrics, tests, field: None, is_rate: false, window, offset, if_absent })
+    }
+
+    pub fn needs_series(&self) -> bool {
+        matches!(self.if_absent, IfAbsent::NoValue | IfAbsent::NoQuotient)
+    }
+
     /// Whether it is the count of a rule's records.
     pub fn counts_all(&self, shared: &Shared) -> bool {
         self.term(shared).is_none() && self.period(shared).is_empty()

@@ -3,7 +3,8 @@
 //! There a sum over no series has no value, and neither has anything that is made of it. A rule's sum is 0 then, as it is for
 //! series that stand still. Only their `lines` tell the two apart, so those are tested wherever the 0 could fire.
 
-use crate::formula::{Formula, IfAbsent, Total, apply};
+use crate::fields::{Field, NAME, NAMES_ALL, NO_LABEL};
+use crate::formula::{Formula, IfAbsent, Test, Total, apply};
 use crate::promql::{Condition, Side};
 
 /// Far beyond any sum.
@@ -21,18 +22,42 @@ pub fn required(condition: &Condition) -> Condition {
         Condition::Either(a, b) => return Condition::Either(required(a).into(), required(b).into()),
     };
     let mut needed = Vec::<&Total>::new();
-    for total in value.totals().into_iter().filter(|total| total.if_absent == IfAbsent::NoValue) {
+    for total in value.totals().into_iter().filter(|total| total.needs_series()) {
         let could_fire = range(value, total).iter().any(|end| condition.holds(&|_| Some(*end)));
         if could_fire && !needed.iter().any(|known| known.is_part_of(total)) {
             needed.push(total);
         }
     }
     needed.into_iter().fold(condition.clone(), |all, total| {
+        let lines = Formula::Lines(total.clone());
+        let lines = match untold(total, value) {
+            Some(others) => Formula::binary(lines, '+', Formula::Lines(others)),
+            None => lines,
+        };
         // A default zone leaves out what is not linear. So with `abs`, the comparison alone proves a key calm.
-        let value = Formula::Call("abs", vec![Formula::Lines(total.clone())]);
+        let value = Formula::Call("abs", vec![lines]);
         let is_present = Condition::Crosses { value, side: Side::Above, limit: 0.5, is_strict: true };
         Condition::Both(all.into(), is_present.into())
     })
+}
+
+/// The records of a value that leave open whether a total's series are there, so that they are taken to stand still.
+///
+/// A log has no record of successes while every request fails, and that must fire. Only a quotient by the past does not, or
+/// every new key would.
+fn untold(total: &Total, value: &Formula) -> Option<Total> {
+    let label = match total.if_absent {
+        _ if total.offset.is_zero() => NAMES_ALL,
+        IfAbsent::NoQuotient => return None,
+        _ => NAME,
+    };
+    let mut all = Total::around(&value.totals())?;
+    all.tests.insert(Test {
+        label: label.into(),
+        text: format!("{label} == '{NO_LABEL}'"),
+        field: Field::Label(label.into()),
+    });
+    Some(all)
 }
 
 /// Encloses the values that a formula has while `zero`, and so each part of it, is 0.

@@ -134,8 +134,7 @@ impl<'a> Translator<'a> {
         let present = sides(self)?;
         let condition = compared(present.clone())?;
         // Series that are absent have the same sums as series that stand still, and fire only if none is needed.
-        let needs_series =
-            present.iter().flat_map(Formula::totals).any(|it| it.if_absent == IfAbsent::NoValue);
+        let needs_series = present.iter().flat_map(Formula::totals).any(Total::needs_series);
         let fires_if_absent = !needs_series && condition.holds(&|_| None);
         ensure!(
             absent == present
@@ -173,7 +172,8 @@ impl<'a> Translator<'a> {
                 let operator = operator.with_context(|| format!("`{op}` cannot be used inside a value"))?;
                 let (left, mut right) = (self.formula(lhs, around)?, self.formula(rhs, around)?);
                 if operator == '/' {
-                    right.replace_if_absent(IfAbsent::Outage, IfAbsent::NoValue);
+                    right.replace_if_absent(IfAbsent::Outage, IfAbsent::NoQuotient);
+                    right.replace_if_absent(IfAbsent::NoValue, IfAbsent::NoQuotient);
                 }
                 self.check_matching(binary)?;
                 Formula::binary(left, operator, right)

@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 
 use crate::fields::{Number, as_read};
-use crate::formula::{Formula, IfAbsent, Shared, Test, Total, tidy};
+use crate::formula::{Formula, Shared, Test, Total, tidy};
 use crate::presence::required;
 use crate::promql::{Condition, Side};
 use crate::quotients::defined;
@@ -44,10 +44,8 @@ impl Threshold {
     pub fn of(condition: &Condition, is_grouped: bool, keeps_value: bool) -> anyhow::Result<Self> {
         let all = join(condition, false);
         let totals = all.value.totals();
-        let window = totals.iter().map(|total| total.window).max().context("it reads no counter")?;
-        let metrics = BTreeSet::from_iter(totals.iter().flat_map(|total| total.metrics.clone()));
-        let mut tests = totals[0].tests.clone();
-        tests.retain(|test| totals.iter().all(|total| total.tests.contains(test)));
+        let whole = Total::around(&totals).context("it reads no counter")?;
+        let Total { metrics, tests, window, .. } = whole.clone();
 
         let shared = Shared {
             metrics: &metrics,
@@ -85,18 +83,12 @@ impl Threshold {
             "a quantile cannot be combined with other values, except with the least count of the same series"
         );
         // Series that stand still have a key only in a rule that counts lines.
-        if is_grouped && !value.has_lines() && condition.holds(&|_| None) {
-            let all = Total {
-                metrics: metrics.clone(),
-                tests: tests.clone(),
-                field: None,
-                is_rate: false,
-                window,
-                offset: Duration::ZERO,
-                if_absent: IfAbsent::Zero,
-            };
-            value =
-                Formula::binary(value, '+', Formula::binary(Formula::Number(0.0), '*', Formula::Lines(all)));
+        if is_grouped && value.lines().is_empty() && condition.holds(&|_| None) {
+            value = Formula::binary(
+                value,
+                '+',
+                Formula::binary(Formula::Number(0.0), '*', Formula::Lines(whole)),
+            );
         }
         let compared = guarded.map_or(condition, |(rest, _)| rest);
         let is_strictly_below =

@@ -41,7 +41,7 @@ fn expect(expr: &str, records: &[(Value, u32)], expected: Value) {
 }
 
 fn of(metric: &str) -> Value {
-    json!({ "__name__": metric })
+    json!({ "__name__": metric, "__names_all__": true })
 }
 
 fn observed(le: f64, value: f64) -> Value {
@@ -122,6 +122,18 @@ fn a_series_that_stood_still_is_a_surge_against_its_past() {
 fn a_key_that_has_always_stood_still_fires() {
     let records = [(json!({ "__name__": "r", "queue": "mail" }), 0)];
     expect("sum by (queue) (rate(r[1m])) == 0", &records, json!({ "status": "FIRING" }));
+}
+
+#[test]
+fn a_log_in_which_every_request_fails_fires_although_it_has_no_successes() {
+    let [bad, good] = ["5..", "2.."].map(|status| format!("sum(rate(r{{status=~'{status}'}}[1m]))"));
+    for record in [json!({ "status": 500 }), json!({ "__name__": "r", "status": 500 })] {
+        for expr in [format!("{bad} / {good} > 0.05"), format!("{bad} > 0.05 * {good}")] {
+            expect(&expr, &[(record.clone(), 5)], json!({ "status": "FIRING" }));
+        }
+    }
+    let surge = format!("{bad} > 10 * {}", bad.replace(']', "] offset 1h"));
+    expect(&surge, &[(json!({ "status": 500 }), 5)], json!({ "status": "FIRING" }));
 }
 
 #[test]

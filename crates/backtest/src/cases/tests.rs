@@ -9,6 +9,7 @@ fields.x = { type = "number", required = "path != '/'" }
 rule = [
     { name = "damped", value = "mean(x)", above = 10, recover_at = 5, for = "20s", keep_firing_for = "30s" },
     { name = "silent", value = "count()", below = 1, by = ["customer"], forget_after = "1m" },
+    { name = "named", value = "lines()", above = 1, by = ["customer"] },
     { name = "failing", value = "ratio(x > 10, x == 0)", above = 1, by = ["customer"] },
     { name = "sticky", value = "mean(x)", above = 50, recover_at = 20, by = ["customer"] },
     { name = "each-site", value = "mean(x)", above = 10, by = ["site.name"] },
@@ -176,4 +177,12 @@ fn a_record_of_no_weight_makes_no_key_known() {
         let expect = format!("{{ at = '20s', rule = 'silent', status = '{status}' }}");
         assert_eq!(failures(&input, &expect).unwrap(), [""; 0]);
     }
+}
+
+#[test]
+fn lines_count_once_whatever_their_weights() {
+    let input =
+        "{ record = { customer = 'a', x = 1, w = 0 } }, { record = { customer = 'a', x = 1, w = 9 } }";
+    let expect = "{ rule = 'named', group.customer = 'a', status = 'FIRING', value = 2 }";
+    assert_eq!(failures(input, expect).unwrap(), [""; 0]);
 }

@@ -23,6 +23,7 @@ impl Compiler<'_> {
             Function::Count
             | Function::Sum
             | Function::Rate
+            | Function::Lines
             | Function::Sqrt
             | Function::Log
             | Function::Exp

@@ -43,6 +43,9 @@ pub struct Record<'a> {
     /// The bounds of its series' buckets, with spaces between them.
     #[serde(rename = "__bounds__", skip_serializing_if = "str::is_empty")]
     pub bounds: &'a str,
+    /// Whether series that stand still give records too, so that a series with none is absent.
+    #[serde(rename = "__names_all__", skip_serializing_if = "std::ops::Not::not")]
+    pub names_all: bool,
 }
 
 #[derive(Debug)]
@@ -113,6 +116,7 @@ impl Counters {
                             mean,
                             mean_rest,
                             bounds: &bounds,
+                            names_all,
                         })
                     });
                 }

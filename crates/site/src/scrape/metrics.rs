@@ -76,6 +76,8 @@ impl Metrics {
         let names_all =
             self.naming_interval.is_some_and(|it| self.named.is_none_or(|named| now >= named + it));
         self.named = if names_all { Some(now) } else { self.named };
+        let names_in_time = self.naming_interval.is_some();
+        let mut send = |since, record: Record| send(since, Record { names_all: names_in_time, ..record });
         let has_restarted = page
             .iter()
             .any(|(name, it)| self.known.get(name).is_some_and(|known| known.counters.has_reset(it)));

@@ -200,7 +200,7 @@ impl<'a> Scraper<'a> {
         let target = &self.args.target;
         let path =
             format!("{}{}", target.path(), target.query().map_or(String::new(), |it| format!("?{it}")));
-        self.exporter_args.renew_token(&mut self.exporter)?;
+        self.exporter_args.renew_token(&mut self.exporter);
         let request = self.exporter.get(&path).header("Accept", "text/plain;version=0.0.4");
         let response = request.timeout(SCRAPE_TIMEOUT).send().await?.error_for_status()?;
         let page = safezone_net::read_within(response, MAX_PAGE_BYTES).await?;

@@ -4,6 +4,7 @@ use std::fs;
 use std::net::IpAddr;
 
 use super::exposition::Labels;
+use crate::state::boot_id;
 
 /// An exporter's `instance`. Every host has the same loopback address, so there the host's name stands for it.
 pub fn instance(host: &str, port: u16, own_name: &str) -> String {
@@ -12,7 +13,7 @@ pub fn instance(host: &str, port: u16, own_name: &str) -> String {
 
 /// Stands for a port on this very loopback interface, whatever the host is called, until the machine boots again.
 pub fn loopback(host: &str, port: u16) -> Option<String> {
-    let boot = fs::read_to_string("/proc/sys/kernel/random/boot_id").ok().filter(|_| is_own(host))?;
+    let boot = boot_id().filter(|_| is_own(host))?;
     Some(format!("{boot} {} {port}", fs::read_link("/proc/self/ns/net").ok()?.display()))
 }
 

@@ -26,6 +26,7 @@ fn play(wanted: &str, pages: &[&str]) -> Vec<(bool, Vec<Value>)> {
 /// The increases of each page after the first, in the order of their text.
 fn scrape(wanted: &str, pages: &[&str]) -> Vec<Vec<Value>> {
     let increases = play(wanted, pages).into_iter().map(|(_, mut records)| {
+        records.iter_mut().for_each(|it| _ = it.as_object_mut().unwrap().remove("__names_all__"));
         records.retain_mut(|it| it.as_object_mut().unwrap().remove("age").is_some() && it["__weight__"] != 0);
         records
     });
@@ -267,8 +268,10 @@ async fn a_token_that_is_rotated_in_its_file_is_used_for_the_next_page() {
     let args = serve(axum::Router::new().fallback(check), &flags).await;
     let mut scraper = super::Scraper::new(&args).unwrap();
     scraper.fetch().await.unwrap_err();
-    std::fs::write(&file, "new\n").unwrap();
-    scraper.fetch().await.unwrap();
+    for text in ["new\n", ""] {
+        std::fs::write(&file, text).unwrap();
+        scraper.fetch().await.unwrap();
+    }
 }
 
 #[tokio::test]

@@ -1,13 +1,16 @@
-//! Telling the site that this `tail` runs, so that its silence is a gap and does not pass for a quiet log.
+//! Telling the site that this `tail` keeps up, so that its silence is a gap and does not pass for a quiet log.
 
 use std::convert::Infallible;
 use std::path::Path;
 use std::time::Duration;
 
 use safezone_net::Client;
+use tokio::sync::Notify;
 use tokio::time::sleep;
 
+use super::source::Identity;
 use crate::sources::{MAX_NAME_BYTES, Notice, State, host_name};
+use crate::state::boot_id;
 
 const INTERVAL: Duration = Duration::from_secs(1);
 /// What the site is told, so that it waits for 5 s. A slow sync of the log must not blind it.
@@ -16,29 +19,46 @@ const STATED_INTERVAL_MS: u32 = 2_500;
 pub struct Heartbeat<'a> {
     site: &'a Client,
     pub name: String,
-    state_id: u64,
+    /// Stands for this very `--state`, and for no copy. With it, it replaces itself under an earlier name.
+    state_id: Option<String>,
+    was_heard: bool,
 }
 
 impl<'a> Heartbeat<'a> {
-    pub fn new(site: &'a Client, log: &Path, state_id: u64) -> Self {
+    pub fn new(site: &'a Client, log: &Path, lock_file: &Path) -> Self {
         let log = std::path::absolute(log).unwrap_or_else(|_| log.into()).display().to_string();
+        let lock = lock_file.metadata().ok().and_then(|file| Identity::of(&file).fingerprint());
+        let state_id = boot_id().zip(lock).map(|(boot, lock)| format!("{boot}-{:x}", lock.0));
         let host = host_name();
         let excess = (host.len() + 1 + log.len()).saturating_sub(MAX_NAME_BYTES);
-        Self { site, name: format!("{host} {}", &log[log.ceil_char_boundary(excess)..]), state_id }
+        Self {
+            site,
+            name: format!("{host} {}", &log[log.ceil_char_boundary(excess)..]),
+            state_id,
+            was_heard: false,
+        }
     }
 
-    pub async fn keep_up(&self) -> Infallible {
-        // Until the site has heard it, it says which `--state` it has, and so replaces itself under an earlier name.
-        let mut reads = Some(format!("{:x}", self.state_id));
+    /// Says that it is up only if it has `caught_up` since it last said so. The site lacks input while it is stuck or behind.
+    pub async fn keep_up(&mut self, caught_up: &Notify) -> Infallible {
         loop {
-            let (is_heard, ()) = tokio::join!(self.say(State::Up, reads.clone()), sleep(INTERVAL));
-            reads.take_if(|_| is_heard);
+            caught_up.notified().await;
+            let (is_heard, ()) = tokio::join!(self.say(State::Up), sleep(INTERVAL));
+            self.was_heard |= is_heard;
+        }
+    }
+
+    /// A run that was never up leaves the site as it was.
+    pub async fn stop(&self) {
+        if self.was_heard {
+            self.say(State::Stopping).await;
         }
     }
 
     /// One attempt. A site that hears nothing takes this `tail` for down, which is the safe side.
-    pub async fn say(&self, state: State, reads: Option<String>) -> bool {
+    async fn say(&self, state: State) -> bool {
         let (source, every_ms) = (self.name.clone(), STATED_INTERVAL_MS);
+        let reads = self.state_id.clone().filter(|_| !self.was_heard);
         let notice = Notice { source, every_ms, state, age_ms: None, since_ms: None, reads };
         let query = serde_urlencoded::to_string(notice).expect("a notice has only plain values");
         let request = self.site.put(&format!("/v1/sources?{query}"));

@@ -32,7 +32,6 @@ pub(crate) use self::deliver::{Delivery, FAREWELL, deliver, report_gap, retire};
 pub(crate) use self::follower::Batch;
 use self::follower::Follower;
 use self::heartbeat::Heartbeat;
-use crate::sources::State;
 use crate::{Answer, files};
 
 const POLL: Duration = Duration::from_millis(100);
@@ -75,22 +74,22 @@ pub async fn run(args: &TailArgs) -> anyhow::Result<()> {
     let stop = safezone_net::daemon_shutdown_signal();
     let client = args.site.client()?;
     let cannot_keep = || format!("cannot keep --state {}", args.state.display());
-    let _lock = files::lock(&args.state.with_added_extension("lock")).with_context(cannot_keep)?;
+    let lock_file = args.state.with_added_extension("lock");
+    let _lock = files::lock(&lock_file).with_context(cannot_keep)?;
     let mut follower = Follower::open(&args.file, &args.log_format, &args.state, args.from_start)
         .with_context(cannot_keep)?;
     tracing::info!(file = %args.file.display(), site = client.url(), "following");
     follower.search_in(&args.old_dirs);
-    let (heartbeat, caught_up) = (Heartbeat::new(&client, &args.file, follower.id()), Notify::new());
-    // The site lacks input until the backlog is in. Both run in one task, so a read that hangs stops the heartbeat.
+    let (mut heartbeat, caught_up) = (Heartbeat::new(&client, &args.file, &lock_file), Notify::new());
     tokio::select! {
         done = follow(args, &client, &mut follower, &stop, &caught_up) => done?,
-        _ = async { caught_up.notified().await; heartbeat.keep_up().await } => {}
+        _ = heartbeat.keep_up(&caught_up) => {}
     }
     follower.save().with_context(cannot_keep)?;
     if args.retire_on_stop {
         return retire(&client, &heartbeat.name).await;
     }
-    heartbeat.say(State::Stopping, None).await;
+    heartbeat.stop().await;
     Ok(())
 }
 
@@ -152,6 +151,8 @@ async fn follow(
         if (batch.lines.len() as u64) < source::BATCH_BYTES / 2 {
             caught_up.notify_one();
             sleep(POLL).await;
+        } else if !follower.is_behind() {
+            caught_up.notify_one();
         }
     }
     Ok(())

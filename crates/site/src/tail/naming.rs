@@ -37,6 +37,12 @@ impl Naming {
         Some(Self { dir, before: name[..start].into(), after: name[end..].into(), shape })
     }
 
+    /// Whether its stamp follows the log's name or stem at once. `access_api.log.1` is a rotation of another log.
+    pub fn is_plainly_of(&self, log: &Path) -> bool {
+        let name = self.before.trim_end_matches(['.', '-', '_']);
+        [log.file_name(), log.file_stem()].contains(&Some(name.as_ref()))
+    }
+
     /// Its files. `access.2.log` is another log if it has rotations of its own, such as `access.2.1.log`.
     pub fn files(&self) -> Names {
         let mut names = names_in(self.dir.as_ref(), |name| self.stamp(name).is_some()).unwrap_or_default();

@@ -267,6 +267,28 @@ async fn a_rule_is_not_safe_while_a_tail_is_dead_and_one_with_its_state_takes_it
     tail.wait().unwrap();
 }
 
+#[tokio::test]
+async fn a_tail_whose_batch_is_stuck_is_down_until_it_has_caught_up() {
+    let cluster = disk::faulty().await;
+    let until = async |state: &str| {
+        let is_so = async || {
+            cluster
+                .get(SITE, "/v1/sources")
+                .await
+                .filter(|it| it.as_object().unwrap().values().any(|it| it == state))
+        };
+        wait_until(state, PATIENCE, is_so).await.unwrap();
+    };
+    let tail = start_tail(&cluster);
+    until("up").await;
+    disk::begin(&cluster, "stall");
+    fs::write(cluster.dir().join("access.log"), "{\"x\": 1}\n").unwrap();
+    until("down").await;
+    disk::end(&cluster, "stall");
+    until("up").await;
+    kill(tail);
+}
+
 async fn await_metric(cluster: &Cluster, line: &str) {
     let is_there = async || {
         let metrics = cluster.http().get(format!("{}/metrics", cluster.url(SITE))).send().await.ok()?;

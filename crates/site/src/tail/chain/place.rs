@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::io;
 use std::path::Path;
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use safezone_ingest::LogFormat;
 use serde::{Deserialize, Serialize};
@@ -17,6 +17,8 @@ use crate::tail::source::{Fingerprint, Source};
 
 const MAX_FINISHED: usize = 512;
 const MAX_ENDS: usize = 64;
+/// Files are dated by a coarse clock, which may be this far behind.
+const FILE_TIME_LAG: Duration = Duration::from_millis(50);
 
 /// How far the files have been sent.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -82,6 +84,8 @@ impl Place {
                 place.cursors.push(Cursor::at_end(&mut live)?);
                 place.recent.note(&live.last_lines()?.0, format);
             }
+        } else {
+            place.looked = place.looked.max(SystemTime::now() - FILE_TIME_LAG);
         }
         Ok(place)
     }

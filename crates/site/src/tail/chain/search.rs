@@ -39,7 +39,10 @@ impl Chain {
             });
         }
         // No content can show where such a log has gone, so a usual name in a usual place has to do.
-        let unseen = self.made_while_unknown().filter(|(path, _)| self.is_in_olddir(path));
+        let has_left =
+            self.links.last().is_none_or(|log| live.is_none_or(|it| it.identity != log.cursor.identity))
+                && listed.iter().all(|it| it.made < self.place.looked);
+        let unseen = self.made_while_unknown().filter(|(path, _)| self.is_in_olddir(path, has_left));
         found.extend(unseen.map(|(_, naming)| naming));
         found.dedup();
         found.retain(|naming| !self.place.namings.contains(naming));
@@ -58,16 +61,18 @@ impl Chain {
         self.logs()
             .filter(move |_| is_unknown)
             .flat_map(|log| naming::candidates(&log, &self.old_dirs))
+            .filter(|(_, naming)| self.logs().any(|log| naming.is_plainly_of(&log)))
             .filter(|(path, naming)| naming.number_of(path) < Some(rotations::LOWEST_PORT))
             .filter(move |(path, _)| fs::metadata(path).is_ok_and(|file| file.is_file() && is_new(file)))
     }
 
-    /// Whether a file has a usual name, in an `--olddir` or in a directory within the log's.
-    fn is_in_olddir(&self, path: &Path) -> bool {
+    /// Whether a file has a usual name, in an `--olddir`. A directory within the log's may hold backups, so it counts only
+    /// if the log `has_left` for no known place.
+    fn is_in_olddir(&self, path: &Path, has_left: bool) -> bool {
         let (dir, name) = (files::parent(path), path.file_name().unwrap_or_default().as_encoded_bytes());
         let is_given = self.old_dirs.iter().any(|given| given == dir);
         let is_within = |log: &Path| dir.file_name().is_some() && files::parent(dir) == files::parent(log);
-        self.logs().any(|log| naming::is_usual(name, &log) && (is_given || is_within(&log)))
+        self.logs().any(|log| naming::is_usual(name, &log) && (is_given || has_left && is_within(&log)))
     }
 
     fn names(&self) -> io::Result<Names> {

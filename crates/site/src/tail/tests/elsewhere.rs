@@ -156,6 +156,22 @@ fn a_number_before_an_extension_is_a_rotations_just_if_rotations_have_counted_up
 fn another_log_that_is_begun_beside_an_empty_one_is_no_loss() {
     let (mut bench, _) = Bench::having_sent("");
     bench.write("log.8080.txt", "other\n");
+    bench.write("log_api.1", "other\n");
     let mut follower = bench.start();
     assert_eq!((bench.drain(&mut follower), follower.lost_since()), (String::new(), None));
+}
+
+#[test]
+fn archives_and_backups_in_a_directory_are_not_sent_while_the_log_is_missing_or_empty() {
+    let mut bench = Bench::new();
+    bench.write("log", numbered(0..100));
+    bench.rotate_to("old/log.1");
+    let earlier = std::time::SystemTime::now() - std::time::Duration::from_secs(5);
+    fs::File::open(bench.path("old/log.1")).unwrap().set_modified(earlier).unwrap();
+    assert_eq!(bench.drain(&mut bench.start()), "");
+    bench.write("log", "");
+    assert_eq!(bench.drain(&mut bench.start()), "");
+    fs::create_dir(bench.path("backup")).unwrap();
+    bench.copy("old/log.1", "backup/log.1");
+    assert_eq!(bench.drain(&mut bench.start()), "");
 }
