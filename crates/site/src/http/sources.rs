@@ -20,7 +20,11 @@ use crate::sources::{self, MAX_NAME_BYTES, Notice};
     responses((status = 200, body = BTreeMap<String, sources::State>)),
 )]
 pub(super) async fn list(State(api): State<Arc<Api>>) -> Json<BTreeMap<String, sources::State>> {
-    Json(lock(&api.shared.intake).sources.states())
+    let tick = api.now().tick();
+    let sources = &mut lock(&api.shared.intake).sources;
+    // Silence is otherwise noticed only as ticks are sealed, which a stalled disk holds up.
+    sources.gaps(tick);
+    Json(sources.states())
 }
 
 /// Says how a source is, with no batch. It is for a shipper that loses no input while it is away, so its return leaves no gap.

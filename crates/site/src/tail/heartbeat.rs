@@ -65,3 +65,36 @@ impl<'a> Heartbeat<'a> {
         self.site.send(request.timeout(Duration::from_millis(every_ms.into()))).await.is_ok()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::net::TcpListener;
+
+    use safezone_net::ClientArgs;
+    use tempfile::NamedTempFile;
+
+    use super::*;
+
+    fn site() -> (TcpListener, Client) {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        listener.set_nonblocking(true).unwrap();
+        let client =
+            ClientArgs::plain(format!("http://{}", listener.local_addr().unwrap())).client().unwrap();
+        (listener, client)
+    }
+
+    #[tokio::test]
+    async fn only_the_same_state_stands_for_the_same_tail() {
+        let ((_listener, site), [own, clones]) = (site(), [(); 2].map(|()| NamedTempFile::new().unwrap()));
+        let id = |log: &str, lock: &NamedTempFile| Heartbeat::new(&site, log.as_ref(), lock.path()).state_id;
+        assert_eq!(id("a", &own), id("b", &own));
+        assert!(id("a", &own).is_none_or(|own| Some(own) != id("a", &clones)));
+    }
+
+    #[tokio::test]
+    async fn a_run_that_was_never_up_says_nothing_as_it_stops() {
+        let (listener, site) = site();
+        Heartbeat::new(&site, "log".as_ref(), "lock".as_ref()).stop().await;
+        assert_eq!(listener.accept().unwrap_err().kind(), std::io::ErrorKind::WouldBlock);
+    }
+}
