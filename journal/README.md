@@ -62,7 +62,7 @@ Older entries use the names that the code had then:
 | [a full table](full-table.md) | How a flood of made-up keys hides no busy one |
 | [a site's past](site-past.md) | What a site keeps through an edit, silent keys included, and groups on demand |
 | [fitting a fleet](fitting-a-fleet.md) | Scraping exporters, importing Prometheus's rules, and sites that add themselves |
-| [bad input](bad-input.md), [tail](tail.md) | Records that are flawed, late, refused or sent twice |
+| [bad input](bad-input.md), [tail](tail.md), [absent series](absent-series.md) | Records that are flawed, late, refused or sent twice |
 | [costs](site-costs.md), [estimates](estimates.md) | Processor, memory and disk, and how well `rules check` foresees a rule's cost |
 
 | Trusting the sites | |

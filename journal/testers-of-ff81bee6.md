@@ -73,8 +73,8 @@ None is traced, and none has a test. Most were seen at ff81bee6, and not tried a
 | A lost store | If `--config` has no rules, there is a 503 and no ticket. After `store copy`, pages are doubled. An old page at a webhook was still open 6 s after its incident had paged under a new id |
 | Other operations | A coordinator that was paused through a restore listed the lost edits. Adding two sites from another fleet repeated a page. After 7 damages of a store, the leader did not answer a request. A newer list of revocations after an older one in the same file is ignored |
 | Edits | New `decimals` on a `by` field, or renaming a site at fault, paged again. An edit of the lease restarted `keep_firing_for`. The outside review saw these |
-| `tail` | A writer without `O_APPEND`, under two `copytruncate`s while `tail` is down, lost a file with no warning. A HAProxy line that syslog cut short is rejected |
-| Other input | `scrape` was 2% and 5% short in two fault runs. JSON that is not OTLP gets 200 at `/v1/logs`. After a compact first record, an inner object of an indented one counts as a record |
+| `tail` | A HAProxy line that syslog cut short is rejected |
+| Other input | `scrape` was 2% and 5% short in two fault runs. A later run was exact through six kills of its site and six pauses, and short only when `scrape` itself was killed, as documented. JSON that is not OTLP gets 200 at `/v1/logs`. After a compact first record, an inner object of an indented one counts as a record |
 | Pages | One of a rule with an `offset` says "0 records" beside a rate of 10 |
 
 | Where | Only read in the code |
@@ -82,5 +82,5 @@ None is traced, and none has a test. Most were seen at ff81bee6, and not tried a
 | Clocks | A site may guess ahead and restart before any contact. A wipe on a slow clock dates its loss too early |
 | Receivers | Two webhooks of one origin share one `SafezonePagesUndelivered`. A page that Alertmanager's proxy refuses counts as heard. `SafezoneStandby` under a fleet's former name is not lifted. A lost disk under an older ticket only rewords that |
 | The store | A coordinator could shun a peer's new process by a stale view |
-| Input | `scrape` reads `--exporter-token-file` only once. The shared budget for decoding may fail `/readyz` under a load that ff81bee6 took. A shipper with digests that begins its numbers again gets 409 for ever. A killed container's unfinished piece may join the next one's first line |
+| Input | The shared budget for decoding may fail `/readyz` under a load that ff81bee6 took. A shipper with digests that begins its numbers again gets 409 for ever. A killed container's unfinished piece may join the next one's first line |
 | `scrape` | `--retire-on-stop` with a slow restart may page a `below` total. A page that only sometimes ends in a newline counts as cut short |

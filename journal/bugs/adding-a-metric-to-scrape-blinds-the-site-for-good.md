@@ -8,6 +8,10 @@
 
 **Fix.** A source with a new default name takes the place, and the gap, of one stopped source with the same host and exporter's address. The names stay as they were: without the metrics in them, a living scraper would hide a dead one of the same page.
 
-**Test.** `a_new_scraper_replaces_only_a_stopped_one_of_its_host_and_exporter`.
+That left a kill, a long stop and a renamed host. So a scraper's first batch also says what it reads, and a new name replaces a source that read any of the same, whatever its state.
+On loopback an exporter is known by its host's name, and by the boot and the network namespace.
 
-**Cost and limits.** The new scraper may read fewer metrics, or another page of that address, and the stopped one is still not waited for until it sends again. After a kill, a stop of over two minutes or a new host name, the old name must still be retired.
+**Tests.** `a_new_scraper_replaces_only_a_stopped_one_of_its_host_and_exporter` and `a_new_source_replaces_a_dead_one_that_read_some_of_the_same`.
+
+**Cost and limits.** The new scraper may read fewer metrics, and the old one is still not waited for until it sends again. A host that is both renamed and rebooted
+looks like a clone, which must not hide a dead server, so its old name must still be retired.

@@ -1,13 +1,16 @@
-# Importing one more alert can restart every wait
+# Importing one more alert could restart every wait
 
-**Open.** Found by a tester of the connectors. Its script is `import_of_another_alert_restarts_every_wait`.
+**Fixed.** Found by a tester of the connectors. Its script is `import_of_another_alert_restarts_every_wait`.
 
 **How it showed.** A page came a whole `for` late.
 
-**The cause.** The default of `__name__` is the commonest metric, and every rule reads that field.
+**The cause.** The default of `__name__` was the commonest metric, even a tie changed that, and every rule reads the field.
 
-**A fix to try.** Keep a rule's sums when a default changes in a way that none of its tests can see.
+**The fix.** The default is constant. Only the rules on the commonest metric say that they take records with no name, and a tie goes to the first. `--log-metric` settles the choice.
 
-**What was tried.** No code. The guide promises that default, so it cannot just go.
+**What is left.** Without that flag, a metric that becomes the commonest takes those records over. The rules on it and on the former one then change, and their waits restart.
+Dropping the default would mend that, but the guide promises it, and rules that are fed from logs would go blind.
 
-**The test** is `further_alerts_change_no_field_of_the_earlier_ones`, which is expected to fail.
+**The test** is `further_alerts_change_neither_the_fields_nor_the_earlier_rules`.
+
+**The cost.** The first import after the upgrade edits every rule, and [must cover all namespaces at once](new-import-is-refused-beside-an-old-one.md).

@@ -1,13 +1,15 @@
-# An imported `== 0` misses a counter that has always stood still
+# An imported `== 0` missed a counter that had always stood still
 
-**Open.** Found by the outside review of ff81bee6. Its script is `imported_alert_misses_a_counter_that_stands_still`.
+**Fixed.** Found by the outside review of ff81bee6. Its script is `imported_alert_misses_a_counter_that_stands_still`.
 
-**How it showed.** Prometheus fires for the key, and the rule is SAFE.
+**How it showed.** Prometheus fired for the key, and the rule was SAFE.
 
-**The cause.** `scrape` sends nothing for a series that has not risen, so no site learns of its key.
+**The cause.** `scrape` sent nothing for a series that had not risen, so no site learned of its key.
 
-**A fix to try.** Have a site take a record of weight 0 as a sign of its key, and have `scrape` send one now and then.
+**What failed.** Records of the weight 0 alone changed nothing, since a site took a row of zeros for no record.
 
-**What was tried.** `scrape` sent such a record every 10 s. The script still failed, since a site takes a row of zeros for no record, so that was taken out again.
+**The fix.** The imported rule [counts lines](../absent-series.md), and `scrape` then sends such records.
 
-**The test** is `a_series_that_stands_still_is_made_known`, which is expected to fail.
+**The test** is `a_key_that_has_always_stood_still_fires`, with `a_series_that_stands_still_is_made_known`.
+
+**The cost.** The alerts must be imported again. As in Prometheus, the key fires for as long as its series stands still on the page.

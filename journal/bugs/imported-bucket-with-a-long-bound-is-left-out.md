@@ -8,8 +8,8 @@
 
 **The fix.** Both are rounded by the same code. A bound or a quantile's limit under 0.001 gets a field with twelve decimals.
 
-**The cost.** `__mean__` still has six decimals, so a mean under a microsecond is 0.
+A mean under a microsecond was 0 in the same way. `scrape` now gives what the rounding takes off as `__mean_rest__`, and the rule adds that.
 
-**The test** is `a_bucket_counts_whatever_its_bound`.
+**The cost.** One more field. A mean is kept to twelve decimals.
 
-`a_mean_under_a_microsecond_counts` is expected to fail, and shows that a tiny mean is still 0.
+**The tests** are `a_bucket_counts_whatever_its_bound` and `a_mean_under_a_microsecond_counts`.

@@ -6,10 +6,10 @@
 
 **The cause.** `min_records` means SAFE only for a group.
 
-**The fix.** Without `by` the count stays in the value, and its quotients are defined at zero. A quantile cannot be combined, so **for a quantile without `by` this is still open**.
+**The fix.** Without `by` the count stays in the value, and its quotients are defined at zero. A quantile cannot be combined, so it becomes the share of the observations beyond its limit, which has the same verdict.
 
-**The cost.** Under the count, the value that is shown is negative and means nothing.
+**What was weighed.** A setting that makes a rule SAFE under `min_records` would keep the quantile's value. It needs a new case in the kernel and in the checker.
 
-**The test** is `a_rule_is_safe_under_its_least_count`.
+**The cost.** Under the count, the value that is shown is negative and means nothing. Such a quantile's annotations that show `$value` are left out, and listed.
 
-`a_quantile_is_safe_under_its_least_count` is expected to fail, and shows that a quantile is still UNCERTAIN.
+**The tests** are `a_rule_is_safe_under_its_least_count` and `a_quantile_is_safe_under_its_least_count`.

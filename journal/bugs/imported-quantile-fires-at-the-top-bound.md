@@ -10,8 +10,6 @@
 
 **What was tried.** By reasoning only: moving `__observed__` itself would have silenced hand-written rules whose limit is the highest bound.
 
-**The cost.** A strict `<` whose limit is that very bound can still differ.
+For a strict `<` it adds the field's least step, since a record at a bound counts as under it.
 
-**The test** is `a_quantile_ends_at_the_histograms_highest_bound_and_no_sooner`.
-
-`a_quantile_beyond_the_highest_bound_is_not_under_it` is expected to fail, and shows that a strict `<` still differs.
+**The tests** are `a_quantile_ends_at_the_histograms_highest_bound_and_no_sooner` and `a_quantile_beyond_the_highest_bound_is_not_under_it`.

@@ -1,13 +1,14 @@
-# An imported comparison with the past pages until there is a past
+# An imported comparison with the past paged until there was a past
 
-**Open.** Found by a tester of the connectors. Its script is `imported_surge_pages_everyone_for_a_whole_offset`.
+**Fixed.** Found by a tester of the connectors. Its script is `imported_surge_pages_everyone_for_a_whole_offset`.
 
-**How it showed.** `now > 2 * an hour ago` pages for every key in the first hour.
+**How it showed.** `now > 2 * an hour ago` paged for every key in the first hour.
 
-**The cause.** The time before the sites' first record passes for 0.
+**The cause.** A past with no series passed for 0.
 
-**A fix to try.** Treat the time before a source's first batch as a gap.
+**The fix.** The value [tests that the past has lines](../absent-series.md).
 
-**What was tried.** No code. A condition that the past is not 0 would miss a counter that had stood still, for which Prometheus fires.
+**The test** is `a_comparison_with_the_past_does_not_fire_before_there_is_one`.
 
-**The test** is `a_comparison_with_the_past_does_not_fire_before_there_is_one`, which is expected to fail.
+**What is left.** One offset after `scrape` first starts, the past window is only partly filled, and the alert fires for a part of one window. With `[5s]` that was 1.5 s.
+PromQL does the same on data that are as new. For records with no `__name__`, an empty past is still 0, since a log cannot tell it from a quiet one.

@@ -2,6 +2,15 @@
 
 **Fixed.** Found by a tester of the connectors' fixes, and caused by 4dac07eb. Its script is `scrape_drops_a_metrics_first_burst`.
 
-A counter that first appeared with 500, beside 100 other requests, counted nothing. The bound on a new metric was what the others had gained. It is now a thousand times that, and at least 1,000, with a warning beyond. The bound is a guess: a new metric and a hidden one differ only in size, so a larger burst is still dropped and a smaller past still counts.
+**How it showed.** A counter that first appeared with 500, beside 100 other requests, counted nothing.
 
-**The test** is `the_first_burst_of_a_metric_that_is_printed_late_counts`.
+**The cause.** Only its size told a new metric from one that had been hidden since `scrape` began.
+
+**The fix.** A metric that appears as the exporter's `NAME_up 0` ends was hidden, however small. One that appears after ten minutes of other metrics is new, however large.
+Only otherwise does its size decide, and if that leaves a count out, the site is told of a gap.
+
+**What is left.** In that last case the two give the very same pages, so no fix is possible. Prometheus never counts a first value.
+
+**The tests** are `the_first_burst_of_a_metric_that_is_printed_late_counts`, `a_huge_first_burst_counts_or_is_a_gap` and `an_exporters_word_that_it_has_failed_counts_for_more_than_a_metrics_size_or_pace`.
+
+**The cost.** The gap makes the site's rules UNCERTAIN for a lease.

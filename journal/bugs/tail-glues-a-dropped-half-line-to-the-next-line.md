@@ -1,6 +1,6 @@
 # `tail` joins half a line, whose end was dropped, to the next line
 
-**Open.** It is fixed for JSON only. Found by a tester of the fixes, with the script `tail_glues_a_dropped_half_line_to_the_next_line`.
+**Fixed.** Found by a tester of the fixes, with the script `tail_glues_a_dropped_half_line_to_the_next_line`.
 
 **How it shows.** The copy that `copytruncate` makes ends in half a line, whose end is written before the truncation. The emptied log's first whole line is then rejected: 199 of 200 count. It came with c2c4382e, and ff81bee6 counts 200.
 
@@ -10,4 +10,7 @@
 
 **Test.** `half_a_line_whose_end_copytruncate_dropped_costs_no_other_line`.
 
-**What is open.** Lines of text are still joined, since the end of one may pass for a whole line. No test shows that.
+**Fix for text.** The end of a line may pass for a whole one. So the two are kept apart only if the second is a record alone, and is none when joined.
+The test is `half_a_line_of_text_is_joined_to_its_own_end_and_spoils_no_other_line`.
+
+**Limit.** If both readings are records, the line counts once, and its first fields may have the half in front.

@@ -1,9 +1,14 @@
-# `tail` loses a log that was empty when it stopped
+# `tail` lost a log that was empty when it stopped
 
-**Open.** Found by a tester of the fixes, with the script `tail_loses_a_log_that_was_empty_when_it_stopped`.
+**Fixed.** Found by a tester of the fixes, with the script `tail_loses_a_log_that_was_empty_when_it_stopped`.
 
-**How it shows.** Under logrotate's `create`, `compress` and `olddir`, `tail` is stopped while the log is empty. 100 lines come, and the log is rotated. They are never sent, even with `--olddir`, and the rule is SAFE. [The fix for `olddir`](tail-loses-lines-that-logrotate-puts-elsewhere.md) left this case.
+**How it showed.** Under logrotate's `create`, `compress` and `olddir`, `tail` was stopped while the log was empty. 100 lines came, and the log was rotated. They were never sent, and the rule was SAFE.
 
-**Cause, by reading.** `tail/chain/search.rs` learns how rotations are named only from a file that holds its cursor, which an empty one cannot show. The usual names in an `--olddir` could count as rotations at once.
+**The cause.** It learned how rotations are named only from a file that held its cursor, or from a renamed one that had not yet been compressed.
 
-No fix has been tried yet, and no test shows it.
+**The fix.** It learns the name of a deleted file too. After a stop with an empty log, the usual names count in an `--olddir`, and in a directory within the log's if the log was renamed.
+If the file is found nowhere, the site is told of a loss.
+
+**The tests** are `a_log_that_was_empty_at_a_stop_is_found_in_its_olddir_or_is_a_loss` and `a_name_is_learned_from_a_rotation_that_is_compressed_at_once`.
+
+**The cost.** An empty log that is replaced during a stop makes the site's rules UNCERTAIN for a lease, even if it never had a line.

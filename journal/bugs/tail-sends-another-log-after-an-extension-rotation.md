@@ -8,6 +8,8 @@
 
 **Fix.** A learned naming also holds its stamp's shape: how many numbers it has, and how wide each is. Numbers below 80 are alike.
 
-**Test.** `another_log_is_not_sent_after_both_are_rotated_with_their_extension`.
+A name such as `access.7.log` is also another log if it has rotations of its own, or if rotations have not counted up to it. A number that they have counted up to may have any width.
 
-**Cost and limits.** Another log whose name has the very shape of a rotation, such as `access.2.log`, is still taken for one. If a counter in such a name passes 79 or 99, or gains a later digit, during several rotations that `tail` does not see, those of the other width are missed.
+**Tests.** `another_log_is_not_sent_after_both_are_rotated_with_their_extension` and `a_number_before_an_extension_is_a_rotations_just_if_rotations_have_counted_up_to_it`.
+
+**Limit.** A new log that has the very name of the next rotation is taken for it, as it is by logrotate.

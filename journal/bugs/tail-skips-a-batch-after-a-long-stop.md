@@ -14,6 +14,6 @@ Found by the outside review of ff81bee6, as `tail_skips_a_batch_after_a_long_sto
 
 **The cost.** One small file is written every few minutes. Lines without times that were in flight count when `tail` returns, as the rest of its backlog always did.
 
-**What was weighed.** A file that `tail` is done with is known only by its head. Noting its end too would inflate every archive at the first start, and would take a half-unpacked archive for new lines. So there only a later time tells two files apart.
-
-`a_file_without_times_is_read_although_a_finished_one_began_with_the_same_4_kib` is expected to fail, and shows that a file without times is still skipped.
+**Files that `tail` is done with.** It notes the end of each that is not compressed, and compares with those that are still on disk. The tests are
+`a_file_without_times_is_read_although_a_finished_one_began_with_the_same_4_kib` and `a_finished_file_without_times_is_not_sent_when_it_is_compressed_or_copied_during_a_stop`.
+Noting an archive's end would inflate every one at the first start. So of an archive that has since been deleted only the head is known, and only a later time tells another file from it.

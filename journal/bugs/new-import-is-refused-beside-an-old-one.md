@@ -1,0 +1,11 @@
+# A new import is refused beside an old one
+
+**Open.** Found by a tester of the connectors' fixes, and caused by abeabd31. Its script is `new_import_is_refused_beside_an_old_one`.
+
+**How it showed.** With ff81bee6's imports in two namespaces, neither could be replaced alone.
+
+**The cause.** Namespaces must declare a field alike, and the default of `__name__` has changed.
+
+**What was weighed.** A field of another name would be lacking in the sites' logs, so every imported rule would lose its window. The upgrade steps say to replace both in one edit.
+
+No test shows it.

@@ -1,0 +1,11 @@
+# Upgrading `scrape` pages for its old `instance`
+
+**Open.** Found by a tester of the operator's tools. Its script is `upgrading_scrape_pages_for_its_old_instance`.
+
+**How it showed.** Under `by = ["instance"]`, a rule for silence paged for `127.0.0.1:PORT`, and an open incident paged again.
+
+**The cause.** [A fix](scrape-gives-every-site-the-same-instance.md) renames that key.
+
+**What was weighed.** Keeping the old name for upgraded scrapers would keep their wrong SAFE. `--label instance=127.0.0.1:PORT` keeps it for those who want it, and is an upgrade step.
+
+No test shows it.
