@@ -9,7 +9,7 @@
 **Fix.** A record is late by default if its `time` is a Unix time or has a zone, and is older than the shortest window and than a minute. `?check_age=false` turns that off.
 
 **What was weighed.** The check that `tail` asks for takes an unreadable time for late, and reads one without a zone in the site's. As a default, that would blind every site whose records use `time` for something else.
-The shortest window sets the age [of a backlog](another-teams-short-window-drops-records.md) for all rules, since a record has one tick for them all: at any greater age, it would count in a window that it had left. [What that costs the longer windows](late-records-count-for-no-window.md) is open.
+[Each rule goes by its own shortest window](another-teams-short-window-drops-records.md).
 
 **Test.** `a_backlog_is_late_although_nobody_has_asked_for_that_if_its_times_are_beyond_doubt`.
 

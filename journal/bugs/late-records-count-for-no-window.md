@@ -1,11 +1,15 @@
-# A late record counts for no rule, even inside its window
+# A late record counted for no rule, even inside its window
 
-**Open.** Found by the outside review of ff81bee6, in the documents.
+**Fixed.** Found by the outside review of ff81bee6, in the documents. A written `max_age` still does this, as it is promised to.
 
-**How it shows.** With `max_age = "30s"`, an outage of ten minutes leaves nine and a half out of a window of an hour. A ticket says so, and the site's rules are not SAFE while most of its records are late.
+**How it showed.** Beside a rule of one minute, an outage of ten minutes left nine out of a window of an hour. With `max_age = "30s"` it left nine and a half.
 
-**Cause.** A record counts in the tick in which it arrives, for every rule alike.
+**Cause.** One age held for all rules.
 
-**What was weighed.** No code was changed. Counting it in that tick for the longer windows alone would keep it for too long: a total would later hold 69 minutes of traffic in an hour, and page.
-Counting it until its own time leaves the window gives a batch several ticks. A cut names one stretch of positions for each site, and audits, fills, checkpoints and the keyed queues all rest on that.
-It would also change the documented rule that a record older than `max_age` counts for nothing, by which a shipper reads `late` in its answer. No test shows it.
+**Fix.** By default [each rule has its own age](another-teams-short-window-drops-records.md), so the hour gets all ten minutes and the minute gets its own. The tests and the cost are given there.
+
+**What cannot change.** A record that is older than a written `max_age` is promised to be answered as `late` and to count for nothing. Shippers and checks of their records rely on that.
+It is also the only way to keep a backlog out of a long total: a record counts from its arrival, so after that outage the hour will for a while hold up to 70 minutes of traffic. The shipped rule file keeps its 30 s for that reason.
+
+**What was weighed.** Counting each old record at its own time would avoid that excess. But a request that timed out after 30 s, and is dated by its start, would then stay in a window of a minute for half as long as a good one.
+A fifth of failures would read as a ninth, and a page could be missed. That was worked out, and not built.

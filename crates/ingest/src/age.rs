@@ -68,6 +68,19 @@ impl Decoded {
         self.batch.retain(&vec![false; self.batch.records]);
     }
 
+    /// Fills in [`Batch::ages`] for the records that are older than `on_time_ms` by both clocks.
+    pub fn note_ages(&mut self, clocks_unix_ms: [i64; 2], on_time_ms: u64, tick_ms: u64) {
+        let (now_unix_ms, zone) = (clocks_unix_ms[0].min(clocks_unix_ms[1]), TimeZone::system());
+        for record in 0..self.times.times.len() {
+            let unix_ms = self.times.unix_ms(record, &zone, now_unix_ms);
+            let age_ms = unix_ms.and_then(|ms| u64::try_from(now_unix_ms.saturating_sub(ms)).ok());
+            if let Some(age_ms) = age_ms.filter(|&age_ms| age_ms > on_time_ms) {
+                self.batch.ages.resize(self.batch.records, 0);
+                self.batch.ages[record] = age_ms.div_ceil(tick_ms).try_into().unwrap_or(u32::MAX);
+            }
+        }
+    }
+
     /// Takes the records that are older than `max_age_ms` out of the batch, and counts them as late. A record whose time
     /// cannot be read may be of any age, and so is late too. One that has no time stays.
     ///

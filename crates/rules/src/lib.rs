@@ -211,7 +211,12 @@ impl RuleSet {
 
     /// The length of the shortest window that any sum is over; 0 if there are no rules.
     pub fn shortest_window_ticks(&self) -> u64 {
-        self.rules().iter().flat_map(|rule| &rule.windows).map(|window| window.ticks).min().unwrap_or(0)
+        self.rules().iter().map(Rule::max_age_ticks).min().unwrap_or(0)
+    }
+
+    /// Each distinct [`Rule::max_age_ticks`].
+    pub fn max_ages_ticks(&self) -> BTreeSet<u64> {
+        self.rules().iter().map(Rule::max_age_ticks).collect()
     }
 
     /// The declared fields, by name.

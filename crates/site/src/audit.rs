@@ -275,6 +275,9 @@ impl Witness {
             return Err(unverifiable(match caveat {
                 Caveat::LacksField(field) => format!("its log lacks the field `{field}` in that window"),
                 Caveat::LostInput => "its log is damaged in that window".into(),
+                Caveat::LateRecords => {
+                    "that window has an edit, and records that were too old for some rules".into()
+                }
                 _ => "its log no longer reaches back that far; see --audit-retention".into(),
             }));
         }

@@ -21,7 +21,8 @@ use crate::log::{Place, RECORD_TICKS};
 use crate::window::{Format2Window, SavedWindow, Window};
 
 pub const FILE: &str = "checkpoint";
-/// A mark and the format's version. Change the version with any type that [`Body`] holds.
+/// A mark and the format's version. Change the version with any type that [`Body`] holds, unless the
+/// change only appends a field that the file may lack.
 const MAGIC: &[u8] = b"\xf5SZC\x03";
 const FORMAT_2_MAGIC: &[u8] = b"\xf5SZC\x02";
 /// The file is synced as it grows, so that the log's next fsync never queues behind all of it.

@@ -47,7 +47,11 @@ impl Metrics {
                 "records_rejected",
                 "Malformed records, with an estimate for each body that was refused for good",
             ),
-            records_late: counter(registry, "records_late", "Records turned away as older than max_age"),
+            records_late: counter(
+                registry,
+                "records_late",
+                "Records that were too old for at least one rule",
+            ),
             fields_unreadable: counter(
                 registry,
                 "fields_unreadable",

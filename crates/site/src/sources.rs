@@ -77,9 +77,11 @@ impl Notice {
         self.age_ms.or(self.since_ms.map(|since_ms| now_unix_ms.saturating_sub(since_ms)))
     }
 
-    /// Whether input of that age would pass for a surge.
-    pub fn is_backlog(&self, age_ms: Option<u64>, shortest_window_ms: u64) -> bool {
-        age_ms > Some(self.patience_ms().max(shortest_window_ms / PARTS_OF_A_WINDOW))
+    /// The shortest window in which input of that age would not pass for a surge.
+    pub fn least_window_ms(&self, age_ms: Option<u64>) -> u64 {
+        age_ms
+            .filter(|&age_ms| age_ms > self.patience_ms())
+            .map_or(0, |it| it.saturating_mul(PARTS_OF_A_WINDOW))
     }
 }
 

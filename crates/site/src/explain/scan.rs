@@ -174,7 +174,11 @@ impl Visitor for Adder<'_> {
             .extend(rule.windows.iter().map(|it| it.ticks_at(ticks.end.0 - 1).contains(&tick.0)));
         if self.is_in_window.contains(&true) && table_bytes.load(Ordering::Relaxed) <= MAX_TABLE_BYTES {
             self.rows.clear();
-            split.add(batch, &self.is_in_window, &mut self.rows);
+            split.add(
+                &batch.with_ages(|age| age <= rule.max_age_ticks()),
+                &self.is_in_window,
+                &mut self.rows,
+            );
             self.table.add(&self.rows);
             let before = std::mem::replace(&mut self.bytes, self.table.bytes());
             if self.bytes > before {

@@ -21,52 +21,44 @@ pub struct Decoders {
     checking_age: Arc<Decoder>,
     /// By whether they check ages, and by their weight fields.
     weighted: Mutex<HashMap<(bool, String), Arc<Decoder>>>,
-    /// The rule file's `max_age`. Without one it is the shortest window, which an older record would have left
-    /// by now had it come on time, but at least a lease, to allow for clocks and for times in whole seconds.
+    /// The greatest age that the window of some rule allows.
     max_age_ms: u64,
 }
 
 impl Decoders {
     pub fn new(rules: Arc<RuleSet>, limits: Limits) -> Self {
-        let shortest_ms = rules.shortest_window_ticks() * TICK_MS;
         Self {
             limits,
             plain: Decoder::noticing_time(&rules, limits).into(),
             checking_age: Decoder::assuming_time(&rules, limits).into(),
             weighted: Mutex::default(),
-            max_age_ms: rules.freshness().map_or(shortest_ms.max(rules.lease_ms()), |it| it.max_age_ms),
+            max_age_ms: rules.max_ages_ticks().last().map_or(0, |ticks| ticks * TICK_MS),
             rules,
         }
     }
 
-    /// Takes a batch's late records out. Without a `max_age`, `is_backlog` is told how many of all its records are too old for
-    /// the shortest window. Unless it is one, only those that are too old for every window are late.
-    pub fn drop_late(
-        &self,
-        decoded: &mut Decoded,
-        clocks_unix_ms: [i64; 2],
-        check_age: Option<bool>,
-        is_backlog: impl FnOnce(usize, usize) -> bool,
-    ) {
-        let shortest_ms = match check_age {
-            _ if self.rules.freshness().is_some() => {
-                return decoded.drop_late(clocks_unix_ms, self.max_age_ms);
-            }
-            Some(false) => return,
-            Some(true) => self.max_age_ms,
-            None => self.max_age_ms.max(GATHERING_MS),
+    /// Takes a batch's late records out. Without a `max_age`, those are the ones that are too old for every rule, and each
+    /// rule judges the others by their ages. A lease is never too old, to allow for clocks and for times in whole seconds.
+    pub fn drop_late(&self, decoded: &mut Decoded, clocks_unix_ms: [i64; 2], check_age: Option<bool>) {
+        let on_time_ms = match (self.rules.freshness(), check_age) {
+            (Some(written), _) => return decoded.drop_late(clocks_unix_ms, written.max_age_ms),
+            (None, Some(false)) => return,
+            (None, Some(true)) => self.rules.lease_ms(),
+            (None, None) => self.rules.lease_ms().max(GATHERING_MS),
         };
-        let longest_ms = self.rules.longest_window_ticks() * TICK_MS;
-        let now_ms = clocks_unix_ms[0].min(clocks_unix_ms[1]);
-        let old = || {
-            decoded
-                .times_unix_ms(now_ms)
-                .flatten()
-                .filter(|ms| *ms < now_ms.saturating_sub_unsigned(shortest_ms))
-                .count()
-        };
-        let is_lenient = longest_ms > shortest_ms && !is_backlog(old(), decoded.batch.records);
-        decoded.drop_late(clocks_unix_ms, if is_lenient { longest_ms } else { shortest_ms });
+        decoded.note_ages(clocks_unix_ms, on_time_ms, TICK_MS);
+        decoded.drop_late(clocks_unix_ms, self.max_age_ms.max(on_time_ms));
+    }
+
+    /// Makes a whole batch too old for the rules with a window that is shorter than this.
+    pub fn require_window(&self, decoded: &mut Decoded, window_ms: u64) {
+        if window_ms > self.max_age_ms {
+            decoded.drop_all_as_late();
+        } else if window_ms > 0 {
+            let least = window_ms.div_ceil(TICK_MS).try_into().unwrap_or(u32::MAX);
+            decoded.batch.ages.resize(decoded.batch.records, 0);
+            decoded.batch.ages.iter_mut().for_each(|age| *age = least.max(*age));
+        }
     }
 
     pub fn get(&self, check_age: bool, weight_field: Option<&str>) -> Arc<Decoder> {
@@ -88,24 +80,19 @@ mod tests {
     use safezone_ingest::{Encoding, Format};
 
     use super::*;
-    use crate::http::backlog::Backlog;
 
     #[test]
-    fn a_short_window_turns_away_a_backlog_and_not_the_timeouts_that_a_longer_one_counts() {
+    fn a_record_or_a_sources_backlog_is_late_only_if_it_is_too_old_for_every_rule() {
         let rule = |name| format!("[[rule]]\nname = 'r{name}'\nvalue = 'count()[{name}]'\nabove = 1\n");
         let decoders =
             Decoders::new(RuleSet::parse(&(rule("15s") + &rule("1m"))).unwrap().into(), Limits::default());
-        let mut backlog = Backlog::default();
-        let lines = |age: u64, count| format!("{{\"time\": {}}}\n", 1_800_000_000 - age).repeat(count);
-        for (body, late) in
-            [(lines(0, 8) + &lines(30, 2), 0), (lines(30, 1), 0), (lines(90, 1), 1), (lines(30, 50), 50)]
-        {
+        let body = [10, 30, 61, 60].map(|age| format!("{{\"time\": {}}}\n", 1_800_000_000 - age)).concat();
+        for (window_ms, ages) in [(0, vec![0, 300, 600]), (40_000, vec![400, 400, 600]), (60_001, vec![])] {
             let mut decoded =
                 decoders.get(true, None).decode(Format::Ndjson, Encoding::Identity, body.as_bytes()).unwrap();
-            decoders.drop_late(&mut decoded, [1_800_000_000_000; 2], Some(true), |old, all| {
-                backlog.includes(0, old, all)
-            });
-            assert_eq!(decoded.flaws.late, late);
+            decoders.drop_late(&mut decoded, [1_800_000_000_000; 2], Some(true));
+            decoders.require_window(&mut decoded, window_ms);
+            assert_eq!((decoded.flaws.late, decoded.batch.ages), (4 - ages.len(), ages));
         }
     }
 
@@ -121,7 +108,7 @@ mod tests {
                 .get(false, None)
                 .decode(Format::Ndjson, Encoding::Identity, body.as_bytes())
                 .unwrap();
-            decoders.drop_late(&mut decoded, [1_800_000_000_000; 2], None, |_, _| true);
+            decoders.drop_late(&mut decoded, [1_800_000_000_000; 2], None);
             assert_eq!((decoded.flaws.late, decoded.flaws.unreadable), (late, 0), "{time}");
         }
     }

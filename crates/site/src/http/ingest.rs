@@ -90,7 +90,8 @@ struct Upload<'a> {
     first_attempt_age_ms: Option<u64>,
     check_age: Option<bool>,
     weight_field: Option<String>,
-    is_backlog: bool,
+    /// Its records count only for the rules whose windows are at least this long.
+    least_window_ms: u64,
     body: body::Held<'a>,
     room: Arc<OwnedSemaphorePermit>,
 }
@@ -105,7 +106,7 @@ struct Options {
     /// With `body`, a request that has no `Idempotency-Key` takes the hash of its body as its key.
     #[param(inline)]
     key: Option<KeySource>,
-    /// If the rule file has no `max_age`, a record is late if its `time` is certainly older than the shortest window and a minute.
+    /// If the rule file has no `max_age`, a rule leaves a record out if its `time` is certainly older than the rule's shortest window and a minute.
     /// With `true`, times without a zone count too, and a lease replaces the minute. With `false`, no record is late.
     check_age: Option<bool>,
     /// How the lines of a `text/x-log` body are laid out, as in `safezone tail --log-format`.
@@ -231,7 +232,7 @@ impl Api {
             first_attempt_age_ms,
             check_age,
             weight_field,
-            is_backlog: source.as_ref().is_some_and(|source| source.is_backlog),
+            least_window_ms: source.as_ref().map_or(0, |source| source.least_window_ms()),
             log_format,
             body,
             room: Arc::new(room),
@@ -307,9 +308,9 @@ impl Api {
         })?;
         // A shipper shares either this machine's clock or the fleet's time.
         let clocks_unix_ms = [now.unix_ms, safezone_net::machine_now().wall_ms].map(u64::cast_signed);
-        let is_backlog = |old, all| lock(&self.backlog).includes(now.steady_ms, old, all);
-        decoders.drop_late(&mut decoded, clocks_unix_ms, upload.check_age, is_backlog);
-        if upload.is_backlog || lock(&self.shared.core).would_stamp_too_late() {
+        decoders.drop_late(&mut decoded, clocks_unix_ms, upload.check_age);
+        decoders.require_window(&mut decoded, upload.least_window_ms);
+        if lock(&self.shared.core).would_stamp_too_late() {
             decoded.drop_all_as_late();
         }
         let Decoded { batch, flaws, .. } = decoded;

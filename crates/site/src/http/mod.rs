@@ -1,7 +1,6 @@
 //! The site's HTTP API.
 
 mod audit;
-mod backlog;
 mod body;
 mod decoders;
 pub mod ingest;
@@ -48,7 +47,6 @@ struct Api {
     limits: Limits,
     room: body::Room,
     budget: Budget,
-    backlog: Mutex<backlog::Backlog>,
     /// The decoders for the rules that were last running.
     decoders: Mutex<Arc<Decoders>>,
     /// An audit reads a whole window, so one runs at a time.
@@ -69,7 +67,6 @@ pub fn router(
         limits,
         room: body::Room::new(limits.max_bytes),
         budget: Budget::default(),
-        backlog: Mutex::default(),
         decoders: Mutex::new(Arc::new(Decoders::new(shared.rules(), limits))),
         auditing: Arc::new(Semaphore::new(1)),
     });

@@ -63,12 +63,19 @@ pub(super) async fn retire(State(api): State<Arc<Api>>, uri: Uri) -> Result<Stat
 pub struct Source {
     notice: Notice,
     age_ms: Option<u64>,
-    /// Whether its records stand for too long a time to count in one tick.
-    pub is_backlog: bool,
+    /// Whether its records stand for too long a time to count in one tick of the shortest window.
+    is_backlog: bool,
     /// How often it should send, at the least.
     pub longest_interval_ms: u32,
     /// Whether any rule does.
     pub counts_lines: bool,
+}
+
+impl Source {
+    /// See [`Notice::least_window_ms`].
+    pub fn least_window_ms(&self) -> u64 {
+        self.notice.least_window_ms(self.age_ms)
+    }
 }
 
 impl Api {
@@ -89,7 +96,7 @@ impl Api {
         // As for late records, a shipper may have either this machine's clock or the fleet's time.
         let age_ms = notice.age_ms(self.now().unix_ms.min(safezone_net::now().unix_ms));
         let shortest_ms = self.decoders().rules.shortest_window_ticks() * TICK_MS;
-        let is_backlog = notice.is_backlog(age_ms, shortest_ms);
+        let is_backlog = notice.least_window_ms(age_ms) > shortest_ms;
         Ok(Some(Source {
             notice,
             age_ms,

@@ -3,8 +3,8 @@
 //! Each block of values is its minimum, a width, and every value less that minimum in that many bits.
 //! Blocks are short, so that one outlier widens few values.
 //!
-//! After the columns come any weights, under the index after the last field's. Then comes the dictionary of each string
-//! field that has a value in the batch.
+//! After the columns come any weights, under the index after the last field's, and any ages, under the next. Then comes the
+//! dictionary of each string field that has a value in the batch.
 
 use safezone_rules::{Batch, Dictionary, Field, FieldKind};
 
@@ -26,7 +26,8 @@ pub fn pack(batch: &Batch) -> Vec<u8> {
             .chunks(BLOCK_VALUES)
             .for_each(|block| pack_block(block, &mut out));
     }
-    pack_weights(batch, &mut out);
+    pack_list(batch.columns.len(), &batch.weights, &mut out);
+    pack_list(batch.columns.len() + 1, &batch.ages, &mut out);
     out.append(&mut dictionaries);
     out
 }
@@ -53,7 +54,8 @@ pub fn unpack_some(
             unpack_block(&mut bytes, BLOCK_VALUES.min(records - start), is_wanted.then_some(column))?;
         }
     }
-    unpack_weights(&mut bytes, batch)?;
+    unpack_list(&mut bytes, fields.len(), records, &mut batch.weights)?;
+    unpack_list(&mut bytes, fields.len() + 1, records, &mut batch.ages)?;
     batch.dictionaries.resize_with(fields.len(), Dictionary::default);
     batch.dictionaries.iter_mut().for_each(Dictionary::clear);
     // Dictionaries come in the order of their fields.
@@ -84,19 +86,19 @@ pub fn unpack_some(
     fields.iter().enumerate().all(fits).then_some(())
 }
 
-fn pack_weights(batch: &Batch, out: &mut Vec<u8>) {
-    if !batch.weights.is_empty() {
-        varint::put(out, batch.columns.len() as u64);
-        batch.weights.iter().for_each(|&weight| varint::put(out, weight.into()));
+fn pack_list(index: usize, list: &[u32], out: &mut Vec<u8>) {
+    if !list.is_empty() {
+        varint::put(out, index as u64);
+        list.iter().for_each(|&number| varint::put(out, number.into()));
     }
 }
 
-fn unpack_weights(bytes: &mut &[u8], batch: &mut Batch) -> Option<()> {
-    batch.weights.clear();
+fn unpack_list(bytes: &mut &[u8], index: usize, records: usize, list: &mut Vec<u32>) -> Option<()> {
+    list.clear();
     let mut rest = *bytes;
-    if varint::take(&mut rest) == Some(batch.columns.len() as u64) {
-        for _ in 0..batch.records {
-            batch.weights.push(varint::take(&mut rest)?.try_into().ok()?);
+    if varint::take(&mut rest) == Some(index as u64) {
+        for _ in 0..records {
+            list.push(varint::take(&mut rest)?.try_into().ok()?);
         }
         *bytes = rest;
     }
@@ -237,7 +239,7 @@ mod tests {
     fn weights_come_back_and_do_not_outlast_their_batch() {
         let (columns, dictionaries) = (vec![vec![0, 0], vec![7, 8]], vec![["a"].into_iter().collect(); 1]);
         let (mut batch, mut read) =
-            (Batch { records: 2, columns, dictionaries, weights: vec![] }, Batch::default());
+            (Batch { records: 2, columns, dictionaries, ..Batch::default() }, Batch::default());
         for weights in [vec![0, u32::MAX], vec![]] {
             batch.weights = weights;
             unpack(&pack(&batch), 2, &fields([FieldKind::String, NUMBER]), &mut read).unwrap();

@@ -21,6 +21,9 @@ pub trait Visitor {
         true
     }
 
+    /// The batches that follow were taken under these rules.
+    fn logged_under(&mut self, _rules: &RuleSet) {}
+
     /// Takes a batch.
     fn batch(&mut self, tick: Tick, batch: &Batch);
 
@@ -32,13 +35,21 @@ pub trait Visitor {
 }
 
 /// Sums the batches of `ticks` for `rules`, and hands each tick's pane to `sink`, perhaps in parts.
+///
+/// It gives [`Caveat::LateRecords`] if the window may hold other sums: an edit carries sums over with the stale records that
+/// the rules before it chose.
 pub fn reread(
     catalog: &Catalog,
     rules: &Arc<RuleSet>,
     ticks: Range<Tick>,
     sink: impl FnMut(Tick, Span, &Pane),
 ) -> anyhow::Result<UnseenGaps> {
-    sum_up(catalog, rules, ticks, &mut Summer { rules, pane: None, holes: Vec::new(), sink })
+    let mut summer = Summer::new(rules, sink);
+    let mut gaps = sum_up(catalog, rules, ticks.clone(), &mut summer)?;
+    if summer.oldest_age > summer.undisputed_age {
+        gaps.note(Caveat::LateRecords, ticks.end - 1);
+    }
+    Ok(gaps)
 }
 
 fn sum_up(
@@ -60,17 +71,38 @@ struct Summer<'a, Sink> {
     rules: &'a RuleSet,
     pane: Option<Pane>,
     holes: Vec<(Tick, RangeInclusive<u64>)>,
+    oldest_age: u64,
+    /// Records up to this age count alike before and after the edits of its rules' windows.
+    undisputed_age: u64,
     sink: Sink,
 }
 
-impl<Sink> Summer<'_, Sink> {
+impl<'a, Sink> Summer<'a, Sink> {
+    fn new(rules: &'a RuleSet, sink: Sink) -> Self {
+        Self { rules, pane: None, holes: Vec::new(), oldest_age: 0, undisputed_age: u64::MAX, sink }
+    }
+
     fn take_pane(&mut self) -> Pane {
         self.pane.take().unwrap_or_else(|| Pane::from(vec![0; self.rules.pane_keys().len()]))
     }
 }
 
 impl<Sink: FnMut(Tick, Span, &Pane)> Visitor for Summer<'_, Sink> {
+    fn logged_under(&mut self, old: &RuleSet) {
+        for rule in self.rules.rules() {
+            if !old
+                .rules()
+                .iter()
+                .any(|it| it.name == rule.name && it.max_age_ticks() == rule.max_age_ticks())
+            {
+                self.undisputed_age =
+                    self.undisputed_age.min(rule.max_age_ticks()).min(old.shortest_window_ticks());
+            }
+        }
+    }
+
     fn batch(&mut self, _: Tick, batch: &Batch) {
+        self.oldest_age = batch.ages.iter().map(|&age| age.into()).fold(self.oldest_age, u64::max);
         let mut pane = self.take_pane();
         pane.add(&Pane::of(self.rules, batch));
         self.pane = Some(pane);
@@ -134,7 +166,7 @@ pub fn fill(catalog: &mut Catalog, mut fill: Fill) -> anyhow::Result<Fill> {
 fn build(catalog: &mut Catalog, mut fill: Fill) -> anyhow::Result<Fill> {
     let (rules, ticks) = (Arc::clone(fill.rules()), fill.ticks());
     let sink = |tick, span, pane: &Pane| fill.push(tick, span, pane);
-    let mut summer = Summer { rules: &rules, pane: None, holes: Vec::new(), sink };
+    let mut summer = Summer::new(&rules, sink);
     let gaps = sum_up(catalog, &rules, ticks.clone(), &mut summer)?;
     for (tick, hole) in summer.holes.into_iter().filter(|(tick, _)| *tick >= ticks.start) {
         fill.gaps.note(Caveat::LostInput, catalog.date_hole(tick, hole, fill.last_loss + 1));
@@ -160,6 +192,7 @@ impl<V: Visitor> Reader<'_, V> {
         if let Some(header) = contents.header {
             self.logged_rules = segment.rules(header, &self.logged_rules)?;
         }
+        self.visitor.logged_under(&self.logged_rules);
         let is_changed = self.logged_rules.fields() != self.rules.fields();
         let translation = is_changed.then(|| Translation::new(&self.logged_rules, self.rules));
         let mut next = segment.first.position;

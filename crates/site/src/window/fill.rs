@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use super::generation::{Generation, SavedGeneration, SavedReach};
 use super::keyed::Tables;
 use super::saved_parts::{MAX_COUNT, RuleSets};
+use super::stale::SavedStale;
 use super::{Pane, UnseenGaps};
 
 /// Asked for by [`Window::wanted_fill`](super::Window::wanted_fill), built at leisure on any thread, and
@@ -85,6 +86,8 @@ impl Fill {
         assert!(self.ticks.contains(&tick), "tick {tick} was not asked for");
         self.generation.push(tick, span, &pane.sums);
         self.tables.push(tick, span.first, &pane.keyed);
+        self.generation.push_stale(tick, span, pane);
+        self.tables.push_stale(tick, pane);
     }
 
     pub(super) fn save(&self) -> (SavedFill, SavedReach) {
@@ -94,12 +97,13 @@ impl Fill {
 
     pub(super) fn restore(
         (saved, reach): (SavedFill, SavedReach),
+        stale: SavedStale,
         sets: &mut RuleSets,
         tick: Tick,
         position: u64,
     ) -> Option<Self> {
         let SavedFill { generation, ticks, gaps } = saved;
-        let generation = Generation::restore((generation, reach), sets, tick, position)
+        let generation = Generation::restore((generation, reach), stale, sets, tick, position)
             .filter(|_| ticks.end.0 < MAX_COUNT)?;
         Some(Self {
             generation,

@@ -60,7 +60,9 @@ type Successors = ([u64; 5], Vec<([u64; 9], Option<(Tick, Tick, bool)>)>, Option
 type UndeclaredNames = (Vec<[u64; 3]>, [u64; 3]);
 
 #[expect(clippy::unnecessary_wraps, reason = "serde asks for this signature")]
-fn or_default<'de, D: Deserializer<'de>, T: Deserialize<'de> + Default>(from: D) -> Result<T, D::Error> {
+pub(super) fn or_default<'de, D: Deserializer<'de>, T: Deserialize<'de> + Default>(
+    from: D,
+) -> Result<T, D::Error> {
     Ok(T::deserialize(from).unwrap_or_default())
 }
 
@@ -104,6 +106,7 @@ impl Format2Window {
             )?,
             lateness: Lateness::after(uncounted.recent),
             absences: Absences::new(&rules),
+            stale: Default::default(),
         })
     }
 }

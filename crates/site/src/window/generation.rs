@@ -10,8 +10,9 @@ use serde::{Deserialize, Serialize};
 
 use super::lookback::in_longest_of;
 use super::saved_parts::{MAX_COUNT, RuleSets, SavedRules};
+use super::stale::{SavedStale, Stale};
 use super::track::{SavedPane, SavedSpare, Shortfall, Track};
-use super::{Lookback, UnseenGaps};
+use super::{Lookback, Pane, UnseenGaps};
 
 #[derive(Clone, Debug)]
 pub(super) struct Generation {
@@ -22,6 +23,7 @@ pub(super) struct Generation {
     /// newer part of long windows in finer steps.
     tracks: Vec<Track>,
     first_spare: usize,
+    stale: Stale,
     last_position: u64,
 }
 
@@ -29,6 +31,7 @@ pub(super) struct Generation {
 #[derive(Clone, Debug)]
 pub(super) struct Lookup {
     parts: Vec<Part>,
+    max_age_ticks: u64,
 }
 
 /// The sums of a rule that have the same lookback.
@@ -85,7 +88,7 @@ impl Generation {
             .into_iter()
             .chain(spare)
             .map(|(step, lookbacks)| Track::new(step, lookbacks.into_iter(), sums));
-        Self { tracks: tracks.collect(), first_spare, rules, from, last_position: 0 }
+        Self { tracks: tracks.collect(), first_spare, stale: Stale::default(), rules, from, last_position: 0 }
     }
 
     pub fn push(&mut self, tick: Tick, span: Span, pane: &[i128]) {
@@ -95,9 +98,15 @@ impl Generation {
         self.tracks.iter_mut().for_each(|track| track.push(tick, span.first, pane));
     }
 
+    /// Sets apart the stale records of the pane whose sums were pushed last.
+    pub fn push_stale(&mut self, tick: Tick, span: Span, pane: &Pane) {
+        self.stale.push(&self.tracks, tick, span.first, pane);
+    }
+
     /// Slides every window so that it ends at `tick`.
     pub fn slide_to(&mut self, tick: Tick) {
         self.tracks.iter_mut().for_each(|track| track.slide_to(tick));
+        self.stale.slide_to(tick);
     }
 
     /// Finds the sums of a rule of `set`, if this generation has them all exactly, and begins the totals that the rule's lookbacks
@@ -119,13 +128,14 @@ impl Generation {
                 .all(|&(lookback, track)| self.tracks[track].is_zero(other, lookback, tick))
                 .then_some(())?;
         }
+        tracks.iter().for_each(|&(lookback, track)| self.stale.keep(track, lookback));
         let part = |(lookback, track): (Lookback, usize)| Part {
             lookback,
             track,
             total: self.tracks[track].keep(lookback),
             indexes: indexes.iter().copied().filter(|(sum, _)| rule.windows[*sum] == lookback).collect(),
         };
-        Some(Lookup { parts: tracks.into_iter().map(part).collect() })
+        Some(Lookup { parts: tracks.into_iter().map(part).collect(), max_age_ticks: rule.max_age_ticks() })
     }
 
     fn derive(&self, set: &Arc<RuleSet>, rule: &Rule) -> Option<Derivation> {
@@ -157,10 +167,12 @@ impl Generation {
     }
 
     /// Adds its part of a rule's sums to `sums`, and gives its batches from the oldest that the rule reads to the newest.
-    pub fn add_to(&self, Lookup { parts, .. }: &Lookup, sums: &mut [i128]) -> Option<Span> {
+    pub fn add_to(&self, Lookup { parts, max_age_ticks }: &Lookup, sums: &mut [i128]) -> Option<Span> {
         for Part { track, total, indexes, .. } in parts {
             for &(sum, index) in indexes {
-                sums[sum] = sums[sum].wrapping_add(self.tracks[*track].sum(*total, index));
+                let stale = self.stale.older_than(*max_age_ticks, *track).map(|it| it.sum(*total, index));
+                let counted = stale.fold(self.tracks[*track].sum(*total, index), i128::wrapping_sub);
+                sums[sum] = sums[sum].wrapping_add(counted);
             }
         }
         let first =
@@ -182,9 +194,14 @@ impl Generation {
         (saved, SavedReach { released, spares: spares.iter().map(Track::save_spare).collect() })
     }
 
+    pub fn save_stale(&self) -> SavedStale {
+        self.stale.save()
+    }
+
     /// `None` unless it fits a window that had come to this tick and position.
     pub fn restore(
         (saved, reach): (SavedGeneration, SavedReach),
+        stale: SavedStale,
         sets: &mut RuleSets,
         tick: Tick,
         position: u64,
@@ -203,6 +220,7 @@ impl Generation {
         for track in spares {
             track.restore_spare(saved_spares.next(), &layout, tick, last_position)?;
         }
+        generation.stale = Stale::restore(stale, &generation.tracks, &layout, tick, last_position)?;
         Some(generation)
     }
 }

@@ -82,6 +82,11 @@ impl Track {
         Self { step_ticks, open: None, panes: Panes::default(), totals, released_through: None }
     }
 
+    /// A track with the same totals, and no panes.
+    pub fn emptied(&self) -> Self {
+        Self::new(self.step_ticks, self.totals.iter().map(|total| total.lookback), self.totals[0].sums.len())
+    }
+
     /// The number of the total over a lookback, if this track keeps one.
     pub fn find(&self, lookback: Lookback) -> Option<usize> {
         self.totals.iter().position(|total| total.lookback == lookback)

@@ -193,6 +193,7 @@ impl Writer {
         }
         let mut pane = std::mem::take(&mut batches.first_mut()?.pane);
         batches[1..].iter().for_each(|batch| pane.add(&batch.pane));
+        self.shared.metrics.records_late.inc_by(pane.records_older_than(0));
         Some(BatchGroup { stamp: core.sequencer.stamp(now, batches.len() as u64, pane), batches })
     }
 

@@ -60,6 +60,38 @@ async fn a_backlog_is_answered_as_late_and_does_not_dilute_a_crossing() {
 }
 
 #[tokio::test]
+async fn an_old_record_counts_for_a_long_window_and_not_for_a_short_one_also_after_a_restart() {
+    let rule = |name, window| format!("[[rule]]\nname = '{name}'\nvalue = 'count()[{window}]'\nabove = 8\n");
+    let config = rule("r", "10m") + &rule("short", "2m");
+    let mut cluster = fleet(&config, &[]).await;
+    let line = |age_s: u64| format!("{}\n", json!({"time": clock::unix_ms() - 1000 * age_s}));
+    let body = line(0) + &line(180).repeat(5) + &line(900);
+    let taken = answer(post(&cluster, "/v1/records").body(body)).await;
+    assert_eq!((taken.accepted, taken.late), (6, 1));
+    let backlog = post(&cluster, "/v1/records?source=a&every_ms=20000&state=up&age_ms=60000");
+    let tick = answer(backlog.body("{}\n".repeat(3))).await.tick;
+    assert_eq!(status(&cluster, "FIRING").await["value"], 9.0);
+
+    cluster.restart(SITE).await.unwrap();
+    let sums = async || {
+        let sent = cluster.http().get(format!("{}/v1/sums", cluster.url(SITE))).send().await;
+        sent.ok()?.error_for_status().ok()?.text().await.ok()
+    };
+    for (rule, count) in [("r", "9"), ("short", "1")] {
+        let question = json!({"config": config, "rule": rule, "tick": tick});
+        let audit = async || {
+            let asked = cluster.http().post(format!("{}/v1/audit", cluster.url(SITE))).json(&question);
+            asked.send().await.ok()?.error_for_status().ok()?.json::<Value>().await.ok()
+        };
+        let said = wait_until("the site testifies", PATIENCE, audit).await.unwrap();
+        assert_eq!((&said["sums"], &said["caveat"]), (&json!([count]), &Value::Null));
+        let sums = wait_until("the site has sums", PATIENCE, sums).await.unwrap();
+        let line = sums.lines().find(|line| line.contains(&format!("rule=\"{rule}\""))).unwrap();
+        assert_eq!(line.rsplit(' ').next(), Some(count));
+    }
+}
+
+#[tokio::test]
 async fn a_site_that_refuses_every_batch_for_a_lease_is_unready_and_its_rules_are_uncertain() {
     let cluster = fleet(&format!("lease = '3s'\n{CONFIG}"), &["--max-keys", "1"]).await;
     answer(record(&cluster, 1)).await;

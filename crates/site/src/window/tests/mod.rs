@@ -2,6 +2,7 @@ mod floods;
 mod groups;
 mod large;
 mod short_log;
+mod stale;
 
 use std::collections::BTreeMap;
 
@@ -42,11 +43,16 @@ impl Site {
     }
 
     fn take(&mut self, key: &str, value: i64) {
+        self.take_aged(key, value, 0);
+    }
+
+    fn take_aged(&mut self, key: &str, value: i64, age: u32) {
         let columns = vec![vec![0], vec![value], vec![value / 3]];
         let batch = Batch {
             records: 1,
             columns,
             dictionaries: vec![[key].into_iter().collect()],
+            ages: Vec::from_iter((age > 0).then_some(age)),
             ..Batch::default()
         };
         let (position, pane) = (self.log.len() as u64 + 1, Pane::of(self.window.rules(), &batch));
@@ -92,6 +98,9 @@ impl Site {
         let mut groups = BTreeMap::new();
         let span = rule.span_at(self.tick.0);
         for (tick, batch) in self.log.iter().filter(|(tick, _)| tick.0 >= span.start) {
+            if batch.ages.iter().any(|&age| rule.windows.iter().any(|it| it.ticks < age.into())) {
+                continue;
+            }
             let mut add = |key: GroupKey, row: &[i128]| {
                 let sums = groups.entry(key).or_insert_with(|| vec![0; row.len()]);
                 for ((sum, more), lookback) in sums.iter_mut().zip(row).zip(&rule.windows) {

@@ -1,0 +1,52 @@
+//! Records that are too old for some rules.
+
+use super::*;
+
+const BY_KEY: &str = "by = ['key']";
+const OURS: [Settings; 6] = [
+    ("mean(x)", 20, ""),
+    ("mean(x)", 60, ""),
+    ("mean(x)", 20, BY_KEY),
+    ("mean(x)", 60, BY_KEY),
+    ("mean(x)[4s] - mean(x)[1h]", 60, ""),
+    ("mean(x)", 36_000, ""),
+];
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(32))]
+
+    #[test]
+    fn a_rule_counts_what_its_own_windows_allow_through_checkpoints_and_other_rules_edits(
+        steps in prop::collection::vec((0..3_u8, 0..100_i64, 0..80_u32, 0..20_u8), 150),
+    ) {
+        let mut site = Site::new(rules(&OURS));
+        for (key, value, age, event) in steps {
+            match event {
+                0 => site.save_and_restore(),
+                1 => site.window.install(rules(&OURS), site.tick),
+                2 => {
+                    let theirs = [("mean(y)", 10, ""), ("variance(y)", 30, BY_KEY)];
+                    site.window.install(rules(&[&OURS[..], &theirs].concat()), site.tick);
+                }
+                _ => site.fill(),
+            }
+            site.take_aged(&key.to_string(), value, age);
+            site.take("fresh", 1);
+            let sealed = site.seal();
+            prop_assert!(sealed.caveats().iter().all(|(rule, _)| *rule >= OURS.len()));
+        }
+    }
+}
+
+#[test]
+fn only_the_rules_for_which_most_records_are_too_old_are_blind() {
+    let mut site = Site::new(rules(&OURS));
+    for _ in 0..30 {
+        site.take_aged("a", 1, 30);
+        site.seal();
+    }
+    site.save_and_restore();
+    site.window.install(rules(&OURS[..5]), site.tick);
+    let blind = site.seal().gaps.into_iter().map(|(rule, gaps)| (rule, gaps.has(&Caveat::LateRecords)));
+    assert_eq!(Vec::from_iter(blind), [(0, true), (2, true)]);
+}
