@@ -18,7 +18,11 @@ This needs no `forget_after`, so raising that cannot make a true change look for
 
 Reading the table as it is at the audit would not do: a forgotten key's slot may have been freed or taken again.
 
-**What it leaves.** That history is in memory, and holds about a million forgotten keys for a table. After a restart the site says that it does not know, and `audit` exits with 3, as for records that are gone.
+**After a restart.** That history was at first only in memory, so `audit` exited with 3 again once a site had restarted. The outside review of ff81bee6 pointed that out.
+A site now appends each beat's new and forgotten keys to the file `silent-keys`, at 16 bytes a key, and rewrites it when it has doubled. The checkpoint would not do, since the beats after the last one would be lost.
+The first beat after a start compares the saved keys with the table, which was not timed with many keys.
+
+**What it leaves.** The history holds about a million forgotten keys for a table. The file is not synced, so `audit` gives 3 for the last seconds before a stop or a power cut.
 It holds the leader to what the sites remembered. A site that itself forgot too soon would not be noticed.
 
 **The tests.** `the_safe_of_a_silent_key_is_confirmed_or_contradicted`, which takes in the earlier fixes' test, and on real processes

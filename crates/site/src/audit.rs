@@ -52,7 +52,7 @@ pub struct Testimony {
     #[schema(value_type = Option<Value>)]
     pub caveat: Option<Caveat>,
     /// For a rule that remembers silent keys, whether the site had that key at the tick. It is left out if the site no
-    /// longer knows, as after a restart.
+    /// longer knows, as for its last seconds before a crash.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub remembered: Option<bool>,
 }

@@ -44,6 +44,7 @@ pub struct Writer {
     log: Log,
     keys: Keys,
     checkpoints: Checkpoints,
+    silent_keys: crate::silent_keys::SilentKeysFile,
     reserves: reserve_file::Saver,
     /// The segments that the start did not read, until they are handed over to be checked.
     unread: Vec<Segment>,

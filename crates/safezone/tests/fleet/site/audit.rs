@@ -77,8 +77,16 @@ async fn the_safe_of_a_forgotten_key_matches_and_its_site_denies_having_forgotte
     let said: Value = post(&cluster, "/v1/audit").json(&question).send().await.unwrap().json().await.unwrap();
     assert_eq!((&said["sums"][0], &said["remembered"]), (&"0".into(), &true.into()), "{said}");
 
+    // By the time that the key has gone again, both sites have long saved the first time.
+    change_to("FIRING").await;
+    change_to("SAFE").await;
     cluster.restart(SITE).await.unwrap();
     assert_ne!(audit(&cluster, &safe).0, 1);
+    cluster.restart(Node::Site(1)).await.unwrap();
+    let verdict = async || Some(audit(&cluster, &safe).0).filter(|&code| code != 3);
+    assert_eq!(wait_until("the audit has a verdict", PATIENCE, verdict).await.unwrap(), 0);
+    let said: Value = post(&cluster, "/v1/audit").json(&question).send().await.unwrap().json().await.unwrap();
+    assert_eq!(said["remembered"], true, "{said}");
 }
 
 #[tokio::test]
