@@ -33,6 +33,9 @@ pub struct Rejections {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Remembered {
     spell: Option<Spell>,
+    /// The latest ticks with input, back to the last in which most records were taken.
+    #[serde(default)]
+    run: Option<Spell>,
     /// The last tick with a flawed record, and the recent input.
     recent: Option<(Tick, Counts)>,
 }
@@ -46,20 +49,30 @@ struct Spell {
 }
 
 impl Spell {
-    fn gap(self, is_growing: bool) -> Option<Gap> {
-        let Self { from, through, records } = self;
-        (records >= MIN_RECORDS && through.since(from) >= LASTING_TICKS).then_some(Gap {
-            cause: Caveat::InputBlocked,
-            from,
-            through,
-            is_growing,
-        })
+    fn at(tick: Tick) -> Self {
+        Self { from: tick, through: tick, records: 0 }
+    }
+
+    fn and(self, tick: Tick, records: u64) -> Self {
+        Self { through: tick, records: self.records + records, ..self }
+    }
+
+    fn has_lasted(&self) -> bool {
+        self.through.since(self.from) >= LASTING_TICKS
+    }
+
+    fn gap(self, is_growing: bool) -> Gap {
+        Gap { cause: Caveat::InputBlocked, from: self.from, through: self.through, is_growing }
     }
 }
 
 impl Remembered {
     pub fn move_ticks(&mut self, moved: impl Fn(Tick) -> Tick) {
-        let of_spell = self.spell.iter_mut().flat_map(|spell| [&mut spell.from, &mut spell.through]);
+        let of_spell = self
+            .spell
+            .iter_mut()
+            .chain(&mut self.run)
+            .flat_map(|spell| [&mut spell.from, &mut spell.through]);
         of_spell.chain(self.recent.iter_mut().map(|(tick, _)| tick)).for_each(|tick| *tick = moved(*tick));
     }
 }
@@ -69,9 +82,14 @@ impl Rejections {
         Self { inherited: remembered.recent, remembered, ..Self::default() }
     }
 
-    /// The gap of a site that is rejecting most of its records.
+    /// The gap of a site that is rejecting most of its records. It begins with the first such tick, although it does not grow
+    /// yet, since a window would otherwise drain and resolve its page before the site is known to be blind.
     pub fn gap(&self) -> Option<Gap> {
-        self.remembered.spell?.gap(true)
+        Some(self.remembered.spell.or(self.remembered.run)?.gap(self.is_blind()))
+    }
+
+    fn is_blind(&self) -> bool {
+        self.remembered.spell.is_some_and(|spell| spell.records >= MIN_RECORDS && spell.has_lasted())
     }
 
     /// Takes the counters at a seal, and adds the earlier process's part to `recent`. Gives a gap that has just ended.
@@ -88,28 +106,33 @@ impl Rejections {
             (counts[1..] != before[1..]).then_some(tick).or(self.remembered.recent.map(|it| it.0));
         self.remembered.recent = last_flaw.map(|tick| (tick, all)).filter(is_recent);
 
-        let was_blind = self.gap().is_some();
+        let was_blind = self.is_blind();
         let ended = self.follow_spell(tick, counts[0] - before[0], counts[1] - before[1]);
-        if !was_blind && self.gap().is_some() {
+        if !was_blind && self.is_blind() {
             tracing::error!(
                 "most records are being rejected, so this site's rules are not SAFE; the shippers' answers say why"
             );
         }
-        ended?.gap(false)
+        ended.filter(Spell::has_lasted).map(|spell| spell.gap(false))
     }
 
     /// Silence is no recovery, since a shipper may send only now and then. It ends a spell once that is no longer recent.
     fn follow_spell(&mut self, tick: Tick, accepted: u64, rejected: u64) -> Option<Spell> {
+        let Remembered { spell, run, .. } = &mut self.remembered;
         if accepted + rejected == 0 {
-            return self.remembered.spell.take_if(|spell| tick.since(spell.through) >= RECENT_TICKS);
+            let is_over = |spell: &mut Spell| tick.since(spell.through) >= RECENT_TICKS;
+            return spell.take_if(is_over).or(run.take_if(is_over));
         }
         self.latest.retain(|(old, ..)| *old <= tick && tick.since(*old) < LATE_SPAN_TICKS);
         self.latest.push_back((tick, accepted, rejected));
         let (good, bad) = self.latest.iter().fold((0, 0), |(good, bad), it| (good + it.1, bad + it.2));
         if bad > good && rejected > 0 {
-            let spell = self.remembered.spell.get_or_insert(Spell { from: tick, through: tick, records: 0 });
-            (spell.through, spell.records) = (tick, spell.records + rejected);
+            *spell = Some(spell.or(*run).unwrap_or(Spell::at(tick)).and(tick, rejected));
         }
-        self.remembered.spell.take_if(|_| 100 * bad <= RECOVERED_PERCENT * (good + bad))
+        let ended_run = run.take_if(|_| rejected <= accepted);
+        if rejected > accepted {
+            *run = Some(run.unwrap_or(Spell::at(tick)).and(tick, rejected));
+        }
+        spell.take_if(|_| 100 * bad <= RECOVERED_PERCENT * (good + bad)).or(ended_run)
     }
 }

@@ -33,6 +33,17 @@ fn a_site_that_rejects_most_records_is_blind_through_silence_and_a_restart_until
 }
 
 #[test]
+fn rejected_records_are_a_gap_from_the_first_of_them_and_stay_one() {
+    let mut site = Site::new(MEAN_OF_X);
+    let last_good = run(&mut site, 10, 1, 0).tick;
+    for (seconds, accepted, rejected) in [(1, 0, 1), (2, 0, 1), (20, 1, 0)] {
+        let sealed = run(&mut site, seconds, accepted, rejected);
+        let gap = sealed.gaps[0].1.iter().next().unwrap();
+        assert!(!gap.is_growing && gap.from.since(last_good) < 20, "{gap:?}");
+    }
+}
+
+#[test]
 fn one_bad_batch_or_a_minority_of_bad_records_blinds_no_site() {
     let mut site = Site::new(MEAN_OF_X);
     for (seconds, accepted, rejected) in [(1, 0, 500), (3, 0, 0), (12, 100, 0), (20, 60, 40)] {
