@@ -8,9 +8,10 @@ and [a choice between two wrong ratios](bugs/imported-ratio-pages-every-new-cust
 |---|---|
 | Records of the weight 1 under another name | Not built. A hand-written `rate()` with no `where` would count them |
 | Every record of the weight 0 makes its key known | Not built. It mends only `== 0`, and hand-written rules for silence would page for every idle series at the upgrade, and never forget it |
-| `lines(test)`, a count that ignores weights | Chosen. Rules without it are as they were, and `scrape` names still series only while a rule has it |
+| A function `lines(test)`, which ignores weights | Built, and taken out: [nodes of ff81bee6 could not compile it](bugs/import-during-an-upgrade-cuts-off-old-sites.md) |
+| Totals of the field `__line__` ignore weights | Chosen. Rules without it are as they were, and `scrape` names still series only while a rule has it |
 
-The import tests `lines` only where interval arithmetic shows that the 0 of an absent sum could fire. None of the guide's ten shapes needs it.
+The import tests the lines only where interval arithmetic shows that the 0 of an absent sum could fire. None of the guide's ten shapes needs it.
 The test is wrapped in `abs`: a default zone adds up the risks of a `min`'s linear operands, and a linear test would have made every key cost traffic.
 
 A wrong guess was that no lines mean no series. That holds only for a shipper that names them all: see [what it caused](bugs/imported-ratio-resolves-in-a-total-outage-of-a-log.md).
@@ -29,8 +30,9 @@ own code and `rules test`'s evaluator, and the groups that fire are compared wit
 | 1,000 to 2,999 | With that mended | None |
 | 10,000 to 13,999 | With `ln`, `exp`, `^`, and quantiles as shares | None |
 | 20,000 to 23,999 | With `__names_all__` | None |
+| 30,000 to 31,999 | With `__line__` | None |
 
-With one fix at a time taken out, seeds 0 to 199 gave 18 differences without the tests of `lines`, 3 without still keys, 4 without tiny means and 1 without `__bounds__`.
+With one fix at a time taken out, seeds 0 to 199 gave 18 differences without the tests of lines, 3 without still keys, 4 without tiny means and 1 without `__bounds__`.
 They gave none without the strict `<` at the top bound, which has a test of its own.
 
 It does not draw rates that change within a window, limits inside a bucket, values at the limit, `for`, recording rules or site labels. A rule without groups that is UNCERTAIN counts as not firing.

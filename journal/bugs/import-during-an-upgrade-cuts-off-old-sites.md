@@ -1,11 +1,11 @@
-# An import during an upgrade cuts off the old nodes
+# An import during an upgrade cut off the old nodes
 
-**Open.** Found by a tester of the connectors' fixes, and caused by abeabd31. Its script is `import_during_an_upgrade_cuts_off_old_sites`.
+**Fixed.** Found by a tester of the connectors' fixes, and caused by abeabd31. Its script is `import_during_an_upgrade_cuts_off_old_sites`.
 
 **How it showed.** Sites of ff81bee6 were missing for every rule, and such a standby answered 503.
 
 **The cause.** They cannot compile `lines`.
 
-**What was weighed.** Nothing that they can compile tells absent series from still ones. Refusing the edit needs each node's release, which the links do not carry, and would miss nodes that are away. The upgrade steps say to finish the upgrade first.
+**The fix.** The function is gone. A total of the field `__line__` takes its place, which they compile to the same sums. They weigh it, so at such a site a series that stands still seems absent.
 
-No test shows it.
+**The test** is `comparisons_keep_their_meaning_at_the_limit`, which pins the spelling. Only the script runs the old release.

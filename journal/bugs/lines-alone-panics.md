@@ -6,6 +6,6 @@
 
 **The cause.** It was compiled as a statistic with an argument.
 
-**The fix.** It is a formula, as `count()` is.
+**The fix.** It became a formula, as `count()` is. [The function has since gone](import-during-an-upgrade-cuts-off-old-sites.md).
 
 **The test** is `lines_count_once_whatever_their_weights`.

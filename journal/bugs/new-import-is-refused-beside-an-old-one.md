@@ -8,4 +8,4 @@
 
 **What was weighed.** A field of another name would be lacking in the sites' logs, so every imported rule would lose its window. The upgrade steps say to replace both in one edit.
 
-No test shows it.
+**The test** is `a_new_import_can_be_applied_beside_one_of_the_last_release`, which is expected to fail.

@@ -189,7 +189,7 @@ impl Load {
         let bands = spread.bands(keys);
         for (first_sum, tally) in tallies(rule) {
             let is_narrow = match tally {
-                Tally::Count(_) | Tally::Lines(_) => {
+                Tally::Count(_) | Tally::Lines(..) => {
                     member.is_some_and(|(_, it)| it.sums[first_sum] != it.records)
                 }
                 Tally::Total(_, term) => needs_a_test(rule, term.id()),

@@ -13,6 +13,8 @@ pub const NO_LABEL: &str = "(none)";
 pub const BOUNDS: &str = "__bounds__";
 /// The field by which `scrape` says that it gives records for series that stand still too.
 pub const NAMES_ALL: &str = "__names_all__";
+/// It is 1 in every record, and its sums ignore weights.
+pub const LINE: &str = safezone_rules::Field::LINE;
 
 const DECIMALS: usize = 6;
 /// For a limit or a bound under [`SMALL`]. A field with so many holds numbers only up to nine million.

@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use toml::Value;
 
 use crate::Fleet;
-use crate::fields::{Field, NAME, NO_LABEL, Number, is_one_of};
+use crate::fields::{Field, LINE, NAME, NO_LABEL, Number, is_one_of};
 use crate::formula::duration;
 use crate::promql::Side;
 use crate::threshold::Threshold;
@@ -56,6 +56,9 @@ pub fn text<'a>(rules: impl Iterator<Item = &'a Rule> + Clone, fleet: &Fleet) ->
     needed_by.remove(&Field::Label(NAME.into()));
     let mut text = format!("[fields]\n{NAME} = {{ type = \"string\", default = \"{NO_LABEL}\" }}\n");
     text.extend(needed_by.iter().map(|(field, metrics)| field.declaration(metrics, log_metric)));
+    if rules.clone().any(|rule| !rule.threshold.value.lines().is_empty()) {
+        text += &format!("{LINE} = {{ type = \"number\", default = 1 }}\n");
+    }
     rules.fold(text, |text, rule| text + "\n" + &rule.text(site_labels, log_metric))
 }
 

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use crate::fields::{Field, Number, is_one_of, unit_for};
+use crate::fields::{Field, LINE, Number, is_one_of, unit_for};
 
 /// A test of one label, in the rule language.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -133,7 +133,10 @@ impl Formula {
                 };
                 statistic + &total.period(shared)
             }
-            Self::Lines(total) => format!("lines({}){}", total.own_tests(shared), total.period(shared)),
+            Self::Lines(total) => match total.own_tests(shared) {
+                tests if tests.is_empty() => format!("sum({LINE}){}", total.period(shared)),
+                tests => format!("sum({LINE} * ({tests})){}", total.period(shared)),
+            },
             Self::Quantile(rank, total) => {
                 let bounds =
                     Vec::from_iter(bounds_around(shared.limit).iter().map(f64::to_string)).join(", ");

@@ -41,7 +41,7 @@ fn comparisons_keep_their_meaning_at_the_limit() {
         ("sum(rate(r{a='b'}[1m])) / sum(rate(r[1m])) >= 0.5", "mean(a == 'b'), above 0.4999999995"),
         (
             "sum(rate(r[5m])) > 2 * sum(rate(r[5m] offset 1w))",
-            "min(rate() - (2 * rate() offset 7d), 0 + ((abs(lines() offset 7d + lines(__name__ == '(none)')) - 0.5) * 1000000000000)), above 0.0",
+            "min(rate() - (2 * rate() offset 7d), 0 + ((abs(sum(__line__) offset 7d + sum(__line__ * (__name__ == '(none)'))) - 0.5) * 1000000000000)), above 0.0",
         ),
         ("sum(rate(r[1m])) > 9 or sum(rate(r[1m])) < 1", "max(rate(), 9 - ((rate() - 1) * 9)), above 9.0"),
         (
@@ -64,7 +64,7 @@ fn histograms_and_several_metrics_are_translated() {
         (
             "sum(rate(e[5m])) / sum(rate(r[5m])) > 0.1 and sum(rate(r[5m])) > 4",
             "min(min(rate(__name__ == 'e') / (rate(__name__ in ['r', '(none)']) + 1e-20), \
-             0.1 + ((abs(lines(__name__ in ['r', '(none)']) + lines(__names_all__ == '(none)')) - 0.5) * 1000000000000)), \
+             0.1 + ((abs(sum(__line__ * (__name__ in ['r', '(none)'])) + sum(__line__ * (__names_all__ == '(none)'))) - 0.5) * 1000000000000)), \
              rate(__name__ in ['r', '(none)']) * 0.1 / 4), above 0.1",
         ),
     ] {
@@ -176,6 +176,16 @@ fn a_key_costs_no_traffic_for_the_test_that_its_series_are_there() {
         let steady = vec![100; rule.condition.dims()];
         assert!(rule.condition.default_zone().is_none_or(|zone| zone.margin(0.0, &steady) > 0.0), "{expr}");
     }
+}
+
+#[test]
+#[should_panic(expected = "is declared otherwise")]
+fn a_new_import_can_be_applied_beside_one_of_the_last_release() {
+    let parse = |text: &str| safezone_rules::RuleSet::parse(text).unwrap();
+    let old = "fields.__name__ = { type = 'string', default = 'r' }
+        rule = [{ name = 'old', value = 'rate()', where = \"__name__ == 'r'\", above = 1 }]";
+    let new = import(&alerts(["sum(rate(r[1m])) > 1"])).text.unwrap();
+    parse(old).with_namespace("b", &parse(&new)).map_err(|error| error.to_string()).unwrap();
 }
 
 #[test]

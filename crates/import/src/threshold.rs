@@ -83,11 +83,11 @@ impl Threshold {
             "a quantile cannot be combined with other values, except with the least count of the same series"
         );
         // Series that stand still have a key only in a rule that counts lines.
-        if is_grouped && value.lines().is_empty() && condition.holds(&|_| None) {
+        if is_grouped && required(condition).holds(&|_| None) {
             value = Formula::binary(
                 value,
                 '+',
-                Formula::binary(Formula::Number(0.0), '*', Formula::Lines(whole)),
+                Formula::binary(Formula::Lines(whole.clone()), '-', Formula::Lines(whole)),
             );
         }
         let compared = guarded.map_or(condition, |(rest, _)| rest);

@@ -41,6 +41,9 @@ pub struct DefaultValue {
 }
 
 impl Field {
+    /// A `sum` or `rate` that reads the field of this name ignores the records' weights.
+    pub const LINE: &str = "__line__";
+
     /// What stands for it in a record that lacks it, if anything.
     pub fn default(&self) -> Option<&DefaultValue> {
         if let Presence::Default(default) = &self.presence { Some(default) } else { None }

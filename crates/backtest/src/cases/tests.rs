@@ -4,12 +4,13 @@ const RULES: &str = r#"
 window = "10s"
 weight_field = "w"
 fields.customer = { type = "string", required = false }
+fields.__line__ = { type = "number", default = 1 }
 fields.path = { type = "string", default = "none" }
 fields.x = { type = "number", required = "path != '/'" }
 rule = [
     { name = "damped", value = "mean(x)", above = 10, recover_at = 5, for = "20s", keep_firing_for = "30s" },
     { name = "silent", value = "count()", below = 1, by = ["customer"], forget_after = "1m" },
-    { name = "named", value = "lines()", above = 1, by = ["customer"] },
+    { name = "named", value = "sum(__line__)", above = 1, by = ["customer"] },
     { name = "failing", value = "ratio(x > 10, x == 0)", above = 1, by = ["customer"] },
     { name = "sticky", value = "mean(x)", above = 50, recover_at = 20, by = ["customer"] },
     { name = "each-site", value = "mean(x)", above = 10, by = ["site.name"] },

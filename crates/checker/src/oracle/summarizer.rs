@@ -217,7 +217,7 @@ impl Values<'_> {
 
     /// 1 for each record that counts for a tally, and 0 for the others.
     fn tests(&self, tally: Tally) -> &[i128] {
-        let (Tally::Count(test) | Tally::Total(test, _) | Tally::Histogram(test, ..) | Tally::Lines(test)) =
+        let (Tally::Count(test) | Tally::Total(test, _) | Tally::Histogram(test, ..) | Tally::Lines(test, _)) =
             tally;
         self.of(test.id())
     }
@@ -252,7 +252,9 @@ fn count(tally: Tally, values: &Values, sums: &mut [i128], records: impl Iterato
     let weight = |place: usize| values.weights.get(place).map_or(1, |weight| i128::from(*weight));
     match tally {
         Tally::Count(_) => counted.for_each(|(place, start)| sums[start] += weight(place)),
-        Tally::Lines(_) => counted.for_each(|(_, start)| sums[start] += 1),
+        Tally::Lines(_, term) => {
+            counted.for_each(|(place, start)| sums[start] += values.of(term.id())[place])
+        }
         Tally::Total(_, term) => {
             let terms = values.of(term.id());
             counted.for_each(|(place, start)| sums[start] += terms[place] * weight(place));

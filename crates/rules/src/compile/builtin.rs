@@ -23,7 +23,6 @@ impl Compiler<'_> {
             Function::Count
             | Function::Sum
             | Function::Rate
-            | Function::Lines
             | Function::Sqrt
             | Function::Log
             | Function::Exp
@@ -40,8 +39,7 @@ impl Compiler<'_> {
 
     /// The arguments of a statistic over numbers. With one argument, `y` is `x`.
     pub(super) fn moments(&mut self, function: Function, call: &Call) -> Result<Moments, Mistake> {
-        let mut moment =
-            |ast: &Ast| Ok(Moment { value: self.term(ast)?, name: ast.text.to_owned(), is_weighted: true });
+        let mut moment = |ast: &Ast| Ok(Moment { value: self.term(ast)?, name: ast.text.to_owned() });
         let (first, last) = (moment(&call.arguments[0])?, moment(&call.arguments[call.arguments.len() - 1])?);
         let (x, y) = if function == Function::Slope { (last, first) } else { (first, last) };
         Ok(Moments { x, y, span: call.name_span.clone() })
@@ -60,11 +58,7 @@ impl Compiler<'_> {
             true => format!("({})", factor.name),
             false => factor.name.clone(),
         });
-        Ok(Moment {
-            value: self.product(a.value, b.value, &of.span)?,
-            name: format!("{a_name} * {b_name}"),
-            is_weighted: true,
-        })
+        Ok(Moment { value: self.product(a.value, b.value, &of.span)?, name: format!("{a_name} * {b_name}") })
     }
 
     fn moment_statistic(

@@ -5,8 +5,7 @@ use safezone_zones::{Binary, Expr, Statistic, Unary};
 use super::builtin::{X, XX, XY, Y, YY};
 use super::function::Function;
 use super::leaves::Leaves;
-use super::term::Scaled;
-use super::{Compiler, Moment, Reading, period};
+use super::{Compiler, Reading, period};
 use crate::Window;
 use crate::duration::TICK_MS;
 use crate::error::Mistake;
@@ -67,12 +66,12 @@ impl Formula<'_, '_> {
                 Ok(self.leaves.quotient(a, b))
             }
             Form::Binary(operator, left, right) => {
-                let (a, b) = (self.expression(left)?, self.expression(right)?);
-                Ok(match operator {
-                    Operator::Add => a.binary(Binary::Add, b),
-                    Operator::Subtract => a.binary(Binary::Sub, b),
-                    _ => self.leaves.product(a, b),
-                })
+                let function = match operator {
+                    Operator::Add => Binary::Add,
+                    Operator::Subtract => Binary::Sub,
+                    _ => Binary::Mul,
+                };
+                Ok(self.expression(left)?.binary(function, self.expression(right)?))
             }
             Form::Call(call) => self.call(call),
             Form::Over { .. } => {
@@ -109,11 +108,6 @@ impl Formula<'_, '_> {
                 Err(Mistake::new(&call.name_span, message, "move the arithmetic to the limit"))
             }
             Function::Count | Function::Sum => self.total(function, call),
-            Function::Lines => {
-                // All lines are counted too, so that a key has a sum that is not 0 just when it has a line.
-                let all = self.lines(None, call)?;
-                call.arguments.first().map_or(Ok(all), |test| self.lines(Some(test), call))
-            }
             Function::Rate => {
                 let seconds = (self.window.ticks * TICK_MS) as f64 / 1000.0;
                 Ok(self.total(function, call)?.binary(Binary::Div, Expr::Constant(seconds)))
@@ -130,18 +124,6 @@ impl Formula<'_, '_> {
         }
         let (moment, needs) = self.compiler.apart(|it| Ok(it.moments(function, call)?.x))?;
         self.compiler.totals.insert(Some(moment.value.term), needs);
-        self.leaves.total(moment, self.window, &call.name_span)
-    }
-
-    /// How many records pass the test, or with none how many there are, whatever their weights.
-    fn lines(&mut self, test: Option<&Ast>, call: &Call) -> Result<Expr, Mistake> {
-        let (passes, needs) = self.compiler.apart(|it| match test {
-            Some(test) => it.test(test),
-            None => Ok(it.graph.always()),
-        })?;
-        let value = Scaled { term: self.compiler.graph.indicator(passes), denominator: 1 };
-        self.compiler.totals.insert(Some(value.term), needs);
-        let moment = Moment { value, name: test.map_or("", |it| it.text).into(), is_weighted: false };
         self.leaves.total(moment, self.window, &call.name_span)
     }
 

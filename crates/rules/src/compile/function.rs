@@ -8,7 +8,6 @@ pub(super) enum Function {
     Count,
     Sum,
     Rate,
-    Lines,
     Mean,
     Ratio,
     Variance,
@@ -30,13 +29,11 @@ pub(super) enum Function {
 }
 
 /// Each function with a number of arguments that it takes, and a call to show as an example.
-const FUNCTIONS: [(Function, usize, &str); 24] = [
+const FUNCTIONS: [(Function, usize, &str); 22] = [
     (Function::Count, 0, "count()"),
     (Function::Sum, 1, "sum(x)"),
     (Function::Rate, 1, "rate(x)"),
     (Function::Rate, 0, "rate()"),
-    (Function::Lines, 1, "lines(x > 5)"),
-    (Function::Lines, 0, "lines()"),
     (Function::Mean, 1, "mean(x)"),
     (Function::Ratio, 2, "ratio(x, y)"),
     (Function::Variance, 1, "variance(x)"),

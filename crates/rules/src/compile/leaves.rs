@@ -45,15 +45,6 @@ impl Leaves {
         Ok(self.quotient(total, count))
     }
 
-    /// `a * b`. `0 * lines()` only has lines counted, and leaves the formula as simple as it was.
-    pub fn product(&self, a: Expr, b: Expr) -> Expr {
-        let is_lines = |index: usize| self.sums[index].of.as_ref().is_some_and(|it| !it.is_weighted);
-        match (&a, &b) {
-            (Expr::Constant(0.0), Expr::Total(index)) if is_lines(*index) => a,
-            _ => a.binary(Binary::Mul, b),
-        }
-    }
-
     /// `a / b`. If b is a count, the formula has too few records while that is 0.
     pub fn quotient(&mut self, a: Expr, b: Expr) -> Expr {
         let mut scaled = &b;
@@ -100,9 +91,8 @@ impl Leaves {
     }
 
     fn index_of(&mut self, of: Option<Moment>, window: Window) -> usize {
-        let identity = |of: &Option<Moment>| {
-            of.as_ref().map(|moment| (moment.value.term, moment.value.decimals().0, moment.is_weighted))
-        };
+        let identity =
+            |of: &Option<Moment>| of.as_ref().map(|moment| (moment.value.term, moment.value.decimals().0));
         let known =
             self.sums.iter().position(|sum| sum.window == window && identity(&sum.of) == identity(&of));
         known.unwrap_or_else(|| {

@@ -54,8 +54,6 @@ struct Sum {
 struct Moment {
     value: Scaled,
     name: String,
-    /// If not, it is a test, and each record that passes counts once.
-    is_weighted: bool,
 }
 
 /// Compiles one rule.
@@ -148,15 +146,17 @@ impl<'a> Compiler<'a> {
     fn tally(&mut self, sum: Sum, counted: Test) -> (Tally, String, Window) {
         match sum.of {
             None => (Tally::Count(counted), "count".to_owned(), sum.window),
-            Some(Moment { value, name, is_weighted }) => {
+            Some(Moment { value, name }) => {
                 let needs = self.totals.get(&Some(value.term)).cloned().unwrap_or_default();
                 let has_its_fields = self.has_the_rest(&needs);
                 let counted = self.graph.and(counted, has_its_fields);
-                match Tally::total(&mut self.graph, counted, value.term) {
-                    total if is_weighted => (total, format!("sum({name})"), sum.window),
-                    Tally::Count(passing) => (Tally::Lines(passing), format!("lines({name})"), sum.window),
-                    _ => unreachable!("the total of a test is a count"),
-                }
+                let is_line =
+                    |need: &Need| matches!(need, Need::Field(it) if self.fields[*it].name == Field::LINE);
+                let tally = match needs.iter().any(is_line) {
+                    true => Tally::Lines(counted, value.term),
+                    false => Tally::total(&mut self.graph, counted, value.term),
+                };
+                (tally, format!("sum({name})"), sum.window)
             }
         }
     }

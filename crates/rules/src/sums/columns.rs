@@ -164,7 +164,7 @@ impl<L: Lane> Columns<L> {
         weights: Option<&[u32]>,
         mut add: impl FnMut(usize, usize, i128),
     ) {
-        match weights.filter(|_| !matches!(tally, Tally::Lines(_))) {
+        match weights.filter(|_| !matches!(tally, Tally::Lines(..))) {
             None => self.tally_once(among, tally, add),
             Some(weights) => {
                 self.tally_once(among, tally, |at, bin, term| add(at, bin, term * i128::from(weights[at])))
@@ -176,8 +176,8 @@ impl<L: Lane> Columns<L> {
     fn tally_once(&self, among: Mask, tally: Tally, mut add: impl FnMut(usize, usize, i128)) {
         let passing = |test| Mask(self.mask(test).0 & among.0);
         match tally {
-            Tally::Count(test) | Tally::Lines(test) => passing(test).for_each_index(|at| add(at, 0, 1)),
-            Tally::Total(test, term) => {
+            Tally::Count(test) => passing(test).for_each_index(|at| add(at, 0, 1)),
+            Tally::Total(test, term) | Tally::Lines(test, term) => {
                 let values = self.values(term);
                 passing(test).for_each_index(|at| add(at, 0, values[at].as_term()));
             }

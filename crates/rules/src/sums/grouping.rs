@@ -49,7 +49,11 @@ impl Grouping {
             let recipe = &rules[rule].recipe;
             let places = merged.graph.import(&recipe.graph, &recipe.steps);
             let [keyed, all] = [recipe.counted, recipe.counted_if_keyed].map(|test| Test(places[test.id()]));
-            let records = if rules[rule].counts_lines() { Tally::Lines(keyed) } else { Tally::Count(keyed) };
+            let records = if rules[rule].counts_lines() {
+                Tally::Lines(keyed, merged.graph.indicator(keyed))
+            } else {
+                Tally::Count(keyed)
+            };
             let records = merged.place_tally(records).start;
             let sums = recipe.tallies.iter().flat_map(|tally| merged.place_tally(tally.moved(&places)));
             members.push(Member { rule, records, sums: sums.collect() });

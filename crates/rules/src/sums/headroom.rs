@@ -107,7 +107,7 @@ impl MergedRecipe {
     fn excess_weight(&self, batch: &Batch) -> u64 {
         let terms = Vec::from_iter(self.tallies.keys().filter_map(|tally| match tally {
             Tally::Total(_, term) => Some(term.id()),
-            Tally::Count(_) | Tally::Histogram(..) | Tally::Lines(_) => None,
+            Tally::Count(_) | Tally::Histogram(..) | Tally::Lines(..) => None,
         }));
         let (steps, filled) = (self.graph.needed_by(terms.iter().copied()), self.graph.fill(batch));
         let most_added = |records: Range<usize>| {

@@ -68,10 +68,8 @@ impl Sink for Pane<'_> {
                 _ if weights.is_some() => columns.tally(tally, weights, |_, bin, amount| {
                     self.sums[start + bin] = self.sums[start + bin].wrapping_add(amount);
                 }),
-                Tally::Count(test) | Tally::Lines(test) => {
-                    self.sums[start] += i128::from(columns.mask(test).0.count_ones())
-                }
-                Tally::Total(test, term) => {
+                Tally::Count(test) => self.sums[start] += i128::from(columns.mask(test).0.count_ones()),
+                Tally::Total(test, term) | Tally::Lines(test, term) => {
                     let mut total = 0;
                     columns.mask(test).for_each(columns.values(term), |value| total += value.as_term());
                     self.sums[start] += total;

@@ -39,8 +39,8 @@ pub enum Tally {
     Total(Test, Term),
     /// For each value of the term below this many bins, how many records that pass have it.
     Histogram(Test, Term, usize),
-    /// How many records pass the test, each counted once whatever its weight.
-    Lines(Test),
+    /// A total to which each record adds once, whatever its weight.
+    Lines(Test, Term),
 }
 
 impl Tally {
@@ -55,15 +55,17 @@ impl Tally {
     /// How many sums it yields.
     pub fn sums(self) -> usize {
         match self {
-            Self::Count(_) | Self::Total(..) | Self::Lines(_) => 1,
+            Self::Count(_) | Self::Total(..) | Self::Lines(..) => 1,
             Self::Histogram(.., bins) => bins,
         }
     }
 
     fn inputs(self) -> impl Iterator<Item = NodeId> {
         let (test, term) = match self {
-            Self::Count(test) | Self::Lines(test) => (test, None),
-            Self::Total(test, term) | Self::Histogram(test, term, _) => (test, Some(term.id())),
+            Self::Count(test) => (test, None),
+            Self::Total(test, term) | Self::Lines(test, term) | Self::Histogram(test, term, _) => {
+                (test, Some(term.id()))
+            }
         };
         std::iter::once(test.id()).chain(term)
     }
@@ -71,9 +73,8 @@ impl Tally {
     fn kind(self) -> &'static str {
         match self {
             Self::Count(_) => "count",
-            Self::Total(..) => "total",
+            Self::Total(..) | Self::Lines(..) => "total",
             Self::Histogram(..) => "histogram",
-            Self::Lines(_) => "lines",
         }
     }
 
@@ -89,7 +90,7 @@ impl Tally {
             Self::Count(a) => Self::Count(test(a)),
             Self::Total(a, b) => Self::Total(test(a), term(b)),
             Self::Histogram(a, b, bins) => Self::Histogram(test(a), term(b), bins),
-            Self::Lines(a) => Self::Lines(test(a)),
+            Self::Lines(a, b) => Self::Lines(test(a), term(b)),
         }
     }
 }

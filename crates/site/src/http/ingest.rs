@@ -55,7 +55,7 @@ pub struct Answer {
     /// in the rules' shortest window.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub longest_interval_ms: Option<u32>,
-    /// With `source`: whether a rule has `lines`, and so a use for records of the weight 0.
+    /// With `source`: whether a rule adds up `__line__`, and so a use for records of the weight 0.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub counts_lines: bool,
 }

@@ -8,8 +8,6 @@ use super::increases::{Counters, Record};
 
 /// A metric that appears with over this many times what the others have just gained was hidden, and is not new.
 const LONG_PAST: f64 = 1000.0;
-/// A metric that an exporter has lacked for this long, while it served others, is new whatever its size.
-const LONGEST_HIDING: Duration = Duration::from_secs(600);
 /// Exporters that drop idle metrics do so after a minute or more, however long a pause they have let pass before.
 const IDLE: Duration = Duration::from_secs(45);
 
@@ -57,8 +55,6 @@ pub struct Metrics {
     known: BTreeMap<String, Metric>,
     /// How many failures the last page told of, once there has been one.
     failures: Option<usize>,
-    /// When a page first had any of them.
-    first_read: Option<Instant>,
     /// After how long a series that stands still is named again, if it is to be named at all.
     pub naming_interval: Option<Duration>,
     named: Option<Instant>,
@@ -93,11 +89,10 @@ impl Metrics {
             }
         }
         let was_hidden = self.failures.replace(failures).is_none_or(|earlier| failures < earlier);
-        let has_long_lacked = self.first_read.is_some_and(|first| now >= first + LONGEST_HIDING);
         let mut is_unsure = false;
         for (name, readings) in page {
             let count: f64 = readings.values().map(|reading| reading.count).sum();
-            let is_new = !was_hidden && (has_long_lacked || count <= LONG_PAST * gained.max(1) as f64);
+            let is_new = !was_hidden && count <= LONG_PAST * gained.max(1) as f64;
             if !was_hidden && !is_new {
                 tracing::warn!(
                     metric = name,
@@ -117,7 +112,6 @@ impl Metrics {
                 failures,
             };
             self.known.insert(name, metric);
-            self.first_read.get_or_insert(now);
         }
         is_unsure
     }

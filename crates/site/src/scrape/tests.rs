@@ -191,14 +191,14 @@ fn an_exporters_word_that_it_has_failed_counts_for_more_than_a_metrics_size_or_p
 }
 
 #[test]
-fn a_huge_first_burst_counts_or_is_a_gap() {
-    for (seconds, expected) in [(5, (0, true)), (600, (5_000_000, false))] {
+fn a_first_count_that_may_be_a_long_past_is_a_gap() {
+    for seconds in [5, 6_000] {
         let (mut metrics, start, mut counted) = (Metrics::default(), Instant::now(), 0);
         let page = |text| read(text, &["r".into(), "e".into()]).unwrap();
         assert!(!metrics.update(start, page("r 1e9"), |_, _| {}));
         let later = start + Duration::from_secs(seconds);
         let is_gap = metrics.update(later, page("r 1e9\ne 5e6"), |_, record| counted += record.weight);
-        assert_eq!((counted, is_gap), expected);
+        assert_eq!((counted, is_gap), (0, true));
     }
 }
 
