@@ -327,3 +327,14 @@ fn a_fast_coordinator_moves_no_other_that_hears_only_it() {
         assert_eq!(clock.clock().read(machine.read(6000)).unix_ms, START_MS + 6000);
     }
 }
+
+/// See journal/bugs/only-site-up-with-a-slow-clock-is-not-heard.md.
+#[test]
+#[should_panic(expected = "they share no time")]
+fn a_coordinator_and_the_only_site_that_is_up_share_a_time_although_the_site_is_slow() {
+    let mut fleet = Fleet::start(&[0, -HOUR_MS]);
+    (fleet.coordinator, fleet.unheard) = (CoordinatorClock::new(fleet.machines[0].read(fleet.ms)), 1);
+    fleet.sites[0] = SiteClock::guess(Clock::from_wall(fleet.machines[1].read(fleet.ms)));
+    (0..8).for_each(|_| fleet.pass(ASK_AGAIN_MS));
+    assert!(fleet.coordinator.is_known(), "they share no time");
+}
