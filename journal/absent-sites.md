@@ -18,13 +18,12 @@ A site on maintenance is left out of a whole cut, and a refused record is in no 
 | Fill refused gaps as unseen ones are | [It hid real crossings](bugs/ended-gap-of-a-shipper-hides-a-crossing.md) |
 | Let the page part from the status | Chosen. No status changes. The store has one more field, and the checker no longer ties each FIRING to a page and each SAFE to none |
 
-Only totals are filled for refusals. Fewer records leave a mean as it is, and a site that refuses some is often the one that fails.
+Only low totals, and comparisons with the past, are filled for refusals. Filling every formula withheld the page of a failing share in one of 200 dense seeds. Fewer records leave a mean as it is, and a site that refuses some is often the one that fails.
 Of 200 seeds of `sim --still`, 48 had failed, about half for maintenance and half for an edit of the window.
 
 ## What is left
 
 - Blame still decides where sums are known but may be old: for a site that was lost with the leader, one that refuses records, and one that stated only a floor. No share of blame is gone.
-- [A key that only a dead site knew](bugs/customer-of-a-dead-site-never-pages.md) is not yet a gap.
+- [A key that only a dead site knew](bugs/customer-of-a-dead-site-never-pages.md) pages only if the leader had its name.
 - A keyed total still counts the fall of a site that has since left. Its prover keeps no earlier sums for each site.
-- The plan `absence-replaces-the-sums-before-a-refusal` still fails. A stand-in now keeps the keys whose records all lie in a gap, and that was not enough.
 - Whether more records could take a low total across is tried with positive ones only. After new sums, a site whose records are negative holds no such page.

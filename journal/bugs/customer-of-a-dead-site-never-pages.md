@@ -1,11 +1,15 @@
 # A customer whose only site dies never pages
 
-**Open.** The outside review of ff81bee6 found it, with the script `customer_of_a_dead_site_never_pages`.
+**Fixed.** The outside review of ff81bee6 found it, with the script `customer_of_a_dead_site_never_pages`.
 
 **How it showed.** Under a keyed total that fires `below`, the customer of a dead site had not paged after its two minutes.
 
-**Cause.** A key that no site at hand knows is back.
+**Cause.** A key that no site at hand knew was back. The leader had its sums only by its id, and names come from the sites.
 
-**What is known.** No fix has been tried. The stand-in has only the key's id, and names are fetched from sites. So the leader must fetch and store the names of keys that few sites know, and list those keys in its rounds. `audit` and the checker must then accept a key that no site of the cut knows.
+**Fix.** The leader asks ahead for the names of keys that at most four sites have. It cuts such a key once those are missing, and a missing site's last sums keep the key known.
 
-**Test.** `a_customer_whose_only_site_dies_pages` is expected to fail.
+**What is left.** The names are stored only once the site is missed. So a key still does not page if its site is lost together with the leader or just after an edit, if that site does not push all its keys, if over four sites had it, or beyond 10,000 such keys.
+
+**Test.** `a_customer_whose_only_site_dies_pages` and `a_customer_whose_only_site_restarts_pages_nobody`.
+
+**Cost.** Those names travel once for each leader and edit: 2 to 4 kB for a site with 800 short ones. Each such key has an UNCERTAIN of its own while its site is away.

@@ -10,4 +10,4 @@
 
 **Test.** `a_site_that_no_leader_has_heard_gets_its_two_minutes_under_a_low_total`.
 
-**Cost.** While a member has never been heard, each takeover starts those two minutes again.
+**Cost.** [An added site blinded low totals](added-site-blinds-low-totals.md) at first. So it gets only a lease if the leader has earlier sums of the others.

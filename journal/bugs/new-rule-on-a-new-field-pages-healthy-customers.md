@@ -6,7 +6,7 @@
 
 **Cause.** While most of the window lacks the field, only totals were guarded against too brief a part.
 
-**Fix.** For the first two minutes, such a value must be four standard errors across, or stay across with the rest of its window at its best. The variance is guessed from the limit.
+**Fix.** For the first two minutes, such a value must be further across than chance would take it, or stay across with the rest of its window at its best. The variance is guessed from the limit.
 
 **What failed.** The second test alone held back a failure of thousands of records, and failed `the_next_incident_pages_although_every_site_has_a_gap_and_the_leader_is_replaced`.
 

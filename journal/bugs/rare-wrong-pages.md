@@ -8,7 +8,6 @@
 | `7701007414-tables` | A rule says for 8 s too long that input was lost | Two more processes had its site's name, across a takeover |
 | `7704016222-successions` | Keys fire 1.1 s late, a lease after a takeover | The round waits for one site. The leader's inbox has only 102 bytes |
 | `small-part-of-a-wide-failure-holds-its-page` | A page stays open 3.8 s too long | A missing site had 9% of the failure, which is over a tenth of the limit |
-| `absence-replaces-the-sums-before-a-refusal` | A page resolves while refused records may hide its failure | The site's later absence replaced its sums from before the refusal |
 | `held-incident-ends-after-a-time-with-no-value` | Under some timings a held incident ends without its `keep_firing_for` | A recovery stays complete through whole cuts that have no value |
 
 [Others](state-outgrows-the-line.md) are late past a lease on a full line. Seed 7700010338, in which 1,008 changes are up to 175 ms late under loss, took its sweep over the 1% that may be. It was not traced.
@@ -25,6 +24,7 @@ What earlier sweeps left had these causes, and [those](../wrong-seeds.md#causes-
 | `refusal-leaves-a-ratio-with-no-value`, `5509100317-dense` | A key with no value counted as back while a site refused records | That site holds the page |
 | `5509100962-dense` | A silent key was forgotten while a site that had a record of it was dark | Any site that left during the incident holds a forgotten key's page for a lease |
 | `stand-in-lacks-records-that-were-refused`, `refusing-site-stops-holding-a-page` | The stand-in of a site that refuses records is a guess built on a guess, and a rounding took the value back | A site with a tenth of the blame holds for as long as it refuses |
+| `absence-replaces-the-sums-before-a-refusal` | A site's later absence replaced its sums from before a refusal | Failing sums from before a refusal hold a page until that has left the window |
 | `refused-records-keep-a-wait-going` | That guess counted toward a wait of `for` once its site went missing | It only ever holds an incident |
 | `new-disk-is-stretched-over-a-new-key` | Four records on a new disk were stretched to 706, and hid a failure | What is left of a window that was mostly lost is never stretched |
 | `old-disk-counts-again-at-each-absence` | A loss has no known start, so each departure added the last stand-in to sums that lacked little | Filling a lost window adds no more records than the site had |

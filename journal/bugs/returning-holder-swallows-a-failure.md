@@ -1,10 +1,13 @@
-# A holder that returns just as other sites fail swallows their page
+# A holder that returns well swallows a failure elsewhere
 
-**Open.** Found by the simulator, in seed 6100000178 of `--never-whole`, once [its checker](../judges-that-excuse-less.md) no longer excused every failure that meets a holder's return.
+**Fixed.** The simulator found it, with seed 6100000178 of `--never-whole`.
 
-**How it shows.** A key's incident has waited for one site for two minutes. Two other sites begin to fail, and 2 s later that site returns well, while a fourth is missing.
-The first cut with the holder is across without it too. The old incident resumes, and nobody is paged for the new failure.
+**How it showed.** The last holder came back well just as two other sites failed. The old incident resumed, and nobody was paged.
 
-**Cause.** It is not traced. That first cut seems to count as a relapse.
+**Cause.** A missing bystander's last sums kept the crossing from opening an incident, and a held one with no holder left resumed on any value that did not.
 
-**Test.** The plan `returning-holder-swallows-a-failure` is expected to fail.
+**Fix.** It stays held while only an absence takes the data at hand across.
+
+**Test.** `a_holder_that_returns_well_swallows_no_failure_that_a_bystander_makes_uncertain`.
+
+**Cost.** None is known.

@@ -12,4 +12,4 @@
 
 **Test.** `a_scraper_that_is_stopped_for_a_while_pages_for_no_low_total`, and each cause in `stories/uncounted.rs`.
 
-**Cost.** If an exporter is down because its service has died, a total that needs it pages two minutes after that is noticed. The site's ticket does not wait.
+**Cost.** If an exporter is down because its service has died, a total that needs it pages two minutes after that is noticed, [unless it had most of the total](outage-with-its-exporters-pages-nobody.md). The site's ticket does not wait.

@@ -77,6 +77,7 @@ impl<P: Prover + ?Sized> Monitor<P> {
     /// over the new sites. Until now the value was that of others, so no wait is dated back.
     pub fn regroup(&mut self, now: Now, change: &Regrouping, scope: &Scope) {
         self.start_no_wait_before(scope.fleet.regrouped.clamp(now.tick() - 1, now.tick()));
+        self.stand_ins.has_a_past = true;
         self.prover.regroup(now, change, scope);
         self.needs = self.find_needs(scope);
     }

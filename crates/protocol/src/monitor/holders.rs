@@ -168,6 +168,9 @@ impl Reading<'_> {
         let is_theirs = self.level(&with_theirs) > Some(Level::Back)
             && (self.absences.fires_on_silence || self.is_over_without(holders));
         let awaits_any = holders.is_empty() && !(self.absences.sites.is_empty() && self.crowded.is_empty());
+        // If it resumed on a crossing that another absence explains, it would swallow that failure once it is certain.
+        let is_explained =
+            self.seen() == Some(Level::Across) && self.level(&with_theirs) == Some(Level::Back);
         // An incident that names no holders may have waited for any site that returns.
         let returned = self.returned();
         let awaited = if holders.is_empty() && self.last.is_some() { &returned[..] } else { holders };
@@ -178,7 +181,7 @@ impl Reading<'_> {
         };
         if awaited.iter().any(|site| self.is_seen_failing(*site)) && !fails_elsewhere() {
             Role::Fails
-        } else if (!awaits_any && holders.iter().all(|site| self.is_complete(*site)))
+        } else if (!awaits_any && !is_explained && holders.iter().all(|site| self.is_complete(*site)))
             || (is_theirs && self.absences.fires_on_silence)
         {
             Role::Over

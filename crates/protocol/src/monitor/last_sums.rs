@@ -200,12 +200,12 @@ impl<P: Prover + ?Sized> Monitor<P> {
         let (rule, tick) = (&**self.rule(), now.tick());
         all.first.extend(may_fire_on_silence(rule).then(|| self.digest_of_sums()));
         let entries = all.entries.entry(self.digest_of_sums()).or_default();
-        // A stand-in does not age during an incident.
-        let has_incident = LazyCell::new(|| self.keys.alerts().any(|(_, it)| it.alert.must_recover()));
+        // A stand-in does not age during an incident, and may be all that knows of a key which waits to fire.
+        let has_alert = LazyCell::new(|| self.keys.alerts().any(|(_, it)| !it.alert.is_calm()));
         for (site, it) in self.stand_ins.iter() {
             let rows = rows_in(&it.word);
             if rows <= ROWS_MAX.min(ABSENT_ROWS_MAX - all.absent_rows)
-                && (it.counts_at(rule, tick) || *has_incident)
+                && (it.counts_at(rule, tick) || *has_alert)
             {
                 all.absent_rows += rows;
                 entries.push(Entry::Absent(it.since, Box::new(Word::of(site, &it.word, it.since))));

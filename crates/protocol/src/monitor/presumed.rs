@@ -123,8 +123,10 @@ pub(super) struct Absences<'a> {
     pub are_all_refilling: bool,
     /// The sites at hand whose processes have only just started, each with its stand-in from before.
     pub restarted: Rc<[(SiteId, &'a StandIn)]>,
-    /// The sites at hand that have been down within the window, each with that time and its stand-in from before.
+    /// The sites at hand that have lately been down, each with that time and its stand-in from before.
     pub downtimes: Rc<[(SiteId, Gaps, &'a StandIn)]>,
+    /// See [`super::StandIns::has_a_past`].
+    pub has_a_past: bool,
     zone: OnceCell<Option<DefaultZone>>,
     /// The sites in the cut, in order, each with its own sums once they have been asked for.
     parts: Rc<[(SiteId, OnceCell<Rows>)]>,
@@ -161,6 +163,7 @@ impl<'a> Absences<'a> {
             are_all_refilling: false,
             restarted: Rc::default(),
             downtimes: Rc::default(),
+            has_a_past: false,
             sites: sites.into(),
             zone: OnceCell::new(),
             parts: at_hand.iter().map(|site| (*site, OnceCell::new())).collect(),
@@ -250,12 +253,23 @@ impl<'a> Absences<'a> {
         let lacks_key = move |it: &StandIn| it.word.may_lack_keys && it.word.sums.get(key).is_none();
         let unknown = self.sites.iter().filter(move |absent| absent.stand_in.is_none_or(lacks_key));
         let is_recent = |absent: &&Absent<'_>| match &absent.lack {
+            // A member that no leader has heard, beside others that have been, has probably never run.
+            Lack::Missing(since) if absent.departure.is_none() && self.has_a_past => {
+                self.tick < *since + self.lease_ticks
+            }
             Lack::Missing(since) => {
                 self.tick < absent.departure.map_or(*since, |it| it.missed) + ABSENCE_TICKS
             }
             Lack::Gaps(gaps) => gaps.iter().any(|gap| gap.cause == Caveat::LostInput && self.is_recent(gap)),
         };
         unknown.filter(is_recent).map(|it| it.site)
+    }
+
+    /// Whether a missing site had records of a key that fires on silence. It is then known, although no site at hand knows it.
+    pub fn has_taken_along(&self, key: KeyId) -> bool {
+        let mut rows =
+            self.sites.iter().filter(|it| it.is_missing()).filter_map(|it| it.stand_in?.word.sums.get(key));
+        self.fires_on_silence && !self.parts.is_empty() && rows.any(|sums| sums.iter().any(|sum| *sum != 0))
     }
 
     /// Shippers take a while to find a site that has come back on a new disk.
@@ -341,7 +355,12 @@ impl<'a> Absences<'a> {
             Limit::Above(limit) | Limit::Below(limit) => limit.abs(),
         };
         let records = condition.count(seen) as f64;
-        let chance = STANDARD_ERRORS * (best.max(best.sqrt()) / records.sqrt() + best.max(1.0) / records);
+        // A share's variance follows from its limit. Any other value is taken to vary by no more than that limit.
+        let chance = if best <= 1.0 {
+            STANDARD_ERRORS * ((best / records).sqrt() + 1.0 / records)
+        } else {
+            best / records.sqrt()
+        };
         matches!(&typical.lack, Lack::Gaps(gaps) if matches!(gaps.flaw(), Some(Caveat::LacksField(_))))
             && excess(seen).is_some_and(|excess| excess < chance.min(best * stretch(unseen)))
     }
@@ -402,7 +421,9 @@ impl<'a> Absences<'a> {
             add_scaled(self.rule, &mut at_hand, &refused, repeat(1.0));
         }
         let kept = |((now, expected), total): ((&i128, i128), &i128)| {
-            let is_telling = expected > 0 && expected as f64 >= TELLING_PART * *total as f64;
+            // Negative records are no part of a total that could fall with the rest.
+            let is_telling =
+                (1..=*total).contains(&expected) && expected as f64 >= TELLING_PART * *total as f64;
             if is_telling { (*now as f64 / expected as f64).clamp(0.0, 1.0) } else { 1.0 }
         };
         Some(at_hand.iter().zip(expected).zip(total).map(kept).collect())

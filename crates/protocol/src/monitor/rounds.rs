@@ -196,22 +196,24 @@ impl<P: Prover + ?Sized> Monitor<P> {
         let slots = Vec::from_iter(round.findings.iter().map(|(slot, _)| *slot));
         let part_of =
             |site| basis.cut.as_ref().map(|cut| prover.part_of(cut, site, &slots)).unwrap_or_default();
+        let lease_ticks = subject.lease_ms / TICK_MS;
+        // Shippers get a lease to send what they have kept meanwhile.
         let downtime = |&Return { site, tick: through, .. }: &Return| {
-            let stand_in = stand_ins.before_refilling(site, tick)?;
+            let stand_in = stand_ins.before_refilling(site, tick).filter(|_| tick < through + lease_ticks)?;
             let gap = Gap {
-                from: stand_in.word.tick.max(stand_in.since - subject.lease_ms / TICK_MS).min(through),
+                from: stand_in.word.tick.max(stand_in.since - lease_ticks).min(through),
                 ..Gap::up_to(Caveat::InputBlocked, through)
             };
             Some((site, Gaps::from_iter([gap]), stand_in))
         };
         let absences_of = |lacks: BTreeMap<SiteId, Lack>, restarted: &[&Return]| {
             let sites = lacks.into_iter().filter_map(absent).collect();
-            let mut absences =
-                Absences::new(rule, (tick, subject.lease_ms / TICK_MS), sites, &at_hand, &part_of);
+            let mut absences = Absences::new(rule, (tick, lease_ticks), sites, &at_hand, &part_of);
             absences.restarted = restarted
                 .iter()
                 .filter_map(|it| Some((it.site, stand_ins.before_return(it.site)?)))
                 .collect();
+            absences.has_a_past = stand_ins.has_a_past;
             absences.downtimes = scope.restarts().filter_map(downtime).collect();
             absences.are_all_refilling =
                 at_hand.iter().all(|it| stand_ins.before_refilling(*it, tick).is_some());

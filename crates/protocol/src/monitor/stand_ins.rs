@@ -6,6 +6,7 @@ use safezone_rules::Rule;
 use safezone_zones::Finding;
 use serde::{Deserialize, Serialize};
 
+use super::evidence::weighed_excess_under;
 use crate::timing::ABSENCE_TICKS;
 use crate::{Caveat, Gaps, LogId, SiteId, Tick};
 
@@ -186,6 +187,8 @@ pub(super) struct StandIns {
     returning: BTreeMap<SiteId, StandIn>,
     /// The floors that sites at hand had lent before their last absence, or to an earlier monitor, and until when those count.
     lent: BTreeMap<SiteId, (Tick, Rows<f64>)>,
+    /// Whether the rule had its sites' sums before its last takeover, edit or new member.
+    pub has_a_past: bool,
     has_news: bool,
     /// See [`Self::note_change`].
     unsettled_through: Tick,
@@ -276,6 +279,7 @@ impl StandIns {
 
     pub fn recall(&mut self, site: SiteId, word: LastWord) {
         self.recalled.insert(site, word);
+        self.has_a_past = true;
     }
 
     pub fn recalled(&self) -> impl Iterator<Item = (SiteId, &LastWord)> {
@@ -315,6 +319,22 @@ impl StandIns {
                 || old.is_some_and(|it| it.with_refused.is_some());
             word.with_refused = has_refused
                 .then(|| fill(rule, own, old.map(LastWord::holding), with_refused, is_mostly_lost));
+            // The sums from before a refusal stand in for it until it has left the window, however often the site is away.
+            if let Some((new, old)) =
+                word.with_refused.as_mut().zip(old).filter(|_| uncovered.iter().any(|it| it.refused > 0.0))
+            {
+                let excess = weighed_excess_under(&rule.condition);
+                let worse = |(key, row)| {
+                    (
+                        key,
+                        old.holding()
+                            .get(key)
+                            .filter(|it| excess(it) > excess(row).or(Some(0.0)))
+                            .unwrap_or(row),
+                    )
+                };
+                *new = new.iter().map(worse).collect();
+            }
             word.sums = fill(
                 rule,
                 own,

@@ -6,7 +6,7 @@ use super::reading::Reading;
 use super::stand_ins::{StandIn, add_scaled};
 use crate::store::AlertState;
 use crate::timing::ABSENCE_TICKS;
-use crate::{GapKind, Gaps, SiteId};
+use crate::{Caveat, GapKind, Gaps, SiteId};
 
 impl Reading<'_> {
     /// `with_excused` also has the sites that have only just left on maintenance, if there are any. `paged` is the state of
@@ -28,7 +28,8 @@ impl Reading<'_> {
 
     fn is_explained(&self, has_excused: bool) -> bool {
         let filled = self.with_records_not_taken();
-        if filled.is_none() && !has_excused {
+        // A site for which a page was withheld may be missing by now.
+        if filled.is_none() && !has_excused && self.state.incident.is_none() {
             return false;
         }
         let (absences, sums) = (self.absences, filled.as_deref().unwrap_or(self.sums));
@@ -38,7 +39,9 @@ impl Reading<'_> {
         // In a rolling maintenance some site's share is always unknown.
         let may_lack_a_share = absences.fires_on_silence
             && absences.tick < self.start() + ABSENCE_TICKS
-            && absences.unknown_shares(self.key).any(|site| self.excused.contains(&site));
+            && absences
+                .unknown_shares(self.key)
+                .any(|site| self.state.incident.is_some() || self.excused.contains(&site));
         may_lack_a_share
             || self.level(&sums) != Some(Level::Across)
             || absences.do_floors_cover(self.key, &sums, &[])
@@ -48,24 +51,48 @@ impl Reading<'_> {
         let before = self.absences.before_restarts(self.key, self.sums).filter(|_| !self.is_forgotten());
         let is_over =
             self.is_over(GapKind::Unseen) && before.is_none_or(|sums| self.level(&sums) == Some(Level::Back));
-        (!is_over)
-            .then(|| self.absences.sites.iter().filter(|it| it.is_missing()).map(|it| it.site).collect())
+        let missing = self.absences.sites.iter().filter(|it| it.is_missing());
+        let may_hold = missing.filter(|it| self.excused.contains(&it.site) || !self.had_left(it));
+        (!is_over).then(|| may_hold.map(|it| it.site).collect())
     }
 
     /// The sums of a total with the records that sites at hand have refused, or could not be sent, if there are any. Fewer
-    /// records lower a total, whereas they leave a mean as it is.
+    /// records can take a low total across, or a comparison with the past. They leave a share as it is.
     fn with_records_not_taken(&self) -> Option<Vec<i128>> {
-        (!self.rule().condition.statistic.is_per_record()).then_some(())?;
+        let (rule, is_low) = (self.rule(), self.absences.fires_on_silence);
+        let end = |window: &safezone_rules::Window| window.ticks_at(self.absences.tick.0).end;
+        let has_a_past = rule.windows.iter().any(|it| end(it) != end(&rule.windows[0]));
+        (!rule.condition.statistic.is_per_record() && (is_low || has_a_past)).then_some(())?;
         let refusing = self.absences.sites.iter().filter_map(|it| match &it.lack {
             Lack::Gaps(gaps) => self.not_taken(it.site, gaps, it.stand_in?).map(|sums| (it.site, sums)),
-            Lack::Missing(_) => None,
+            Lack::Missing(_) => {
+                let word = &it.stand_in.filter(|it| it.is_fresh_at(self.absences.tick))?.word;
+                Some((
+                    it.site,
+                    super::difference(word.with_refused.as_ref()?.get(self.key)?, word.sums.get(self.key)?),
+                ))
+            }
         });
         let restarted = self.absences.downtimes.iter().filter_map(|(site, gaps, stand_in)| {
             self.not_taken(*site, gaps, stand_in).map(|sums| (*site, sums))
         });
         let by_site = std::collections::BTreeMap::from_iter(restarted.chain(refusing));
         let all = by_site.values().map(Vec::as_slice).chain([self.sums]);
-        (!by_site.is_empty()).then(|| super::add_up(self.sums.len(), all))
+        let filled = (!by_site.is_empty()).then(|| super::add_up(self.sums.len(), all))?;
+        // A source that is down may have died with its service. Most of a total is not made up on the word of such sources.
+        let is_down = |site: &SiteId| {
+            let Some(Lack::Gaps(gaps)) = self.absences.get(*site).map(|it| &it.lack) else { return false };
+            gaps.iter().any(|gap| gap.is_growing && gap.cause == Caveat::SourceDown)
+        };
+        let had = by_site
+            .keys()
+            .filter(|it| is_down(it))
+            .filter_map(|it| self.absences.get(*it)?.stand_in?.word.sums.get(self.key));
+        let lost = super::add_up(filled.len(), had);
+        lost.iter()
+            .zip(&filled)
+            .all(|(lost, all)| lost.unsigned_abs() <= all.unsigned_abs() / 2)
+            .then_some(filled)
     }
 
     /// What one site lacks for its refused gaps. That never gives it more than it had before them.

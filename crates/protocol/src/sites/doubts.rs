@@ -57,6 +57,11 @@ impl Doubts {
             if let Some(gap) = late {
                 gaps.add(Gap { through: gap.through.max(tick.min(gap.from + LATE_SPAN_TICKS)), ..gap });
             }
+            // A stopped source's gap runs on between reports. Had it ended, the site would say that it has left the window.
+            let stopped = gaps.iter().filter(|gap| gap.cause == Caveat::SourceDown).last().cloned();
+            gaps.extend(
+                stopped.filter(|gap| !gap.concerns(rule, tick)).map(|gap| Gap { through: tick, ..gap }),
+            );
         }
         for (site, through) in self.losses.iter().filter(|(_, through)| tick < *through + rule.reach_ticks())
         {

@@ -47,8 +47,13 @@ pub enum Page {
     /// It opens as the alert fires, and ends as that recovers.
     #[default]
     Follows,
-    /// The alert fires only for lack of such input. This is the incident that it would have had.
-    Withheld(Incident),
+    /// The alert fires only for lack of such input.
+    Withheld {
+        /// The incident that it would have had.
+        incident: Incident,
+        /// Since when it has been across with that input too.
+        free_since: Option<Tick>,
+    },
     /// The alert has recovered only without a site that is away on maintenance, so its incident is still live.
     Kept {
         /// Since when nothing has held that incident.

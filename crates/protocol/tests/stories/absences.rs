@@ -365,15 +365,38 @@ fn keeping_a_silent_key_for_its_wait_leaves_the_fingerprint_alone() {
     assert_eq!(short.1, long.1);
 }
 
-/// See journal/bugs/customer-of-a-dead-site-never-pages.md.
 #[test]
-#[should_panic(expected = "the customer has not paged")]
 fn a_customer_whose_only_site_dies_pages() {
+    for (wait, takes_over) in
+        ["", "for = '5s'", "for = '10s'"].into_iter().flat_map(|it| [(it, false), (it, true)])
+    {
+        let mut stage = with_a_customer_of_one_site(wait);
+        stage.run_to(70.0);
+        stage.stop(0);
+        stage.cut_off.insert((0, 0));
+        stage.run_to(185.0);
+        assert_eq!(told(&stage), [""; 0], "{takes_over} {wait}");
+        if takes_over {
+            stage.restore(stage.back_up());
+        }
+        stage.run_to(if wait.is_empty() { 220.0 } else { 240.0 });
+        assert_eq!(told(&stage), ["firing"], "the customer has not paged: {takes_over} {wait}");
+        stage.cut_off.clear();
+        stage.restart(0);
+        stage.run(25_000);
+        assert_eq!(told(&stage), ["firing", "resolved"], "{takes_over} {wait}");
+    }
+}
+
+#[test]
+fn a_customer_whose_only_site_restarts_pages_nobody() {
     let mut stage = with_a_customer_of_one_site("");
     stage.run_to(70.0);
     stage.stop(0);
+    stage.run_to(150.0);
+    stage.restart(0);
     stage.run_to(220.0);
-    assert_eq!(told(&stage), ["firing"], "the customer has not paged");
+    assert_eq!((told(&stage), stage.stored_alerts()), (vec![], 0));
 }
 
 #[test]
@@ -400,5 +423,22 @@ fn a_site_that_no_leader_has_heard_gets_its_two_minutes_under_a_low_total() {
         assert_eq!(told(&stage), [""; 0], "{config}");
         stage.run_to(160.0);
         assert_eq!(told(&stage), ["firing"], "{config}");
+    }
+}
+
+#[test]
+fn a_holder_that_returns_well_swallows_no_failure_that_a_bystander_makes_uncertain() {
+    for config in totals("above = 270") {
+        let mut stage = staged(&config, [0, 0, -100]);
+        set_totals(&mut stage, [10_000, 0, -100]);
+        stage.run_to(40.0);
+        stage.cut_off.extend([(0, 0), (2, 0)]);
+        stage.run_to(70.0);
+        set_totals(&mut stage, [0, 300, -100]);
+        bring_back(&mut stage, 0);
+        stage.run(5_000);
+        set_totals(&mut stage, [0, 900, -100]);
+        stage.run(3_000);
+        assert_eq!(told(&stage), ["firing", "firing", "resolved"], "{config}");
     }
 }

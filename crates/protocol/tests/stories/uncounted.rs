@@ -1,6 +1,6 @@
 //! Input that no status counts neither opens nor ends a page: that of a site on maintenance, and records that a site never took.
 
-use safezone_protocol::store::Maintenance;
+use safezone_protocol::store::{Maintenance, Member};
 use safezone_protocol::{Caveat, Gap, Gaps, Status};
 
 use crate::absences::{set_totals, staged, totals};
@@ -162,5 +162,99 @@ fn a_low_total_pages_nobody_while_a_slow_shipper_has_yet_to_find_its_restarted_s
         set_totals(&mut stage, [total, 100, 100]);
         stage.run_to(58.0);
         assert_eq!(told(&stage).len(), usize::from(total == 0), "{config}");
+    }
+}
+
+#[test]
+fn a_page_stays_withheld_once_its_site_is_missing() {
+    let story = |stage: &mut Stage| {
+        stage.cut_off.insert((0, 0));
+        stage.edit_fleet(|fleet| fleet.sites[0].maintenance = None);
+        stage.run_to(80.0);
+    };
+    with_a_withheld_page(story, &[]);
+}
+
+#[test]
+fn an_outage_that_takes_most_sources_down_pages_at_once() {
+    for config in totals("below = 270") {
+        let mut stage = staged(&config, [200, 50, 50]);
+        refuse(&mut stage, Caveat::SourceDown);
+        set_totals(&mut stage, [150, 50, 50]);
+        stage.run(3_000);
+        assert_eq!(told(&stage), ["firing"], "{config}");
+    }
+}
+
+#[test]
+fn a_withheld_page_waits_out_its_for() {
+    for config in totals("below = 270\nfor = '8s'") {
+        let mut stage = staged(&config, [100; 3]);
+        LOSSES[0](&mut stage);
+        stage.run_to(60.0);
+        for (total, ms, pages) in [(0, 4_000, 0), (100, 4_000, 0), (0, 7_000, 0), (0, 4_000, 1)] {
+            set_totals(&mut stage, [100, 100, total]);
+            stage.run(ms);
+            assert_eq!(told(&stage).len(), pages, "{config}");
+        }
+    }
+}
+
+#[test]
+fn a_member_that_has_never_run_puts_off_a_low_total_for_only_a_lease() {
+    for config in totals("below = 270") {
+        let mut stage = staged(&config, [100; 3]);
+        stage.edit_fleet(|fleet| fleet.sites.push(Member::new("site-3".into())));
+        stage.run_to(40.0);
+        set_totals(&mut stage, [50, 100, 100]);
+        stage.run_to(55.0);
+        assert_eq!(told(&stage), ["firing"], "{config}");
+    }
+}
+
+#[test]
+fn a_stopped_source_holds_its_page_under_a_window_that_is_shorter_than_a_heartbeat() {
+    for config in totals("above = 270") {
+        let mut stage = staged(&config.replace("window = '10s'", "window = '2s'"), [1; 3]);
+        set_totals(&mut stage, [900, 1, 1]);
+        stage.run_to(40.0);
+        for age in 0..600 {
+            let (from, through) = (Stage::tick_ending(40.0), Stage::tick_ending(40.0) + age);
+            stage.gaps[0] =
+                Gaps::from_iter([Gap { cause: Caveat::SourceDown, from, through, is_growing: false }]);
+            set_totals(&mut stage, [1; 3]);
+            stage.run(100);
+        }
+        assert_eq!(told(&stage), ["firing"], "{config}");
+    }
+}
+
+#[test]
+fn a_restart_on_maintenance_repeats_no_page_beside_a_missing_bystander() {
+    for config in totals("above = 270") {
+        let mut stage = kept_for_an_excused_site(&config);
+        stage.stop(2);
+        stage.run_to(100.0);
+        set_totals(&mut stage, [0, 1, 1]);
+        stage.cut_off.clear();
+        stage.restart_with(0, true);
+        stage.run(700);
+        set_totals(&mut stage, [900, 1, 1]);
+        stage.run(5_000);
+        assert_eq!(told(&stage), ["firing"], "{config}");
+    }
+}
+
+#[test]
+fn a_restart_puts_off_the_page_of_a_real_fall_for_only_a_lease() {
+    for config in totals("below = 270") {
+        let mut stage = staged(&config.replace("window = '10s'", "window = '60s'"), [100; 3]);
+        stage.stop(0);
+        stage.run_to(45.0);
+        stage.restart_with(0, true);
+        stage.run_to(55.0);
+        set_totals(&mut stage, [60, 100, 100]);
+        stage.run(3_000);
+        assert_eq!(told(&stage), ["firing"], "{config}");
     }
 }

@@ -440,3 +440,15 @@ fn a_shippers_gap_that_has_ended_hides_no_crossing() {
     assert!(stage.has_paged());
     assert!(has_paged, "the crossing has not paged");
 }
+
+#[test]
+fn a_new_rule_on_a_new_field_pages_for_a_steady_mean_that_is_just_across() {
+    let rule = "fields.x.type = 'number'\n[[rule]]\nname = 'r'\nvalue = 'mean(x)'\nabove = 85";
+    let mut stage = Stage::with_config(1, rule);
+    stage.run_to(20.0);
+    stage.gaps.fill(safezone_protocol::Gaps::up_to(Caveat::LacksField("x".into()), Stage::tick_ending(20.0)));
+    stage.run(3_000);
+    stage.windows = [[100, 9_200]; 3];
+    stage.run(3_000);
+    assert!(stage.has_paged());
+}

@@ -24,9 +24,13 @@ impl From<&AlertState> for schema::AlertState {
             gap: state.gap,
             is_across_again: state.is_across_again,
             keeps_up: state.keeps_up,
-            withheld: if let Page::Withheld(incident) = state.page { Some(incident.into()) } else { None },
+            withheld: if let Page::Withheld { incident, .. } = state.page {
+                Some(incident.into())
+            } else {
+                None
+            },
             is_kept: matches!(state.page, Page::Kept { .. }),
-            free_since: if let Page::Kept { free_since } = state.page {
+            free_since: if let Page::Kept { free_since } | Page::Withheld { free_since, .. } = state.page {
                 free_since.map(|it| it.0)
             } else {
                 None
@@ -41,6 +45,7 @@ impl From<schema::AlertState> for AlertState {
         let wait = |wait: schema::Wait| Wait { since: Tick(wait.since), seen: Tick(wait.seen) };
         let recovery = |it: schema::Recovery| it.wait.map(wait).map_or(Recovery::Done, Recovery::Waiting);
         let reason = stored.unknown.map(Reason::from);
+        let free_since = stored.free_since.map(Tick);
         let movers = stored.movers.into_iter().zip(stored.mover_parts);
         let state = Self {
             incident: stored.incident.map(Into::into),
@@ -60,8 +65,8 @@ impl From<schema::AlertState> for AlertState {
             is_across_again: stored.is_across_again,
             keeps_up: stored.keeps_up,
             page: match stored.withheld {
-                Some(incident) => Page::Withheld(incident.into()),
-                None if stored.is_kept => Page::Kept { free_since: stored.free_since.map(Tick) },
+                Some(incident) => Page::Withheld { incident: incident.into(), free_since },
+                None if stored.is_kept => Page::Kept { free_since },
                 None => Page::Follows,
             },
         };

@@ -32,10 +32,23 @@ impl Guesses<'_> {
     pub fn allow_uncounted(&self, alert: &Alert, tick: u64, lean: Lean) -> bool {
         let (case, rule) = (self.case, self.case.oracle.rule);
         let is_total = lean == Lean::NotAcross && !rule.condition.statistic.is_per_record();
-        let untaken = |site| if is_total { self.untaken(site, tick) } else { Vec::new() };
+        // The ledger does not say at which sites records lacked their keys.
+        let reach_ticks = rule.span_ticks() + case.news_ticks();
+        let keyless =
+            if is_total { case.oracle.keyless_ticks(&case.scope.others) } else { Default::default() };
+        let keyless = ranges::merged(keyless.into_iter().map(|it| it..it + 2 * reach_ticks));
+        let keyless =
+            keyless.iter().find(|it| it.contains(&tick)).map(|it| it.start.saturating_sub(reach_ticks)..tick);
+        let untaken = |site| match is_total {
+            true => ranges::merged(self.untaken(site, tick).into_iter().chain(keyless.clone())),
+            false => Vec::new(),
+        };
         let has_some = |site: &usize| self.may_be_excused(*site, tick) || !untaken(*site).is_empty();
         let recent = tick.saturating_sub(PATIENCE_TICKS + case.news_ticks())..tick + 1;
         let mut sites = BTreeSet::from_iter(self.absences().sites(recent).filter(has_some));
+        if keyless.is_some() {
+            sites.extend(&BTreeSet::from_iter(0..case.record.sites) - &self.outsiders(tick));
+        }
         if sites.is_empty() {
             return false;
         }
@@ -71,7 +84,7 @@ impl Guesses<'_> {
     /// when the site may last have been heard.
     fn untaken(&self, site: usize, tick: u64) -> Vec<Range<u64>> {
         let (case, absences) = (self.case, self.absences());
-        let reach_ticks = case.oracle.rule.span_ticks().min(PATIENCE_TICKS) + case.news_ticks();
+        let reach_ticks = case.news_ticks();
         let is_down = |it: &&FaultSpan| {
             matches!(it.kind, FaultKind::Unreachable(of) | FaultKind::Impaired(of) if of == site)
                 && it.touches(tick.saturating_sub(reach_ticks) * TICK_MS, tick * TICK_MS)

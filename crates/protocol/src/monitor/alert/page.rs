@@ -21,8 +21,8 @@ pub(super) enum Paging {
     /// The alert's incident is the page, if it has one.
     #[default]
     Follows,
-    /// Nobody has been told of its incident.
-    Withheld,
+    /// Nobody has been told of its incident. It may be waiting out its `for` again, since this tick.
+    Withheld(Option<Tick>),
     /// It has recovered, and its page is still open.
     Kept(Box<Kept>),
 }
@@ -40,9 +40,9 @@ impl Paging {
     pub fn take_from(state: &mut AlertState) -> Self {
         match std::mem::take(&mut state.page) {
             Page::Follows => Self::Follows,
-            Page::Withheld(incident) => {
+            Page::Withheld { incident, free_since } => {
                 state.incident = Some(incident);
-                Self::Withheld
+                Self::Withheld(free_since)
             }
             Page::Kept { free_since } => {
                 let (holders, movers) =
@@ -58,9 +58,11 @@ impl Paging {
     pub fn add_to(&self, state: &AlertState) -> Option<AlertState> {
         match self {
             Self::Follows => None,
-            Self::Withheld => {
-                Some(AlertState { incident: None, page: Page::Withheld(state.incident?), ..state.clone() })
-            }
+            &Self::Withheld(free_since) => Some(AlertState {
+                incident: None,
+                page: Page::Withheld { incident: state.incident?, free_since },
+                ..state.clone()
+            }),
             Self::Kept(kept) => {
                 let AlertState { incident, holders, movers, .. } = kept.state.clone();
                 let page = Page::Kept { free_since: kept.free_since };
@@ -75,7 +77,7 @@ impl Alert {
     pub fn paged(&self) -> Option<&AlertState> {
         match &self.paging {
             Paging::Follows => self.state.incident.map(|_| &self.state),
-            Paging::Withheld => None,
+            Paging::Withheld(_) => None,
             Paging::Kept(kept) => Some(&kept.state),
         }
     }
@@ -94,7 +96,7 @@ impl Alert {
     pub(super) fn next_incident(&mut self, tick: Tick, uncounted: &Uncounted) -> Incident {
         let (new, is_first) = (Incident::opening_at(tick), self.page().is_none());
         let is_late = self.state.pending_since().unwrap_or(tick) >= self.relapses_until;
-        let paging = if is_first && uncounted.explains { Paging::Withheld } else { Paging::Follows };
+        let paging = if is_first && uncounted.explains { Paging::Withheld(None) } else { Paging::Follows };
         let Paging::Kept(kept) = std::mem::replace(&mut self.paging, paging) else { return new };
         let is_away = |site| uncounted.holders.as_ref().is_some_and(|it| it.contains(site));
         let is_elsewhere = is_late && !uncounted.explains && kept.state.holders.iter().any(is_away);
@@ -118,18 +120,23 @@ impl Alert {
     pub(super) fn release_page(&mut self, tick: Tick, seen: Option<Level>, uncounted: &Uncounted) {
         let is_open = self.is_open();
         match &mut self.paging {
-            Paging::Withheld if is_open && seen == Some(Level::Across) && !uncounted.explains => {
-                (self.paging, self.state.incident) = (Paging::Follows, Some(Incident::opening_at(tick)));
+            Paging::Withheld(free_since) => {
+                let is_free = is_open && seen == Some(Level::Across) && !uncounted.explains;
+                *free_since = free_since.or(Some(tick)).filter(|_| is_free);
+                if free_since.is_some_and(|since| tick.0.abs_diff(since.0) >= self.waits.fire) {
+                    (self.paging, self.state.incident) = (Paging::Follows, Some(Incident::opening_at(tick)));
+                }
             }
             Paging::Kept(kept) => {
                 let (is_back, holders) = (seen == Some(Level::Back), &mut kept.state.holders);
-                match &uncounted.holders {
-                    Some(all) if is_back => holders.clone_from(all),
-                    // One has returned, so the failure that is seen now may be its own.
-                    all if !holders.iter().all(|site| all.iter().flatten().any(|it| it == site)) => {
-                        holders.clear()
-                    }
-                    _ => {}
+                let all = uncounted.holders.as_deref().unwrap_or_default();
+                // A failure that is seen soon after one has returned may be its own.
+                if !holders.iter().all(|site| all.contains(site)) {
+                    self.relapses_until = tick + self.waits.gap;
+                    holders.clear();
+                }
+                if is_back {
+                    all.clone_into(holders);
                 }
                 kept.free_since =
                     kept.free_since.or(Some(tick)).filter(|_| is_back && uncounted.holders.is_none());

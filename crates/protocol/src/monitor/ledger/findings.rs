@@ -103,6 +103,7 @@ impl LedgerProver {
         if !is_fresh && !has_other_sites && listed.exact.is_empty() && nameless.is_empty() {
             return None;
         }
+        let mut deserted = self.take_deserted_keys(scope, keys);
         // A site with a new stream may be unable to speak of a tick that is judged again, and nothing stands in for it.
         // See the plan `revised-round-lacks-a-present-site`.
         let is_worse = keys.round() == self.tick
@@ -127,6 +128,11 @@ impl LedgerProver {
         let firing = listed.firing.into_iter().map(|slot| (slot, Finding::Proved { across: true }));
         let mut findings = Vec::from_iter(listed.exact.into_iter().map(exact).chain(firing));
         findings.sort_unstable_by_key(|(slot, _)| *slot);
+        deserted.retain(|slot| findings.binary_search_by_key(slot, |(slot, _)| *slot).is_err());
+        if !deserted.is_empty() {
+            findings.extend(deserted.into_iter().map(|slot| (slot, Finding::Open)));
+            findings.sort_unstable_by_key(|(slot, _)| *slot);
+        }
 
         let crowded = reading.crowded.first().map(|(site, _)| *site).or_else(|| holder(nameless.first()?));
         let all = nameless.first().map(|_| &KeySet::ALL);
@@ -159,7 +165,9 @@ impl LedgerProver {
             let slots = FixedBitSet::from_iter(findings.iter().rev().map(|(slot, _)| *slot));
             let is_listed = |slot: Slot| slots.contains(slot);
             let before = self.tick - NAME_ROUNDS * self.cadence.interval;
-            self.named.sweep(before, self.tick, |_, slot| keys.holds(slot) || is_listed(slot));
+            self.named.sweep(before, self.tick, |id, slot| {
+                keys.holds(slot) || is_listed(slot) || self.local.has(id)
+            });
             // A slot that is given to another key must not take this along.
             self.known_across =
                 self.known_across.ones().filter(|slot| keys.has_alert(*slot) || is_listed(*slot)).collect();

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use super::LedgerProver;
 use crate::message::ledger::{KeyId, Statement, Sums};
+use crate::monitor::add_up;
 use crate::monitor::stand_ins::{LastWord, add_scaled, may_fire_on_silence};
 use crate::{Caveat, SiteId, Tick};
 
@@ -92,7 +93,13 @@ impl LedgerProver {
                         draft.sums.extend(rows.iter(dims));
                         if with_totals {
                             let keys = self.tally(bucket).keys;
-                            draft.totals.extend(keys.iter().map(|key| (key.id, key.sums.to_vec())));
+                            // A site that leaves again before its first round is in no tally.
+                            let own = |id| {
+                                rows.get(id, dims).filter(|_| !self.book.counts(*site)).unwrap_or_default()
+                            };
+                            draft.totals.extend(
+                                keys.iter().map(|it| (it.id, add_up(dims, [&it.sums[..], &own(it.id)]))),
+                            );
                         }
                     }
                     Statement::Fires { key, floor, .. } => {

@@ -19,6 +19,7 @@ mod inbox;
 mod last_words;
 mod limits;
 mod listing;
+mod local_keys;
 mod lockstep;
 mod mirrored;
 mod named;
@@ -138,6 +139,7 @@ pub(crate) struct LedgerProver {
     untrimmed: FixedBitSet,
     book: Book,
     named: Named,
+    local: local_keys::LocalKeys,
     limits: Editions,
 
     /// The tick of the round.
@@ -227,6 +229,7 @@ impl LedgerProver {
             feeds,
             untrimmed: FixedBitSet::new(),
             named: Named::new(hashing),
+            local: local_keys::LocalKeys::default(),
             tick: Tick(0),
             phase: Phase::Closed,
             hold: hold::Hold::new(bounds),

@@ -138,6 +138,9 @@ impl LedgerProver {
         self.unsent.is_awaited = false;
         self.ask_for_stale_keys(lacks.stale);
         let round = self.close(now, attempt.is_fresh, (listed, &lacks.names), scope, keys)?;
+        if attempt.is_fresh {
+            self.name_local_keys();
+        }
         Some(Round { leans_on_lost_sites, ..round })
     }
 

@@ -1,0 +1,13 @@
+# A new rule waits two minutes on steady records
+
+**Fixed.** A tester of the core's fixes found it, with the script `new_rule_waits_two_minutes_on_steady_records`. It came with 525ecaec.
+
+**How it showed.** A new rule for a mean above 85, on a new field, did not page although 14 records a second all said 92.
+
+**Cause.** Chance was put at four times the limit, over the root of the records. That is far too much for a value that is no share.
+
+**Fix.** For such a value it is a quarter of that.
+
+**Test.** `a_new_rule_on_a_new_field_pages_for_a_steady_mean_that_is_just_across`.
+
+**Cost.** That page still takes about 150 records. A mean with a long tail may page by chance.
