@@ -4,8 +4,8 @@
 
 | Plan | What happens | What is known |
 |---|---|---|
-| `7700010812` | A page resolves, and comes again within 0.3 s | A lone coordinator's store has gone backward more than once |
-| `7701007414-tables` | A rule says for 8 s too long that input was lost | Two more processes had its site's name, across a takeover |
+| `7700010812` | A page resolves, and comes again within 0.3 s | A lone coordinator's store has gone backward more than once. By reading, the fault is the simulator's: its pager is not told of a cold start, as the real one is, and takes the jump of versions for a missed edit |
+| `7701007414-tables` | A rule says for 8 s too long that input was lost | Two more processes had its site's name, across a takeover. The leader remembers only one rival. Letting a third inherit that one's links did not mend it |
 | `7704016222-successions` | Keys fire 1.1 s late, a lease after a takeover | The round waits for one site. The leader's inbox has only 102 bytes |
 | `small-part-of-a-wide-failure-holds-its-page` | A page stays open 3.8 s too long | A missing site had 9% of the failure, which is over a tenth of the limit |
 | `held-incident-ends-after-a-time-with-no-value` | Under some timings a held incident ends without its `keep_firing_for` | A recovery stays complete through whole cuts that have no value |

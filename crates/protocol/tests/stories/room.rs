@@ -217,3 +217,20 @@ fn a_customer_that_moves_to_a_full_site_gets_room_after_an_earlier_flood() {
     stage.run(10_000);
     assert!(stage.reserved.iter().any(|key| key.values().eq(["acme"])));
 }
+
+/// Only in the first case is the customer healthy. In the last, the site never lets it in.
+#[test]
+#[should_panic(expected = "it has paged without the full site's records")]
+fn a_customer_does_not_page_for_the_records_that_a_full_site_has_turned_away() {
+    for (there, ms, count) in [(Some([9_000, 0]), 150_000, 0), (Some([10, 0]), 3_000, 1), (None, 113_000, 1)]
+    {
+        let mut stage = settled(1, ERRORS);
+        (stage.crowded, stage.turned_away) = (Some(2), KeySet::of([KeySet::hash(b"new")]));
+        stage.set(0, "new", [100, 100]);
+        stage.run(10_000);
+        assert!(crate::incidents::pages(&stage).is_empty(), "it has paged without the full site's records");
+        there.into_iter().for_each(|sums| stage.set(2, "new", sums));
+        stage.run(ms);
+        assert_eq!(crate::incidents::pages(&stage).len(), count, "with {there:?} there");
+    }
+}
