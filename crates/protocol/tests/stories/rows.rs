@@ -130,3 +130,24 @@ fn a_limit_from_a_row_gives_the_statuses_and_pages_of_the_same_fixed_limit() {
         }
     }
 }
+
+/// The first case is the control.
+#[test]
+#[should_panic(expected = "it pages by the lost row after 1 restarts")]
+fn a_key_does_not_page_by_a_restored_row_after_its_only_site_has_restarted() {
+    for restarts in 0..2 {
+        let mut stage = Stage::keyed(1, OWN_LIMITS);
+        stage.run(5_000);
+        let [backup, _] = ["solo,0.1", "solo,0.9"].map(|rows| {
+            apply_rows(&mut stage, rows);
+            stage.run(3_000);
+            stage.back_up()
+        });
+        stage.restore(backup);
+        stage.run(8_000);
+        (0..restarts).for_each(|_| stage.restart(1));
+        stage.set(1, "solo", [1_000, 200]);
+        stage.run(10_000);
+        assert!(!stage.has_paged(), "it pages by the lost row after {restarts} restarts");
+    }
+}
