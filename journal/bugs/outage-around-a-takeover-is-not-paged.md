@@ -28,7 +28,7 @@ Other rules were left out: a ratio's stored sums may be from before its site beg
 **A fault of the first version**, which the outside check found: it stored the empty window of a site that had just returned. If that site was lost again with the leader, a restart paged.
 Such a site is now stored as it was before, and the sums are written again as soon as an alert comes back.
 
-**What is left.** A site with [very many keys](silent-key-waits-for-a-large-site.md) states only those that it is a witness for, so no leader knows its part of the others. They wait out its two minutes, which no takeover prolongs.
+**What is left.** A site with [over 1,000 keys](silent-key-waits-for-a-large-site.md) states only those that it is a witness for, so no leader knows its part of the others. They wait out its two minutes, which no takeover prolongs.
 So does a rule that is newer than a site's absence, unless its total halves.
 
 The store also has room for only about 10,000 sums. More would not fit in one of etcd's requests beside a full commit. A standby's mirror has the rest, and was considered in their place.

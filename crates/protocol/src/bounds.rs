@@ -12,8 +12,7 @@ pub struct Bounds {
     /// as many. Beyond that it loses the bytes that it sends, and they are asked for again.
     pub statements_per_second: usize,
     /// Under a rule that fires on silence, a site with no more keys than this pushes them all, until it has twice as many.
-    /// Its sums can then stand in for it while it is missing. So does a larger site, if the fleet has few keys in all. Any other
-    /// only gives witnesses.
+    /// That is cheap, and its sums can then stand in for it while it is missing. Any other site only gives witnesses.
     pub few_keys: usize,
     /// The bytes that the rule may take in one report. Sites keep to it, and send the rest in the next.
     pub report_bytes: usize,

@@ -6,14 +6,10 @@ use crate::incidents::told;
 use crate::stage::Stage;
 use crate::tell::changes;
 
-/// Each site has successes from 50 customers. It pushes them all if they are `few_keys` or fewer, since the leader has no room to spare.
+/// Each site has successes from 50 customers. It pushes them all if they are `few_keys` or fewer.
 fn settled(few_keys: usize) -> Stage {
-    settled_under(Bounds { few_keys, statements: 1_000, ..Bounds::default() })
-}
-
-fn settled_under(bounds: Bounds) -> Stage {
     let mut stage = Stage::keyed(1, "value = 'sum(status < 500)'\nbelow = 1\n");
-    stage.set_bounds(bounds);
+    stage.set_bounds(Bounds { few_keys, ..Bounds::default() });
     stage.customers.iter_mut().for_each(|customers| customers.clear());
     set_all(&mut stage, 1_000);
     stage.run(30_000);
@@ -66,42 +62,11 @@ fn a_witness_that_is_away_for_a_minute_pages_nobody_and_one_that_stays_away_does
     assert_eq!(told(&stage), ["firing"]);
 }
 
-#[test]
-fn a_silent_key_pages_at_once_beside_a_missing_site_that_never_had_it() {
-    fall_silent_beside_a_missing_site(settled_under(Bounds { few_keys: 10, ..Bounds::default() }));
-}
-
-#[test]
-fn a_customers_outage_pages_beside_a_missing_site_with_thousands_of_keys_and_its_own_customers_do_not() {
-    for takes_over in [false, true] {
-        let mut stage = settled_under(Bounds::default());
-        stage.keeps_marks = true;
-        (0..3).for_each(|site| (0..3_000).for_each(|key| stage.set(site, &format!("{site}-{key}"), [5; 2])));
-        stage.set(0, "mostly-there", [1; 2]);
-        stage.set(2, "mostly-there", [100; 2]);
-        stage.run(10_000);
-        stage.cut_off.insert((2, 0));
-        stage.run(15_000);
-        if takes_over {
-            stage.restore(stage.back_up());
-            stage.run(5_000);
-        }
-        stage.set(0, "mostly-there", [0; 2]);
-        (0..2).for_each(|site| stage.set(site, "key-7", [0; 2]));
-        stage.run(3_000);
-        assert_eq!(told(&stage), ["firing"], "with a takeover: {takes_over}");
-        assert!(stage.changes.iter().all(|it| it.incident.is_none() || it.group.0[0].1 == "key-7"));
-    }
-}
-
 /// A known issue: see journal/bugs/silent-key-waits-for-a-large-site.md.
 #[test]
 #[should_panic(expected = "it waits for a site that never had it")]
-fn a_silent_key_pages_at_once_beside_a_missing_site_whose_keys_the_leader_had_no_room_for() {
-    fall_silent_beside_a_missing_site(settled(10));
-}
-
-fn fall_silent_beside_a_missing_site(mut stage: Stage) {
+fn a_silent_key_pages_at_once_beside_a_missing_site_that_never_had_it() {
+    let mut stage = settled(10);
     stage.set(0, "new", [1_000; 2]);
     stage.run(15_000);
     stage.cut_off.insert((2, 0));

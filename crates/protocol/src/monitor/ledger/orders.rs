@@ -6,7 +6,7 @@ use safezone_rules::GroupKey;
 
 use super::feed::Brought;
 use super::unsent::Wish;
-use super::{Allowance, LedgerMonitor, LedgerProver, credit, small_sites};
+use super::{Allowance, LedgerMonitor, LedgerProver, credit};
 use crate::advice::LedgerAdvice;
 use crate::message::ledger::{LedgerOrder, MAX_RESERVED, Mode, Request};
 use crate::monitor::prover::{Finding, Slot};
@@ -74,8 +74,6 @@ pub(super) struct Orders {
     /// Sites speak at every round until this tick.
     speak_until: Tick,
     pub few_keys: usize,
-    /// See [`small_sites::most_keys`].
-    pub small_site_keys: usize,
     budget: usize,
     credit: usize,
     /// The keys that each stream has been asked to keep room for, and after which round.
@@ -97,7 +95,6 @@ impl Orders {
             unheard,
             speak_until,
             few_keys,
-            small_site_keys: small_sites::most_keys(budget, few_keys, vec![usize::MAX; sites]),
             budget,
             credit,
             reserved,
@@ -132,12 +129,6 @@ impl Orders {
 impl LedgerProver {
     /// Works out what the sites must be told after a round with these findings.
     pub(super) fn plan_orders(&mut self, now: Now, findings: &[(Slot, Finding)]) {
-        if self.needs_witnesses() {
-            // A site that has yet to say may have any number.
-            let keys = self.feeds.values().map(|feed| feed.keys().unwrap_or(usize::MAX)).collect();
-            self.orders.small_site_keys =
-                small_sites::most_keys(self.orders.budget, self.orders.few_keys, keys);
-        }
         self.follow_terms(now);
         let stated =
             || self.feeds.iter().filter_map(|(site, feed)| Some((*site, feed.stated_at(self.tick)?)));
