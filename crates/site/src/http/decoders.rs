@@ -7,6 +7,7 @@ use safezone_ingest::{Decoded, Decoder, Limits};
 use safezone_protocol::TICK_MS;
 use safezone_rules::RuleSet;
 
+use super::backlog::Backlog;
 use crate::lock;
 
 /// Requests choose their weight fields, so only this many of their decoders are kept.
@@ -23,6 +24,7 @@ pub struct Decoders {
     weighted: Mutex<HashMap<(bool, String), Arc<Decoder>>>,
     /// The greatest age that the window of some rule allows.
     max_age_ms: u64,
+    backlog: Mutex<Backlog>,
 }
 
 impl Decoders {
@@ -32,6 +34,7 @@ impl Decoders {
             plain: Decoder::noticing_time(&rules, limits).into(),
             checking_age: Decoder::assuming_time(&rules, limits).into(),
             weighted: Mutex::default(),
+            backlog: Mutex::default(),
             max_age_ms: rules.max_ages_ticks().last().map_or(0, |ticks| ticks * TICK_MS),
             rules,
         }
@@ -44,10 +47,22 @@ impl Decoders {
             (Some(written), _) => return decoded.drop_late(clocks_unix_ms, written.max_age_ms),
             (None, Some(false)) => return,
             (None, Some(true)) => self.rules.lease_ms(),
-            (None, None) => self.rules.lease_ms().max(GATHERING_MS),
+            (None, None) if self.is_backlog(decoded, clocks_unix_ms) => self.unasked_ms(),
+            (None, None) => return,
         };
         decoded.note_ages(clocks_unix_ms, on_time_ms, TICK_MS);
         decoded.drop_late(clocks_unix_ms, self.max_age_ms.max(on_time_ms));
+    }
+
+    fn unasked_ms(&self) -> u64 {
+        self.rules.lease_ms().max(GATHERING_MS)
+    }
+
+    /// The first clock is the fleet's, which does not step.
+    fn is_backlog(&self, decoded: &Decoded, [fleet_ms, wall_ms]: [i64; 2]) -> bool {
+        let on_time_from_ms = fleet_ms.min(wall_ms).saturating_sub_unsigned(self.unasked_ms());
+        let old = decoded.times_unix_ms(fleet_ms).flatten().filter(|ms| *ms < on_time_from_ms).count();
+        lock(&self.backlog).includes(fleet_ms.unsigned_abs(), old, decoded.batch.records)
     }
 
     /// Makes a whole batch too old for the rules with a window that is shorter than this.
@@ -118,6 +133,21 @@ mod tests {
         for (value, minutes) in [("min(count()[1h], count()[5m])", 5), ("count()[1h]", 60), ("count()", 10)] {
             let rules = RuleSet::parse(&format!("rule = [{{ name = 'r', value = '{value}', above = 1 }}]"));
             assert_eq!(Decoders::new(rules.unwrap().into(), Limits::default()).max_age_ms, minutes * 60_000);
+        }
+    }
+
+    #[test]
+    fn a_minority_of_old_records_counts_unless_somebody_has_asked_for_a_check() {
+        let rules = RuleSet::parse("rule = [{ name = 'r', value = 'count()[1m]', above = 1 }]");
+        let decoders = Decoders::new(rules.unwrap().into(), Limits::default());
+        let lines = |age: u64, count| format!("{{\"time\": {}}}\n", 1_800_000_000 - age).repeat(count);
+        for (body, late) in [(lines(0, 7) + &lines(65, 3), 0), (lines(65, 1), 0), (lines(65, 50), 50)] {
+            let mut decoded = decoders
+                .get(false, None)
+                .decode(Format::Ndjson, Encoding::Identity, body.as_bytes())
+                .unwrap();
+            decoders.drop_late(&mut decoded, [1_800_000_000_000; 2], None);
+            assert_eq!(decoded.flaws.late, late);
         }
     }
 }

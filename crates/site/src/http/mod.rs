@@ -1,6 +1,7 @@
 //! The site's HTTP API.
 
 mod audit;
+mod backlog;
 mod body;
 mod decoders;
 pub mod ingest;
