@@ -50,7 +50,7 @@ One tester took the fixes up to e8315838, and found six bugs that they had cause
 - 795 acknowledged edits of rows through five wipes of etcd, 266 round trips of awkward rows through CSV, and four restores onto an empty store.
 - A pair of Alertmanagers told each of 40 short incidents once, through restarts of either or of the coordinator.
 
-That tester also read the changed tests, and found all as strict but one. `a_backup_and_a_copy_of_the_store_have_its_tables` no longer requires keys with unchanged rows to fire before `store confirm`.
+That tester also read the changed tests, and found all as strict but one. `a_backup_and_a_copy_of_the_store_have_its_tables` had stopped requiring keys with unchanged rows to fire before `store confirm`. That hid [a bug](bugs/lost-row-silences-every-table.md), and it requires that again.
 
 A tester of the site's fixes had only minutes, and found [one change](bugs/large-body-of-the-last-release-gets-413.md).
 
@@ -60,27 +60,84 @@ The fixes for overload, full and damaged disks, cloned directories, weights, Arr
 The last took the protocol up to 172c543e, and found five bugs that the fixes had caused. Three recorded runs of 5 to 12 sites, two of them upgrades, had 114 faults, 9,851 batches and 1,856 pages.
 They flagged no lost batch, untrue cut, or late or missed page. The fixes that need a large fleet were only read.
 
+## The second hunt, at 93567dac
+
+Three new testers took the same three parts, on a machine that others kept busy.
+
+### The core at 93567dac
+
+No find repeated in a script. Four recorded runs had 3 coordinators, 3 members of etcd, 12 keys, 35 to 47 rules, and one more site that never came. Nodes were killed and paused, sites were cut off, and rows and limits were edited throughout.
+
+| Sites | Seconds | Faults | Also | Batches | Cuts checked | Pages |
+|--:|--:|--:|---|--:|--:|--:|
+| 9 | 250 | 6 | Only faults of leaders | 4,357 | 2,152 | 1,595 |
+| 12 | 247 | 44 | 1% loss, rolling restarts | 5,596 | 4,430 | 1,522 |
+| 210 | 277 | 13 | 1% loss, 200 ppm at 23 nodes | 37,638 | 3,041 | 1,963 |
+| 9 | 524 | 26 | 200 ppm, windows to a day, rules added and removed | 9,140 | 6,929 | 4,213 |
+
+**What held.** Batches, cuts, epochs, the stream and the order of pages were right. The wrong statuses and pages are among [the leads](#leads-that-are-left).
+In 20 runs of one incident under 18 rules, disturbed every 5 to 10 s, each rule paged and resolved once and in time, but for a keyed low total beside a site that had died before any record.
+
+**Not covered.** Deadlines were not judged near a fault of a rule's site. A run of 41 minutes was void through a fault of its harness, so no window over 10 minutes slid. There was no jitter, power loss or large number of keys.
+
+### The connectors at 93567dac
+
+This tester showed eight bugs with scripts, and three lesser ones without. These held:
+
+- 1,350 random rules agreed with an exact oracle over JSON, Arrow, OTLP and text logs. So did 1,872 changes of 810 more, with tables and `recover_at`.
+- 24 shippers sent 791 batches of 6,304,653 records in all, through 13 kills and 11 full disks. Each batch counted once. Overload was barely reached.
+- In one run of 150 s with kills, pauses and edits, three streams agreed on 544 events, all 129 incidents reached Alertmanager and a webhook, and 501 cuts passed `audit`. That checker allows adjacent repeats, and judges no deadlines.
+- The dashboard took 378 random clicks in Chromium, and 44 links with odd keys. Receivers worked with TLS, and each of 44 silences matched just its alert.
+- Of 455 lines from real nginx, in 13 formats, 3 were rejected. None of 88 forms of a table and a rule file had a number silently misread.
+
+**Not tried.** Vector, Fluent Bit, syslog-ng, `watch` and limited tokens. `tail` under rotation, and the import, were only read.
+
+### The operator's tools at 93567dac
+
+This tester showed nine bugs, one of which the tester of the connectors found too. Most runs had 4 sites and 15 rules, were made once, and had their timelines read without a checker. These held:
+
+- Six kinds of upgrade from ff81bee6 gave no new page, and `tail` delivered 8,960 of 8,960 lines. Nor did one with 30 sites and 3,800 keys, of which 1,800 fired.
+- About 25 restores, and a saved table of 150 MB.
+- Six random runs of 300 s, with wipes, rollbacks, renames and restores, had no SAFE over an unaccepted loss in 154 checks.
+- Seven renewals on a running fleet, revocations, and 5 tokens on 7 edits at 3 replicas.
+
+**Not tried.** Replacing a member of etcd, a full etcd, the package and its units, expiry of certificates, and restores with Alertmanager.
+
+### The fixes after 93567dac
+
+Three more testers tried to break these. What was then changed for their finds was hardly tested by them again.
+
+| Part | Finds | What held | Not tried |
+|---|---|---|---|
+| Connectors, up to b7c889f2 | 15, of which the fixes had caused 13 | 659 of 659 records under real logrotate, in 6 configurations of 19 rotations. 95 imported alerts beside a real Prometheus, but for a documented difference and two that were then fixed. Five faults around a pair of Alertmanagers, once each. 14 bodies of JSON and OTLP | `replaced_incident`, when a metric counts as idle, and the totals of `__line__` |
+| Protocol, up to 3b133147 | 9, of which the fixes had caused 7 | Kept and withheld pages through takeovers, restarts, edits and a wipe, at 4 sites under 21 rules, mostly once each. 12 rollbacks of unheard sites were noticed, and 12 controls were SAFE | Switches, `store confirm`, edits before sites dial, retiring a rule's last site, full disks, late records, mixed coordinators, and a recorded run of random faults |
+| Site, up to 52c5fd7d | 3, all caused by the fixes. One is also among the protocol's | In 8 runs on wrong clocks, each of 1,000 records counted once. Plain sums in two upgrades, two rollbacks, 40,000 keys in 1 MiB, and restores with tables. No run had over 4 sites, or etcd | Slewing, reboots, a shipper that numbers anew, and times in OTLP and Arrow |
+
 ## Leads that are left
 
-None is traced, and none has a test. Most were seen at ff81bee6, and not tried again after the fixes. [Earlier testers](testers.md) left others.
+None is traced, and none has a test. Most were seen at ff81bee6 or 93567dac, and not tried again after the fixes. [Earlier testers](testers.md) left others.
 
 | Where | Seen on real processes |
 |---|---|
-| Absent sites | About 25 pages or resolutions were on the wrong side while a site was down. Those that were read lay near the limit, or had signed sums. As a site returns, a keyed rule can say `filling`, and once dropped its partial finding for 0.7 s |
+| Absent sites | About 25 pages or resolutions were on the wrong side while a site was down. Those that were read lay near the limit, or had signed sums. A keyed sum of signed records once resolved at -965 and was truly 698, with two of its six sites down. As a site returns, a keyed rule can say `filling`, and drop its partial finding for 0.7 s |
+| Maintenance | Under heavy load, pages repeated in one run of three, in each of two trials of restarts. Beside a site that kept crashing on maintenance, a low total once paged after 124 s, against 29 s. Slow rules showed no resolution in six runs, probably because they had not fired |
 | Upgrades | Two runs had 12 false pages, 2 false resolutions and 2 second incidents, all during faults of sites. Which release led was not checked. The worst was a keyed sum that paged at 501 and was truly 27, with a site cut off as the leader died |
-| Clocks | A fleet that restarted with one site up, two hours ahead, still had a site missing 15 s after the other began. ff81bee6 did too |
-| Load | At 10% loss, 8 of 1,003 changes were up to 1.6 s late. At 399 sites on shared cores, 4 were up to 1.4 s late |
+| Clocks | A fleet that restarted with one site up, two hours ahead, still had a site missing 15 s after the other began. ff81bee6 did too. Once a site's wrong guess is put right, a repeated `Idempotency-Key` gets another `tick` than at first |
+| Load | At 10% loss, 8 of 1,003 changes were up to 1.6 s late. At 399 sites on shared cores, 4 were up to 1.4 s late. On shared cores, 210 sites gave four 503s with no fault of a coordinator, and 10 sites of 30,000 keys gave one, and a page after 3.4 s |
 | A lost store | If `--config` has no rules, there is a 503 and no ticket. After `store copy`, pages are doubled. An old page at a webhook was still open 6 s after its incident had paged under a new id |
 | Other operations | A coordinator that was paused through a restore listed the lost edits. Adding two sites from another fleet repeated a page. After 7 damages of a store, the leader did not answer a request. A newer list of revocations after an older one in the same file is ignored |
-| Edits | New `decimals` on a `by` field, or renaming a site at fault, paged again. An edit of the lease restarted `keep_firing_for`. The outside review saw these |
-| `tail` | A HAProxy line that syslog cut short is rejected |
-| Other input | `scrape` was 2% and 5% short in two fault runs. A later run was exact through six kills of its site and six pauses, and short only when `scrape` itself was killed, as documented. JSON that is not OTLP gets 200 at `/v1/logs`. After a compact first record, an inner object of an indented one counts as a record |
-| Pages | One of a rule with an `offset` says "0 records" beside a rate of 10 |
+| Edits | New `decimals` on a `by` field, or renaming a site at fault, paged again. An edit of the lease restarted `keep_firing_for`, which two later runs did not repeat. The outside review saw these. A table's key in Unicode's NFD does not match records in NFC, and gets no warning |
+| `tail` | A site that wakes from a pause of 6 s takes its live `tail` for down for about a second |
+| Other input | `scrape` was 2% and 5% short in two fault runs. A later run was exact through six kills of its site and six pauses, and short only when `scrape` itself was killed, as documented. An indented record with an unclosed string once took the four good lines after it along |
+| Pages | One of a rule with an `offset` says "0 records" beside a rate of 10. On overloaded cores, a second Alertmanager once did not list `SafezoneStandby` throughout a trial |
+| Values | Two counts from `/exact`, marked `fresh: false`, were a batch short, and exact at the next check. After an upgrade, some keyed sums read low, perhaps from an earlier cut |
 
 | Where | Only read in the code |
 |---|---|
-| Clocks | A site may guess ahead and restart before any contact. A wipe on a slow clock dates its loss too early |
 | Receivers | Two webhooks of one origin share one `SafezonePagesUndelivered`. A page that Alertmanager's proxy refuses counts as heard. `SafezoneStandby` under a fleet's former name is not lifted. A lost disk under an older ticket only rewords that |
-| The store | A coordinator could shun a peer's new process by a stale view |
-| Input | The shared budget for decoding may fail `/readyz` under a load that ff81bee6 took. A shipper with digests that begins its numbers again gets 409 for ever. A killed container's unfinished piece may join the next one's first line |
-| `scrape` | `--retire-on-stop` with a slow restart may page a `below` total. A page that only sometimes ends in a newline counts as cut short |
+| The store | A coordinator could shun a peer's new process by a stale view, which two runs did not show. `store restore` adds tables before it removes any, so it may meet their bounds, and it may refuse a renamed column halfway |
+| Edits | An edit of `lease` changes the effective `forget_after`, and not the rule's fingerprint |
+| What is shown | The dashboard's trend ignores `partial_ticks`. Under a leader of ff81bee6, a new standby has none |
+| Input | The shared budget for decoding may fail `/readyz` under a load that ff81bee6 took. A killed container's unfinished piece may join the next one's first line. A field that is required by a test may go unmissed if the tested field vanishes too |
+| `tail` | Two with the same host name and path are one source. An empty log under `copytruncate`, with an `olddir` that `tail` is not given, loses the lines of a stop, and reports that |
+| `scrape` | `--retire-on-stop` with a slow restart may page a `below` total. A page that only sometimes ends in a newline counts as cut short. A wiped site forgets a dead `scrape`. Two on different hosts replace each other if their exporters have the same address, other than loopback. A metric that first appears as an unrelated `_up` recovers loses its count. Records of weight 0 may dilute lateness, or lack another rule's required field |

@@ -7,45 +7,29 @@ A name such as `bad_sector_stops_site`, given as a bug's reproduction or with ho
 
 ## Open
 
-- [The cut that waited for a lost site is called whole](cut-that-waited-for-a-lost-site-is-called-whole.md)
 - [A backlog beyond its bounds drops pages](backlogs-drop-pages.md)
 - [A total that fires below a large limit outgrows the leader's book](count-below-a-large-limit-outgrows-the-book.md)
-- [A customer whose only site dies never pages](customer-of-a-dead-site-never-pages.md)
-- [The cut of a window with an offset names batches that did not count](cut-of-an-offset-window-names-batches-that-did-not-count.md)
-- [A dead bystander with no sums holds a page](dead-bystander-with-no-sums-holds-a-page.md)
-- [The page of a total can resolve while one of its culprits is dark](early-culprit-of-a-total-holds-no-page.md)
 - [A large flood puts every calm customer in doubt while it lasts](flood-at-several-sites-doubts-all.md)
+- [A healthy customer pages because a full site has turned its records away](full-site-pages-a-healthy-customer.md)
 - [Held incidents of many sites stall the leader](held-incidents-of-many-sites-stall-the-leader.md)
-- [Hovering beside a missing culprit pages again and again](hovering-beside-a-missing-culprit-pages-again-and-again.md)
-- [Importing one more alert can restart every wait](import-of-another-alert-restarts-every-wait.md)
-- [An imported `== 0` misses a counter that has always stood still](imported-alert-misses-a-counter-that-stands-still.md)
-- [An imported alert on one `le` counts series that lack that bound](imported-single-bound-counts-series-that-lack-it.md)
-- [An imported comparison with the past pages until there is a past](imported-surge-pages-everyone-for-a-whole-offset.md)
 - [An incident that opens with a storm waits in its backlog](incident-that-opens-with-a-storm-waits-in-it.md)
+- [A takeover starts `keep_firing_for` again](keep-firing-outlasts-a-takeover.md)
 - [A keyed rule has no status while its leader cannot keep up](keyed-rules-fall-behind-at-the-target.md)
 - [A body that ff81bee6 took gets 413](large-body-of-the-last-release-gets-413.md)
 - [On saturated cores with a slow disk, alerts and pages are late](late-on-saturated-cores.md)
 - [A rule whose keys change by tens of thousands at once is late, and has no status meanwhile](mass-change-is-slow-to-store.md)
 - [After a restore is mended, a key that `keep_firing_for` held is SAFE](mended-store-drops-a-key-that-keeps-firing.md)
-- [A new rule on a new field pages healthy customers](new-rule-on-a-new-field-pages-healthy-customers.md)
-- [No event ends an incident that is displaced](no-event-ends-a-displaced-incident.md)
-- [The only site that is up never pages if its clock is fast](only-site-up-with-a-fast-clock-never-pages.md)
-- [A page outlives its rule's last site](page-outlives-its-rules-last-site.md)
+- [A new import is refused beside an old one](new-import-is-refused-beside-an-old-one.md)
+- [The only site that is up is not heard if its clock is slow](only-site-up-with-a-slow-clock-is-not-heard.md)
+- [A paused site pages as it returns](paused-site-pages-as-it-returns.md)
+- [A lone coordinator's fast clock ends a maintenance for a moment](presumed-time-ends-maintenance.md)
 - [Rare seeds give a wrong page or status](rare-wrong-pages.md)
 - [A page whose request failed can come again after more than 1,000 others](repeats-past-a-thousand-ids.md)
-- [A restart on maintenance resolves a page, and pages again](restart-on-maintenance-resolves-and-pages-again.md)
-- [A rollback to a copy that was made while the site was unheard goes unnoticed](rollback-to-a-copy-made-while-unheard-is-safe.md)
-- [A short absence pages a failing customer again](short-absence-pages-a-failing-customer-again.md)
-- [A clock that NTP slews quickly makes a site missing, or moves the fleet's time](slewing-clock-makes-a-healthy-site-missing.md)
-- [The second Alertmanager pages an ended incident again, and never resolves it](standby-alertmanager-pages-again-and-never-resolves.md)
-- [A start on a fast clock piles a site's records into one tick](start-on-a-fast-clock-piles-records-into-one-tick.md)
+- [After a restore, a key pages by a limit that had been loosened](restored-row-pages-falsely.md)
 - [On a narrow line, statuses are late after a takeover or a site's return](state-outgrows-the-line.md)
-- [A stopped `scrape` paged for a drop in traffic](stopped-scrape-raises-a-page.md)
 - [A storm that meets a failover is late](storm-across-a-failover-is-late.md)
-- [`tail` joins half a line, whose end was dropped, to the next line](tail-glues-a-dropped-half-line-to-the-next-line.md)
-- [`tail` loses a log that was empty when it stopped](tail-loses-a-log-that-was-empty-when-it-stopped.md)
-- [An upgrade changes `forget_after`, and pages a forgotten key](upgrade-changes-forget-after-and-pages-a-forgotten-key.md)
-- [An upgrade from 1a9b12ab restarts the wait of a rule with an `or`](upgrade-restarts-the-wait-of-a-rule-with-or.md)
+- [Stray malformed lines hold a page for as long as they come](stray-bad-lines-hold-a-page-for-ever.md)
+- [Upgrading `scrape` pages for its old `instance`](upgrading-scrape-pages-for-its-old-instance.md)
 
 ## Limits
 
@@ -68,6 +52,7 @@ Each file argues that the product cannot tell two cases apart. They still harm u
 Where a fix left a case open, the known issues list that too.
 
 - [An accepted loss hid later damage to older segments](accepted-loss-hides-later-damage.md)
+- [A site that is added blinds low totals](added-site-blinds-low-totals.md)
 - [Adding a `--metric` makes a site's rules UNCERTAIN for good](adding-a-metric-to-scrape-blinds-the-site-for-good.md)
 - [An incident pages Alertmanager again if etcd is lost a second time](adopted-id-is-lost-with-etcd.md)
 - [A cluster of Alertmanagers pages again after each resolution](alertmanager-replicas-page-again-after-each-resolution.md)
@@ -76,6 +61,7 @@ Where a fix left a case open, the known issues list that too.
 - [A restart of Alertmanager just after a resolution swallowed it, and the next page too](alertmanager-restart-swallows-next-page.md)
 - [After Alertmanager had stalled, a finished alert stayed firing there and hid the next incident](alertmanager-stall-stops-corrections.md)
 - [A customer's page resolved when the last of its requests began to fail](all-failing-customer-is-safe.md)
+- [Another team's short window dropped a rule's timeouts](another-teams-short-window-drops-records.md)
 - [Some answers hid what they lacked](answers-hide-what-they-lack.md)
 - [An Arrow decimal matched no category, and made a key of its own](arrow-decimal-is-other.md)
 - [Arrow dropped a nested field beside a dotted one](arrow-drops-a-nested-field-beside-a-dotted-one.md)
@@ -87,6 +73,7 @@ Where a fix left a case open, the known issues list that too.
 - [`audit` called the end of a region's alert forged](audit-contradicts-ended-group.md)
 - [`audit` could be refused while the store lacked an edit](audit-is-refused-while-the-store-is-behind.md)
 - [A site with a fast clock cannot be audited](audit-pass-fails-at-a-site-with-a-fast-clock.md)
+- [A backlog counted as new traffic, except from `tail`](backlog-counts-as-new-by-default.md)
 - [A backlog counted in a burn rate's short window](backlog-counts-in-the-short-window-of-a-burn-rate.md)
 - [A backtest reported broken promises for a rule that is grouped by site](backtest-accuses-a-rule-by-site.md)
 - [`backtest` called a rule SAFE that could see nothing](backtest-blind-rule-is-safe.md)
@@ -97,6 +84,7 @@ Where a fix left a case open, the known issues list that too.
 - [One line from the future made `backtest` leave out the rest of a log](backtest-one-future-line-drops-the-rest.md)
 - [In `backtest`, the rivals forgot that a rule fires when it had no value for a moment](backtest-rivals-forget-an-alert-in-a-lull.md)
 - [A backup from before a rollback passed for intact, and resolved a later incident](backup-from-before-a-rollback.md)
+- [A backup remembered a site as dead, and its next absence paged at once](backup-remembers-a-dead-site-and-pages.md)
 - [A resolution that was waiting in a backup ended a later incident](backup-repeats-a-resolution.md)
 - [A resolution that was waiting in a backup closed a page while its rule was UNCERTAIN](backup-resolves-while-uncertain.md)
 - [A mistake in one file of the credentials kept a revoked site in](bad-file-blocks-revocation.md)
@@ -111,6 +99,7 @@ Where a fix left a case open, the known issues list that too.
 - [While one site took no records, a second incident paged nobody](blocked-site-swallows-next-page.md)
 - [Two edits in a row forget a silent key that had no room](borrowed-table-forgets-a-silent-key.md)
 - [A clone that ran just after a link was reset leaves its rules in doubt](brief-clone-is-doubted-for-a-window.md)
+- [Absences in a row open or end pages on still data](brief-return-loses-what-was-known-of-a-site.md)
 - [Some bulk work was done outside the budget of the leader's step](bulk-work-escapes-the-steps-budget.md)
 - [A burn rate paged nobody while part of its window was unknown](burn-rate-is-mute-over-part-of-its-window.md)
 - [Calm keys were UNCERTAIN for a moment when a flooded rule stopped firing](calm-key-is-doubted-as-its-rule-stops-firing.md)
@@ -132,6 +121,7 @@ Where a fix left a case open, the known issues list that too.
 - [A step back of a lone coordinator's clock set back its only site, which was then missing](clock-step-at-a-start-sets-back-the-only-site.md)
 - [A clone keeps a site on an old disk from getting its new log id, which prolongs the doubt](clone-delays-a-new-log-id.md)
 - [A clone's records are left out in silence once the real site restarts](clone-forks-the-log.md)
+- [A cloned `tail` took the place of a dead one](cloned-tail-replaces-a-dead-one.md)
 - [A key that had not been watched was SAFE after a cold start](cold-start-calls-unwatched-key-safe.md)
 - [After a cold start in a flood, a watched key that crosses is UNCERTAIN until it fires](cold-start-in-a-flood-doubts-watched-keys.md)
 - [After every coordinator restarts with a long history, the first answers can be late](cold-start-with-a-long-history-is-late.md)
@@ -143,11 +133,14 @@ Where a fix left a case open, the known issues list that too.
 - [Crowds on the calls that take no turns delayed statuses and pages](crowds-that-take-no-turn.md)
 - [The cure for a full etcd freed nothing](cure-for-a-full-etcd-does-not-last.md)
 - [A formula that is not linear blamed the wrong sites](curved-formula-blames-wrongly.md)
+- [A customer whose only site dies never pages](customer-of-a-dead-site-never-pages.md)
 - [A keyed rule's cut lacks batches after an upgrade and three edits](cut-lacks-batches-after-an-upgrade.md)
 - [A key's cut named batches that its value left out](cut-names-uncounted-batches.md)
+- [The cut of a window with an offset names batches that did not count](cut-of-an-offset-window-names-batches-that-did-not-count.md)
 - [A cut of no site outlasted the return of most sites](cut-of-no-site-outlasts-a-return.md)
 - [After three edits, a keyed rule's cut left out batches that its value counted](cut-omits-batches-after-edits.md)
 - [A site whose `rules.toml` was cut short deleted its log](cut-rules-file-deletes-the-log.md)
+- [The cut that waited for a lost site is called whole](cut-that-waited-for-a-lost-site-is-called-whole.md)
 - [A partial finding waited for a site of which neither process was believed](cut-waits-for-a-site-that-runs-twice.md)
 - [A store that was damaged among its notes aborted the coordinator with a panic](damaged-notes-panic.md)
 - [The test of a store with damaged notes failed now and then](damaged-notes-test-fails-by-chance.md)
@@ -157,7 +150,9 @@ Where a fix left a case open, the known issues list that too.
 - [The dashboard misled in eight ways](dashboard-misleads-in-eight-ways.md)
 - [The dashboard painted a time with no coordinator green](dashboard-paints-outage-safe.md)
 - [A dead bystander holds a page for good](dead-bystander-holds-a-page-for-good.md)
+- [A dead bystander with no sums holds a page](dead-bystander-with-no-sums-holds-a-page.md)
 - [A decimal comma split a number into the next column](decimal-comma-splits-into-the-next-column.md)
+- [The default check of ages hid timeouts](default-age-hides-timeouts.md)
 - [A default of 0 holds back a silent key's page](default-of-zero-holds-back-a-silent-keys-page.md)
 - [A rule grouped by a field such as `3ds` never reached Alertmanager](digit-field-never-pages.md)
 - [A page for a drop in traffic resolved when the outage became total](drop-to-nothing-resolves.md)
@@ -165,6 +160,7 @@ Where a fix left a case open, the known issues list that too.
 - [A page could stay open at a webhook for good, after a long stop, a failover and a flood](dropped-resolution-passes-for-delivered.md)
 - [A dry run removed a table](dry-run-removes-a-table.md)
 - [Dry runs of tables took any amount of memory](dry-runs-of-tables-take-unbounded-memory.md)
+- [The page of a total can resolve while one of its culprits is dark](early-culprit-of-a-total-holds-no-page.md)
 - [An edit and then a takeover can page a webhook again](edit-and-takeover-repeat-a-page.md)
 - [The checker asked for the page of an alert that an edit had ended before anyone could page](edit-at-a-takeover-overtakes-a-page.md)
 - [A harmless edit throws away a day's sums](edit-drops-long-window.md)
@@ -183,6 +179,7 @@ Where a fix left a case open, the known issues list that too.
 - [A site that returned on an empty disk delayed the finding of a rule that had been added](empty-disk-delays-an-added-rules-finding.md)
 - [An empty file removed every rule](empty-file-removes-every-rule.md)
 - [An alert with an empty label was never corrected in Alertmanager](empty-label-hides-an-alert.md)
+- [After a lost store, a restarting site pages every low total](empty-store-pages-a-total-for-a-restarting-site.md)
 - [A shipper's ended gap hid a crossing](ended-gap-of-a-shipper-hides-a-crossing.md)
 - [A pause in one kind of log is taken for a renamed field](ended-traffic-is-taken-for-a-renamed-field.md)
 - [Epochs went backward when everything had forgotten the term, and a clock was behind](epoch-goes-back-on-a-slow-clock.md)
@@ -204,9 +201,11 @@ Where a fix left a case open, the known issues list that too.
 - [A flood of one rule's pages made other rules' pages vanish](firing-flood-loses-other-pages.md)
 - [Made-up keys make every site drop its link until a restart](firing-names-cut-every-link.md)
 - [An interrupted first start stopped every later one](first-start-spoils-store.md)
+- [A first `tail` sent the archives in an `olddir`](first-tail-sends-the-olddirs-archives.md)
 - [After a flood, old customers that begin to fail never fire](flood-elsewhere-hides-old-hosts.md)
 - [A flood in waves made hundreds of its site's old customers fire late](flood-in-waves-takes-the-names-of-old-keys.md)
 - [A flood that fails in waves kept old customers of its site from firing](flood-in-waves-takes-the-room-of-old-keys.md)
+- [A flood of long keys could take all of a site's memory](flood-of-long-keys-takes-a-sites-memory.md)
 - [A healthy key is paged for silence when its traffic moves to a full site](flood-pages-a-healthy-key.md)
 - [After a restart or an edit, a flood took the room of listed keys](flood-takes-the-room-of-listed-keys-after-a-restart.md)
 - [After the store went back, an alert could fire before its `for` was over](for-goes-on-over-a-forgotten-dip.md)
@@ -240,15 +239,20 @@ Where a fix left a case open, the known issues list that too.
 - [An edit that was followed by a takeover restarted a wait](hand-over-restarts-a-wait.md)
 - [A page on which a webhook hung held up the others for 5 s](hanging-page-holds-up-others.md)
 - [SIGHUP ended a coordinator or a site without a line in its log](hangup-ends-a-daemon.md)
+- [HAProxy's lines with long URLs are rejected](haproxy-lines-with-long-urls-are-rejected.md)
 - [Waiting for links that heal made a partial finding late](healing-links-delay-a-partial-finding.md)
 - [Links that healed one by one paged for what was never across](healing-links-page.md)
 - [A customer with no errors made its rule UNCERTAIN, and paged](healthy-group-with-no-value-pages.md)
 - [A healthy site that dies in an incident holds it for good](healthy-site-that-dies-in-an-incident-holds-it-for-good.md)
 - [Heavy weights made a sum overflow, and a firing rule was SAFE](heavy-weights-wrap-a-sum-and-the-rule-is-safe.md)
 - [Recoveries that the history had forgotten were never paged](history-overtakes-the-pager.md)
+- [Hovering beside a missing culprit pages again and again](hovering-beside-a-missing-culprit-pages-again-and-again.md)
 - [A formula that rises and falls with its failures blamed a site by chance](humped-formula-blames-by-chance.md)
 - [For a moment, a cut trusts the wrong one of two processes of a site](hung-site-is-seen-late-beside-its-clone.md)
 - [Keyed rules that match nothing make another rule's storm late](idle-rules-slow-a-storm.md)
+- [An import during an upgrade cut off the old nodes](import-during-an-upgrade-cuts-off-old-sites.md)
+- [Importing one more alert could restart every wait](import-of-another-alert-restarts-every-wait.md)
+- [An imported `== 0` missed a counter that had always stood still](imported-alert-misses-a-counter-that-stands-still.md)
 - [An imported `and` lost its smaller limit](imported-and-rounds-away-its-smaller-limit.md)
 - [A bucket with a long or tiny bound was left out](imported-bucket-with-a-long-bound-is-left-out.md)
 - [A counter named `X_sum` never counted for an imported alert](imported-counter-named-sum-never-counts.md)
@@ -263,23 +267,31 @@ Where a fix left a case open, the known issues list that too.
 - [An imported share left out the series that lacked its label](imported-ratio-leaves-out-series-without-the-label.md)
 - [An imported ratio lost its `or vector(0)`](imported-ratio-loses-its-or-vector-zero.md)
 - [An imported ratio paged for every new customer](imported-ratio-pages-every-new-customer.md)
+- [An imported ratio resolved when every request of a log failed](imported-ratio-resolves-in-a-total-outage-of-a-log.md)
+- [An imported alert on one `le` counted series that lacked that bound](imported-single-bound-counts-series-that-lack-it.md)
+- [An imported comparison with the past paged until there was a past](imported-surge-pages-everyone-for-a-whole-offset.md)
 - [An incident that fell wholly inside a gap in the history was not paged](incident-inside-a-gap-is-not-paged.md)
+- [An inner object counts as a record](inner-object-counts-as-a-record.md)
 - [A jammed site holds up a lone coordinator that starts on a wrong clock](jammed-site-holds-up-the-clock.md)
 - [After the store went back, an alert could recover before its `keep_firing_for` was over](keep-firing-ends-early-after-a-rollback.md)
 - [`resolve_on_partial` skipped `keep_firing_for` when the failing site returned](keep-firing-skipped-on-return.md)
+- [A kept page repeats beside a missing site](kept-page-repeats-beside-a-missing-site.md)
 - [Under `?key=body`, a retry that was compressed anew counted twice](key-body-gzip-retry-counts-twice.md)
 - [A recovered key's epoch goes back once its recovery has left the history](key-epoch-goes-back.md)
 - [A key was UNCERTAIN in one region because another region did not watch it](key-is-doubted-for-another-region.md)
 - [A key can be late just after another rule is edited](key-is-late-after-an-edit.md)
 - [With `forget_after = "0s"`, a silent key fired for ever](key-is-never-forgotten-after-0s.md)
+- [A key named `constructor` breaks the dashboard](key-named-constructor-breaks-the-dashboard.md)
 - [A key that the leader had let go was answered as UNCERTAIN long after its site was back](key-that-was-let-go-stays-uncertain.md)
 - [A key with a row was never shown as pending or recovering](key-with-a-row-is-never-pending.md)
 - [Single keys are late after a failover under packet loss](keys-are-late-after-a-failover-under-loss.md)
 - [A keyed rule was late when the leader had just been cut off from its sites](keys-recovery-is-late-after-an-edit-and-a-stall.md)
 - [Labelling a site that was down resolved its ticket](label-closes-missing-ticket.md)
 - [A large backlog of pages was thrown away at a failover](large-backlog-is-thrown-away.md)
+- [Large sites overloaded the leader under low totals](large-sites-overload-the-leader-under-low-totals.md)
 - [A large table stopped every leader in turn](large-table-stops-every-leader.md)
 - [Shippers with large batches cut each other off for ever](large-uploads-cut-each-other-off-for-ever.md)
+- [A late record counted for no rule, even inside its window](late-records-count-for-no-window.md)
 - [What a site said of its sums was lost if the report came late](late-report-loses-its-caveats.md)
 - [After a restore, a site that came back late could make an alert fire again](late-witness-revives-a-judged-alert.md)
 - [A leader that alone could not reach Alertmanager kept its place, and nobody was paged](leader-cannot-reach-receivers.md)
@@ -290,6 +302,7 @@ Where a fix left a case open, the known issues list that too.
 - [One site holds every rule at 503, and is never named](liar-never-missing.md)
 - [A site that never sends its large updates holds a rule at 503 again and again](liar-returns-to-hold-the-rule-again.md)
 - [A limited token could not audit, and audits showed tokens to sites](limited-token-cannot-audit.md)
+- [`lines()` as a whole value aborted the program](lines-alone-panics.md)
 - [Listing the value that was "other" muted a rule for silent keys](listing-other-mutes-silence-rule.md)
 - [A log format that ended in `$server_name` cut a regular expression short](log-format-cuts-regex-server-name.md)
 - [A log format with commas cut nginx's list of upstreams in two](log-format-splits-upstream-list.md)
@@ -309,6 +322,7 @@ Where a fix left a case open, the known issues list that too.
 - [A longer window paged for every healthy key of a total that fires `below`](longer-window-pages-keys.md)
 - [After the store lost one edit, no rule fired until an administrator acted](lost-edit-doubts-every-rule.md)
 - [A restore that lacked a label left a page open at a webhook](lost-label-strands-webhook-page.md)
+- [A store that lacked one row silenced every rule with a table](lost-row-silences-every-table.md)
 - [A lost store forgot to name an accepted loss](lost-store-forgets-to-name-an-accepted-loss.md)
 - [After the store is lost, the pages that were open stay open at a webhook](lost-store-strands-webhook-pages.md)
 - [A region that was away for maintenance kept its rule from being FIRING](maintenance-hides-rules-firing.md)
@@ -334,10 +348,14 @@ Where a fix left a case open, the known issues list that too.
 - [An everyday edit pages for every customer](new-field-pages-everyone.md)
 - [A new keyed rule that fires `below` paged for every customer](new-keyed-rule-pages-all.md)
 - [A new leader gives up keys that fire, if they do not fit into one query](new-leader-gives-up-keys-that-fire.md)
+- [A new rule gets a ticket at once](new-rule-gets-a-ticket-at-once.md)
+- [A new rule on a new field pages healthy customers](new-rule-on-a-new-field-pages-healthy-customers.md)
+- [A new rule waits two minutes on steady records](new-rule-waits-two-minutes-on-steady-records.md)
 - [A new site read records by its old seed file](new-site-reads-records-by-its-old-seed-file.md)
 - [On an empty store, the second leader called a firing alert SAFE and resolved its page](new-store-second-leader-resolves.md)
 - [On an empty or old store, sites dropped their sums, and a forgotten site's page resolved](new-store-wipes-rules.md)
 - [A new rule for a change either way pages on steady traffic](new-two-sided-rule-pages-on-steady-traffic.md)
+- [No event ends an incident that is displaced](no-event-ends-a-displaced-incident.md)
 - [The repeat of an edit that changed nothing undoes another's edit](no-op-edit-undoes-another.md)
 - [With no rules, a new leader is never ready](no-rules-no-lease.md)
 - [A node without a list of tokens did not start](node-without-token-hashes-does-not-start.md)
@@ -346,15 +364,19 @@ Where a fix left a case open, the known issues list that too.
 - [Sites of an earlier release took old rules from a backup of their own term](old-sites-lose-rules-in-their-own-term.md)
 - [An old store resolved a later incident in Alertmanager](old-store-resolves-a-later-incident.md)
 - [One beat with an empty window let a blind rule be SAFE](one-empty-beat-ends-blindness.md)
+- [One fast coordinator set a rebooted fleet's time](one-fast-coordinator-sets-a-rebooted-fleet.md)
 - [Every customer is UNCERTAIN for two minutes after a short flood](one-flood-doubts-for-two-minutes.md)
 - [One record makes a site drop the rest of its batch, and nothing counts it](one-record-drops-a-batch.md)
 - [One site could page on-call with a reminder that it had made up](one-site-forges-a-reminder.md)
 - [One slow clock sets a new fleet's time for good](one-slow-clock-sets-a-new-fleets-time-for-good.md)
 - [Going from one coordinator to three during an incident left its page open at a webhook](one-to-three-strands-webhook-page.md)
+- [The only site that was up never paged if its clock was fast](only-site-up-with-a-fast-clock-never-pages.md)
 - [Anyone who could reach a port could fill its connections](open-ports.md)
+- [Other JSON passes for an empty OTLP request](other-json-passes-for-otlp.md)
 - [An OTLP backlog counted as new if its records had only an observed time](otlp-backlog-counts-as-new.md)
 - [OTLP in JSON lost or changed records that protobuf did not](otlp-json-differs.md)
 - [An outage that begins around a takeover or an edit is not paged while a site is missing](outage-around-a-takeover-is-not-paged.md)
+- [An outage that takes its exporters along pages nobody](outage-with-its-exporters-pages-nobody.md)
 - [A short overload of the sites' paths fed itself](overload-feeds-itself.md)
 - [A batch that was too large got another batch's acknowledgement](oversized-batch-of-another-digest-is-acknowledged.md)
 - [Alertmanager did not get a rule's own annotation named `dashboard`](own-annotation-is-overwritten.md)
@@ -362,6 +384,7 @@ Where a fix left a case open, the known issues list that too.
 - [A keyed rule's own partial finding left out the keys that are not watched](own-finding-leaves-out-unwatched-keys.md)
 - [For a formula over one test, a page counted the successes as failures](page-counts-successes-as-failures.md)
 - [A page names a site that is back, and a resolution speaks of a wait](page-has-stale-words.md)
+- [A page outlives its rule's last site](page-outlives-its-rules-last-site.md)
 - [A page can resolve with no cut while the store lacks an edit](page-resolves-while-the-store-is-behind.md)
 - [Other rules' pages were late if the leader was lost in a flood](pages-are-late-in-a-flood.md)
 - [A long storm grew each member of etcd by 1 GiB an hour](pages-note-fills-etcds-memory.md)
@@ -383,10 +406,12 @@ Where a fix left a case open, the known issues list that too.
 - [`/readyz` was 200 while every status got 503](ready-without-the-store.md)
 - [Turning paging on again pages every incident from while it was off](receivers-off-then-on-replay-old-incidents.md)
 - [An alert that a restored store had forgotten could still be SAFE](recent-backup-calls-a-firing-alert-safe.md)
+- [A record without its duration is always late](record-without-a-duration-is-always-late.md)
 - [After a takeover, a recovery reached Alertmanager a second later than it could](recovery-waits-for-a-second-listing.md)
 - [A batch that was refused counted after the site's restart](refused-batch-counts-after-restart.md)
 - [One page that a webhook refused held up all others for good](refused-page-blocks-all.md)
 - [Short lists of unwatched keys took the room of a long one](regions-lists-crowd-out-a-flood.md)
+- [A site that rejected every record resolved its page](rejected-records-resolve-a-page.md)
 - [A site that reported often could reject 0.25% of its records with no ticket](rejected-ticket-needs-more.md)
 - [A site whose disk hangs is not seen to run beside its clone](relay-drops-the-sign-of-life.md)
 - [A new leader stepped down because its standby's pings waited behind relayed reports](relays-hold-up-the-pings.md)
@@ -412,6 +437,7 @@ Where a fix left a case open, the known issues list that too.
 - [A customer that is down turns SAFE after a restart that follows an edit](restart-forgets-silent-key.md)
 - [A site forgot a source that was down](restart-forgets-that-an-exporter-is-down.md)
 - [After a restart, a page waits for a healthy site](restart-holds-a-page-for-a-healthy-site.md)
+- [A restart on maintenance resolves a page, and pages again](restart-on-maintenance-resolves-and-pages-again.md)
 - [A short restart of one site pages for a total that fires `below`](restart-pages-a-total-that-fires-below.md)
 - [`status --check` passed for a site with no input, after its restart](restart-passes-for-input.md)
 - [A site's restart left a failing customer SAFE for up to a minute past its deadline](restart-puts-off-a-slow-alert.md)
@@ -419,9 +445,11 @@ Where a fix left a case open, the known issues list that too.
 - [A restart of Alertmanager resolved a group whose incident went on](restart-resolves-group-that-fires.md)
 - [A restart of Alertmanager can resolve a group in which a slower fleet still fires](restart-resolves-slower-fleets-group.md)
 - [A restart brings back a key that had been forgotten](restart-revives-forgotten-key.md)
+- [A restart withholds the page of a real fall](restart-withholds-a-real-fall.md)
 - [A finding can be late if the majority returns with a coordinator that cannot read the store](restart-without-the-store-delays-the-majority.md)
 - [A site that restarted while nobody led was called missing, and its rule was late](restarted-site-is-missing-under-two-leaders.md)
 - [A site that turns half of its records away can make its rules UNCERTAIN when it restarts](restarted-site-is-mostly-late-at-one-half.md)
+- [A restore before the sites had dialled let an old version of a rule decide](restore-before-sites-dial-revives-an-old-rule.md)
 - [A restore made a replaced version of a rule decide again](restore-brings-back-a-replaced-rule.md)
 - [A restore brought back a removed namespace](restore-brings-back-removed-namespace.md)
 - [A restore left out the tables, and nothing noticed](restore-by-the-runbook-leaves-out-tables.md)
@@ -441,17 +469,21 @@ Where a fix left a case open, the known issues list that too.
 - [Under `recover_at`, a healthy site's return can page a second time](return-pages-inside-recover-at.md)
 - [A new leader leaves out a site that had just come back](returned-site-is-still-marked-silent.md)
 - [A key fired again on an older cut when its region lost its only site and got it back](returned-site-pages-on-an-older-cut.md)
+- [A holder that returns well swallows a failure elsewhere](returning-holder-swallows-a-failure.md)
 - [A returning site paged for a key that had been forgotten](returning-site-revives-forgotten-key.md)
 - [Withdrawn credentials came back, and a renewal replaced an ingest token](revocation-has-gaps.md)
 - [A revoked coordinator is shown the new admin token, and a revoked etcd is trusted](revoked-coordinator-gets-new-token.md)
 - [A coordinator trusts a member of etcd that has been revoked](revoked-etcd-is-trusted.md)
 - [A revoked or expired intermediate authority stayed trusted](revoked-intermediate-stays-trusted.md)
 - [Rolling a coordinator back resolved the pages of every rule with `for`](rollback-resolves-pages.md)
+- [A rollback to a copy that was made while the site was unheard went unnoticed](rollback-to-a-copy-made-while-unheard-is-safe.md)
 - [A webhook that one leader lacks keeps its page open for good](rolling-in-a-webhook-strands-its-page.md)
 - [A rolling restart hid a crossing for as long as it lasted](rolling-restart-hides-a-crossing.md)
+- [Edits of rows confirmed a restored store](row-edits-confirm-a-restored-store.md)
 - [A grouped rule's own FIRING can name a cut on which no key is across](rule-fires-on-a-cut-with-no-key-across.md)
 - [A site that restarted while its answer was being fetched held up a keyed rule for 10 s](rule-is-filling-after-an-edit-and-restarts.md)
 - [A keyed rule's own SAFE can name a cut on which a key is across](rule-is-safe-on-a-cut-with-a-key-across.md)
+- [A rule named like the standby mutes every page](rule-named-like-the-standby-mutes-every-page.md)
 - [`rules test` fired a key whose only record had the weight 0](rules-test-fires-a-key-of-weight-zero.md)
 - [`rules test` gave its sites no name](rules-test-has-no-site-name.md)
 - [`rules test` passed a rule that could see nothing](rules-test-passes-blind-rule.md)
@@ -469,6 +501,7 @@ Where a fix left a case open, the known issues list that too.
 - [Every site's exporter had the same `instance`](scrape-gives-every-site-the-same-instance.md)
 - [A metric that expired left its source down for good](scrape-is-down-for-good-once-a-metric-expires.md)
 - [A slow exporter's increases were all late](scrape-of-a-slow-exporter-counts-nothing.md)
+- [`scrape` read its exporter's token once](scrape-reads-its-exporters-token-once.md)
 - [One repeated series blinded `scrape` to a page](scrape-refuses-a-page-with-one-repeated-series.md)
 - [A `scrape` that started in an outage counted the whole past](scrape-started-in-an-outage-counts-the-whole-past.md)
 - [A page that was cut in mid-number passed for a reset](scrape-takes-a-cut-page-for-a-reset.md)
@@ -480,6 +513,8 @@ Where a fix left a case open, the known issues list that too.
 - [A changed `--config` replaces a site's rules at its next start](seed-file-replaces-a-sites-rules.md)
 - [A typo in `sites` resolved every page of a rule by region](selector-typo-resolves-regions.md)
 - [Fleets that shared an Alertmanager hid each other's death](shared-alertmanager-hides-dead-fleet.md)
+- [A shipper with digests that began its numbers again got 409 for ever](shipper-that-numbers-anew-gets-409-for-ever.md)
+- [A short absence pages a failing customer again](short-absence-pages-a-failing-customer-again.md)
 - [A short absence restarts a silent key's wait](short-absence-restarts-the-wait-of-a-silent-key.md)
 - [Alertmanager never hears of an incident that ends before it is sent](short-incident-misses-alertmanager.md)
 - [After an edit of labels, the dashboard's silence missed the open page](silence-misses-page-after-label-edit.md)
@@ -494,6 +529,7 @@ Where a fix left a case open, the known issues list that too.
 - [A site that returns still failing after more than a window can page again](site-that-returns-failing-pages-again.md)
 - [The list of sites could lack one that had just been added](sites-list-lacks-added-site.md)
 - [A forgotten page never resolved at an Alertmanager whose clock was behind](skewed-alertmanager-keeps-forgotten-page.md)
+- [A clock that NTP slewed quickly made a site missing, or moved the fleet's time](slewing-clock-makes-a-healthy-site-missing.md)
 - [A slow Alertmanager never got more than a storm's first 500 groups](slow-alertmanager-never-gets-past-500.md)
 - [A claim that took over 700 ms threw away the candidate's cut](slow-claim-throws-away-a-cut.md)
 - [A slow clock drops records whose times have no zone](slow-clock-drops-records-whose-times-have-no-zone.md)
@@ -508,11 +544,18 @@ Where a fix left a case open, the known issues list that too.
 - [One site's small updates could stop each leader in turn](small-updates-stop-the-leader.md)
 - [Some renamed fields go unnoticed](some-renames-go-unnoticed.md)
 - [A quoted cell with a space before it kept its quotes](space-before-a-quoted-cell-keeps-its-quotes.md)
+- [The second Alertmanager pages an ended incident again, and never resolves it](standby-alertmanager-pages-again-and-never-resolves.md)
 - [Nobody led while a standby had started without the store](standby-starts-without-the-store.md)
+- [A start on a fast clock piled a site's records into one tick](start-on-a-fast-clock-piles-records-into-one-tick.md)
 - [A start on a wrong clock makes a switch early, and wipes the charts](start-on-a-wrong-clock-makes-a-switch-early.md)
 - [The status of a key showed the rule's default limit](status-of-a-key-shows-the-default-limit.md)
 - [Pages opened and ended while the data stood still](still-data.md)
+- [A stopped `scrape` paged for a drop in traffic](stopped-scrape-raises-a-page.md)
+- [A stopped shipper resolves its page](stopped-shipper-resolves-its-page.md)
+- [A dead `tail` left its rules SAFE](stopped-tail-leaves-a-rule-safe.md)
 - [`tail` sent a rotated file again that was masked while it was stopped](stopped-tail-resends-masked-rotation.md)
+- [`store confirm` resolves the page of a missing site](store-confirm-resolves-a-missing-sites-page.md)
+- [`store save` saved a store that was behind](store-save-saves-a-store-that-is-behind.md)
 - [Stored sums cleared a culprit that was lost before a takeover](stored-sums-clear-a-lost-culprit.md)
 - [A storm that begins at a takeover is in doubt until it fires, although its keys fit](storm-at-a-takeover-overfills-a-query.md)
 - [A large storm had a healthy leader replaced](storm-deposes-leader.md)
@@ -520,6 +563,7 @@ Where a fix left a case open, the known issues list that too.
 - [One bad record opens a ticket](stray-record-opens-a-ticket.md)
 - [A stream that resumed from an epoch ahead of the store looked live, and gave no change](stream-from-ahead-is-silent.md)
 - [An event stream goes on after its token is withdrawn](stream-outlives-its-token.md)
+- [A stuck `tail` said that it was up](stuck-tail-says-it-is-up.md)
 - [Thousands of customers that fail together fire after the 3 s](sudden-storm-is-late.md)
 - [A suspended site acknowledges its backlog into the past](suspended-machine-drops-the-backlog-and-is-safe.md)
 - [A switch restarts the wait of a key with its own limit](switch-restarts-the-wait-of-a-key-with-its-own-limit.md)
@@ -530,13 +574,17 @@ Where a fix left a case open, the known issues list that too.
 - [`tail` left out the first lines of a new log after a burst of retries](tail-drops-burst-at-rotation.md)
 - [`tail` leaves out a round of requests that is tried again across a rotation](tail-drops-repeated-round-at-rotation.md)
 - [`tail` drops a rotated file that is compressed before its turn](tail-drops-waiting-file.md)
+- [`tail` joins half a line, whose end was dropped, to the next line](tail-glues-a-dropped-half-line-to-the-next-line.md)
 - [`tail` went on in a backup, and lost the lines after it](tail-goes-on-in-a-backup-and-loses-the-rest.md)
 - [One unfinished line of a container held back, and then lost, all later ones](tail-holds-back-lines-behind-an-unfinished-one.md)
 - [`tail` left out new lines of a log without times that had lost its end](tail-ignores-the-order-of-lines.md)
 - [`tail` leaves out new lines of a damaged log that it cannot tell from old ones](tail-leaves-out-lines-that-are-alike.md)
 - [`tail` lost the end of a gzip log that was compressed again](tail-loses-a-gzip-log-that-logrotate-compresses.md)
+- [`tail` lost a log that was empty when it stopped](tail-loses-a-log-that-was-empty-when-it-stopped.md)
 - [`tail` loses its place in a log that is damaged or edited](tail-loses-its-place.md)
 - [`tail` lost the lines that logrotate put elsewhere](tail-loses-lines-that-logrotate-puts-elsewhere.md)
+- [`tail` lost whole files of a log that is not appended to](tail-loses-sparse-copies-during-a-stop.md)
+- [`tail` of an empty log reported a loss](tail-of-an-empty-log-reports-a-loss.md)
 - [`tail` sent a masked log again if it was stopped, and took a failed round of probes for a masked log](tail-resends-a-masked-log.md)
 - [`tail` sends a log's first lines again if a copy has only those](tail-resends-a-stump.md)
 - [`tail` sent an edited log with times again if a few of its lines were alike](tail-resends-a-thinned-log.md)
@@ -557,6 +605,7 @@ Where a fix left a case open, the known issues list that too.
 - [`tail` did not find the rotations of a log that it was given by a symbolic link](tail-symlink-loses-rotated-lines.md)
 - [`tail` took a new line for a masked one, after an edit that also deleted lines](tail-takes-new-line-for-a-masked-one.md)
 - [`tail` takes new lines for ones that it has sent](tail-takes-new-lines-for-old.md)
+- [A `tail` on a wrong path blinded its site](tail-that-never-read-blinds-its-site.md)
 - [A takeover soon after a flood puts old keys in doubt, long after the flood](takeover-after-a-flood-doubts-old-keys.md)
 - [A takeover during a restart pages falsely](takeover-during-a-site-restart-pages-falsely.md)
 - [After a takeover, a key that has just recovered fires again on an older cut](takeover-pages-on-an-older-cut.md)
@@ -572,6 +621,7 @@ Where a fix left a case open, the known issues list that too.
 - [Tickets appear twice in Alertmanager after a rollback](tickets-appear-twice-after-a-rollback.md)
 - [Tickets from a wrong clock never resolve](tickets-from-a-wrong-clock-never-resolve.md)
 - [A forgotten `https://` sends the admin token in the clear](token-sent-in-clear.md)
+- [A required field that is steadily too large leaves its rule SAFE](too-large-numbers-leave-a-rule-safe.md)
 - [A total blamed a site that was just like the rest](total-blames-by-stale-cut.md)
 - [A healthy site's return paged after a turn had resolved the page](turn-then-return-pages-falsely.md)
 - [Two dead links keep a restarted site missing](two-dead-links-keep-a-restarted-site-missing.md)
@@ -589,15 +639,19 @@ Where a fix left a case open, the known issues list that too.
 - [A mistake in an unused `--config` stops a start](unused-seed-file-stops-a-start.md)
 - [A key that was not watched was answered with a finding that it is not across](unwatched-key-is-answered-as-not-across.md)
 - [A key that becomes unwatched has two statuses under one epoch](unwatched-key-keeps-its-epoch.md)
+- [An upgrade changes `forget_after`, and pages a forgotten key](upgrade-changes-forget-after-and-pages-a-forgotten-key.md)
 - [A healthy site's return pages if the incident ended while the leader was upgraded](upgrade-gap-pages-falsely.md)
+- [An upgrade from 1a9b12ab restarts the wait of a rule with an `or`](upgrade-restarts-the-wait-of-a-rule-with-or.md)
 - [A page said `everywhere` if its value had been further across before it fired](value-that-fell-blames-everywhere.md)
 - [A key was SAFE past its deadline after the leader had spent a lease on fetching](wait-lapses-while-fetching.md)
+- [A wait was dated from before the edit of its row](wait-predates-its-row.md)
 - [Links that a thief left waiting locked the real site out](waiting-links-lock-out-a-site.md)
 - [Waits run on through ticks that nobody judged](waits-run-on-through-ticks-that-nobody-judged.md)
 - [Behind a proxy, one dead replica ended `watch` and failed `status`](watch-dies-on-502.md)
 - [`watch` printed incidents that were over before it began](watch-replays-old-incidents.md)
 - [Correcting a webhook's password dropped the pages that waited for it](webhook-password-strands-page.md)
 - [A whole configuration with Windows' line ends was refused](whole-configuration-with-crlf-is-refused.md)
+- [A withheld page skips its `for`](withheld-page-skips-its-for.md)
 - [A total that was withheld was answered as not across](withheld-total-is-called-not-across.md)
 - [A lone coordinator on a wrong clock named a cut that was days ahead](wrong-clock-dates-a-cut-of-no-site.md)
 - [A wrong clock keeps a secured site from starting](wrong-clock-keeps-a-secured-site-from-starting.md)

@@ -13,3 +13,4 @@
 **Cost.** One more scan of each such line.
 
 The tester also saw nginx's `combined` reject the user `Acme - Prod`, and `$server_protocol` reject a request that ends in spaces. Those stay rejected, and are counted: each looks like a line with more fields than its format.
+A tester of the fixes saw that a line which is cut inside its captured headers is still rejected too.

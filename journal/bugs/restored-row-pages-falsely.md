@@ -1,6 +1,6 @@
 # After a restore, a key pages by a limit that had been loosened
 
-**Open.** Found by a tester of the fixes, with the script `restored_row_pages_falsely`. It came back with [the fix for silenced tables](lost-row-silences-every-table.md).
+**Open.** Found by a tester of the fixes, with the script `restored_row_pages_falsely`, and by another with `restore_and_site_restart_page_by_a_lost_row`. It came back with [the fix for silenced tables](lost-row-silences-every-table.md).
 
 **How it shows.** After a backup, a row's limit is raised from 10 to 100, and its key runs at 50. The backup is put back, and the key pages until the store is mended, if no site remembers the looser limit:
 

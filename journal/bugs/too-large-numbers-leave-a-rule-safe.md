@@ -14,3 +14,4 @@
 
 **What failed.** At first every record counted, so large numbers outside a rule's `where` blinded it. A tester of the fixes showed that with `large_numbers_outside_where_blind_a_rule`.
 Now only those count that the rule would take with a smaller number: `a_large_number_matters_only_in_the_records_that_its_rule_counts`.
+A `where` that leaves such numbers out by their size, as `bytes < 5000000` does, still blinds the rule. No test shows that.

@@ -1,0 +1,7 @@
+# A takeover starts `keep_firing_for` again
+
+**Open.** The simulator found it, with seed 6100000160 of `--dense`, under 1 timing of 12.
+
+**How it shows.** A new leader restates FIRING for a key that has been back for over `keep_firing_for` and 3 s, and starts that wait again, which takes 2 s. There had been a rollback 9 s before.
+
+It is not traced, and has not been seen on real processes. No fix has been tried, and no test shows it.
